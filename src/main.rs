@@ -4,6 +4,7 @@
 //! - [`daemon`] runs one node or coordinator.
 //! - [`local`] starts and stops a whole cluster of them on this host.
 
+mod benchmark;
 mod commands;
 mod connect;
 mod console;
@@ -94,7 +95,7 @@ enum Command {
 }
 
 /// A broken invariant ends the process, and the cluster restores from a checkpoint. This is a hook rather
-/// than `panic = "abort"` so that `phantom_tables` can except the Parquet decoder's panics on damaged files.
+/// than `panic = "abort"` so that `phantom_io::tables` can except the Parquet decoder's panics on damaged files.
 fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {

@@ -3,9 +3,9 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use crate::benchmark::{Bench, Failure, Figures, Input, Jobs, Mix};
 use anyhow::{Context, Result};
-use phantom_bench::{Bench, Failure, Figures, Input, Jobs, Mix};
-use phantom_generate::{Model, Spec};
+use phantom_io::generate::{Model, Spec};
 
 use super::load::MIRRORING;
 use crate::console::Console;
@@ -108,7 +108,7 @@ struct Batch {
 
 impl Args {
     pub fn run(self, console: &Console) -> Result<()> {
-        phantom_bench::isolate()?;
+        crate::benchmark::isolate()?;
         let Generated { model, edges, pad_bytes, seed, in_cluster } = self.graph;
         let Cluster { nodes, machines, threads, memory, tls, mirroring } = self.cluster;
         let Batch { mix, jobs, no_sharing, checkpoint_every, kill_after, silently, spare } = self.batch;

@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use phantom_api::{Blob, ErrorKind, JobId, Manifest};
 use phantom_client::Client;
-use phantom_columns::time::{format_date, format_timestamp};
-use phantom_columns::{Kind, Value};
-use phantom_results::{Fetch, Table};
+use phantom_client::results::{Fetch, Table};
+use phantom_format::columns::time::{format_date, format_timestamp};
+use phantom_format::columns::{Kind, Value};
 use serde_json::json;
 
 use crate::console::{Console, table};
@@ -53,7 +53,7 @@ impl Args {
 
     async fn leading(&self, client: &Client, count: usize) -> Result<Table> {
         let read = async |manifest: &Manifest| {
-            phantom_results::top(manifest, &self.with, &Nodes(client), count).await
+            phantom_client::results::top(manifest, &self.with, &Nodes(client), count).await
         };
         persist(client, self.id, &self.with, read).await
     }
@@ -63,7 +63,9 @@ impl Args {
 pub async fn download(client: &Client, id: JobId, with: &[String], out: &Path) -> Result<u64> {
     deliver(out, async |folder| {
         let read = async |manifest: &Manifest| {
-            phantom_results::download(manifest, with, &Nodes(client), folder).await.map(|()| manifest.rows)
+            phantom_client::results::download(manifest, with, &Nodes(client), folder)
+                .await
+                .map(|()| manifest.rows)
         };
         persist(client, id, with, read).await
     })
@@ -73,12 +75,12 @@ pub async fn download(client: &Client, id: JobId, with: &[String], out: &Path) -
 /// Has `write` fill the folder `out`, or, if that is an `s3://` prefix, a temporary one that is then uploaded.
 async fn deliver<T>(out: &Path, write: impl AsyncFnOnce(&Path) -> Result<T>) -> Result<T> {
     let url = out.display().to_string();
-    if !phantom_tables::is_s3(&url) {
+    if !phantom_io::tables::is_s3(&url) {
         return write(out).await;
     }
     let staging = tempfile::tempdir()?;
     let written = write(staging.path()).await?;
-    tokio::task::spawn_blocking(move || phantom_tables::export(staging.path(), &url)).await??;
+    tokio::task::spawn_blocking(move || phantom_io::tables::export(staging.path(), &url)).await??;
     Ok(written)
 }
 

@@ -47,7 +47,8 @@ pub struct Args {
 impl Args {
     pub async fn run(self, client: &Client, console: &Console) -> Result<()> {
         let file = BatchFile::read(&self.file)?;
-        if let Some(out) = self.out.as_ref().filter(|out| !phantom_tables::is_s3(&out.to_string_lossy())) {
+        if let Some(out) = self.out.as_ref().filter(|out| !phantom_io::tables::is_s3(&out.to_string_lossy()))
+        {
             std::fs::create_dir_all(out).with_context(|| format!("cannot create {}", out.display()))?;
         }
         let (key, jobs) = (self.key.unwrap_or_else(fresh_key), file.jobs());
@@ -113,7 +114,7 @@ impl BatchFile {
         let (name, text) = (path.display().to_string(), read(path)?);
         let texts: Vec<_> = text.trim_start_matches('\u{feff}').lines().collect();
         let mut lines = Vec::new();
-        for line in phantom_jobs::parse_batch(&name, &text)? {
+        for line in phantom_format::jobs::parse_batch(&name, &text)? {
             lines.push((serde_json::from_str(texts[line.number - 1])?, line.number));
         }
         ensure!(!lines.is_empty(), "{name} holds no job; write one JSON object a line");

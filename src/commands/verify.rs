@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use phantom_jobs::Job;
+use phantom_format::jobs::Job;
 use phantom_reference::{Graph, check_each, prove, read_jobs, solve};
 use serde::Serialize;
 

@@ -1,7 +1,7 @@
 //! The cluster's answers equal the reference's, whatever the layout and however awkward the graph.
 
 use anyhow::Result;
-use phantom_jobs::Id;
+use phantom_format::jobs::Id;
 use serde_json::json;
 
 use crate::fixture::Fixture;

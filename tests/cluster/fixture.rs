@@ -4,9 +4,9 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
+use phantom_format::jobs::Job;
 pub use phantom_harness::eventually;
 use phantom_harness::{Cluster, Command, JobStatus};
-use phantom_jobs::Job;
 use phantom_reference::{Graph, solve};
 use serde_json::Value as Json;
 use tempfile::TempDir;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use phantom_jobs::Id;
+use phantom_format::jobs::Id;
 use phantom_reference::{Graph, Value};
 use serde_json::{Value as Json, json};
 

@@ -1,7 +1,7 @@
 //! What an algorithm provides, and what it is given.
 
 use phantom_engine::{Address, Broken, Graph, Output, Update, VertexSet, Wave};
-use phantom_jobs::Id;
+use phantom_format::jobs::Id;
 use serde::de::DeserializeOwned;
 
 /// An algorithm. The type holds one job's parameters, read from its line of the batch.

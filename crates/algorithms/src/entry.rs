@@ -2,7 +2,7 @@
 
 use futures::future::BoxFuture;
 use phantom_engine::{Address, Broken, Graph, Output, VertexSet};
-use phantom_jobs::Job;
+use phantom_format::jobs::Job;
 
 use crate::algorithm::{Algorithm, Ask, Footprint, Sources, Task};
 

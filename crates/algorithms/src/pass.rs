@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use phantom_columns::Bitmap;
 use phantom_engine::{Address, Broken, Copies, Graph, Output, Pass, PassReport, VertexSet};
-use phantom_jobs::{Id, Job};
+use phantom_format::columns::Bitmap;
+use phantom_format::jobs::{Id, Job};
 use phantom_layout::Census;
 
 use crate::algorithm::Footprint;

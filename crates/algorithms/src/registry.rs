@@ -1,6 +1,6 @@
 //! The list of algorithms.
 
-use phantom_jobs::Job;
+use phantom_format::jobs::Job;
 
 use crate::entry::Entry;
 

@@ -7,6 +7,7 @@ mod blobs;
 mod calls;
 mod http;
 mod leader;
+pub mod results;
 
 use std::sync::Arc;
 

@@ -57,7 +57,7 @@ pub struct Coordinator {
     /// Where a standby sends clients.
     leader_url: Arc<Mutex<Option<String>>>,
     /// The loads whose input is being surveyed.
-    plans: Arc<Errands<Result<phantom_load::Source, String>>>,
+    plans: Arc<Errands<Result<phantom_ingest::Source, String>>>,
     workers: Workers,
 }
 

@@ -2,7 +2,7 @@
 
 use phantom_algorithms::Copies;
 use phantom_api::{ErrorKind, Estimate, EstimateRequest, Graph, Result};
-use phantom_load::Source;
+use phantom_ingest::Source;
 use phantom_protocol::memory::{self, PROCESS, Shares};
 use serde_json::json;
 
@@ -65,7 +65,8 @@ pub(crate) fn estimate_on(request: EstimateRequest, snapshot: Option<Graph>, up:
     let phantom_layout::Estimate { census, build_peak } = layout(&graph, nodes);
     let mut reserved = 0;
     for line in &jobs {
-        let job = phantom_jobs::parse_job(line).and_then(|job| phantom_algorithms::check(&job).map(|()| job));
+        let job = phantom_format::jobs::parse_job(line)
+            .and_then(|job| phantom_algorithms::check(&job).map(|()| job));
         let job = job.map_err(|reason| invalid(format!("job {}: {reason}", line["name"])))?;
         reserved = reserved.max(phantom_algorithms::memory(&[&job], &census, Copies::Stored));
     }

@@ -1,9 +1,9 @@
 //! Turns what a client asked to load into splits that nodes can read. Only footers and headers are read here.
 
 use phantom_api::{self as api, Files, Generated};
-use phantom_generate::Spec;
-use phantom_load::Source;
-use phantom_tables::Input;
+use phantom_ingest::Source;
+use phantom_io::generate::Spec;
+use phantom_io::tables::Input;
 
 /// Blocks on files, or on S3.
 pub fn plan(source: api::Source) -> Result<Source, String> {

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use bytemuck::Pod;
 
 use parking_lot::Mutex;
-use phantom_columns::Bitmap;
+use phantom_format::columns::Bitmap;
 use phantom_layout::{Address, Layout};
 use phantom_runtime::{Pages, Workers};
 use phantom_transport::Broken;

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use phantom_columns::Bitmap;
-use phantom_graph::{Part, Values};
+use phantom_format::columns::Bitmap;
+use phantom_format::graph::{Part, Values};
 
 use crate::checkpoint::{Persist, take};
 use crate::graph::Graph;

@@ -4,7 +4,7 @@
 //! of them comes close, and depends only on counts, so both nodes reach the same answer in any order.
 
 use parking_lot::Mutex;
-use phantom_graph::{ShardId, Topology, Way};
+use phantom_format::graph::{ShardId, Topology, Way};
 use phantom_runtime::{Pages, Workers};
 
 use crate::lists::{Entry, Packed};

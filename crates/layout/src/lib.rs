@@ -25,7 +25,7 @@ mod numbering;
 mod rule;
 mod side;
 
-use phantom_graph::{ShardId, Topology, Way};
+use phantom_format::graph::{ShardId, Topology, Way};
 use phantom_runtime::{Pages, Workers};
 
 pub use census::{Census, Estimate, count_width, estimate};

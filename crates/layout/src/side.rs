@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use phantom_graph::{Topology, Way};
+use phantom_format::graph::{Topology, Way};
 use phantom_runtime::{Pages, Workers};
 
 use crate::Numbering;

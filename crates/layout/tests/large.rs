@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use phantom_graph::{Link, MAX_SHARD_VERTICES, ShardId, Topology, Way, pack_block};
+use phantom_format::graph::{Link, MAX_SHARD_VERTICES, ShardId, Topology, Way, pack_block};
 use phantom_layout::{Address, Layout, Mirroring, Ownership};
 use phantom_runtime::Workers;
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use phantom_graph::Piece;
+use phantom_format::graph::Piece;
 use phantom_protocol::RunId;
 
 /// What is cached for a layout.

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use phantom_algorithms::Input;
-use phantom_columns::{Column, Value};
+use phantom_format::columns::{Column, Value};
 
-use phantom_graph::Piece;
-use phantom_jobs::{Id, Job};
+use phantom_format::graph::Piece;
+use phantom_format::jobs::{Id, Job};
 use phantom_protocol::{Fault, Route, Snapshot};
 
 use crate::cache::Key;

@@ -6,9 +6,9 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use phantom_graph::{Piece, ShardId};
+use phantom_format::graph::{Piece, ShardId};
+use phantom_ingest::{Error, Sink, Summary};
 use phantom_layout::Mirroring;
-use phantom_load::{Error, Sink, Summary};
 use phantom_protocol::memory::{self, Shares, mebibytes};
 use phantom_protocol::{Build, Crew, Event, Fault, Load, Route, Snapshot};
 use phantom_storage::Upload;
@@ -31,7 +31,7 @@ pub async fn load(run: &Run, order: Load) -> Result<(Share, Option<Summary>), Fa
         percent,
         faults,
     });
-    let load = phantom_load::Load {
+    let load = phantom_ingest::Load {
         source: (*source).clone(),
         owners: crew.owners.to_vec(),
         exchange: run.exchange(&crew, Channel::Work),
@@ -42,7 +42,7 @@ pub async fn load(run: &Run, order: Load) -> Result<(Share, Option<Summary>), Fa
     let summary = tokio::select! {
         biased;
         Some(fault) = fault.recv() => Err(fault),
-        loaded = phantom_load::load(load, Shared(homes.clone())) => loaded.map_err(|error| match error {
+        loaded = phantom_ingest::load(load, Shared(homes.clone())) => loaded.map_err(|error| match error {
             Error::Input(reason) => Fault::Input(reason),
             Error::Memory(reason) | Error::Disk(reason) => Fault::NoRoom(reason),
             Error::Broken(broken) => broken.into(),

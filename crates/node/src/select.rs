@@ -6,9 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use phantom_columns::{Bitmap, Column};
-use phantom_filter::Filter;
-use phantom_graph::{Order, Piece, decode_column};
+use phantom_format::columns::{Bitmap, Column};
+use phantom_format::graph::{Order, Piece, decode_column};
+use phantom_io::filter::Filter;
 use phantom_protocol::Fault;
 
 use crate::cache::Key;

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use phantom_columns::{Column, Value};
 use phantom_engine::{Records, replicate_records};
-use phantom_graph::{Malformed, Piece, Topology, decode_keys, read_column};
+use phantom_format::columns::{Column, Value};
+use phantom_format::graph::{Malformed, Piece, Topology, decode_keys, read_column};
 use phantom_layout::{Census, Layout, Mirroring, Ownership};
 use phantom_protocol::{Build, Crew, Fault, Route, RunId, ShardSize, Snapshot};
 use phantom_transport::Routing;

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use phantom_algorithms::Copies;
-use phantom_jobs::Job;
+use phantom_format::jobs::Job;
+use phantom_ingest::Source;
 use phantom_layout::Mirroring;
-use phantom_load::Source;
 use phantom_storage::{Object, Want};
 use phantom_transport::{Address, Epoch};
 use serde::{Deserialize, Serialize};

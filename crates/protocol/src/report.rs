@@ -2,9 +2,9 @@
 
 use phantom_algorithms::PassReport;
 use phantom_api::Process;
-use phantom_jobs::Id;
+use phantom_format::jobs::Id;
+use phantom_ingest::Summary;
 use phantom_layout::Census;
-use phantom_load::Summary;
 use phantom_storage::{Error, Failure, Holding};
 use phantom_transport::{Address, Broken, Epoch};
 use serde::{Deserialize, Serialize};
@@ -140,8 +140,8 @@ impl From<Failure> for Fault {
     }
 }
 
-impl From<phantom_graph::Malformed> for Fault {
-    fn from(error: phantom_graph::Malformed) -> Self {
+impl From<phantom_format::graph::Malformed> for Fault {
+    fn from(error: phantom_format::graph::Malformed) -> Self {
         Self::Unreadable(error.to_string())
     }
 }

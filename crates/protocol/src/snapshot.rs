@@ -1,9 +1,9 @@
 //! What everyone must know of a snapshot, and the names of its blobs.
 
-use phantom_columns::{Field, Kind};
-use phantom_graph::Piece;
+use phantom_format::columns::{Field, Kind};
+use phantom_format::graph::Piece;
+use phantom_ingest::{Source, Summary};
 use phantom_layout::Mirroring;
-use phantom_load::{Source, Summary};
 use phantom_storage::{self as storage, BlobId, Object};
 use serde::{Deserialize, Serialize};
 
@@ -47,7 +47,7 @@ impl Snapshot {
         }
     }
 
-    /// The blobs from which [`phantom_graph::read_column`] reads one shard of one property.
+    /// The blobs from which [`phantom_format::graph::read_column`] reads one shard of one property.
     pub fn column(&self, shard: u32, column: usize) -> impl Iterator<Item = BlobId> + use<> {
         let (id, ShardSize(_, pieces)) = (self.id, self.shards[shard as usize]);
         Piece::of_column(column, self.fields.len(), pieces.into())

@@ -205,7 +205,7 @@ mod tests {
             Bytes::from(frame::encode(&(1, [Some("two")], BTreeMap::from([("three", 3.0)]))).unwrap());
         let envelope = frame::encode(&Envelope { content: ("name", request), parts: vec![3, 0, 1] }).unwrap();
         let example = [&[0, envelope.len() as u8][..], &envelope, b"\x02ab\x01c\x01d"].concat();
-        phantom_fuzz::fuzz([example], |mut rest| {
+        phantom_harness::fuzz::fuzz([example], |mut rest| {
             let mut wire = Vec::new();
             while let Some(body) = rest.split_off_first().and_then(|&len| rest.split_off(..len.into())) {
                 wire.extend([&frame::prefix(body)[..], body].concat());

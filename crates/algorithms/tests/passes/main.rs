@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use phantom_algorithms::{Cadence, Copies, can_share};
-use phantom_jobs::Job;
+use phantom_format::jobs::Job;
 use phantom_layout::Mirroring;
 use phantom_transport::Routing;
 use rig::{Rig, Saved, Shape};

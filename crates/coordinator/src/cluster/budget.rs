@@ -2,7 +2,7 @@
 //! limit against the largest share of each piece of work.
 
 use phantom_algorithms::Copies;
-use phantom_jobs::Job;
+use phantom_format::jobs::Job;
 use phantom_layout::{Census, Mirroring};
 use phantom_protocol::RunId;
 use phantom_protocol::memory::{Shares, mebibytes};

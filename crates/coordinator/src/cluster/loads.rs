@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use phantom_api::{self as api, ErrorKind, Graph, LoadRequest, Property, Result};
+use phantom_ingest::{Source, Summary};
 use phantom_layout::Mirroring;
-use phantom_load::{Source, Summary};
 use phantom_protocol::{self as protocol, Event, Fault, Order, RunId, Snapshot};
 use tracing::info;
 
@@ -212,7 +212,7 @@ impl Cluster {
         let Attempt { run, team, homes, censuses, summary, .. } = *attempt;
         let summary = summary.expect("rank 0 has reported");
         let shape = Snapshot::loaded(run, &source, mirroring, &summary);
-        let property = |field: &phantom_columns::Field| Property {
+        let property = |field: &phantom_format::columns::Field| Property {
             name: field.name.clone(),
             kind: field.kind.to_string(),
         };

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use phantom_api::{BatchId, ErrorKind, JobId, Result, Submission};
-use phantom_filter::Filter;
-use phantom_jobs::{Id, Job};
+use phantom_format::jobs::{Id, Job};
+use phantom_io::filter::Filter;
 use phantom_protocol::{RunId, Snapshot};
 use serde_json::Value;
 
@@ -48,7 +48,7 @@ impl Queue {
 
 /// Reads a line of a batch, and checks all that can be checked without running it.
 fn admit(line: &Value, snapshot: &Snapshot) -> Result<Job, String> {
-    let job = phantom_jobs::parse_job(line)?;
+    let job = phantom_format::jobs::parse_job(line)?;
     phantom_algorithms::check(&job)?;
     if let Some(filter) = &job.filter {
         let checked = Filter::parse(filter).and_then(|filter| filter.check(&snapshot.filterable()));
@@ -67,7 +67,7 @@ fn check_names(lines: &[Value]) -> Result<(), String> {
     let mut names = BTreeSet::new();
     lines.iter().try_for_each(|line| {
         let name = line["name"].as_str().ok_or("each job must be a JSON object with a \"name\" string")?;
-        phantom_jobs::check_name(name)?;
+        phantom_format::jobs::check_name(name)?;
         names.insert(name).then_some(()).ok_or_else(|| format!("two jobs are named {name:?}"))
     })
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use phantom_api::{BatchId, Cost, Graph, JobId, Process, Superstep, Token};
 use phantom_catalogue::{Change, Contents};
-use phantom_jobs::Job;
+use phantom_format::jobs::Job;
 use phantom_protocol::{Answer, ClusterId, RunId, Snapshot};
 use phantom_storage::Object;
 use serde::de::DeserializeOwned;

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use phantom_api::JobId;
-use phantom_jobs::Job;
+use phantom_format::jobs::Job;
 use phantom_protocol::RunId;
 
 use super::Cluster;

@@ -6,7 +6,7 @@ use phantom_api::{
     Batch, BatchId, Blob, CoordinatorStatus, ErrorKind, Graph, JobId, JobState, JobStatus, Manifest,
     ManifestPart, NodeStatus, ProcessState, Result, Status,
 };
-use phantom_graph::Piece;
+use phantom_format::graph::Piece;
 use phantom_protocol::{Snapshot, blob_name};
 use phantom_storage::{BlobId, Object};
 
@@ -81,7 +81,8 @@ impl Cluster {
             return Err(absence(self.is_output_gone(job)).because(format!("job {id}: {LOST_OUTPUT}")));
         }
         let snapshot = &self.snapshots[&job.snapshot].record.shape;
-        let column = phantom_jobs::parse_job(&job.line).ok().and_then(|job| phantom_algorithms::column(&job));
+        let column =
+            phantom_format::jobs::parse_job(&job.line).ok().and_then(|job| phantom_algorithms::column(&job));
         let mut names = BTreeSet::from_iter(["id"].into_iter().chain(column));
         if let Some(name) = with.iter().find(|name| !names.insert(name)) {
             return Err(

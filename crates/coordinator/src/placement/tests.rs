@@ -90,7 +90,7 @@ fn placement_figures() {
         let on_ring: BTreeSet<_> =
             held.iter().map(|it| pair(it[0].0 % machines, it[1].0 % machines)).collect();
         let anywhere =
-            |shard: usize| 1 + phantom_graph::shard_of(shard as i64, machines as u32 - 1).0 as usize;
+            |shard: usize| 1 + phantom_format::graph::shard_of(shard as i64, machines as u32 - 1).0 as usize;
         let scattered: BTreeSet<_> = (0..held.len())
             .map(|shard| pair(shard % machines, (shard + anywhere(shard)) % machines))
             .collect();

@@ -2,8 +2,8 @@
 
 use std::any::Any;
 
-use phantom_fuzz::fuzz;
-use phantom_graph::build_shards;
+use phantom_format::graph::build_shards;
+use phantom_harness::fuzz::fuzz;
 use phantom_layout::{Mirroring, Ownership};
 
 use super::*;

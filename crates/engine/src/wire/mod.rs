@@ -230,7 +230,7 @@ mod tests {
             bytes
         });
         let mut batch = Batch::<U>::default();
-        phantom_fuzz::fuzz(examples, |bytes| {
+        phantom_harness::fuzz::fuzz(examples, |bytes| {
             let is_read = batch.read(bytes).is_some();
             assert!(!is_read || (batch.lines.is_sorted() && batch.lines.len() == batch.values.len()));
             is_read

@@ -15,8 +15,8 @@ use std::time::Duration;
 
 use phantom_api::{self as api, JobId, JobState, JobStatus, LoadRequest, Process, Submission};
 use phantom_catalogue::{Change, Contents};
+use phantom_ingest::{ShardSummary, Summary};
 use phantom_layout::{Census, Mirroring};
-use phantom_load::{ShardSummary, Summary};
 use phantom_protocol::{
     Answer, Chore, Event, Fault, Hello, NodeHello, Order, Pass, Report, Route, RunId, Term,
 };

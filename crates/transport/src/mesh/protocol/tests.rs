@@ -206,7 +206,7 @@ fn fuzzed_frames_are_refused_or_absorbed() {
     let examples =
         [0, 1, SIZE - 1].map(|rank| [vec![rank as u8], heard(rank).flat_map(framed).collect()].concat());
 
-    phantom_fuzz::fuzz(examples, |bytes| {
+    phantom_harness::fuzz::fuzz(examples, |bytes| {
         let Some((&rank, mut rest)) = bytes.split_first() else { return false };
         let mut protocol =
             Protocol::new(0, usize::from(rank) % SIZE, router(SIZE, Routing::Grid), Pool::new(64 << 10));

@@ -1,0 +1,184 @@
+//! A block: every linked pair of vertices between two shards, sorted and bit-packed.
+//!
+//! A block is its number of links and then groups of [`GROUP`] links. A link is three fields: its way, the
+//! step from the previous row, and its column (a step too, when the row did not change). Each group opens
+//! with the widths of its fields, so the dense rows of hubs take a few bits a link and only the long tail
+//! pays for a whole index. A block with no links has no bytes.
+
+use crate::graph::shard::INDEX_BITS;
+use crate::graph::wire::{Malformed, Reader, ensure, put_varint};
+
+const GROUP: usize = 32;
+
+/// Room for the widest group and for an eight-byte access at its last bit.
+const WINDOW: usize = 256 + 8;
+
+/// The direction of the edges between two vertices, seen from the first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[repr(u8)]
+pub enum Way {
+    /// From the first to the second.
+    Out = 1,
+    /// From the second to the first.
+    In = 2,
+    /// One edge each way.
+    Both = 3,
+}
+
+impl Way {
+    /// The same edges, seen from the other vertex.
+    #[inline]
+    pub fn reversed(self) -> Self {
+        match self {
+            Self::Out => Self::In,
+            Self::In => Self::Out,
+            Self::Both => Self::Both,
+        }
+    }
+
+    /// Whether an edge leaves the first vertex.
+    #[inline]
+    pub fn has_out(self) -> bool {
+        self as u8 & 1 != 0
+    }
+
+    /// Whether an edge enters the first vertex.
+    #[inline]
+    pub fn has_in(self) -> bool {
+        self as u8 & 2 != 0
+    }
+
+    #[inline]
+    fn from_bits(bits: u64) -> Self {
+        match bits {
+            1 => Self::Out,
+            2 => Self::In,
+            _ => Self::Both,
+        }
+    }
+}
+
+/// A linked pair, as one word that sorts by row and then by column.
+///
+/// The row is the index in the shard with the smaller number. Inside one shard it is the smaller index.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Link(u64);
+
+impl Link {
+    /// A link whose `way` is seen from its row.
+    #[inline]
+    pub fn new(row: u32, column: u32, way: Way) -> Self {
+        debug_assert!((row | column) >> INDEX_BITS == 0);
+        Self(u64::from(row) << 32 | u64::from(column) << 2 | way as u64)
+    }
+
+    /// The index of the first vertex.
+    #[inline]
+    pub fn row(self) -> u32 {
+        (self.0 >> 32) as u32
+    }
+
+    /// The index of the second vertex.
+    #[inline]
+    pub fn column(self) -> u32 {
+        self.0 as u32 >> 2
+    }
+
+    /// The direction, seen from the row.
+    #[inline]
+    pub fn way(self) -> Way {
+        Way::from_bits(self.0 & 3)
+    }
+
+    /// Leaves one link for each pair in `sorted`, with the edges of all its repeats. Returns how many edges
+    /// remain.
+    pub fn collapse(sorted: &mut Vec<Self>) -> u64 {
+        sorted.dedup_by(|next, kept| {
+            let same = next.0 >> 2 == kept.0 >> 2;
+            kept.0 |= if same { next.0 } else { 0 };
+            same
+        });
+        sorted.iter().map(|link| 1 + u64::from(link.0 & 3 == 3)).sum()
+    }
+}
+
+/// Packs links that are sorted and [collapsed](Link::collapse).
+pub fn pack_block(links: &[Link]) -> Vec<u8> {
+    if links.is_empty() {
+        return Vec::new();
+    }
+    let mut out = Vec::with_capacity(links.len() * 3);
+    put_varint(&mut out, links.len() as u64);
+    let mut previous = Link::default();
+    for group in links.chunks(GROUP) {
+        let mut fields = [[0; 3]; GROUP];
+        let mut union = [0; 3];
+        for (fields, &link) in fields.iter_mut().zip(group) {
+            debug_assert!(previous < link);
+            let step = link.row() - previous.row();
+            let column = link.column() - if step == 0 { previous.column() } else { 0 };
+            *fields = [link.way() as u32 - 1, step, column];
+            union = std::array::from_fn(|field| union[field] | fields[field]);
+            previous = link;
+        }
+        let [way_bits, step_bits, column_bits] = union.map(|all| u32::BITS - all.leading_zeros());
+        out.extend(((way_bits | step_bits << 2 | column_bits << 7) as u16).to_le_bytes());
+
+        let width = (way_bits + step_bits + column_bits) as usize;
+        let mut window = [0; WINDOW];
+        let (mut bit, mut pending) = (0, 0);
+        for &[way, step, column] in &fields[..group.len()] {
+            let record = (u64::from(column) << step_bits | u64::from(step)) << way_bits | u64::from(way);
+            pending |= record << (bit % 8);
+            window[bit / 8 % 256..][..8].copy_from_slice(&pending.to_le_bytes());
+            pending >>= (bit % 8 + width) & !7;
+            bit += width;
+        }
+        out.extend_from_slice(&window[..bit.div_ceil(8)]);
+    }
+    out.shrink_to_fit();
+    out
+}
+
+/// How many links a block says that it has.
+pub(crate) fn link_count(block: &[u8]) -> usize {
+    Reader(block).varint().unwrap_or(0) as usize
+}
+
+/// Calls `visit(row, column, way)` for each link of a packed block, in order. Whether the indices are in
+/// range is for the caller to check.
+#[inline]
+pub fn visit_block(block: &[u8], mut visit: impl FnMut(u32, u32, Way)) -> Result<(), Malformed> {
+    if block.is_empty() {
+        return Ok(());
+    }
+    let mut reader = Reader(block);
+    let mut left = reader.count(block.len() * GROUP)?;
+    let (mut row, mut column) = (0u32, 0u32);
+    let mut window = [0; WINDOW];
+    while left > 0 {
+        let header = u32::from(reader.byte()?) | u32::from(reader.byte()?) << 8;
+        let (way_bits, step_bits, column_bits) = (header & 3, header >> 2 & 31, header >> 7);
+        ensure(way_bits <= 2 && step_bits.max(column_bits) <= INDEX_BITS, "a block's field is too wide")?;
+        let width = (way_bits + step_bits + column_bits) as usize;
+        let links = left.min(GROUP);
+        let rest = reader.0;
+        let records = reader.take((links * width).div_ceil(8))?;
+        let bytes: &[u8; WINDOW] = rest.first_chunk().unwrap_or_else(|| {
+            window[..records.len()].copy_from_slice(records);
+            &window
+        });
+        let low = |word: u64, bits: u32| word & ((1 << bits) - 1);
+        for link in 0..links {
+            let bit = link * width;
+            let word = u64::from_le_bytes(std::array::from_fn(|i| bytes[bit / 8 % 256 + i])) >> (bit % 8);
+            let step = low(word >> way_bits, step_bits) as u32;
+            let base = std::hint::select_unpredictable(step == 0, column, 0);
+            row = row.wrapping_add(step);
+            column = base.wrapping_add(low(word >> (way_bits + step_bits), column_bits) as u32);
+            visit(row, column, Way::from_bits(low(word, way_bits) + 1));
+        }
+        left -= links;
+    }
+    reader.finish()
+}

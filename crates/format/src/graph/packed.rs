@@ -1,0 +1,43 @@
+//! Lists of 32-bit words, in frames that store only the bits in which their words differ.
+//!
+//! Vertices are ordered by community and degree, so neighbouring rows have like distances, cores and exponents.
+
+use bitpacking::{BitPacker, BitPacker4x};
+
+use crate::graph::wire::{Malformed, Reader, ensure, put_varint};
+
+const FRAME: usize = BitPacker4x::BLOCK_LEN;
+
+/// Appends `words`, but not their number.
+pub(crate) fn put(out: &mut Vec<u8>, words: &[u32]) {
+    let packer = BitPacker4x::new();
+    let mut packed = [0; FRAME * 4];
+    for words in words.chunks(FRAME) {
+        let least = words.iter().copied().min().unwrap_or(0);
+        let union = words.iter().fold(0, |union, word| union | (word - least));
+        let shift = union.trailing_zeros() % u32::BITS;
+        let bits = (u32::BITS - (union >> shift).leading_zeros()) as u8;
+        let mut frame = [0; FRAME];
+        frame.iter_mut().zip(words).for_each(|(slot, word)| *slot = (word - least) >> shift);
+        put_varint(out, least.into());
+        out.extend([bits, shift as u8]);
+        let length = packer.compress(&frame, &mut packed, bits);
+        out.extend_from_slice(&packed[..length]);
+    }
+}
+
+/// Reads `count` words.
+pub(crate) fn read(reader: &mut Reader, count: usize) -> Result<Vec<u32>, Malformed> {
+    ensure(count / FRAME <= reader.0.len(), "it ends early")?;
+    let packer = BitPacker4x::new();
+    let mut words = vec![0; count.next_multiple_of(FRAME)];
+    for frame in words.chunks_exact_mut(FRAME) {
+        let least = reader.count(u32::MAX as usize)? as u32;
+        let (bits, shift) = (reader.byte()?, reader.byte()?);
+        ensure(bits <= 32 && shift < 32, "a frame is too wide")?;
+        packer.decompress(reader.take(BitPacker4x::compressed_block_size(bits))?, frame, bits);
+        frame.iter_mut().for_each(|word| *word = least.wrapping_add(*word << shift));
+    }
+    words.truncate(count);
+    Ok(words)
+}

@@ -1,0 +1,154 @@
+//! One job's output for one shard. It holds no ids: its rows line up with the shard's keys.
+
+use crate::columns::Bitmap;
+
+use crate::graph::shard::MAX_SHARD_VERTICES;
+use crate::graph::wire::{Malformed, Reader, ensure, put_varint};
+use crate::graph::{keys, packed};
+
+/// One job's output for one shard.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Part {
+    /// Which of the shard's vertices have a row.
+    pub rows: Bitmap,
+    /// One value for each row, in index order.
+    pub values: Values,
+}
+
+/// The value column of a [`Part`].
+#[derive(Clone, Debug, PartialEq)]
+pub enum Values {
+    /// The output is a set of vertices.
+    None,
+    /// Distances or core numbers.
+    Counts(Vec<u32>),
+    /// The key of a vertex, which users see as its id.
+    Keys(Vec<i64>),
+    /// Ranks or scores, which users see as `f64`.
+    Reals(Vec<f32>),
+}
+
+impl Part {
+    /// The stored form.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut out = Vec::new();
+        put_varint(&mut out, self.rows.len as u64);
+        let rows = put_set(&mut out, &self.rows);
+        let (tag, values) = match &self.values {
+            Values::None => (0, rows),
+            Values::Counts(counts) => (1, counts.len()),
+            Values::Keys(keys) => (2, keys.len()),
+            Values::Reals(reals) => (3, reals.len()),
+        };
+        assert_eq!(values, rows, "a part has one value for each row");
+        out.push(tag);
+        match &self.values {
+            Values::None => {}
+            Values::Counts(counts) => packed::put(&mut out, counts),
+            Values::Keys(keys) => put_around_mode(&mut out, keys, keys::put),
+            Values::Reals(reals) => put_around_mode(&mut out, bytemuck::cast_slice(reals), packed::put),
+        }
+        out.shrink_to_fit();
+        out
+    }
+
+    /// The inverse of [`encode`](Self::encode).
+    pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
+        let mut reader = Reader(bytes);
+        let len = reader.count(MAX_SHARD_VERTICES as usize)?;
+        let (rows, count) = read_set(&mut reader, len)?;
+        let values = match reader.byte()? {
+            0 => Values::None,
+            1 => Values::Counts(packed::read(&mut reader, count)?),
+            2 => Values::Keys(read_around_mode(&mut reader, count, |reader, _| keys::read(reader))?),
+            3 => Values::Reals(bytemuck::cast_vec(read_around_mode(&mut reader, count, packed::read)?)),
+            _ => return Err(Malformed("a part's values are of no known kind")),
+        };
+        reader.finish().map(|()| Self { rows, values })
+    }
+}
+
+/// Whether a set is stored as the gaps between its members, of about a byte each, rather than as bits.
+fn is_sparse(members: usize, len: usize) -> bool {
+    members < len / 10
+}
+
+/// Appends a set, but not its range, and returns its size.
+fn put_set(out: &mut Vec<u8>, set: &Bitmap) -> usize {
+    let (size, len) = (set.count(), set.len);
+    put_varint(out, size as u64);
+    if is_sparse(size, len) {
+        let mut next = 0;
+        for member in set.iter() {
+            put_varint(out, (member - next) as u64);
+            next = member + 1;
+        }
+    } else if size < len {
+        put_words(out, &set.words);
+    }
+    size
+}
+
+/// Hubs come first, so a k-core or the reach of a search is full words, then mixed ones, then empty ones.
+fn put_words(out: &mut Vec<u8>, words: &[u64]) {
+    let full = words.iter().take_while(|&&word| word == !0).count();
+    let end = words.iter().rposition(|&word| word != 0).map_or(0, |last| last + 1);
+    put_varint(out, full as u64);
+    put_varint(out, (end - full) as u64);
+    out.extend(words[full..end].iter().flat_map(|word| word.to_le_bytes()));
+}
+
+fn read_set(reader: &mut Reader, len: usize) -> Result<(Bitmap, usize), Malformed> {
+    let size = reader.count(len)?;
+    let mut words = vec![0; len.div_ceil(64)];
+    if is_sparse(size, len) {
+        let mut next = 0;
+        for _ in 0..size {
+            let member = next + reader.count(len)?;
+            ensure(member < len, "a row is out of range")?;
+            words[member / 64] |= 1 << (member % 64);
+            next = member + 1;
+        }
+    } else if size < len {
+        let full = reader.count(words.len())?;
+        let mixed = reader.count(words.len() - full)?;
+        words[..full].fill(!0);
+        for (word, bytes) in words[full..].iter_mut().zip(reader.take(mixed * 8)?.as_chunks().0) {
+            *word = u64::from_le_bytes(*bytes);
+        }
+    } else {
+        words.fill(!0);
+    }
+    let set = Bitmap::from_words(words, len);
+    ensure(set.count() == size, "a part's rows are not as many as it says")?;
+    Ok((set, size))
+}
+
+/// Appends the commonest value once (the giant component's name, a score of zero), then the rows that
+/// differ from it and their values.
+fn put_around_mode<T: Copy + Ord>(out: &mut Vec<u8>, values: &[T], put: fn(&mut Vec<u8>, &[T])) {
+    let mut sample: Vec<T> = values.iter().copied().step_by(values.len() / 64 + 1).collect();
+    sample.sort_unstable();
+    let Some(&[mode, ..]) = sample.chunk_by(|a, b| a == b).max_by_key(|run| run.len()) else { return };
+    let differs = Bitmap::matching(values, |value| value != mode);
+    let mut rest = Vec::with_capacity(put_set(out, &differs));
+    differs.iter().for_each(|row| rest.push(values[row]));
+    put(out, &[mode]);
+    put(out, &rest);
+}
+
+fn read_around_mode<T: Copy>(
+    reader: &mut Reader,
+    rows: usize,
+    read: fn(&mut Reader, usize) -> Result<Vec<T>, Malformed>,
+) -> Result<Vec<T>, Malformed> {
+    if rows == 0 {
+        return Ok(Vec::new());
+    }
+    let (differs, count) = read_set(reader, rows)?;
+    let (mode, rest) = (read(reader, 1)?, read(reader, count)?);
+    ensure(mode.len() == 1 && rest.len() == count, "a part's values are not as many as its rows")?;
+    let mut values = vec![mode[0]; rows];
+    differs.iter().zip(rest).for_each(|(row, value)| values[row] = value);
+    Ok(values)
+}

@@ -1,0 +1,120 @@
+//! The blobs that a shard is stored as, and how a property column is read back from them.
+//!
+//! Properties reach the disk in the order in which they arrived, long before the edges have decided the
+//! vertices' indices. A shard's [`Order`] says afterwards where each vertex's row went.
+
+use crate::columns::Column;
+use serde::{Deserialize, Serialize};
+
+use crate::graph::packed;
+use crate::graph::shard::MAX_SHARD_VERTICES;
+use crate::graph::wire::{Malformed, Reader, ensure, put_varint};
+
+/// One blob of a shard. A shard's pieces are numbered from zero, with no gaps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Piece(pub u64);
+
+impl Piece {
+    /// The vertices' keys, for [`decode_keys`](crate::graph::decode_keys).
+    pub const KEYS: Self = Self(0);
+    /// The vertices' string ids, as an encoded [`Column`] in index order. It has no bytes if ids are integers.
+    pub const IDS: Self = Self(1);
+    /// The [`Topology`](crate::graph::Topology).
+    pub const TOPOLOGY: Self = Self(2);
+    /// The [`Order`].
+    pub const ORDER: Self = Self(3);
+    const FIRST_CHUNK: u64 = 4;
+
+    /// One chunk of one of a snapshot's `columns` property columns: an encoded [`Column`].
+    pub fn chunk(chunk: usize, column: usize, columns: usize) -> Self {
+        Self(Self::FIRST_CHUNK + (chunk * columns + column) as u64)
+    }
+
+    /// What [`read_column`] needs of a shard that has `pieces` pieces: the order, then the column's chunks.
+    pub fn of_column(column: usize, columns: usize, pieces: u64) -> impl Iterator<Item = Self> {
+        let chunks = (Self::chunk(0, column, columns).0..pieces).step_by(columns);
+        std::iter::once(Self::ORDER).chain(chunks.map(Self))
+    }
+}
+
+/// Where each of a shard's vertices is in the chunks of its property columns.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Order {
+    /// The first row of each chunk, and then the number of rows.
+    starts: Vec<u32>,
+    /// By index. A vertex that only edges name has a row past the end.
+    rows: Vec<u32>,
+}
+
+impl Order {
+    /// The order of a shard whose chunks have the given `lengths`, and whose vertex `i` is row `rows[i]` of
+    /// them all. A row past the end stands for NULL properties.
+    pub fn new(lengths: &[u32], mut rows: Vec<u32>) -> Self {
+        let mut starts = vec![0u32];
+        lengths.iter().for_each(|&length| starts.push(starts[starts.len() - 1].saturating_add(length)));
+        rows.iter_mut().for_each(|row| *row = starts[lengths.len()].min(*row));
+        Self { starts, rows }
+    }
+
+    /// The chunk and the row in it that hold the properties of vertex `index`, if it has any.
+    pub fn locate(&self, index: usize) -> Option<(usize, u32)> {
+        let row = *self.rows.get(index)?;
+        let after = self.starts.partition_point(|&start| start <= row);
+        (after < self.starts.len()).then(|| (after - 1, row - self.starts[after - 1]))
+    }
+
+    /// For each chunk, the index of the vertex in each of its rows. Then the vertices with no properties.
+    pub fn chunks(&self) -> Vec<Vec<u32>> {
+        let (mut by_row, mut bare) = (vec![0; self.starts[self.starts.len() - 1] as usize], Vec::new());
+        for (index, &row) in (0..).zip(&self.rows) {
+            match by_row.get_mut(row as usize) {
+                Some(slot) => *slot = index,
+                None => bare.push(index),
+            }
+        }
+        let chunks = self.starts.windows(2).map(|ends| by_row[ends[0] as usize..ends[1] as usize].to_vec());
+        chunks.chain([bare]).collect()
+    }
+
+    /// The stored form.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut out = Vec::new();
+        for words in [&self.starts.windows(2).map(|ends| ends[1] - ends[0]).collect(), &self.rows] {
+            put_varint(&mut out, words.len() as u64);
+            packed::put(&mut out, words);
+        }
+        out
+    }
+
+    /// The inverse of [`encode`](Self::encode).
+    pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
+        let mut reader = Reader(bytes);
+        let mut words = || {
+            let count = reader.count(MAX_SHARD_VERTICES as usize)?;
+            packed::read(&mut reader, count)
+        };
+        let order = Self::new(&words()?, words()?);
+        reader.finish().map(|()| order)
+    }
+}
+
+/// A property column in index order, from the bytes of the pieces that [`Piece::of_column`] lists.
+pub fn read_column(pieces: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Result<Column, Malformed> {
+    let mut pieces = pieces.into_iter();
+    let mut next = || pieces.next().ok_or(Malformed("a column lacks a piece"));
+    let order = Order::decode(next()?.as_ref())?;
+    let mut arrived = decode_column(next()?.as_ref())?;
+    for chunk in pieces {
+        let chunk = decode_column(chunk.as_ref())?;
+        ensure(chunk.kind() == arrived.kind(), "a column's chunks differ in kind")?;
+        arrived.append(&chunk);
+    }
+    let length = order.starts[order.starts.len() - 1];
+    ensure(arrived.len() == length as usize, "a column is not as long as its order says")?;
+    Ok(arrived.take(order.rows.iter().map(|&row| (row < length).then_some(row))))
+}
+
+/// One chunk of a column, or a shard's [string ids](Piece::IDS).
+pub fn decode_column(bytes: &[u8]) -> Result<Column, Malformed> {
+    Column::decode(bytes).map_err(|_| Malformed("a column is corrupt"))
+}

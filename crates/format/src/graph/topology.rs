@@ -1,0 +1,119 @@
+//! A shard's edges: one block for each shard of the snapshot.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use crate::graph::block::{Way, link_count, visit_block};
+use crate::graph::shard::{MAX_SHARD_VERTICES, ShardId};
+use crate::graph::wire::{Malformed, Reader, ensure, put_varint};
+
+/// Every edge that touches one shard, in or out, still packed.
+///
+/// The block between two shards is stored byte for byte in both, so their owners agree on every cut edge
+/// without talking to each other.
+#[derive(Clone, Debug)]
+pub struct Topology {
+    shard: ShardId,
+    vertices: u32,
+    bytes: Bytes,
+    /// Where each shard's block starts in `bytes`, and where the last one ends.
+    offsets: Vec<usize>,
+}
+
+impl Topology {
+    /// The stored form of a shard with the given [packed blocks](crate::graph::pack_block), one for each shard.
+    pub fn encode(shard: ShardId, vertices: u32, blocks: &[impl AsRef<[u8]>]) -> Vec<u8> {
+        let lengths: Vec<_> = blocks.iter().map(|block| block.as_ref().len()).collect();
+        let (mut bytes, places) = Self::blank(shard, vertices, &lengths);
+        places
+            .into_iter()
+            .zip(blocks)
+            .for_each(|(place, block)| bytes[place].copy_from_slice(block.as_ref()));
+        bytes
+    }
+
+    /// The stored form of a shard whose blocks have these `lengths`, and where each must be written in it.
+    pub fn blank(shard: ShardId, vertices: u32, lengths: &[usize]) -> (Vec<u8>, Vec<Range<usize>>) {
+        let mut header = Vec::new();
+        for &number in [shard.index(), vertices as usize, lengths.len()].iter().chain(lengths) {
+            put_varint(&mut header, number as u64);
+        }
+        let mut end = header.len();
+        let place = |length| {
+            end += length;
+            end - length..end
+        };
+        let places = lengths.iter().map(place).collect();
+        let mut bytes = vec![0; end];
+        bytes[..header.len()].copy_from_slice(&header);
+        (bytes, places)
+    }
+
+    /// Checks a stored shard, and keeps its bytes.
+    pub fn decode(bytes: Bytes) -> Result<Self, Malformed> {
+        let mut reader = Reader(&bytes);
+        let shard = ShardId(reader.count(u32::MAX as usize)? as u32);
+        let vertices = reader.count(MAX_SHARD_VERTICES as usize)? as u32;
+        let shards = reader.count(bytes.len())?;
+        ensure(shard.index() < shards, "a shard's number is out of range")?;
+        let lengths = (0..shards).map(|_| reader.count(bytes.len())).collect::<Result<Vec<_>, _>>()?;
+        let mut offsets = vec![bytes.len() - reader.0.len()];
+        for (other, length) in lengths.into_iter().enumerate() {
+            let bound = |side: usize| if side == shard.index() { vertices } else { MAX_SHARD_VERTICES };
+            check(reader.take(length)?, bound(other.min(shard.index())), bound(other.max(shard.index())))?;
+            offsets.push(offsets[other] + length);
+        }
+        reader.finish()?;
+        Ok(Self { shard, vertices, bytes, offsets })
+    }
+
+    /// Which shard this is.
+    pub fn shard(&self) -> ShardId {
+        self.shard
+    }
+
+    /// How many shards the snapshot has.
+    pub fn shards(&self) -> u32 {
+        self.offsets.len() as u32 - 1
+    }
+
+    /// How many vertices this shard has.
+    pub fn vertices(&self) -> u32 {
+        self.vertices
+    }
+
+    /// The stored form.
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// How many times [`links`](Self::links) will call its visitor.
+    pub fn link_count(&self, other: ShardId) -> usize {
+        link_count(self.block(other))
+    }
+
+    /// Calls `visit(index here, index in other, way)` for each linked pair between the two shards.
+    ///
+    /// Both shards see the same order: by the index in the shard with the smaller number, then by the other
+    /// index. In a shard's own block a pair is visited once, with the smaller index first.
+    #[inline]
+    pub fn links(&self, other: ShardId, mut visit: impl FnMut(u32, u32, Way)) {
+        let outcome = if self.shard <= other {
+            visit_block(self.block(other), visit)
+        } else {
+            visit_block(self.block(other), |row, column, way| visit(column, row, way.reversed()))
+        };
+        outcome.expect("every block was checked when the shard was decoded");
+    }
+
+    fn block(&self, other: ShardId) -> &[u8] {
+        &self.bytes[self.offsets[other.index()]..self.offsets[other.index() + 1]]
+    }
+}
+
+fn check(block: &[u8], rows: u32, columns: u32) -> Result<(), Malformed> {
+    let mut in_range = true;
+    visit_block(block, |row, column, _| in_range &= (row < rows) & (column < columns))?;
+    ensure(in_range, "a link names a vertex that its shard does not have")
+}

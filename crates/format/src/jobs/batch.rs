@@ -1,0 +1,135 @@
+//! Batch files: JSON Lines, one job a line.
+//!
+//! A file whose jobs cannot be told apart (broken JSON, or a missing, unsafe or repeated name) is refused
+//! whole. Anything else that is wrong with a line fails that job alone.
+
+use std::collections::BTreeMap;
+
+use serde::Deserialize;
+use serde_json::Value;
+
+use crate::jobs::Job;
+
+/// One job of a batch file.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Line {
+    /// Counted from 1, blank lines included.
+    pub number: usize,
+    /// The job's name, which is known even if the job is bad.
+    pub name: String,
+    /// The job, or what is wrong with it.
+    pub job: Result<Job, String>,
+}
+
+/// Why a whole batch was refused.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{file}, line {line}: {reason}")]
+pub struct BatchError {
+    /// The batch file, as its user named it.
+    pub file: String,
+    /// Counted from 1.
+    pub line: usize,
+    /// What is wrong there.
+    pub reason: String,
+}
+
+/// Reads the `text` of a batch; `file` is only for messages. Blank lines are skipped.
+pub fn parse_batch(file: &str, text: &str) -> Result<Vec<Line>, BatchError> {
+    let mut first_use = BTreeMap::new();
+    let mut lines = Vec::new();
+    for (number, text) in (1..).zip(text.trim_start_matches('\u{feff}').lines()) {
+        if text.trim().is_empty() {
+            continue;
+        }
+        let refuse = |reason| BatchError { file: file.to_owned(), line: number, reason };
+        let line = parse_line(number, text).map_err(refuse)?;
+        if let Some(first) = first_use.insert(line.name.clone(), number) {
+            return Err(refuse(format!("the name {:?} is already used on line {first}", line.name)));
+        }
+        lines.push(line);
+    }
+    Ok(lines)
+}
+
+/// The text of a batch file that holds `jobs`.
+pub fn format_batch(jobs: &[Job]) -> String {
+    jobs.iter().map(|job| serde_json::to_string(job).expect("a job is JSON") + "\n").collect()
+}
+
+/// Checks that `name` is safe as the name of one folder.
+pub fn check_name(name: &str) -> Result<(), String> {
+    const LONGEST: usize = 200;
+    if name.is_empty() || name.len() > LONGEST {
+        Err(format!("a name must have 1 to {LONGEST} bytes, not {}", name.len()))
+    } else if name.starts_with('.') || name.contains(|c: char| matches!(c, '/' | '\\') || c.is_control()) {
+        Err(format!(
+            "the name {name:?} cannot name a folder: leave out slashes, control characters and a leading dot"
+        ))
+    } else {
+        Ok(())
+    }
+}
+
+fn parse_line(number: usize, text: &str) -> Result<Line, String> {
+    let value: Value = serde_json::from_str(text).map_err(|error| {
+        format!("not valid JSON: {}", error.to_string().replace("line 1 column", "column"))
+    })?;
+    let Some(Value::String(name)) = value.get("name") else {
+        return Err("a job must be a JSON object with a \"name\" string".to_owned());
+    };
+    check_name(name)?;
+    Ok(Line { number, name: name.clone(), job: parse_job(&value) })
+}
+
+/// Reads one line's value as a job.
+pub fn parse_job(value: &Value) -> Result<Job, String> {
+    // Serde says what is wrong with a value, but not which field held it.
+    for field in ["user", "algorithm", "where"] {
+        if !(value[field].is_string() || value[field].is_null()) {
+            return Err(format!("`{field}` must be a string"));
+        }
+    }
+    if !(value["sources"].is_array() || value["sources"].is_null()) {
+        return Err("`sources` must be a list of ids, such as [42]".to_owned());
+    }
+    let mut sources = value["sources"].as_array().into_iter().flatten();
+    if let Some(source) = sources.find(|source| !source.is_i64() && !source.is_string()) {
+        return Err(format!("the source {source} is neither an int64 nor a string"));
+    }
+    Job::deserialize(value).map_err(|error| error.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const GOOD: &str = r#"{"name":"a","algorithm":"bfs","sources":[-1,"x"],"max_depth":3}"#;
+
+    #[test]
+    fn a_batch_survives_printing() {
+        let job = parse_batch("f", GOOD).unwrap().remove(0).job.unwrap();
+        assert_eq!(format_batch(&[job]).trim(), GOOD);
+    }
+
+    #[test]
+    fn a_batch_whose_jobs_cannot_be_told_apart_is_refused_at_its_line() {
+        let deep = "[".repeat(100_000);
+        for bad in [GOOD, "{\"name\":", "[1]", "{}", &deep, r#"{"name":"../x"}"#, r#"{"name":"/x"}"#] {
+            let error = parse_batch("night.jsonl", &format!("{GOOD}\n\n{bad}\n")).unwrap_err();
+            assert!(error.to_string().starts_with("night.jsonl, line 3: "), "{error}");
+        }
+    }
+
+    #[test]
+    fn a_bad_job_fails_alone() {
+        for (fields, clue) in [
+            (r#""where":"x""#, "algorithm"),
+            (r#""algorithm":"cc","where":7"#, "`where`"),
+            (r#""algorithm":"bfs","sources":[9223372036854775808]"#, "9223372036854775808"),
+        ] {
+            let lines = parse_batch("f", &format!("{{\"name\":\"b\",{fields}}}\n{GOOD}")).unwrap();
+            assert!(lines[0].job.as_ref().unwrap_err().contains(clue), "{lines:?}");
+            assert!(lines[1].job.is_ok());
+        }
+    }
+}

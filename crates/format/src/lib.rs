@@ -1,0 +1,8 @@
+//! The bytes that Phantom stores and accepts. Nothing here does I/O or knows of nodes.
+//!
+//! [`columns`] holds typed values, [`graph`] the stored form of a shard and of a job's output, and [`jobs`] a
+//! job as its user wrote it.
+
+pub mod columns;
+pub mod graph;
+pub mod jobs;

@@ -1,0 +1,131 @@
+//! What is stored comes back unchanged, and no bytes make a decoder panic.
+
+use std::collections::BTreeSet;
+
+use phantom_format::columns::Bitmap;
+use phantom_format::graph::*;
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+fn key() -> impl Strategy<Value = i64> {
+    prop_oneof![8 => -40i64..40, 1 => any::<i64>(), 1 => Just(i64::MIN), 1 => Just(i64::MAX)]
+}
+
+fn index() -> impl Strategy<Value = u32> {
+    prop_oneof![0u32..8, 0u32..5000, 0..MAX_SHARD_VERTICES]
+}
+
+fn part() -> impl Strategy<Value = Part> {
+    let density = prop_oneof![Just(0.0), Just(0.03), Just(0.5), Just(0.995), Just(1.0)];
+    let row = |density| (prop::bool::weighted(density), key());
+    (density.prop_flat_map(move |density| vec(row(density), 0..700)), 0..4).prop_map(|(rows, kind)| {
+        let word = |rows: &[(bool, i64)]| rows.iter().rfold(0, |word, row| word << 1 | u64::from(row.0));
+        let values = rows.iter().filter(|row| row.0).map(|row| row.1);
+        Part {
+            rows: Bitmap { words: rows.chunks(64).map(word).collect(), len: rows.len() },
+            values: match kind {
+                0 => Values::None,
+                1 => Values::Counts(values.map(|value| value as u32).collect()),
+                2 => Values::Keys(values.collect()),
+                _ => Values::Reals(values.map(|value| value.max(0) as f32 / 7.0).collect()),
+            },
+        }
+    })
+}
+
+fn damaged(mut bytes: Vec<u8>, damage: &[(usize, u8)]) -> Vec<u8> {
+    let length = bytes.len();
+    damage.iter().for_each(|&(at, byte)| bytes[at % length] = byte);
+    bytes
+}
+
+proptest! {
+    #[test]
+    fn every_edge_is_seen_once_from_each_end(edges in vec((key(), key()), 0..600), count in 1u32..7) {
+        let shards = build_shards(&[], &edges, count);
+        let (mut leaving, mut entering) = (Vec::new(), Vec::new());
+        for (keys, topology) in &shards {
+            for other in (0..count).map(ShardId) {
+                let mut seen = 0;
+                topology.links(other, |here, there, way| {
+                    let (here, there) = (keys[here as usize], shards[other.index()].0[there as usize]);
+                    let views = [(here, there, way), (there, here, way.reversed())];
+                    for (here, there, way) in &views[..1 + usize::from(other == topology.shard())] {
+                        leaving.extend(way.has_out().then_some((*here, *there)));
+                        entering.extend(way.has_in().then_some((*there, *here)));
+                    }
+                    seen += 1;
+                });
+                prop_assert_eq!(seen, topology.link_count(other));
+            }
+        }
+        leaving.sort();
+        entering.sort();
+        let simple: BTreeSet<_> = edges.into_iter().filter(|(source, target)| source != target).collect();
+        prop_assert_eq!(&leaving, &Vec::from_iter(simple));
+        prop_assert_eq!(leaving, entering);
+    }
+
+    #[test]
+    fn a_block_keeps_indices_of_any_width(pairs in vec((index(), index(), any::<bool>()), 0..300)) {
+        let way = |out| if out { Way::Out } else { Way::In };
+        let mut links: Vec<_> = pairs.iter().map(|&(row, column, out)| Link::new(row, column, way(out))).collect();
+        links.sort();
+        prop_assert_eq!(Link::collapse(&mut links), BTreeSet::from_iter(pairs).len() as u64);
+        let mut unpacked = Vec::new();
+        visit_block(&pack_block(&links), |row, column, way| unpacked.push(Link::new(row, column, way)))?;
+        prop_assert_eq!(unpacked, links);
+    }
+
+    #[test]
+    fn keys_come_back_unchanged(keys in vec(key(), 0..100)) {
+        prop_assert_eq!(decode_keys(&encode_keys(&keys))?, keys);
+    }
+
+    #[test]
+    fn a_part_comes_back_unchanged(part in part()) {
+        prop_assert_eq!(Part::decode(&part.encode())?, part);
+    }
+
+    #[test]
+    fn a_cut_part_is_refused(part in part(), cut in any::<usize>()) {
+        let bytes = part.encode();
+        prop_assert!(Part::decode(&bytes[..cut % bytes.len()]).is_err());
+    }
+
+    #[test]
+    fn a_damaged_part_is_refused_or_consistent(part in part(), damage in vec((0usize..40, any::<u8>()), 1..4)) {
+        if let Ok(part) = Part::decode(&damaged(part.encode(), &damage)) {
+            part.encode();
+        }
+    }
+
+    #[test]
+    fn a_damaged_shard_is_refused_or_in_range(
+        edges in vec((key(), key()), 0..200),
+        damage in vec(any::<(usize, u8)>(), 1..4),
+    ) {
+        let (keys, topology) = build_shards(&[], &edges, 3).swap_remove(1);
+        let _ = decode_keys(&damaged(encode_keys(&keys), &damage));
+        if let Ok(topology) = Topology::decode(damaged(topology.bytes().to_vec(), &damage).into()) {
+            for other in (0..topology.shards()).map(ShardId) {
+                topology.links(other, |here, _, _| assert!(here < topology.vertices()));
+            }
+        }
+    }
+}
+
+#[test]
+fn hubs_are_numbered_first_and_ties_go_to_the_smaller_key() {
+    let shards = build_shards(&[-9], &[(5, 7), (3, 7), (7, 4), (4, 1), (8, 8)], 1);
+    assert_eq!(shards[0].0, [7, 4, 1, 3, 5, -9, 8]);
+}
+
+#[test]
+fn ids_with_a_common_stride_spread_over_all_shards() {
+    for stride in [1, 64, 1000, 1 << 20, 1 << 32, 1 << 47] {
+        let mut sizes = [0; 64];
+        (0..64_000).for_each(|i| sizes[shard_of(i * stride, 64).index()] += 1);
+        assert!(sizes.iter().all(|size| (850..1150).contains(size)), "stride {stride}: {sizes:?}");
+    }
+}

@@ -1,0 +1,65 @@
+//! Times a load alone: all nodes in one process over loopback TCP, with a sink that only counts.
+//!
+//! `cargo run --release -p phantom-load --example shuffle -- MODEL|EDGE_FOLDER EDGES NODES THREADS SHARDS`
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
+
+use bytes::Bytes;
+use phantom_format::graph::{Piece, ShardId};
+use phantom_ingest::{Load, Sink, Source, load};
+use phantom_io::generate::Spec;
+use phantom_io::tables::Input;
+use phantom_runtime::Workers;
+use phantom_storage::{MemoryDisk, Scratch};
+
+static TOPOLOGY_BYTES: AtomicU64 = AtomicU64::new(0);
+
+struct Count;
+
+impl Sink for Count {
+    async fn store(&self, _: ShardId, piece: Piece, bytes: Bytes) -> Result<(), String> {
+        TOPOLOGY_BYTES.fetch_add(if piece == Piece::TOPOLOGY { bytes.len() as u64 } else { 0 }, Relaxed);
+        Ok(())
+    }
+
+    fn progress(&self, _: f64) {}
+}
+
+#[tokio::main]
+async fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let arguments: Vec<_> = std::env::args().skip(1).collect();
+    let numbers = arguments.iter().skip(1).map(|text| text.parse::<f64>().map(|number| number as usize));
+    let [edges, nodes, threads, shards] = numbers.collect::<Result<Vec<_>, _>>()?[..] else {
+        return Err("usage: shuffle MODEL|EDGE_FOLDER EDGES NODES THREADS SHARDS".into());
+    };
+    let source = match arguments[0].parse() {
+        Ok(model) => Source::Generated(Spec::new(model, edges as u64).plan()?),
+        Err(_) => Source::Files(Input { edges: arguments[0].clone(), ..Input::default() }.plan()?),
+    };
+
+    let exchanges = phantom_transport::loopback(nodes).await;
+    let start = Instant::now();
+    let loads = exchanges.iter().cloned().map(|exchange| {
+        let owners = (0..shards).map(|shard| (shard % nodes) as u32).collect();
+        let (workers, scratch) = (Workers::new(threads), Scratch::new(Arc::new(MemoryDisk::default())));
+        load(Load { source: source.clone(), owners, exchange, workers, memory: None, scratch }, Count)
+    });
+    let summary = futures::future::try_join_all(loads).await?.remove(0);
+    let seconds = start.elapsed().as_secs_f64();
+
+    let status = std::fs::read_to_string("/proc/self/status")?;
+    let peak = status.split("VmHWM:").nth(1).and_then(|rest| rest.split_whitespace().next()?.parse().ok());
+    let sent = exchanges.iter().map(|exchange| exchange.stats().bytes_sent).sum();
+    let each = |bytes: u64| bytes as f64 / summary.edges as f64;
+    println!(
+        "{} vertices, {} edges in {seconds:.2} s; bytes an edge: {:.2} peak memory, {:.2} sent, {:.2} packed",
+        summary.vertices,
+        summary.edges,
+        each(peak.unwrap_or(0u64) << 10),
+        each(sent),
+        each(TOPOLOGY_BYTES.load(Relaxed) / 2),
+    );
+    Ok(())
+}

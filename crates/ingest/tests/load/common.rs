@@ -1,0 +1,145 @@
+//! Runs a load on a cluster inside the test's process.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use phantom_format::columns::Column;
+use phantom_format::graph::{Piece, ShardId, build_shards, decode_keys, link_shards, read_column};
+use phantom_ingest::{Error, Load, Sink, Source, Summary, load};
+use phantom_io::tables::Input;
+use phantom_runtime::Workers;
+use phantom_storage::{Folder, Scratch};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Cluster {
+    pub nodes: usize,
+    pub shards: u32,
+    pub threads: usize,
+    pub memory: Option<u64>,
+    /// A node whose sink refuses this piece.
+    pub full_disk: Option<(usize, Piece)>,
+}
+
+pub const SMALL: Cluster = Cluster { nodes: 3, shards: 8, threads: 2, memory: None, full_disk: None };
+
+type Pieces = BTreeMap<(ShardId, Piece), Bytes>;
+
+struct Collect {
+    pieces: Arc<Mutex<Pieces>>,
+    refuses: Option<Piece>,
+}
+
+impl Sink for Collect {
+    async fn store(&self, shard: ShardId, piece: Piece, bytes: Bytes) -> Result<(), String> {
+        assert!(self.pieces.lock().insert((shard, piece), bytes).is_none());
+        if self.refuses == Some(piece) { Err("the disk is full".into()) } else { Ok(()) }
+    }
+
+    fn progress(&self, fraction: f64) {
+        assert!((0.0..=1.0).contains(&fraction));
+    }
+}
+
+#[derive(Debug)]
+pub struct Snapshot {
+    pub summary: Summary,
+    pub pieces: Pieces,
+    columns: usize,
+}
+
+impl Cluster {
+    /// Also checks that all nodes report the same.
+    pub async fn load(self, source: &Source) -> Result<Snapshot, Error> {
+        let (folder, pieces) = (tempfile::tempdir().unwrap(), Arc::default());
+        let scratch = Scratch::new(Arc::new(Folder::open(folder.path()).unwrap()));
+        let nodes = phantom_transport::loopback(self.nodes).await.into_iter().map(|exchange| {
+            let refuses = self.full_disk.filter(|&(rank, _)| rank == exchange.rank()).map(|(_, piece)| piece);
+            let part = Load {
+                source: (*Arc::new(source.clone()).share(exchange.rank(), self.nodes)).clone(),
+                owners: (0..self.shards).map(|shard| shard % self.nodes as u32).collect(),
+                exchange,
+                workers: if self.threads == 0 { Workers::inline() } else { Workers::new(self.threads) },
+                memory: self.memory,
+                scratch: scratch.clone(),
+            };
+            load(part, Collect { pieces: Arc::clone(&pieces), refuses })
+        });
+        let mut outcomes = futures::future::join_all(nodes).await;
+        outcomes.dedup();
+        assert_eq!(outcomes.len(), 1, "{outcomes:?}");
+        let pieces = std::mem::take(&mut *pieces.lock());
+        outcomes.remove(0).map(|summary| Snapshot { summary, pieces, columns: source.fields().len() })
+    }
+}
+
+impl Snapshot {
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> {
+        (0..self.summary.shards.len() as u32).map(ShardId)
+    }
+
+    pub fn keys(&self, shard: ShardId) -> Vec<i64> {
+        decode_keys(&self.pieces[&(shard, Piece::KEYS)]).unwrap()
+    }
+
+    pub fn column(&self, shard: ShardId, column: usize) -> Column {
+        let pieces = Piece::of_column(column, self.columns, self.summary.shards[shard.index()].pieces);
+        read_column(pieces.map(|piece| &self.pieces[&(shard, piece)])).unwrap()
+    }
+
+    /// By shard.
+    pub fn placement(&self) -> Vec<Vec<i64>> {
+        self.shards().map(|shard| self.keys(shard)).collect()
+    }
+
+    /// Whether every vertex is in the shard that its key hashes to, in order of degree.
+    pub fn is_at_home(&self, vertices: &[i64], edges: &[(i64, i64)]) -> bool {
+        let at_home = build_shards(vertices, edges, self.summary.shards.len() as u32);
+        at_home.into_iter().map(|(keys, _)| keys).eq(self.placement())
+    }
+
+    /// Compares, byte for byte, with the shards that one machine builds for the same placement.
+    pub fn assert_is(&self, vertices: &[i64], edges: &[(i64, i64)]) {
+        let ends = edges.iter().flat_map(|&(source, target)| [source, target]);
+        let (all, mut placed) =
+            (BTreeSet::from_iter(ends.chain(vertices.iter().copied())), self.placement().concat());
+        placed.sort_unstable();
+        assert!(all.into_iter().eq(placed), "each vertex is in one shard");
+        for (shard, (keys, topology)) in self.shards().zip(link_shards(self.placement(), edges)) {
+            assert!(self.pieces[&(shard, Piece::TOPOLOGY)] == topology.bytes(), "shard {shard} differs");
+            let summary = self.summary.shards[shard.index()];
+            assert_eq!(
+                summary.links,
+                self.shards().map(|other| topology.link_count(other) as u64).sum::<u64>()
+            );
+            let sizes = (0..summary.pieces).map(|piece| self.pieces[&(shard, Piece(piece))].len() as u64);
+            assert_eq!((summary.vertices as usize, summary.bytes), (keys.len(), sizes.sum()));
+        }
+        let mut distinct: Vec<_> = edges.iter().filter(|(source, target)| source != target).collect();
+        let proper = distinct.len();
+        distinct.sort_unstable();
+        distinct.dedup();
+        let Summary { edges: kept, repeated_edges, self_loops, .. } = self.summary;
+        let expected = [distinct.len(), proper - distinct.len(), edges.len() - proper];
+        assert_eq!([kept, repeated_edges, self_loops], expected.map(|count| count as u64));
+    }
+}
+
+/// Writes CSV tables, each in several files, and plans their load. `vertices` is a header and rows.
+pub fn csv(folder: &Path, edges: &[String], vertices: Option<(&str, &[String])>) -> Source {
+    let table = |name: &str, header: &str, rows: &[String]| {
+        let path = folder.join(name);
+        std::fs::create_dir(&path).unwrap();
+        for file in 0..5 {
+            let rows = rows[file * rows.len() / 5..(file + 1) * rows.len() / 5].join("\n");
+            std::fs::write(path.join(format!("{file}.csv")), format!("{header}\n{rows}\n")).unwrap();
+        }
+        path.display().to_string()
+    };
+    let vertices = vertices.map(|(header, rows)| table("vertices", header, rows));
+    Source::Files(
+        Input { edges: table("edges", "src,dst", edges), vertices, ..Input::default() }.plan().unwrap(),
+    )
+}

@@ -1,0 +1,136 @@
+//! Vertices that are linked to each other end up together, if the graph has any such groups.
+
+use std::collections::{BTreeSet, HashMap};
+
+use phantom_format::columns::Value;
+use phantom_format::graph::{Piece, decode_column};
+use tempfile::tempdir;
+
+use crate::common::{Cluster, SMALL, Snapshot, csv};
+use crate::{edge_files, lines};
+
+const VERTICES: u64 = 40_000;
+
+fn random(number: u64) -> u64 {
+    let mixed = (number ^ number >> 31).wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    (mixed ^ mixed >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9) >> 8
+}
+
+/// Each vertex has 15 edges to others that `pick` draws. Ids say nothing of the vertices' numbers.
+fn graph(pick: impl Fn(u64, u64) -> u64) -> Vec<(i64, i64)> {
+    let edge = |row| (row % VERTICES, pick(row % VERTICES, random(row)));
+    (0..15 * VERTICES).map(edge).map(|(from, to)| (random(!from) as i64, random(!to) as i64)).collect()
+}
+
+/// Half of the edges stay in a town of 50, and three in ten more in its region of 400.
+fn towns() -> Vec<(i64, i64)> {
+    graph(|vertex, luck| {
+        let size = [50, 50, 50, 50, 50, 400, 400, 400, VERTICES, VERTICES][(luck % 10) as usize];
+        vertex / size * size + luck / 10 % size
+    })
+}
+
+/// The share of edges within a node, and the share whose ends are also near each other in one shard.
+fn locality(snapshot: &Snapshot, nodes: usize, edges: &[(i64, i64)]) -> (f64, f64) {
+    let mut places = HashMap::new();
+    for (shard, keys) in snapshot.placement().into_iter().enumerate() {
+        places.extend(keys.into_iter().zip(0usize..).map(|(key, index)| (key, (shard, index))));
+    }
+    let share = |test: &dyn Fn((usize, usize), (usize, usize)) -> bool| {
+        edges.iter().filter(|(from, to)| test(places[from], places[to])).count() as f64 / edges.len() as f64
+    };
+    (share(&|a, b| a.0 % nodes == b.0 % nodes), share(&|a, b| a.0 == b.0 && a.1.abs_diff(b.1) < 1500))
+}
+
+#[tokio::test]
+async fn regions_of_towns_are_found_and_packed_into_even_shards() {
+    let edges = towns();
+    let (_folder, source) = edge_files(&edges);
+    let snapshot = Cluster { nodes: 4, shards: 8, ..SMALL }.load(&source).await.unwrap();
+    snapshot.assert_is(&[], &edges);
+    // Towns alone would give 0.65 and 0.57, and a hash 0.25 and 0.06.
+    let (on_a_node, side_by_side) = locality(&snapshot, 4, &edges);
+    assert!(on_a_node > 0.78 && side_by_side > 0.7, "{on_a_node}, {side_by_side}");
+    assert!(snapshot.summary.shards.iter().all(|shard| shard.vertices.abs_diff(5000) < 100));
+}
+
+#[tokio::test]
+async fn a_mesh_is_cut_into_patches() {
+    let steps = [1, 199, 200, 201];
+    let edges = graph(|vertex, luck| (vertex + steps[luck as usize % 4]) % VERTICES);
+    let (_folder, source) = edge_files(&edges);
+    let snapshot = Cluster { nodes: 4, shards: 8, ..SMALL }.load(&source).await.unwrap();
+    snapshot.assert_is(&[], &edges);
+    let (on_a_node, _) = locality(&snapshot, 4, &edges);
+    assert!(on_a_node > 0.85, "{on_a_node}");
+}
+
+#[tokio::test]
+async fn the_placement_depends_neither_on_threads_nor_on_the_order_of_the_input() {
+    let (mut edges, mut placements) = (towns(), Vec::new());
+    for threads in [0, 4] {
+        let (_folder, source) = edge_files(&edges);
+        placements.push(Cluster { threads, ..SMALL }.load(&source).await.unwrap().placement());
+        edges.reverse();
+    }
+    assert!(placements[0] == placements[1]);
+}
+
+#[tokio::test]
+async fn any_cluster_can_move_vertices() {
+    let edges = towns();
+    let (_folder, source) = edge_files(&edges);
+    for (nodes, shards, threads) in [(1, 1, 1), (1, 5, 4), (7, 3, 1), (40, 160, 1)] {
+        let snapshot = Cluster { nodes, shards, threads, ..SMALL }.load(&source).await.unwrap();
+        snapshot.assert_is(&[], &edges);
+        assert!(snapshot.summary.by_community && !snapshot.is_at_home(&[], &edges));
+    }
+}
+
+#[tokio::test]
+async fn vertices_stay_at_home_without_communities_or_without_room_to_look() {
+    for (edges, memory) in [(graph(|_, luck| luck % VERTICES), None), (towns(), Some(4 << 20))] {
+        let (_folder, source) = edge_files(&edges);
+        let snapshot = Cluster { memory, ..SMALL }.load(&source).await.unwrap();
+        snapshot.assert_is(&[], &edges);
+        assert!(!snapshot.summary.by_community && snapshot.is_at_home(&[], &edges));
+    }
+}
+
+#[tokio::test]
+async fn string_ids_and_properties_move_with_their_vertices() {
+    let (folder, edges) = (tempdir().unwrap(), towns());
+    // Some vertices have no row, and some rows no edge. They are too wide for one window.
+    let described = Vec::from_iter((5000..VERTICES + 5000).map(|vertex| random(!vertex) as i64));
+    let name = |key: &i64| format!("v{key:020}");
+    let rows = Vec::from_iter(described.iter().map(|key| format!("{},{}", name(key), name(key).repeat(20))));
+    let edge_rows = Vec::from_iter(edges.iter().map(|(from, to)| format!("{},{}", name(from), name(to))));
+    let source = csv(folder.path(), &edge_rows, Some(("id,again", &rows)));
+    let snapshot = Cluster { memory: Some(48 << 20), ..SMALL }.load(&source).await.unwrap();
+
+    let all = edges.iter().flat_map(|&(from, to)| [from, to]).chain(described.iter().copied());
+    let sorted = Vec::from_iter(all.collect::<BTreeSet<_>>());
+    let rank = |key: &i64| sorted.binary_search(key).unwrap() as i64;
+    let described = BTreeSet::from_iter(described.iter().map(rank));
+    let edges = Vec::from_iter(edges.iter().map(|(from, to)| (rank(from), rank(to))));
+    snapshot.assert_is(&Vec::from_iter(described.iter().copied()), &edges);
+    assert!(locality(&snapshot, SMALL.nodes, &edges).0 > 0.7);
+    for shard in snapshot.shards() {
+        let (ids, again) =
+            (decode_column(&snapshot.pieces[&(shard, Piece::IDS)]).unwrap(), snapshot.column(shard, 0));
+        for (index, key) in snapshot.keys(shard).into_iter().enumerate() {
+            let id = name(&sorted[key as usize]);
+            let row = id.repeat(20);
+            let row = if described.contains(&key) { Value::String(row.as_bytes()) } else { Value::Null };
+            assert!((ids.get(index), again.get(index)) == (Value::String(id.as_bytes()), row), "vertex {id}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_repeated_vertex_id_is_found_after_a_move() {
+    let (folder, edges) = (tempdir().unwrap(), towns());
+    let rows = vec![format!("{},1", edges[0].0); 2];
+    let error = SMALL.load(&csv(folder.path(), &lines(&edges), Some(("id,x", &rows)))).await.unwrap_err();
+    assert!(error.to_string().contains(&format!("id {} is repeated", edges[0].0)), "{error}");
+}

@@ -1,0 +1,79 @@
+//! Exact comparison of single values, whatever their kinds.
+
+use std::cmp::Ordering;
+
+use phantom_format::columns::{Column, Kind, Value, time};
+
+use crate::filter::tree::Literal;
+
+/// A value that is not NULL. Booleans are 0 and 1, and dates and timestamps are microseconds.
+#[derive(Clone, Copy, Debug)]
+pub enum Scalar<'a> {
+    Int(i128),
+    Float(f64),
+    String(&'a [u8]),
+}
+
+impl<'a> Scalar<'a> {
+    pub fn of_row(column: &'a Column, row: usize) -> Option<Self> {
+        match column.get(row) {
+            Value::Null => None,
+            Value::Int(value) => Some(Self::Int(i128::from(value) * unit(column.kind()))),
+            Value::Float(value) => Some(Self::Float(value)),
+            Value::String(value) => Some(Self::String(value)),
+        }
+    }
+
+    /// `literal`, as it is understood beside a value of the `other` kind.
+    pub fn of_literal(literal: &'a Literal, other: Option<Kind>) -> Option<Self> {
+        Some(match literal {
+            Literal::Null => return None,
+            Literal::Bool(value) => Self::Int((*value).into()),
+            Literal::Int(value) => Self::Int(*value),
+            Literal::Float(value) => Self::Float(*value),
+            Literal::Time(micros) => Self::Int((*micros).into()),
+            Literal::Text(text) if matches!(other, Some(Kind::Date | Kind::Timestamp)) => {
+                Self::Int(time::parse_timestamp(text)?.into())
+            }
+            Literal::Text(text) => Self::String(text.as_bytes()),
+        })
+    }
+
+    /// A total order. Strings come after numbers, though a checked filter never compares the two.
+    pub fn order(self, other: Self) -> Ordering {
+        match (self, other) {
+            (Self::Int(a), Self::Int(b)) => a.cmp(&b),
+            (Self::Float(a), Self::Float(b)) => a.partial_cmp(&b).unwrap_or(a.is_nan().cmp(&b.is_nan())),
+            (Self::String(a), Self::String(b)) => a.cmp(b),
+            // Rounding keeps order, so only a tie needs a second look, and then the float is a whole number.
+            (Self::Int(a), Self::Float(b)) => Self::Float(a as f64).order(other).then(a.cmp(&(b as i128))),
+            (Self::Int(_) | Self::Float(_), Self::String(_)) => Ordering::Less,
+            _ => other.order(self).reverse(),
+        }
+    }
+
+    /// A value of an integer-backed column with no other between it and `self`, and how it compares with
+    /// `self`. Any other value compares with `self` as it does with this one.
+    pub fn nearest_int(self, kind: Kind) -> (i64, Ordering) {
+        let nearest = match self {
+            Self::Int(value) => (value / unit(kind)).clamp(i64::MIN.into(), i64::MAX.into()) as i64,
+            Self::Float(value) => value as i64,
+            Self::String(_) => i64::MAX,
+        };
+        (nearest, Self::Int(i128::from(nearest) * unit(kind)).order(self))
+    }
+
+    /// As [`nearest_int`](Self::nearest_int), for a column of floats.
+    pub fn nearest_float(self) -> (f64, Ordering) {
+        let nearest = match self {
+            Self::Int(value) => value as f64,
+            Self::Float(value) => value,
+            Self::String(_) => f64::INFINITY,
+        };
+        (nearest, Self::Float(nearest).order(self))
+    }
+}
+
+fn unit(kind: Kind) -> i128 {
+    if kind == Kind::Date { time::DAY.into() } else { 1 }
+}

@@ -1,0 +1,183 @@
+//! Synthetic graphs, and a night of jobs to run on them.
+//!
+//! Edge number `i` and vertex number `v` are pure functions of the [`Spec`]. So any process can make any
+//! part of a graph, the graph is the same at any node count, and a night's sources can be chosen from a
+//! graph of a billion edges without making it.
+//!
+//! Benchmarks compare commits on these graphs and nights, so they are frozen: a test pins their checksums.
+
+mod files;
+mod graph;
+mod night;
+mod payments;
+mod properties;
+mod random;
+
+use std::fmt;
+use std::ops::Range;
+use std::str::FromStr;
+
+use crate::tables::{CHUNK_BYTES, CHUNK_ROWS, Chunk, Chunks, Error, IdKind, Ids, Plan};
+use phantom_format::jobs::Job;
+use serde::{Deserialize, Serialize};
+
+use graph::Graph;
+pub use night::Night;
+
+/// How edges are drawn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Model {
+    /// Graph500's R-MAT (.57, .19, .19), with 16 edges a vertex and permuted ids.
+    Rmat,
+    /// Chung and Lu's power law, with 20 edges a vertex. Busy senders are busy receivers.
+    ChungLu,
+    /// People and merchants in towns, with planted fraud rings, 20 edges a vertex and sparse 63-bit ids.
+    Payments,
+}
+
+impl fmt::Display for Model {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Rmat => "rmat",
+            Self::ChungLu => "chung-lu",
+            Self::Payments => "payments",
+        })
+    }
+}
+
+impl FromStr for Model {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        let known =
+            [Self::Rmat, Self::ChungLu, Self::Payments].into_iter().find(|model| model.to_string() == name);
+        known.ok_or_else(|| format!("unknown model {name:?}; choose rmat, chung-lu or payments"))
+    }
+}
+
+/// Everything that decides a graph.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Spec {
+    /// How edges are drawn.
+    pub model: Model,
+    /// Rows of the edge table. A few are repeats or self-loops, which a load drops.
+    pub edges: u64,
+    /// Incompressible bytes in each vertex's `padding` column, which is left out if there are none.
+    pub pad_bytes: u32,
+    /// Another seed gives another graph and another night.
+    pub seed: u64,
+    /// Rows of the vertex table, if not the model's usual share. R-MAT takes the nearest power of two, and
+    /// no graph has fewer than 256.
+    pub vertices: Option<u64>,
+    /// Chung-Lu's degree exponent, if not 2.2.
+    pub exponent: Option<f64>,
+}
+
+impl Spec {
+    /// The usual graph of this model and size, without padding.
+    pub fn new(model: Model, edges: u64) -> Self {
+        Self { model, edges, pad_bytes: 0, seed: 0, vertices: None, exponent: None }
+    }
+
+    /// The graph's schema and splits, as if it were in files.
+    pub fn plan(&self) -> Result<Plan<Split>, Error> {
+        self.check()?;
+        let vertices = Graph::new(self).vertices;
+        Ok(Plan {
+            ids: IdKind::Int,
+            fields: properties::fields(self),
+            edges: self.splits(Table::Edges, self.edges),
+            vertices: self.splits(Table::Vertices, vertices),
+            edge_rows: self.edges,
+            vertex_rows: vertices,
+            property_bytes: vertices * self.row_bytes(Table::Vertices),
+            warnings: Vec::new(),
+        })
+    }
+
+    /// A batch of 200 jobs for this graph. Every source exists and passes its job's filter.
+    pub fn night(&self, night: Night) -> Result<Vec<Job>, Error> {
+        self.check()?;
+        Ok(night::jobs(&Graph::new(&Self { pad_bytes: 0, ..self.clone() }), night))
+    }
+
+    fn check(&self) -> Result<(), Error> {
+        const MOST_ROWS: u64 = 1 << 40;
+        Err(Error::Options(if !(1..=MOST_ROWS).contains(&self.edges) {
+            format!("--edges must be from 1 to {MOST_ROWS}")
+        } else if self.vertices.is_some_and(|vertices| !(1..=MOST_ROWS).contains(&vertices)) {
+            format!("--vertex-count must be from 1 to {MOST_ROWS}")
+        } else if self.pad_bytes as usize > CHUNK_BYTES {
+            format!("--pad-bytes must be at most {CHUNK_BYTES}")
+        } else if self.exponent.is_some() && self.model != Model::ChungLu {
+            "--exponent is only for --model chung-lu".to_owned()
+        } else if self.exponent.is_some_and(|exponent| !(2.01..=10.0).contains(&exponent)) {
+            "--exponent must be from 2.01 to 10".to_owned()
+        } else {
+            return Ok(());
+        }))
+    }
+
+    /// Enough splits to keep a thousand nodes evenly busy, and few enough that a plan stays small.
+    fn splits(&self, table: Table, rows: u64) -> Vec<Split> {
+        const MOST_SPLITS: u64 = 1 << 14;
+        let step = (4 * self.chunk_rows(table)).max(rows.div_ceil(MOST_SPLITS));
+        let split = |start| Split { spec: self.clone(), table, rows: start..rows.min(start + step) };
+        (0..rows).step_by(step as usize).map(split).collect()
+    }
+
+    fn chunk_rows(&self, table: Table) -> u64 {
+        (CHUNK_BYTES as u64 / self.row_bytes(table)).clamp(1, CHUNK_ROWS as u64)
+    }
+
+    fn row_bytes(&self, table: Table) -> u64 {
+        match table {
+            Table::Edges => 16,
+            Table::Vertices => 48 + u64::from(self.pad_bytes),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+enum Table {
+    Edges,
+    Vertices,
+}
+
+/// Some consecutive rows of a graph's edge or vertex table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Split {
+    spec: Spec,
+    table: Table,
+    rows: Range<u64>,
+}
+
+impl Split {
+    /// The graph that it is part of.
+    pub fn spec(&self) -> &Spec {
+        &self.spec
+    }
+
+    /// Streams the rows. It never fails.
+    pub fn read(&self) -> Chunks {
+        let (graph, table, end) = (Graph::new(&self.spec), self.table, self.rows.end);
+        let step = self.spec.chunk_rows(table);
+        Box::new(self.rows.clone().step_by(step as usize).map(move |start| {
+            let rows = start..end.min(start + step);
+            Ok(match table {
+                Table::Edges => graph.edge_chunk(rows),
+                Table::Vertices => Chunk::Vertices {
+                    ids: Ids::Int(rows.clone().map(|vertex| graph.id(vertex)).collect()),
+                    columns: properties::columns(&graph, rows),
+                },
+            })
+        }))
+    }
+}
+
+impl fmt::Display for Split {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "the generated {} graph", self.spec.model)
+    }
+}

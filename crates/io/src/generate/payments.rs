@@ -1,0 +1,100 @@
+//! A payments network. It is made up to have the features that matter to an engine, and is not fitted to
+//! any real one: hubs that receive far more than they send, communities at three scales, and dense rings.
+//!
+//! Vertex `v` lives in town `v % towns`, and town `t` is in region `t % regions`. So the busy low numbers,
+//! the merchants, are spread over every town. The last numbers are the members of fraud rings, who also
+//! pay and are paid like anyone else.
+
+use crate::generate::random::{PowerLaw, Random, Stream};
+
+pub const MERCHANT_ONE_IN: u64 = 16;
+const REGION_SIZE: u64 = 8192;
+const TOWNS_A_REGION: u64 = 8;
+/// Friends are this many doors away at most.
+const CIRCLE: u64 = 24;
+const VERTICES_A_RING: u64 = 5000;
+const SMALLEST_RING: u64 = 8;
+const LARGEST_RING: u64 = 12;
+const EDGES_A_RING: u64 = 36;
+
+pub struct Payments {
+    seed: u64,
+    vertices: u64,
+    regions: u64,
+    towns: u64,
+    /// How many residents, and how many merchants, every town has at least.
+    residents: u64,
+    merchants: u64,
+    rings: u64,
+    activity: PowerLaw,
+    popularity: PowerLaw,
+}
+
+impl Payments {
+    pub fn new(seed: u64, vertices: u64) -> Self {
+        let regions = (vertices / REGION_SIZE).max(1);
+        let towns = regions * TOWNS_A_REGION;
+        Self {
+            seed,
+            vertices,
+            regions,
+            towns,
+            residents: vertices / towns,
+            merchants: vertices / MERCHANT_ONE_IN / towns,
+            rings: vertices.div_ceil(VERTICES_A_RING),
+            activity: PowerLaw::new(vertices, 3.0, 0.001),
+            popularity: PowerLaw::new(vertices / MERCHANT_ONE_IN, 2.1, 0.01),
+        }
+    }
+
+    #[inline]
+    pub fn edge(&self, row: u64, random: &mut Random) -> (u64, u64) {
+        if row < self.rings * EDGES_A_RING {
+            return self.ring_edge(row / EDGES_A_RING, row % EDGES_A_RING);
+        }
+        let account = self.activity.draw(random);
+        let (door, town) = (account / self.towns, account % self.towns);
+        let at = |door, town| door * self.towns + town;
+        let nearby = town % self.regions + self.regions * random.below(TOWNS_A_REGION);
+        match random.below(100) {
+            // Purchases: in town, in the region, and from national names.
+            0..20 => (account, at(random.low(self.merchants), town)),
+            20..35 => (account, at(random.low(self.merchants), nearby)),
+            35..62 => (account, self.popularity.draw(random)),
+            // Transfers: to friends, to others in the region, and to anyone.
+            62..74 => {
+                let step = random.between(1, CIRCLE);
+                let friend = if random.percent(50) { door + step } else { door + self.residents - step };
+                (account, at(friend % self.residents, town))
+            }
+            74..82 => (account, at(random.below(self.residents), nearby)),
+            82..87 => (account, random.below(self.vertices)),
+            // Wages and refunds, and then merchants paying their suppliers.
+            87..93 => (at(random.low(self.merchants), nearby), account),
+            93..97 => (self.popularity.draw(random), account),
+            _ => (at(random.below(self.merchants), town), self.popularity.draw(random)),
+        }
+    }
+
+    pub fn region(&self, vertex: u64) -> u64 {
+        vertex % self.regions
+    }
+
+    /// The vertex's place in its fraud ring, if it is in one.
+    pub fn place_in_ring(&self, vertex: u64) -> Option<u64> {
+        let from_end = self.vertices - 1 - vertex;
+        let (ring, place) = (from_end / LARGEST_RING, from_end % LARGEST_RING);
+        (ring < self.rings && place < self.ring_size(ring)).then_some(place)
+    }
+
+    /// Money goes round: each member pays the next three or more.
+    fn ring_edge(&self, ring: u64, number: u64) -> (u64, u64) {
+        let size = self.ring_size(ring);
+        let member = |place: u64| self.vertices - 1 - (ring * LARGEST_RING + place % size);
+        (member(number), member(number + 1 + number / size))
+    }
+
+    fn ring_size(&self, ring: u64) -> u64 {
+        Random::new(self.seed, Stream::Ring, ring).between(SMALLEST_RING, LARGEST_RING)
+    }
+}

@@ -1,0 +1,202 @@
+//! Cuts text into records and fields.
+
+use std::io::{self, BufRead, BufReader, Read};
+use std::ops::Range;
+
+use flate2::bufread::MultiGzDecoder;
+
+use crate::tables::Error;
+use crate::tables::file::{self, File};
+
+/// Bounds the memory that an unclosed quote, or a file that is not text, can take.
+const LONGEST_RECORD: u64 = 16 << 20;
+
+/// One field of the current record.
+#[derive(Clone, Copy)]
+pub struct Cell<'a> {
+    pub text: &'a [u8],
+    pub quoted: bool,
+}
+
+/// The records of a file, from some offset on.
+pub struct Records {
+    pub delimiter: u8,
+    /// Where the current record starts.
+    pub start: u64,
+    /// Where its last line starts: later than `start` if it has a quoted line break.
+    pub last_line: u64,
+    /// Where it ends.
+    pub end: u64,
+    /// The first comment passed over that had as many fields as the record before it, and no space after its `#`.
+    pub possible_row: Option<String>,
+    file: File,
+    gzip: bool,
+    input: Box<dyn BufRead + Send>,
+    text: Vec<u8>,
+    cells: Vec<(Range<usize>, bool)>,
+}
+
+impl Records {
+    pub fn open(file: &File, gzip: bool, delimiter: u8, offset: u64) -> Result<Self, Error> {
+        let input = stream(file, gzip, offset)?;
+        let (start, last_line, end) = (offset, offset, offset);
+        Ok(Self {
+            delimiter,
+            start,
+            last_line,
+            end,
+            possible_row: None,
+            file: file.clone(),
+            gzip,
+            input,
+            text: vec![],
+            cells: vec![],
+        })
+    }
+
+    /// Passes over the rest of the current line.
+    pub fn skip_line(&mut self) -> Result<(), Error> {
+        self.end += self.input.skip_until(b'\n').map_err(|error| Error::at(&self.file, error))? as u64;
+        Ok(())
+    }
+
+    /// Moves to the next record, unless it starts at `limit` or later.
+    pub fn advance(&mut self, limit: u64) -> Result<bool, Error> {
+        Ok(self.next_line(limit)?.is_some() && self.split().map(|()| true)?)
+    }
+
+    /// The next line before `limit` that is neither blank nor a comment, not yet cut into fields.
+    pub fn next_line(&mut self, limit: u64) -> Result<Option<&[u8]>, Error> {
+        loop {
+            self.text.clear();
+            self.start = self.end;
+            if self.start >= limit || !self.read_line()? {
+                return Ok(None);
+            }
+            match self.text.trim_ascii() {
+                [] | [b'#', b' ', ..] => {}
+                line @ [b'#', ..] => {
+                    let fields = line.split(|&byte| byte == self.delimiter).count();
+                    if self.possible_row.is_none() && fields == self.width() {
+                        self.possible_row = Some(excerpt(line));
+                    }
+                }
+                _ => return Ok(Some(&self.text)),
+            }
+        }
+    }
+
+    /// Cuts the current line into fields, reading on if a quote is open at its end.
+    pub fn split(&mut self) -> Result<(), Error> {
+        self.cells.clear();
+        let delimiter = self.delimiter;
+        let spaced = delimiter == b' ';
+        let is_padding = |byte: u8| byte.is_ascii_whitespace() && (spaced || byte != delimiter);
+        let mut at = self.skip(0, is_padding);
+        loop {
+            if self.text.get(at) == Some(&b'"') {
+                at = self.quoted(at + 1)?;
+            } else {
+                let end = self.skip(at, |byte| byte != delimiter && !(spaced && byte.is_ascii_whitespace()));
+                self.cells.push((at..at + self.text[at..end].trim_ascii_end().len(), false));
+                at = end;
+            }
+            let next = self.skip(at, is_padding);
+            at = match self.text.get(next) {
+                None => return Ok(()),
+                Some(b'#') if spaced => return Ok(()),
+                Some(_) if spaced && next > at => next,
+                Some(&byte) if byte == delimiter => self.skip(next + 1, is_padding),
+                Some(_) => return Err(self.error("there is text after a closing quote")),
+            };
+        }
+    }
+
+    /// The number of fields in the current record.
+    pub fn width(&self) -> usize {
+        self.cells.len()
+    }
+
+    pub fn cell(&self, position: usize) -> Cell<'_> {
+        let (range, quoted) = self.cells[position].clone();
+        Cell { text: &self.text[range], quoted }
+    }
+
+    pub fn cells(&self) -> impl Iterator<Item = Cell<'_>> {
+        (0..self.width()).map(|position| self.cell(position))
+    }
+
+    /// An error in the current record. Its line is counted only now: a split does not know where it starts.
+    pub fn error(&self, reason: impl std::fmt::Display) -> Error {
+        let line =
+            stream(&self.file, self.gzip, 0).ok().and_then(|all| count_lines(all.take(self.start)).ok());
+        match line {
+            Some(before) => Error::at(format!("{}, line {}", self.file, before + 1), reason),
+            None => Error::at(format!("{}, byte {}", self.file, self.start), reason),
+        }
+    }
+
+    fn skip(&self, from: usize, passes: impl Fn(u8) -> bool) -> usize {
+        self.text[from..].iter().position(|&byte| !passes(byte)).map_or(self.text.len(), |count| from + count)
+    }
+
+    /// Unescapes in place the field whose opening quote is just before `from`, and returns where it ends.
+    fn quoted(&mut self, from: usize) -> Result<usize, Error> {
+        let (mut read, mut written) = (from, from);
+        loop {
+            if read == self.text.len() && !self.read_line()? {
+                return Err(self.error("a quote is never closed"));
+            }
+            if self.text[read] == b'"' {
+                read += 1;
+                if self.text.get(read) != Some(&b'"') {
+                    self.cells.push((from..written, true));
+                    return Ok(read);
+                }
+            }
+            self.text[written] = self.text[read];
+            (read, written) = (read + 1, written + 1);
+        }
+    }
+
+    fn read_line(&mut self) -> Result<bool, Error> {
+        self.last_line = self.end;
+        let mut bounded = (&mut self.input).take(LONGEST_RECORD - self.text.len() as u64);
+        let count = bounded.read_until(b'\n', &mut self.text).map_err(|error| self.error(error))?;
+        self.end += count as u64;
+        if self.text.len() as u64 == LONGEST_RECORD {
+            return Err(
+                self.error(format!("a row is longer than {LONGEST_RECORD} bytes; is a quote left open?"))
+            );
+        }
+        Ok(count > 0)
+    }
+}
+
+/// The file's text from `offset` on.
+pub fn stream(file: &File, gzip: bool, offset: u64) -> Result<Box<dyn BufRead + Send>, Error> {
+    if !gzip {
+        return Ok(Box::new(file::Reader::new(file.open()?, offset..file.len)));
+    }
+    let mut text = BufReader::new(MultiGzDecoder::new(file::Reader::new(file.open()?, 0..file.len)));
+    io::copy(&mut text.by_ref().take(offset), &mut io::sink()).map_err(|error| Error::at(file, error))?;
+    Ok(Box::new(text))
+}
+
+fn count_lines(mut text: impl BufRead) -> io::Result<usize> {
+    let mut lines = 0;
+    loop {
+        let block = text.fill_buf()?;
+        if block.is_empty() {
+            return Ok(lines);
+        }
+        lines += block.iter().filter(|&&byte| byte == b'\n').count();
+        let length = block.len();
+        text.consume(length);
+    }
+}
+
+/// As much of a field or a line as a message can hold.
+pub fn excerpt(text: &[u8]) -> String {
+    String::from_utf8_lossy(text[..text.len().min(60)].trim_ascii()).into()
+}

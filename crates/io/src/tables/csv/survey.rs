@@ -1,0 +1,165 @@
+//! Works out a file's dialect, header and types from samples of it.
+
+use std::io::Read;
+use std::sync::Arc;
+
+use super::Dialect;
+use super::records::{self, Records};
+use super::value::Sample;
+use crate::tables::file::File;
+use crate::tables::split::Format;
+use crate::tables::survey::{Doubts, Evidence, Found, IdColumn, Survey};
+use crate::tables::{Error, IdKind};
+
+const SPLIT_BYTES: u64 = 8 << 20;
+/// Files are often sorted by time, and their ends differ from their starts.
+const PLACES_SAMPLED: u64 = 16;
+/// Names that are a header's, not a vertex's, even above a column of string ids.
+const USUAL_NAMES: [&str; 9] = ["src", "dst", "id", "source", "target", "from", "to", "sender", "receiver"];
+
+/// Surveys `file` from about `sample_bytes` of it. It has no survey if it has not even a header.
+pub fn survey(file: &File, ids: &[IdColumn], sample_bytes: u64) -> Result<Option<Survey>, Error> {
+    let gzip = file.head(2)?[..] == [0x1f, 0x8b];
+    let mut records = Records::open(file, gzip, b',', byte_order_mark(file, gzip)?)?;
+    let Some(line) = records.next_line(u64::MAX)? else { return Ok(None) };
+    let first_line = records::excerpt(line);
+    let Some(line) = str::from_utf8(line).ok().filter(|line| !line.contains('\0')) else {
+        return Err(records.error("this is neither Parquet nor UTF-8 text"));
+    };
+    records.delimiter = delimiter(line);
+    records.split()?;
+    let mut sampler = Sampler { columns: vec![Sample::default(); records.width()], ..Sampler::default() };
+    sampler.add(&records);
+    let first_samples = std::mem::replace(&mut sampler.columns, vec![Sample::default(); records.width()]);
+    let first: Vec<_> = records.cells().map(|cell| String::from_utf8_lossy(cell.text).into_owned()).collect();
+    let (first_start, first_end, delimiter) = (records.start, records.end, records.delimiter);
+    if first.len() < ids.len() {
+        return Err(records.error("an edge needs two fields, and there is only one"));
+    }
+
+    let places = if gzip || file.len <= sample_bytes { 1 } else { PLACES_SAMPLED };
+    sampler.read(&mut records, sample_bytes / places);
+    for place in 1..places {
+        let mut records = Records::open(file, gzip, delimiter, (file.len / places * place).max(first_end))?;
+        records.skip_line()?;
+        sampler.read(&mut records, sample_bytes / places);
+    }
+
+    let has_header = is_header(&first, &first_samples, &sampler.columns, ids);
+    let names = if has_header {
+        let name = |(position, name): (_, String)| if name.is_empty() { numbered(position) } else { name };
+        first.into_iter().enumerate().map(name).collect()
+    } else {
+        sampler.columns.iter_mut().zip(&first_samples).for_each(|(rest, first)| rest.merge(first));
+        (0..first.len()).map(|i| ids.get(i).map_or_else(|| numbered(i), |id| id.flag.to_owned())).collect()
+    };
+    let has_number = first_samples.iter().any(|cell| cell.numbers > 0);
+    sampler.doubts.possible_header = (!has_header && !has_number).then_some(first_line);
+    let first_row = if has_header { first_end } else { first_start };
+    let dialect = Dialect { delimiter, gzip, has_header, first_row, names };
+    Ok(Some(sampler.into_survey(file, dialect)))
+}
+
+/// Gives the files that have no header the header of one that has, as when one big file has been cut up.
+pub fn share_header(surveys: &mut [Survey]) {
+    let header = surveys.iter().find_map(|survey| match &survey.format {
+        Format::Csv(dialect) if dialect.has_header => Some(dialect.names.clone()),
+        _ => None,
+    });
+    let Some(header) = header else { return };
+    for survey in surveys {
+        if let Format::Csv(dialect) = &mut survey.format
+            && !dialect.has_header
+            && dialect.names.len() == header.len()
+        {
+            survey.doubts.possible_header = None;
+            Arc::make_mut(dialect).names.clone_from(&header);
+            survey.columns.iter_mut().zip(&header).for_each(|(column, name)| column.name.clone_from(name));
+        }
+    }
+}
+
+#[derive(Default)]
+struct Sampler {
+    columns: Vec<Sample>,
+    rows: u64,
+    bytes: u64,
+    /// A line break may then be inside a field, so the file cannot be cut at line breaks.
+    saw_open_quote: bool,
+    doubts: Doubts,
+}
+
+impl Sampler {
+    /// Malformed rows are left for the reader, which knows that it started at a record and can blame a line.
+    fn read(&mut self, records: &mut Records, bytes: u64) {
+        let limit = records.end + bytes;
+        loop {
+            match records.advance(limit) {
+                Ok(true) => self.add(records),
+                outcome => break self.saw_open_quote |= outcome.is_err(),
+            }
+        }
+        self.doubts.possible_row = self.doubts.possible_row.take().or(records.possible_row.take());
+    }
+
+    fn add(&mut self, records: &Records) {
+        self.saw_open_quote |= records.last_line > records.start;
+        self.rows += 1;
+        self.bytes += records.end - records.start;
+        if records.width() == self.columns.len() {
+            self.columns.iter_mut().zip(records.cells()).for_each(|(column, cell)| column.add(cell));
+        }
+    }
+
+    fn into_survey(self, file: &File, dialect: Dialect) -> Survey {
+        let ranges = if dialect.gzip || self.saw_open_quote {
+            std::iter::once(dialect.first_row..u64::MAX).collect()
+        } else {
+            let starts = (dialect.first_row..file.len).step_by(SPLIT_BYTES as usize);
+            starts.map(|start| start..start + SPLIT_BYTES).collect()
+        };
+        // Gzip shrinks digits to about a third.
+        let bytes = if dialect.gzip { file.len * 3 } else { file.len };
+        let found =
+            |(name, sample): (&String, _)| Found { name: name.clone(), kind: Evidence::Sampled(sample) };
+        Survey {
+            file: file.clone(),
+            columns: dialect.names.iter().zip(self.columns).map(found).collect(),
+            format: Format::Csv(Arc::new(dialect)),
+            ranges,
+            rows: (bytes as f64 * self.rows as f64 / self.bytes as f64) as u64,
+            bytes,
+            doubts: self.doubts,
+        }
+    }
+}
+
+/// A header names an id column, or has no number in it though a column below is mostly numbers.
+fn is_header(first: &[String], first_samples: &[Sample], rest: &[Sample], ids: &[IdColumn]) -> bool {
+    let is_usual = |name: &String| USUAL_NAMES.iter().any(|usual| name.eq_ignore_ascii_case(usual));
+    let is_numeric = |column: &Sample| column.numbers > 0 && column.id_kind() == IdKind::Int;
+    let (id_columns, others) = rest.split_at(ids.len());
+    let above_numbers = id_columns.iter().all(is_numeric) || others.iter().any(is_numeric);
+    let has_number = first_samples.iter().any(|cell| cell.numbers > 0);
+    let has_gap = first.iter().any(String::is_empty);
+    ids.iter().any(|id| first.iter().any(|name| name == id.name))
+        || (!has_number && (first.iter().any(is_usual) || (above_numbers && !has_gap)))
+}
+
+/// The name of a column that has none.
+fn numbered(position: usize) -> String {
+    format!("column{}", position + 1)
+}
+
+fn delimiter(line: &str) -> u8 {
+    let unquoted: Vec<_> = line.trim().split('"').step_by(2).collect();
+    let is_used = |delimiter: &u8| unquoted.iter().any(|part| part.as_bytes().contains(delimiter));
+    b"\t,;| ".iter().copied().find(is_used).unwrap_or(b',')
+}
+
+/// The length of the mark that Windows programs put before UTF-8, if it is there.
+fn byte_order_mark(file: &File, gzip: bool) -> Result<u64, Error> {
+    let mut head = Vec::new();
+    records::stream(file, gzip, 0)?.take(3).read_to_end(&mut head).map_err(|error| Error::at(file, error))?;
+    Ok(if head == "\u{feff}".as_bytes() { 3 } else { 0 })
+}

@@ -1,0 +1,32 @@
+//! What went wrong, and where.
+
+use std::fmt::Display;
+
+/// Why a table could not be read or written.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// A file is missing, unreadable or malformed.
+    #[error("{place}: {reason}")]
+    File {
+        /// The file, and the line or row if one is to blame.
+        place: String,
+        /// What is wrong there.
+        reason: String,
+    },
+    /// The options do not suit the files.
+    #[error("{0}")]
+    Options(String),
+}
+
+impl Error {
+    /// An error of the file at `place`.
+    pub fn at(place: impl Display, reason: impl Display) -> Self {
+        Self::File { place: place.to_string(), reason: reason.to_string() }
+    }
+}
+
+impl From<crate::filter::Error> for Error {
+    fn from(error: crate::filter::Error) -> Self {
+        Self::Options(format!("--edge-where: {error}"))
+    }
+}

@@ -1,0 +1,147 @@
+//! Edge and vertex tables in Parquet and CSV, on disk or in S3.
+//!
+//! Reading has two steps. [`Input::plan`] looks at footers and samples, settles one schema, and cuts the
+//! files into [`Split`]s. Any process can then stream any split, with the same result every time. Every
+//! call blocks. Nothing here knows of shards or nodes, and no Arrow type leaves the crate.
+
+mod csv;
+mod error;
+mod file;
+mod parquet;
+mod plan;
+mod s3;
+mod split;
+mod survey;
+mod warnings;
+
+use std::collections::BTreeMap;
+
+use phantom_format::columns::{Column, Field, Kind, Strings};
+use serde::{Deserialize, Serialize};
+
+pub use self::parquet::ParquetWriter;
+pub use error::Error;
+pub use s3::{export, is_s3};
+pub use split::Split;
+
+/// The files of a graph, and how to read them.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Input {
+    /// A file or a folder of files: a path, or `s3://bucket/key`.
+    pub edges: String,
+    /// The vertex table, likewise.
+    pub vertices: Option<String>,
+    /// The edges' source column, if it is not `src`.
+    pub src: Option<String>,
+    /// The edges' destination column, if it is not `dst`.
+    pub dst: Option<String>,
+    /// The vertices' id column, if it is not `id`.
+    pub id: Option<String>,
+    /// A SQL boolean over edge columns. Other rows are passed over as if they were not in the files.
+    pub edge_filter: Option<String>,
+    /// Reads ids as strings even if they look like integers.
+    pub string_ids: bool,
+    /// The kinds of columns that should not be inferred.
+    pub types: BTreeMap<String, Kind>,
+}
+
+/// The type of a graph's ids.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IdKind {
+    /// Any int64.
+    Int,
+    /// Any UTF-8 string.
+    Text,
+}
+
+impl IdKind {
+    /// The kind of a column of such ids.
+    pub fn kind(self) -> Kind {
+        match self {
+            Self::Int => Kind::Int,
+            Self::Text => Kind::Text,
+        }
+    }
+}
+
+/// A graph's schema, and the pieces in which it can be read.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Plan<S = Split> {
+    /// The type of `src`, `dst` and `id`.
+    pub ids: IdKind,
+    /// The vertices' properties, without their id.
+    pub fields: Vec<Field>,
+    /// Splits that give [`Chunk::Edges`].
+    pub edges: Vec<S>,
+    /// Splits that give [`Chunk::Vertices`].
+    pub vertices: Vec<S>,
+    /// About how many rows the edge table has, before any filter.
+    pub edge_rows: u64,
+    /// About how many rows the vertex table has.
+    pub vertex_rows: u64,
+    /// About how many bytes the vertex table takes, uncompressed.
+    pub property_bytes: u64,
+    /// For the user: columns that are left out, and guesses that may be wrong.
+    pub warnings: Vec<String>,
+}
+
+/// A column of ids.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Ids {
+    /// For [`IdKind::Int`].
+    Int(Vec<i64>),
+    /// For [`IdKind::Text`].
+    Text(Strings),
+}
+
+impl Ids {
+    /// The number of ids.
+    pub fn len(&self) -> usize {
+        match self {
+            Self::Int(ids) => ids.len(),
+            Self::Text(ids) => ids.len(),
+        }
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+}
+
+impl From<Ids> for Column {
+    fn from(ids: Ids) -> Self {
+        match ids {
+            Ids::Int(ids) => Self::ints(ids),
+            Ids::Text(ids) => Self::from_parts(Kind::Text, phantom_format::columns::Data::Strings(ids), None),
+        }
+    }
+}
+
+/// Some consecutive rows of a table: at most [`CHUNK_ROWS`], and about [`CHUNK_BYTES`] at most.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Chunk {
+    /// Rows of the edge table.
+    Edges {
+        /// Where each edge starts.
+        src: Ids,
+        /// Where each edge ends.
+        dst: Ids,
+    },
+    /// Rows of the vertex table.
+    Vertices {
+        /// Each vertex's id.
+        ids: Ids,
+        /// One for each of [`Plan::fields`].
+        columns: Vec<Column>,
+    },
+}
+
+/// The most rows in a [`Chunk`].
+pub const CHUNK_ROWS: usize = 1 << 15;
+/// The size at which a [`Chunk`] of wide rows ends.
+pub const CHUNK_BYTES: usize = 1 << 20;
+
+/// A split's rows, in order. It ends after an error.
+pub type Chunks = Box<dyn Iterator<Item = Result<Chunk, Error>> + Send>;

@@ -1,0 +1,185 @@
+//! From paths to splits: each file is surveyed, and the surveys are reconciled into one schema.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use crate::filter::Filter;
+use phantom_format::columns::{Field, Kind};
+
+use crate::tables::csv::value::{Sample, wider};
+use crate::tables::file::{self, File};
+use crate::tables::split::Table;
+use crate::tables::survey::{Evidence, Found, IdColumn, Survey, found, names, sampled};
+use crate::tables::{Error, IdKind, Input, Plan, Split, csv, parquet, warnings};
+
+/// How many bytes of a CSV table are read to infer its types. A smaller table is read whole.
+const SAMPLE_BYTES: u64 = 32 << 20;
+const SURVEYORS: usize = 16;
+
+impl Input {
+    /// Finds the files, settles their schema, and cuts them into splits. It reads little of a large file.
+    pub fn plan(&self) -> Result<Plan, Error> {
+        let ends = [IdColumn::new("src", &self.src), IdColumn::new("dst", &self.dst)];
+        let id = [IdColumn::new("id", &self.id)];
+        if ends[0].name == ends[1].name {
+            return Err(Error::Options(format!("--src and --dst are both `{}`", ends[0].name)));
+        }
+        let filter = self.edge_filter.as_deref().map(Filter::parse).transpose()?;
+        let edges = survey_table(&file::list(&self.edges)?, &ends)?;
+        let vertex_files = self.vertices.as_deref().map(file::list).transpose()?;
+        let vertices = survey_table(&vertex_files.unwrap_or_default(), &id)?;
+        if let Some(name) =
+            self.types.keys().find(|name| found(&edges, name).chain(found(&vertices, name)).count() == 0)
+        {
+            return Err(Error::Options(format!("--type: there is no column `{name}`")));
+        }
+
+        let end_columns = ends.iter().flat_map(|end| found(&edges, end.name));
+        let ids = self.id_kind(end_columns.chain(found(&vertices, id[0].name)))?;
+        let mut edge_fields = ends.each_ref().map(|end| Field::new(end.name, ids.kind())).to_vec();
+        if let Some(filter) = filter.filter(|_| !edges.is_empty()) {
+            let (all, _) = self.fields(&edges, &ends, ids)?;
+            filter.check(&all)?;
+            edge_fields
+                .extend(all.into_iter().skip(2).filter(|field| filter.columns().contains(&&*field.name)));
+        }
+        let (vertex_fields, skipped) = self.fields(&vertices, &id, ids)?;
+        let left_out = |name| format!("the column `{name}` was left out; a property cannot have its type");
+        let mut warnings: Vec<_> = skipped.iter().map(left_out).collect();
+        warnings.extend(warnings::about(self, &edges, &edge_fields, &ends, ids));
+        warnings.extend(warnings::about(self, &vertices, &vertex_fields, &id, ids));
+        Ok(Plan {
+            ids,
+            fields: vertex_fields[1..].to_vec(),
+            edge_rows: total(&edges, |survey| survey.rows),
+            vertex_rows: total(&vertices, |survey| survey.rows),
+            property_bytes: total(&vertices, |survey| survey.bytes),
+            edges: splits(edges, Table { fields: edge_fields, ids: 2, filter: self.edge_filter.clone() }),
+            vertices: splits(vertices, Table { fields: vertex_fields, ids: 1, filter: None }),
+            warnings,
+        })
+    }
+
+    /// Parquet files decide, if there are any. Otherwise the sampled values do.
+    fn id_kind<'a>(&self, columns: impl Iterator<Item = (&'a File, &'a Found)>) -> Result<IdKind, Error> {
+        let (mut int_file, mut text_file, mut sampled) = (None, None, Sample::default());
+        for (file, Found { name, kind }) in columns {
+            match kind {
+                Evidence::Declared(Kind::Int) => int_file = Some(file),
+                Evidence::Declared(Kind::Text | Kind::Bytes) => text_file = Some(file),
+                Evidence::Sampled(sample) => sampled.merge(sample),
+                _ => {
+                    return Err(Error::at(
+                        file,
+                        format!("the ids in `{name}` are neither integers nor strings"),
+                    ));
+                }
+            }
+        }
+        match (int_file, text_file) {
+            _ if self.string_ids => Ok(IdKind::Text),
+            (Some(ints), Some(texts)) => Err(Error::Options(format!(
+                "ids are integers in {ints} but strings in {texts}; --string-ids reads them all as strings"
+            ))),
+            (Some(_), None) => Ok(IdKind::Int),
+            (None, Some(_)) => Ok(IdKind::Text),
+            (None, None) => Ok(sampled.id_kind()),
+        }
+    }
+
+    /// The id fields followed by the others, and the names of those that cannot be held.
+    fn fields(
+        &self,
+        surveys: &[Survey],
+        id_columns: &[IdColumn],
+        ids: IdKind,
+    ) -> Result<(Vec<Field>, Vec<String>), Error> {
+        let mut fields: Vec<_> =
+            id_columns.iter().map(|column| Field::new(column.name, ids.kind())).collect();
+        let mut skipped = Vec::new();
+        for name in names(surveys) {
+            if id_columns.iter().all(|column| column.name != name) {
+                match self.kind(surveys, name)? {
+                    Some(kind) => fields.push(Field::new(name, kind)),
+                    None => skipped.push(name.to_owned()),
+                }
+            }
+        }
+        Ok((fields, skipped))
+    }
+
+    /// The narrowest kind that holds the column's values in every file.
+    fn kind(&self, surveys: &[Survey], name: &str) -> Result<Option<Kind>, Error> {
+        let (mut kinds, sampled) = (Vec::new(), sampled(surveys, name));
+        for (file, found) in found(surveys, name) {
+            match &found.kind {
+                Evidence::Declared(kind) => kinds.push((file, *kind)),
+                Evidence::Sampled(_) => {}
+                Evidence::Unsupported => return Ok(None),
+            }
+        }
+        if let Some(&chosen) = self.types.get(name) {
+            return Ok(Some(chosen));
+        }
+        let Some(&(first, first_kind)) = kinds.first() else {
+            return Ok(Some(sampled.kind.unwrap_or(Kind::Text)));
+        };
+        let declared = kinds.iter().try_fold(first_kind, |all, &(file, kind)| {
+            let clash = || Error::at(file, format!("`{name}` is {kind} here, but {first_kind} in {first}"));
+            wider(all, kind).ok_or_else(clash)
+        })?;
+        Ok(sampled.kind.and_then(|kind| wider(declared, kind)).or(Some(declared)))
+    }
+}
+
+/// Surveys the files that have anything in them.
+fn survey_table(files: &[File], ids: &[IdColumn]) -> Result<Vec<Survey>, Error> {
+    let sample_bytes = (SAMPLE_BYTES / files.len().max(1) as u64).max(64 << 10);
+    let survey = |file: &File| {
+        if file.path.ends_with(".parquet") || file.head(4)?[..] == *b"PAR1" {
+            parquet::survey(file).map(Some)
+        } else {
+            csv::survey(file, ids, sample_bytes)
+        }
+    };
+    let surveys = std::thread::scope(|scope| {
+        let shares = files.chunks(files.len().div_ceil(SURVEYORS).max(1));
+        let threads: Vec<_> =
+            shares.map(|share| scope.spawn(|| share.iter().map(survey).collect::<Vec<_>>())).collect();
+        let outcomes = threads.into_iter().flat_map(|thread| thread.join().expect("a survey does not panic"));
+        outcomes.filter_map(Result::transpose).collect::<Result<Vec<_>, _>>()
+    });
+    let mut surveys = surveys?;
+    csv::share_header(&mut surveys);
+    surveys.iter().try_for_each(|survey| check_names(survey, ids))?;
+    Ok(surveys)
+}
+
+fn check_names(survey: &Survey, ids: &[IdColumn]) -> Result<(), Error> {
+    let names: Vec<_> = survey.columns.iter().map(|column| column.name.as_str()).collect();
+    let mut seen = BTreeSet::new();
+    if let Some(name) = names.iter().find(|&&name| !seen.insert(name)) {
+        return Err(Error::at(&survey.file, format!("two columns are called `{name}`")));
+    }
+    match ids.iter().find(|id| !seen.contains(id.name)) {
+        None => Ok(()),
+        Some(IdColumn { flag, name }) => Err(Error::at(
+            &survey.file,
+            format!("there is no column `{name}`; choose one with --{flag} from: {}", names.join(", ")),
+        )),
+    }
+}
+
+fn total(surveys: &[Survey], amount: impl Fn(&Survey) -> u64) -> u64 {
+    surveys.iter().map(amount).fold(0, u64::saturating_add)
+}
+
+fn splits(surveys: Vec<Survey>, table: Table) -> Vec<Split> {
+    let table = Arc::new(table);
+    let mut splits = Vec::new();
+    for Survey { file, format, ranges, .. } in surveys {
+        let split = |range| Split { file: file.clone(), format: format.clone(), range, table: table.clone() };
+        splits.extend(ranges.into_iter().map(split));
+    }
+    splits
+}

@@ -1,0 +1,163 @@
+//! S3 and its likes, behind blocking calls.
+//!
+//! Credentials, region and endpoint come from the usual `AWS_*` variables or the machine's role, in each
+//! process. They never travel in a plan.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::{Arc, LazyLock, Mutex, mpsc};
+use std::time::Duration;
+use std::{fs, io};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::buffered::BufWriter;
+use object_store::path::Path;
+use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
+use tokio::io::AsyncWriteExt;
+
+use crate::tables::Error;
+
+const SCHEME: &str = "s3://";
+
+/// Whether `path` names something in S3.
+pub fn is_s3(path: &str) -> bool {
+    path.starts_with(SCHEME)
+}
+
+/// Copies the files of a local `folder` to `url`, under which there must be nothing yet.
+///
+/// S3 cannot rename a folder into place, so this follows Spark's custom: `_SUCCESS` is written last. If an
+/// upload fails, the others are deleted.
+pub fn export(folder: &std::path::Path, url: &str) -> Result<(), Error> {
+    let files = fs::read_dir(folder).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
+    let files = files.map_err(|error| Error::at(folder.display(), error))?;
+    Object::at(url).and_then(|target| wait(target.upload(files))).map_err(|error| Error::at(url, error))
+}
+
+/// The URL and size of the object at `url`, or else of those below it with no `hidden` part in their names.
+pub(crate) fn list(url: &str, hidden: fn(&str) -> bool) -> io::Result<Vec<(String, u64)>> {
+    let Object { store, key } = Object::at(url)?;
+    let url = url.trim_end_matches('/').to_owned();
+    wait(async move {
+        // Listing comes first because its errors say what is wrong, where those of HEAD have no body.
+        let below: Vec<_> = store.list(Some(&key)).try_collect().await.map_err(explain)?;
+        if below.is_empty() && !key.is_root() {
+            return Ok(vec![(url, store.head(&key).await.map_err(explain)?.size)]);
+        }
+        let visible = below.iter().filter(|object| object.size > 0).filter_map(|object| {
+            let name = object.location.as_ref()[key.as_ref().len()..].trim_start_matches('/');
+            (!name.split('/').any(hidden)).then(|| (format!("{url}/{name}"), object.size))
+        });
+        Ok(visible.collect())
+    })
+}
+
+#[derive(Clone)]
+pub(crate) struct Object {
+    store: Arc<dyn ObjectStore>,
+    key: Path,
+}
+
+impl Object {
+    pub fn at(url: &str) -> io::Result<Self> {
+        let rest =
+            url.strip_prefix(SCHEME).ok_or_else(|| io::Error::other("it does not start with s3://"))?;
+        let (bucket, key) = rest.split_once('/').unwrap_or((rest, ""));
+        if bucket.is_empty() || !bucket.chars().all(|c| c.is_ascii_alphanumeric() || ".-_".contains(c)) {
+            return Err(io::Error::other(format!("{bucket:?} is not a bucket's name")));
+        }
+        Ok(Self { store: connect(bucket)?, key: Path::parse(key).map_err(io::Error::other)? })
+    }
+
+    pub fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
+        let Self { store, key } = self.clone();
+        let wanted = range.end - range.start;
+        let bytes = wait(async move { store.get_range(&key, range).await.map_err(explain) })?;
+        if bytes.len() as u64 == wanted {
+            Ok(bytes)
+        } else {
+            Err(io::Error::other("it changed during the load"))
+        }
+    }
+
+    async fn upload(self, files: Vec<PathBuf>) -> io::Result<()> {
+        if self.store.list(Some(&self.key)).try_next().await.map_err(explain)?.is_some() {
+            return Err(io::Error::other(
+                "there are already files here; remove them or choose another place",
+            ));
+        }
+        let key_of =
+            |file: &PathBuf| self.key.clone().join(&*file.file_name().unwrap_or_default().to_string_lossy());
+        let uploads: Vec<_> = files.iter().map(|file| self.upload_one(file, key_of(file))).collect();
+        let outcome = async {
+            stream::iter(uploads).buffer_unordered(8).try_collect::<()>().await?;
+            self.store.put(&self.key.clone().join("_SUCCESS"), Bytes::new().into()).await.map_err(explain)
+        };
+        let Err(error) = outcome.await else { return Ok(()) };
+        // Whatever broke the upload may break this too; the missing marker still tells readers.
+        let keys: Vec<_> = files.iter().map(key_of).map(Ok).collect();
+        self.store.delete_stream(stream::iter(keys).boxed()).count().await;
+        Err(error)
+    }
+
+    async fn upload_one(&self, file: &PathBuf, key: Path) -> io::Result<()> {
+        let mut source = tokio::io::BufReader::with_capacity(1 << 20, tokio::fs::File::open(file).await?);
+        let mut target = BufWriter::new(self.store.clone(), key);
+        tokio::io::copy_buf(&mut source, &mut target).await?;
+        target.shutdown().await
+    }
+}
+
+/// One client for each bucket, so that connections and credentials are reused.
+fn connect(bucket: &str) -> io::Result<Arc<dyn ObjectStore>> {
+    static STORES: Mutex<BTreeMap<String, Arc<dyn ObjectStore>>> = Mutex::new(BTreeMap::new());
+    let mut stores = STORES.lock().expect("no panic while connecting");
+    if let Some(store) = stores.get(bucket) {
+        return Ok(store.clone());
+    }
+    // An error means that another part of the program has already chosen the same provider.
+    #[allow(deprecated, reason = "ring is the provider that builds with nothing but a C compiler")]
+    let _ = rustls::crypto::ring::default_provider().install_default();
+    // Patient enough to ride out throttling, and quick enough that a wrong endpoint is reported in seconds.
+    let backoff = BackoffConfig { max_backoff: Duration::from_secs(1), ..BackoffConfig::default() };
+    let retry = RetryConfig { backoff, max_retries: 8, retry_timeout: Duration::from_secs(4) };
+    let store = AmazonS3Builder::from_env()
+        .with_bucket_name(bucket)
+        .with_retry(retry)
+        // Plain HTTP is used only if the operator's own endpoint asks for it.
+        .with_allow_http(true)
+        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::ConnectTimeout), "3s")
+        .build()
+        .map_err(explain)?;
+    Ok(stores.entry(bucket.to_owned()).or_insert(Arc::new(store)).clone())
+}
+
+/// Runs `request` on a runtime of our own, since the caller may be inside another or none.
+fn wait<T: Send + 'static>(request: impl Future<Output = T> + Send + 'static) -> T {
+    static RUNTIME: LazyLock<tokio::runtime::Runtime> = LazyLock::new(|| {
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        builder.worker_threads(2).thread_name("s3").enable_all().build().expect("threads can be started")
+    });
+    let (reply, outcome) = mpsc::sync_channel(1);
+    RUNTIME.spawn(async move { reply.send(request.await).is_ok() });
+    outcome.recv().expect("a request does not panic")
+}
+
+/// Says what to do. A refusal's body is left out, because it repeats the key id and the signature.
+fn explain(error: object_store::Error) -> io::Error {
+    let text = error.to_string();
+    let code = text.split_once("<Code>").and_then(|(_, rest)| rest.split_once('<')).map(|(code, _)| code);
+    io::Error::other(match (code, &error) {
+        (Some("NoSuchBucket"), _) => "there is no such bucket".to_owned(),
+        (_, object_store::Error::NotFound { .. }) => "there is no such object or folder".to_owned(),
+        _ if text.contains("403 Forbidden") || text.contains("401 Unauthorized") => format!(
+            "S3 refused the credentials ({}); check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY",
+            code.unwrap_or("access denied")
+        ),
+        (Some(code), _) => format!("S3 answered {code}"),
+        (None, _) => format!("{text}; check AWS_ENDPOINT_URL, AWS_REGION and the credentials"),
+    })
+}

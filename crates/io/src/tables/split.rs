@@ -1,0 +1,125 @@
+//! A piece of a file that one thread can read by itself.
+
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+
+use crate::filter::Filter;
+use phantom_format::columns::{Column, Data, Field};
+use serde::{Deserialize, Serialize};
+
+use crate::tables::file::File;
+use crate::tables::{Chunk, Chunks, Error, Ids, Plan, csv, parquet};
+
+/// Some row groups of a Parquet file, or some bytes of a CSV file, with all that is needed to read them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Split {
+    pub(crate) file: File,
+    pub(crate) format: Format,
+    pub(crate) range: Range<u64>,
+    pub(crate) table: Arc<Table>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Format {
+    Parquet,
+    Csv(Arc<csv::Dialect>),
+}
+
+/// What to read from every file of a table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Table {
+    /// Ids come first. A file that lacks one of the others has NULLs there.
+    pub fields: Vec<Field>,
+    /// How many of the fields are ids, which are never NULL in a row that is kept: one for vertices, two for edges.
+    pub ids: usize,
+    pub filter: Option<String>,
+}
+
+/// Rows of one file, as one column for each of a [`Table`]'s fields.
+pub(crate) trait Batches: Send {
+    fn next_batch(&mut self) -> Result<Option<Vec<Column>>, Error>;
+}
+
+impl Split {
+    /// Streams the rows.
+    pub fn read(&self) -> Chunks {
+        let mut reading = match self.open() {
+            Ok(reading) => Some(reading),
+            Err(error) => return Box::new(std::iter::once(Err(error))),
+        };
+        let (table, file) = (self.table.clone(), self.file.clone());
+        Box::new(std::iter::from_fn(move || {
+            let (batches, filter) = reading.as_mut()?;
+            let keep = |columns| table.chunk(columns, filter.as_ref()).map_err(|why| Error::at(&file, why));
+            let chunk = batches.next_batch().transpose()?.and_then(keep);
+            if chunk.is_err() {
+                reading = None;
+            }
+            Some(chunk)
+        }))
+    }
+
+    /// Something that is equal for the splits of one file.
+    pub fn file(&self) -> &impl PartialEq {
+        &self.file
+    }
+
+    fn open(&self) -> Result<(Box<dyn Batches>, Option<Filter>), Error> {
+        let batches: Box<dyn Batches> = match &self.format {
+            Format::Parquet => Box::new(parquet::Reader::open(self)?),
+            Format::Csv(dialect) => Box::new(csv::Reader::open(self, dialect)?),
+        };
+        Ok((batches, self.table.filter.as_deref().map(Filter::parse).transpose()?))
+    }
+}
+
+impl fmt::Display for Split {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.file.fmt(f)
+    }
+}
+
+impl Table {
+    /// What to add to the complaint about a row with no id in the column `name`.
+    pub fn advice_on_missing(&self, name: &str) -> String {
+        match self.ids {
+            1 => String::new(),
+            _ => format!("; to leave such edges out, use --edge-where '\"{name}\" IS NOT NULL'"),
+        }
+    }
+
+    fn chunk(&self, mut columns: Vec<Column>, filter: Option<&Filter>) -> Result<Chunk, String> {
+        if let Some(filter) = filter {
+            let position = |name: &str| self.fields.iter().position(|field| field.name == name);
+            let keep =
+                filter.select(columns[0].len(), |name| &columns[position(name).expect("it was planned")]);
+            columns = columns[..self.ids].iter().map(|ids| ids.filter(&keep)).collect();
+            if let Some((_, Field { name, .. })) =
+                columns.iter().zip(&self.fields).find(|(ids, _)| ids.valid().is_some())
+            {
+                return Err(format!("`{name}` is missing{}", self.advice_on_missing(name)));
+            }
+        }
+        let mut next_ids = || match columns.remove(0).into_data() {
+            Data::Ints(ids) => Ids::Int(ids),
+            Data::Strings(ids) => Ids::Text(ids),
+            Data::Floats(_) => unreachable!("ids are planned as integers or text"),
+        };
+        Ok(match self.ids {
+            1 => Chunk::Vertices { ids: next_ids(), columns },
+            _ => Chunk::Edges { src: next_ids(), dst: next_ids() },
+        })
+    }
+}
+
+impl Plan {
+    /// Leaves out the properties whose names are not `wanted`, so that they are never read.
+    pub fn keep_columns(&mut self, wanted: impl Fn(&str) -> bool) {
+        self.fields.retain(|field| wanted(&field.name));
+        let Some(first) = self.vertices.first() else { return };
+        let fields = [&first.table.fields[..1], &self.fields].concat();
+        let table = Arc::new(Table { fields, ids: 1, filter: None });
+        self.vertices.iter_mut().for_each(|split| split.table = table.clone());
+    }
+}

@@ -1,0 +1,150 @@
+//! Filters select what SQL would, and hostile ones are refused.
+
+use phantom_format::columns::Value::{Float, Int, Null};
+use phantom_format::columns::{Column, Field, Kind, Value};
+use phantom_io::filter::{Error, Filter};
+use proptest::prelude::*;
+
+fn select(text: &str) -> Result<Vec<usize>, Error> {
+    let text_of = |text: &'static str| Value::String(text.as_bytes());
+    let big = (1i64 << 53) + 1;
+    let table = [
+        ("n", Kind::Int, [Int(-1), Int(2), Null, Int(big), Int(i64::MAX)]),
+        ("x", Kind::Float, [Float(-0.0), Float(2.0), Float(f64::NAN), Float(big as f64), Null]),
+        ("user", Kind::Text, [text_of("GB"), text_of("GB\0"), text_of("it's long"), Null, text_of("")]),
+        ("flag", Kind::Bool, [Int(1), Int(0), Null, Int(1), Int(0)]),
+        ("date", Kind::Date, [Int(-1), Int(0), Int(1), Int(2), Null]),
+    ]
+    .map(|(name, kind, values)| (Field::new(name, kind), Column::from_values(kind, values)));
+    let filter = Filter::parse(text)?;
+    filter.check(&table.clone().map(|(field, _)| field))?;
+    Ok(filter
+        .select(5, |name| &table.iter().find(|(field, _)| field.name == name).unwrap().1)
+        .iter()
+        .collect())
+}
+
+fn expect(cases: &[(&str, &[usize])]) {
+    for (text, rows) in cases {
+        assert_eq!(select(text).as_deref(), Ok(*rows), "{text}");
+    }
+}
+
+#[test]
+fn null_is_neither_true_nor_false() {
+    expect(&[
+        ("n > 0", &[1, 3, 4]),
+        ("NOT n > 0", &[0]),
+        ("n > 0 OR x > 0", &[1, 2, 3, 4]),
+        ("NOT (n < 0 AND x < 1)", &[1, 2, 3, 4]),
+        ("n = NULL OR NULL", &[]),
+        ("n IN (2, NULL)", &[1]),
+        ("n NOT IN (2, NULL)", &[]),
+        ("n not in (2, -1)", &[3, 4]),
+        ("n IS NULL", &[2]),
+        ("(n > x) IS NULL", &[2, 4]),
+        ("flag", &[0, 3]),
+        ("NOT flag", &[1, 4]),
+        ("flag IS NOT TRUE AND TRUE", &[1, 2, 4]),
+        ("flag = false OR n < 0 AND x > 5", &[1, 4]),
+    ]);
+}
+
+#[test]
+fn integers_and_floats_compare_exactly() {
+    expect(&[
+        ("n = 9007199254740993", &[3]),
+        ("n = 9007199254740992.0", &[]),
+        ("x = 9007199254740993", &[]),
+        ("x < 9007199254740993", &[0, 1, 3]),
+        ("n > x", &[3]),
+        ("n >= -0.5", &[1, 3, 4]),
+        ("1.5 >= n", &[0]),
+        ("n <> 2.5", &[0, 1, 3, 4]),
+        ("n < 9223372036854775808", &[0, 1, 3, 4]),
+        ("n >= 9.223372036854775808e18", &[]),
+        ("x = 0", &[0]),
+        ("x > 1e300", &[2]),
+        ("x BETWEEN 0 AND 2", &[0, 1]),
+    ]);
+}
+
+#[test]
+fn text_and_dates_compare_even_under_a_keywords_name() {
+    expect(&[
+        ("user = 'GB'", &[0]),
+        ("\"user\" != 'GB'", &[1, 2, 4]),
+        ("user IN ('', 'it''s long')", &[2, 4]),
+        ("user = 'it''s lone'", &[]),
+        ("user > 'GB'", &[1, 2]),
+        ("date >= '1970-01-02'", &[2, 3]),
+        ("date < TIMESTAMP '1969-12-31 12:00:00'", &[0]),
+        ("date IN (DATE '1970-01-01', '1970-01-02 00:00:01')", &[1]),
+    ]);
+}
+
+#[test]
+fn long_but_flat_filters_work() {
+    let list: Vec<_> = (-20_000..20_000).map(|n| n.to_string()).collect();
+    let chain: Vec<_> = (0..900).map(|n| format!("n = {n}")).collect();
+    expect(&[(&format!("n IN ({})", list.join(", ")), &[0, 1]), (&chain.join(" OR "), &[1])]);
+}
+
+#[test]
+fn a_mistake_is_named() {
+    for (text, clue) in [
+        ("rsk > 1", "unknown column `rsk`"),
+        ("user > 1", "`user` (text) cannot be compared with 1"),
+        ("date = 'today'", "cannot be compared"),
+        ("n", "cannot be compared"),
+        ("abs(n) > 1", "unexpected abs"),
+        ("n > 1; DROP TABLE t", "unexpected ;"),
+        ("n > 1 x", "unexpected \"x\""),
+        ("n + 1 > 2", "not supported"),
+        ("", "Expected"),
+    ] {
+        let error = select(text).unwrap_err().to_string();
+        assert!(error.contains(clue), "{text}: {error}");
+    }
+}
+
+#[test]
+fn absurd_filters_are_refused_on_a_small_stack() {
+    let shapes = [
+        ("(", ")"),
+        ("NOT ", ""),
+        ("NOT (", ")"),
+        ("- ", ""),
+        ("", " IS NULL"),
+        ("", " = 1"),
+        ("n IN (", ")"),
+    ];
+    let refuse_all = move || {
+        for (before, after) in shapes {
+            for depth in [100, 1_900, 50_000, 2_000_000] {
+                assert!(select(&format!("{}flag{}", before.repeat(depth), after.repeat(depth))).is_err());
+                assert!(select(&format!("{},", before.repeat(depth))).is_err());
+            }
+        }
+    };
+    std::thread::Builder::new().stack_size(1 << 20).spawn(refuse_all).unwrap().join().unwrap();
+}
+
+proptest! {
+    #[test]
+    fn no_run_of_tokens_panics(text in "((n|x|user|date|NOT|AND|OR|IN|IS|NULL|BETWEEN|[(),<=-]|1|'a') ){0,14}") {
+        let _ = select(&text);
+    }
+
+    #[test]
+    fn a_scan_agrees_with_plain_comparison(values in prop::collection::vec(-9i64..9, 0..200), halves in -20..20) {
+        let (column, bound) = (Column::ints(values.clone()), f64::from(halves) / 2.0);
+        type Holds = fn(&f64, &f64) -> bool;
+        let operators: [(_, Holds); 6] =
+            [("<", f64::lt), ("<=", f64::le), ("=", f64::eq), ("<>", f64::ne), (">=", f64::ge), (">", f64::gt)];
+        for (operator, holds) in operators {
+            let selected = Filter::parse(&format!("n {operator} {bound}")).unwrap().select(values.len(), |_| &column);
+            prop_assert_eq!(selected, values.iter().map(|&value| holds(&(value as f64), &bound)).collect());
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! Generated graphs have the promised shape, and they and their nights never change.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use phantom_format::columns::{Column, Field};
+use phantom_format::jobs::{Id, Job, format_batch};
+use phantom_io::filter::Filter;
+use phantom_io::generate::{Model, Night, Spec};
+use phantom_io::tables::{Chunk, Chunks, Ids, Input};
+
+const MODELS: [Model; 3] = [Model::Rmat, Model::ChungLu, Model::Payments];
+
+#[derive(Default, PartialEq)]
+struct Whole {
+    edges: Vec<(i64, i64)>,
+    ids: Vec<i64>,
+    fields: Vec<Field>,
+    columns: Vec<Column>,
+}
+
+impl Whole {
+    fn of(spec: &Spec) -> Self {
+        let plan = spec.plan().unwrap();
+        Self::read(plan.fields, plan.edges.iter().chain(&plan.vertices).map(|split| split.read()))
+    }
+
+    fn read(fields: Vec<Field>, splits: impl Iterator<Item = Chunks>) -> Self {
+        let columns = fields.iter().map(|field| Column::new(field.kind)).collect();
+        let mut whole = Self { fields, columns, ..Self::default() };
+        for chunk in splits.flatten() {
+            match chunk.unwrap() {
+                Chunk::Edges { src: Ids::Int(src), dst: Ids::Int(dst) } => {
+                    whole.edges.extend(src.into_iter().zip(dst))
+                }
+                Chunk::Vertices { ids: Ids::Int(ids), columns } => {
+                    whole.ids.extend(ids);
+                    whole.columns.iter_mut().zip(&columns).for_each(|(all, more)| all.append(more));
+                }
+                _ => panic!("ids are integers"),
+            }
+        }
+        whole
+    }
+
+    fn passing(&self, filter: &str) -> BTreeSet<i64> {
+        let filter = Filter::parse(filter).unwrap();
+        filter.check(&self.fields).unwrap();
+        let column =
+            |name: &str| &self.columns[self.fields.iter().position(|field| field.name == name).unwrap()];
+        filter.select(self.ids.len(), column).iter().map(|row| self.ids[row]).collect()
+    }
+
+    fn checksum(&self) -> u32 {
+        let ids = self.edges.iter().flat_map(|&(src, dst)| [src, dst]).chain(self.ids.iter().copied());
+        let values: Vec<Vec<_>> = self.columns.iter().map(|column| column.iter().collect()).collect();
+        let bytes: Vec<u8> =
+            ids.flat_map(i64::to_le_bytes).chain(format!("{values:?}").into_bytes()).collect();
+        crc32c::crc32c(&bytes)
+    }
+}
+
+fn tally<T: Ord>(items: impl IntoIterator<Item = T>) -> BTreeMap<T, usize> {
+    let mut counts = BTreeMap::new();
+    items.into_iter().for_each(|item| *counts.entry(item).or_default() += 1);
+    counts
+}
+
+fn standard_graph() -> Spec {
+    Spec { pad_bytes: 256, ..Spec::new(Model::Payments, 100_000_000) }
+}
+
+/// Every benchmark figure was taken on these. If this fails, undo the change instead of the numbers.
+#[test]
+fn the_graphs_and_nights_are_frozen() {
+    let graphs =
+        MODELS.map(|model| Whole::of(&Spec { pad_bytes: 20, ..Spec::new(model, 400_000) }).checksum());
+    let nights = [Night::Standard, Night::Distinct]
+        .map(|night| crc32c::crc32c(format_batch(&standard_graph().night(night).unwrap()).as_bytes()));
+    assert_eq!((graphs, nights), ([3954679, 634443875, 132785179], [3993139903, 3067547693]));
+}
+
+#[test]
+fn ids_are_distinct_and_cover_every_endpoint() {
+    for (model, edges) in MODELS.into_iter().flat_map(|model| [(model, 1), (model, 9_999), (model, 400_001)])
+    {
+        let graph = Whole::of(&Spec { seed: edges, ..Spec::new(model, edges) });
+        let ids: BTreeSet<_> = graph.ids.iter().collect();
+        assert_eq!((ids.len(), graph.edges.len() as u64), (graph.ids.len(), edges));
+        assert!(graph.edges.iter().all(|(src, dst)| ids.contains(src) && ids.contains(dst)));
+    }
+}
+
+#[test]
+fn the_busiest_vertex_has_the_share_that_its_model_predicts() {
+    let rmat_scale_16 = 0.76f64.powi(16);
+    // A hundredth of national purchases, and the first merchant's part in those of one of 48 towns.
+    let payments = 0.3 * 0.01 + 0.35 / 48.0 / 68f64.sqrt();
+    for (model, share) in [(Model::Rmat, rmat_scale_16), (Model::ChungLu, 0.001), (Model::Payments, payments)]
+    {
+        let graph = Whole::of(&Spec::new(model, 1 << 20));
+        let busiest = tally(graph.edges.iter().map(|edge| edge.1)).into_values().max().unwrap();
+        let ratio = busiest as f64 / graph.edges.len() as f64 / share;
+        assert!((0.8..1.25).contains(&ratio), "{model}: {ratio}");
+    }
+}
+
+#[test]
+fn every_source_exists_and_passes_its_filter() {
+    for (model, edges) in MODELS.into_iter().flat_map(|model| [(model, 1), (model, 200_000)]) {
+        let spec = Spec { seed: 7, ..Spec::new(model, edges) };
+        let graph = Whole::of(&spec);
+        for job in [Night::Standard, Night::Distinct].into_iter().flat_map(|night| spec.night(night).unwrap())
+        {
+            let passing = graph.passing(job.filter.as_deref().unwrap_or("TRUE"));
+            let passes = |source: &Id| matches!(source, Id::Int(id) if passing.contains(id));
+            assert!(job.sources.iter().flatten().all(passes), "{job:?}");
+        }
+    }
+}
+
+#[test]
+fn only_the_standard_night_has_work_to_reuse() {
+    let work = |job: &Job| format_batch(&[Job { name: String::new(), user: None, ..job.clone() }]);
+    let standard = standard_graph().night(Night::Standard).unwrap();
+    assert_eq!(tally(standard.iter().map(|job| &job.user)).len(), 40);
+    assert_eq!(tally(standard.iter().map(work)).len(), 180);
+    assert!((140..=180).contains(&standard.iter().filter(|job| job.filter.is_some()).count()));
+    let distinct = standard_graph().night(Night::Distinct).unwrap();
+    assert_eq!(tally(distinct.iter().filter_map(|job| job.filter.as_ref())).len(), 200);
+}
+
+#[test]
+fn the_files_hold_the_same_graph_even_over_an_older_one() {
+    let folder = tempfile::tempdir().unwrap();
+    Spec::new(Model::Rmat, 2_000_000).write(folder.path(), |_, _| {}).unwrap();
+    let spec = Spec { pad_bytes: 300, ..Spec::new(Model::Payments, 700_000) };
+    spec.write(folder.path(), |done, total| assert!(done <= total)).unwrap();
+    let path = |name: &str| folder.path().join(name).display().to_string();
+    let plan =
+        Input { edges: path("edges"), vertices: Some(path("vertices")), ..Input::default() }.plan().unwrap();
+    let from_files =
+        Whole::read(plan.fields, plan.edges.iter().chain(&plan.vertices).map(|split| split.read()));
+    assert!(from_files == Whole::of(&spec));
+
+    std::fs::write(path("edges/mine.csv"), "1,2").unwrap();
+    assert!(spec.write(folder.path(), |_, _| {}).is_err());
+    assert!(std::fs::exists(path("edges/mine.csv")).unwrap() && std::fs::exists(path("vertices")).unwrap());
+}

@@ -1,0 +1,168 @@
+use std::sync::Arc;
+
+use arrow_array::types::{Int8Type, Int32Type};
+use arrow_array::*;
+use parquet::arrow::ArrowWriter;
+use parquet::basic::Compression;
+use parquet::file::properties::{WriterProperties, WriterVersion};
+use phantom_format::columns::{Column, Field, Kind, Value};
+use phantom_io::tables::{Chunk, Input, ParquetWriter};
+
+use crate::{Files, assert_refused, rows, rows_of};
+
+fn write_with(properties: WriterProperties, columns: Vec<(&str, ArrayRef)>) -> Vec<u8> {
+    let batch = RecordBatch::try_from_iter_with_nullable(
+        columns.into_iter().map(|(name, array)| (name, array, true)),
+    )
+    .unwrap();
+    let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), Some(properties)).unwrap();
+    writer.write(&batch).unwrap();
+    writer.into_inner().unwrap()
+}
+
+fn write(columns: Vec<(&str, ArrayRef)>) -> Vec<u8> {
+    write_with(WriterProperties::default(), columns)
+}
+
+fn ints(values: impl IntoIterator<Item = i64>) -> ArrayRef {
+    Arc::new(Int64Array::from_iter_values(values))
+}
+
+#[test]
+fn every_codec_and_row_group_is_read() {
+    use Compression::*;
+    let (gzip, brotli, zstd) =
+        (GZIP(Default::default()), BROTLI(Default::default()), ZSTD(Default::default()));
+    for codec in [UNCOMPRESSED, SNAPPY, gzip, brotli, LZ4, LZ4_RAW, zstd] {
+        let properties =
+            WriterProperties::builder().set_compression(codec).set_max_row_group_row_count(Some(7));
+        let file = write_with(properties.build(), vec![("dst", ints(1..51)), ("src", ints(0..50))]);
+        let expected: Vec<_> = (0..50).map(|src| format!("{src} {}", src + 1)).collect();
+        assert_eq!(rows(&Files::new(&[("e", &file)]).input()).unwrap(), expected);
+    }
+}
+
+#[test]
+fn every_flat_type_is_read_and_nested_ones_are_skipped() {
+    let decimal =
+        |scale| Arc::new(Decimal128Array::from(vec![1234]).with_precision_and_scale(20, scale).unwrap());
+    let file = write(vec![
+        ("list", Arc::new(ListArray::from_iter_primitive::<Int32Type, _, _>([Some([Some(1)])]))),
+        ("id", Arc::new(UInt32Array::from(vec![u32::MAX]))),
+        ("a", Arc::new(Int8Array::from(vec![-8]))),
+        ("b", Arc::new(UInt64Array::from(vec![64]))),
+        ("c", Arc::new(Float32Array::from(vec![0.5]))),
+        ("d", decimal(0)),
+        ("e", decimal(2)),
+        ("f", Arc::new(DictionaryArray::<Int8Type>::from_iter(["GB"]))),
+        ("g", Arc::new(LargeStringArray::from(vec!["x"]))),
+        ("h", Arc::new(BooleanArray::from(vec![true]))),
+        ("i", Arc::new(Date32Array::from(vec![3]))),
+        ("j", Arc::new(TimestampNanosecondArray::from(vec![5_000]))),
+        ("k", Arc::new(NullArray::new(1))),
+    ]);
+    let files = Files::new(&[("e", b""), ("v", &file)]);
+    let plan = files.input().plan().unwrap();
+    assert_eq!(plan.warnings, ["the column `list` was left out; a property cannot have its type"]);
+    assert_eq!(rows_of(&plan).unwrap(), ["4294967295 -8 64 0.5 1234 12.34 'GB' 'x' 1 3 5 NULL"]);
+}
+
+#[test]
+fn a_bad_id_is_named_by_its_row() {
+    let groups = || WriterProperties::builder().set_max_row_group_row_count(Some(2)).build();
+    let edges =
+        |dst: ArrayRef| Files::new(&[("e", &write_with(groups(), vec![("src", ints(0..3)), ("dst", dst)]))]);
+    let with_null = edges(Arc::new(Int64Array::from(vec![Some(1), Some(1), None])));
+    assert_refused(&with_null.input(), "/e, row 3: `dst` is NULL");
+    assert_refused(
+        &edges(Arc::new(Float64Array::from(vec![1.0; 3]))).input(),
+        "neither integers nor strings",
+    );
+    assert_refused(&edges(Arc::new(StringArray::from(vec!["a"; 3]))).input(), "--string-ids");
+    let too_wide = edges(Arc::new(UInt64Array::from(vec![1, u64::MAX, 1])));
+    assert_refused(&too_wide.input(), "/e, row 2: `dst` is 18446744073709551615");
+    assert_eq!(
+        rows(&Input { string_ids: true, ..too_wide.input() }).unwrap()[1],
+        "'1' '18446744073709551615'"
+    );
+}
+
+#[test]
+fn files_that_disagree_are_widened_or_refused() {
+    let table = |x: ArrayRef| write(vec![("id", ints([1])), ("x", x)]);
+    let (int, float) = (table(ints([2])), table(Arc::new(Float64Array::from(vec![0.5]))));
+    assert_eq!(
+        rows(&Files::new(&[("e", b""), ("v/a", &int), ("v/b", &float)]).input()).unwrap(),
+        ["1 2.0", "1 0.5"]
+    );
+    let text = table(Arc::new(StringArray::from(vec!["x"])));
+    assert_refused(
+        &Files::new(&[("e", b""), ("v/a", &int), ("v/b", &text)]).input(),
+        "/v/b: `x` is text here",
+    );
+}
+
+#[test]
+fn what_is_written_is_read_back() {
+    let values = [
+        (Kind::Bool, Value::Int(1)),
+        (Kind::Float, Value::Float(0.1)),
+        (Kind::Text, Value::String("é".as_bytes())),
+        (Kind::Bytes, Value::String(b"\xff")),
+        (Kind::Date, Value::Int(-3)),
+        (Kind::Timestamp, Value::Int(1 << 50)),
+    ];
+    let fields = values.map(|(kind, _)| Field::new(kind.to_string(), kind));
+    let columns = values.map(|(kind, value)| Column::from_values(kind, [Value::Null, value]));
+    let mut writer =
+        ParquetWriter::new(Vec::new(), &[&[Field::new("id", Kind::Int)], &fields[..]].concat()).unwrap();
+    writer.write([&[Column::ints(vec![1, 2])], &columns[..]].concat()).unwrap();
+    let files = Files::new(&[("e", b""), ("v", &writer.finish().unwrap())]);
+    let plan = files.input().plan().unwrap();
+    assert_eq!(plan.fields, fields);
+    assert!(
+        matches!(plan.vertices[0].read().next(), Some(Ok(Chunk::Vertices { columns: read, .. })) if read == columns)
+    );
+}
+
+fn small_vertex_files() -> [Vec<u8>; 2] {
+    let names =
+        || Arc::new(StringArray::from_iter((0..40).map(|i| (i % 3 > 0).then(|| format!("n{}", i % 7)))));
+    [(WriterVersion::PARQUET_1_0, true), (WriterVersion::PARQUET_2_0, false)].map(|(version, dictionary)| {
+        let properties =
+            WriterProperties::builder().set_writer_version(version).set_dictionary_enabled(dictionary);
+        write_with(properties.build(), vec![("id", ints((0..40).map(|i| i * i))), ("name", names())])
+    })
+}
+
+#[test]
+fn a_torn_file_is_an_error_that_names_it() {
+    let [file, _] = small_vertex_files();
+    for length in 0..file.len() {
+        assert_refused(
+            &Files::new(&[("e", b""), ("v/a.parquet", &file[..length])]).input(),
+            "/v/a.parquet: ",
+        );
+    }
+}
+
+/// Without page checksums, damage to a value cannot be noticed. Damage to the structure must not panic.
+#[test]
+fn no_damaged_byte_panics() {
+    let files = Files::new(&[("e", b""), ("v", b"")]);
+    let (mut tried, mut refused, mut contained) = (0, 0, 0);
+    for file in small_vertex_files() {
+        for (at, flip) in (0..file.len()).flat_map(|at| [0x01, 0x10, 0x7f, 0x80, 0xff].map(|flip| (at, flip)))
+        {
+            let mut damaged = file.clone();
+            damaged[at] ^= flip;
+            std::fs::write(files.path("v"), damaged).unwrap();
+            let error = rows(&files.input()).err().map(|error| error.to_string());
+            tried += 1;
+            refused += usize::from(error.is_some());
+            contained += usize::from(error.is_some_and(|error| error.ends_with("it is damaged")));
+        }
+    }
+    println!("of {tried} damaged files {refused} were refused, {contained} of them by a contained panic");
+    assert!(refused > 0);
+}

@@ -1,0 +1,55 @@
+//! The algorithms, each as its textbook gives it.
+
+mod betweenness;
+mod bfs;
+mod cc;
+mod communities;
+mod kcore;
+mod pagerank;
+mod wide;
+
+use anyhow::{Result, bail};
+use phantom_format::jobs::Job;
+use serde::de::DeserializeOwned;
+
+use crate::answer::{Answer, Table, Values};
+use crate::graph::{Graph, Vertex};
+use crate::subgraph::Subgraph;
+
+/// The right answer to `job`, or the reason why the job must fail.
+pub fn solve<'g>(graph: &'g Graph, job: &Job) -> Result<Answer<'g>> {
+    solve_on(&Subgraph::new(graph, job.filter.as_deref())?, job)
+}
+
+pub(crate) fn solve_on<'g>(subgraph: &Subgraph<'g>, job: &Job) -> Result<Answer<'g>> {
+    match job.algorithm.as_str() {
+        "betweenness" => betweenness::solve(subgraph, parameters(job)?),
+        "bfs" => bfs::solve(subgraph, parameters(job)?),
+        "cc" => Ok(cc::solve(subgraph, parameters(job)?)),
+        "communities" => Ok(communities::solve(subgraph, parameters(job)?)),
+        "kcore" => Ok(kcore::solve(subgraph, parameters(job)?)),
+        "pagerank" => pagerank::solve(subgraph, parameters(job)?),
+        other => bail!("there is no algorithm {other:?}"),
+    }
+}
+
+/// Reads `sources` with the other parameters, so that it too is refused where it does not belong.
+fn parameters<P: DeserializeOwned>(job: &Job) -> Result<P> {
+    let mut fields = job.params.clone();
+    if let Some(sources) = &job.sources {
+        fields.insert("sources".to_owned(), serde_json::to_value(sources)?);
+    }
+    Ok(serde_json::from_value(fields.into())?)
+}
+
+/// An answer with a row for each of `rows`.
+fn answer<'g>(
+    subgraph: &Subgraph<'g>,
+    rows: impl Iterator<Item = Vertex>,
+    column: Option<&'static str>,
+    values: Values,
+) -> Answer<'g> {
+    let mut present = subgraph.array(false);
+    rows.for_each(|vertex| present[vertex] = true);
+    Answer { graph: subgraph.graph, table: Table { column: column.map(str::to_owned), present, values } }
+}

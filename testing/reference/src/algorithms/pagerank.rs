@@ -1,0 +1,43 @@
+//! PageRank, by power iteration in `f64`.
+
+use anyhow::{Result, ensure};
+use phantom_format::jobs::Id;
+use rayon::prelude::*;
+use serde::Deserialize;
+
+use crate::answer::{Answer, Values};
+use crate::subgraph::Subgraph;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Parameters {
+    damping: Option<f64>,
+    iterations: Option<u64>,
+    sources: Option<Vec<Id>>,
+}
+
+pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Result<Answer<'g>> {
+    let damping = parameters.damping.unwrap_or(0.85);
+    ensure!((0.0..1.0).contains(&damping), "`damping` is out of range");
+    let sources = match parameters.sources {
+        Some(ids) => graph.sources(&ids)?,
+        None => graph.vertices().collect(),
+    };
+    let mut teleport = graph.array(0.0);
+    sources.iter().for_each(|&source| teleport[source] = 1.0 / sources.len() as f64);
+    let mut degree = graph.array(0);
+    graph.vertices().for_each(|v| degree[v] = graph.successors(v).count());
+
+    let mut rank = teleport.clone();
+    for _ in 0..parameters.iterations.unwrap_or(20) {
+        let dangling: f64 = graph.vertices().filter(|&v| degree[v] == 0).map(|v| rank[v]).sum();
+        let share: Vec<f64> = (0..rank.len()).map(|v| rank[v] / degree[v].max(1) as f64).collect();
+        rank.par_iter_mut().enumerate().filter(|&(v, _)| graph.contains(v)).for_each(|(v, rank)| {
+            // A vertex that is filtered out never has rank, so its share adds nothing.
+            let received: f64 = graph.graph.predecessors.of(v).map(|u| share[u]).sum();
+            *rank = damping * (received + dangling * teleport[v]) + (1.0 - damping) * teleport[v];
+        });
+    }
+    let floor = 1.0 / graph.vertices().count() as f64;
+    Ok(super::answer(graph, graph.vertices(), Some("rank"), Values::Reals { values: rank, floor }))
+}

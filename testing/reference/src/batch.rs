@@ -1,0 +1,32 @@
+//! Checking many jobs at once.
+
+use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::{fs, thread};
+
+use anyhow::{Context, Result, anyhow};
+use phantom_format::jobs::{Job, Line, parse_batch};
+
+/// The jobs of a batch file, all of which must be well formed.
+pub fn read_jobs(path: &Path) -> Result<Vec<Job>> {
+    let file = path.display().to_string();
+    let text = fs::read_to_string(path).with_context(|| format!("cannot read {file}"))?;
+    let job = |Line { number, job, .. }| job.map_err(|reason| anyhow!("{file}, line {number}: {reason}"));
+    parse_batch(&file, &text)?.into_iter().map(job).collect()
+}
+
+/// Runs `check` on each of `jobs`, one to a core. Verdicts come in the same order.
+pub fn check_each(jobs: &[Job], check: impl Fn(&Job) -> Result<()> + Sync) -> Vec<Result<()>> {
+    let next = AtomicUsize::new(0);
+    let work = || {
+        let claimed = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
+        claimed.map_while(|n| Some((n, check(jobs.get(n)?)))).collect::<Vec<_>>()
+    };
+    // Not rayon's threads: one that waits inside a job would start another, and memory would have no bound.
+    let mut verdicts: Vec<_> = thread::scope(|scope| {
+        let workers: Vec<_> = (0..rayon::current_num_threads()).map(|_| scope.spawn(work)).collect();
+        workers.into_iter().flat_map(|worker| worker.join().expect("a check panicked")).collect()
+    });
+    verdicts.sort_by_key(|&(n, _)| n);
+    verdicts.into_iter().map(|(_, verdict)| verdict).collect()
+}

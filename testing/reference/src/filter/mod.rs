@@ -1,0 +1,78 @@
+//! `where`, evaluated a row at a time in SQL's three-valued logic.
+
+mod parse;
+mod tokens;
+
+use std::cmp::Ordering;
+
+use anyhow::{Context, Result};
+use phantom_format::jobs::Id;
+use rayon::prelude::*;
+
+use crate::graph::{Graph, Vertex};
+use crate::value::Value;
+
+/// Which orders of its two sides make a comparison true.
+type Comparison = fn(Ordering) -> bool;
+
+/// `IN` and `BETWEEN` are absent: the parser spells them out as SQL defines them.
+#[derive(Clone)]
+enum Expression<'g> {
+    Literal(Value),
+    Column(&'g [Value]),
+    Id(&'g [Id]),
+    Compare(Box<[Self; 2]>, Comparison),
+    Is(Box<Self>, Value),
+    Not(Box<Self>),
+    All(Vec<Self>),
+    Any(Vec<Self>),
+}
+
+/// For each vertex, whether `filter` is true of it.
+pub(crate) fn select(graph: &Graph, filter: &str) -> Result<Vec<bool>> {
+    let select = || -> Result<_> {
+        let expression = parse::parse(graph, tokens::split(filter)?)?;
+        (0..graph.ids().len()).into_par_iter().map(|v| Ok(expression.truth(v)? == Some(true))).collect()
+    };
+    select().with_context(|| format!("in the filter {filter:?}"))
+}
+
+impl Expression<'_> {
+    /// `None` is SQL's unknown.
+    fn truth(&self, v: Vertex) -> Result<Option<bool>> {
+        match self {
+            Self::Compare(sides, accept) => {
+                let [left, right] = &**sides;
+                let order = left.with_value(v, |left| right.with_value(v, |right| left.compare(right)))?;
+                Ok(order.map(accept))
+            }
+            Self::Is(operand, expected) => operand.with_value(v, |value| Ok(Some(value == expected))),
+            Self::Not(operand) => Ok(operand.truth(v)?.map(|truth| !truth)),
+            Self::All(terms) => Self::decide(terms, v, false),
+            Self::Any(terms) => Self::decide(terms, v, true),
+            Self::Literal(_) | Self::Column(_) | Self::Id(_) => self.with_value(v, Value::truth),
+        }
+    }
+
+    /// One `decisive` term settles an AND or an OR; failing that, one unknown term makes it unknown.
+    fn decide(terms: &[Self], v: Vertex, decisive: bool) -> Result<Option<bool>> {
+        let mut verdict = Some(!decisive);
+        for term in terms {
+            match term.truth(v)? {
+                Some(truth) if truth == decisive => return Ok(Some(decisive)),
+                Some(_) => {}
+                None => verdict = None,
+            }
+        }
+        Ok(verdict)
+    }
+
+    fn with_value<T>(&self, v: Vertex, visit: impl FnOnce(&Value) -> Result<T>) -> Result<T> {
+        match self {
+            Self::Literal(value) => visit(value),
+            Self::Column(values) => visit(&values[v]),
+            Self::Id(ids) => visit(&Value::from(&ids[v])),
+            condition => visit(&condition.truth(v)?.map_or(Value::Null, Value::Bool)),
+        }
+    }
+}

@@ -1,0 +1,38 @@
+//! A plain single-machine implementation of every algorithm, to check the cluster against.
+//!
+//! It shares no code with the engine: it numbers vertices, reads parameters and evaluates filters in
+//! its own way, so that a mistake would have to be made twice to go unnoticed. Each algorithm is the
+//! textbook's. Speed comes from checking many jobs at once, not from cleverness.
+//!
+//! ```
+//! use phantom_format::jobs::Id;
+//! use phantom_reference::{Cell, Graph, solve};
+//!
+//! let graph = Graph::from_edges(&[], &[(7, 8), (8, 9), (5, 7)]);
+//! let job = serde_json::from_str(r#"{"name": "near", "algorithm": "bfs", "sources": [8]}"#)?;
+//! solve(&graph, &job)?.check([(Id::Int(9), Cell::Count(1)), (Id::Int(8), Cell::Count(0))])?;
+//! # anyhow::Ok(())
+//! ```
+
+mod algorithms;
+mod answer;
+mod archive;
+mod batch;
+mod filter;
+mod graph;
+mod input;
+mod narrow;
+mod proof;
+mod results;
+mod source;
+mod subgraph;
+mod value;
+
+pub use algorithms::solve;
+pub use answer::{Answer, Cell};
+pub use archive::Archive;
+pub use batch::{check_each, read_jobs};
+pub use graph::Graph;
+pub use proof::prove;
+pub use source::Source;
+pub use value::Value;

@@ -1,0 +1,167 @@
+//! What a right answer must satisfy, along each edge and at each vertex.
+//!
+//! For searches and components only the right answer does. For cores a result that is too small throughout could,
+//! and in a large graph only a sample of the vertices is tested.
+
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+
+use anyhow::{Context, Result, bail, ensure};
+use parking_lot::Mutex;
+use phantom_format::jobs::{Id, Job};
+
+use super::slots::Slots;
+
+/// The value of a slot whose vertex is not in the job's subgraph, or that has none.
+pub const OUTSIDE: u32 = u32::MAX;
+pub const NO_ROW: u32 = u32::MAX - 1;
+
+/// About how many edges a sample of vertices may have.
+const SAMPLED_EDGES: u64 = 20_000_000;
+
+/// A slot and its value.
+type End = (usize, u32);
+
+pub enum Conditions {
+    /// Levels begin at the sources and rise by at most one along an edge, and each vertex has a parent one below.
+    Levels {
+        sources: Vec<usize>,
+        max_depth: u64,
+        forwards: bool,
+        backwards: bool,
+        has_parent: Vec<AtomicBool>,
+    },
+    /// An edge's ends have one label, and each vertex is joined to its label, which is no larger than it.
+    Components { parents: Vec<AtomicU32> },
+    /// A vertex has as many neighbours in its own core as that needs, and too few in the next to be in it.
+    Cores { k: Option<u64>, one_in: usize, neighbours: Mutex<Vec<(u32, u32)>> },
+}
+
+impl Conditions {
+    pub fn new(job: &Job, slots: &Slots, edges: u64) -> Result<Self> {
+        let number = |name| job.params.get(name).and_then(|value| value.as_u64());
+        let direction = job.params.get("direction").and_then(|value| value.as_str()).unwrap_or("out");
+        let find =
+            |id: &Id| if let Id::Int(id) = id { slots.find(*id) } else { bail!("{id} is not an integer") };
+        Ok(match job.algorithm.as_str() {
+            "bfs" => Self::Levels {
+                sources: job.sources.iter().flatten().map(find).collect::<Result<_>>()?,
+                max_depth: number("max_depth").unwrap_or(u64::MAX),
+                forwards: direction != "in",
+                backwards: direction != "out",
+                has_parent: (0..slots.len()).map(|_| false.into()).collect(),
+            },
+            "cc" => Self::Components { parents: (0..slots.len() as u32).map(Into::into).collect() },
+            "kcore" => {
+                let one_in = (edges / SAMPLED_EDGES) as usize + 1;
+                Self::Cores { k: number("k"), one_in, neighbours: Mutex::default() }
+            }
+            other => bail!("one sweep cannot check {other}"),
+        })
+    }
+
+    /// What to keep of a row, whose second column is `cell`.
+    pub fn value(&self, cell: impl Fn() -> Result<i64>, slots: &Slots) -> Result<u32> {
+        match self {
+            Self::Cores { k: Some(_), .. } => Ok(0),
+            Self::Components { .. } => Ok(slots.find(cell()?)? as u32),
+            _ => {
+                u32::try_from(cell()?).ok().filter(|&count| count < NO_ROW).context("a count is out of range")
+            }
+        }
+    }
+
+    /// Takes in an edge of the job's subgraph. It may come more than once.
+    pub fn edge(&self, u: End, v: End) -> Result<(), &'static str> {
+        match self {
+            Self::Levels { max_depth, forwards, backwards, has_parent, .. } => {
+                for (followed, (_, from), (slot, to)) in [(*forwards, u, v), (*backwards, v, u)] {
+                    if !followed || from == NO_ROW || u64::from(from) >= *max_depth {
+                        continue;
+                    } else if to == NO_ROW || to > from + 1 {
+                        return Err("the search did not follow this edge");
+                    } else if to == from + 1 {
+                        has_parent[slot].store(true, Relaxed);
+                    }
+                }
+            }
+            Self::Components { .. } if u.1 != v.1 => return Err("its ends are in different components"),
+            Self::Components { parents } => join(parents, u.0, v.0),
+            Self::Cores { one_in, neighbours, .. } => {
+                for (vertex, other) in
+                    [(u.0, v.0), (v.0, u.0)].into_iter().filter(|pair| pair.0 % one_in == 0)
+                {
+                    neighbours.lock().push((vertex as u32, other as u32));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Tests the vertices, once every edge has been taken in.
+    pub fn conclude(self, values: &[u32], slots: &Slots) -> Result<()> {
+        let all = |holds: &dyn Fn(usize, u32) -> bool, breach: &str| {
+            let wrong = (0..values.len()).find(|&v| values[v] != OUTSIDE && !holds(v, values[v]));
+            wrong.map_or(Ok(()), |v| bail!("vertex {} {breach}", slots.id(v)))
+        };
+        match self {
+            Self::Levels { sources, has_parent, .. } => {
+                ensure!(sources.iter().all(|&source| values[source] == 0), "a source is not at distance 0");
+                let is_earned = |v: usize, level| match level {
+                    0 => sources.contains(&v),
+                    _ => level == NO_ROW || has_parent[v].load(Relaxed),
+                };
+                all(&is_earned, "has no parent in the search")
+            }
+            Self::Components { parents } => {
+                all(&|_, label| label != NO_ROW, "has no row")?;
+                all(&|v, label| slots.id(label as usize) <= slots.id(v), "is smaller than its label")?;
+                all(
+                    &|v, label| root(&parents, v) == root(&parents, label as usize),
+                    "is not joined to its label",
+                )
+            }
+            Self::Cores { k, one_in, neighbours } => {
+                let mut pairs = neighbours.into_inner();
+                pairs.sort_unstable();
+                pairs.dedup();
+                let count = |v: usize, least: u32| {
+                    let first = pairs.partition_point(|pair| (pair.0 as usize) < v);
+                    let own = pairs[first..].iter().take_while(|pair| pair.0 as usize == v);
+                    own.filter(|pair| (least..NO_ROW).contains(&values[pair.1 as usize])).count() as u64
+                };
+                all(&|_, core| k.is_some() || core != NO_ROW, "has no row")?;
+                let is_settled = |v, core: u32| match k {
+                    Some(k) => (core != NO_ROW) == (count(v, 0) >= k),
+                    None => count(v, core) >= core.into() && count(v, core + 1) <= core.into(),
+                };
+                all(
+                    &|v, core| v % one_in != 0 || is_settled(v, core),
+                    "is in the wrong core for its neighbours",
+                )
+            }
+        }
+    }
+}
+
+/// Union-find that threads share. A parent is always in a lower slot, so no race can make a cycle.
+fn root(parents: &[AtomicU32], mut v: usize) -> usize {
+    loop {
+        let parent = parents[v].load(Relaxed);
+        let grandparent = parents[parent as usize].load(Relaxed);
+        if parent == grandparent {
+            return parent as usize;
+        }
+        parents[v].store(grandparent, Relaxed);
+        v = grandparent as usize;
+    }
+}
+
+fn join(parents: &[AtomicU32], u: usize, v: usize) {
+    loop {
+        let (a, b) = (root(parents, u) as u32, root(parents, v) as u32);
+        if a == b || parents[a.max(b) as usize].compare_exchange(a.max(b), a.min(b), Relaxed, Relaxed).is_ok()
+        {
+            return;
+        }
+    }
+}

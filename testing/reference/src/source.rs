@@ -1,0 +1,63 @@
+//! Reading the graph that the cluster loaded.
+
+use anyhow::{Result, ensure};
+use phantom_format::jobs::Job;
+use phantom_io::generate::Spec;
+use phantom_io::tables::{Chunks, Plan};
+use rayon::prelude::*;
+
+use crate::Graph;
+use crate::input::build;
+use crate::narrow::build_within;
+
+/// Where a graph comes from.
+pub enum Source {
+    /// Parquet or CSV tables.
+    Files(phantom_io::tables::Input),
+    /// A generator.
+    Generated(Spec),
+}
+
+impl Graph {
+    /// Reads a graph. Properties that no filter of `jobs` names may be left out.
+    pub fn read(source: &Source, jobs: &[Job]) -> Result<Self> {
+        Self::read_part(source, jobs, None)
+    }
+
+    /// Reads only the subgraph that `jobs` run on, which must be the same for all.
+    pub fn read_subgraph(source: &Source, jobs: &[Job]) -> Result<Self> {
+        let filter = jobs.first().and_then(|job| job.filter.as_deref());
+        ensure!(
+            filter.is_some() && jobs.iter().all(|job| job.filter.as_deref() == filter),
+            "the jobs do not all have the same `where`"
+        );
+        Self::read_part(source, jobs, filter)
+    }
+
+    fn read_part(source: &Source, jobs: &[Job], within: Option<&str>) -> Result<Self> {
+        let filters: Vec<_> = jobs.iter().filter_map(|job| job.filter.as_deref()).collect();
+        let is_named = |name: &str| filters.iter().any(|filter| filter.contains(&name.replace('"', "\"\"")));
+        match source {
+            Source::Files(input) => {
+                let mut plan = input.plan()?;
+                plan.keep_columns(is_named);
+                from_plan(&plan, |split| split.read(), within)
+            }
+            Source::Generated(spec) => {
+                let pad_bytes = if is_named("padding") { spec.pad_bytes } else { 0 };
+                from_plan(&Spec { pad_bytes, ..spec.clone() }.plan()?, |split| split.read(), within)
+            }
+        }
+    }
+}
+
+fn from_plan<S: Sync>(
+    plan: &Plan<S>,
+    read: impl Fn(&S) -> Chunks + Sync,
+    within: Option<&str>,
+) -> Result<Graph> {
+    match within {
+        Some(filter) => build_within(plan, read, filter),
+        None => build(&plan.fields, plan.edges.par_iter().chain(&plan.vertices), plan.edge_rows, read),
+    }
+}

@@ -1,0 +1,239 @@
+//! What the user does, and what the user may expect.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use phantom_api::{
+    self as api, ErrorKind, JobId, JobState, JobStatus, Load, LoadRequest, Service, Submission,
+};
+use phantom_coordinator::Coordinator;
+use phantom_format::jobs::Job;
+use phantom_io::generate::Spec;
+use phantom_reference::{Graph, Source};
+use tracing::info;
+
+use crate::client::Client;
+use crate::oracle::Oracle;
+
+const GRAPH: &str = "graph";
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// Calls a method of the leading coordinator, with a clone of each argument for each try.
+macro_rules! call {
+    ($night:ident.$method:ident($($argument:ident),* $(; $($rest:expr),*)?)) => {
+        $night.client.call(|service| {
+            $(let $argument = Clone::clone(&$argument);)*
+            async move { service.$method($($argument),* $(, $($rest),*)?).await }
+        })
+    };
+}
+
+pub struct Night {
+    pub client: Client,
+    oracle: Oracle,
+    /// Every job that was accepted, and how it was last seen.
+    jobs: BTreeMap<JobId, (Job, JobState)>,
+    requests: u64,
+}
+
+impl Night {
+    /// Loads a graph. `jobs` are all that may later be run on it.
+    pub fn begin(client: Client, spec: Spec, mirroring: &str, jobs: &[Job]) -> Result<Self> {
+        let source = api::Source::Generated(serde_json::from_value(serde_json::to_value(&spec)?)?);
+        let graph = Graph::read(&Source::Generated(spec), jobs)?;
+        let size = (graph.ids().len() as u64, graph.edge_count() as u64);
+        let mut night = Self { client, oracle: Oracle::new(graph), jobs: BTreeMap::new(), requests: 0 };
+        let mut request =
+            LoadRequest { key: night.key(), name: GRAPH.into(), source, mirroring: Some(mirroring.into()) };
+        loop {
+            match call!(night.load(request; PATIENCE)).context("loading")? {
+                Ok(Load::Done { graph }) if (graph.vertices, graph.edges) == size => {
+                    night.client.world.tally.add("graphs placed by community", graph.by_community.into());
+                    return Ok(night);
+                }
+                Ok(Load::Done { graph }) => bail!("the wrong graph was loaded: {graph:?}"),
+                Ok(Load::Loading { .. }) => {}
+                Err(error) if error.kind == ErrorKind::Refused => {
+                    night.client.world.tally.add("loads refused", 1);
+                    night.client.wait(PATIENCE)?;
+                    request.key = night.key();
+                }
+                Err(error) => bail!("the load failed: {error}"),
+            }
+        }
+    }
+
+    /// Submits a batch, and checks each result as soon as its job is done. It may cancel the first job.
+    pub fn run(
+        &mut self,
+        jobs: &[Job],
+        checkpoint_every: Option<u64>,
+        sharing: bool,
+        cancel: bool,
+    ) -> Result<()> {
+        let lines = jobs.iter().map(serde_json::to_value).collect::<Result<_, _>>()?;
+        let request = Submission {
+            key: self.key(),
+            graph: GRAPH.into(),
+            jobs: lines,
+            checkpoint_every,
+            no_sharing: !sharing,
+        };
+        let mut batch = call!(self.submit(request))??;
+        info!(at = ?self.client.world.now(), batch = %batch.id, "SUBMITTED");
+        let accepted =
+            batch.jobs.iter().zip(jobs).map(|(status, job)| (status.id, (job.clone(), JobState::Queued)));
+        self.jobs.extend(accepted);
+        let (id, first) = (batch.id, batch.jobs[0].id);
+        if cancel {
+            self.client.wait(PATIENCE / 20)?;
+            if call!(self.cancel(first))??.state == JobState::Cancelled {
+                self.jobs.entry(first).and_modify(|(_, state)| *state = JobState::Cancelled);
+            }
+        }
+        while batch.jobs.iter().any(|job| !self.jobs[&job.id].1.has_ended()) {
+            let ended = batch.ended() + 1;
+            batch = call!(self.batch(id, ended; PATIENCE))
+                .with_context(|| format!("waiting for {:?}", batch.jobs))??;
+            ensure!(batch.jobs.len() == jobs.len(), "the batch has lost jobs");
+            batch.jobs.iter().try_for_each(|job| self.notice(job).with_context(|| format!("{job:?}")))?;
+            self.check_disks()?;
+        }
+        Ok(())
+    }
+
+    /// Asks for a node to be drained. The cluster may refuse, while too few others are up.
+    pub fn drain(&mut self, node: usize) -> Result<()> {
+        let node = node.to_string();
+        let drain = |service: Coordinator| {
+            let node = node.clone();
+            async move { service.drain(&node).await }
+        };
+        let accepted = self.client.call(drain)?.is_ok();
+        self.client.world.tally.add("nodes drained", accepted.into());
+        Ok(())
+    }
+
+    pub fn epoch(&mut self) -> Result<u64> {
+        Ok(call!(self.status())??.epoch)
+    }
+
+    /// With every fault over: all copies come back, and then any one machine can be lost for good.
+    pub fn end(mut self, doomed: usize) -> Result<Client> {
+        let listed: Vec<_> = call!(self.jobs())??.iter().map(|job| (job.id, job.state)).collect();
+        ensure!(
+            listed.iter().copied().eq(self.jobs.iter().map(|(&id, (_, state))| (id, *state))),
+            "{listed:?}"
+        );
+        while let Err(flaw) = self.oracle.check_disks(&self.client.world, None) {
+            self.client.wait(2 * PATIENCE).context(flaw)?;
+        }
+        self.await_two_copies()?;
+
+        let world = &mut self.client.world;
+        world.neighbours(doomed).into_iter().for_each(|node| world.cut_power(node));
+        self.oracle.acknowledged().into_iter().try_for_each(|job| self.read(job))?;
+        self.remove_everything()?;
+        Ok(self.client)
+    }
+
+    fn notice(&mut self, job: &JobStatus) -> Result<()> {
+        let (id, known) = (job.id, self.jobs[&job.id].1);
+        match job.state {
+            state if known.has_ended() => ensure!(state == known, "it was {known}"),
+            JobState::Queued | JobState::Running => {}
+            JobState::Cancelled => bail!("nobody cancelled it"),
+            JobState::Failed => {
+                let blames_a_disk =
+                    job.error.as_ref().is_some_and(|error| error.contains("cannot store data"));
+                ensure!(
+                    blames_a_disk && self.client.adversary.has_failed_disks(),
+                    "it failed for no good reason"
+                );
+                self.client.world.tally.add("jobs failed by a bad disk, and rerun", 1);
+                self.client.wait(PATIENCE)?;
+                // A repeated request finds it done.
+                call!(self.rerun(id))?
+                    .map(drop)
+                    .or_else(|e| (e.kind == ErrorKind::Conflict).then_some(()).ok_or(e))?;
+            }
+            JobState::Done => {
+                self.jobs.entry(id).and_modify(|(_, state)| *state = JobState::Done);
+                let resumed = job.resumed_from.iter().any(|&superstep| superstep > 0);
+                self.client.world.tally.add(&format!("answers checked: {}", job.algorithm), 1);
+                self.client
+                    .world
+                    .tally
+                    .add(&format!("resumed from a checkpoint: {}", job.algorithm), resumed.into());
+                self.read(id)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Downloads a result, waiting for as long as both holders of some part are down, and checks it.
+    fn read(&mut self, id: JobId) -> Result<()> {
+        loop {
+            match call!(self.manifest(id; &[])).with_context(|| format!("reading job {id}"))? {
+                Ok(manifest) => {
+                    let fetch = |blob| self.client.fetch(blob);
+                    let parts =
+                        manifest.parts.iter().map(|part| Some([fetch(&part.keys)?, fetch(&part.output)?]));
+                    if let Some(parts) = parts.collect() {
+                        let job = &self.jobs[&id].0;
+                        return self
+                            .oracle
+                            .check_result(id, job, &manifest, parts)
+                            .with_context(|| format!("{job:?}"));
+                    }
+                }
+                Err(error) => ensure!(error.kind == ErrorKind::Lost, "job {id} was done, but now: {error}"),
+            }
+            self.client.wait(PATIENCE).with_context(|| format!("the result of job {id} cannot be read"))?;
+        }
+    }
+
+    fn check_disks(&self) -> Result<()> {
+        self.oracle.check_disks(&self.client.world, self.client.adversary.damaged_machine())
+    }
+
+    fn await_two_copies(&mut self) -> Result<()> {
+        loop {
+            let status = call!(self.status())??;
+            if status.under_replicated == 0
+                && status.nodes.iter().all(|node| node.state == api::ProcessState::Up)
+            {
+                return self.check_disks();
+            }
+            self.client.wait(PATIENCE).with_context(|| format!("{status:?}"))?;
+        }
+    }
+
+    /// Nothing may be left behind: no checkpoint, and no part of an attempt that failed.
+    fn remove_everything(&mut self) -> Result<()> {
+        let gone = |outcome: api::Result<()>| {
+            outcome.or_else(|e| (e.kind == ErrorKind::NotFound).then_some(()).ok_or(e))
+        };
+        for id in std::mem::take(&mut self.jobs).into_keys() {
+            gone(call!(self.remove_job(id))?)?;
+        }
+        let name = GRAPH;
+        gone(call!(self.remove_graph(name))?)?;
+        loop {
+            let world = &mut self.client.world;
+            world.hosts().for_each(|host| world.start(host));
+            let files = world.disks.iter().map(phantom_storage::Disk::list);
+            let files = files.collect::<Result<Vec<_>, _>>()?;
+            if files.iter().flatten().all(|name| name == "values") {
+                return Ok(());
+            }
+            self.client.wait(PATIENCE).with_context(|| format!("garbage is left: {files:?}"))?;
+        }
+    }
+
+    fn key(&mut self) -> String {
+        self.requests += 1;
+        self.requests.to_string()
+    }
+}

@@ -1,0 +1,97 @@
+//! Holds what the cluster says against the reference implementation, and against its disks.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use futures::FutureExt;
+use phantom_api::{JobId, Manifest};
+use phantom_format::graph::{Part, Values, decode_keys};
+use phantom_format::jobs::{Id, Job};
+use phantom_protocol::parse_blob_name;
+use phantom_reference::{Cell, Graph, solve};
+use phantom_runtime::Workers;
+use phantom_storage::{BlobId, Store};
+use tracing::subscriber::NoSubscriber;
+
+use crate::world::{Role, World};
+
+pub struct Oracle {
+    graph: Graph,
+    /// The blobs of every result that was acknowledged: for each shard, its keys and its output.
+    results: BTreeMap<JobId, Vec<[Bytes; 2]>>,
+    blobs: BTreeMap<BlobId, Bytes>,
+}
+
+impl Oracle {
+    pub fn new(graph: Graph) -> Self {
+        Self { graph, results: BTreeMap::new(), blobs: BTreeMap::new() }
+    }
+
+    pub fn acknowledged(&self) -> Vec<JobId> {
+        self.results.keys().copied().collect()
+    }
+
+    /// A result must be right when it is first read, and the same bytes ever after.
+    pub fn check_result(
+        &mut self,
+        id: JobId,
+        job: &Job,
+        manifest: &Manifest,
+        parts: Vec<[Bytes; 2]>,
+    ) -> Result<()> {
+        if let Some(first) = self.results.get(&id) {
+            ensure!(*first == parts, "the result has changed");
+            return Ok(());
+        }
+        let mut rows = Vec::new();
+        for ([keys, output], named) in parts.iter().zip(&manifest.parts) {
+            rows.extend(read_rows(keys, output)?);
+            for (blob, bytes) in [(&named.keys, keys), (&named.output, output)] {
+                self.blobs.insert(parse_blob_name(&blob.name).context("a bad name")?, bytes.clone());
+            }
+        }
+        ensure!(rows.len() as u64 == manifest.rows, "the manifest miscounts the rows");
+        solve(&self.graph, job)?.check(rows)?;
+        self.results.insert(id, parts);
+        Ok(())
+    }
+
+    /// If the power failed everywhere now, two machines would still have each acknowledged blob. A machine
+    /// that has lost data is taken to have been one of the two.
+    pub fn check_disks(&self, world: &World, damaged_machine: Option<usize>) -> Result<()> {
+        let _not_the_clusters_log = tracing::subscriber::set_default(NoSubscriber::new());
+        let open =
+            |disk| Store::open(Arc::new(disk), Workers::inline()).now_or_never().expect("it cannot wait");
+        let stores = world.disks.iter().map(|disk| open(disk.after_power_loss(0)));
+        let stores = stores.collect::<Result<Vec<_>, _>>()?;
+        for (&id, bytes) in &self.blobs {
+            // A spare copy that was dropped may linger in a file with others, but its node no longer offers it.
+            let has_dropped = |node: usize| {
+                let role = world.processes[node].as_ref().map(|process| &process.role);
+                matches!(role, Some(Role::Node(node)) if !node.lists(id))
+            };
+            let has_it = |&node: &usize| {
+                !has_dropped(node) && stores[node].get(id).now_or_never() == Some(Ok(bytes.clone()))
+            };
+            let machines: BTreeSet<_> =
+                (0..stores.len()).filter(has_it).map(|node| world.machine_of(node)).collect();
+            let others = machines.iter().copied().chain(damaged_machine).collect::<BTreeSet<_>>();
+            ensure!(others.len() >= 2, "{id} was acknowledged, but is durable only on machines {machines:?}");
+        }
+        Ok(())
+    }
+}
+
+fn read_rows(keys: &[u8], output: &[u8]) -> Result<Vec<(Id, Cell)>> {
+    let (keys, Part { rows, values }) = (decode_keys(keys)?, Part::decode(output)?);
+    ensure!(rows.len == keys.len(), "an output does not line up with its shard");
+    let cell = |row: usize| match &values {
+        Values::None => Cell::Member,
+        Values::Counts(counts) => Cell::Count(counts[row].into()),
+        Values::Keys(keys) => Cell::Label(Id::Int(keys[row])),
+        Values::Reals(reals) => Cell::Real(reals[row].into()),
+    };
+    Ok(rows.iter().enumerate().map(|(row, index)| (Id::Int(keys[index]), cell(row))).collect())
+}

@@ -1,0 +1,64 @@
+//! A host so busy that its processes run only now and then. None of them fails, so none may be evicted.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use phantom_io::generate::{Model, Spec};
+use phantom_transport::Routing;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use serde_json::json;
+
+use crate::client::Client;
+use crate::faults::Adversary;
+use crate::network::Weather;
+use crate::night::Night;
+use crate::world::{Shape, World};
+
+/// Well over the failure timeout.
+const LONGEST_STALL: Duration = Duration::from_secs(14);
+/// The load builds up over this time, and then stays for as long again.
+const ONSET: Duration = Duration::from_secs(60);
+
+/// Runs jobs while every process stalls again and again, and returns how many epochs that ended.
+pub fn setbacks_when_starved(seed: u64) -> Result<u64> {
+    let weather = Weather { latency: 2, hiccups: 0.0, replays: 0.0 };
+    let shape = Shape { machines: 6, nodes: 6, coordinators: 1, routing: Routing::Auto, weather };
+    let world = World::new(shape, SmallRng::seed_from_u64(seed));
+    let starvation = Starvation { turns_end: vec![Duration::ZERO; world.hosts().len()], is_over: false };
+    let job = [serde_json::from_value(json!({"name": "job", "algorithm": "pagerank", "iterations": 6}))?];
+    let mut night =
+        Night::begin(Client::new(world, starvation), Spec::new(Model::Rmat, 1000), "partial", &job)?;
+    let first = night.epoch()?;
+    while !night.client.adversary.is_spent() {
+        night.run(&job, None, true, false)?;
+    }
+    Ok(night.epoch()? - first)
+}
+
+struct Starvation {
+    /// By host, when it next stalls or wakes.
+    turns_end: Vec<Duration>,
+    is_over: bool,
+}
+
+impl Adversary for Starvation {
+    fn act(&mut self, world: &mut World) {
+        let now = world.now();
+        let longest = LONGEST_STALL.mul_f64(now.min(ONSET).div_duration_f64(ONSET));
+        self.is_over = now > ONSET * 2;
+        for (process, turn_ends) in world.processes.iter_mut().flatten().zip(&mut self.turns_end) {
+            if now >= *turn_ends && process.host.is_paused() {
+                process.host.resume();
+                *turn_ends = now + Duration::from_millis(world.random.random_range(200..2000));
+            } else if now >= *turn_ends && !self.is_over {
+                process.host.pause();
+                *turn_ends = now + longest.mul_f64(world.random.random());
+            }
+        }
+    }
+
+    fn is_spent(&self) -> bool {
+        self.is_over
+    }
+}
