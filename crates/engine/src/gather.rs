@@ -52,7 +52,7 @@ impl Graph {
         // The values are frozen in a private copy, so that nothing `visit` does can race with reading them.
         // SAFETY: the graph is borrowed exclusively, and the traffic has ended.
         let sent: Vec<Option<U::Wire>> =
-            (unsafe { boxes.outbox.share() }[..layout.slots()].iter().enumerate())
+            (unsafe { boxes.outbox.share() }[..layout.proxies()].iter().enumerate())
                 .map(|(slot, value)| boxes.sending.contains(slot).then(|| value.get()))
                 .collect();
         boxes.sending.clear_from(0);
@@ -61,7 +61,7 @@ impl Graph {
             let mine = &block[block.partition_point(|&(owner, _)| (owner as usize) < v.owner)..];
             let far =
                 mine.iter().take_while(|&&(owner, _)| owner as usize == v.owner).map(|&(_, value)| value);
-            let near = sides().flat_map(|side| layout.sides[1 - side].near.row(v.owner));
+            let near = sides().flat_map(|side| layout.sides[1 - side].neighbours.row(v.owner));
             values.clear();
             values.extend(far.chain(near.filter_map(|slot| sent[slot.number()])).map(U::unpack));
             visit(v, values);
@@ -93,7 +93,7 @@ impl<U: Update> Traffic for Unmerged<'_, U> {
 
     fn produce(&self, task: usize, batch: &mut Batch<U>, exchange: &Exchange) {
         let (tag, Span { peer, mirrors, terminals }) = self.tasks[task];
-        let (side, link) = (&self.layout.sides[tag], &self.layout.sides[tag].links[*peer]);
+        let (side, link) = (&self.layout.sides[tag], &self.layout.sides[tag].peers[*peer]);
         let members = (mirrors.rows.clone()).flat_map(|mirror| {
             side.members.row_in(mirror, mirrors).map(move |m| (mirror - link.mirrors.start, m))
         });
@@ -115,12 +115,12 @@ impl<U: Update> Traffic for Unmerged<'_, U> {
         let side = &self.layout.sides[1 - batch.tag];
         // SAFETY: a read copy gets at most one value a superstep, and is read only after the barrier.
         let (outbox, mut sending) = (unsafe { self.boxes.outbox.share() }, self.boxes.sending.appender());
-        for stretch in Stretch::split(&batch.lines, &side.links[from]) {
+        for stretch in Stretch::split(&batch.lines, &side.peers[from]) {
             for position in stretch.positions.clone() {
                 let (end, value) = (stretch.end(batch.lines[position]), batch.values[position]);
                 if stretch.mirrors {
-                    outbox[side.slots().start + end].set(value);
-                    sending.insert(side.slots().start + end);
+                    outbox[side.mirror_proxies().start + end].set(value);
+                    sending.insert(side.mirror_proxies().start + end);
                 } else {
                     let owner = side.terminals.get(end).number();
                     self.arrivals[owner / BLOCK].lock().push((owner as u32, value));

@@ -133,7 +133,7 @@ impl Graph {
 
     /// Calls `visit` on one vertex.
     pub fn at(&mut self, address: Address, visit: impl FnOnce(Vertex)) {
-        let (rank, owner) = self.layout.numbering.home(address);
+        let (rank, owner) = self.layout.numbering.locate(address);
         if rank == self.layout.numbering.rank() && !self.checkpoints.replaying() {
             // SAFETY: the graph is borrowed exclusively, so no other vertex is lent.
             visit(unsafe { Vertex::lend(&self.layout, owner) });
@@ -168,7 +168,7 @@ impl Graph {
         // The answers never change, so they are asked for again on resuming rather than kept in checkpoints.
         let numbering = &self.layout.numbering;
         let here = found.iter().map(|&(place, set)| {
-            let owner = place.map(|(position, index)| numbering.owner(position, index as usize));
+            let owner = place.map(|(position, index)| numbering.master(position, index as usize));
             Greatest(owner.map_or(0, |o| (numbering.address(o).0 + 1) << 1 | u64::from(set.0.contains(o))))
         });
         let mut located = Vec::new();
@@ -182,7 +182,7 @@ impl Graph {
     }
 
     pub(crate) fn owners(&self) -> usize {
-        self.layout.numbering.owners()
+        self.layout.numbering.masters()
     }
 
     /// Visits a set's members in parallel, and returns each thread's accumulator.
@@ -256,12 +256,12 @@ pub(crate) type Tally = Sums<u64, 2>;
 
 /// Deals the shards' bitmaps into one set of owners. With no bitmaps, every vertex is chosen.
 fn select(layout: &Layout, workers: &Workers, chosen: Option<&[Bitmap]>) -> VertexSet {
-    let (numbering, set) = (&layout.numbering, Bits::new(layout.numbering.owners()));
+    let (numbering, set) = (&layout.numbering, Bits::new(layout.numbering.masters()));
     workers.map(numbering.sizes().enumerate(), |(position, size)| {
         for index in (0..size).step_by(64) {
             let present = !u64::MAX.unbounded_shl((size - index).min(64) as u32);
             let bits = chosen.map_or(present, |chosen| chosen[position].words[index / 64]);
-            set.merge_word(numbering.owner(position, index) / 64, bits);
+            set.merge_word(numbering.master(position, index) / 64, bits);
         }
     });
     VertexSet(Arc::new(set))

@@ -20,7 +20,7 @@ use crate::wire::Batch;
 type Home = (u32, u32);
 
 fn home(numbering: &Numbering, address: Address) -> Home {
-    let (rank, owner) = numbering.home(address);
+    let (rank, owner) = numbering.locate(address);
     (rank as u32, owner as u32)
 }
 

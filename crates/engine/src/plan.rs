@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use phantom_layout::{Layout, Link, Piece, Side};
+use phantom_layout::{Layout, PeerSlots, Piece, Side};
 
 /// Rows and entries in one task: enough to bury the cost of handing it out, and few enough to balance.
 const WEIGHT: usize = 1 << 16;
@@ -36,18 +36,18 @@ pub(crate) struct Span {
 
 impl Plan {
     pub fn new(layout: &Layout, threads: usize) -> Self {
-        let (sides, owners) = (layout.sides.each_ref(), layout.numbering.owners());
+        let (sides, owners) = (layout.sides.each_ref(), layout.numbering.masters());
         let [leaving, arriving] = sides.map(Side::terminal_count);
         // The longer a thread stays in one community, the more of its reads hit in the cache.
-        let near = |side: &Side| (side.near.len() / threads / 12).clamp(WEIGHT, 8 * WEIGHT);
+        let near = |side: &Side| (side.neighbours.len() / threads / 12).clamp(WEIGHT, 8 * WEIGHT);
         Self {
-            first_terminal: [layout.slots(), layout.slots() + leaving],
-            marks: layout.slots() + leaving + arriving,
+            first_terminal: [layout.proxies(), layout.proxies() + leaving],
+            marks: layout.proxies() + leaving + arriving,
             near: sides.map(|side| {
                 let blocks = (0..owners).step_by(ROWS).map(|first| first..owners.min(first + ROWS));
-                blocks.flat_map(|rows| side.near.pieces(rows, near(side))).collect()
+                blocks.flat_map(|rows| side.neighbours.pieces(rows, near(side))).collect()
             }),
-            far: sides.map(|side| side.far.pieces(0..owners, WEIGHT)),
+            far: sides.map(|side| side.terminals_of.pieces(0..owners, WEIGHT)),
             members: sides.map(|side| side.members.pieces(0..side.members.rows(), WEIGHT)),
             spans: sides.map(|side| spans(side, layout.numbering.rank())),
         }
@@ -56,8 +56,8 @@ impl Plan {
 
 fn spans(side: &Side, rank: usize) -> Vec<Span> {
     let mut spans = Vec::new();
-    for peer in (rank + 1..side.links.len()).chain(0..rank) {
-        let link = &side.links[peer];
+    for peer in (rank + 1..side.peers.len()).chain(0..rank) {
+        let link = &side.peers[peer];
         let terminals = link.mirrored.start..link.phantoms.end;
         let mut mirrors = side.members.pieces(link.mirrors.clone(), WEIGHT);
         // The last mirrors share a task with the first terminals, so that a small link is a single batch.
@@ -86,7 +86,7 @@ pub(crate) struct Stretch {
 
 impl Stretch {
     /// Splits a batch's lines. The sender numbered its mirrors first, then its terminals.
-    pub fn split(lines: &[u32], link: &Link) -> [Self; 3] {
+    pub fn split(lines: &[u32], link: &PeerSlots) -> [Self; 3] {
         let (merged, copied) = (link.mirrored.len(), link.mirrored.len() + link.mirrors.len());
         let [a, b] = [merged, copied].map(|bound| lines.partition_point(|&line| (line as usize) < bound));
         [

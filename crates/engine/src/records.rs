@@ -32,7 +32,7 @@ pub async fn replicate_records(
     record: impl Fn(usize, u32, &mut Vec<u8>) + Sync,
 ) -> Result<Records, Broken> {
     let mut tasks = Vec::new();
-    for (side, links) in layout.sides.iter().map(|side| &side.links).enumerate() {
+    for (side, links) in layout.sides.iter().map(|side| &side.peers).enumerate() {
         for (peer, link) in links.iter().enumerate() {
             tasks.extend(link.mirrored.clone().step_by(RECORDS_A_TASK).map(|first| (side, peer, first)));
         }
@@ -65,7 +65,7 @@ impl<F: Fn(usize, u32, &mut Vec<u8>) + Sync> Traffic for Copying<'_, F> {
         let (side, peer, first) = self.tasks[task];
         let side = &self.layout.sides[side];
         records.clear();
-        for owner in side.terminals.range(first..side.links[peer].mirrored.end.min(first + RECORDS_A_TASK)) {
+        for owner in side.terminals.range(first..side.peers[peer].mirrored.end.min(first + RECORDS_A_TASK)) {
             let (position, index) = self.layout.numbering.split(owner.number());
             (self.record)(position, index as u32, records);
         }

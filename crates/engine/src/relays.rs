@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use phantom_layout::{Link, Packed};
+use phantom_layout::{Packed, PeerSlots};
 use phantom_transport::Exchange;
 
 /// How a pass's lines along out-edges are merged.
@@ -14,7 +14,7 @@ pub struct Relays {
     /// By destination: this node's relay.
     pub relay: Vec<usize>,
     /// As a destination: the merged lines from each row, and the owners at which they end.
-    pub links: Vec<Link>,
+    pub links: Vec<PeerSlots>,
     pub terminals: Packed,
     /// As a relay, by destination.
     pub duties: Vec<Duty>,

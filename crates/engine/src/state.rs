@@ -142,7 +142,7 @@ pub(crate) struct Boxes<U: Update> {
 
 impl<U: Update> Boxes<U> {
     pub fn new(layout: &Layout, workers: &Workers) -> Self {
-        let (slots, owners) = (layout.slots(), layout.numbering.owners());
+        let (slots, owners) = (layout.proxies(), layout.numbering.masters());
         let terminals = layout.sides.iter().map(|side| side.terminal_count()).sum::<usize>();
         let outbox = Cells::new(Pages::resident(slots, owners, workers));
         Self {

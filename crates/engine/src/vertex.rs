@@ -95,7 +95,7 @@ impl<'a> Shard<'a> {
 
     #[inline]
     pub fn owner_at(self, index: u32) -> usize {
-        self.layout.numbering.owner(self.position, index as usize)
+        self.layout.numbering.master(self.position, index as usize)
     }
 
     pub fn index_of(self, owner: usize) -> Option<u32> {

@@ -15,7 +15,7 @@ use anyhow::{Context, Result, anyhow};
 use phantom_format::graph::{Link, ShardId, Topology, Way, pack_block, shard_of};
 use phantom_io::generate::Spec;
 use phantom_io::tables::{Chunk, Ids};
-use phantom_layout::{Census, Layout, Mirroring, Ownership, Rule, Side};
+use phantom_layout::{Assignment, Census, Layout, Mirroring, Rule, Side};
 use phantom_runtime::Workers;
 use rayon::prelude::*;
 
@@ -138,11 +138,11 @@ fn shards(graph: &Graph, homes: &[usize], nodes: usize) -> Vec<(Vec<i64>, Vec<u8
 
 fn count(shards: &[(Vec<i64>, Vec<u8>)], rule: Rule) -> Vec<(Census, usize)> {
     let sizes = shards.iter().map(|(keys, _)| keys.len() as u32).collect();
-    let ownership = Ownership { owners: (0..shards.len() as u32).collect(), sizes, nodes: shards.len() };
+    let assignment = Assignment { ranks: (0..shards.len() as u32).collect(), sizes, nodes: shards.len() };
     let census = |(rank, (keys, topology)): (usize, &(Vec<i64>, Vec<u8>))| {
         let topology = Topology::decode(topology.clone().into()).expect("it was just encoded");
         let layout =
-            Layout::build(&ownership, rank, vec![(keys.clone(), topology)], rule, &Workers::inline());
+            Layout::build(&assignment, rank, vec![(keys.clone(), topology)], rule, &Workers::inline());
         (layout.census(), combined(&layout.sides[1]))
     };
     shards.par_iter().enumerate().map(census).collect()
@@ -150,11 +150,11 @@ fn count(shards: &[(Vec<i64>, Vec<u8>)], rule: Rule) -> Vec<(Census, usize)> {
 
 /// A line to a read copy stands for one sender, so it merges with no other.
 fn combined(arriving: &Side) -> usize {
-    let of_row = |row: &[phantom_layout::Link]| {
+    let of_row = |row: &[phantom_layout::PeerSlots]| {
         let terminals = row.iter().flat_map(|link| link.mirrored.start..link.phantoms.end);
-        let owners: HashSet<_> =
+        let masters: HashSet<_> =
             terminals.map(|terminal| arriving.terminals.get(terminal).number()).collect();
-        owners.len() + row.iter().map(|link| link.mirrors.len()).sum::<usize>()
+        masters.len() + row.iter().map(|link| link.mirrors.len()).sum::<usize>()
     };
-    arriving.links.chunks(arriving.links.len().isqrt()).map(of_row).sum()
+    arriving.peers.chunks(arriving.peers.len().isqrt()).map(of_row).sum()
 }

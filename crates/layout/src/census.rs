@@ -7,11 +7,11 @@ use crate::{Layout, Mirroring, Packed};
 /// What one node's layout holds. Summed over the nodes, each thing is counted once.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Census {
-    /// Owners.
+    /// Masters.
     pub vertices: u64,
-    /// Edges that leave those owners.
+    /// Edges that leave those masters.
     pub edges: u64,
-    /// What it would take for each owner to have a counter for each neighbour, [wide enough](count_width) for them all.
+    /// What it would take for each master to have a counter for each neighbour, [wide enough](count_width) for them all.
     pub counter_bytes: u64,
     /// Copies of remote vertices.
     pub mirrors: u64,
@@ -19,7 +19,7 @@ pub struct Census {
     pub read_copies: u64,
     /// Edges that leave with no mirror at either end.
     pub phantoms: u64,
-    /// About how many of its row's lines the node merges as a relay, if it does.
+    /// About how many of its row's message slots the node merges as a relay, if it does.
     pub relayed: u64,
     /// The layout's memory.
     pub bytes: u64,
@@ -56,9 +56,12 @@ impl Layout {
         let vertices = self.numbering.sizes().sum::<usize>();
         let (mut bytes, mut mirror_bytes) = (vertices * size_of::<i64>() + size_of_val(&*self.degrees), 0);
         for side in &self.sides {
-            bytes += side.near.size() + side.far.size() + side.members.size() + side.terminals.size();
-            let mirrored = side.links.iter().map(|link| link.mirrored.len()).sum::<usize>();
-            let widths = Packed::width(self.numbering.owners()) + Packed::width(side.terminal_count());
+            bytes += side.neighbours.size()
+                + side.terminals_of.size()
+                + side.members.size()
+                + side.terminals.size();
+            let mirrored = side.peers.iter().map(|link| link.mirrored.len()).sum::<usize>();
+            let widths = Packed::width(self.numbering.masters()) + Packed::width(side.terminal_count());
             mirror_bytes += size_of_val(&*side.members.starts) + mirrored * widths;
         }
         let counters = |degree: u32| u64::from(degree) * count_width(degree) as u64;
@@ -66,9 +69,9 @@ impl Layout {
             vertices: vertices as u64,
             edges: self.degrees.iter().map(|degree| u64::from(degree.out)).sum(),
             counter_bytes: self.degrees.iter().map(|degree| counters(degree.undirected)).sum(),
-            mirrors: (self.slots() - self.numbering.owners()) as u64,
+            mirrors: (self.proxies() - self.numbering.masters()) as u64,
             read_copies: self.sides[1].members.rows() as u64,
-            phantoms: self.sides[0].links.iter().map(|link| link.phantoms.len() as u64).sum(),
+            phantoms: self.sides[0].peers.iter().map(|link| link.phantoms.len() as u64).sum(),
             relayed: 0,
             bytes: bytes as u64,
             mirror_bytes: mirror_bytes as u64,
@@ -88,7 +91,7 @@ pub struct Estimate {
 /// Predicts one node's layout of a power-law graph from its counts alone.
 pub fn estimate(vertices: u64, edges: u64, nodes: usize, mode: Mirroring) -> Estimate {
     let nodes = nodes.max(1) as f64;
-    let (owners, held) = (vertices as f64 / nodes, edges as f64 / nodes);
+    let (masters, held) = (vertices as f64 / nodes, edges as f64 / nodes);
     let cut = held * (1.0 - 1.0 / nodes);
 
     // Lines for each cut edge depend on how many edges a vertex has to each peer. The curves are fitted to
@@ -105,13 +108,13 @@ pub fn estimate(vertices: u64, edges: u64, nodes: usize, mode: Mirroring) -> Est
     };
 
     let width = |limit: f64| Packed::width((limit as usize).min(1 << 31)) as f64;
-    let terminal = width(owners) + width(mirrors + phantoms);
+    let terminal = width(masters) + width(mirrors + phantoms);
     let mirror_bytes = mirrors * (4.0 + terminal);
-    let attached = (held - cut) * 2.0 * width(owners + mirrors)
-        + (cut - phantoms) * (width(owners) + width(owners + mirrors));
-    let bytes = owners * 32.0 + attached + phantoms * 2.0 * terminal + mirror_bytes;
+    let attached = (held - cut) * 2.0 * width(masters + mirrors)
+        + (cut - phantoms) * (width(masters) + width(masters + mirrors));
+    let bytes = masters * 32.0 + attached + phantoms * 2.0 * terminal + mirror_bytes;
     let census = Census {
-        vertices: owners as u64,
+        vertices: masters as u64,
         edges: held as u64,
         counter_bytes: 2 * 2 * held as u64,
         mirrors: mirrors as u64,
@@ -122,7 +125,7 @@ pub fn estimate(vertices: u64, edges: u64, nodes: usize, mode: Mirroring) -> Est
         mirror_bytes: mirror_bytes as u64,
     };
     let covering =
-        held * 5.0 + (cut + phantoms + mirrors) * width(owners) + owners * 24.0 + cut / nodes * 32.0;
-    let assembling = bytes + (held - cut) * 2.0 * width(owners);
+        held * 5.0 + (cut + phantoms + mirrors) * width(masters) + masters * 24.0 + cut / nodes * 32.0;
+    let assembling = bytes + (held - cut) * 2.0 * width(masters);
     Estimate { census, build_peak: covering.max(assembling) as u64 }
 }

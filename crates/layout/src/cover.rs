@@ -16,7 +16,7 @@ pub(crate) struct Lines {
     /// How many members each mirror here has.
     pub sizes: Vec<u32>,
     pub members: Packed,
-    /// Owners that the peer mirrors, then this end of each phantom.
+    /// Masters that the peer mirrors, then this end of each phantom.
     pub terminals: Packed,
     /// How many of the terminals the peer mirrors.
     pub mirrored: usize,
@@ -125,7 +125,7 @@ impl Cut<'_> {
             };
             for &position in keep(edges.len(), newly_mirrored, &mut kept) {
                 let edge = edges[usize::from(position)];
-                found[edge.side()].mirrored.push(block.owner(edge, HERE));
+                found[edge.side()].mirrored.push(block.master(edge, HERE));
             }
         });
 
@@ -158,7 +158,7 @@ impl Cut<'_> {
         } else {
             tallies.iter_mut().for_each(|tallies| tallies.fill(Tally::default()));
         }
-        [0, 1].map(|side| std::mem::take(&mut found[side]).sort(side, self.numbering.owners()))
+        [0, 1].map(|side| std::mem::take(&mut found[side]).sort(side, self.numbering.masters()))
     }
 
     /// Calls `visit` with every edge, in batches. What happens to an edge is as hard to predict as a coin,
@@ -223,16 +223,16 @@ impl Block<'_> {
 
     /// The number of one end on its own node.
     #[inline]
-    fn owner(&self, edge: Edge, end: usize) -> u32 {
+    fn master(&self, edge: Edge, end: usize) -> u32 {
         let (deal, position) = self.homes[end];
-        deal.owner(position, edge.places[end] / 2)
+        deal.master(position, edge.places[end] / 2)
     }
 
     /// The edge as one integer, which sorts by the given end and then by the other.
     #[inline]
     fn record(&self, edge: Edge, first: usize) -> u64 {
-        let second = Entry::new(self.owner(edge, 1 - first) as usize, edge.mutual);
-        u64::from(self.owner(edge, first)) << 32 | u64::from(second.0)
+        let second = Entry::new(self.master(edge, 1 - first) as usize, edge.mutual);
+        u64::from(self.master(edge, first)) << 32 | u64::from(second.0)
     }
 }
 
@@ -241,18 +241,18 @@ impl Block<'_> {
 struct Found {
     /// Records of the edges that use a mirror here, by the mirrored vertex.
     members: Vec<u64>,
-    /// Owners that the peer mirrors.
+    /// Masters that the peer mirrors.
     mirrored: Vec<u32>,
     /// Records of the edges with no mirror, by destination.
     phantoms: Vec<u64>,
 }
 
 impl Found {
-    fn sort(mut self, side: usize, owners: usize) -> Lines {
+    fn sort(mut self, side: usize, masters: usize) -> Lines {
         self.members.sort_unstable();
         self.mirrored.sort_unstable();
         self.phantoms.sort_unstable();
-        let mirrored = self.mirrored.iter().map(|&owner| Entry::new(owner as usize, false));
+        let mirrored = self.mirrored.iter().map(|&master| Entry::new(master as usize, false));
         let phantoms = self.phantoms.iter().map(|&record| match Entry(record as u32) {
             source if side == LEAVING => source,
             source => Entry::new((record >> 32) as usize, source.mutual()),
@@ -265,12 +265,12 @@ impl Found {
                 .collect(),
             members: Packed::collect(
                 self.members.len(),
-                owners,
+                masters,
                 self.members.iter().map(|&m| Entry(m as u32)),
             ),
             terminals: Packed::collect(
                 self.mirrored.len() + self.phantoms.len(),
-                owners,
+                masters,
                 mirrored.chain(phantoms),
             ),
             mirrored: self.mirrored.len(),

@@ -1,7 +1,7 @@
-//! A node's derived view of a snapshot: owners, mirrors and phantoms.
+//! A node's derived view of a snapshot: masters, mirrors and phantoms.
 //!
-//! The cut edges from one node to another are grouped into *lines*, and a superstep sends at most one value
-//! down each line. A line is one of three things:
+//! The cut edges from one node to another are grouped into *message slots*, and a superstep sends at most one value
+//! down each message slot. A message slot is one of three things:
 //!
 //! ```text
 //!   merging mirror           read copy                phantom
@@ -10,11 +10,11 @@
 //!   u3 ─┘                             └─ v3
 //! ```
 //!
-//! The bracketed end is a *mirror*, and the owners attached to it are its *members*. An end that is a single
-//! owner is a *terminal*. Run backwards, a merging mirror is a read copy and a read copy merges, so one set of
-//! lines serves both directions.
+//! The bracketed end is a *mirror*, and the masters attached to it are its *members*. An end that is a single
+//! master is a *terminal*. Run backwards, a merging mirror is a read copy and a read copy merges, so one set of
+//! message slots serves both directions.
 //!
-//! Both nodes hold the edges between them, and derive the same lines in the same order without talking, so
+//! Both nodes hold the edges between them, and derive the same message slots in the same order without talking, so
 //! no id ever travels. This crate knows nothing of the network or of algorithms.
 
 mod census;
@@ -30,11 +30,11 @@ use phantom_runtime::{Pages, Workers};
 
 pub use census::{Census, Estimate, count_width, estimate};
 pub use lists::{Entries, Entry, Lists, Packed, Piece};
-pub use numbering::{Address, Numbering, Ownership};
+pub use numbering::{Address, Assignment, Numbering};
 pub use rule::{Mirroring, Rule};
-pub use side::{Link, Side};
+pub use side::{PeerSlots, Side};
 
-/// How many neighbours an owner has in the whole snapshot.
+/// How many neighbours a master has in the whole snapshot.
 #[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
 #[repr(C)]
 pub struct Degree {
@@ -46,13 +46,13 @@ pub struct Degree {
 
 /// What one node holds of a snapshot while jobs run on it.
 ///
-/// A *slot* is a place for one value: the owners come first, then the mirrors of each side.
+/// A *proxy* is a master or a mirror, and has one number on its node: the masters come first, then the mirrors of each side.
 pub struct Layout {
     /// Where every vertex lives.
     pub numbering: Numbering,
-    /// The edges that leave this node's owners, then those that arrive at them.
+    /// The edges that leave this node's masters, then those that arrive at them.
     pub sides: [Side; 2],
-    /// By owner.
+    /// By master.
     pub degrees: Pages<Degree>,
     keys: Vec<Vec<i64>>,
 }
@@ -61,17 +61,17 @@ impl Layout {
     /// Derives the layout of the node with the given rank from its shards' keys and topologies, in ascending
     /// order of shard.
     pub fn build(
-        ownership: &Ownership,
+        assignment: &Assignment,
         rank: usize,
         shards: Vec<(Vec<i64>, Topology)>,
         rule: impl Into<Rule>,
         workers: &Workers,
     ) -> Self {
-        let numbering = Numbering::new(ownership, rank);
+        let numbering = Numbering::new(assignment, rank);
         let (keys, topologies): (Vec<_>, Vec<_>) = shards.into_iter().unzip();
         let given = topologies.iter().map(|topology| (topology.shard().0, topology.vertices()));
         let expected =
-            numbering.shards_of(rank).iter().map(|&shard| (shard, ownership.sizes[shard as usize]));
+            numbering.shards_of(rank).iter().map(|&shard| (shard, assignment.sizes[shard as usize]));
         assert!(given.eq(expected), "a layout is built from exactly the shards that its node owns");
 
         let degrees = count_degrees(&numbering, &topologies, workers);
@@ -79,15 +79,16 @@ impl Layout {
         let local = side::local_edges(&numbering, &topologies, workers);
         drop(topologies);
 
-        let owners = numbering.owners();
-        let leaving = Side::assemble(leaving, &local, Way::Out, owners, owners, workers);
-        let arriving = Side::assemble(arriving, &local, Way::In, owners, leaving.slots().end, workers);
+        let masters = numbering.masters();
+        let leaving = Side::assemble(leaving, &local, Way::Out, masters, masters, workers);
+        let arriving =
+            Side::assemble(arriving, &local, Way::In, masters, leaving.mirror_proxies().end, workers);
         Self { numbering, sides: [leaving, arriving], degrees, keys }
     }
 
-    /// The number of slots.
-    pub fn slots(&self) -> usize {
-        self.sides[1].slots().end
+    /// The number of proxies.
+    pub fn proxies(&self) -> usize {
+        self.sides[1].mirror_proxies().end
     }
 
     /// The keys of one of this node's shards, by index.
@@ -95,15 +96,15 @@ impl Layout {
         &self.keys[position]
     }
 
-    /// The key of an owner.
-    pub fn key(&self, owner: usize) -> i64 {
-        let (position, index) = self.numbering.split(owner);
+    /// The key of a master.
+    pub fn key(&self, master: usize) -> i64 {
+        let (position, index) = self.numbering.split(master);
         self.keys[position][index]
     }
 }
 
 fn count_degrees(numbering: &Numbering, topologies: &[Topology], workers: &Workers) -> Pages<Degree> {
-    let degrees = parking_lot::Mutex::new(Pages::zeroed(numbering.owners()));
+    let degrees = parking_lot::Mutex::new(Pages::zeroed(numbering.masters()));
     workers.for_each(topologies.len(), |position| {
         let topology = &topologies[position];
         let mut counts = Pages::<Degree>::zeroed(topology.vertices() as usize);
@@ -123,7 +124,7 @@ fn count_degrees(numbering: &Numbering, topologies: &[Topology], workers: &Worke
         counts
             .iter()
             .enumerate()
-            .for_each(|(index, &degree)| degrees[numbering.owner(position, index)] = degree);
+            .for_each(|(index, &degree)| degrees[numbering.master(position, index)] = degree);
     });
     degrees.into_inner()
 }

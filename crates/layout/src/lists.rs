@@ -16,7 +16,7 @@ impl Entry {
         Self((number as u32) << 1 | u32::from(mutual))
     }
 
-    /// The owner, slot or terminal that the entry points at.
+    /// The proxy or terminal that the entry points at.
     #[inline]
     pub fn number(self) -> usize {
         (self.0 >> 1) as usize
@@ -51,7 +51,7 @@ impl Packed {
 
     /// The bytes that an entry takes when numbers are below `limit`.
     pub(crate) fn width(limit: usize) -> usize {
-        assert!(limit <= 1 << 31, "a node has fewer than 2^31 owners, mirrors and lines");
+        assert!(limit <= 1 << 31, "a node has fewer than 2^31 masters, mirrors and lines");
         (limit.max(1) * 2 - 1).ilog2() as usize / 8 + 1
     }
 

@@ -4,9 +4,9 @@ use bytemuck::{Pod, Zeroable};
 
 /// Which node computes on each shard during one epoch.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Ownership {
+pub struct Assignment {
     /// The rank of each shard's node. A rank may own none.
-    pub owners: Vec<u32>,
+    pub ranks: Vec<u32>,
     /// The number of vertices in each shard.
     pub sizes: Vec<u32>,
     /// The number of ranks.
@@ -18,7 +18,7 @@ pub struct Ownership {
 #[repr(transparent)]
 pub struct Address(pub u64);
 
-/// Numbers each node's owners by dealing *runs* of vertices from its shards in turn: 64 from each, 64 more, 128, 256
+/// Numbers each node's masters by dealing *runs* of vertices from its shards in turn: 64 from each, 64 more, 128, 256
 /// and so on.
 ///
 /// Shards list their hubs first, so the node's hubs come early, while the communities behind them are seldom cut. Any
@@ -52,32 +52,38 @@ impl Deal {
 
     /// The number of the vertex at `index` in the shard at `position`.
     #[inline]
-    pub fn owner(self, position: u32, index: u32) -> u32 {
+    pub fn master(self, position: u32, index: u32) -> u32 {
         let (first, len) = self.run(index);
         first * self.shards + position * len + (index - first)
     }
 
     #[inline]
-    fn split(self, owner: u32) -> (u32, u32) {
-        let (first, len) = self.run(owner / self.shards);
-        let offset = owner - first * self.shards;
+    fn split(self, master: u32) -> (u32, u32) {
+        let (first, len) = self.run(master / self.shards);
+        let offset = master - first * self.shards;
         (offset / len, first + offset % len)
     }
 }
 
 impl Numbering {
-    pub(crate) fn new(ownership: &Ownership, rank: usize) -> Self {
-        let mut shards = vec![Vec::new(); ownership.nodes];
-        let mut homes = Vec::with_capacity(ownership.owners.len());
-        for (shard, &node) in ownership.owners.iter().enumerate() {
+    pub(crate) fn new(assignment: &Assignment, rank: usize) -> Self {
+        let mut shards = vec![Vec::new(); assignment.nodes];
+        let mut homes = Vec::with_capacity(assignment.ranks.len());
+        for (shard, &node) in assignment.ranks.iter().enumerate() {
             homes.push((node, shards[node as usize].len() as u32));
             shards[node as usize].push(shard as u32);
         }
         let deal = |held: &Vec<u32>| {
-            let longest = held.iter().map(|&shard| ownership.sizes[shard as usize]).max().unwrap_or(0);
+            let longest = held.iter().map(|&shard| assignment.sizes[shard as usize]).max().unwrap_or(0);
             Deal { shards: held.len() as u32, each: longest.next_multiple_of(64) }
         };
-        Self { rank, sizes: ownership.sizes.clone(), homes, deals: shards.iter().map(deal).collect(), shards }
+        Self {
+            rank,
+            sizes: assignment.sizes.clone(),
+            homes,
+            deals: shards.iter().map(deal).collect(),
+            shards,
+        }
     }
 
     /// This node's rank.
@@ -90,9 +96,9 @@ impl Numbering {
         self.shards.len()
     }
 
-    /// One more than the largest number that an owner here could have.
+    /// One more than the largest number that a master here could have.
     #[inline]
-    pub fn owners(&self) -> usize {
+    pub fn masters(&self) -> usize {
         let Deal { shards, each } = self.deal(self.rank);
         shards as usize * each as usize
     }
@@ -104,29 +110,29 @@ impl Numbering {
 
     /// The number of the vertex at `index` in this node's shard at `position`.
     #[inline]
-    pub fn owner(&self, position: usize, index: usize) -> usize {
-        self.deal(self.rank).owner(position as u32, index as u32) as usize
+    pub fn master(&self, position: usize, index: usize) -> usize {
+        self.deal(self.rank).master(position as u32, index as u32) as usize
     }
 
-    /// The inverse of [`owner`](Self::owner).
+    /// The inverse of [`master`](Self::master).
     #[inline]
-    pub fn split(&self, owner: usize) -> (usize, usize) {
-        let (position, index) = self.deal(self.rank).split(owner as u32);
+    pub fn split(&self, master: usize) -> (usize, usize) {
+        let (position, index) = self.deal(self.rank).split(master as u32);
         (position as usize, index as usize)
     }
 
-    /// The address of an owner here.
+    /// The address of a master here.
     #[inline]
-    pub fn address(&self, owner: usize) -> Address {
-        let (position, index) = self.split(owner);
+    pub fn address(&self, master: usize) -> Address {
+        let (position, index) = self.split(master);
         Address((index as u64) << 32 | u64::from(self.shards[self.rank][position]))
     }
 
     /// The rank of the node that owns a vertex, and the vertex's number there.
     #[inline]
-    pub fn home(&self, address: Address) -> (usize, usize) {
+    pub fn locate(&self, address: Address) -> (usize, usize) {
         let (node, position) = self.homes[address.0 as u32 as usize];
-        (node as usize, self.deal(node as usize).owner(position, (address.0 >> 32) as u32) as usize)
+        (node as usize, self.deal(node as usize).master(position, (address.0 >> 32) as u32) as usize)
     }
 
     #[inline]

@@ -1,4 +1,4 @@
-//! The edges that leave a node's owners, or those that arrive at them.
+//! The edges that leave a node's masters, or those that arrive at them.
 
 use std::ops::Range;
 
@@ -12,35 +12,35 @@ use crate::lists::{Entry, Lists, Packed};
 
 /// One direction of a node's edges, indexed from both ends so that it can be pushed or pulled.
 pub struct Side {
-    /// For each owner, the slots at the other end of its edges: owners here, then mirrors.
-    pub near: Lists,
-    /// For each owner, its terminals.
-    pub far: Lists,
+    /// For each master, the proxies at the other end of its edges: masters here, then mirrors.
+    pub neighbours: Lists,
+    /// For each master, its terminals.
+    pub terminals_of: Lists,
     /// For each mirror, its members.
     pub members: Lists,
-    /// For each terminal, its owner.
+    /// For each terminal, its master.
     pub terminals: Packed,
-    /// The lines to each rank.
-    pub links: Vec<Link>,
-    first_slot: usize,
+    /// The message slots to each rank.
+    pub peers: Vec<PeerSlots>,
+    first_mirror: usize,
 }
 
-/// One side's lines to one peer. The peer's opposite side has the same lines, seen from the other end.
+/// One side's message slots to one peer. The peer's opposite side has the same message slots, seen from the other end.
 #[derive(Clone, Debug)]
-pub struct Link {
+pub struct PeerSlots {
     /// Mirrors here, which are the peer's `mirrored`.
     pub mirrors: Range<usize>,
-    /// Terminals of owners that the peer mirrors, which are the peer's `mirrors`.
+    /// Terminals of masters that the peer mirrors, which are the peer's `mirrors`.
     pub mirrored: Range<usize>,
     /// Terminals with no mirror at either end. They follow `mirrored` directly.
     pub phantoms: Range<usize>,
 }
 
 impl Side {
-    /// The slots of this side's mirrors.
+    /// The proxy numbers of this side's mirrors.
     #[inline]
-    pub fn slots(&self) -> Range<usize> {
-        self.first_slot..self.first_slot + self.members.rows()
+    pub fn mirror_proxies(&self) -> Range<usize> {
+        self.first_mirror..self.first_mirror + self.members.rows()
     }
 
     /// The number of terminals.
@@ -52,15 +52,15 @@ impl Side {
         lines: Vec<Lines>,
         local: &[LocalEdges],
         way: Way,
-        owners: usize,
-        first_slot: usize,
+        masters: usize,
+        first_mirror: usize,
         workers: &Workers,
     ) -> Self {
         let mut starts = Pages::<u32>::zeroed(lines.iter().map(|lines| lines.sizes.len()).sum::<usize>() + 1);
         let (mut links, mut members, mut terminals) = (Vec::new(), Vec::new(), Vec::new());
         let (mut mirror, mut terminal) = (0, 0);
         for lines in lines {
-            links.push(Link {
+            links.push(PeerSlots {
                 mirrors: mirror..mirror + lines.sizes.len(),
                 mirrored: terminal..terminal + lines.mirrored,
                 phantoms: terminal + lines.mirrored..terminal + lines.terminals.len(),
@@ -74,14 +74,14 @@ impl Side {
             members.push(lines.members);
             terminals.push(lines.terminals);
         }
-        let members = Lists { starts, entries: Packed::join(members, owners) };
-        let terminals = Packed::join(terminals, owners);
+        let members = Lists { starts, entries: Packed::join(members, masters) };
+        let terminals = Packed::join(terminals, masters);
 
         let pieces = members.cut(0..mirror, PIECE);
-        let near = Near { local, way, members: &members, pieces, first_slot };
-        let near = Lists::gather(owners, first_slot + mirror, &near, workers);
-        let far = Lists::gather(owners, terminal, &Far(&terminals), workers);
-        Self { near, far, members, terminals, links, first_slot }
+        let near = Near { local, way, members: &members, pieces, first_mirror };
+        let near = Lists::gather(masters, first_mirror + mirror, &near, workers);
+        let far = Lists::gather(masters, terminal, &Far(&terminals), workers);
+        Self { neighbours: near, terminals_of: far, members, terminals, peers: links, first_mirror }
     }
 }
 
@@ -94,12 +94,12 @@ pub(crate) struct LocalEdges(Packed);
 pub(crate) fn local_edges(numbering: &Numbering, shards: &[Topology], workers: &Workers) -> Vec<LocalEdges> {
     let blocks = (0..shards.len()).flat_map(|a| (a..shards.len()).map(move |b| (a, b)));
     let pack =
-        |ends: &mut Vec<Entry>| LocalEdges(Packed::collect(ends.len(), numbering.owners(), ends.drain(..)));
+        |ends: &mut Vec<Entry>| LocalEdges(Packed::collect(ends.len(), numbering.masters(), ends.drain(..)));
     let pieces = workers.map(blocks, |(a, b)| {
         let (mut ends, mut pieces) = (Vec::new(), Vec::new());
         shards[a].links(shards[b].shard(), |here, there, way| {
             let entry = |position, index: u32| {
-                Entry::new(numbering.owner(position, index as usize), way == Way::Both)
+                Entry::new(numbering.master(position, index as usize), way == Way::Both)
             };
             let (here, there) = (entry(a, here), entry(b, there));
             ends.extend(if way == Way::In { [there, here] } else { [here, there] });
@@ -117,13 +117,13 @@ pub(crate) fn local_edges(numbering: &Numbering, shards: &[Topology], workers: &
     pieces.into_iter().flatten().collect()
 }
 
-/// Local edges and mirrors' members, turned round to be listed by owner.
+/// Local edges and mirrors' members, turned round to be listed by master.
 struct Near<'a> {
     local: &'a [LocalEdges],
     way: Way,
     members: &'a Lists,
     pieces: Vec<Range<usize>>,
-    first_slot: usize,
+    first_mirror: usize,
 }
 
 impl Pairs for Near<'_> {
@@ -139,13 +139,13 @@ impl Pairs for Near<'_> {
         }
         for mirror in self.pieces[piece - self.local.len()].clone() {
             for member in self.members.row(mirror) {
-                visit(member.number(), Entry::new(self.first_slot + mirror, member.mutual()));
+                visit(member.number(), Entry::new(self.first_mirror + mirror, member.mutual()));
             }
         }
     }
 }
 
-/// Terminals, turned round to be listed by owner.
+/// Terminals, turned round to be listed by master.
 struct Far<'a>(&'a Packed);
 
 impl Pairs for Far<'_> {
@@ -155,8 +155,8 @@ impl Pairs for Far<'_> {
 
     fn read(&self, piece: usize, mut visit: impl FnMut(usize, Entry)) {
         for terminal in piece * PIECE..self.0.len().min((piece + 1) * PIECE) {
-            let owner = self.0.get(terminal);
-            visit(owner.number(), Entry::new(terminal, owner.mutual()));
+            let master = self.0.get(terminal);
+            visit(master.number(), Entry::new(terminal, master.mutual()));
         }
     }
 }

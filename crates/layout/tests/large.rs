@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use phantom_format::graph::{Link, MAX_SHARD_VERTICES, ShardId, Topology, Way, pack_block};
-use phantom_layout::{Address, Layout, Mirroring, Ownership};
+use phantom_layout::{Address, Assignment, Layout, Mirroring};
 use phantom_runtime::Workers;
 
 /// Each holds one full shard: 5.4e9 vertices in all.
@@ -16,8 +16,8 @@ fn small_node() -> Layout {
     let blocks: Vec<_> = (0..=PEERS).map(|shard| pack_block(if shard == 0 { &[] } else { &links })).collect();
     let topology = Topology::decode(Topology::encode(ShardId(0), 2, &blocks).into()).unwrap();
     let sizes = (0..=PEERS).map(|shard| if shard == 0 { 2 } else { MAX_SHARD_VERTICES }).collect();
-    let ownership = Ownership { owners: (0..=PEERS).collect(), sizes, nodes: PEERS as usize + 1 };
-    Layout::build(&ownership, 0, vec![(vec![7, 8], topology)], Mirroring::Partial, &Workers::inline())
+    let assignment = Assignment { ranks: (0..=PEERS).collect(), sizes, nodes: PEERS as usize + 1 };
+    Layout::build(&assignment, 0, vec![(vec![7, 8], topology)], Mirroring::Partial, &Workers::inline())
 }
 
 #[test]
@@ -33,6 +33,6 @@ fn a_node_holds_only_its_own_share_and_a_line_for_each_far_neighbour() {
 fn the_last_vertex_of_every_shard_has_a_home_of_its_own() {
     let numbering = small_node().numbering;
     let address = |shard: u32| Address(u64::from(LAST) << 32 | u64::from(shard));
-    let homes: BTreeSet<_> = (1..=PEERS).map(|shard| numbering.home(address(shard))).collect();
+    let homes: BTreeSet<_> = (1..=PEERS).map(|shard| numbering.locate(address(shard))).collect();
     assert!(homes.into_iter().eq((1..=PEERS as usize).map(|rank| (rank, LAST as usize))));
 }

@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use phantom_engine::{Records, replicate_records};
 use phantom_format::columns::{Column, Value};
 use phantom_format::graph::{Malformed, Piece, Topology, decode_keys, read_column};
-use phantom_layout::{Census, Layout, Mirroring, Ownership};
+use phantom_layout::{Assignment, Census, Layout, Mirroring};
 use phantom_protocol::{Build, Crew, Fault, Route, RunId, ShardSize, Snapshot};
 use phantom_transport::Routing;
 
@@ -42,7 +42,7 @@ pub fn lay_out(run: &Run, order: &Build, shards: Vec<[Bytes; 2]>) -> Result<Shar
         workers.map(shards, |[keys, topology]| Ok((decode_keys(&keys)?, Topology::decode(topology)?)));
     let shards = shards.into_iter().collect::<Result<_, Malformed>>()?;
     let sizes = snapshot.shards.iter().map(|&ShardSize(vertices, _)| vertices).collect();
-    let ownership = Ownership { owners: crew.owners.to_vec(), sizes, nodes: crew.members.len() };
+    let ownership = Assignment { ranks: crew.owners.to_vec(), sizes, nodes: crew.members.len() };
     let layout = Arc::new(Layout::build(&ownership, crew.rank, shards, snapshot.mirroring, workers));
     workers.release_memory();
     let mut census = layout.census();

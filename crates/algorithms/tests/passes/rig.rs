@@ -10,7 +10,7 @@ use phantom_algorithms::{Cadence, Copies, Input, Keeper, Outcome, Pass, PassRepo
 use phantom_format::columns::Bitmap;
 use phantom_format::graph::{Part, Values, build_shards};
 use phantom_format::jobs::{Id, Job};
-use phantom_layout::{Census, Layout, Mirroring, Ownership};
+use phantom_layout::{Assignment, Census, Layout, Mirroring};
 use phantom_reference::{Cell, Graph, Value, solve};
 use phantom_runtime::Workers;
 use phantom_transport::{MeshConfig, Routing, loopback_with};
@@ -67,7 +67,7 @@ impl Rig {
         let keys: Vec<_> = shards.iter().flatten().map(|(keys, _)| keys.clone()).collect();
         let owners = (0..SHARDS).map(|shard| shard % shape.nodes as u32).collect();
         let sizes = keys.iter().map(|keys| keys.len() as u32).collect();
-        let ownership = Ownership { owners, sizes, nodes: shape.nodes };
+        let ownership = Assignment { ranks: owners, sizes, nodes: shape.nodes };
         let node = |rank| {
             let mine: Vec<usize> = (rank..SHARDS as usize).step_by(shape.nodes).collect();
             let (held, workers) =
@@ -134,7 +134,7 @@ impl Rig {
             }
         }
         for (Node { layout, .. }, outcome) in self.nodes.iter().zip(&outcomes) {
-            let census = Census { vertices: layout.numbering.owners() as u64, ..layout.census() };
+            let census = Census { vertices: layout.numbering.masters() as u64, ..layout.census() };
             let reserved = phantom_algorithms::memory(&Vec::from_iter(jobs), &census, self.shape.copies);
             let used = outcome.report.state_bytes;
             // Containers take a few bytes even on a node with no vertex.

@@ -4,7 +4,7 @@ use std::any::Any;
 
 use phantom_format::graph::build_shards;
 use phantom_harness::fuzz::fuzz;
-use phantom_layout::{Mirroring, Ownership};
+use phantom_layout::{Assignment, Mirroring};
 
 use super::*;
 use crate::{Copies, Graph, Pass, Sums};
@@ -22,7 +22,7 @@ impl Keeper for Nobody {
 /// One node with one shard of a dozen vertices.
 async fn graph() -> Graph {
     let shards = build_shards(&[], &Vec::from_iter((0..30).map(|i| (i % 12, i * i % 7))), 1);
-    let ownership = Ownership { owners: vec![0], sizes: vec![shards[0].0.len() as u32], nodes: 1 };
+    let ownership = Assignment { ranks: vec![0], sizes: vec![shards[0].0.len() as u32], nodes: 1 };
     let workers = Workers::inline();
     Graph::new(Pass {
         layout: Arc::new(Layout::build(&ownership, 0, shards, Mirroring::Partial, &workers)),

@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use parking_lot::Mutex;
-use phantom_layout::{Entry, Layout, Link, Packed};
+use phantom_layout::{Entry, Layout, Packed, PeerSlots};
 use phantom_transport::{Broken, Exchange};
 
 use super::lines::{Lines, Scratch};
@@ -50,15 +50,15 @@ impl Relays {
         let (merged, duties) = (telling.merged.into_inner(), telling.duties.into_inner());
         let most = channel.reduce(&[Greatest(duties.iter().map(|duty| duty.merged as u64).sum())]).await?;
 
-        let (arriving, mut first) = (&layout.sides[1].links, 0);
+        let (arriving, mut first) = (&layout.sides[1].peers, 0);
         let link = |(row, owners): (&Range<usize>, &Vec<u32>)| {
             let mirrors = arriving[row.start].mirrors.start..arriving[row.end - 1].mirrors.end;
             first += owners.len();
-            Link { mirrors, mirrored: first - owners.len()..first, phantoms: first..first }
+            PeerSlots { mirrors, mirrored: first - owners.len()..first, phantoms: first..first }
         };
         let links = rows.iter().zip(&merged).map(link).collect();
         let owners = merged.iter().flatten().map(|&owner| Entry::new(owner as usize, false));
-        let terminals = Packed::collect(first, layout.numbering.owners(), owners);
+        let terminals = Packed::collect(first, layout.numbering.masters(), owners);
         Ok(Some(Self { exchange, rows, row_of, relay, links, terminals, duties, most: most[0].0 as usize }))
     }
 
@@ -114,8 +114,8 @@ impl Traffic for Telling<'_> {
 
     fn produce(&self, row: usize, (batch, joins): &mut Self::Scratch, _: &Exchange) {
         let (side, origins) = (&self.layout.sides[1], self.rows[row].clone());
-        let (links, owner) = (&side.links[origins.clone()], |terminal| side.terminals.get(terminal).number());
-        joins.resize(self.layout.numbering.owners(), u32::MAX);
+        let (links, owner) = (&side.peers[origins.clone()], |terminal| side.terminals.get(terminal).number());
+        joins.resize(self.layout.numbering.masters(), u32::MAX);
         let mut merged = Vec::new();
         for owner in (links[0].mirrored.start..links[links.len() - 1].phantoms.end).map(owner) {
             if joins[owner] == u32::MAX {

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::sync::atomic::Ordering::Relaxed;
 
-use phantom_layout::{Entry, Link, Packed};
+use phantom_layout::{Entry, Packed, PeerSlots};
 use phantom_runtime::prefetch;
 use phantom_transport::Exchange;
 
@@ -56,10 +56,10 @@ impl<'a, U: Update> Lines<'a, U> {
             let spans = step.plan.spans[flow.side].iter();
             let scanned = side.members.len() + side.terminal_count();
             let enough = scanned / push_cost::<U>() / if step.merges_in_place() { 1 } else { 8 };
-            let sent = [&side.near, &side.far].map(|lists| weigh(sending, lists, 0, enough));
+            let sent = [&side.neighbours, &side.terminals_of].map(|lists| weigh(sending, lists, 0, enough));
             if sent[0] + sent[1] <= enough {
                 step.mark(flow, sent);
-                let (slots, terminals) = (side.slots().start, step.plan.first_terminal[flow.side]);
+                let (slots, terminals) = (side.mirror_proxies().start, step.plan.first_terminal[flow.side]);
                 let marked = spans.filter(|Span { mirrors, terminals: span, .. }| {
                     reached.any(slots + mirrors.rows.start..slots + mirrors.rows.end)
                         || reached.any(terminals + span.start..terminals + span.end)
@@ -78,7 +78,7 @@ impl<'a, U: Update> Lines<'a, U> {
     fn produce_mirrors(&self, Task { flow, span, marked }: &Task, mut send: impl FnMut(usize, U::Wire)) {
         let (step, piece, reached) = (self.step, &span.mirrors, &*self.step.boxes.reached.0);
         let (side, _) = step.sides(*flow);
-        let first = side.slots().start;
+        let first = side.mirror_proxies().start;
         if piece.rows.is_empty() {
             return;
         }
@@ -156,9 +156,9 @@ impl<U: Update> Traffic for Lines<'_, U> {
         let (step, flow) = (self.step, self.step.flows[batch.tag]);
         let (_, side) = step.sides(flow);
         if let Some(listener) = step.listener {
-            for stretch in Stretch::split(&batch.lines, &side.links[from]) {
+            for stretch in Stretch::split(&batch.lines, &side.peers[from]) {
                 let first = if stretch.mirrors {
-                    side.slots().start
+                    side.mirror_proxies().start
                 } else {
                     step.plan.first_terminal[1 - flow.side]
                 };
@@ -171,7 +171,7 @@ impl<U: Update> Traffic for Lines<'_, U> {
             }
             return;
         }
-        self.absorb(batch, &side.links[from], &side.terminals, alone);
+        self.absorb(batch, &side.peers[from], &side.terminals, alone);
     }
 }
 
@@ -190,10 +190,10 @@ impl<U: Update> Lines<'_, U> {
     ) {
         let task = &self.tasks[task];
         let side = self.step.sides(task.flow).0;
-        let link = &side.links[task.span.peer];
+        let link = &side.peers[task.span.peer];
         batch.clear(tag);
         let (mirrors, terminals) = (link.mirrors.start, link.mirrored.start.wrapping_sub(link.mirrors.len()));
-        let (trim, first_mirror) = (self.step.confinement.trim::<U>(), side.slots().start);
+        let (trim, first_mirror) = (self.step.confinement.trim::<U>(), side.mirror_proxies().start);
         self.produce_mirrors(task, |mirror, value| {
             batch.add(mirror - mirrors, trim(first_mirror + mirror, value), peer, exchange);
         });
@@ -210,7 +210,7 @@ impl<U: Update> Lines<'_, U> {
     }
 
     /// Takes in the values on some lines of a link.
-    pub fn absorb(&self, batch: &mut Batch<U>, link: &Link, terminals: &Packed, alone: bool) {
+    pub fn absorb(&self, batch: &mut Batch<U>, link: &PeerSlots, terminals: &Packed, alone: bool) {
         let (step, flow) = (self.step, self.step.flows[batch.tag]);
         let (side, stretches) = (step.sides(flow).1, Stretch::split(&batch.lines, link));
         let (values, wanted) =
@@ -236,7 +236,7 @@ impl<U: Update> Lines<'_, U> {
                 // SAFETY: a read copy gets at most one value a superstep, and is read only after the barrier.
                 let (outbox, mut sending) =
                     (unsafe { step.boxes.outbox.share() }, step.boxes.sending.appender());
-                let first = side.slots().start;
+                let first = side.mirror_proxies().start;
                 for (position, mirror) in ends {
                     outbox[first + mirror].set(values[position].get());
                     sending.insert(first + mirror);
@@ -261,18 +261,19 @@ impl<U: Update> Superstep<'_, U> {
             is_live(first + entry.number()) & !(flow.skip_mutual & entry.mutual())
         };
         let senders =
-            Senders { lists: &side.near, pieces: &self.plan.near[flow.side], first: 0, weight: near };
+            Senders { lists: &side.neighbours, pieces: &self.plan.near[flow.side], first: 0, weight: near };
         self.push(senders, self.merges_in_place(), |scatter, sender, slots| {
             slots.for_each(|slot| {
                 scatter.add((slot.number() >= owners) & counts(0, slot), slot.number(), sender)
             });
         });
-        let senders = Senders { lists: &side.far, pieces: &self.plan.far[flow.side], first: 0, weight: far };
+        let senders =
+            Senders { lists: &side.terminals_of, pieces: &self.plan.far[flow.side], first: 0, weight: far };
         self.push(senders, false, |scatter, _, terminals| {
             terminals.for_each(|terminal| scatter.add(counts(first, terminal), first + terminal.number(), 0));
         });
         if self.merges_in_place() {
-            self.boxes.copied[flow.side][1].store(side.slots().len() * size_of::<U>(), Relaxed);
+            self.boxes.copied[flow.side][1].store(side.mirror_proxies().len() * size_of::<U>(), Relaxed);
         }
     }
 }

@@ -13,24 +13,24 @@ use crate::update::Update;
 impl<U: Update> Superstep<'_, U> {
     pub(super) fn deliver(&self, flow: Flow) {
         let (leaving, entering) = self.sides(flow);
-        let (sending, owners, copies) = (&self.boxes.sending, self.owners(), entering.slots());
+        let (sending, owners, copies) = (&self.boxes.sending, self.owners(), entering.mirror_proxies());
         if sending.any(copies.clone()) {
             self.boxes.copied[1 - flow.side][0].store(copies.len() * size_of::<U::Wire>(), Relaxed);
         }
 
         // Only the start of an owner's list is on this node; the rest are mirrors, which have been served.
-        let (listed, enough) = (leaving.near.len(), entering.near.len() / push_cost::<U>());
+        let (listed, enough) = (leaving.neighbours.len(), entering.neighbours.len() / push_cost::<U>());
         let local = listed - leaving.members.len();
         let surely_too_many = (enough + 2) * listed / local.max(1);
-        let from_owners = weigh(sending, &leaving.near, 0, surely_too_many) * local / listed.max(1);
+        let from_owners = weigh(sending, &leaving.neighbours, 0, surely_too_many) * local / listed.max(1);
         let from_copies = weigh(sending, &entering.members, copies.start, enough);
         let cost = (from_owners + from_copies) * push_cost::<U>();
 
-        if cost <= entering.near.len() && cost <= weigh(self.targets, &entering.near, 0, cost) {
+        if cost <= entering.neighbours.len() && cost <= weigh(self.targets, &entering.neighbours, 0, cost) {
             let wanted = self.targets.test();
             let counts = |entry: Entry| wanted(entry.number()) & !(flow.skip_mutual & entry.mutual());
             let senders = Senders {
-                lists: &leaving.near,
+                lists: &leaving.neighbours,
                 pieces: &self.plan.near[flow.side],
                 first: 0,
                 weight: from_owners,
@@ -53,7 +53,7 @@ impl<U: Update> Superstep<'_, U> {
     }
 
     fn pull_owners(&self, piece: &Piece, flow: Flow, all: bool, hubs: &Mutex<()>) {
-        let (near, reached) = (&self.sides(flow).1.near, &self.boxes.reached.0);
+        let (near, reached) = (&self.sides(flow).1.neighbours, &self.boxes.reached.0);
         // Sweeping every row is cheaper than picking rows out, as long as few are thrown away.
         let rows = match self.targets.count(piece.rows.clone()) {
             0 => return,

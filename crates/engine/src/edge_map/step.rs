@@ -42,7 +42,7 @@ pub(super) struct Superstep<'a, U: Update> {
 
 impl<U: Update> Superstep<'_, U> {
     pub fn owners(&self) -> usize {
-        self.layout.numbering.owners()
+        self.layout.numbering.masters()
     }
 
     /// The sides by which a flow leaves and enters.

@@ -21,7 +21,7 @@ impl Speaker {
     #[inline]
     pub fn new(Vertex { owner, layout, .. }: Vertex, word: u16) -> Self {
         // A hub's edges are mostly listed on other nodes. For the rest, one read will do in place of four.
-        let lists = layout.sides.iter().flat_map(|side| [&side.near, &side.far]);
+        let lists = layout.sides.iter().flat_map(|side| [&side.neighbours, &side.terminals_of]);
         let weight = match layout.degrees[owner].undirected as usize {
             degree @ ..1024 => degree,
             _ => lists.map(|lists| lists.span(owner..owner + 1).len()).sum(),

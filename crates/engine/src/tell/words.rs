@@ -21,9 +21,9 @@ use crate::wire::Batch;
 
 /// Gives the speakers' words to the targets on this node only. No other thread may be at work.
 pub(super) fn whisper(layout: &Layout, speakers: &[Speaker], targets: &Bits, hearers: impl Sink) {
-    let (owners, mut staging) = (layout.numbering.owners(), Staging::to(hearers, None));
+    let (owners, mut staging) = (layout.numbering.masters(), Staging::to(hearers, None));
     for flow in Direction::Both.flows() {
-        let near = &layout.sides[flow.side].near;
+        let near = &layout.sides[flow.side].neighbours;
         let mut walk = Walk::new(|block| {
             stage(block, block.below(owners) & block.within(targets, flow.skip_mutual), &mut staging)
         });
@@ -73,7 +73,7 @@ impl<S: Sink + Copy> Words<'_, S> {
         room: &'n mut [Note],
         staging: &mut Staging<S>,
     ) -> [&'n [Note]; 2] {
-        let (side, owners) = (&self.layout.sides[flow.side], self.layout.numbering.owners());
+        let (side, owners) = (&self.layout.sides[flow.side], self.layout.numbering.masters());
         let ((notes, spare), is_live) = (room.split_at_mut(room.len() / 2), self.confinement.is_live());
         let mut len = 0;
         let mut note = |first_mark: usize, first: usize, entry: Entry, word: u32| {
@@ -90,14 +90,17 @@ impl<S: Sink + Copy> Words<'_, S> {
             }
             block
                 .pick(block.all & !local)
-                .for_each(|(slot, word)| mirrors = note(0, side.slots().start, slot, word));
+                .for_each(|(slot, word)| mirrors = note(0, side.mirror_proxies().start, slot, word));
         });
-        task.for_rows(&side.near, |row, word| walk.add(&side.near.entries, row, word));
+        task.for_rows(&side.neighbours, |row, word| walk.add(&side.neighbours.entries, row, word));
         walk.flush();
 
         let (mut all, first_terminal) = (mirrors, self.plan.first_terminal[flow.side]);
-        task.for_rows(&side.far, |row, word| {
-            side.far.entries.range(row).for_each(|terminal| all = note(first_terminal, 0, terminal, word));
+        task.for_rows(&side.terminals_of, |row, word| {
+            side.terminals_of
+                .entries
+                .range(row)
+                .for_each(|terminal| all = note(first_terminal, 0, terminal, word));
         });
 
         let ((mirrors, terminals), spare) = (notes[..all].split_at_mut(mirrors), spare.split_at_mut(mirrors));
@@ -107,7 +110,7 @@ impl<S: Sink + Copy> Words<'_, S> {
 
 /// Sends the sorted notes for a side's mirrors and terminals.
 fn send(side: &Side, [mut mirrors, mut terminals]: [&[Note]; 2], batch: &mut Messages, exchange: &Exchange) {
-    for (peer, link) in side.links.iter().enumerate() {
+    for (peer, link) in side.peers.iter().enumerate() {
         let terminal_zero = link.mirrored.start.wrapping_sub(link.mirrors.len());
         for (notes, end, zero) in [
             (&mut mirrors, link.mirrors.end, link.mirrors.start),
@@ -179,7 +182,7 @@ impl<S: Sink + Copy + Sync> Traffic for Words<'_, S> {
         let (side, flow) = (&self.layout.sides[1 - batch.tag], Direction::Both.flows()[batch.tag]);
         let (wanted, mut staging) =
             (self.targets.test(), Staging::to(self.hearers, (!alone).then_some(self.stripes)));
-        for stretch in Stretch::split(&batch.lines, &side.links[from]) {
+        for stretch in Stretch::split(&batch.lines, &side.peers[from]) {
             let (lines, values) =
                 (&batch.lines[stretch.positions.clone()], &batch.values[stretch.positions.clone()]);
             if stretch.mirrors {
