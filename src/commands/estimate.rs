@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::value_parser;
+use phantom_algorithms::Registry;
 use phantom_api::{Estimate, EstimateRequest};
 
 use super::load::MIRRORING;
@@ -34,14 +35,14 @@ pub struct Args {
 }
 
 impl Args {
-    pub async fn run(self, target: &Target, console: &Console) -> Result<()> {
+    pub async fn run(self, target: &Target, algorithms: Registry, console: &Console) -> Result<()> {
         let Self { graph, vertices, edges, nodes, mirroring, jobs } = self;
         let jobs =
             jobs.as_deref().map(BatchFile::read).transpose()?.map(|file| file.jobs()).unwrap_or_default();
         let request = EstimateRequest { graph, vertices, edges, nodes, mirroring, jobs };
         let estimate = match request.graph {
             Some(_) => target.connect()?.estimate(&request).await?,
-            None => phantom_coordinator::estimate(request)?,
+            None => phantom_coordinator::estimate(request, algorithms)?,
         };
         console.answer(&estimate, describe(&estimate));
         Ok(())

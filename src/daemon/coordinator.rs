@@ -7,6 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Result, ensure};
 use clap::value_parser;
 use humantime::{format_duration, parse_duration};
+use phantom_algorithms::Registry;
 use phantom_catalogue::{Catalogue, Embedded, Etcd, EtcdTls};
 use phantom_runtime::Workers;
 use phantom_server::{Roots, Server, expire_results, serve};
@@ -87,7 +88,7 @@ fn parse_root(text: &str) -> Result<String, &'static str> {
 
 impl Args {
     /// `command` is what would start this process again.
-    pub async fn run(self, command: Vec<String>) -> Result<()> {
+    pub async fn run(self, command: Vec<String>, algorithms: Registry) -> Result<()> {
         let _claim = self.common.claim()?;
         let (catalogue, operator_token) =
             (self.catalogue()?, credentials::load(&self.common.credentials, TOKEN)?);
@@ -97,6 +98,7 @@ impl Args {
         let config = phantom_coordinator::Config {
             process,
             address,
+            algorithms,
             copies: if self.single_copy { 1 } else { 2 },
             failure_timeout,
             abandoned_term: self.policy.abandon_term.unwrap_or(0),

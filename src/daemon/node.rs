@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::value_parser;
+use phantom_algorithms::Registry;
 use phantom_runtime::Workers;
 use phantom_server::{node_routes, serve};
 use phantom_storage::Folder;
@@ -42,7 +43,7 @@ pub struct Args {
 
 impl Args {
     /// `command` is what would start this process again.
-    pub async fn run(self, command: Vec<String>) -> Result<()> {
+    pub async fn run(self, command: Vec<String>, algorithms: Registry) -> Result<()> {
         let threads = self.threads.map_or_else(host::cores, |threads| threads as usize);
         phantom_runtime::tune_heap(threads);
         let _claim = self.common.claim()?;
@@ -59,6 +60,7 @@ impl Args {
             memory: Some(self.memory.unwrap_or_else(host::spare_memory)),
             routing: self.routing,
             failure_timeout,
+            algorithms,
             last_crash: black_box::open(&self.common.dir),
         };
         let (node, life) = phantom_node::start(config, network, peers, Arc::new(disk), workers).await?;

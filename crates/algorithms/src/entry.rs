@@ -7,6 +7,7 @@ use phantom_format::jobs::Job;
 use crate::algorithm::{Algorithm, Ask, Footprint, Sources, Task};
 
 /// An algorithm under its name, with its type erased.
+#[derive(Clone, Copy)]
 pub struct Entry {
     /// What jobs call it.
     pub name: &'static str,

@@ -19,5 +19,6 @@ mod registry;
 
 pub use algorithm::{Algorithm, Ask, Footprint, Sources, Task};
 pub use entry::same;
-pub use pass::{Answer, Input, Outcome, can_share, check, column, memory, run};
+pub use pass::{Answer, Input, Outcome};
 pub use phantom_engine::{Cadence, Copies, Keeper, Pass, PassReport, Step};
+pub use registry::Registry;

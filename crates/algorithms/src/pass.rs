@@ -11,11 +11,11 @@ use phantom_layout::Census;
 
 use crate::algorithm::Footprint;
 use crate::entry::{Located, distinct, same};
-use crate::registry::find;
+use crate::registry::Registry;
 
 /// A job, with what this node has looked up for it.
 pub struct Input {
-    /// The job, which has passed [`check`].
+    /// The job, which has passed [`Registry::check`].
     pub job: Job,
     /// The vertices that pass its filter, for each owned shard.
     pub selection: Option<Arc<Vec<Bitmap>>>,
@@ -49,16 +49,6 @@ impl From<Output> for Answer {
     }
 }
 
-/// Refuses a job whose algorithm, fields or parameters are wrong, with a message for its user.
-pub fn check(job: &Job) -> Result<(), String> {
-    (find(job)?.check)(job).map(|_| ())
-}
-
-/// The name of a job's output column beside `id`, if it has one.
-pub fn column(job: &Job) -> Option<&'static str> {
-    (find(job).ok()?.check)(job).ok()?
-}
-
 /// The most that the wording of a shared pass's jobs may take, which also travels to each node as one message.
 const MOST_WORDING: u64 = 64 << 20;
 
@@ -69,57 +59,70 @@ fn wording(job: &Job) -> u64 {
         as u64
 }
 
-/// Whether `job` can join a pass. A repeat of one of its jobs always can, and costs nothing.
-pub fn can_share(pass: &[&Job], job: &Job) -> bool {
-    let is_brief = || pass.iter().chain([&job]).map(|job| wording(job)).sum::<u64>() <= MOST_WORDING;
-    pass.first().is_none_or(|first| {
-        first.algorithm == job.algorithm
-            && (pass.iter().any(|other| same(other, job))
-                || find(job).is_ok_and(|entry| (entry.can_share)(pass, job) && is_brief()))
-    })
-}
-
-/// The most memory that a pass takes on a node, with a checkpoint or its outputs on their way to disk.
-pub fn memory(pass: &[&Job], census: &Census, copies: Copies) -> u64 {
-    let Some(Ok(entry)) = pass.first().map(|job| find(job)) else { return 0 };
-    let (Footprint { vertex, mirror, line, relayed, edge, tables, output }, jobs) =
-        ((entry.footprint)(pass), distinct(pass).len());
-    let leaving = vertex.max(output * jobs);
-    let mirrors = if copies == Copies::Stored { census.mirrors * mirror as u64 } else { 0 };
-    let marks = (census.mirrors * 3 + census.phantoms * 2 + census.vertices * jobs as u64) / 8;
-    let lines = 2 * (census.mirrors + census.phantoms) * line as u64;
-    let wording: u64 = distinct(pass).into_iter().map(wording).sum();
-    let state = census.vertices * (vertex + leaving) as u64 + census.edges * edge as u64;
-    let relaying = if relayed > 0 { phantom_engine::relay_bytes(census.relayed, relayed) } else { 0 };
-    state + 2 * census.counter_bytes * tables as u64 + mirrors + relaying + lines + marks + wording
-}
-
-/// Runs a pass of jobs that [`can_share`] one, on this node.
-pub async fn run(pass: Pass, inputs: Vec<Input>) -> Result<Outcome, Broken> {
-    let mut graph = Graph::new(pass);
-    let first_like =
-        |input: &Input| inputs.iter().position(|other| same(&other.job, &input.job)).unwrap_or_default();
-    let firsts: Vec<usize> = inputs.iter().map(first_like).collect();
-    let distinct: Vec<&Input> = (0..inputs.len()).filter(|&i| firsts[i] == i).map(|i| &inputs[i]).collect();
-
-    let located = locate(&mut graph, &distinct).await?;
-    let sound: Vec<Located> = located.iter().flatten().cloned().collect();
-    let outputs = match sound.first() {
-        Some((job, ..)) => {
-            (find(job).expect("a job is checked before it runs").run)(&mut graph, sound).await?
-        }
-        None => Vec::new(),
-    };
-
-    let mut outputs = outputs.into_iter().map(Answer::from);
-    let mut fresh =
-        located.into_iter().map(|job| job.map(|_| outputs.next().expect("each job has an output")));
-    let mut answers: Vec<Result<Answer, String>> = Vec::new();
-    for first in firsts {
-        let answer = answers.get(first).cloned().or_else(|| fresh.next());
-        answers.push(answer.expect("each job is new or a repeat"));
+impl Registry {
+    /// Refuses a job whose algorithm, fields or parameters are wrong, with a message for its user.
+    pub fn check(self, job: &Job) -> Result<(), String> {
+        (self.find(job)?.check)(job).map(|_| ())
     }
-    Ok(Outcome { answers, report: graph.finish() })
+
+    /// The name of a job's output column beside `id`, if it has one.
+    pub fn column(self, job: &Job) -> Option<&'static str> {
+        (self.find(job).ok()?.check)(job).ok()?
+    }
+
+    /// Whether `job` can join a pass. A repeat of one of its jobs always can, and costs nothing.
+    pub fn can_share(self, pass: &[&Job], job: &Job) -> bool {
+        let is_brief = || pass.iter().chain([&job]).map(|job| wording(job)).sum::<u64>() <= MOST_WORDING;
+        pass.first().is_none_or(|first| {
+            first.algorithm == job.algorithm
+                && (pass.iter().any(|other| same(other, job))
+                    || self.find(job).is_ok_and(|entry| (entry.can_share)(pass, job) && is_brief()))
+        })
+    }
+
+    /// The most memory that a pass takes on a node, with a checkpoint or its outputs on their way to disk.
+    pub fn memory(self, pass: &[&Job], census: &Census, copies: Copies) -> u64 {
+        let Some(Ok(entry)) = pass.first().map(|job| self.find(job)) else { return 0 };
+        let (Footprint { vertex, mirror, line, relayed, edge, tables, output }, jobs) =
+            ((entry.footprint)(pass), distinct(pass).len());
+        let leaving = vertex.max(output * jobs);
+        let mirrors = if copies == Copies::Stored { census.mirrors * mirror as u64 } else { 0 };
+        let marks = (census.mirrors * 3 + census.phantoms * 2 + census.vertices * jobs as u64) / 8;
+        let lines = 2 * (census.mirrors + census.phantoms) * line as u64;
+        let wording: u64 = distinct(pass).into_iter().map(wording).sum();
+        let state = census.vertices * (vertex + leaving) as u64 + census.edges * edge as u64;
+        let relaying = if relayed > 0 { phantom_engine::relay_bytes(census.relayed, relayed) } else { 0 };
+        state + 2 * census.counter_bytes * tables as u64 + mirrors + relaying + lines + marks + wording
+    }
+
+    /// Runs a pass of jobs that [can share](Self::can_share) one, on this node.
+    pub async fn run(self, pass: Pass, inputs: Vec<Input>) -> Result<Outcome, Broken> {
+        let mut graph = Graph::new(pass);
+        let first_like =
+            |input: &Input| inputs.iter().position(|other| same(&other.job, &input.job)).unwrap_or_default();
+        let firsts: Vec<usize> = inputs.iter().map(first_like).collect();
+        let distinct: Vec<&Input> =
+            (0..inputs.len()).filter(|&i| firsts[i] == i).map(|i| &inputs[i]).collect();
+
+        let located = locate(&mut graph, &distinct).await?;
+        let sound: Vec<Located> = located.iter().flatten().cloned().collect();
+        let outputs = match sound.first() {
+            Some((job, ..)) => {
+                (self.find(job).expect("a job is checked before it runs").run)(&mut graph, sound).await?
+            }
+            None => Vec::new(),
+        };
+
+        let mut outputs = outputs.into_iter().map(Answer::from);
+        let mut fresh =
+            located.into_iter().map(|job| job.map(|_| outputs.next().expect("each job has an output")));
+        let mut answers: Vec<Result<Answer, String>> = Vec::new();
+        for first in firsts {
+            let answer = answers.get(first).cloned().or_else(|| fresh.next());
+            answers.push(answer.expect("each job is new or a repeat"));
+        }
+        Ok(Outcome { answers, report: graph.finish() })
+    }
 }
 
 /// Finds each job's subgraph and sources, or the source that fails it.

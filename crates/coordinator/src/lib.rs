@@ -19,6 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use phantom_algorithms::Registry;
 use phantom_api::{Error, ErrorKind, Process, Result};
 use phantom_catalogue::Catalogue;
 use phantom_runtime::Workers;
@@ -37,6 +38,8 @@ pub struct Config {
     pub process: Process,
     /// Where nodes and other coordinators reach it.
     pub address: Address,
+    /// The algorithms that jobs may name. They must be the same in all processes.
+    pub algorithms: Registry,
     /// On how many machines everything is stored: 2, or 1 for a cluster that has only one.
     pub copies: usize,
     /// How long a node may be silent before it counts as failed. A leader may be for half as long.
@@ -58,6 +61,7 @@ pub struct Coordinator {
     leader_url: Arc<Mutex<Option<String>>>,
     /// The loads whose input is being surveyed.
     plans: Arc<Errands<Result<phantom_ingest::Source, String>>>,
+    algorithms: Registry,
     workers: Workers,
 }
 
@@ -84,6 +88,7 @@ pub fn start(
         office: Arc::default(),
         leader_url: Arc::default(),
         plans: Errands::new().into(),
+        algorithms: config.algorithms,
         workers,
     };
     let (answering, leading, started) = (coordinator.clone(), coordinator.clone(), Instant::now());

@@ -56,7 +56,7 @@ impl Service for Coordinator {
     async fn estimate(&self, request: EstimateRequest) -> Result<Estimate> {
         let (nodes, graph) =
             self.office()?.ask(|cluster| cluster.sizing_of(request.graph.as_deref())).await?;
-        sizing::estimate_on(request, graph, nodes)
+        sizing::estimate_on(request, graph, nodes, self.algorithms)
     }
 
     async fn submit(&self, request: Submission) -> Result<Batch> {

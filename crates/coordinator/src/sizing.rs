@@ -1,6 +1,6 @@
 //! Predicts a node's memory before anything runs, from the same sums that admit work.
 
-use phantom_algorithms::Copies;
+use phantom_algorithms::{Copies, Registry};
 use phantom_api::{ErrorKind, Estimate, EstimateRequest, Graph, Result};
 use phantom_ingest::Source;
 use phantom_protocol::memory::{self, PROCESS, Shares};
@@ -35,12 +35,17 @@ pub(crate) fn ample_for_load(source: &Source, nodes: usize) -> u64 {
 }
 
 /// Predicts a node's peak memory from counts alone.
-pub fn estimate(request: EstimateRequest) -> Result<Estimate> {
-    estimate_on(request, None, 0)
+pub fn estimate(request: EstimateRequest, algorithms: Registry) -> Result<Estimate> {
+    estimate_on(request, None, 0, algorithms)
 }
 
 /// As [`estimate`], with a snapshot and a cluster to supply what the request leaves out.
-pub(crate) fn estimate_on(request: EstimateRequest, snapshot: Option<Graph>, up: usize) -> Result<Estimate> {
+pub(crate) fn estimate_on(
+    request: EstimateRequest,
+    snapshot: Option<Graph>,
+    up: usize,
+    algorithms: Registry,
+) -> Result<Estimate> {
     let invalid = |reason: String| ErrorKind::Invalid.because(reason);
     let EstimateRequest { vertices, edges, nodes, mirroring, mut jobs, .. } = request;
     let nodes = nodes.map_or(up, |nodes| nodes as usize);
@@ -65,10 +70,9 @@ pub(crate) fn estimate_on(request: EstimateRequest, snapshot: Option<Graph>, up:
     let phantom_layout::Estimate { census, build_peak } = layout(&graph, nodes);
     let mut reserved = 0;
     for line in &jobs {
-        let job = phantom_format::jobs::parse_job(line)
-            .and_then(|job| phantom_algorithms::check(&job).map(|()| job));
+        let job = phantom_format::jobs::parse_job(line).and_then(|job| algorithms.check(&job).map(|()| job));
         let job = job.map_err(|reason| invalid(format!("job {}: {reason}", line["name"])))?;
-        reserved = reserved.max(phantom_algorithms::memory(&[&job], &census, Copies::Stored));
+        reserved = reserved.max(algorithms.memory(&[&job], &census, Copies::Stored));
     }
     let state_bytes = (reserved as f64 * TOUCHED) as u64;
     let buffer_bytes = if nodes > 1 { (Shares::of(None).buffers / 2).min(census.bytes / 4) } else { 0 };

@@ -24,6 +24,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use phantom_algorithms::Registry;
 use phantom_api::{Blobs, ErrorKind, Process, async_trait};
 use phantom_protocol::memory::Shares;
 use phantom_protocol::parse_blob_name;
@@ -55,6 +56,8 @@ pub struct Config {
     pub routing: Routing,
     /// The cluster's measure of silence, from which the node's own limits follow.
     pub failure_timeout: Duration,
+    /// The algorithms that it can run. They must be the same in all processes.
+    pub algorithms: Registry,
     /// How its last process crashed, if that is how it ended.
     pub last_crash: Option<String>,
 }

@@ -57,7 +57,7 @@ pub async fn run(run: &Run, share: &Share, order: Pass) -> Result<Event, Fault> 
     let outcome = tokio::select! {
         biased;
         Some(fault) = fault.recv() => return Err(fault),
-        outcome = phantom_algorithms::run(pass, inputs) => outcome?,
+        outcome = run.node.config.algorithms.run(pass, inputs) => outcome?,
     };
     if speaks {
         run.report(Event::Computed);

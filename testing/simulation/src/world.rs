@@ -174,6 +174,7 @@ impl World {
             memory: None,
             routing: self.shape.routing,
             failure_timeout: FAILURE_TIMEOUT,
+            algorithms: phantom_algorithms::Registry::standard(),
             last_crash: None,
         };
         let disk = Arc::new(self.disks[id].clone());
@@ -191,6 +192,7 @@ impl World {
         let config = phantom_coordinator::Config {
             process: self.describe(endpoint.host),
             address: Endpoint::address(endpoint.host),
+            algorithms: phantom_algorithms::Registry::standard(),
             copies: 2,
             failure_timeout: FAILURE_TIMEOUT,
             abandoned_term: 0,

@@ -5,7 +5,7 @@ mod rig;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use phantom_algorithms::{Cadence, Copies, can_share};
+use phantom_algorithms::{Cadence, Copies, Registry};
 use phantom_format::jobs::Job;
 use phantom_layout::Mirroring;
 use phantom_transport::Routing;
@@ -57,8 +57,11 @@ fn pass(jobs: impl IntoIterator<Item = Value>) -> Vec<Job> {
     for mut job in jobs {
         job["name"] = json!(format!("job-{}", pass.len()));
         let job = serde_json::from_value(job).expect("a job");
-        assert_eq!(phantom_algorithms::check(&job), Ok(()));
-        assert!(can_share(&pass.iter().collect::<Vec<_>>(), &job), "{job:?} joins its pass");
+        assert_eq!(Registry::standard().check(&job), Ok(()));
+        assert!(
+            Registry::standard().can_share(&pass.iter().collect::<Vec<_>>(), &job),
+            "{job:?} joins its pass"
+        );
         pass.push(job);
     }
     pass

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
-use phantom_algorithms::{Cadence, Copies, Input, Keeper, Outcome, Pass, PassReport};
+use phantom_algorithms::{Cadence, Copies, Input, Keeper, Outcome, Pass, PassReport, Registry};
 use phantom_format::columns::Bitmap;
 use phantom_format::graph::{Part, Values, build_shards};
 use phantom_format::jobs::{Id, Job};
@@ -104,7 +104,7 @@ impl Rig {
                 keeper: Arc::new(Shelf { shards: node.shards.clone(), saved: saved.clone() }),
             };
             node.workers
-                .drive(phantom_algorithms::run(pass, jobs.iter().map(|job| self.input(node, job)).collect()))
+                .drive(Registry::standard().run(pass, jobs.iter().map(|job| self.input(node, job)).collect()))
         });
         join_all(runs).await.into_iter().map(|outcome| outcome.expect("no link breaks")).collect()
     }
@@ -135,7 +135,7 @@ impl Rig {
         }
         for (Node { layout, .. }, outcome) in self.nodes.iter().zip(&outcomes) {
             let census = Census { vertices: layout.numbering.masters() as u64, ..layout.census() };
-            let reserved = phantom_algorithms::memory(&Vec::from_iter(jobs), &census, self.shape.copies);
+            let reserved = Registry::standard().memory(&Vec::from_iter(jobs), &census, self.shape.copies);
             let used = outcome.report.state_bytes;
             // Containers take a few bytes even on a node with no vertex.
             assert!(

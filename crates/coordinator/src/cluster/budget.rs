@@ -1,7 +1,7 @@
 //! Hands out the nodes' memory. Shards are dealt evenly, so one account serves for all nodes: the smallest
 //! limit against the largest share of each piece of work.
 
-use phantom_algorithms::Copies;
+use phantom_algorithms::{Copies, Registry};
 use phantom_format::jobs::Job;
 use phantom_layout::{Census, Mirroring};
 use phantom_protocol::RunId;
@@ -19,6 +19,7 @@ pub struct Room {
     /// Of the fullest node.
     pub census: Census,
     pub bytes: u64,
+    pub algorithms: Registry,
     /// The other modes are baselines, and must keep the copies that they are named for.
     may_stream: bool,
 }
@@ -51,7 +52,7 @@ impl Room {
     }
 
     pub fn grant_with(&self, work: &[&Job], copies: Copies) -> Grant {
-        Grant { copies, bytes: phantom_algorithms::memory(work, &self.census, copies) }
+        Grant { copies, bytes: self.algorithms.memory(work, &self.census, copies) }
     }
 }
 
@@ -61,7 +62,12 @@ impl Cluster {
         let Stored { layout, record, .. } = &self.snapshots[&snapshot];
         let layout = layout.as_ref().expect("the snapshot is ready");
         let may_stream = record.shape.mirroring == Mirroring::Partial;
-        Room { census: layout.censuses.most, bytes: self.budget().saturating_sub(layout.memory), may_stream }
+        Room {
+            census: layout.censuses.most,
+            bytes: self.budget().saturating_sub(layout.memory),
+            algorithms: self.config.algorithms,
+            may_stream,
+        }
     }
 
     /// The smallest limit in the ring.

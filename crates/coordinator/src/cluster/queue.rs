@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use phantom_algorithms::Registry;
 use phantom_api::{BatchId, ErrorKind, JobId, Result, Submission};
 use phantom_format::jobs::{Id, Job};
 use phantom_io::filter::Filter;
@@ -47,9 +48,9 @@ impl Queue {
 }
 
 /// Reads a line of a batch, and checks all that can be checked without running it.
-fn admit(line: &Value, snapshot: &Snapshot) -> Result<Job, String> {
+fn admit(line: &Value, snapshot: &Snapshot, algorithms: Registry) -> Result<Job, String> {
     let job = phantom_format::jobs::parse_job(line)?;
-    phantom_algorithms::check(&job)?;
+    algorithms.check(&job)?;
     if let Some(filter) = &job.filter {
         let checked = Filter::parse(filter).and_then(|filter| filter.check(&snapshot.filterable()));
         checked.map_err(|error| error.to_string())?;
@@ -177,7 +178,7 @@ impl Cluster {
 
     pub(super) fn requeue(&mut self, id: JobId) {
         let job = &self.jobs[&id];
-        match admit(&job.line, &self.snapshots[&job.snapshot].record.shape) {
+        match admit(&job.line, &self.snapshots[&job.snapshot].record.shape, self.config.algorithms) {
             Ok(job) => self.queue.push(id, job),
             Err(reason) => self.end_job(id, End::Failed(reason)),
         }

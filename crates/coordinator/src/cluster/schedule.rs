@@ -268,7 +268,7 @@ impl<'a> Lanes<'a> {
     fn offer(&mut self, id: JobId, job: &'a Job) {
         if let Some(lane) = self.work.iter().position(|other| phantom_algorithms::same(other, job)) {
             self.riders[lane].push(id);
-        } else if phantom_algorithms::can_share(&self.work, job) {
+        } else if self.room.algorithms.can_share(&self.work, job) {
             self.work.push(job);
             let grant = self.room.grant_with(&self.work, self.grant.copies);
             if grant.bytes <= self.room.bytes {

@@ -81,8 +81,9 @@ impl Cluster {
             return Err(absence(self.is_output_gone(job)).because(format!("job {id}: {LOST_OUTPUT}")));
         }
         let snapshot = &self.snapshots[&job.snapshot].record.shape;
-        let column =
-            phantom_format::jobs::parse_job(&job.line).ok().and_then(|job| phantom_algorithms::column(&job));
+        let column = phantom_format::jobs::parse_job(&job.line)
+            .ok()
+            .and_then(|job| self.config.algorithms.column(&job));
         let mut names = BTreeSet::from_iter(["id"].into_iter().chain(column));
         if let Some(name) = with.iter().find(|name| !names.insert(name)) {
             return Err(

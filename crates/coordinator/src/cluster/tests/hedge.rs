@@ -51,7 +51,7 @@ fn a_job_that_was_finished_without_the_machine_is_not_finished_again() {
 #[test]
 fn what_is_set_aside_keeps_its_memory() {
     let job = phantom_format::jobs::parse_job(&lone(0, "a")).unwrap();
-    let needed = census().bytes + phantom_algorithms::memory(&[&job], &census(), Default::default());
+    let needed = census().bytes + config().algorithms.memory(&[&job], &census(), Default::default());
     let (mut rig, first, _) = stalled(Some(phantom_protocol::memory::Shares::limit_for(needed)));
     assert_eq!((rig.passes.len(), rig.running()), (1, vec![1]));
     rig.hush(3..4, 7);

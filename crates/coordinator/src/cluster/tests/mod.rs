@@ -44,6 +44,7 @@ fn config() -> Config {
     Config {
         process,
         address: "leader:0".into(),
+        algorithms: phantom_algorithms::Registry::standard(),
         copies: 2,
         failure_timeout,
         abandoned_term: 0,

@@ -58,7 +58,7 @@ fn the_next_pass_starts_while_the_last_is_stored() {
 #[test]
 fn passes_wait_for_memory_and_one_that_can_never_fit_is_refused_with_the_figure() {
     let job = phantom_format::jobs::parse_job(&lone(0, "a")).unwrap();
-    let needed = census().bytes + phantom_algorithms::memory(&[&job], &census(), Default::default());
+    let needed = census().bytes + config().algorithms.memory(&[&job], &census(), Default::default());
     let limit = phantom_protocol::memory::Shares::limit_for(needed);
 
     let mut rig = Rig::new(2, Some(limit));

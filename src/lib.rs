@@ -1,0 +1,155 @@
+//! The `phantom` command, as a library, so that another crate can build it with algorithms of its own.
+//!
+//! - `commands` talk to a cluster, or need none.
+//! - `daemon` runs one node or coordinator.
+//! - `local` starts and stops a whole cluster of them on this host.
+
+mod benchmark;
+mod commands;
+mod connect;
+mod console;
+mod credentials;
+mod daemon;
+mod files;
+mod local;
+mod units;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{CommandFactory, Parser, Subcommand};
+pub use phantom_algorithms::Registry;
+use tokio::runtime::Builder;
+
+use crate::commands::*;
+use crate::connect::Target;
+use crate::console::Console;
+use crate::daemon::argv;
+
+/// Whole-graph analytics on a cluster, keeping a remote copy only where it pays.
+#[derive(Parser)]
+#[command(
+    version,
+    args_override_self = true,
+    max_term_width = 110,
+    after_help = "New here? Try `phantom demo`."
+)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    /// Print one JSON value on stdout
+    #[arg(long, global = true, help_heading = "Output")]
+    json: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run and verify a small batch on a cluster of its own
+    Demo(demo::Args),
+    /// Start a cluster on this host, in the background
+    Up(local::Up),
+    /// Stop a cluster on this host, keeping its data
+    Down(local::Down),
+    /// Write a synthetic graph and a night of jobs
+    Generate(generate::Args),
+    /// Load a snapshot
+    Load(load::Args),
+    /// List the snapshots
+    Graphs,
+    /// Queue a batch of jobs
+    Submit(submit::Args),
+    /// List the jobs
+    Jobs(jobs::List),
+    /// Download a job's result
+    Result(result::Args),
+    /// Cancel jobs
+    Cancel(jobs::Chosen),
+    /// Queue again jobs that failed, were cancelled or lost their output
+    Rerun(jobs::Chosen),
+    /// Remove jobs with their results, or a snapshot
+    Rm(jobs::Remove),
+    /// Show what a job or a batch cost
+    Report(report::Args),
+    /// Check downloaded results against a plain single-machine implementation
+    Verify(verify::Args),
+    /// Time a night of jobs on a cluster of its own, and verify the answers
+    Bench(bench::Args),
+    /// Predict a node's peak memory
+    Estimate(estimate::Args),
+    /// Show the cluster's processes and their health
+    Status,
+    /// Print a link that opens the dashboard, signed in
+    Dashboard,
+    /// Move every copy off a node, so that it can be switched off
+    Drain(cluster::Drain),
+    /// Issue, list and revoke users' tokens
+    #[command(subcommand)]
+    Token(token::Action),
+    /// Make a new cluster's secret, operator's token and certificates
+    Credentials(credentials::Args),
+    /// Run one node in the foreground
+    Node(daemon::node::Args),
+    /// Run one coordinator in the foreground
+    Coordinator(daemon::coordinator::Args),
+}
+
+/// A broken invariant ends the process, and the cluster restores from a checkpoint. This is a hook rather
+/// than `panic = "abort"` so that `phantom_io::tables` can except the Parquet decoder's panics on damaged files.
+fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+}
+
+/// Runs the command that this process was started with. Its nodes and coordinators know the given `algorithms`.
+pub fn main(algorithms: Registry) -> ExitCode {
+    abort_on_panic();
+    let cli = match argv::with_config(&Cli::command(), std::env::args_os().collect()) {
+        Ok(argv) => Cli::parse_from(argv),
+        Err(error) => return Console::new(false).fail(&error),
+    };
+    let console = Console::new(cli.json);
+    let mut runtime = match cli.command {
+        // A node computes on threads of its own. One more is enough for its sockets, and a host can then
+        // hold a thousand nodes.
+        Command::Node(_) => Builder::new_current_thread(),
+        _ => Builder::new_multi_thread(),
+    };
+    let runtime = runtime.enable_all().build().expect("threads can be started");
+    let outcome = runtime.block_on(run(cli, algorithms, &console));
+    // Nothing that is still running matters, and a blocked disk must not hold up the exit.
+    runtime.shutdown_background();
+    outcome.map_or_else(|error| console.fail(&error), |()| ExitCode::SUCCESS)
+}
+
+async fn run(Cli { command, target, .. }: Cli, algorithms: Registry, console: &Console) -> Result<()> {
+    match command {
+        Command::Demo(args) => args.run(console).await,
+        Command::Up(args) => args.run(console).await,
+        Command::Down(args) => args.run(console),
+        Command::Generate(args) => args.run(console),
+        Command::Load(args) => args.run(&target.connect()?, console).await,
+        Command::Graphs => load::list(&target.connect()?, console).await,
+        Command::Submit(args) => args.run(&target.connect()?, console).await,
+        Command::Jobs(args) => args.run(&target.connect()?, console).await,
+        Command::Result(args) => args.run(&target.connect()?, console).await,
+        Command::Cancel(args) => args.cancel(&target.connect()?, console).await,
+        Command::Rerun(args) => args.rerun(&target.connect()?, console).await,
+        Command::Rm(args) => args.run(&target.connect()?, console).await,
+        Command::Report(args) => args.run(&target.connect()?, console).await,
+        Command::Verify(args) => args.run(console),
+        Command::Bench(args) => args.run(console),
+        Command::Estimate(args) => args.run(&target, algorithms, console).await,
+        Command::Status => cluster::status(&target.connect()?, console).await,
+        Command::Dashboard => cluster::dashboard(&target, console).await,
+        Command::Drain(args) => args.run(&target.connect()?, console).await,
+        Command::Token(action) => action.run(&target.connect()?, console).await,
+        Command::Credentials(args) => args.run(console),
+        Command::Node(args) => args.run(argv::again(&Cli::command())?, algorithms).await,
+        Command::Coordinator(args) => args.run(argv::again(&Cli::command())?, algorithms).await,
+    }
+}
