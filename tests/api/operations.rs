@@ -19,7 +19,7 @@ fn metrics_count_jobs_and_show_a_dead_node() -> Result<()> {
         Ok(())
     };
     shows("phantom_leader 1.0")?;
-    shows(r#"phantom_format::jobs{state="done"} 1.0"#)?;
+    shows(r#"phantom_jobs{state="done"} 1.0"#)?;
     shows(r#"phantom_node_up{node="node-0",machine="machine-0"} 1.0"#)?;
     site.cluster.status()?.nodes[0].signal("KILL")?;
     eventually(|| shows(r#"phantom_node_up{node="node-0",machine="machine-0"} 0.0"#))
