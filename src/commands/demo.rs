@@ -64,7 +64,8 @@ impl Args {
         let [edges, vertices] = ["edges", "vertices"].map(|table| input.join(table).display().to_string());
         let tables = Input { edges: edges.clone(), vertices: Some(vertices.clone()), ..Input::default() };
         let source = Source::Files(Files { edges, vertices: Some(vertices), ..Files::default() });
-        let request = LoadRequest { key: fresh_key(), name: "payments".into(), source, mirroring: None };
+        let request =
+            LoadRequest { key: fresh_key(), name: "payments".into(), source, mirroring: None, user: None };
         console.note(load::describe(&load::load(&client, &request, console).await?));
 
         let file = BatchFile::read(&input.join("jobs.jsonl"))?;

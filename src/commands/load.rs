@@ -24,7 +24,8 @@ pub struct Args {
 impl Args {
     pub async fn run(self, client: &Client, console: &Console) -> Result<()> {
         let source = self.origin.for_cluster()?;
-        let request = LoadRequest { key: fresh_key(), name: self.graph, source, mirroring: self.mirroring };
+        let request =
+            LoadRequest { key: fresh_key(), name: self.graph, source, mirroring: self.mirroring, user: None };
         let graph = load(client, &request, console).await?;
         graph.warnings.iter().for_each(|warning| console.note(format!("warning: {warning}")));
         let properties = if graph.columns.is_empty() { "none".into() } else { properties(&graph) };

@@ -37,6 +37,10 @@ pub enum ErrorKind {
     Lost,
     /// The cluster has too few machines, or too little memory or disk.
     Refused,
+    /// The request would take its user over a quota.
+    OverQuota,
+    /// Too many requests are under way, and this one had no effect. Clients wait a little and try again.
+    Busy,
     /// This coordinator is a standby. Clients try another.
     NotLeader,
     /// A passing failure. Clients try again.

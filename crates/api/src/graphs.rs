@@ -17,6 +17,9 @@ pub struct LoadRequest {
     pub source: Source,
     /// `partial` (the default), `none`, `full` or `full-records`.
     pub mirroring: Option<String>,
+    /// Who asks, unless it is the operator. The server takes it from the token, and no client can send it.
+    #[serde(skip)]
+    pub user: Option<String>,
 }
 
 /// Where a snapshot comes from.
@@ -94,6 +97,9 @@ pub enum Load {
 pub struct Graph {
     /// Its name.
     pub name: String,
+    /// The user who loaded it, or null if the operator did.
+    #[serde(default)]
+    pub user: Option<String>,
     /// How many vertices it has.
     pub vertices: u64,
     /// How many distinct edges it has.

@@ -75,6 +75,15 @@ impl Batch {
     }
 }
 
+/// Some consecutive jobs of a listing. It may have none and yet not be the last.
+#[derive(Clone, Debug, Default)]
+pub struct JobPage {
+    /// Oldest first.
+    pub jobs: Vec<JobStatus>,
+    /// The id after which the next page starts, unless this is the last.
+    pub next: Option<JobId>,
+}
+
 /// Where a job is in its life.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]

@@ -8,6 +8,8 @@ mod cluster;
 mod error;
 mod graphs;
 mod jobs;
+mod limits;
+mod quotas;
 mod reports;
 mod results;
 
@@ -20,6 +22,8 @@ pub use cluster::*;
 pub use error::*;
 pub use graphs::*;
 pub use jobs::*;
+pub use limits::*;
+pub use quotas::*;
 pub use reports::*;
 pub use results::*;
 
@@ -42,8 +46,8 @@ pub trait Service: Send + Sync {
     /// The snapshots that have been loaded.
     async fn graphs(&self) -> Result<Vec<Graph>>;
 
-    /// Removes a snapshot. Results computed on it stay readable.
-    async fn remove_graph(&self, name: &str) -> Result<()>;
+    /// Removes a snapshot, which must be `user`'s if one is given. Results computed on it stay readable.
+    async fn remove_graph(&self, name: &str, user: Option<&str>) -> Result<()>;
 
     /// Predicts a node's peak memory.
     async fn estimate(&self, request: EstimateRequest) -> Result<Estimate>;
@@ -55,8 +59,20 @@ pub trait Service: Send + Sync {
     /// A batch, as soon as at least `ended` of its jobs have ended, or as it is after `patience`.
     async fn batch(&self, id: BatchId, ended: usize, patience: Duration) -> Result<Batch>;
 
-    /// Every job, oldest first.
-    async fn jobs(&self) -> Result<Vec<JobStatus>>;
+    /// A bounded number of the jobs that follow `after`, oldest first: one user's, or everyone's.
+    async fn job_page(&self, user: Option<&str>, after: JobId) -> Result<JobPage>;
+
+    /// Every job, oldest first. There may be very many, so a server reads them by the page.
+    async fn jobs(&self) -> Result<Vec<JobStatus>> {
+        let mut jobs = Vec::new();
+        let mut next = Some(JobId::default());
+        while let Some(after) = next {
+            let page = self.job_page(None, after).await?;
+            jobs.extend(page.jobs);
+            next = page.next;
+        }
+        Ok(jobs)
+    }
 
     /// One job.
     async fn job(&self, id: JobId) -> Result<JobStatus>;
@@ -78,6 +94,15 @@ pub trait Service: Send + Sync {
 
     /// What a batch has cost so far.
     async fn batch_report(&self, id: BatchId) -> Result<BatchReport>;
+
+    /// A user's quota. Called on every request by a user, so it should answer from memory.
+    async fn quota(&self, user: &str) -> Result<Quota>;
+
+    /// The quota for all users, and then that of each user.
+    async fn quotas(&self) -> Result<Vec<Quota>>;
+
+    /// Changes limits durably, and returns the quota that results.
+    async fn set_quota(&self, change: QuotaChange) -> Result<Quota>;
 
     /// The users' tokens. Called on every request by a user, so it should answer from memory.
     async fn tokens(&self) -> Result<Vec<Token>>;

@@ -14,12 +14,16 @@ use tokio::time::{Instant, timeout};
 /// How long an errand is kept after anyone last asked for it.
 const ABANDONED: Duration = Duration::from_secs(600);
 
+/// How many errands one user may have. Each may hold a thread, and its outcome holds memory.
+const PER_USER: usize = 8;
+
 /// The errands that are under way, by the keys of their requests.
 pub struct Errands<T>(Mutex<BTreeMap<String, Errand<T>>>);
 
 struct Errand<T> {
     work: Shared<BoxFuture<'static, T>>,
     asked_at: Instant,
+    user: Option<String>,
 }
 
 impl<T: Clone + Send + Sync> Errands<T> {
@@ -28,19 +32,36 @@ impl<T: Clone + Send + Sync> Errands<T> {
     }
 
     /// Starts `work`, unless that of an earlier call with this key is under way. Gives the outcome if it comes
-    /// within `patience`.
+    /// within `patience`. A user who has too many under way gets none, and asks again.
     pub async fn join(
         &self,
         key: &str,
+        user: Option<&str>,
         patience: Duration,
         work: impl Future<Output = T> + Send + 'static,
     ) -> Option<T> {
         let work = {
             let mut errands = self.0.lock();
             errands.retain(|_, errand| errand.asked_at.elapsed() < ABANDONED);
-            let work = errands.remove(key).map_or_else(|| work.boxed().shared(), |earlier| earlier.work);
-            errands.insert(key.into(), Errand { work: work.clone(), asked_at: Instant::now() });
-            work
+            let is_full = |errands: &BTreeMap<_, Errand<T>>| {
+                errands.values().filter(|errand| errand.user.as_deref() == user).count() >= PER_USER
+            };
+            if user.is_some() && !errands.contains_key(key) && is_full(&errands) {
+                // Nobody is waiting for one that has ended and is still here.
+                let has_ended = |errand: &Errand<T>| errand.work.clone().now_or_never().is_some();
+                errands.retain(|_, errand| errand.user.as_deref() != user || !has_ended(errand));
+            }
+            let has_room = user.is_none() || errands.contains_key(key) || !is_full(&errands);
+            has_room.then(|| {
+                let user = user.map(str::to_owned);
+                let work = errands.remove(key).map_or_else(|| work.boxed().shared(), |earlier| earlier.work);
+                errands.insert(key.into(), Errand { work: work.clone(), asked_at: Instant::now(), user });
+                work
+            })
+        };
+        let Some(work) = work else {
+            tokio::time::sleep(patience).await;
+            return None;
         };
         let outcome = timeout(patience, work).await.ok()?;
         self.0.lock().remove(key);
@@ -57,8 +78,21 @@ mod tests {
         let (errands, mut outcomes) = (Errands::new(), Vec::new());
         for request in 0..3 {
             let work = async move { tokio::time::sleep(Duration::from_secs(25)).map(|()| request).await };
-            outcomes.push(errands.join("key", Duration::from_secs(10), work).await);
+            outcomes.push(errands.join("key", None, Duration::from_secs(10), work).await);
         }
         assert_eq!(outcomes, [None, None, Some(0)]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_user_with_too_much_under_way_waits_and_others_do_not() {
+        let errands = Errands::new();
+        for key in 0..PER_USER {
+            let slow = tokio::time::sleep(Duration::from_secs(60));
+            errands.join(&key.to_string(), Some("eve"), Duration::ZERO, slow).await;
+        }
+        assert_eq!(errands.join("more", Some("eve"), Duration::ZERO, async {}).await, None);
+        assert_eq!(errands.join("other", Some("bob"), Duration::ZERO, async {}).await, Some(()));
+        tokio::time::sleep(Duration::from_secs(61)).await;
+        assert_eq!(errands.join("more", Some("eve"), Duration::ZERO, async {}).await, Some(()));
     }
 }

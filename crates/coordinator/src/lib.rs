@@ -6,8 +6,10 @@
 //!
 //! This crate must not know how a pass computes, how blobs are laid out on a disk, or what HTTP is.
 
+mod admission;
 mod cluster;
 mod errands;
+mod job_line;
 mod office;
 mod placement;
 mod service;
@@ -105,7 +107,8 @@ pub fn start(
                 won = catalogue.campaign(&candidate, failure_timeout / 2) => won,
                 never = sessions::stand_by(&config, &catalogue, &network, &leading.leader_url) => match never {},
             };
-            let (office, term) = Office::take(config.clone(), leader, contents, started)?;
+            let (office, term) =
+                Office::take(config.clone(), leader, contents, started, &leading.workers).await?;
             *leading.office.lock() = Some(office);
             term.await?;
             *leading.office.lock() = None;

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use phantom_api::{ErrorKind, Result};
 use phantom_catalogue::{Contents, Deposed, Leader};
 use phantom_protocol::{Order, Term};
+use phantom_runtime::Workers;
 use phantom_transport::Sender;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -55,13 +56,17 @@ impl State {
 impl Office {
     /// Takes over. The future is the term: it ends when this coordinator is deposed, and fails if the
     /// catalogue has gone back.
-    pub fn take(
+    pub async fn take(
         config: Config,
         leader: Leader,
         contents: Contents,
         started: Instant,
-    ) -> Result<(Arc<Self>, impl Future<Output = Result<()>>)> {
-        let cluster = Cluster::restore(config, Term(leader.term()), &contents, started.elapsed());
+        workers: &Workers,
+    ) -> Result<(Arc<Self>, impl Future<Output = Result<()>> + use<>)> {
+        // Reading every job takes a while, and the catalogue's heartbeats must go on meanwhile.
+        let term = Term(leader.term());
+        let now = started.elapsed();
+        let cluster = workers.blocking(move || Cluster::restore(config, term, &contents, now)).await;
         let cluster = cluster.map_err(|reason| ErrorKind::Invalid.because(reason))?;
         let state = Mutex::new(State { cluster, outboxes: BTreeMap::new(), sessions_opened: 0 });
         let (deferred, pending) = mpsc::unbounded_channel();
@@ -86,6 +91,11 @@ impl Office {
             self.news.send_replace(());
         }
         outcome
+    }
+
+    /// Reads the state as it is, which may not be durable yet.
+    pub fn peek<T>(&self, read: impl FnOnce(&Cluster) -> T) -> T {
+        read(&self.state.lock().cluster)
     }
 
     /// As [`Self::act`], for a client: what it is told is durable.

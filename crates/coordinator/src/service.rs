@@ -1,13 +1,18 @@
 //! The calls of the API, each as a question to the state machine.
+//!
+//! The state machine is behind one lock, which every heartbeat takes. So whatever takes time in proportion to a
+//! user's input, such as checking jobs or planning a load, runs on a blocking thread between two questions.
 
 use std::time::Duration;
 
 use phantom_api::{
-    Batch, BatchId, BatchReport, ErrorKind, Estimate, EstimateRequest, Graph, JobId, JobReport, JobStatus,
-    Load, LoadRequest, Manifest, Result, Service, Status, Submission, Token, async_trait,
+    Batch, BatchId, BatchReport, ErrorKind, Estimate, EstimateRequest, Graph, JobId, JobPage, JobReport,
+    JobStatus, Load, LoadRequest, Manifest, Quota, QuotaChange, Result, Service, Status, Submission, Token,
+    async_trait,
 };
 
-use crate::{Coordinator, sizing, source};
+use crate::cluster::Cluster;
+use crate::{Coordinator, admission, sizing, source};
 
 /// How long one request waits for a load's plan, which finds most mistakes in the input. Clients wait longer.
 const PLANNING: Duration = Duration::from_secs(5);
@@ -29,7 +34,8 @@ impl Service for Coordinator {
             let mirroring = request.mirroring.as_deref().map(str::parse).transpose().map_err(invalid)?;
             let (asked, workers) = (request.source.clone(), self.workers.clone());
             let plan = async move { workers.blocking(|| source::plan(asked)).await };
-            let Some(source) = self.plans.join(&request.key, PLANNING, plan).await else {
+            let Some(source) = self.plans.join(&request.key, request.user.as_deref(), PLANNING, plan).await
+            else {
                 return Ok(Load::Loading { progress: 0.0 });
             };
             let source = source.map_err(invalid)?;
@@ -49,18 +55,24 @@ impl Service for Coordinator {
         self.office()?.ask(|cluster| Ok(cluster.graphs())).await
     }
 
-    async fn remove_graph(&self, name: &str) -> Result<()> {
-        self.office()?.ask(|cluster| cluster.remove_graph(name)).await
+    async fn remove_graph(&self, name: &str, user: Option<&str>) -> Result<()> {
+        self.office()?.ask(|cluster| cluster.remove_graph(name, user)).await
     }
 
     async fn estimate(&self, request: EstimateRequest) -> Result<Estimate> {
         let (nodes, graph) =
             self.office()?.ask(|cluster| cluster.sizing_of(request.graph.as_deref())).await?;
-        sizing::estimate_on(request, graph, nodes, self.algorithms)
+        let algorithms = self.algorithms;
+        self.workers.blocking(move || sizing::estimate_on(request, graph, nodes, algorithms)).await
     }
 
     async fn submit(&self, request: Submission) -> Result<Batch> {
-        self.office()?.ask(|cluster| cluster.submit(request).and_then(|id| cluster.batch_status(id))).await
+        let office = self.office()?;
+        let snapshot = office.peek(|cluster| cluster.snapshot_for(&request));
+        let algorithms = self.algorithms;
+        let check = move || admission::check_batch(request, snapshot.as_deref(), algorithms);
+        let checked = self.workers.blocking(check).await?;
+        office.ask(|cluster| cluster.accept(checked).and_then(|id| cluster.batch_status(id))).await
     }
 
     async fn batch(&self, id: BatchId, ended: usize, patience: Duration) -> Result<Batch> {
@@ -69,8 +81,8 @@ impl Service for Coordinator {
         office.ask(|cluster| cluster.batch_status(id)).await
     }
 
-    async fn jobs(&self) -> Result<Vec<JobStatus>> {
-        self.office()?.ask(|cluster| Ok(cluster.job_statuses())).await
+    async fn job_page(&self, user: Option<&str>, after: JobId) -> Result<JobPage> {
+        self.office()?.ask(|cluster| Ok(cluster.job_page(user, after))).await
     }
 
     async fn job(&self, id: JobId) -> Result<JobStatus> {
@@ -82,7 +94,15 @@ impl Service for Coordinator {
     }
 
     async fn rerun(&self, id: JobId) -> Result<JobStatus> {
-        self.office()?.ask(|cluster| cluster.rerun(id).and_then(|()| cluster.job_status(id))).await
+        let office = self.office()?;
+        if let Some((line, snapshot)) = office.ask(|cluster| cluster.prepare_rerun(id)).await? {
+            let checked_on = snapshot.id;
+            let algorithms = self.algorithms;
+            let verdict =
+                self.workers.blocking(move || admission::check_job(&line, &snapshot, algorithms)).await;
+            office.ask(|cluster| cluster.accept_rerun(id, checked_on, verdict)).await?;
+        }
+        office.ask(|cluster| cluster.job_status(id)).await
     }
 
     async fn remove_job(&self, id: JobId) -> Result<()> {
@@ -90,7 +110,11 @@ impl Service for Coordinator {
     }
 
     async fn manifest(&self, id: JobId, with: &[String]) -> Result<Manifest> {
-        self.office()?.ask(|cluster| cluster.manifest(id, with)).await
+        let office = self.office()?;
+        let line = office.peek(|cluster| cluster.job_line(id));
+        let algorithms = self.algorithms;
+        let column = self.workers.blocking(move || algorithms.column(&line.ok()?.parse().ok()?)).await;
+        office.ask(|cluster| cluster.manifest(id, column, with)).await
     }
 
     async fn job_report(&self, id: JobId) -> Result<JobReport> {
@@ -101,9 +125,27 @@ impl Service for Coordinator {
         self.office()?.ask(|cluster| cluster.batch_report(id)).await
     }
 
+    async fn quota(&self, user: &str) -> Result<Quota> {
+        Ok(self.office()?.peek(|cluster| cluster.quota(Some(user))))
+    }
+
+    async fn quotas(&self) -> Result<Vec<Quota>> {
+        self.office()?.ask(|cluster| Ok(cluster.quotas())).await
+    }
+
+    async fn set_quota(&self, change: QuotaChange) -> Result<Quota> {
+        let office = self.office()?;
+        let quota = office.act(|cluster| {
+            cluster.set_quota(&change);
+            cluster.quota(change.user.as_deref())
+        });
+        office.confirm().await?;
+        Ok(quota)
+    }
+
     async fn tokens(&self) -> Result<Vec<Token>> {
         // Anyone can cause this call, so it must not cost a write.
-        Ok(self.office()?.act(|cluster| cluster.tokens()))
+        Ok(self.office()?.peek(Cluster::tokens))
     }
 
     async fn put_token(&self, token: Token) -> Result<()> {

@@ -86,6 +86,11 @@ impl Source {
         with_plan!(self, plan => plan.edge_rows + plan.vertex_rows)
     }
 
+    /// About how many bytes both tables have, at 16 for an edge.
+    pub fn bytes(&self) -> u64 {
+        with_plan!(self, plan => plan.edge_rows.saturating_mul(16).saturating_add(plan.property_bytes))
+    }
+
     /// The vertices' properties.
     pub fn fields(&self) -> &[Field] {
         with_plan!(self, plan => &plan.fields)

@@ -32,6 +32,14 @@ pub(crate) enum Caller {
 }
 
 impl Caller {
+    /// The caller's name, unless it is the operator.
+    pub fn user(&self) -> Option<&str> {
+        match self {
+            Self::Operator => None,
+            Self::User(user) => Some(user),
+        }
+    }
+
     pub fn owns(&self, job: &JobStatus) -> bool {
         match self {
             Self::Operator => true,

@@ -44,8 +44,13 @@ impl Night {
         let graph = Graph::read(&Source::Generated(spec), jobs)?;
         let size = (graph.ids().len() as u64, graph.edge_count() as u64);
         let mut night = Self { client, oracle: Oracle::new(graph), jobs: BTreeMap::new(), requests: 0 };
-        let mut request =
-            LoadRequest { key: night.key(), name: GRAPH.into(), source, mirroring: Some(mirroring.into()) };
+        let mut request = LoadRequest {
+            key: night.key(),
+            name: GRAPH.into(),
+            source,
+            mirroring: Some(mirroring.into()),
+            user: None,
+        };
         loop {
             match call!(night.load(request; PATIENCE)).context("loading")? {
                 Ok(Load::Done { graph }) if (graph.vertices, graph.edges) == size => {
@@ -219,7 +224,7 @@ impl Night {
             gone(call!(self.remove_job(id))?)?;
         }
         let name = GRAPH;
-        gone(call!(self.remove_graph(name))?)?;
+        gone(call!(self.remove_graph(name; None))?)?;
         loop {
             let world = &mut self.client.world;
             world.hosts().for_each(|host| world.start(host));

@@ -20,8 +20,12 @@ use crate::placement::{self, ByShard, NodeId};
 /// How long a failure is remembered, for a client that is still asking.
 const REMEMBER_FAILURE: Duration = Duration::from_secs(600);
 
+/// How many failures are remembered at most, since each keeps its plan.
+const REMEMBERED_FAILURES: usize = 32;
+
 pub struct Load {
     name: String,
+    user: Option<String>,
     source: Arc<Source>,
     mirroring: Mirroring,
     asked_at: Duration,
@@ -89,8 +93,13 @@ impl Cluster {
 
     pub fn begin_load(&mut self, request: &LoadRequest, source: Source, mirroring: Mirroring) -> Result<()> {
         if self.load_status(request)?.is_none() {
+            if let Some(user) = &request.user {
+                self.allow_load(user, source.bytes())?;
+            }
+            let user = request.user.clone();
             let (name, source, strikes) = (request.name.clone(), Arc::new(source), Strikes::default());
-            let load = Load { name, source, mirroring, asked_at: self.now, strikes, stage: Stage::Waiting };
+            let load =
+                Load { name, user, source, mirroring, asked_at: self.now, strikes, stage: Stage::Waiting };
             self.loads.insert(request.key.clone(), load);
             self.stirred = true;
         }
@@ -118,6 +127,25 @@ impl Cluster {
 
     pub(super) fn is_loading(&self, key: &str) -> bool {
         self.loads.get(key).is_some_and(|load| !matches!(load.stage, Stage::Failed(..)))
+    }
+
+    /// How many of a user's loads are waiting or running.
+    pub(super) fn loads_under_way_of(&self, user: &str) -> usize {
+        let theirs = self.loads.values().filter(|load| load.user.as_deref() == Some(user));
+        theirs.filter(|load| !matches!(load.stage, Stage::Failed(..))).count()
+    }
+
+    /// Forgets a user's oldest failed load, if they have too many.
+    fn forget_a_failure(&mut self, user: &Option<String>) {
+        let failures = self.loads.iter().filter_map(|(key, load)| match load.stage {
+            Stage::Failed(_, at) if load.user == *user => Some((at, key.clone())),
+            _ => None,
+        });
+        if failures.clone().count() >= REMEMBERED_FAILURES
+            && let Some((_, oldest)) = failures.min()
+        {
+            self.loads.remove(&oldest);
+        }
     }
 
     /// Their keys.
@@ -198,13 +226,14 @@ impl Cluster {
     pub(super) fn fail_load(&mut self, key: &str, error: api::Error) {
         self.acquit(Suspect::Load(key.to_owned()));
         self.abandon_attempt(key);
+        self.forget_a_failure(&self.loads[key].user.clone());
         self.loads.get_mut(key).expect("the load is known").stage = Stage::Failed(error, self.now);
         (self.effects.ended, self.stirred) = (true, true);
     }
 
     fn commit_load(&mut self, key: &str) {
         self.acquit(Suspect::Load(key.to_owned()));
-        let Some((key, Load { name, source, mirroring, asked_at, stage: Stage::Running(attempt), .. })) =
+        let Some((key, Load { name, user, source, mirroring, asked_at, stage: Stage::Running(attempt), .. })) =
             self.loads.remove_entry(key)
         else {
             unreachable!("only a running load is committed");
@@ -229,6 +258,7 @@ impl Cluster {
             bytes: summary.shards.iter().map(|shard| shard.bytes).sum(),
             load_seconds: (self.now - asked_at).as_secs_f64(),
             lost: false,
+            user,
             name,
         };
         info!(%run, snapshot = graph.name, seconds = graph.load_seconds, "a load has ended");

@@ -16,6 +16,7 @@ mod loads;
 mod members;
 mod passes;
 mod queue;
+mod quotas;
 mod records;
 mod repair;
 mod reports;
@@ -101,6 +102,7 @@ pub struct Cluster {
     passes: BTreeMap<RunId, passes::Pass>,
     reports: BTreeMap<RunId, ReportRecord>,
     tokens: BTreeMap<String, Token>,
+    quotas: quotas::Quotas,
 }
 
 impl Cluster {
@@ -141,7 +143,9 @@ impl Cluster {
             passes: BTreeMap::new(),
             reports: ReportRecord::read(contents)?,
             tokens: Token::read(contents)?,
+            quotas: quotas::Quotas::new(quotas::QuotaRecord::read(contents)?),
         };
+        cluster.jobs.values().for_each(|job| cluster.quotas.charge(job));
         SnapshotRecord::read(contents)?.into_values().for_each(|record| cluster.adopt_snapshot(record, &[]));
         PassRecord::read(contents)?.into_values().for_each(|record| cluster.adopt_pass(record));
         cluster.adopt_jobs();

@@ -1,17 +1,17 @@
 //! Jobs from their submission to their removal.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use phantom_algorithms::Registry;
 use phantom_api::{BatchId, ErrorKind, JobId, Result, Submission};
-use phantom_format::jobs::{Id, Job};
-use phantom_io::filter::Filter;
+use phantom_format::jobs::Job;
 use phantom_protocol::{RunId, Snapshot};
-use serde_json::Value;
 
 use super::Cluster;
 use super::crashes::Suspect;
 use super::records::{BatchRecord, End, JobRecord, Options, Record};
+use crate::admission::{CheckedBatch, Verdict, outdated};
+use crate::job_line::JobLine;
 
 /// The jobs that are in no pass and have not ended, by user.
 #[derive(Default)]
@@ -33,7 +33,7 @@ impl Queue {
     }
 
     pub fn remove(&mut self, job: &JobRecord) -> Option<Job> {
-        self.users.get_mut(&job.text("user"))?.jobs.remove(&job.id)
+        self.users.get_mut(&job.line.user)?.jobs.remove(&job.id)
     }
 
     pub fn lines(&self) -> impl Iterator<Item = (&Option<String>, &Line)> {
@@ -47,35 +47,17 @@ impl Queue {
     }
 }
 
-/// Reads a line of a batch, and checks all that can be checked without running it.
-fn admit(line: &Value, snapshot: &Snapshot, algorithms: Registry) -> Result<Job, String> {
-    let job = phantom_format::jobs::parse_job(line)?;
-    algorithms.check(&job)?;
-    if let Some(filter) = &job.filter {
-        let checked = Filter::parse(filter).and_then(|filter| filter.check(&snapshot.filterable()));
-        checked.map_err(|error| error.to_string())?;
-    }
-    match job.sources.iter().flatten().find(|source| matches!(source, Id::Text(_)) != snapshot.text_ids) {
-        Some(source) if snapshot.text_ids => {
-            Err(format!("the source {source} is unknown: ids here are strings"))
-        }
-        Some(source) => Err(format!("the source {source} is unknown: ids here are integers")),
-        None => Ok(job),
-    }
-}
-
-fn check_names(lines: &[Value]) -> Result<(), String> {
-    let mut names = BTreeSet::new();
-    lines.iter().try_for_each(|line| {
-        let name = line["name"].as_str().ok_or("each job must be a JSON object with a \"name\" string")?;
-        phantom_format::jobs::check_name(name)?;
-        names.insert(name).then_some(()).ok_or_else(|| format!("two jobs are named {name:?}"))
-    })
-}
-
 impl Cluster {
-    pub fn submit(&mut self, submission: Submission) -> Result<BatchId> {
-        let Submission { key, graph, jobs, checkpoint_every, no_sharing } = submission;
+    /// The snapshot to check a submission against. There is none if its key is known, or its snapshot is not.
+    pub fn snapshot_for(&self, submission: &Submission) -> Option<Arc<Snapshot>> {
+        let is_new = self.batches.values().all(|batch| batch.key != submission.key);
+        let id = self.snapshot_named(&submission.graph).ok().filter(|_| is_new)?;
+        Some(self.snapshots[&id].record.shape.clone())
+    }
+
+    /// Queues a batch, or finds the one that was submitted with its key.
+    pub fn accept(&mut self, checked: CheckedBatch) -> Result<BatchId> {
+        let CheckedBatch { key, graph, jobs, checkpoint_every, no_sharing, verdicts, .. } = checked;
         if let Some(batch) = self.batches.values().find(|batch| batch.key == key) {
             let mut kept = self.jobs.range(batch.jobs.clone());
             let is_repeat = batch.graph == graph
@@ -91,7 +73,10 @@ impl Cluster {
             return is_repeat.then_some(batch.id).ok_or_else(|| ErrorKind::Conflict.because(reason()));
         }
         let snapshot = self.snapshot_named(&graph)?;
-        check_names(&jobs).map_err(|reason| ErrorKind::Invalid.because(reason))?;
+        if checked.snapshot != Some(snapshot) {
+            return Err(outdated(&graph));
+        }
+        self.quotas.allow_jobs(&jobs)?;
         let (first, batch) = (self.root.jobs + 1, BatchId(self.root.batches + 1));
         (self.root.jobs, self.root.batches) = (self.root.jobs + jobs.len() as u64, batch.0);
         let record = BatchRecord {
@@ -105,7 +90,9 @@ impl Cluster {
         self.effects.changes.extend([self.root.put(), record.put()]);
         self.stamp();
         self.batches.insert(batch, record);
-        (first..).zip(jobs).for_each(|(id, line)| self.enqueue(JobId(id), batch, snapshot, line));
+        for ((id, line), verdict) in (first..).zip(jobs).zip(verdicts) {
+            self.enqueue(JobId(id), batch, snapshot, line, verdict);
+        }
         Ok(batch)
     }
 
@@ -116,11 +103,11 @@ impl Cluster {
         Ok(())
     }
 
-    /// Queues a job afresh, on the snapshot that has its batch's name now.
-    pub fn rerun(&mut self, id: JobId) -> Result<()> {
+    /// The job to check and the snapshot to check it against, if it may run again and has ended.
+    pub fn prepare_rerun(&self, id: JobId) -> Result<Option<(JobLine, Arc<Snapshot>)>> {
         let job = self.job(id)?;
         if job.end.is_none() {
-            return Ok(());
+            return Ok(None);
         }
         if job.output().is_some() && !self.has_lost_output(job) {
             return Err(ErrorKind::Conflict.because(format!("job {id} is done, and its output is intact")));
@@ -131,8 +118,18 @@ impl Cluster {
         if self.lacks_shards(snapshot) && !may_wait {
             return Err(ErrorKind::Lost.because(self.loss_of(snapshot)));
         }
+        self.quotas.allow_rerun(&job.line)?;
+        Ok(Some((job.line.clone(), self.snapshots[&snapshot].record.shape.clone())))
+    }
+
+    /// Queues a job afresh, with the verdict of checking it against the snapshot `checked_on`.
+    pub fn accept_rerun(&mut self, id: JobId, checked_on: RunId, verdict: Verdict) -> Result<()> {
+        let Some((_, snapshot)) = self.prepare_rerun(id)? else { return Ok(()) };
+        if snapshot.id != checked_on {
+            return Err(outdated(&self.batches[&self.jobs[&id].batch].graph));
+        }
         let JobRecord { batch, line, .. } = self.take_job(id);
-        self.enqueue(id, batch, snapshot, line);
+        self.enqueue(id, batch, snapshot.id, line, verdict);
         Ok(())
     }
 
@@ -157,7 +154,9 @@ impl Cluster {
     /// Changes a job, in the catalogue too.
     pub(super) fn update_job(&mut self, id: JobId, change: impl FnOnce(&mut JobRecord)) {
         let job = self.jobs.get_mut(&id).expect("a job stays until it has ended");
+        self.quotas.release(job);
         change(job);
+        self.quotas.charge(job);
         self.effects.changes.push(job.put());
     }
 
@@ -176,9 +175,13 @@ impl Cluster {
         self.end_job(id, end);
     }
 
+    /// Puts back in the queue a job that was admitted earlier, and so is not checked again.
     pub(super) fn requeue(&mut self, id: JobId) {
-        let job = &self.jobs[&id];
-        match admit(&job.line, &self.snapshots[&job.snapshot].record.shape, self.config.algorithms) {
+        self.queue_or_fail(id, self.jobs[&id].line.parse());
+    }
+
+    fn queue_or_fail(&mut self, id: JobId, verdict: Verdict) {
+        match verdict {
             Ok(job) => self.queue.push(id, job),
             Err(reason) => self.end_job(id, End::Failed(reason)),
         }
@@ -203,7 +206,7 @@ impl Cluster {
         job.output().is_some_and(|(output, _)| is_missing(output) || is_missing(job.snapshot.ids()))
     }
 
-    fn enqueue(&mut self, id: JobId, batch: BatchId, snapshot: RunId, line: Value) {
+    fn enqueue(&mut self, id: JobId, batch: BatchId, snapshot: RunId, line: JobLine, verdict: Verdict) {
         let job = JobRecord {
             id,
             batch,
@@ -216,13 +219,15 @@ impl Cluster {
             end: None,
         };
         self.effects.changes.push(job.put());
+        self.quotas.charge(&job);
         self.jobs.insert(id, job);
-        self.requeue(id);
+        self.queue_or_fail(id, verdict);
     }
 
     /// Takes out a job that has ended, and lets go of whatever only it needed.
     fn take_job(&mut self, id: JobId) -> JobRecord {
         let job = self.jobs.remove(&id).expect("the job was just found");
+        self.quotas.release(&job);
         let Some((output, _)) = job.output() else { return job };
         let of_its_pass =
             self.jobs.values().filter_map(|job| job.output()).filter(|(it, _)| it.run == output.run);

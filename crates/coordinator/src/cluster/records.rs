@@ -12,7 +12,9 @@ use phantom_storage::Object;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::quotas::QuotaRecord;
 use super::stamps::History;
+use crate::job_line::JobLine;
 
 /// A value that is stored under `{TABLE}/{key}`.
 pub trait Record: Serialize + DeserializeOwned {
@@ -61,6 +63,7 @@ tables! {
     NodeRecord => "node", String, |node| node.process.id.clone();
     Process => "coordinator", String, |process| process.id.clone();
     Token => "token", String, |token| token.user.clone();
+    QuotaRecord => "quota", String, |quota| quota.user.clone();
     SnapshotRecord => "snapshot", RunId, |snapshot| snapshot.shape.id;
     BatchRecord => "batch", BatchId, |batch| batch.id;
     JobRecord => "job", JobId, |job| job.id;
@@ -119,7 +122,7 @@ pub struct JobRecord {
     pub batch: BatchId,
     pub snapshot: RunId,
     /// As it was submitted, so that even a bad job has a name and a user.
-    pub line: serde_json::Value,
+    pub line: JobLine,
     pub started_at: Option<u64>,
     pub superstep: u64,
     pub checkpointed_superstep: Option<u64>,
@@ -129,10 +132,6 @@ pub struct JobRecord {
 }
 
 impl JobRecord {
-    pub fn text(&self, field: &str) -> Option<String> {
-        self.line[field].as_str().map(String::from)
-    }
-
     /// Its output, if it is done.
     pub fn output(&self) -> Option<(Object, &Answer)> {
         match &self.end {

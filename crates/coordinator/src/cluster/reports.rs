@@ -21,7 +21,7 @@ impl Cluster {
         let report = &self.reports[&RunId(output.run)];
         Ok(JobReport {
             id,
-            name: job.text("name").unwrap_or_default(),
+            name: job.line.name.clone(),
             wait_seconds: self.wait_of(job).unwrap_or_default(),
             cost: report.cost.clone(),
             compute_seconds: report.compute_seconds,

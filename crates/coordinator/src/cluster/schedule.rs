@@ -94,7 +94,7 @@ impl Cluster {
     /// The users' lines, the one whose turn it is first, each with whether its user has nothing running.
     fn lines_in_turn(&self) -> Vec<(bool, &BTreeMap<JobId, Job>)> {
         let running = self.passes.values().filter(|pass| pass.is_computing()).flat_map(|pass| pass.jobs());
-        let busy: BTreeSet<_> = running.map(|job| self.jobs[&job].text("user")).collect();
+        let busy: BTreeSet<_> = running.map(|job| self.jobs[&job].line.user.clone()).collect();
         let mut lines: Vec<_> = self.queue.lines().collect();
         lines.sort_by_cached_key(|(user, line)| {
             (busy.contains(*user), line.turn, line.jobs.keys().next().copied())
@@ -123,7 +123,7 @@ impl Cluster {
     /// Whether a wide pass of this user's must wait for another.
     fn is_wide_place_taken(&self, user: &Option<String>) -> bool {
         self.wide_passes().any(|(pass, since)| {
-            self.now < since + WIDE_TURN || pass.jobs().any(|job| self.jobs[&job].text("user") == *user)
+            self.now < since + WIDE_TURN || pass.jobs().any(|job| self.jobs[&job].line.user == *user)
         })
     }
 

@@ -33,8 +33,12 @@ impl Cluster {
             .collect()
     }
 
-    pub fn remove_graph(&mut self, name: &str) -> Result<()> {
+    pub fn remove_graph(&mut self, name: &str, user: Option<&str>) -> Result<()> {
         let id = self.snapshot_named(name)?;
+        if user.is_some() && self.snapshots[&id].record.graph.user.as_deref() != user {
+            let reason = format!("only the operator, or the user who loaded it, may remove snapshot {name}");
+            return Err(ErrorKind::Forbidden.because(reason));
+        }
         if !self.is_lost(id) && self.jobs.values().any(|job| job.snapshot == id && job.end.is_none()) {
             let reason =
                 format!("snapshot {name} has jobs that have not ended; wait for them or cancel them");

@@ -1,9 +1,10 @@
 //! The state as clients see it.
 
 use std::collections::BTreeSet;
+use std::ops::Bound;
 
 use phantom_api::{
-    Batch, BatchId, Blob, CoordinatorStatus, ErrorKind, Graph, JobId, JobState, JobStatus, Manifest,
+    Batch, BatchId, Blob, CoordinatorStatus, ErrorKind, Graph, JobId, JobPage, JobState, JobStatus, Manifest,
     ManifestPart, NodeStatus, ProcessState, Result, Status,
 };
 use phantom_format::graph::Piece;
@@ -13,7 +14,11 @@ use phantom_storage::{BlobId, Object};
 use super::Cluster;
 use super::members::Node;
 use super::records::{BatchRecord, End, JobRecord};
+use crate::job_line::JobLine;
 use crate::placement::ByShard;
+
+/// How many jobs a listing looks at each time that it holds the leader's lock.
+const JOBS_PER_PAGE: usize = 2000;
 
 const LOST_OUTPUT: &str =
     "both copies of a part of its output are lost or down; unless one returns, rerun the job";
@@ -55,8 +60,17 @@ impl Cluster {
         Ok((self.ring.nodes().len(), snapshot.map(|id| self.snapshots[&id].record.graph.clone())))
     }
 
-    pub fn job_statuses(&self) -> Vec<JobStatus> {
-        self.statuses(self.jobs.values())
+    /// Those of the next [`JOBS_PER_PAGE`] jobs after `after` that are `user`'s, or all of them.
+    pub fn job_page(&self, user: Option<&str>, after: JobId) -> JobPage {
+        let mut rest = self.jobs.range((Bound::Excluded(after), Bound::Unbounded)).map(|(_, job)| job);
+        let page: Vec<_> = rest.by_ref().take(JOBS_PER_PAGE).collect();
+        let next = rest.next().and(page.last()).map(|job| job.id);
+        let listed = page.into_iter().filter(|job| user.is_none() || job.line.user.as_deref() == user);
+        JobPage { jobs: self.statuses(listed), next }
+    }
+
+    pub fn job_line(&self, id: JobId) -> Result<JobLine> {
+        Ok(self.job(id)?.line.clone())
     }
 
     pub fn job_status(&self, id: JobId) -> Result<JobStatus> {
@@ -74,18 +88,16 @@ impl Cluster {
         Ok(jobs.clone().filter(|job| job.end.is_some()).count() >= count.min(jobs.count()))
     }
 
-    pub fn manifest(&self, id: JobId, with: &[String]) -> Result<Manifest> {
+    /// Where a job's output is. `column` is the name that its algorithm gives that output.
+    pub fn manifest(&self, id: JobId, column: Option<&str>, with: &[String]) -> Result<Manifest> {
         let job = self.job(id)?;
         let (output, answer) = self.output_of(job)?;
         if self.has_lost_output(job) {
             return Err(absence(self.is_output_gone(job)).because(format!("job {id}: {LOST_OUTPUT}")));
         }
         let snapshot = &self.snapshots[&job.snapshot].record.shape;
-        let column = phantom_format::jobs::parse_job(&job.line)
-            .ok()
-            .and_then(|job| self.config.algorithms.column(&job));
         let mut names = BTreeSet::from_iter(["id"].into_iter().chain(column));
-        if let Some(name) = with.iter().find(|name| !names.insert(name)) {
+        if let Some(name) = with.iter().find(|name| !names.insert(name.as_str())) {
             return Err(
                 ErrorKind::Invalid.because(format!("the result already has a column {name}; leave it out"))
             );
@@ -180,7 +192,7 @@ impl Cluster {
             let batch = &self.batches[&job.batch];
             JobStatus {
                 id: job.id,
-                name: job.text("name").unwrap_or_default(),
+                name: job.line.name.clone(),
                 state,
                 superstep: job.superstep,
                 checkpointed_superstep: job.checkpointed_superstep,
@@ -189,8 +201,8 @@ impl Cluster {
                 error,
                 batch: batch.id,
                 graph: batch.graph.clone(),
-                user: job.text("user"),
-                algorithm: job.text("algorithm").unwrap_or_default(),
+                user: job.line.user.clone(),
+                algorithm: job.line.algorithm.clone(),
                 rows: job.output().map(|(_, answer)| answer.rows),
                 submitted_at: batch.submitted_at,
                 started_at: job.started_at,

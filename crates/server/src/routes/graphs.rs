@@ -28,6 +28,7 @@ pub async fn load(
 ) -> Reply<Load> {
     check_name("snapshot", &request.name)?;
     request.key = caller.scope(&request.key);
+    request.user = caller.user().map(str::to_owned);
     if let Source::Files(files) = &mut request.source {
         files.vertices.iter().chain([&files.edges]).try_for_each(|path| check_absolute(path))?;
         if let Caller::User(_) = caller {
@@ -52,15 +53,14 @@ async fn confine(files: Files, roots: Roots) -> Result<Files> {
     tokio::task::spawn_blocking(admit).await.expect("resolving a path does not panic")
 }
 
-/// Removes a snapshot; results computed on it stay readable. Operator only.
+/// Removes a snapshot; results computed on it stay readable. A user may remove only those that they loaded.
 #[utoipa::path(delete, path = "/v1/graphs/{name}", params(("name" = String, Path)), responses((status = OK)))]
 pub async fn remove_graph(
     State(server): Shared,
     caller: Extension<Caller>,
     Path(name): Path<String>,
 ) -> Reply<()> {
-    caller.must_be_operator()?;
-    Ok(Json(server.service.remove_graph(&name).await?))
+    Ok(Json(server.service.remove_graph(&name, caller.user()).await?))
 }
 
 /// Predicts a node's peak memory.

@@ -66,8 +66,20 @@ impl Service for Night {
         Ok(Status { nodes: (0..1000).map(node).collect(), coordinators, under_replicated: 12, epoch: 3 })
     }
 
-    async fn jobs(&self) -> Result<Vec<JobStatus>> {
-        Ok(self.0.lock().unwrap().clone())
+    async fn job_page(&self, _: Option<&str>, _: JobId) -> Result<JobPage> {
+        Ok(JobPage { jobs: self.0.lock().unwrap().clone(), next: None })
+    }
+
+    async fn quota(&self, _: &str) -> Result<Quota> {
+        Ok(Quota::default())
+    }
+
+    async fn quotas(&self) -> Result<Vec<Quota>> {
+        unused()
+    }
+
+    async fn set_quota(&self, _: QuotaChange) -> Result<Quota> {
+        unused()
     }
 
     async fn job(&self, id: JobId) -> Result<JobStatus> {
@@ -109,7 +121,7 @@ impl Service for Night {
         unused()
     }
 
-    async fn remove_graph(&self, _: &str) -> Result<()> {
+    async fn remove_graph(&self, _: &str, _: Option<&str>) -> Result<()> {
         unused()
     }
 

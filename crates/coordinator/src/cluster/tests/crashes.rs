@@ -112,7 +112,7 @@ fn a_crash_counts_although_the_node_first_hung_for_a_while() {
 #[test]
 fn a_load_that_crashes_its_nodes_fails_and_says_why() {
     let mut rig = Rig::new(4, None);
-    rig.act(|cluster| cluster.remove_graph("g")).unwrap();
+    rig.act(|cluster| cluster.remove_graph("g", None)).unwrap();
     rig.loads_hang = true;
     let request = rig.load("second");
     (0..3).for_each(|node| rig.crash(node));

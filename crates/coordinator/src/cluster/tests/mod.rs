@@ -6,6 +6,7 @@ mod copies;
 mod crashes;
 mod hedge;
 mod history;
+mod quotas;
 mod silence;
 mod turns;
 
@@ -25,7 +26,7 @@ use phantom_transport::{Address, Epoch};
 use serde_json::{Value, json};
 
 use super::{Cluster, SessionId};
-use crate::Config;
+use crate::{Config, admission};
 
 /// For each shard of each object, a bit for each piece.
 type Disk = BTreeMap<(Object, u32), u32>;
@@ -56,6 +57,23 @@ fn config() -> Config {
 /// A job that shares a pass with no other.
 fn lone(number: usize, user: &str) -> Value {
     json!({"name": format!("{user}{number}"), "user": user, "algorithm": "communities", "iterations": number + 1})
+}
+
+/// The calls that the service makes in several steps, each made in one.
+impl Cluster {
+    fn submit(&mut self, submission: Submission) -> api::Result<api::BatchId> {
+        let snapshot = self.snapshot_for(&submission);
+        self.accept(admission::check_batch(submission, snapshot.as_deref(), self.config.algorithms)?)
+    }
+
+    fn rerun(&mut self, id: JobId) -> api::Result<()> {
+        let Some((line, snapshot)) = self.prepare_rerun(id)? else { return Ok(()) };
+        self.accept_rerun(id, snapshot.id, admission::check_job(&line, &snapshot, self.config.algorithms))
+    }
+
+    fn job_statuses(&self) -> Vec<JobStatus> {
+        self.job_page(None, JobId(0)).jobs
+    }
 }
 
 struct Rig {
@@ -108,8 +126,13 @@ impl Rig {
     fn load(&mut self, key: &str) -> LoadRequest {
         let model = json!({"generated": {"model": "rmat", "edges": 1000}});
         let source: api::Source = serde_json::from_value(model).unwrap();
-        let request =
-            LoadRequest { key: key.into(), name: "g".into(), source: source.clone(), mirroring: None };
+        let request = LoadRequest {
+            key: key.into(),
+            name: "g".into(),
+            source: source.clone(),
+            mirroring: None,
+            user: None,
+        };
         let source = crate::source::plan(source).unwrap();
         self.act(|cluster| cluster.begin_load(&request, source, Mirroring::Partial)).unwrap();
         self.wait(1);

@@ -1,0 +1,14 @@
+//! The limits of one request. They hold for everyone, the operator too, because they bound what one request
+//! can cost the coordinator. What a user may accumulate over many requests is a [quota](crate::Resource).
+
+/// The most bytes in the body of a submission or of a request for an estimate.
+pub const MAX_BATCH_BYTES: usize = 32 << 20;
+
+/// The most jobs in one batch.
+pub const MAX_BATCH_JOBS: usize = 10_000;
+
+/// The most bytes of JSON in one job. That is about 400,000 sources of 19 digits.
+pub const MAX_JOB_BYTES: usize = 8 << 20;
+
+/// The most bytes in the body of any other request.
+pub const MAX_REQUEST_BYTES: usize = 2 << 20;

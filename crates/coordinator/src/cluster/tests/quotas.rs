@@ -1,0 +1,128 @@
+//! Quotas, and the limits of one batch.
+
+use phantom_api::{ErrorKind, QuotaChange, Resource};
+
+use super::*;
+
+impl Rig {
+    fn limit(&mut self, user: Option<&str>, resource: Resource, limit: Option<u64>) {
+        let change = QuotaChange { user: user.map(String::from), limits: [(resource, limit)].into() };
+        self.act(|cluster| cluster.set_quota(&change));
+    }
+
+    fn try_submit(&mut self, jobs: Vec<Value>) -> Result<(), ErrorKind> {
+        let submission = self.submission(jobs);
+        self.act(|cluster| cluster.submit(submission)).map(drop).map_err(|error| error.kind)
+    }
+
+    fn try_load(&mut self, name: &str, user: &str, edges: u64) -> Result<(), ErrorKind> {
+        let source = json!({"generated": {"model": "rmat", "edges": edges}});
+        let mut request: LoadRequest =
+            serde_json::from_value(json!({"key": name, "name": name, "source": source})).unwrap();
+        request.user = Some(user.into());
+        let plan = crate::source::plan(request.source.clone()).unwrap();
+        self.act(|cluster| cluster.begin_load(&request, plan, Mirroring::Partial)).map_err(|error| error.kind)
+    }
+}
+
+#[test]
+fn a_batch_that_would_overfill_its_users_queue_is_refused_whole_and_others_go_on() {
+    let mut rig = Rig::new(2, None);
+    rig.limit(None, Resource::QueuedJobs, Some(2));
+    rig.submit(vec![lone(0, "eve")]);
+    assert_eq!(rig.try_submit(vec![lone(1, "eve"), lone(2, "eve")]), Err(ErrorKind::OverQuota));
+    assert_eq!(rig.cluster.job_statuses().len(), 1);
+    rig.finish();
+    rig.submit(vec![lone(1, "eve"), lone(2, "eve"), lone(0, "bob"), lone(1, "bob")]);
+
+    rig.act(|cluster| cluster.cancel(JobId(2))).unwrap();
+    rig.submit(vec![lone(3, "eve")]);
+    assert_eq!(rig.act(|cluster| cluster.rerun(JobId(2))).unwrap_err().kind, ErrorKind::OverQuota);
+    rig.limit(Some("eve"), Resource::QueuedJobs, Some(3));
+    rig.act(|cluster| cluster.rerun(JobId(2))).unwrap();
+    assert_eq!(rig.try_submit(vec![lone(2, "bob")]), Err(ErrorKind::OverQuota));
+}
+
+#[test]
+fn what_is_kept_counts_until_it_is_removed_under_any_leader() {
+    let bytes = crate::job_line::JobLine::new(&lone(0, "eve")).bytes;
+    for (resource, limit) in [(Resource::KeptJobs, 1), (Resource::JobBytes, bytes), (Resource::ResultRows, 1)]
+    {
+        let mut rig = Rig::new(2, None);
+        rig.limit(Some("eve"), resource, Some(limit));
+        rig.submit(vec![lone(0, "eve")]);
+        rig.finish();
+        let quota = rig.cluster.quota(Some("eve"));
+        let successor = Cluster::restore(config(), Term(2), &rig.catalogue, rig.now).unwrap();
+        assert_eq!(successor.quota(Some("eve")), quota);
+
+        assert_eq!(rig.try_submit(vec![lone(1, "eve")]), Err(ErrorKind::OverQuota), "{resource}");
+        rig.act(|cluster| cluster.remove_job(JobId(1))).unwrap();
+        rig.submit(vec![lone(1, "eve")]);
+    }
+}
+
+#[test]
+fn a_repeated_submission_is_answered_though_the_quota_is_full() {
+    let mut rig = Rig::new(2, None);
+    rig.limit(None, Resource::QueuedJobs, Some(1));
+    let submission = rig.submission(vec![lone(0, "eve")]);
+    let batch = rig.act(|cluster| cluster.submit(submission.clone())).unwrap();
+    assert_eq!(rig.act(|cluster| cluster.submit(submission)), Ok(batch));
+}
+
+#[test]
+fn loads_are_limited_in_size_and_in_number_and_only_their_own_user_makes_room() {
+    let mut rig = Rig::new(2, None);
+    rig.limit(None, Resource::Snapshots, Some(1));
+    rig.limit(None, Resource::LoadBytes, Some(1 << 20));
+    assert_eq!(rig.try_load("large", "eve", 1 << 20), Err(ErrorKind::OverQuota));
+    rig.try_load("first-of-eve", "eve", 1000).unwrap();
+    assert_eq!(rig.try_load("second", "eve", 1000), Err(ErrorKind::OverQuota));
+
+    for (name, user) in [("first-of-eve", "bob"), ("g", "eve")] {
+        let refusal = rig.act(|cluster| cluster.remove_graph(name, Some(user))).unwrap_err();
+        assert_eq!(refusal.kind, ErrorKind::Forbidden);
+    }
+    rig.act(|cluster| cluster.remove_graph("first-of-eve", Some("eve"))).unwrap();
+    rig.loads_hang = true;
+    rig.try_load("second", "eve", 1000).unwrap();
+    assert_eq!(rig.try_load("third", "eve", 1000), Err(ErrorKind::OverQuota));
+}
+
+#[test]
+fn jobs_that_were_checked_against_a_replaced_snapshot_are_not_queued() {
+    let mut rig = Rig::new(2, None);
+    let submission = rig.submission(vec![lone(0, "ann")]);
+    let snapshot = rig.cluster.snapshot_for(&submission);
+    let checked = admission::check_batch(submission, snapshot.as_deref(), config().algorithms).unwrap();
+    rig.act(|cluster| cluster.remove_graph("g", None)).unwrap();
+    rig.load("second");
+    assert_eq!(rig.act(|cluster| cluster.accept(checked)).unwrap_err().kind, ErrorKind::Unavailable);
+}
+
+#[test]
+fn pages_list_each_of_a_users_jobs_once() {
+    let mut rig = Rig::new(2, None);
+    rig.submit((0..5000).map(|number| lone(number, ["ann", "bob"][number % 2])).collect());
+    let mut listed = Vec::new();
+    let mut next = Some(JobId(0));
+    while let Some(after) = next {
+        let page = rig.cluster.job_page(Some("bob"), after);
+        assert!(page.jobs.len() < 2500);
+        listed.extend(page.jobs.iter().map(|job| job.id.0));
+        next = page.next;
+    }
+    assert_eq!(listed, (2..=5000).step_by(2).collect::<Vec<_>>());
+}
+
+#[test]
+fn what_is_listed_of_a_job_is_short_whatever_it_said() {
+    let mut rig = Rig::new(2, None);
+    rig.submit(vec![json!({"name": "a", "algorithm": "x".repeat(1 << 20)})]);
+    assert!(serde_json::to_string(&rig.job(1)).unwrap().len() < 4096);
+    let huge = json!({"name": "a", "algorithm": "x".repeat(api::MAX_JOB_BYTES)});
+    assert_eq!(rig.try_submit(vec![huge]), Err(ErrorKind::Invalid));
+    let many = (0..=api::MAX_BATCH_JOBS).map(|number| lone(number, "eve")).collect();
+    assert_eq!(rig.try_submit(many), Err(ErrorKind::Invalid));
+}

@@ -1,0 +1,69 @@
+//! A job as it was submitted, in the form in which the leader keeps it.
+//!
+//! A tree of JSON values takes up to sixteen times the memory of its text, and the leader keeps every job until
+//! it is removed. So a job is kept as text, beside the few fields that scheduling and listing need. Writing it
+//! to the catalogue is then a copy of bytes.
+
+use std::sync::Arc;
+
+use phantom_format::jobs::{Id, Job, parse_job};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_json::Value;
+use serde_json::value::RawValue;
+
+/// No algorithm has a longer name. A longer one is cut, because every listing of jobs repeats it.
+const LONGEST_ALGORITHM: usize = 64;
+
+/// One line of a batch, which may not be a valid job. It is stored as that line, and is cheap to clone.
+#[derive(Clone, Debug)]
+pub struct JobLine {
+    pub name: String,
+    pub user: Option<String>,
+    pub algorithm: String,
+    /// What the job counts against its user's quota of `job_bytes`.
+    pub bytes: u64,
+    json: Arc<RawValue>,
+}
+
+impl JobLine {
+    pub fn new(line: &Value) -> Self {
+        let text = |field: &str| line[field].as_str();
+        let json = serde_json::value::to_raw_value(line).expect("a value is JSON");
+        let sources = line["sources"].as_array().map_or(0, Vec::len);
+        Self {
+            name: text("name").unwrap_or_default().to_owned(),
+            user: text("user").map(str::to_owned),
+            algorithm: text("algorithm").unwrap_or_default().chars().take(LONGEST_ALGORITHM).collect(),
+            bytes: (json.get().len() + sources * size_of::<Id>()) as u64,
+            json: json.into(),
+        }
+    }
+
+    /// The line as compact JSON, with its fields in order of name.
+    pub fn json(&self) -> &str {
+        self.json.get()
+    }
+
+    /// Reads the line as a job. This takes time in proportion to its length, but does not parse its filter.
+    pub fn parse(&self) -> Result<Job, String> {
+        parse_job(&serde_json::from_str(self.json()).map_err(|error| error.to_string())?)
+    }
+}
+
+impl PartialEq for JobLine {
+    fn eq(&self, other: &Self) -> bool {
+        self.json() == other.json()
+    }
+}
+
+impl Serialize for JobLine {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.json.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for JobLine {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Value::deserialize(deserializer).map(|line| Self::new(&line))
+    }
+}
