@@ -3,12 +3,10 @@
 //! No algorithm reads them. They exist so that `full-records` costs what such an engine costs.
 
 use parking_lot::Mutex;
+use phantom_bsp::{Driver, Traffic};
 use phantom_layout::Layout;
 use phantom_runtime::Workers;
 use phantom_transport::{Broken, Exchange};
-
-use crate::report::Step;
-use crate::superstep::{Pump, Traffic};
 
 const BATCH_BYTES: usize = 64 << 10;
 const RECORDS_A_TASK: usize = 64;
@@ -38,7 +36,7 @@ pub async fn replicate_records(
         }
     }
     let copying = Copying { layout, tasks, record, received: Mutex::default() };
-    Pump::new(exchange, &copying).run(workers, Vec::new(), |_, _| {}, &mut Step::default()).await?;
+    Driver::new(exchange.clone(), workers.clone()).superstep(&copying, Vec::new(), |_, _| {}).await?;
     Ok(Records(copying.received.into_inner()))
 }
 

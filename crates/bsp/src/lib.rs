@@ -1,0 +1,33 @@
+//! Bulk-synchronous parallel execution (Valiant, 1990): every node produces messages, consumes those that are sent
+//! to it, and waits at a barrier that also reduces a value over all nodes.
+//!
+//! There is one such loop, in [`Driver`], and two ways to give it work:
+//!
+//! - A [`Traffic`] fills and reads the transport's batches itself, with no copy, and cannot fail. The engine's
+//!   supersteps are written this way.
+//! - A [`Round`] sends [`Frame`]s of any size, need not know how many, and may fail. [`Rounds`] runs it on the same
+//!   loop, and makes all nodes agree on a failure. The loader and its placement are written this way.
+//!
+//! Rounds that move much data have two more tools. A [`ShardMap`] shuffles items to the nodes that hold their shards,
+//! once [`Buckets`] has sorted them. A [`SpillBuffer`] keeps what arrives for a later round, on disk if it must.
+//!
+//! This crate knows nothing of graphs, or of what the bytes mean.
+
+mod buckets;
+mod error;
+mod fragments;
+mod frame;
+mod reduce;
+mod round;
+mod shuffle;
+mod spill;
+mod superstep;
+
+pub use buckets::Buckets;
+pub use error::{Error, Result};
+pub use frame::{Frame, FrameReader};
+pub use reduce::{Gathered, Reduce, Sums};
+pub use round::{Host, Outbox, Round, Rounds, Tasks};
+pub use shuffle::ShardMap;
+pub use spill::SpillBuffer;
+pub use superstep::{Costs, Driver, Traffic};

@@ -1,0 +1,96 @@
+//! Messages that are addressed to shards instead of to nodes.
+//!
+//! A shuffle is a round in which each task sorts some items into [`Buckets`] by shard and calls
+//! [`ShardMap::scatter`]. Each message opens with its shard, which the receiver reads with [`ShardMap::recipient`].
+
+use crate::buckets::Buckets;
+use crate::error::{Error, Result};
+use crate::frame::{Frame, FrameReader};
+use crate::round::Outbox;
+
+/// Which rank holds each shard, as one node sees it.
+///
+/// A shard's *position* is its place among the shards of its own node, in ascending order.
+pub struct ShardMap {
+    /// By shard.
+    ranks: Vec<u32>,
+    /// This node's shards, by position.
+    local: Vec<usize>,
+    /// The shard that this node sends to first.
+    first: usize,
+}
+
+impl ShardMap {
+    /// The view of the node with the given `rank`. `ranks` has the rank of each shard, of which there is at least one.
+    pub fn new(ranks: Vec<u32>, rank: usize) -> Self {
+        assert!(!ranks.is_empty(), "there is a shard to send to");
+        let local = Vec::from_iter((0..ranks.len()).filter(|&shard| ranks[shard] as usize == rank));
+        let first = local.first().copied().unwrap_or(rank);
+        Self { ranks, local, first }
+    }
+
+    /// The number of shards on all nodes.
+    #[inline]
+    pub fn count(&self) -> usize {
+        self.ranks.len()
+    }
+
+    /// This node's shards, by position. There may be none.
+    #[inline]
+    pub fn local(&self) -> &[usize] {
+        &self.local
+    }
+
+    /// The rank that holds a shard.
+    #[inline]
+    pub fn rank_of(&self, shard: usize) -> usize {
+        self.ranks[shard] as usize
+    }
+
+    /// The `turn`-th shard for this node to send to. Nodes start at different shards, so that they do not all wait
+    /// for the same receiver.
+    #[inline]
+    pub fn in_turn(&self, turn: usize) -> usize {
+        (turn + self.first) % self.count()
+    }
+
+    /// Every shard, [in turn](Self::in_turn).
+    pub fn all_in_turn(&self) -> impl Iterator<Item = usize> {
+        (0..self.count()).map(|turn| self.in_turn(turn))
+    }
+
+    /// Sends a shard one message, whose fields `write` adds.
+    pub fn send(&self, outbox: &Outbox, shard: usize, write: impl FnOnce(Frame) -> Frame) -> Result<()> {
+        outbox.send(self.rank_of(shard), &write(Frame::new(shard)))
+    }
+
+    /// Sends one message to each shard whose bucket has items. `write` adds the fields for those items.
+    pub fn scatter<T: Copy + Default>(
+        &self,
+        outbox: &Outbox,
+        by_shard: &Buckets<T>,
+        mut write: impl FnMut(Frame, &[T]) -> Frame,
+    ) -> Result<()> {
+        let mut frame = Frame::default();
+        for shard in self.all_in_turn() {
+            let items = by_shard.get(shard);
+            if !items.is_empty() {
+                frame.clear();
+                frame = write(frame.value(shard), items);
+                outbox.send(self.rank_of(shard), &frame)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads which of this node's shards a message is for, and returns its position.
+    pub fn recipient(&self, message: &mut FrameReader) -> Result<usize> {
+        self.local.binary_search(&message.value()?).map_err(|_| Error::malformed())
+    }
+
+    /// Reads a field that names a shard of any node.
+    pub fn read_shard(&self, message: &mut FrameReader) -> Result<usize> {
+        let shard = message.value()?;
+        if shard < self.count() { Ok(shard) } else { Err(Error::malformed()) }
+    }
+}

@@ -1,0 +1,199 @@
+//! Lists of frames that wait for a later round, in memory up to a limit and on disk beyond it.
+//!
+//! A list is cut between frames into *runs*, which are written to disk and read back in one go. While a run is in
+//! memory it is cut anywhere into small *segments*, so that it can grow without being copied.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use phantom_storage::{Extent, Scratch, Spill};
+
+use crate::error::Result;
+use crate::frame::FrameReader;
+
+/// Lists are spread over this many locks.
+const STRIPES: u64 = 61;
+
+/// The sizes of a list's segments, which grow with it so that many short lists waste little. They are few and small,
+/// so that any hole which one buffer leaves in the heap fits a segment of the next.
+const SEGMENT_BYTES: [usize; 3] = [256, 1 << 10, 4 << 10];
+
+/// The size at which a run ends.
+const RUN_BYTES: usize = 256 << 10;
+
+/// Any number of lists of frames, each named by a number. Threads may use it at once, but must not add to a list
+/// while it is being read.
+pub struct SpillBuffer {
+    stripes: Vec<Mutex<BTreeMap<u64, List>>>,
+    /// The memory of all lists.
+    memory: AtomicUsize,
+    limit: usize,
+    scratch: Scratch,
+    /// Created when the limit is first passed.
+    file: Mutex<Option<Arc<Spill>>>,
+}
+
+/// Its frames are those of `on_disk`, then those of `in_memory`.
+#[derive(Default)]
+struct List {
+    on_disk: Vec<Extent>,
+    in_memory: Vec<Run>,
+    /// The capacity of all of its segments.
+    memory: usize,
+}
+
+#[derive(Default)]
+struct Run {
+    segments: Vec<Vec<u8>>,
+    len: usize,
+}
+
+impl List {
+    /// Returns how much more memory the list takes.
+    fn push(&mut self, mut frame: &[u8]) -> usize {
+        if self.in_memory.is_empty() {
+            // Most lists never get a second run, and a vector's first growth would make room for four.
+            self.in_memory.reserve_exact(1);
+        }
+        if self.in_memory.last().is_none_or(|run| run.len >= RUN_BYTES) {
+            self.in_memory.push(Run::default());
+        }
+        let memory_before = self.memory;
+        let run = self.in_memory.last_mut().expect("there is a run");
+        run.len += frame.len();
+        loop {
+            if let Some(segment) = run.segments.last_mut() {
+                let room = segment.capacity() - segment.len();
+                let (fits, rest) = frame.split_at(frame.len().min(room));
+                segment.extend_from_slice(fits);
+                frame = rest;
+            }
+            if frame.is_empty() {
+                return self.memory - memory_before;
+            }
+            // The largest segment that would leave no more than an eighth of the list unused.
+            let size = SEGMENT_BYTES.into_iter().rfind(|&size| size <= frame.len() + self.memory / 8);
+            let size = size.unwrap_or(SEGMENT_BYTES[0]);
+            run.segments.push(Vec::with_capacity(size));
+            self.memory += size;
+        }
+    }
+}
+
+impl SpillBuffer {
+    /// A buffer that moves its lists to `scratch` whenever they take more than `limit` bytes of memory.
+    pub fn new(limit: usize, scratch: Scratch) -> Self {
+        let stripes = (0..STRIPES).map(|_| Mutex::default()).collect();
+        Self { stripes, memory: AtomicUsize::new(0), limit, scratch, file: Mutex::default() }
+    }
+
+    /// Appends a frame to the list called `name`.
+    pub fn put(&self, name: u64, frame: &[u8]) -> Result<()> {
+        let memory = {
+            let mut stripe = self.stripe(name).lock();
+            let more = stripe.entry(name).or_default().push(frame);
+            self.memory.fetch_add(more, Relaxed) + more
+        };
+        if memory > self.limit { self.spill() } else { Ok(()) }
+    }
+
+    /// Calls `visit` at the start of each frame of a list, in order. It must read the whole frame.
+    pub fn read(&self, name: u64, visit: impl FnMut(&mut FrameReader) -> Result<()>) -> Result<()> {
+        // The list is taken out, so that no lock is held meanwhile.
+        let Some(list) = self.stripe(name).lock().remove(&name) else { return Ok(()) };
+        let outcome = self.visit(&list, visit);
+        self.stripe(name).lock().insert(name, list);
+        outcome
+    }
+
+    /// As [`read`](Self::read), and removes the list.
+    pub fn take(&self, name: u64, visit: impl FnMut(&mut FrameReader) -> Result<()>) -> Result<()> {
+        let Some(list) = self.stripe(name).lock().remove(&name) else { return Ok(()) };
+        let outcome = self.visit(&list, visit);
+        self.memory.fetch_sub(list.memory, Relaxed);
+        outcome
+    }
+
+    /// Removes a list without reading it.
+    pub fn remove(&self, name: u64) {
+        let list = self.stripe(name).lock().remove(&name);
+        self.memory.fetch_sub(list.map_or(0, |list| list.memory), Relaxed);
+    }
+
+    fn visit(&self, list: &List, mut visit: impl FnMut(&mut FrameReader) -> Result<()>) -> Result<()> {
+        let mut visit_run = |bytes: &[u8]| {
+            let mut frames = FrameReader::new(bytes);
+            while !frames.is_empty() {
+                visit(&mut frames)?;
+            }
+            Ok(())
+        };
+        for &extent in &list.on_disk {
+            let file = self.file.lock().clone().expect("a run was written to it");
+            visit_run(&file.read(extent)?)?;
+        }
+        list.in_memory.iter().try_for_each(|run| visit_run(&run.segments.concat()))
+    }
+
+    /// Writes every list to disk. Other threads that find the buffer full wait for it, which is what keeps the limit.
+    fn spill(&self) -> Result<()> {
+        let mut file = self.file.lock();
+        if self.memory.load(Relaxed) <= self.limit {
+            return Ok(());
+        }
+        let file = match &mut *file {
+            Some(file) => file,
+            none => none.insert(self.scratch.create()?.into()),
+        };
+        for stripe in &self.stripes {
+            for list in stripe.lock().values_mut() {
+                for run in std::mem::take(&mut list.in_memory) {
+                    list.on_disk.push(file.append(&run.segments.concat())?);
+                }
+                self.memory.fetch_sub(std::mem::take(&mut list.memory), Relaxed);
+            }
+        }
+        Ok(())
+    }
+
+    fn stripe(&self, name: u64) -> &Mutex<BTreeMap<u64, List>> {
+        &self.stripes[(name % STRIPES) as usize]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use phantom_runtime::Workers;
+    use phantom_storage::MemoryDisk;
+
+    use super::*;
+    use crate::frame::Frame;
+
+    #[test]
+    fn threads_that_overfill_a_spill_buffer_keep_its_limit_and_their_order() {
+        const LIMIT: usize = 100_000;
+        let buffer = SpillBuffer::new(LIMIT, Scratch::new(Arc::new(MemoryDisk::default())));
+        Workers::new(4).for_each(4, |thread| {
+            for number in 0..3000usize {
+                let frame = Frame::new((thread, number)).bytes(&vec![number as u8; number % 700]);
+                buffer.put(number as u64 % 3, &frame).unwrap();
+                assert!(buffer.memory.load(Relaxed) < 2 * LIMIT);
+            }
+        });
+        for list in 0..3 {
+            let mut next = [list; 4];
+            let check = |frame: &mut FrameReader| {
+                let (thread, number): (usize, usize) = frame.value()?;
+                assert_eq!(number, next[thread]);
+                assert_eq!(frame.bytes()?, vec![number as u8; number % 700]);
+                next[thread] += 3;
+                Ok(())
+            };
+            buffer.take(list as u64, check).unwrap();
+            assert_eq!(next, [3000 + list; 4]);
+        }
+        assert_eq!(buffer.memory.load(Relaxed), 0);
+    }
+}
