@@ -28,12 +28,7 @@ use crate::daemon::argv;
 
 /// Whole-graph analytics on a cluster, keeping a remote copy only where it pays.
 #[derive(Parser)]
-#[command(
-    version,
-    args_override_self = true,
-    max_term_width = 110,
-    after_help = "New here? Try `phantom demo`."
-)]
+#[command(version, max_term_width = 110, after_help = "New here? Try `phantom demo`.")]
 struct Cli {
     #[command(subcommand)]
     command: Command,

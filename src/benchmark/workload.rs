@@ -65,8 +65,8 @@ impl Input {
         let text = |path: PathBuf| path.display().to_string();
         let vertices = Some(folder.join("vertices")).filter(|path| path.exists()).map(text);
         Ok(Source::Files(phantom_io::tables::Input {
-            edges: text(folder.join("edges")),
-            vertices,
+            edges: vec![text(folder.join("edges"))],
+            vertices: Vec::from_iter(vertices),
             ..Default::default()
         }))
     }
@@ -109,7 +109,8 @@ fn five(night: &[Job]) -> Result<Vec<Job>> {
 pub fn load_from(source: &Source, load: Command) -> Command {
     match source {
         Source::Files(files) => {
-            load.path("--edges", &files.edges).option("--vertices", files.vertices.as_ref())
+            let load = files.edges.iter().fold(load, |load, path| load.path("--edges", path));
+            files.vertices.iter().fold(load, |load, path| load.path("--vertices", path))
         }
         Source::Generated(Spec { model, edges, pad_bytes, seed, vertices, exponent }) => load
             .words(&format!("--model {model} --edges {edges} --pad-bytes {pad_bytes} --seed {seed}"))

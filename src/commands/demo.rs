@@ -61,9 +61,9 @@ impl Args {
         generate::write(&Spec::new(Model::Payments, self.edges), &input, console)?;
         console.note(format!("Generated {} payments, and a night of jobs.", count(self.edges)));
 
-        let [edges, vertices] = ["edges", "vertices"].map(|table| input.join(table).display().to_string());
-        let tables = Input { edges: edges.clone(), vertices: Some(vertices.clone()), ..Input::default() };
-        let source = Source::Files(Files { edges, vertices: Some(vertices), ..Files::default() });
+        let [edges, vertices] = ["edges", "vertices"].map(|table| vec![input.join(table).display().to_string()]);
+        let tables = Input { edges: edges.clone(), vertices: vertices.clone(), ..Input::default() };
+        let source = Source::Files(Files { edges, vertices, ..Files::default() });
         let request =
             LoadRequest { key: fresh_key(), name: "payments".into(), source, mirroring: None, user: None };
         console.note(load::describe(&load::load(&client, &request, console).await?));

@@ -1,6 +1,8 @@
 //! The flags that say where a graph comes from, for `load` and `verify`.
 
-use anyhow::{Context, Error, Result};
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Error, Result, bail, ensure};
 use phantom_api::{Files, Generated, Source};
 use phantom_coordinator::{input, spec};
 
@@ -9,9 +11,9 @@ use crate::units::parse_count;
 
 #[derive(clap::Args)]
 pub struct Origin {
-    /// A Parquet or CSV file, a folder of them, or s3://BUCKET/PREFIX. With --model, how many edges
-    #[arg(long, value_name = "PATH")]
-    edges: String,
+    /// A Parquet or CSV file, a folder of them, or s3://BUCKET/PREFIX; may be repeated. With --model, how many edges
+    #[arg(long, value_name = "PATH", required = true)]
+    edges: Vec<String>,
     #[command(flatten)]
     tables: Tables,
     /// Generate the graph inside the cluster: rmat, chung-lu or payments
@@ -24,9 +26,9 @@ pub struct Origin {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Reading tables")]
 struct Tables {
-    /// The vertex table, with an id and any properties
+    /// The vertex table, with an id and any properties; may be repeated
     #[arg(long, value_name = "PATH")]
-    vertices: Option<String>,
+    vertices: Vec<String>,
     /// The edges' source column [default: src]
     #[arg(long, value_name = "COLUMN")]
     src: Option<String>,
@@ -52,7 +54,10 @@ impl Origin {
         let Some(model) = self.model else {
             return Ok(Source::Files(self.tables.with_edges(&self.edges)?));
         };
-        let edges = parse_count(&self.edges).map_err(Error::msg).context("--edges, with --model")?;
+        let [edges] = &self.edges[..] else {
+            bail!("with --model, --edges is a count and cannot be repeated");
+        };
+        let edges = parse_count(edges).map_err(Error::msg).context("--edges, with --model")?;
         let Details { pad_bytes, seed, vertex_count: vertices, exponent } = self.details;
         Ok(Source::Generated(Generated { model, edges, pad_bytes, seed, vertices, exponent }))
     }
@@ -67,16 +72,21 @@ impl Origin {
 }
 
 impl Tables {
-    fn with_edges(self, edges: &str) -> Result<Files> {
+    fn with_edges(self, edges: &[String]) -> Result<Files> {
+        let mut types = BTreeMap::new();
+        for (column, kind) in self.types {
+            ensure!(!types.contains_key(&column), "--type is given twice for the column `{column}`");
+            types.insert(column, kind);
+        }
         Ok(Files {
-            edges: from_anywhere(edges)?,
-            vertices: self.vertices.as_deref().map(from_anywhere).transpose()?,
+            edges: edges.iter().map(|path| from_anywhere(path)).collect::<Result<_>>()?,
+            vertices: self.vertices.iter().map(|path| from_anywhere(path)).collect::<Result<_>>()?,
             src_column: self.src,
             dst_column: self.dst,
             id_column: self.id,
             edge_where: self.edge_where,
             string_ids: self.string_ids,
-            types: self.types.into_iter().collect(),
+            types,
         })
     }
 }

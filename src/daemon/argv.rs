@@ -12,6 +12,7 @@ use crate::files::read;
 
 /// Puts the settings of `--config FILE` among the flags, except those that are there already.
 pub fn with_config(cli: &Command, mut argv: Vec<OsString>) -> Result<Vec<OsString>> {
+    refuse_repeated_globals(cli, &argv)?;
     let Some((name, given)) = subcommand(cli, &argv) else { return Ok(argv) };
     let Ok(Some(file)) = given.try_get_one::<PathBuf>("config") else { return Ok(argv) };
     let mut flags = || {
@@ -27,6 +28,19 @@ pub fn with_config(cli: &Command, mut argv: Vec<OsString>) -> Result<Vec<OsStrin
     };
     flags().with_context(|| format!("in the configuration file {}", file.display()))?;
     Ok(argv)
+}
+
+/// The parser refuses a repeated flag, unless it is a global one that stands on both sides of the subcommand.
+fn refuse_repeated_globals(cli: &Command, argv: &[OsString]) -> Result<()> {
+    let words = argv.iter().map(|word| word.to_string_lossy()).take_while(|word| word != "--");
+    let globals = cli.get_arguments().filter(|flag| flag.is_global_set() && flag.get_action().takes_values());
+    for long in globals.filter_map(Arg::get_long) {
+        let flag = format!("--{long}");
+        if words.clone().filter(|word| word.split('=').next() == Some(&flag)).count() > 1 {
+            bail!("{flag} is given more than once; give it once");
+        }
+    }
+    Ok(())
 }
 
 fn as_flags(key: &str, value: Value) -> Vec<String> {

@@ -35,7 +35,8 @@ impl Site {
         fs::write(path("open/edges.csv"), "src,dst\n1,2\n2,3\n")?;
         fs::write(path("jobs.jsonl"), r#"{"name": "near", "algorithm": "bfs", "sources": [1]}"#)?;
 
-        let flags = format!("--nodes 2 --threads 1 --load-root {} {flags}", path("open").display());
+        let nodes = if flags.contains("--nodes") { "" } else { "--nodes 2" };
+        let flags = format!("{nodes} --threads 1 --load-root {} {flags}", path("open").display());
         let cluster = Cluster::start(BINARY, path("cluster"), &flags)?;
         let issue =
             |user| anyhow::Ok(cluster.command("token issue").arg(user).succeed()?.stdout.trim().to_owned());

@@ -9,5 +9,6 @@ mod disks;
 mod estimate;
 mod fixture;
 mod memory;
+mod repeats;
 mod samples;
 mod snapshots;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
 /// Asks for a snapshot.
@@ -36,10 +36,12 @@ pub enum Source {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Files {
-    /// The edge table.
-    pub edges: String,
-    /// The vertex table.
-    pub vertices: Option<String>,
+    /// The paths that together make the edge table. One path may be given without a list.
+    #[serde(deserialize_with = "one_or_many")]
+    pub edges: Vec<String>,
+    /// The paths that together make the vertex table, if there is one.
+    #[serde(default, deserialize_with = "one_or_many")]
+    pub vertices: Vec<String>,
     /// The edge table's source column, if not `src`.
     pub src_column: Option<String>,
     /// The edge table's destination column, if not `dst`.
@@ -54,6 +56,21 @@ pub struct Files {
     /// The types of CSV columns, by name, where guessing them is not good enough.
     #[serde(default)]
     pub types: BTreeMap<String, String>,
+}
+
+/// Reads a list of paths, a single path, or `null` for none.
+fn one_or_many<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<String>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged, expecting = "expected a path or a list of paths")]
+    enum Paths {
+        One(Option<String>),
+        Many(Vec<String>),
+    }
+
+    Ok(match Paths::deserialize(deserializer)? {
+        Paths::One(path) => path.into_iter().collect(),
+        Paths::Many(paths) => paths,
+    })
 }
 
 /// A synthetic graph.

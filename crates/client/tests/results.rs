@@ -79,7 +79,8 @@ fn read(folder: &Path) -> Vec<String> {
     let (path, id) = (folder.display().to_string(), Some("id".to_owned()));
     let edges = folder.with_extension("csv");
     std::fs::write(&edges, "src,dst\n").unwrap();
-    let input = Input { edges: edges.display().to_string(), vertices: Some(path), id, ..Input::default() };
+    let input =
+        Input { edges: vec![edges.display().to_string()], vertices: vec![path], id, ..Input::default() };
     let mut rows = Vec::new();
     for chunk in input.plan().unwrap().vertices.iter().flat_map(|split| split.read()) {
         let Chunk::Vertices { ids, mut columns } = chunk.unwrap() else { unreachable!() };

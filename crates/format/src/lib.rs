@@ -6,3 +6,4 @@
 pub mod columns;
 pub mod graph;
 pub mod jobs;
+pub mod json;

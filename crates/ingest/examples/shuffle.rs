@@ -36,7 +36,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     };
     let source = match arguments[0].parse() {
         Ok(model) => Source::Generated(Spec::new(model, edges as u64).plan()?),
-        Err(_) => Source::Files(Input { edges: arguments[0].clone(), ..Input::default() }.plan()?),
+        Err(_) => Source::Files(Input { edges: vec![arguments[0].clone()], ..Input::default() }.plan()?),
     };
 
     let exchanges = phantom_transport::loopback(nodes).await;

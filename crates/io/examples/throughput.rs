@@ -38,8 +38,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     csv.flush()?;
 
     let parquet =
-        Input { edges: path("edges"), vertices: Some(path("vertices")), ..Input::default() }.plan()?;
-    let csv = Input { edges: path("edges.csv"), ..Input::default() }.plan()?;
+        Input { edges: vec![path("edges")], vertices: vec![path("vertices")], ..Input::default() }.plan()?;
+    let csv = Input { edges: vec![path("edges.csv")], ..Input::default() }.plan()?;
     let rows = plan.vertex_rows;
     time("generate padded vertices", rows, || drain(plan.vertices.iter().map(|split| split.read())));
     time("read Parquet vertices", rows, || drain(parquet.vertices.iter().map(|split| split.read())));

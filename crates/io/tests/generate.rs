@@ -136,8 +136,9 @@ fn the_files_hold_the_same_graph_even_over_an_older_one() {
     let spec = Spec { pad_bytes: 300, ..Spec::new(Model::Payments, 700_000) };
     spec.write(folder.path(), |done, total| assert!(done <= total)).unwrap();
     let path = |name: &str| folder.path().join(name).display().to_string();
-    let plan =
-        Input { edges: path("edges"), vertices: Some(path("vertices")), ..Input::default() }.plan().unwrap();
+    let plan = Input { edges: vec![path("edges")], vertices: vec![path("vertices")], ..Input::default() }
+        .plan()
+        .unwrap();
     let from_files =
         Whole::read(plan.fields, plan.edges.iter().chain(&plan.vertices).map(|split| split.read()));
     assert!(from_files == Whole::of(&spec));

@@ -12,6 +12,7 @@ mod metrics;
 mod retention;
 mod roots;
 mod routes;
+mod strict_json;
 
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};

@@ -1,6 +1,6 @@
 //! Batch files: JSON Lines, one job a line.
 //!
-//! A file whose jobs cannot be told apart (broken JSON, or a missing, unsafe or repeated name) is refused
+//! A file whose jobs cannot be told apart (broken JSON, a repeated field, or a missing, unsafe or repeated name) is refused
 //! whole. Anything else that is wrong with a line fails that job alone.
 
 use std::collections::BTreeMap;
@@ -71,7 +71,8 @@ pub fn check_name(name: &str) -> Result<(), String> {
 }
 
 fn parse_line(number: usize, text: &str) -> Result<Line, String> {
-    let value: Value = serde_json::from_str(text).map_err(|error| {
+    let parsed = crate::json::refuse_repeated_fields(text).and_then(|()| serde_json::from_str(text));
+    let value: Value = parsed.map_err(|error| {
         format!("not valid JSON: {}", error.to_string().replace("line 1 column", "column"))
     })?;
     let Some(Value::String(name)) = value.get("name") else {

@@ -140,6 +140,12 @@ pub fn csv(folder: &Path, edges: &[String], vertices: Option<(&str, &[String])>)
     };
     let vertices = vertices.map(|(header, rows)| table("vertices", header, rows));
     Source::Files(
-        Input { edges: table("edges", "src,dst", edges), vertices, ..Input::default() }.plan().unwrap(),
+        Input {
+            edges: vec![table("edges", "src,dst", edges)],
+            vertices: Vec::from_iter(vertices),
+            ..Input::default()
+        }
+        .plan()
+        .unwrap(),
     )
 }

@@ -1,4 +1,4 @@
-//! Files, whether on a disk or in S3: finding them, and reading ranges of them.
+//! Reads ranges of a file, whether it is on a disk or in S3.
 
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -30,6 +30,11 @@ impl File {
             Ok(Handle::Disk(Arc::new(file)))
         };
         open().map_err(|error: io::Error| Error::at(self, error))
+    }
+
+    /// The part of its path that follows `folder`, below which it was listed.
+    pub fn below(&self, folder: &str) -> &str {
+        self.path[folder.trim_end_matches('/').len()..].trim_start_matches('/')
     }
 
     /// The first `count` bytes, or all if there are fewer.
@@ -113,44 +118,4 @@ impl io::Read for Reader {
         io::BufRead::consume(self, count);
         Ok(count)
     }
-}
-
-/// The file at `path`, or the files anywhere below it, sorted.
-pub fn list(path: &str) -> Result<Vec<File>, Error> {
-    let mut files = Vec::new();
-    if s3::is_s3(path) {
-        let objects = s3::list(path, is_hidden).map_err(|error| Error::at(path, error))?;
-        files.extend(objects.into_iter().map(|(path, len)| File { path, len }));
-    } else {
-        walk(path, &mut files)?;
-    }
-    if files.is_empty() {
-        return Err(Error::at(path, "there are no files here"));
-    }
-    files.sort();
-    Ok(files)
-}
-
-/// Spark, Hadoop and editors leave `_SUCCESS`, `.crc` and the like beside the data.
-fn is_hidden(name: &str) -> bool {
-    name.starts_with(['.', '_'])
-}
-
-fn walk(path: &str, files: &mut Vec<File>) -> Result<(), Error> {
-    let failed = |error| Error::at(path, error);
-    let metadata = fs::metadata(path).map_err(failed)?;
-    if metadata.is_file() {
-        files.push(File { path: path.to_owned(), len: metadata.len() });
-        return Ok(());
-    }
-    if !metadata.is_dir() {
-        return Err(Error::at(path, "it is neither a file nor a folder"));
-    }
-    for entry in fs::read_dir(path).map_err(failed)? {
-        let entry = entry.map_err(failed)?;
-        if !is_hidden(&entry.file_name().to_string_lossy()) {
-            walk(&entry.path().to_string_lossy(), files)?;
-        }
-    }
-    Ok(())
 }

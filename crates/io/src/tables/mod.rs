@@ -7,6 +7,8 @@
 mod csv;
 mod error;
 mod file;
+mod lake;
+mod listing;
 mod parquet;
 mod plan;
 mod s3;
@@ -28,10 +30,10 @@ pub use split::Split;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Input {
-    /// A file or a folder of files: a path, or `s3://bucket/key`.
-    pub edges: String,
-    /// The vertex table, likewise.
-    pub vertices: Option<String>,
+    /// The files and folders that together make the edge table. Each is a path, or `s3://bucket/key`.
+    pub edges: Vec<String>,
+    /// Those that make the vertex table. There may be none.
+    pub vertices: Vec<String>,
     /// The edges' source column, if it is not `src`.
     pub src: Option<String>,
     /// The edges' destination column, if it is not `dst`.

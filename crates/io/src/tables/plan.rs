@@ -7,10 +7,10 @@ use crate::filter::Filter;
 use phantom_format::columns::{Field, Kind};
 
 use crate::tables::csv::value::{Sample, wider};
-use crate::tables::file::{self, File};
+use crate::tables::file::File;
 use crate::tables::split::Table;
 use crate::tables::survey::{Evidence, Found, IdColumn, Survey, found, names, sampled};
-use crate::tables::{Error, IdKind, Input, Plan, Split, csv, parquet, warnings};
+use crate::tables::{Error, IdKind, Input, Plan, Split, csv, listing, parquet, warnings};
 
 /// How many bytes of a CSV table are read to infer its types. A smaller table is read whole.
 const SAMPLE_BYTES: u64 = 32 << 20;
@@ -25,9 +25,11 @@ impl Input {
             return Err(Error::Options(format!("--src and --dst are both `{}`", ends[0].name)));
         }
         let filter = self.edge_filter.as_deref().map(Filter::parse).transpose()?;
-        let edges = survey_table(&file::list(&self.edges)?, &ends)?;
-        let vertex_files = self.vertices.as_deref().map(file::list).transpose()?;
-        let vertices = survey_table(&vertex_files.unwrap_or_default(), &id)?;
+        if self.edges.is_empty() {
+            return Err(Error::Options("--edges: give at least one path".to_owned()));
+        }
+        let edges = survey_table(&listing::list(&self.edges)?, &ends)?;
+        let vertices = survey_table(&listing::list(&self.vertices)?, &id)?;
         if let Some(name) =
             self.types.keys().find(|name| found(&edges, name).chain(found(&vertices, name)).count() == 0)
         {

@@ -37,8 +37,8 @@ pub fn export(folder: &std::path::Path, url: &str) -> Result<(), Error> {
     Object::at(url).and_then(|target| wait(target.upload(files))).map_err(|error| Error::at(url, error))
 }
 
-/// The URL and size of the object at `url`, or else of those below it with no `hidden` part in their names.
-pub(crate) fn list(url: &str, hidden: fn(&str) -> bool) -> io::Result<Vec<(String, u64)>> {
+/// The URL and size of the object at `url`, or else of all those below it.
+pub(crate) fn list(url: &str) -> io::Result<Vec<(String, u64)>> {
     let Object { store, key } = Object::at(url)?;
     let url = url.trim_end_matches('/').to_owned();
     wait(async move {
@@ -47,11 +47,21 @@ pub(crate) fn list(url: &str, hidden: fn(&str) -> bool) -> io::Result<Vec<(Strin
         if below.is_empty() && !key.is_root() {
             return Ok(vec![(url, store.head(&key).await.map_err(explain)?.size)]);
         }
-        let visible = below.iter().filter(|object| object.size > 0).filter_map(|object| {
+        let objects = below.iter().map(|object| {
             let name = object.location.as_ref()[key.as_ref().len()..].trim_start_matches('/');
-            (!name.split('/').any(hidden)).then(|| (format!("{url}/{name}"), object.size))
+            (format!("{url}/{name}"), object.size)
         });
-        Ok(visible.collect())
+        Ok(objects.collect())
+    })
+}
+
+/// The last parts of the keys of the first `count` objects below `url`.
+pub(crate) fn first_names(url: &str, count: usize) -> io::Result<Vec<String>> {
+    let Object { store, key } = Object::at(url)?;
+    wait(async move {
+        let objects = store.list(Some(&key)).take(count);
+        let names = objects.map_ok(|object| object.location.filename().unwrap_or_default().to_owned());
+        names.try_collect().await.map_err(explain)
     })
 }
 

@@ -23,7 +23,10 @@ fn a_folder_is_one_table() {
 fn a_path_without_files_is_an_error() {
     assert_refused(&Files::new(&[]).input(), "/e: No such file");
     assert_refused(&Files::new(&[("e/_SUCCESS", b"")]).input(), "/e: there are no files");
-    assert_refused(&Input { edges: "/dev/zero".into(), ..Input::default() }, "neither a file nor a folder");
+    assert_refused(
+        &Input { edges: vec!["/dev/zero".into()], ..Input::default() },
+        "neither a file nor a folder",
+    );
 }
 
 #[test]
@@ -32,4 +35,52 @@ fn a_file_that_changes_after_the_plan_is_an_error() {
     let plan = files.input().plan().unwrap();
     std::fs::write(files.path("e"), "1,2\n").unwrap();
     assert!(rows_of(&plan).unwrap_err().to_string().contains("changed"));
+}
+
+#[test]
+fn several_paths_make_one_table_and_a_file_is_read_once() {
+    let files =
+        Files::new(&[("a/1.csv", b"1,2"), ("b.csv", b"3,4"), ("v1", b"id,x\n1,5"), ("v2", b"id,x\n3,6")]);
+    let input = Input {
+        edges: ["a", "b.csv", "a/../a/1.csv"].map(|name| files.path(name)).into(),
+        vertices: ["v1", "v2"].map(|name| files.path(name)).into(),
+        ..Input::default()
+    };
+    assert_eq!(rows_of(&input.plan().unwrap()).unwrap(), ["1 2", "3 4", "1 5", "3 6"]);
+    assert_refused(&Input::default(), "at least one path");
+}
+
+#[test]
+fn a_table_with_a_log_is_refused_from_above_at_its_root_and_from_inside() {
+    for (marker, table) in [
+        ("_delta_log/00000000000000000000.json", "Delta"),
+        (".hoodie/hoodie.properties", "Hudi"),
+        ("metadata/00001-5f2c.metadata.json", "Iceberg"),
+        ("manifest/manifest-list-5f2c-0", "Paimon"),
+        ("_spark_metadata/0", "Spark streaming"),
+    ] {
+        let files = Files::new(&[(&format!("lake/t/{marker}"), b"{}"), ("lake/t/data/day=1/a.csv", b"1,2")]);
+        std::os::unix::fs::symlink(files.path("lake/t/data"), files.path("link")).unwrap();
+        for path in ["lake", "lake/t", "lake/t/", "lake/t/data", "lake/t/data/day=1/a.csv", "link"] {
+            assert_refused(&Input { edges: vec![files.path(path)], ..Input::default() }, table);
+        }
+    }
+    assert_refused(&Files::new(&[("e/delta_0000001_0000001_0000/bucket_0", b"1,2")]).input(), "Hive");
+    assert_refused(&Files::new(&[("e/ducklake-5f2c-delete.parquet", b"")]).input(), "DuckLake");
+}
+
+#[test]
+fn names_that_only_resemble_a_log_are_read() {
+    let files = Files::new(&[("e/delta_20260101_20260102/a.csv", b"1,2"), ("metadata/notes.json", b"{}")]);
+    assert_eq!(rows_of(&files.input().plan().unwrap()).unwrap(), ["1 2"]);
+}
+
+#[test]
+fn a_folder_that_is_still_being_written_is_refused() {
+    for (begun, finished) in [("e/_temporary/0/b.csv", "e/_SUCCESS"), ("e/_started_7", "e/_committed_7")] {
+        let files = Files::new(&[("e/a.csv", b"1,2"), (begun, b"")]);
+        assert_refused(&files.input(), "still writing");
+        std::fs::write(files.path(finished), "").unwrap();
+        assert_eq!(rows_of(&files.input().plan().unwrap()).unwrap(), ["1 2"]);
+    }
 }

@@ -31,7 +31,7 @@ impl Files {
     /// The input whose edges are at `e` and whose vertices, if there are any, are at `v`.
     fn input(&self) -> Input {
         let vertices = Some(self.path("v")).filter(|path| fs::exists(path).unwrap());
-        Input { edges: self.path("e"), vertices, ..Input::default() }
+        Input { edges: vec![self.path("e")], vertices: Vec::from_iter(vertices), ..Input::default() }
     }
 }
 

@@ -7,6 +7,7 @@ use phantom_api::{ErrorKind, Estimate, EstimateRequest, Files, Graph, Load, Load
 use super::{Patience, Reply, Shared, check_name};
 use crate::Roots;
 use crate::access::Caller;
+use crate::strict_json::StrictJson;
 
 /// The snapshots that have been loaded.
 #[utoipa::path(get, path = "/v1/graphs", responses((status = OK, body = Vec<Graph>)))]
@@ -24,13 +25,13 @@ pub async fn load(
     State(server): Shared,
     Extension(caller): Extension<Caller>,
     Query(patience): Query<Patience>,
-    Json(mut request): Json<LoadRequest>,
+    StrictJson(mut request): StrictJson<LoadRequest>,
 ) -> Reply<Load> {
     check_name("snapshot", &request.name)?;
     request.key = caller.scope(&request.key);
     request.user = caller.user().map(str::to_owned);
     if let Source::Files(files) = &mut request.source {
-        files.vertices.iter().chain([&files.edges]).try_for_each(|path| check_absolute(path))?;
+        files.vertices.iter().chain(&files.edges).try_for_each(|path| check_absolute(path))?;
         if let Caller::User(_) = caller {
             *files = confine(files.clone(), server.roots.clone()).await?;
         }
@@ -47,8 +48,8 @@ fn check_absolute(path: &str) -> Result<()> {
 
 async fn confine(files: Files, roots: Roots) -> Result<Files> {
     let admit = move || {
-        let vertices = files.vertices.as_deref().map(|path| roots.admit(path)).transpose()?;
-        Ok(Files { edges: roots.admit(&files.edges)?, vertices, ..files })
+        let admit_all = |paths: &[String]| paths.iter().map(|path| roots.admit(path)).collect::<Result<_>>();
+        Ok(Files { edges: admit_all(&files.edges)?, vertices: admit_all(&files.vertices)?, ..files })
     };
     tokio::task::spawn_blocking(admit).await.expect("resolving a path does not panic")
 }
@@ -66,6 +67,9 @@ pub async fn remove_graph(
 /// Predicts a node's peak memory.
 #[utoipa::path(post, path = "/v1/estimate", request_body = EstimateRequest,
     responses((status = OK, body = Estimate)))]
-pub async fn estimate(State(server): Shared, Json(request): Json<EstimateRequest>) -> Reply<Estimate> {
+pub async fn estimate(
+    State(server): Shared,
+    StrictJson(request): StrictJson<EstimateRequest>,
+) -> Reply<Estimate> {
     Ok(Json(server.service.estimate(request).await?))
 }

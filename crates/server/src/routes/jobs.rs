@@ -16,6 +16,7 @@ use super::{Patience, Reply, Shared};
 use crate::Server;
 use crate::access::Caller;
 use crate::failure::Failure;
+use crate::strict_json::StrictJson;
 
 /// The job in the path, once it is known to be the caller's. Routes have no other way to name one.
 pub struct Owned(JobStatus);
@@ -41,7 +42,7 @@ impl FromRequestParts<Arc<Server>> for Owned {
 pub async fn submit(
     State(server): Shared,
     Extension(caller): Extension<Caller>,
-    Json(mut request): Json<Submission>,
+    StrictJson(mut request): StrictJson<Submission>,
 ) -> Reply<Batch> {
     if request.checkpoint_every == Some(0) {
         return Err(Invalid.because("checkpoint_every must be at least 1").into());

@@ -1,0 +1,128 @@
+//! Recognises folders whose files are not simply their rows.
+//!
+//! Delta, Iceberg, Hudi and their likes keep deleted rows, old versions and uncommitted writes in ordinary
+//! Parquet files, and only a log says which of them count. Reading all the files would give a wrong graph
+//! with no error, so such a table is refused, as is any folder or file inside one.
+
+use std::fs;
+use std::path::Path;
+
+use crate::tables::file::File;
+use crate::tables::{Error, s3};
+
+/// The folders that hold a table's log, directly below its root, and what they make of the table.
+const LOG_FOLDERS: [(&str, &str); 4] = [
+    ("_delta_log", "a Delta table"),
+    (".hoodie", "a Hudi table"),
+    ("_spark_metadata", "the output of a Spark streaming query"),
+    ("_versions", "a Lance dataset"),
+];
+
+const ICEBERG: &str = "an Iceberg table";
+const PAIMON: &str = "a Paimon table";
+
+/// Fails if `path`, below which `files` were listed, is a table with a log, holds one, or lies inside one.
+pub fn refuse_tables(path: &str, files: &[File]) -> Result<(), Error> {
+    let refusal = |place: &str, table: &str| {
+        let reason = format!(
+            "this belongs to {table}, whose files also hold deleted and uncommitted rows, and Phantom cannot \
+             read its log; write the table's current rows to plain Parquet, and load that"
+        );
+        Error::at(place, reason)
+    };
+    for file in files {
+        let name = file.path.rsplit('/').next().unwrap_or_default();
+        if let Some(table) = file.below(path).split('/').chain([name]).find_map(table_marked_by) {
+            return Err(refusal(&file.path, table));
+        }
+    }
+    if let Some(table) = enclosing_table(path) {
+        return Err(refusal(path, table));
+    }
+    refuse_unfinished_write(path, files)
+}
+
+/// The kind of table in which a file or a folder has this name.
+fn table_marked_by(name: &str) -> Option<&'static str> {
+    let is_numbered = |prefix: &str, least_digits: usize| {
+        let digits = name.strip_prefix(prefix).map(|rest| rest.bytes().take_while(u8::is_ascii_digit));
+        digits.is_some_and(|digits| digits.count() >= least_digits)
+    };
+    if let Some((_, table)) = LOG_FOLDERS.iter().find(|(folder, _)| *folder == name) {
+        Some(table)
+    } else if name.ends_with(".metadata.json") || name.ends_with(".metadata.json.gz") {
+        Some(ICEBERG)
+    } else if name.starts_with("manifest-list-") {
+        Some(PAIMON)
+    } else if name.starts_with("ducklake-") && name.ends_with(".parquet") {
+        Some("a DuckLake table")
+    } else if name == "_orc_acid_version" || is_numbered("delete_delta_", 7) || is_hive_delta(name) {
+        Some("a transactional Hive table")
+    } else {
+        None
+    }
+}
+
+/// Hive names the folder of a range of transactions `delta_0000001_0000002`.
+fn is_hive_delta(name: &str) -> bool {
+    let is_transaction = |part: &str| part.len() == 7 && part.bytes().all(|byte| byte.is_ascii_digit());
+    let parts: Vec<_> = name.splitn(4, '_').collect();
+    matches!(parts[..], ["delta", first, last, ..] if is_transaction(first) && is_transaction(last))
+}
+
+/// The kind of table whose root is one of the folders above `path`.
+fn enclosing_table(path: &str) -> Option<&'static str> {
+    // A link may lead into a table from outside it.
+    let resolved = fs::canonicalize(path).unwrap_or_else(|_| path.into());
+    let mut child = resolved.as_path();
+    while let Some(root) = child.parent().filter(|root| *root != Path::new("s3:")) {
+        if let Some((_, table)) = LOG_FOLDERS.iter().find(|(log, _)| !names_in(&root.join(log)).is_empty()) {
+            return Some(table);
+        }
+        // `metadata` and `manifest` are common words, so the names in them decide.
+        for (folder, table) in [("metadata", ICEBERG), ("manifest", PAIMON)] {
+            if names_in(&root.join(folder)).iter().any(|name| table_marked_by(name) == Some(table)) {
+                return Some(table);
+            }
+        }
+        child = root;
+    }
+    None
+}
+
+/// The first names in `folder`. There are none if it is missing, or if this process may not look into it.
+fn names_in(folder: &Path) -> Vec<String> {
+    const MOST_NAMES: usize = 1000;
+    let url = folder.to_string_lossy();
+    if s3::is_s3(&url) {
+        return s3::first_names(&url, MOST_NAMES).unwrap_or_default();
+    }
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten().take(MOST_NAMES);
+    entries.map(|entry| entry.file_name().to_string_lossy().into_owned()).collect()
+}
+
+/// Fails if Spark or Hadoop began to write a folder and has not finished, so that only some files are there.
+fn refuse_unfinished_write(path: &str, files: &[File]) -> Result<(), Error> {
+    // The files are sorted by path.
+    let exists = |wanted: String| files.binary_search_by(|file| file.path.cmp(&wanted)).is_ok();
+    for file in files {
+        let below = file.below(path);
+        let mut offset = file.path.len() - below.len();
+        for name in below.split('/') {
+            let folder = &file.path[..offset];
+            let is_unfinished = match name.strip_prefix("_started_") {
+                Some(write) => !exists(format!("{folder}_committed_{write}")),
+                None => name == "_temporary" && !exists(format!("{folder}_SUCCESS")),
+            };
+            if is_unfinished {
+                let reason = format!(
+                    "`{name}` shows that a job is still writing here, or failed halfway; \
+                     load the folder when the job has finished, or remove `{name}` if the data is complete"
+                );
+                return Err(Error::at(folder, reason));
+            }
+            offset += name.len() + 1;
+        }
+    }
+    Ok(())
+}

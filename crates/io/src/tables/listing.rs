@@ -1,0 +1,87 @@
+//! Finds the data files of a table.
+//!
+//! A listing first gathers every file below a path, hidden ones included, so that [`lake`] can see the logs
+//! that mark a folder as more than a set of files. Only then are the hidden names left out.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use crate::tables::file::File;
+use crate::tables::{Error, lake, s3};
+
+/// Symbolic links can form a loop, so a walk stops at this depth.
+const DEEPEST_FOLDER: usize = 32;
+
+/// The data files at or below each of `paths`. A file that several of them lead to is listed once.
+pub fn list(paths: &[String]) -> Result<Vec<File>, Error> {
+    let mut seen = BTreeSet::new();
+    let mut files = Vec::new();
+    for path in paths {
+        let mut found = list_one(path)?;
+        if paths.len() > 1 {
+            found.retain(|file| seen.insert(identity(file)));
+        }
+        files.append(&mut found);
+    }
+    Ok(files)
+}
+
+/// Something that is equal for all spellings of one file's path.
+fn identity(file: &File) -> PathBuf {
+    fs::canonicalize(&file.path).unwrap_or_else(|_| PathBuf::from(&file.path))
+}
+
+/// The file at `path`, or the data files anywhere below it, sorted.
+fn list_one(path: &str) -> Result<Vec<File>, Error> {
+    let mut files = Vec::new();
+    if s3::is_s3(path) {
+        let objects = s3::list(path).map_err(|error| Error::at(path, error))?;
+        files.extend(objects.into_iter().map(|(path, len)| File { path, len }));
+    } else {
+        walk(path, 0, &mut files)?;
+    }
+    files.sort();
+    lake::refuse_tables(path, &files)?;
+
+    files.retain(|file| !file.below(path).split('/').any(is_hidden));
+    if s3::is_s3(path) {
+        // Consoles stand in for folders with empty objects.
+        files.retain(|file| file.len > 0 || file.below(path).is_empty());
+    }
+    if files.is_empty() {
+        return Err(Error::at(path, "there are no files here"));
+    }
+    Ok(files)
+}
+
+/// Spark, Hadoop and editors leave `_SUCCESS`, `.crc` and the like beside the data.
+fn is_hidden(name: &str) -> bool {
+    name.starts_with(['.', '_'])
+}
+
+/// Adds the files at or below `path`. A hidden entry is added by its name alone, and is never opened.
+fn walk(path: &str, depth: usize, files: &mut Vec<File>) -> Result<(), Error> {
+    let failed = |error| Error::at(path, error);
+    let metadata = fs::metadata(path).map_err(failed)?;
+    if metadata.is_file() {
+        files.push(File { path: path.to_owned(), len: metadata.len() });
+        return Ok(());
+    }
+    if !metadata.is_dir() {
+        return Err(Error::at(path, "it is neither a file nor a folder"));
+    }
+    if depth == DEEPEST_FOLDER {
+        return Err(Error::at(path, "folders are nested too deeply here; do their links form a loop?"));
+    }
+    for entry in fs::read_dir(path).map_err(failed)? {
+        let name = entry.map_err(failed)?.file_name();
+        let child = Path::new(path).join(&name).to_string_lossy().into_owned();
+        if is_hidden(&name.to_string_lossy()) {
+            files.push(File { path: child, len: 0 });
+        } else {
+            walk(&child, depth + 1, files)?;
+        }
+    }
+    Ok(())
+}
