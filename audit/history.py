@@ -48,6 +48,7 @@ class History:
             Download(call, call.get("job") or path.split("/")[0], digest)
             for call in self.all("submit", "result")
             for path, digest in call.get("files", {}).items()
+            if path.endswith(".parquet")
         ]
         self._first = {}
         for call in self.all("rm", "cancel", "rerun"):

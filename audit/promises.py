@@ -17,6 +17,8 @@ from .inputs import UNKNOWN_VERTEX
 ENDED = {"done", "failed", "cancelled"}
 COMMANDS = ["load", "submit", "result", "jobs", "graphs", "cancel", "rerun", "rm", "drain"]
 
+RESULT_FILES = ["_SUCCESS", "result.parquet"]
+
 
 def answers_are_right_and_whole(history: History):
     distinct = defaultdict(dict)
@@ -51,13 +53,13 @@ def verify(history: History, dataset: str, downloads: list) -> list[str]:
 
 def downloads_are_whole_or_absent(history: History):
     for call in history.all("result"):
-        if list(call["files"]) != (["result.parquet"] if call["exit"] == 0 else []):
+        if sorted(call["files"]) != (RESULT_FILES if call["exit"] == 0 else []):
             yield f"result of {call['job']} exited with {call['exit']} and left {list(call['files'])}"
     for call in history.all("submit"):
         if "files" in call and (jobs := jobs_in(call)):
             if any(job["state"] not in ENDED for job in jobs):
                 yield f"the wait for {call['key']} returned before its jobs had ended"
-            whole = {f"{job['name']}/result.parquet" for job in jobs} == call["files"].keys()
+            whole = {f"{job['name']}/{file}" for job in jobs for file in RESULT_FILES} == call["files"].keys()
             if (call["exit"] == 0) != (whole and all(job["state"] == "done" for job in jobs)):
                 yield f"submit of {call['key']} exited with {call['exit']}: {call['said']}"
 

@@ -19,7 +19,7 @@ def seen(**fields):
 
 def result(digest="a", exit=0, **fields):
     call = {"event": "result", "arguments": ["1"], "job": "b0-0", "reply": {}, "exit": exit}
-    return call | {"files": {"result.parquet": digest}} | fields
+    return call | {"files": {"_SUCCESS": "empty", "result.parquet": digest}} | fields
 
 
 def load(edges):

@@ -47,18 +47,24 @@ class Cluster:
     ) -> Graph:
         """Loads a snapshot, and returns when it is stored on two machines.
 
-        A table is a path or an `s3://` URL that every node can read, or an Arrow, pandas or Polars table.
-        `edges` may also be a NetworkX graph. The other arguments are the flags of `phantom load`.
+        A table is a path or an `s3://` URL that every node can read, or an Arrow, pandas or Polars table,
+        or a list of any of these. `edges` may also be a NetworkX graph.
+        The other arguments are the flags of `phantom load`.
         """
         if _tables.is_networkx(edges):
             edges, nodes = _tables.from_networkx(edges)
             vertices = nodes if vertices is None else vertices
-        with self._staged(edges) as edge_path, self._staged(vertices) as vertex_path:
+        with contextlib.ExitStack() as staged:
+
+            def paths(tables: Any) -> list[StrPath | None]:
+                parts = tables if isinstance(tables, list | tuple) else [tables]
+                return [staged.enter_context(self._staged(part)) for part in parts]
+
             described = self._command(
                 "load",
                 name,
-                edges=edge_path,
-                vertices=vertex_path,
+                edges=paths(edges),
+                vertices=paths(vertices),
                 src=src,
                 dst=dst,
                 id=id,

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import dataclasses
 import math
 import tempfile
@@ -13,7 +14,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from ._command import Command, StrPath
-from .errors import JobCancelled, JobFailed, NotFound, Unavailable
+from .errors import JobCancelled, JobFailed, NotFound, PhantomError, Unavailable
 
 if TYPE_CHECKING:
     import pandas
@@ -105,9 +106,18 @@ class Job:
         """Waits, then writes the result as Parquet to a folder or an `s3://` prefix.
 
         `top` keeps only that many leading rows, in order. `with_columns` adds vertex properties.
+        `_SUCCESS` is written last, and an earlier download in `out` is removed even if this job fails.
         """
         columns = [with_columns] if isinstance(with_columns, str) else list(with_columns)
-        self.wait()._command("result", self.id, out=out, top=top, **{"with": columns})
+        options = {"out": out, "top": top, "with": columns}
+        try:
+            self.wait()
+        except (JobFailed, JobCancelled):
+            # The command fails too, but it first removes what an earlier job left in `out`.
+            with contextlib.suppress(PhantomError):
+                self._command("result", self.id, **options)
+            raise
+        self._command("result", self.id, **options)
 
     def to_arrow(self, *, top: int | None = None, with_columns: str | Sequence[str] = ()) -> pa.Table:
         """Waits, then downloads the result. The arguments are those of `save`."""

@@ -108,5 +108,32 @@ def test_a_failed_export_loses_nothing(s3, cluster, monkeypatch):
         job.save("s3://nowhere/again")
     assert keys(s3, "again") == []
     job.save("s3://graphs/again")
-    with pytest.raises(phantom.PhantomError, match="already files here"):
-        job.save("s3://graphs/again")
+
+
+def test_an_export_replaces_an_earlier_one_and_nothing_else(s3, cluster):
+    graph = cluster.load("nightly", "s3://graphs/small.csv")
+    s3.put_object(Bucket="graphs", Key="nightly/notes.txt", Body=b"mine")
+    for _night in range(2):
+        graph.cc().save("s3://graphs/nightly")
+        assert keys(s3, "nightly/") == ["nightly/_SUCCESS", "nightly/notes.txt", "nightly/result.parquet"]
+    with pytest.raises(phantom.JobFailed):
+        graph.bfs(-404).save("s3://graphs/nightly")
+    assert keys(s3, "nightly/") == ["nightly/notes.txt"]
+
+    s3.put_object(Bucket="graphs", Key="nightly/result.parquet", Body=b"someone else's")
+    with pytest.raises(phantom.PhantomError, match="not from an earlier download"):
+        graph.cc().save("s3://graphs/nightly")
+    assert keys(s3, "nightly/") == ["nightly/notes.txt", "nightly/result.parquet"]
+
+
+def test_a_delta_table_is_refused_at_its_root_and_from_inside(s3, cluster):
+    s3.put_object(Bucket="graphs", Key="lake/_delta_log/00000000000000000000.json", Body=b"{}")
+    s3.put_object(Bucket="graphs", Key="lake/day=1/part.csv", Body=b"1,2")
+    for url in ["s3://graphs/lake", "s3://graphs/lake/day=1"]:
+        with pytest.raises(phantom.InvalidInput, match="Delta table"):
+            cluster.load("lake", url)
+
+
+def test_a_list_of_tables_is_one_table(s3, cluster):
+    s3.put_object(Bucket="graphs", Key="monday.csv", Body=b"src,dst\n1,2")
+    assert cluster.load("days", ["s3://graphs/monday.csv", {"src": [3], "dst": [4]}]).edges == 2

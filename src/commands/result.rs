@@ -3,10 +3,10 @@
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
-use phantom_api::{Blob, ErrorKind, JobId, Manifest};
+use anyhow::{Context, Result};
+use phantom_api::{Blob, ErrorKind, JobId, JobStatus, Manifest};
 use phantom_client::Client;
-use phantom_client::results::{Fetch, Table};
+use phantom_client::results::{Destination, Fetch, Table};
 use phantom_format::columns::time::{format_date, format_timestamp};
 use phantom_format::columns::{Kind, Value};
 use serde_json::json;
@@ -38,12 +38,17 @@ impl Args {
             print(&self.leading(client, self.top.unwrap_or_default()).await?, console);
             return Ok(());
         };
+        let label = label(&client.job(self.id).await?, &self.with, self.top);
+        // An earlier copy of this very download stays until it is replaced, since it may be the last one there is.
+        clear(out, Some(&label)).await?;
         let rows = match self.top {
-            None => download(client, self.id, &self.with, out).await?,
+            None => download(client, self.id, &self.with, out, &label).await?,
             Some(top) => {
                 let leading = self.leading(client, top).await?;
                 let rows = leading.columns[0].len() as u64;
-                deliver(out, async |folder| Ok(leading.save(folder).await?)).await.map(|()| rows)?
+                deliver(out, async |folder| Ok(leading.save(Destination { folder, label: &label }).await?))
+                    .await?;
+                rows
             }
         };
         let text = format!("Wrote {} rows to {}.", count(rows), out.display());
@@ -59,11 +64,26 @@ impl Args {
     }
 }
 
-/// Writes a job's result to `out`, whole or not at all, and says how many rows it has.
-pub async fn download(client: &Client, id: JobId, with: &[String], out: &Path) -> Result<u64> {
+/// Tells a download from any other. Two clusters may give the same id, so the time of submission is part of it.
+pub fn label(job: &JobStatus, with: &[String], top: Option<usize>) -> String {
+    let JobStatus { id, name, graph, submitted_at, .. } = job;
+    json!({ "job": id, "name": name, "graph": graph, "submitted_at": submitted_at, "with": with, "top": top })
+        .to_string()
+}
+
+/// Removes an earlier download from `out`, unless its label is `keep`.
+pub async fn clear(out: &Path, keep: Option<&str>) -> Result<()> {
+    let folder = out.to_str().with_context(|| format!("the path {} is not UTF-8", out.display()))?.to_owned();
+    let keep = keep.map(str::to_owned);
+    Ok(tokio::task::spawn_blocking(move || phantom_io::tables::output::clear(&folder, keep.as_deref()))
+        .await??)
+}
+
+/// Writes a job's result to `out`, which has been [cleared](clear), whole or not at all. Returns its number of rows.
+pub async fn download(client: &Client, id: JobId, with: &[String], out: &Path, label: &str) -> Result<u64> {
     deliver(out, async |folder| {
         let read = async |manifest: &Manifest| {
-            phantom_client::results::download(manifest, with, &Nodes(client), folder)
+            phantom_client::results::download(manifest, with, &Nodes(client), Destination { folder, label })
                 .await
                 .map(|()| manifest.rows)
         };

@@ -13,7 +13,7 @@ use serde_json::Value;
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 
-use super::result::download;
+use super::result::{clear, download, label};
 use crate::console::Console;
 use crate::files::read;
 
@@ -51,6 +51,9 @@ impl Args {
         {
             std::fs::create_dir_all(out).with_context(|| format!("cannot create {}", out.display()))?;
         }
+        if let Some(out) = &self.out {
+            clear_earlier_results(out, &file).await?;
+        }
         let (key, jobs) = (self.key.unwrap_or_else(fresh_key), file.jobs());
         let Self { graph, checkpoint_every, no_sharing, .. } = self;
         let mut batch = client.submit(&Submission { key, graph, jobs, checkpoint_every, no_sharing }).await?;
@@ -70,6 +73,22 @@ impl Args {
     }
 }
 
+/// Removes what earlier runs left under the names of the batch's jobs. This comes before the batch is submitted, so
+/// that nothing stale remains wherever the command stops.
+async fn clear_earlier_results(out: &Path, file: &BatchFile) -> Result<()> {
+    let names = file.lines.iter().filter_map(|(job, _)| job["name"].as_str());
+    let clearings = names.map(async |name| {
+        let folder = out.join(name);
+        clear(&folder, None).await?;
+        // A job without a result has no folder. This fails, as it should, if the folder holds the user's own files.
+        let _ = std::fs::remove_dir(folder);
+        Ok(())
+    });
+    // One folder that cannot be cleared does not leave the others stale.
+    let outcomes: Vec<_> = futures::stream::iter(clearings).buffered(DOWNLOADS_AT_ONCE).collect().await;
+    outcomes.into_iter().collect()
+}
+
 /// Waits for a batch behind a progress bar, downloading each result to `out` as soon as it is done.
 pub async fn follow(client: &Client, batch: Batch, out: Option<&Path>, console: &Console) -> Result<Batch> {
     let bar = console.progress("Running", batch.jobs.len() as u64);
@@ -86,8 +105,10 @@ pub async fn follow(client: &Client, batch: Batch, out: Option<&Path>, console: 
     });
     let fetch = async |job: JobStatus| {
         let (client, folder, runtime) = (client.clone(), out?.join(&job.name), Handle::current());
+        let label = label(&job, &[], None);
         // Decoding takes more time than fetching, so each download gets a thread.
-        let thread = spawn_blocking(move || runtime.block_on(download(&client, job.id, &[], &folder)));
+        let thread =
+            spawn_blocking(move || runtime.block_on(download(&client, job.id, &[], &folder, &label)));
         let outcome = thread.await.expect("a download does not panic");
         outcome
             .with_context(|| format!("cannot download {:?}; try `phantom result {}`", job.name, job.id))

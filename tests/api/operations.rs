@@ -74,6 +74,20 @@ fn up_moves_to_another_port_when_its_old_one_was_taken() -> Result<()> {
 }
 
 #[test]
+fn a_request_that_repeats_a_field_is_refused_and_one_path_needs_no_list() -> Result<()> {
+    let site = Site::start("")?;
+    let post = |path, body: &str| site.send(Some(&site.operator), "POST", path, body);
+    let job = r#"{"name": "a", "algorithm": "cc", "where": "id > 1", "where": "id < 3"}"#;
+    let answer = post("/v1/batches", &format!(r#"{{"key": "k", "graph": "g", "jobs": [{job}]}}"#))?;
+    assert!(answer.status == 400 && answer.body.contains("`where` is given twice"), "{answer:?}");
+
+    let files = serde_json::json!({"edges": site.path("open/edges.csv"), "vertices": null});
+    let load = serde_json::json!({"key": "k", "name": "h", "source": {"files": files}});
+    assert_eq!(post("/v1/graphs?wait=60", &load.to_string())?.json()?["graph"]["edges"], 2);
+    Ok(())
+}
+
+#[test]
 fn with_json_a_failure_is_one_json_value_too() -> Result<()> {
     let site = Site::start("")?;
     site.cluster.down()?;

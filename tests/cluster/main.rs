@@ -6,6 +6,7 @@ mod bad_input;
 mod commands;
 mod crashes;
 mod disks;
+mod downloads;
 mod estimate;
 mod fixture;
 mod memory;

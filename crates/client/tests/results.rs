@@ -70,6 +70,10 @@ fn with() -> [String; 1] {
     ["double".into()]
 }
 
+fn to(folder: &Path) -> phantom_client::results::Destination<'_> {
+    phantom_client::results::Destination { folder, label: "a test" }
+}
+
 fn counts(keys: &[i64]) -> Values {
     Values::Counts(keys.iter().map(|&key| key as u32 % 50).collect())
 }
@@ -103,7 +107,7 @@ fn read(folder: &Path) -> Vec<String> {
 async fn a_download_joins_values_with_ids_and_properties() {
     let (manifest, blobs) = result(Some("distance"), false, |key| key % 66 == 0, counts);
     let folder = tempfile::tempdir().unwrap();
-    download(&manifest, &with(), &blobs, &folder.path().join("out")).await.unwrap();
+    download(&manifest, &with(), &blobs, to(&folder.path().join("out"))).await.unwrap();
     assert_eq!(read(&folder.path().join("out")), ["0 0 0", "132 32 264", "198 48 -", "66 16 132"]);
 }
 
@@ -112,7 +116,7 @@ async fn a_component_is_named_by_its_string_id() {
     let components = |keys: &[i64]| Values::Keys(keys.iter().map(|key| key / 100 + 7).collect());
     let (manifest, blobs) = result(Some("component"), true, |key| key % 99 == 0, components);
     let folder = tempfile::tempdir().unwrap();
-    download(&manifest, &with(), &blobs, &folder.path().join("out")).await.unwrap();
+    download(&manifest, &with(), &blobs, to(&folder.path().join("out"))).await.unwrap();
     assert_eq!(read(&folder.path().join("out")), ["v000 v007 0", "v099 v007 198", "v198 v008 -"]);
 }
 
@@ -123,7 +127,7 @@ async fn a_missing_or_damaged_part_leaves_nothing_behind() {
         blobs.stored.remove("part-3");
         blobs.stored.extend(damage.map(|bytes| ("part-3".into(), bytes)));
         let folder = tempfile::tempdir().unwrap();
-        download(&manifest, &with(), &blobs, &folder.path().join("out")).await.unwrap_err();
+        download(&manifest, &with(), &blobs, to(&folder.path().join("out"))).await.unwrap_err();
         assert_eq!(folder.path().read_dir().unwrap().count(), 0);
     }
 }
@@ -134,7 +138,7 @@ async fn an_empty_result_still_has_typed_columns() {
     let table = top(&manifest, &with(), &blobs, 5).await.unwrap();
     assert_eq!(table.columns, [Kind::Text, Kind::Float, Kind::Int].map(Column::new));
     let folder = tempfile::tempdir().unwrap();
-    download(&manifest, &with(), &blobs, &folder.path().join("out")).await.unwrap();
+    download(&manifest, &with(), &blobs, to(&folder.path().join("out"))).await.unwrap();
     assert!(read(&folder.path().join("out")).is_empty());
 }
 

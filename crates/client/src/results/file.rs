@@ -1,13 +1,23 @@
-//! A Parquet file that appears whole or not at all.
+//! A result's Parquet file, which appears whole or not at all, and the marker that follows it.
 
 use std::fs::{self, File};
-use std::io::BufWriter;
+use std::io::{self, BufWriter};
 use std::path::{Path, PathBuf};
 
 use phantom_api::{Error, ErrorKind, Result};
 use phantom_format::columns::{Column, Field};
 use phantom_io::tables::ParquetWriter;
+use phantom_io::tables::output::{DRAFT_PREFIX, DRAFT_SUFFIX_LENGTH, LABEL_KEY, RESULT_FILE, SUCCESS_FILE};
 use tempfile::NamedTempFile;
+
+/// Where a result is saved.
+#[derive(Clone, Copy)]
+pub struct Destination<'a> {
+    /// The folder, which is made if it is missing.
+    pub folder: &'a Path,
+    /// Says which download this is. It is kept in the file's footer.
+    pub label: &'a str,
+}
 
 /// Written under a hidden name, which is removed if it is dropped before [`commit`](Self::commit).
 pub struct ResultFile {
@@ -38,15 +48,21 @@ impl Folder {
 }
 
 impl ResultFile {
-    pub fn create(path: &Path, fields: &[Field]) -> Result<Self> {
+    pub fn create(destination: Destination, fields: &[Field]) -> Result<Self> {
+        let path = destination.folder;
         let folder = Folder { path: path.into(), is_new: !path.exists() };
         fs::create_dir_all(path).map_err(|cause| folder.error(cause))?;
         // Unlike the default for temporary files, this leaves permissions to the user's umask.
-        let draft = tempfile::Builder::new().prefix(".draft-").make_in(path, |path| File::create_new(path));
+        let draft = tempfile::Builder::new()
+            .prefix(DRAFT_PREFIX)
+            .rand_bytes(DRAFT_SUFFIX_LENGTH)
+            .make_in(path, |path| File::create_new(path));
         let draft = draft.map_err(|cause| folder.error(cause))?;
         let file = draft.as_file().try_clone().map_err(|cause| folder.error(cause))?;
         let writer = ParquetWriter::new(BufWriter::with_capacity(1 << 20, file), fields);
-        Ok(Self { writer: writer.map_err(|cause| folder.error(cause))?, draft, folder })
+        let mut writer = writer.map_err(|cause| folder.error(cause))?;
+        writer.annotate(LABEL_KEY, destination.label);
+        Ok(Self { writer, draft, folder })
     }
 
     pub async fn append(mut self, columns: Vec<Column>) -> Result<Self> {
@@ -62,11 +78,23 @@ impl ResultFile {
             let Self { folder, draft, writer } = self;
             let buffered = writer.finish().map_err(|cause| folder.error(cause))?;
             buffered.into_inner().map_err(|cause| folder.error(cause))?;
-            draft.persist(folder.path.join("result.parquet")).map_err(|cause| folder.error(cause))?;
-            Ok(())
+            publish(draft, &folder.path).map_err(|cause| folder.error(cause))
         })
         .await
     }
+}
+
+/// Renames a whole draft into place, and then writes the marker. The syncs keep that order through a power cut.
+fn publish(draft: NamedTempFile, folder: &Path) -> io::Result<()> {
+    let marker = folder.join(SUCCESS_FILE);
+    draft.as_file().sync_all()?;
+    if marker.exists() {
+        fs::remove_file(&marker)?;
+    }
+    draft.persist(folder.join(RESULT_FILE))?;
+    // Some network and user-space file systems cannot sync a folder, and keep renames in order anyway.
+    let _ = File::open(folder).and_then(|folder| folder.sync_all());
+    File::create_new(marker).map(drop)
 }
 
 async fn blocking<T: Send + 'static>(call: impl FnOnce() -> T + Send + 'static) -> T {

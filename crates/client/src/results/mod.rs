@@ -8,13 +8,12 @@ mod names;
 mod rows;
 mod top;
 
-use std::path::Path;
-
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use phantom_api::{Blob, Error, ErrorKind, Manifest, Result};
 use phantom_format::columns::{Column, Field};
 
+pub use file::Destination;
 pub use top::top;
 
 use crate::results::file::ResultFile;
@@ -40,9 +39,9 @@ pub struct Table {
 }
 
 impl Table {
-    /// Writes `folder/result.parquet`, whole or not at all.
-    pub async fn save(self, folder: &Path) -> Result<()> {
-        ResultFile::create(folder, &self.fields)?.append(self.columns).await?.commit().await
+    /// Writes `result.parquet`, whole or not at all, and then `_SUCCESS`.
+    pub async fn save(self, destination: Destination<'_>) -> Result<()> {
+        ResultFile::create(destination, &self.fields)?.append(self.columns).await?.commit().await
     }
 
     fn new(manifest: &Manifest, with: &[String], columns: Vec<Column>) -> Result<Self> {
@@ -56,9 +55,14 @@ impl Table {
     }
 }
 
-/// Writes a whole result as `folder/result.parquet`, whole or not at all. `with` names the property columns
-/// that `manifest` was asked for. One file is the only thing that a file system replaces atomically.
-pub async fn download(manifest: &Manifest, with: &[String], fetch: &impl Fetch, folder: &Path) -> Result<()> {
+/// Writes a whole result as `result.parquet`, whole or not at all, and then `_SUCCESS`. `with` names the property
+/// columns that `manifest` was asked for. One file is the only thing that a file system replaces atomically.
+pub async fn download(
+    manifest: &Manifest,
+    with: &[String],
+    fetch: &impl Fetch,
+    destination: Destination<'_>,
+) -> Result<()> {
     let mut names = Names::new(manifest, fetch);
     let mut shards = stream::iter(0..manifest.parts.len())
         .map(|shard| async move {
@@ -75,7 +79,7 @@ pub async fn download(manifest: &Manifest, with: &[String], fetch: &impl Fetch, 
         written += ids.len() as u64;
         let columns = [ids].into_iter().chain(names.show(values).await?).chain(properties).collect();
         let table = Table::new(manifest, with, columns)?;
-        let open = file.map_or_else(|| ResultFile::create(folder, &table.fields), Ok)?;
+        let open = file.map_or_else(|| ResultFile::create(destination, &table.fields), Ok)?;
         file = Some(open.append(table.columns).await?);
     }
     match file {

@@ -9,6 +9,7 @@ mod error;
 mod file;
 mod lake;
 mod listing;
+pub mod output;
 mod parquet;
 mod plan;
 mod s3;

@@ -19,6 +19,7 @@ use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, ObjectStoreExt, 
 use tokio::io::AsyncWriteExt;
 
 use crate::tables::Error;
+use crate::tables::output::SUCCESS_FILE;
 
 const SCHEME: &str = "s3://";
 
@@ -27,13 +28,14 @@ pub fn is_s3(path: &str) -> bool {
     path.starts_with(SCHEME)
 }
 
-/// Copies the files of a local `folder` to `url`, under which there must be nothing yet.
+/// Copies the files of a local `folder` to `url`, which the caller has cleared of earlier results.
 ///
 /// S3 cannot rename a folder into place, so this follows Spark's custom: `_SUCCESS` is written last. If an
 /// upload fails, the others are deleted.
 pub fn export(folder: &std::path::Path, url: &str) -> Result<(), Error> {
     let files = fs::read_dir(folder).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
-    let files = files.map_err(|error| Error::at(folder.display(), error))?;
+    let mut files: Vec<PathBuf> = files.map_err(|error| Error::at(folder.display(), error))?;
+    files.retain(|file| !file.ends_with(SUCCESS_FILE));
     Object::at(url).and_then(|target| wait(target.upload(files))).map_err(|error| Error::at(url, error))
 }
 
@@ -53,6 +55,18 @@ pub(crate) fn list(url: &str) -> io::Result<Vec<(String, u64)>> {
         });
         Ok(objects.collect())
     })
+}
+
+/// The URL and size of each object directly below `url`.
+pub(crate) fn children(url: &str) -> io::Result<Vec<(String, u64)>> {
+    let Object { store, key } = Object::at(url)?;
+    let listing = wait(async move { store.list_with_delimiter(Some(&key)).await.map_err(explain) })?;
+    let url = url.trim_end_matches('/');
+    let children = listing.objects.iter().map(|object| {
+        let name = object.location.filename().unwrap_or_default();
+        (format!("{url}/{name}"), object.size)
+    });
+    Ok(children.collect())
 }
 
 /// The last parts of the keys of the first `count` objects below `url`.
@@ -93,18 +107,21 @@ impl Object {
         }
     }
 
+    pub fn delete(self) -> io::Result<()> {
+        wait(async move { self.store.delete(&self.key).await.map_err(explain) })
+    }
+
     async fn upload(self, files: Vec<PathBuf>) -> io::Result<()> {
-        if self.store.list(Some(&self.key)).try_next().await.map_err(explain)?.is_some() {
-            return Err(io::Error::other(
-                "there are already files here; remove them or choose another place",
-            ));
+        let marker = self.key.clone().join(SUCCESS_FILE);
+        if self.store.head(&marker).await.is_ok() {
+            self.store.delete(&marker).await.map_err(explain)?;
         }
         let key_of =
             |file: &PathBuf| self.key.clone().join(&*file.file_name().unwrap_or_default().to_string_lossy());
         let uploads: Vec<_> = files.iter().map(|file| self.upload_one(file, key_of(file))).collect();
         let outcome = async {
             stream::iter(uploads).buffer_unordered(8).try_collect::<()>().await?;
-            self.store.put(&self.key.clone().join("_SUCCESS"), Bytes::new().into()).await.map_err(explain)
+            self.store.put(&marker, Bytes::new().into()).await.map_err(explain)
         };
         let Err(error) = outcome.await else { return Ok(()) };
         // Whatever broke the upload may break this too; the missing marker still tells readers.

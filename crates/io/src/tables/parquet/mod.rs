@@ -5,5 +5,5 @@ mod convert;
 mod read;
 mod write;
 
-pub use read::{Reader, survey};
+pub use read::{Reader, result_label, survey};
 pub use write::ParquetWriter;

@@ -17,6 +17,7 @@ use super::contain::contain;
 use super::convert;
 use crate::tables::csv::value::Sample;
 use crate::tables::file::{self, File, Handle};
+use crate::tables::output::LABEL_KEY;
 use crate::tables::split::{Batches, Format};
 use crate::tables::survey::{Evidence, Found, Survey};
 use crate::tables::{CHUNK_BYTES, CHUNK_ROWS, Error, Split};
@@ -56,6 +57,21 @@ pub fn survey(file: &File) -> Result<Survey, Error> {
         bytes,
         doubts: Default::default(),
     })
+}
+
+/// The label of a file that Phantom wrote as a result, or `None` for any other file.
+pub fn result_label(file: &File) -> Result<Option<String>, Error> {
+    let Ok(footer) = Source::open(file)?.footer() else { return Ok(None) };
+    let metadata = footer.metadata().file_metadata();
+    let mut pairs = metadata.key_value_metadata().into_iter().flatten();
+    if let Some(pair) = pairs.find(|pair| pair.key == LABEL_KEY) {
+        return Ok(Some(pair.value.clone().unwrap_or_default()));
+    }
+    // Version 0.1.0 wrote no label. Its files are known by their writer and their first column.
+    let is_unlabelled_result =
+        metadata.created_by().is_some_and(|writer| writer.starts_with("parquet-rs version 60."))
+            && footer.schema().fields().first().is_some_and(|field| field.name() == "id");
+    Ok(is_unlabelled_result.then(String::new))
 }
 
 pub struct Reader {

@@ -7,6 +7,7 @@ use arrow_array::RecordBatch;
 use arrow_schema::{Schema, SchemaRef};
 use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
+use parquet::file::metadata::KeyValue;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::schema::types::ColumnPath;
 use phantom_format::columns::{Column, Field, Kind};
@@ -41,6 +42,11 @@ impl<W: Write + Send> ParquetWriter<W> {
         }
         let writer = ArrowWriter::try_new(out, schema.clone(), Some(properties.build()))?;
         Ok(Self { schema, writer })
+    }
+
+    /// Adds a key and its value to the file's footer.
+    pub fn annotate(&mut self, key: &str, value: &str) {
+        self.writer.append_key_value_metadata(KeyValue::new(key.to_owned(), value.to_owned()));
     }
 
     /// Adds rows: one column for each field, all of one length.
