@@ -61,7 +61,8 @@ impl Args {
         generate::write(&Spec::new(Model::Payments, self.edges), &input, console)?;
         console.note(format!("Generated {} payments, and a night of jobs.", count(self.edges)));
 
-        let [edges, vertices] = ["edges", "vertices"].map(|table| vec![input.join(table).display().to_string()]);
+        let [edges, vertices] =
+            ["edges", "vertices"].map(|table| vec![input.join(table).display().to_string()]);
         let tables = Input { edges: edges.clone(), vertices: vertices.clone(), ..Input::default() };
         let source = Source::Files(Files { edges, vertices, ..Files::default() });
         let request =
