@@ -26,6 +26,10 @@ use crate::connect::Target;
 use crate::console::Console;
 use crate::daemon::argv;
 
+/// It is installed here, so that a binary that adds algorithms of its own cannot leave it out.
+#[global_allocator]
+static ALLOCATOR: phantom_runtime::memory::CountingAllocator = phantom_runtime::memory::CountingAllocator;
+
 /// Whole-graph analytics on a cluster, keeping a remote copy only where it pays.
 #[derive(Parser)]
 #[command(version, max_term_width = 110, after_help = "New here? Try `phantom demo`.")]

@@ -32,7 +32,11 @@ fn describe(status: &Status) -> String {
     let few = status.nodes.len() <= MOST_NODES_LISTED;
     let nodes = status.nodes.iter().filter(|node| few || node.state != ProcessState::Up).map(|node| {
         let limit = node.memory_limit.map(|limit| format!(" of {}", size(limit))).unwrap_or_default();
-        row(&node.process, node.state, format!("{}{limit}", size(node.memory)))
+        row(
+            &node.process,
+            node.state,
+            format!("{}{limit}, {} allocated", size(node.memory), size(node.allocated_memory)),
+        )
     });
     let up = status.nodes.iter().filter(|node| node.state == ProcessState::Up).count();
     let copies = match status.under_replicated {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::value_parser;
 use phantom_algorithms::Registry;
-use phantom_runtime::Workers;
+use phantom_runtime::{Workers, memory};
 use phantom_server::{node_routes, serve};
 use phantom_storage::Folder;
 use phantom_transport::{Address, Routing};
@@ -45,7 +45,9 @@ impl Args {
     /// `command` is what would start this process again.
     pub async fn run(self, command: Vec<String>, algorithms: Registry) -> Result<()> {
         let threads = self.threads.map_or_else(host::cores, |threads| threads as usize);
-        phantom_runtime::tune_heap(threads);
+        let limit = self.memory.unwrap_or_else(host::spare_memory);
+        memory::tune_heap(threads);
+        memory::set_limit(limit);
         let _claim = self.common.claim()?;
         let failure_timeout = self.failure_timeout.unwrap_or(FAILURE_TIMEOUT);
         let Started { process, network, address, peers, clients, client_tls, signer } =
@@ -57,7 +59,7 @@ impl Args {
             process,
             address,
             coordinators: self.join,
-            memory: Some(self.memory.unwrap_or_else(host::spare_memory)),
+            memory: Some(limit),
             routing: self.routing,
             failure_timeout,
             algorithms,

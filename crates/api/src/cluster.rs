@@ -57,6 +57,10 @@ pub struct NodeStatus {
     pub state: ProcessState,
     /// Its resident memory at its latest heartbeat, in bytes.
     pub memory: u64,
+    /// What it had allocated at that heartbeat by its own count, in bytes. That leaves out the program's code, and
+    /// includes arrays that are not yet resident.
+    #[serde(default)]
+    pub allocated_memory: u64,
     /// The most resident memory that it has had, in bytes.
     pub peak_memory: u64,
     /// Its memory limit, in bytes.

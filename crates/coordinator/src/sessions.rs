@@ -62,7 +62,7 @@ pub async fn stand_by(
         let (mut reports, mut orders) = network.session::<Report, Order>(&address.into()).await.ok()?;
         reports.send(&Report::Hello(Hello::Standby(config.process.clone()).into())).await.ok()?;
         while let Some(Ok(_)) = silence.bear(orders.receive()).await {
-            reports.send(&Report::Heartbeat { memory: 0, peak_memory: 0 }).await.ok()?;
+            reports.send(&Report::Heartbeat(Default::default())).await.ok()?;
         }
         Some(())
     };

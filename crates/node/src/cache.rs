@@ -67,6 +67,11 @@ impl Cache {
         state.insert(key, value, bytes);
     }
 
+    /// Drops everything, because the node is short of memory.
+    pub fn clear(&self) {
+        *self.state.lock() = State::default();
+    }
+
     /// Drops all that belongs to a layout.
     pub fn forget(&self, layout: RunId) {
         let mut state = self.state.lock();

@@ -84,7 +84,7 @@ async fn greet(node: &Parts, coordinator: &Address) -> std::io::Result<Option<We
         stamp: node.store.number(STAMP).map(RunId),
         epoch: Epoch(node.store.epoch()),
         crash: node.last_crash.lock().clone(),
-        stock: node.store.inventory(),
+        stock: node.store.stock(),
     };
     reports.send(&Report::Hello(Hello::Node(hello).into())).await?;
     match orders.receive().await? {

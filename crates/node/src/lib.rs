@@ -111,6 +111,10 @@ pub async fn start(
         stragglers,
         last_crash,
     });
+    let shedder = Arc::downgrade(&node);
+    phantom_runtime::memory::on_pressure(move || {
+        shedder.upgrade().iter().for_each(|node| node.cache.clear())
+    });
     let handle = Node(node.clone());
     let run = async move {
         let follow = async {

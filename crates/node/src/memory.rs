@@ -1,18 +1,11 @@
-//! The process's resident memory, which is what the limit is on.
+//! Keeps the process's resident memory close to what it has allocated.
 
 use std::sync::Arc;
 
-use crate::Parts;
+use phantom_protocol::Fault;
+use phantom_runtime::memory::OutOfMemory;
 
-/// Resident bytes, now and at their peak, where the system tells.
-pub fn resident() -> (u64, u64) {
-    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let bytes = |name| {
-        let line = status.lines().find_map(|line| line.strip_prefix(name))?;
-        Some(line.trim().strip_suffix(" kB")?.parse::<u64>().ok()? << 10)
-    };
-    (bytes("VmRSS:").unwrap_or(0), bytes("VmHWM:").unwrap_or(0))
-}
+use crate::Parts;
 
 /// Gives freed memory back to the system. The coordinator counts it as free, and a pass's large arrays cannot
 /// reuse it from the heap.
@@ -20,10 +13,22 @@ pub fn tidy(node: &Parts) {
     node.workers.release_memory();
 }
 
-/// Runs `work` on a tidy heap, and leaves one.
+/// Runs `work` on a tidy heap, and leaves one however the work ends.
 pub async fn tidily<T>(node: Arc<Parts>, work: impl Future<Output = T>) -> T {
+    struct TidyOnDrop(Arc<Parts>);
+
+    impl Drop for TidyOnDrop {
+        fn drop(&mut self) {
+            tidy(&self.0);
+        }
+    }
+
     tidy(&node);
-    let outcome = work.await;
-    tidy(&node);
-    outcome
+    let _afterwards = TidyOnDrop(node);
+    work.await
+}
+
+/// The fault of a run that was stopped at the memory limit.
+pub fn overdrawn(node: &Parts, error: OutOfMemory) -> Fault {
+    Fault::OutOfMemory(format!("on {} {error}; raise --memory or add nodes", node.config.process.id))
 }

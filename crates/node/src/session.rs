@@ -59,8 +59,7 @@ pub async fn follow(node: &Arc<Parts>, welcomed: Welcomed) -> ControlFlow<(), Op
 async fn watch(node: &Parts, outbox: &Outbox, heartbeat: Duration) {
     let beat = async {
         loop {
-            let (memory, peak_memory) = memory::resident();
-            outbox.send(Report::Heartbeat { memory, peak_memory });
+            outbox.send(Report::Heartbeat(phantom_runtime::memory::usage()));
             sleep(heartbeat).await;
         }
     };
@@ -167,8 +166,9 @@ impl Session {
         let work = work(run);
         let task = self.tasks.spawn(async move {
             node.stragglers.gone().await;
-            let event =
-                node.workers.drive(memory::tidily(node.clone(), work)).await.unwrap_or_else(Event::Failed);
+            let outcome = node.workers.drive_within_budget(memory::tidily(node.clone(), work)).await;
+            let outcome = outcome.unwrap_or_else(|error| Err(memory::overdrawn(&node, error)));
+            let event = outcome.unwrap_or_else(Event::Failed);
             if let Event::Failed(fault) = &event {
                 warn!(run = %id, %fault, "gave up");
             }
@@ -189,7 +189,7 @@ async fn tend(node: Arc<Parts>, outbox: Outbox, Chore { drop, fetch }: Chore) {
     let repaired =
         if fetch.is_empty() { Ok(()) } else { node.replicas.repair(node.store.epoch(), &fetch).await };
     let fault = repaired.and(released).err().map(Fault::from);
-    outbox.send(Report::Stock(node.store.inventory(), fault.clone()));
+    outbox.send(Report::Stock(node.store.stock(), fault.clone()));
     if let Some(Fault::Network(Some(peer), _)) = fault {
         probe(node, outbox, peer).await;
     }

@@ -1,9 +1,12 @@
 //! How a node's memory limit is divided.
 //!
 //! The node bounds its own buffers and caches by these shares. The coordinator hands out the rest to loads,
-//! layouts and passes, before they start, so that a node never has to refuse memory to work under way.
+//! layouts and passes, before they start, so that a node seldom has to stop work under way. It does so only if an
+//! estimate was too low: see [`phantom_runtime::memory`].
 
 use phantom_layout::{Estimate, Mirroring};
+
+pub use phantom_runtime::memory::Usage;
 
 const MIB: u64 = 1 << 20;
 

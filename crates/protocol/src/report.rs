@@ -5,7 +5,8 @@ use phantom_api::Process;
 use phantom_format::jobs::Id;
 use phantom_ingest::Summary;
 use phantom_layout::Census;
-use phantom_storage::{Error, Failure, Holding};
+use phantom_runtime::memory::Usage;
+use phantom_storage::{Error, Failure, Stock};
 use phantom_transport::{Address, Broken, Epoch};
 use serde::{Deserialize, Serialize};
 
@@ -39,7 +40,7 @@ pub struct NodeHello {
     /// How its last process crashed. A kill or a loss of power is no crash.
     pub crash: Option<String>,
     /// All that is on its disk.
-    pub stock: Vec<Holding>,
+    pub stock: Stock,
 }
 
 /// A message from a node.
@@ -47,17 +48,12 @@ pub struct NodeHello {
 pub enum Report {
     /// Opens the session.
     Hello(Box<Hello>),
-    /// A sign of life.
-    Heartbeat {
-        /// Resident bytes.
-        memory: u64,
-        /// The most that there have been.
-        peak_memory: u64,
-    },
+    /// A sign of life, with the memory of the process.
+    Heartbeat(Usage),
     /// News of a run.
     Run(RunId, Event),
     /// Ends a [chore](crate::Chore): all that is on the disk now, and what went wrong, if anything did.
-    Stock(Vec<Holding>, Option<Fault>),
+    Stock(Stock, Option<Fault>),
     /// Something on the disk failed its checksum, so the last stock is out of date.
     Damage,
     /// Whether another node answered a ping.
@@ -107,6 +103,8 @@ pub enum Fault {
     Input(String),
     /// The work does not fit in the node's memory, or in its scratch space.
     NoRoom(String),
+    /// The node reached its memory limit, and stopped this work. With less beside it, the work may fit.
+    OutOfMemory(String),
 }
 
 impl std::fmt::Display for Fault {
@@ -116,6 +114,7 @@ impl std::fmt::Display for Fault {
             Self::Network(_, reason)
             | Self::Unreadable(reason)
             | Self::Input(reason)
+            | Self::OutOfMemory(reason)
             | Self::NoRoom(reason) => f.write_str(reason),
         }
     }

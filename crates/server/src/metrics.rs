@@ -68,6 +68,9 @@ fn add_nodes(gauges: &mut Gauges, nodes: &[NodeStatus]) {
     };
     add("node_up", "Whether a node is serving", |node| Some((node.state == ProcessState::Up).into()));
     add("node_memory_bytes", "A node's resident memory", |node| Some(node.memory));
+    add("node_allocated_memory_bytes", "What a node has allocated, by its own count", |node| {
+        Some(node.allocated_memory)
+    });
     add("node_peak_memory_bytes", "The most resident memory a node has had", |node| Some(node.peak_memory));
     add("node_memory_limit_bytes", "A node's memory limit", |node| node.memory_limit);
     add("node_failures", "How many times a node was counted as failed", |node| Some(node.failures.into()));

@@ -51,7 +51,7 @@ pub struct BlobId {
 }
 
 /// How much of one shard of one object a node has. The copy is whole if no piece is missing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Holding {
     /// The object.
     pub object: Object,
@@ -59,8 +59,6 @@ pub struct Holding {
     pub shard: u32,
     /// How many pieces are durable here and not known to be damaged. It may be none.
     pub pieces: u32,
-    /// Their total size.
-    pub bytes: u64,
 }
 
 impl fmt::Display for Object {

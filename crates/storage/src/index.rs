@@ -42,12 +42,11 @@ impl Index {
     }
 
     pub fn inventory(&self) -> Vec<Holding> {
-        let nothing = |(object, shard)| Holding { object, shard, pieces: 0, bytes: 0 };
+        let nothing = |(object, shard)| Holding { object, shard, pieces: 0 };
         let mut holdings: BTreeMap<_, _> = self.begun.iter().map(|&key| (key, nothing(key))).collect();
-        for (id, place) in &self.places {
+        for id in self.places.keys() {
             let holding = holdings.entry((id.object, id.shard)).or_insert_with_key(|&key| nothing(key));
             holding.pieces += 1;
-            holding.bytes += place.extent.size;
         }
         holdings.into_values().collect()
     }

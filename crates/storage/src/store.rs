@@ -10,7 +10,7 @@ use phantom_runtime::Workers;
 
 use crate::shelf::Shelf;
 use crate::values::Values;
-use crate::{BlobId, Disk, Error, Holding, Object, Result, Scratch};
+use crate::{BlobId, Disk, Error, Object, Result, Scratch, Stock};
 
 const EPOCH: &str = "epoch";
 
@@ -67,8 +67,8 @@ impl Store {
     }
 
     /// All that is here, in order of object and shard.
-    pub fn inventory(&self) -> Vec<Holding> {
-        self.inner.shelf.index.lock().inventory()
+    pub fn stock(&self) -> Stock {
+        self.inner.shelf.index.lock().inventory().into_iter().collect()
     }
 
     /// Deletes every (object, shard) that `keep` rejects, synced or not. One that shared a file with

@@ -85,7 +85,7 @@ async fn a_fetch_passes_over_silent_and_damaged_holders() {
         let holders = &holders[usize::from(number > 0)..];
         assert!(reader.replicas.fetch(SNAPSHOT.blob(0, number), holders).await == Ok(piece(number)));
     }
-    assert_eq!(a.store.inventory()[0].pieces, PIECES - 1);
+    assert_eq!(a.store.stock().holdings().collect::<Vec<_>>()[0].pieces, PIECES - 1);
 }
 
 #[tokio::test]
@@ -114,6 +114,6 @@ async fn a_spare_copy_is_kept_while_a_holder_has_rot_that_nobody_has_noticed() {
     assert!(spare.replicas.release(&at(&home)).await.is_err());
     home.replicas.repair(0, &at(&spare)).await.unwrap();
     spare.replicas.release(&at(&home)).await.unwrap();
-    assert_eq!(spare.store.inventory(), []);
+    assert_eq!(spare.store.stock().holdings().collect::<Vec<_>>(), []);
     assert_whole_after_power_loss(&home).await;
 }

@@ -31,7 +31,9 @@ async fn put(store: &Store, ids: &[BlobId]) -> Result<()> {
 /// The jobs in the inventory, each checked to read back whole.
 async fn jobs(store: &Store) -> Vec<u64> {
     let jobs: Vec<_> = store
-        .inventory()
+        .stock()
+        .holdings()
+        .collect::<Vec<_>>()
         .iter()
         .filter(|holding| holding.pieces > 0)
         .map(|holding| holding.object.number)
@@ -94,7 +96,7 @@ async fn a_disk_that_cannot_be_read_at_one_start_has_lost_nothing_at_the_next() 
     let disk = MemoryDisk::default();
     put(&open(&disk).await, &[output(1)]).await.unwrap();
     disk.set_fault(Some(Fault::FailedRead));
-    assert!(open(&disk).await.inventory().is_empty());
+    assert!(open(&disk).await.stock().holdings().collect::<Vec<_>>().is_empty());
     disk.set_fault(None);
     assert_eq!(jobs(&open(&disk).await).await, [1]);
 }
@@ -184,7 +186,11 @@ async fn the_outputs_of_a_pass_share_a_file_whose_space_returns_as_they_are_dele
     put(&store, &(0..100).map(output).collect::<Vec<_>>()).await.unwrap();
     assert_eq!(disk.list().unwrap(), ["00000000.pack", "values"]);
     write(&store, &[output(100)]).await.unwrap();
-    assert_eq!(store.inventory()[100].pieces, 0, "an abandoned write is listed, so that it gets deleted");
+    assert_eq!(
+        store.stock().holdings().collect::<Vec<_>>()[100].pieces,
+        0,
+        "an abandoned write is listed, so that it gets deleted"
+    );
     store.retain(|object, _| object.number == 42).await.unwrap();
     assert_eq!(jobs(&store).await, [42]);
     assert!(disk.used() - empty < 800);

@@ -111,7 +111,7 @@ fn packs() {
         disk.create(NAME).unwrap().write_at(0, &bytes).unwrap();
         disk.create("values").unwrap().write_at(0, &bytes).unwrap();
         let store = open(&disk);
-        let inventory = store.inventory();
+        let inventory = store.stock().holdings().collect::<Vec<_>>();
         for held in &inventory {
             for piece in store.pieces(held.object, held.shard) {
                 let _ = block_on(store.get(held.object.blob(held.shard, piece)));

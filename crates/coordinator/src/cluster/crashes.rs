@@ -136,14 +136,17 @@ impl Cluster {
 
     /// Whether a job may run only with nothing beside it.
     pub(super) fn is_isolated(&self, job: JobId) -> bool {
-        self.charges.get(&Suspect::Job(job)).is_some_and(|charges| charges.scenes.len() >= CRASHES_TO_ISOLATE)
+        let charges = self.charges.get(&Suspect::Job(job));
+        self.narrowed.contains(&job)
+            || charges.is_some_and(|charges| charges.scenes.len() >= CRASHES_TO_ISOLATE)
     }
 
     /// Whether a pass's jobs must part, to show which is at fault. That costs them their checkpoint, so a pass
     /// that has one first runs alone as it is.
     pub(super) fn hides_a_suspect(&self, pass: RunId) -> bool {
         let pass = &self.passes[&pass];
-        let is_blamed = |job| self.charges[&Suspect::Job(job)].with_its_pass.is_proof;
+        let is_blamed =
+            |job| self.charges.get(&Suspect::Job(job)).is_some_and(|it| it.with_its_pass.is_proof);
         let is_worth_it = |job| self.is_isolated(job) && (pass.record.checkpoint.is_none() || is_blamed(job));
         pass.record.work.len() > 1 && pass.jobs().any(is_worth_it)
     }
@@ -152,7 +155,8 @@ impl Cluster {
     pub(super) fn must_wait_its_turn(&self, job: JobId) -> bool {
         let mut running =
             self.passes.values().filter(|pass| pass.attempt.is_some()).flat_map(|pass| pass.jobs());
-        !self.charges.is_empty() && running.any(|other| self.is_isolated(job) || self.is_isolated(other))
+        let is_any_isolated = !self.charges.is_empty() || !self.narrowed.is_empty();
+        is_any_isolated && running.any(|other| self.is_isolated(job) || self.is_isolated(other))
     }
 
     fn is_unfinished(&self, suspect: &Suspect) -> bool {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use phantom_protocol::RunId;
-use phantom_storage::{Holding, Object};
+use phantom_storage::{Object, Stock};
 
 use crate::placement::{ByShard, NodeId};
 
@@ -107,13 +107,11 @@ impl Inventory {
     }
 
     /// Takes a node's word for what it has of the objects committed by `asked`. Says whether that was news.
-    pub fn restock(&mut self, node: NodeId, stock: &[Holding], asked: Mark) -> bool {
-        let mut stock: BTreeMap<_, _> =
-            stock.chunk_by(|a, b| a.object == b.object).map(|run| (run[0].object, run)).collect();
+    pub fn restock(&mut self, node: NodeId, stock: &Stock, asked: Mark) -> bool {
         let mut news = false;
         self.last_seen.remove(&node);
         for (object, entry) in self.entries.iter_mut().filter(|(_, entry)| entry.committed <= asked) {
-            let shown = stock.remove(object).unwrap_or_default().iter();
+            let shown = stock.shards_of(*object).iter();
             let held: Vec<_> = shown
                 .filter(|holding| holding.pieces > 0 && (holding.shard as usize) < entry.pieces.len())
                 .map(|holding| (holding.shard, holding.pieces))
@@ -133,7 +131,7 @@ impl Inventory {
     pub fn depart(&mut self, node: NodeId) {
         let held = self.entries.iter().filter(|(_, entry)| entry.held.contains_key(&node));
         let held = held.map(|(&object, _)| object).collect();
-        self.restock(node, &[], self.mark);
+        self.restock(node, &Stock::default(), self.mark);
         self.last_seen.insert(node, held);
     }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use phantom_api::{ErrorKind, Process, Result};
+use phantom_protocol::memory::Usage;
 use phantom_protocol::{Hello, NodeHello, Order, Report};
 use phantom_transport::Address;
 use tracing::{info, warn};
@@ -23,8 +24,8 @@ pub struct Node {
     pub setbacks: u32,
     /// While it is down, what it was doing when it failed.
     scene: Option<Arc<Scene>>,
-    /// Its resident memory and the peak of that, as of its last heartbeat.
-    pub memory: (u64, u64),
+    /// As of its last heartbeat.
+    pub memory: Usage,
 }
 
 /// What is known of a node only while its session lasts.
@@ -42,7 +43,7 @@ pub struct Presence {
 
 impl Node {
     pub fn absent(record: NodeRecord) -> Self {
-        Self { record, presence: None, failures: 0, setbacks: 0, scene: None, memory: (0, 0) }
+        Self { record, presence: None, failures: 0, setbacks: 0, scene: None, memory: Usage::default() }
     }
 
     pub fn name(&self) -> &str {
@@ -93,7 +94,7 @@ impl Cluster {
         self.note_sign_of_life(id);
         let node = self.nodes.get_mut(&id).expect("a session has a node");
         match report {
-            Report::Heartbeat { memory, peak_memory } => node.memory = (memory, peak_memory),
+            Report::Heartbeat(memory) => node.memory = memory,
             Report::Run(run, event) => self.on_run_event(id, run, event),
             Report::Stock(stock, fault) => self.on_stock(id, &stock, fault),
             Report::Damage => self.recount(id),

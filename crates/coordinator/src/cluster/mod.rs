@@ -93,6 +93,8 @@ pub struct Cluster {
     /// The latest.
     scene: Option<Arc<crashes::Scene>>,
     charges: BTreeMap<crashes::Suspect, crashes::Charges>,
+    /// Jobs whose pass reached the memory limit, and which run alone until they end.
+    narrowed: BTreeSet<JobId>,
 
     snapshots: BTreeMap<RunId, snapshots::Stored>,
     loads: BTreeMap<String, loads::Load>,
@@ -135,6 +137,7 @@ impl Cluster {
             hedge: None,
             scene: None,
             charges: BTreeMap::new(),
+            narrowed: BTreeSet::new(),
             snapshots: BTreeMap::new(),
             loads: BTreeMap::new(),
             batches: BatchRecord::read(contents)?,

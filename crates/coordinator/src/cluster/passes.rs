@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use phantom_algorithms::PassReport;
 use phantom_api::{Cost, JobId};
-use phantom_protocol::{self as protocol, Answer, Event, Order, RunId};
+use phantom_protocol::{self as protocol, Answer, Event, Fault, Order, RunId};
 use phantom_storage::Object;
-use tracing::info;
+use tracing::{info, warn};
 
 use super::Cluster;
 use super::budget::Grant;
@@ -167,12 +167,33 @@ impl Cluster {
                     self.commit_outputs(id);
                 }
             }
+            Event::Failed(Fault::OutOfMemory(reason)) => self.narrow(id, &reason),
             Event::Failed(fault) if strikes.is_out_after(&fault) => {
                 let jobs: Vec<_> = self.passes[&id].jobs().collect();
                 jobs.into_iter().for_each(|job| self.withdraw(job, End::Failed(fault.to_string())));
             }
             Event::Failed(fault) => self.recover_from(&fault, node),
             _ => {}
+        }
+    }
+
+    /// A node stopped the pass at its memory limit, so some estimate was too low. Each of its jobs runs again with
+    /// nothing beside it, and one that reaches the limit even then fails.
+    fn narrow(&mut self, id: RunId, reason: &str) {
+        let jobs: Vec<_> = self.passes[&id].jobs().collect();
+        let lanes = self.passes[&id].record.work.len();
+        if lanes == 1 && jobs.iter().any(|job| self.narrowed.contains(job)) {
+            let end = End::Failed(format!("the job does not fit: {reason}"));
+            return jobs.into_iter().for_each(|job| self.withdraw(job, end.clone()));
+        }
+        warn!(pass = %id, lanes, reason, "a pass reached the memory limit, and its jobs will run one by one");
+        self.narrowed.extend(jobs);
+        if let Some(attempt) = self.pass(id).attempt.take() {
+            self.stop(attempt.run, &attempt.team);
+        }
+        self.stirred = true;
+        if lanes > 1 {
+            self.dissolve(id);
         }
     }
 

@@ -164,6 +164,7 @@ impl Cluster {
         let at = self.timestamp();
         self.update_job(id, |job| job.end = Some((at, end)));
         self.acquit(Suspect::Job(id));
+        self.narrowed.remove(&id);
         (self.effects.ended, self.stirred) = (true, true);
     }
 

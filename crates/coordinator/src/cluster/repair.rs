@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use phantom_protocol::{Chore, Fault, Order, RunId, Term};
-use phantom_storage::{Holding, Kind, Object, Want};
+use phantom_storage::{Kind, Object, Stock, Want};
 use phantom_transport::Address;
 use tracing::warn;
 
@@ -106,7 +106,7 @@ impl Cluster {
         }
     }
 
-    pub(super) fn on_stock(&mut self, node: NodeId, stock: &[Holding], fault: Option<Fault>) {
+    pub(super) fn on_stock(&mut self, node: NodeId, stock: &Stock, fault: Option<Fault>) {
         let Some(asked) = self.presence(node).upkeep.busy_since.take() else { return };
         let progressed = self.take_stock(node, stock, asked);
         let joining = std::mem::take(&mut self.presence(node).upkeep.joining);
@@ -125,11 +125,11 @@ impl Cluster {
 
     /// Believes what a node says that it has, and has it delete what belongs to nothing. Says whether
     /// that was news.
-    pub(super) fn take_stock(&mut self, node: NodeId, stock: &[Holding], asked: Mark) -> bool {
+    pub(super) fn take_stock(&mut self, node: NodeId, stock: &Stock, asked: Mark) -> bool {
         let news = self.inventory.restock(node, stock, asked);
         self.stirred |= news;
-        let objects: BTreeSet<_> = stock.iter().map(|holding| holding.object).collect();
-        let garbage: Vec<_> = objects.into_iter().filter(|&object| self.is_garbage(object)).collect();
+        let objects = stock.objects().map(|(object, _)| object);
+        let garbage: Vec<_> = objects.filter(|&object| self.is_garbage(object)).collect();
         match (garbage.is_empty(), self.clocks.assembled) {
             (true, _) => {}
             (false, true) => self.order_after_commit(node, Order::Delete(garbage)),

@@ -54,7 +54,7 @@ impl Strikes {
         match fault {
             Fault::Network(..) => {}
             Fault::Disk(..) | Fault::Unreadable(_) => self.0 += 1,
-            Fault::Input(_) | Fault::NoRoom(_) => self.0 = Self::LIMIT,
+            Fault::Input(_) | Fault::NoRoom(_) | Fault::OutOfMemory(_) => self.0 = Self::LIMIT,
         }
         self.0 >= Self::LIMIT
     }

@@ -37,8 +37,9 @@ impl Cluster {
                 Some(_) if node.record.draining => ProcessState::Draining,
                 Some(_) => ProcessState::Up,
             },
-            memory: node.memory.0,
-            peak_memory: node.memory.1,
+            memory: node.memory.resident,
+            allocated_memory: node.memory.allocated,
+            peak_memory: node.memory.peak_resident,
             memory_limit: node.record.memory,
             failures: node.failures,
         };

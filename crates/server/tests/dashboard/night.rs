@@ -48,6 +48,7 @@ fn node(number: u64) -> NodeStatus {
         },
         state: if down { ProcessState::Down } else { ProcessState::Up },
         memory: (400 + number * 37 % 400) << 20,
+        allocated_memory: 500 << 20,
         peak_memory: 800 << 20,
         memory_limit: Some(1 << 30),
         failures: down.into(),

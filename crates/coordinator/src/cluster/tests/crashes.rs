@@ -118,3 +118,33 @@ fn a_load_that_crashes_its_nodes_fails_and_says_why() {
     (0..3).for_each(|node| rig.crash(node));
     assert!(rig.cluster.load_status(&request).unwrap_err().message.starts_with("the load crashed nodes"));
 }
+
+#[test]
+fn a_pass_that_reaches_the_memory_limit_is_narrowed_and_only_the_job_that_cannot_fit_fails() {
+    let mut rig = Rig::new(4, None);
+    rig.submit(vec![bfs(1), bfs(2), bfs(3)]);
+    assert_eq!(rig.running(), [1, 2, 3]);
+    rig.fail(0, Fault::OutOfMemory("too much".into()));
+    for job in 1..=3 {
+        assert_eq!(rig.running(), [job]);
+        match job {
+            2 => rig.fail(1, Fault::OutOfMemory("too much".into())),
+            _ => rig.finish(),
+        }
+    }
+    assert_eq!(rig.states(), [JobState::Done, JobState::Failed, JobState::Done]);
+    assert_eq!(rig.job(2).error.unwrap(), "the job does not fit: too much");
+}
+
+#[test]
+fn a_job_that_reached_the_memory_limit_beside_others_runs_again_from_its_checkpoint() {
+    let mut rig = Rig::new(4, None);
+    rig.submit(vec![bfs(1), lone(0, "a")]);
+    rig.checkpoint(5, 0..4);
+    rig.fail(0, Fault::OutOfMemory("too much".into()));
+    assert_eq!(rig.passes.len(), 1);
+    rig.finish();
+    rig.finish();
+    assert_eq!(rig.states(), [JobState::Done, JobState::Done]);
+    assert_eq!(rig.job(1).resumed_from, [5]);
+}

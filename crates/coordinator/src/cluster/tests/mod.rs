@@ -21,7 +21,7 @@ use phantom_layout::{Census, Mirroring};
 use phantom_protocol::{
     Answer, Chore, Event, Fault, Hello, NodeHello, Order, Pass, Report, Route, RunId, Term,
 };
-use phantom_storage::{Holding, Kind, Object};
+use phantom_storage::{Holding, Kind, Object, Stock};
 use phantom_transport::{Address, Epoch};
 use serde_json::{Value, json};
 
@@ -214,15 +214,10 @@ impl Rig {
         }
     }
 
-    fn stock(&self, node: usize) -> Vec<Holding> {
+    fn stock(&self, node: usize) -> Stock {
         self.disks[node]
             .iter()
-            .map(|(&(object, shard), &pieces)| Holding {
-                object,
-                shard,
-                pieces: pieces.count_ones(),
-                bytes: 1,
-            })
+            .map(|(&(object, shard), &pieces)| Holding { object, shard, pieces: pieces.count_ones() })
             .collect()
     }
 
@@ -267,7 +262,7 @@ impl Rig {
         for _ in 0..seconds * 10 {
             self.now += Duration::from_millis(100);
             for node in (0..self.sessions.len()).filter(|node| !self.silent.contains(node)) {
-                self.cluster.hear(self.sessions[node], Report::Heartbeat { memory: 0, peak_memory: 0 });
+                self.cluster.hear(self.sessions[node], Report::Heartbeat(Default::default()));
             }
             self.act(Cluster::tick);
         }

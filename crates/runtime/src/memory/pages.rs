@@ -1,4 +1,4 @@
-//! Large arrays, taken straight from the operating system.
+//! Large arrays, taken straight from the operating system and counted against the budget.
 
 use std::marker::PhantomData;
 use std::ops::{Deref, DerefMut};
@@ -6,6 +6,7 @@ use std::ops::{Deref, DerefMut};
 use bytemuck::Pod;
 use memmap2::MmapMut;
 
+use super::{count, stop};
 use crate::Workers;
 
 const HUGE_PAGE: usize = 2 << 20;
@@ -13,6 +14,7 @@ const HUGE_PAGE: usize = 2 << 20;
 /// A zeroed array that costs memory only where it is touched, and gives all of it back when dropped.
 ///
 /// Graph work reads at random, so it asks for huge pages: with small ones most reads also miss the TLB.
+/// Making one is a safe point, at which work that has reached the memory limit is stopped.
 pub struct Pages<T> {
     map: MmapMut,
     len: usize,
@@ -21,18 +23,30 @@ pub struct Pages<T> {
 
 impl<T: Pod> Pages<T> {
     /// An array of `len` zeroed items.
+    ///
+    /// # Panics
+    /// If its size does not fit in the address space.
     pub fn zeroed(len: usize) -> Self {
-        let bytes = len * size_of::<T>();
+        const { assert!(align_of::<T>() <= 4096, "a mapping is aligned only to a page") };
+        let bytes = len.checked_mul(size_of::<T>()).filter(|&bytes| bytes <= isize::MAX as usize);
+        let bytes = bytes.expect("the size of an array fits in the address space");
         let whole = bytes / HUGE_PAGE * HUGE_PAGE;
         // The kernel aligns a mapping for huge pages only if its length is a multiple of one.
         let mapped = if whole > 0 { bytes.next_multiple_of(HUGE_PAGE) } else { bytes.max(1) };
-        let map = MmapMut::map_anon(mapped).expect("address space is not exhausted");
+        let map = MmapMut::map_anon(mapped).unwrap_or_else(|error| {
+            // What the kernel will not even map is far beyond the limit, and work that can be stopped ends here.
+            stop::reserve(mapped);
+            panic!("cannot map {mapped} bytes: {error}")
+        });
         #[cfg(target_os = "linux")]
         if whole > 0 {
             // Only advice: a kernel without huge pages refuses it, and nothing is lost.
             let _ = map.advise_range(memmap2::Advice::HugePage, 0, whole);
         }
-        Self { map, len, item: PhantomData }
+        count::add(bytes as i64);
+        let pages = Self { map, len, item: PhantomData };
+        stop::safe_point();
+        pages
     }
 
     /// As [`zeroed`](Self::zeroed), with the first `used` items made resident, in parallel.
@@ -40,17 +54,30 @@ impl<T: Pod> Pages<T> {
     /// Leaving that to the threads that use them costs far more. Threads that first touch one huge page together
     /// each clear a page of their own, and writing to a page that was first read interrupts every other thread.
     pub fn resident(len: usize, used: usize, workers: &Workers) -> Self {
+        assert!(used <= len, "only items of the array can be made resident");
         let pages = Self::zeroed(len);
+        let bytes = used * size_of::<T>();
+        // An array that cannot fit is refused before any of it is touched.
+        stop::reserve(bytes);
         #[cfg(target_os = "linux")]
         {
-            let (map, bytes) = (&pages.map, used * size_of::<T>());
+            let map = &pages.map;
             workers.for_each(bytes.div_ceil(HUGE_PAGE), |page| {
                 let start = page * HUGE_PAGE;
+                let length = HUGE_PAGE.min(bytes - start);
+                // Other work may be taking the same room meanwhile.
+                let _room = stop::reserve(length);
                 // Only advice, which old kernels refuse.
-                let _ = map.advise_range(memmap2::Advice::PopulateWrite, start, HUGE_PAGE.min(bytes - start));
+                let _ = map.advise_range(memmap2::Advice::PopulateWrite, start, length);
             });
         }
         pages
+    }
+}
+
+impl<T> Drop for Pages<T> {
+    fn drop(&mut self) {
+        count::add(-((self.len * size_of::<T>()) as i64));
     }
 }
 
@@ -69,5 +96,16 @@ impl<T: Pod> DerefMut for Pages<T> {
     fn deref_mut(&mut self) -> &mut [T] {
         // SAFETY: as in `deref`, and the mapping is borrowed exclusively.
         unsafe { std::slice::from_raw_parts_mut(self.map.as_mut_ptr().cast(), self.len) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "fits in the address space")]
+    fn an_array_whose_size_wraps_around_is_not_made() {
+        Pages::<u64>::zeroed((1 << 61) + 1);
     }
 }

@@ -1,0 +1,201 @@
+//! The limit, and the decision whether more memory fits under it.
+//!
+//! Asking the kernel costs a system call, so a safe point asks only when the count has grown by a fair part of the
+//! room that was last seen. Far from the limit that is almost never, and a safe point is then two loads.
+
+use std::fmt;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+use super::{count, heap};
+
+const MIB: u64 = 1 << 20;
+/// The least growth after which the kernel is asked again.
+const LEAST_STRIDE: u64 = 128 << 10;
+/// How often the kernel is asked while touching memory that is already allocated could pass the limit.
+const WATCH_INTERVAL: Duration = Duration::from_millis(1);
+
+static BUDGET: OnceLock<Budget> = OnceLock::new();
+
+struct Budget {
+    limit: u64,
+    /// `/proc/self/statm`, kept open so that it can be read when descriptors run short.
+    statm: Option<File>,
+    /// What was resident and not counted when the limit was set: mostly the program's code.
+    overhead: u64,
+    /// Bytes that were granted and are not yet resident.
+    reserved: AtomicU64,
+    /// The value of [`count::growth`] at which the kernel is next asked.
+    next_look: AtomicU64,
+    /// Whether more is allocated than would fit if all of it were touched.
+    is_overcommitted: AtomicBool,
+    last_look: Mutex<Instant>,
+    shedders: Mutex<Vec<Box<dyn Fn() + Send>>>,
+}
+
+/// More memory was wanted than the limit leaves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OutOfMemory {
+    /// What the process would have held, in bytes.
+    pub needed: u64,
+    /// The limit, in bytes.
+    pub limit: u64,
+}
+
+impl fmt::Display for OutOfMemory {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let needed = self.needed.saturating_add(margin(self.limit)).div_ceil(MIB);
+        write!(f, "it needs at least {needed} MiB of memory, and the limit is {} MiB", self.limit / MIB)
+    }
+}
+
+impl std::error::Error for OutOfMemory {}
+
+/// The memory of the process, in bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Usage {
+    /// What the process has allocated, by its own count.
+    pub allocated: u64,
+    /// What is resident, by the kernel's count. It is 0 where the kernel does not say.
+    pub resident: u64,
+    /// The most that has been resident.
+    pub peak_resident: u64,
+}
+
+/// Measures the memory of the process.
+pub fn usage() -> Usage {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let bytes = |name| {
+        let line = status.lines().find_map(|line| line.strip_prefix(name))?;
+        Some(line.trim().strip_suffix(" kB")?.parse::<u64>().ok()? << 10)
+    };
+    Usage {
+        allocated: count::allocated(),
+        resident: bytes("VmRSS:").unwrap_or(0),
+        peak_resident: bytes("VmHWM:").unwrap_or(0),
+    }
+}
+
+/// Limits the resident memory of the process to `limit` bytes. Without this call nothing is ever refused.
+///
+/// # Panics
+/// If a limit has been set before.
+pub fn set_limit(limit: u64) {
+    let statm = File::open("/proc/self/statm").ok();
+    let resident = statm.as_ref().and_then(read_resident).unwrap_or(0);
+    let budget = Budget {
+        limit,
+        statm,
+        overhead: resident.saturating_sub(count::allocated()),
+        reserved: AtomicU64::new(0),
+        next_look: AtomicU64::new(0),
+        is_overcommitted: AtomicBool::new(false),
+        last_look: Mutex::new(Instant::now()),
+        shedders: Mutex::default(),
+    };
+    assert!(BUDGET.set(budget).is_ok(), "a process has one memory limit");
+}
+
+/// Registers a cache. Before anything is refused, `shed` is called to drop whatever can be computed or read again.
+/// It runs on the thread that wants memory, so it must not take a lock that is held across a safe point.
+pub fn on_pressure(shed: impl Fn() + Send + 'static) {
+    if let Some(budget) = BUDGET.get() {
+        budget.shedders.lock().push(Box::new(shed));
+    }
+}
+
+/// Says whether `bytes` more fit under the limit, after shedding the caches if that is what it takes.
+pub fn check(bytes: usize) -> Result<(), OutOfMemory> {
+    reserve(bytes).map(drop)
+}
+
+/// As [`check`], and keeps the room from others for as long as the reservation lives.
+#[inline]
+pub(super) fn reserve(bytes: usize) -> Result<Reservation, OutOfMemory> {
+    let Some(budget) = BUDGET.get() else { return Ok(Reservation(0)) };
+    // Two absurd sizes must not add up to a small one.
+    let reservation = Reservation((bytes as u64).min(1 << 52));
+    if reservation.0 > 0 {
+        budget.reserved.fetch_add(reservation.0, Relaxed);
+    }
+    if budget.is_time_to_look(reservation.0) {
+        budget.make_room()?;
+    }
+    Ok(reservation)
+}
+
+/// Room that has been granted to memory that is about to become resident.
+pub(super) struct Reservation(u64);
+
+impl Drop for Reservation {
+    #[inline]
+    fn drop(&mut self) {
+        if self.0 > 0
+            && let Some(budget) = BUDGET.get()
+        {
+            budget.reserved.fetch_sub(self.0, Relaxed);
+        }
+    }
+}
+
+impl Budget {
+    #[inline]
+    fn is_time_to_look(&self, wanted: u64) -> bool {
+        count::growth() + wanted >= self.next_look.load(Relaxed)
+            || (self.is_overcommitted.load(Relaxed)
+                && self.last_look.try_lock().is_some_and(|last| last.elapsed() >= WATCH_INTERVAL))
+    }
+
+    /// One thread looks at a time, so that the caches are shed once.
+    #[cold]
+    fn make_room(&self) -> Result<(), OutOfMemory> {
+        let mut last_look = self.last_look.lock();
+        let ceiling = self.limit.saturating_sub(margin(self.limit));
+        let mut needed = self.needed();
+        if needed > ceiling {
+            heap::trim();
+            needed = self.needed();
+        }
+        if needed > ceiling {
+            self.shedders.lock().iter().for_each(|shed| shed());
+            heap::trim();
+            needed = self.needed();
+        }
+        *last_look = Instant::now();
+        if needed > ceiling {
+            self.next_look.store(0, Relaxed);
+            return Err(OutOfMemory { needed, limit: self.limit });
+        }
+        let if_all_touched = needed.max(count::allocated() + self.overhead);
+        let room = ceiling.saturating_sub(if_all_touched);
+        self.is_overcommitted.store(room == 0, Relaxed);
+        self.next_look.store(count::growth() + (room / 4).max(LEAST_STRIDE), Relaxed);
+        Ok(())
+    }
+
+    /// What is resident or reserved. Where the kernel does not say, the count stands in for it.
+    fn needed(&self) -> u64 {
+        let resident = self.statm.as_ref().and_then(read_resident).unwrap_or_else(count::allocated);
+        resident + self.reserved.load(Relaxed)
+    }
+}
+
+/// Work is stopped this far below the limit, because it allocates a little between one safe point and the next.
+fn margin(limit: u64) -> u64 {
+    MIB + limit / 64
+}
+
+fn read_resident(statm: &File) -> Option<u64> {
+    let mut text = [0; 128];
+    let length = statm.read_at(&mut text, 0).ok()?;
+    let pages: u64 = str::from_utf8(&text[..length]).ok()?.split(' ').nth(1)?.parse().ok()?;
+    // SAFETY: the call takes no pointer, and only reads a constant of the system.
+    let page_size = unsafe { libc::sysconf(libc::_SC_PAGESIZE) };
+    Some(pages * page_size as u64)
+}

@@ -1,0 +1,98 @@
+//! Counts allocations, without making threads contend for one cache line.
+//!
+//! Each thread adds to one of several stripes, and a stripe is moved into the shared total only once it has drifted
+//! by [`BATCH`]. The stripes outlive the threads, so nothing is lost when a thread ends.
+
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::cell::Cell;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicI64, AtomicU64, AtomicUsize};
+
+const STRIPES: usize = 64;
+const BATCH: i64 = 32 << 10;
+
+/// Keeps a value off its neighbours' cache lines.
+#[repr(align(128))]
+struct Padded<T>(T);
+
+static PENDING: [Padded<AtomicI64>; STRIPES] = [const { Padded(AtomicI64::new(0)) }; STRIPES];
+static TOTAL: Padded<AtomicI64> = Padded(AtomicI64::new(0));
+static GROWTH: Padded<AtomicU64> = Padded(AtomicU64::new(0));
+static THREADS: AtomicUsize = AtomicUsize::new(0);
+
+thread_local! {
+    /// It has a constant initial value and no destructor, so using it never allocates.
+    static STRIPE: Cell<Option<usize>> = const { Cell::new(None) };
+}
+
+/// The bytes that are allocated now, on the heap and as [`Pages`](super::Pages). The heap is counted only in a
+/// program that has installed [`CountingAllocator`].
+pub fn allocated() -> u64 {
+    let pending: i64 = PENDING.iter().map(|stripe| stripe.0.load(Relaxed)).sum();
+    (TOTAL.0.load(Relaxed) + pending).max(0) as u64
+}
+
+/// The sum of all rises of the count. Falls are left out, because freed memory may stay resident.
+#[inline]
+pub(super) fn growth() -> u64 {
+    GROWTH.0.load(Relaxed)
+}
+
+/// Counts an allocation, or a release if `bytes` is negative.
+#[inline]
+pub(super) fn add(bytes: i64) {
+    let stripe = STRIPE.get().unwrap_or_else(choose_stripe);
+    let pending = &PENDING[stripe % STRIPES].0;
+    if (pending.fetch_add(bytes, Relaxed) + bytes).abs() >= BATCH {
+        let moved = pending.swap(0, Relaxed);
+        TOTAL.0.fetch_add(moved, Relaxed);
+        if moved > 0 {
+            GROWTH.0.fetch_add(moved as u64, Relaxed);
+        }
+    }
+}
+
+#[cold]
+fn choose_stripe() -> usize {
+    let stripe = THREADS.fetch_add(1, Relaxed);
+    STRIPE.set(Some(stripe));
+    stripe
+}
+
+/// The system's allocator, with every allocation counted. A program installs it with `#[global_allocator]`.
+pub struct CountingAllocator;
+
+fn counted(pointer: *mut u8, bytes: i64) -> *mut u8 {
+    if !pointer.is_null() {
+        add(bytes);
+    }
+    pointer
+}
+
+// SAFETY: every call is passed on unchanged to the system's allocator, and counting neither allocates nor unwinds.
+unsafe impl GlobalAlloc for CountingAllocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the caller keeps the same contract.
+        counted(unsafe { System.alloc(layout) }, layout.size() as i64)
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the caller keeps the same contract.
+        counted(unsafe { System.alloc_zeroed(layout) }, layout.size() as i64)
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        // SAFETY: the caller keeps the same contract.
+        counted(unsafe { System.realloc(pointer, layout, new_size) }, new_size as i64 - layout.size() as i64)
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        // SAFETY: the caller keeps the same contract.
+        unsafe { System.dealloc(pointer, layout) };
+        add(-(layout.size() as i64));
+    }
+}

@@ -1,0 +1,24 @@
+//! The memory budget of the process: what has been allocated, what the limit is, and what happens at it.
+//!
+//! - `count` counts every allocation. [`CountingAllocator`] covers the heap and [`Pages`] counts itself, so code
+//!   that has never heard of the budget is counted too.
+//! - `budget` holds the limit. The count says when to look, and the kernel's figure decides, because memory that was
+//!   allocated and never touched is not resident, and memory that was freed may still be.
+//! - `stop` ends the work that overdrew. An allocator cannot refuse without aborting the process, so work is stopped
+//!   at the next *safe point*: a new [`Pages`], the start of a parallel task, or a poll of its driver.
+//! - `heap` keeps the C library from holding on to freed memory.
+//!
+//! The heap can pass the limit by what is allocated between two safe points. Code that is about to make one large
+//! allocation whose size an input decides should therefore call [`check`] first.
+
+mod budget;
+mod count;
+mod heap;
+mod pages;
+pub(crate) mod stop;
+
+pub use budget::{OutOfMemory, Usage, check, on_pressure, set_limit, usage};
+pub use count::{CountingAllocator, allocated};
+pub(crate) use heap::trim;
+pub use heap::tune_heap;
+pub use pages::Pages;

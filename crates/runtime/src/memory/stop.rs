@@ -1,0 +1,53 @@
+//! Stops work that has reached the limit, by unwinding its stack to the driver that started it.
+//!
+//! Unwinding frees all that the work holds, and no code in between has to pass an error up. It is not a panic: no
+//! hook runs, and nothing is printed. Only a thread that runs under [`catching`] is ever unwound, so the threads
+//! that serve sockets and disks are not.
+
+use std::cell::RefCell;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::Arc;
+
+use tokio::sync::watch;
+
+use super::budget::{self, OutOfMemory, Reservation};
+
+/// Tells whoever started some work that it is being stopped. All the threads that do the work share one.
+pub type StopSignal = Arc<watch::Sender<Option<OutOfMemory>>>;
+
+thread_local! {
+    static SIGNAL: RefCell<Option<StopSignal>> = const { RefCell::new(None) };
+}
+
+/// The signal of the work that this thread is doing, if that work may be stopped.
+pub fn signal() -> Option<StopSignal> {
+    SIGNAL.with_borrow(Clone::clone)
+}
+
+/// Runs `work`. Given a signal, it ends with an error at the first safe point that finds no room.
+pub fn catching<T>(signal: Option<StopSignal>, work: impl FnOnce() -> T) -> Result<T, OutOfMemory> {
+    let before = SIGNAL.replace(signal);
+    // Stopped work is abandoned together with all its state, so nobody sees what it left half done.
+    let outcome = catch_unwind(AssertUnwindSafe(work));
+    SIGNAL.set(before);
+    outcome.map_err(|payload| *payload.downcast::<OutOfMemory>().unwrap_or_else(|panic| resume_unwind(panic)))
+}
+
+/// Stops the work on this thread, which must have a signal.
+pub fn raise(error: OutOfMemory) -> ! {
+    signal().expect("only stoppable work is stopped").send_replace(Some(error));
+    resume_unwind(Box::new(error))
+}
+
+/// Stops this thread's work if the process has reached its limit.
+#[inline]
+pub fn safe_point() {
+    reserve(0);
+}
+
+/// Reserves room for `bytes`, or stops this thread's work. Work that cannot be stopped goes on without room.
+#[inline]
+pub(super) fn reserve(bytes: usize) -> Option<Reservation> {
+    let is_stoppable = SIGNAL.with_borrow(Option::is_some);
+    is_stoppable.then(|| budget::reserve(bytes).unwrap_or_else(|error| raise(error)))
+}

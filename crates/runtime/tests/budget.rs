@@ -1,0 +1,134 @@
+//! The memory limit, in a process that has nothing else to do. The limit is the process's, so the tests take turns.
+
+use std::hint::black_box;
+use std::sync::{Arc, Once};
+
+use parking_lot::{Mutex, MutexGuard};
+use phantom_runtime::memory::{self, CountingAllocator, OutOfMemory};
+use phantom_runtime::{Pages, Workers};
+
+#[global_allocator]
+static ALLOCATOR: CountingAllocator = CountingAllocator;
+
+const MIB: usize = 1 << 20;
+const LIMIT: usize = 256 * MIB;
+
+fn take_turn() -> MutexGuard<'static, ()> {
+    static TURN: Mutex<()> = Mutex::new(());
+    static START: Once = Once::new();
+    START.call_once(|| {
+        memory::tune_heap(4);
+        memory::set_limit(LIMIT as u64);
+    });
+    TURN.lock()
+}
+
+/// Runs `work` as a node runs a pass, and checks that it left nothing behind and never passed the limit.
+fn within_budget<F>(work: impl FnOnce(Workers) -> F) -> Result<(), OutOfMemory>
+where
+    F: Future<Output = ()> + Send + 'static,
+{
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    let workers = Workers::new(4);
+    let before = memory::allocated();
+    let (running, ended) = std::sync::mpsc::channel::<()>();
+    let work = work(workers.clone());
+    let outcome = runtime.block_on(workers.drive_within_budget(async move {
+        let _running = running;
+        work.await;
+    }));
+    ended.recv().unwrap_err();
+    workers.release_memory();
+    let usage = memory::usage();
+    assert!(usage.allocated < before + MIB as u64, "{usage:?} after {before} bytes");
+    assert!(usage.peak_resident <= LIMIT as u64, "{usage:?}");
+    outcome
+}
+
+/// Fills the heap with small allocations from all threads, as code that knows nothing of the budget would.
+fn fill_heap(workers: &Workers, bytes: usize) {
+    let chunk = 64 << 10;
+    black_box(workers.map(0..bytes / chunk, |_| vec![1u8; chunk]));
+}
+
+#[test]
+fn the_count_follows_the_heap_and_pages_across_threads_that_end() {
+    let _turn = take_turn();
+    let before = memory::allocated();
+    let mut held = Vec::new();
+    for _ in 0..1000 {
+        held.push(std::thread::spawn(|| vec![0u8; 10_000]).join().unwrap());
+    }
+    let pages = Pages::<u64>::zeroed(1_000_000);
+    assert!((memory::allocated() - before).abs_diff(18_000_000) < 200_000);
+    drop((held, pages));
+    assert!(memory::allocated().abs_diff(before) < 200_000);
+}
+
+#[test]
+fn work_that_fills_the_heap_is_stopped_and_the_next_work_runs() {
+    let _turn = take_turn();
+    let error = within_budget(async |workers| fill_heap(&workers, 2 * LIMIT)).unwrap_err();
+    assert!(error.to_string().ends_with("and the limit is 256 MiB"), "{error}");
+    assert_eq!(within_budget(async |workers| fill_heap(&workers, LIMIT / 8 * 7)), Ok(()));
+}
+
+#[test]
+fn an_array_that_cannot_fit_is_refused_before_it_is_touched() {
+    let _turn = take_turn();
+    for bytes in [LIMIT, 1 << 60] {
+        let outcome = within_budget(async move |workers| drop(Pages::<u8>::resident(bytes, bytes, &workers)));
+        assert!(outcome.unwrap_err().needed >= LIMIT as u64);
+    }
+}
+
+#[test]
+fn an_array_larger_than_the_limit_is_allowed_until_too_much_of_it_is_touched() {
+    let _turn = take_turn();
+    let touch = |bytes: usize| {
+        within_budget(async move |_| {
+            let mut pages = Pages::<u8>::zeroed(4 * LIMIT);
+            let piece = 256 << 10;
+            Workers::inline().map(pages[..bytes].chunks_mut(piece), |piece| piece.fill(1));
+        })
+    };
+    assert_eq!(touch(LIMIT / 2), Ok(()));
+    assert!(touch(2 * LIMIT).is_err());
+}
+
+#[test]
+fn caches_are_shed_before_work_is_stopped_and_no_sooner() {
+    let _turn = take_turn();
+    let cache = Arc::new(Mutex::new(vec![1u8; LIMIT / 2]));
+    let shed = cache.clone();
+    memory::on_pressure(move || *shed.lock() = Vec::new());
+    assert_eq!(within_budget(async |workers| fill_heap(&workers, LIMIT / 4)), Ok(()));
+    assert!(!cache.lock().is_empty());
+    assert_eq!(within_budget(async |workers| fill_heap(&workers, LIMIT / 4 * 3)), Ok(()));
+    assert!(cache.lock().is_empty());
+}
+
+#[test]
+fn a_helper_that_is_stopped_stops_its_caller() {
+    let _turn = take_turn();
+    let outcome = within_budget(async |workers| {
+        let caller = std::thread::current().id();
+        let both_started = std::sync::Barrier::new(2);
+        workers.fork(2, || {
+            both_started.wait();
+            if std::thread::current().id() != caller {
+                Pages::<u8>::resident(LIMIT, LIMIT, &Workers::inline());
+            }
+        });
+    });
+    assert!(outcome.is_err());
+}
+
+#[test]
+fn a_driver_that_is_stopped_stops_the_one_that_started_it() {
+    let _turn = take_turn();
+    let outcome = within_budget(async |workers| {
+        workers.drive(async { drop(Pages::<u8>::resident(LIMIT, LIMIT, &Workers::inline())) }).await;
+    });
+    assert!(outcome.is_err());
+}
