@@ -1,16 +1,18 @@
 """python3 -m audit: records a cluster's clients under faults, and checks the record against the promises."""
 
 import argparse
+import resource
 import sys
 import time
 import traceback
 from pathlib import Path
 
-from . import inputs, network, promises
-from .client import Client, Stuck
-from .cluster import Cluster
+from . import campaign, checker, faults, inputs
+from .client import Client
 from .nemesis import Nemesis
 from .record import Record
+from .testbed import network
+from .testbed.cluster import Cluster, Settings
 from .workload import Workload
 
 
@@ -18,11 +20,16 @@ def run(arguments) -> bool:
     """Start a cluster in network namespaces, inject faults under load, and check the record."""
     network.isolate()
     record = begin(arguments)
-    cluster = Cluster(arguments.binary, record, arguments.routing)
+    _, most_descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_descriptors, most_descriptors))  # For the stranger.
+    can_lose_power = any(kind in faults.FAMILIES["power"] for kind in arguments.kinds)
+    cluster = Cluster(
+        Settings(arguments.binary, arguments.routing, arguments.memory_mib, can_lose_power), record
+    )
     client = Client(arguments.binary, cluster.urls, cluster.credentials, record)
     datasets = datasets_in(arguments.out / "inputs", arguments)
     workload = Workload(client, datasets, arguments.seed)
-    nemesis = Nemesis(cluster, workload, arguments.seed)
+    nemesis = Nemesis(cluster, workload, arguments.kinds, arguments.seed)
     try:
         cluster.start()
         nemesis.await_repair()
@@ -30,11 +37,16 @@ def run(arguments) -> bool:
         nemesis.run(arguments.faults)
         workload.finish()
         nemesis.overwhelm()
-    except Stuck:
+    except Exception:  # Mostly `Stuck`. What was recorded until then is still worth checking.
         record.write("gave up", why=traceback.format_exc(-3), status=client.ask("/v1/status"))
-    for process in cluster.processes:
-        process.kill()
+    cluster.stop()
     return check(arguments)
+
+
+def run_campaign(arguments) -> bool:
+    """Run an audit for each of many seeds, several at once. Flags of `run` may follow after `--`."""
+    seeds = range(arguments.seed, arguments.seed + arguments.runs)
+    return campaign.run(arguments.out, seeds, arguments.at_once, arguments.flags_of_run)
 
 
 def write_inputs(arguments) -> bool:
@@ -55,11 +67,13 @@ def clients(arguments) -> bool:
 
 def check(arguments) -> bool:
     """Check a record against every promise."""
-    return promises.report(arguments.binary, arguments.out)
+    return checker.report(arguments.binary, arguments.out)
 
 
 def datasets_in(folder: Path, arguments) -> list[inputs.Dataset]:
-    return inputs.write(arguments.binary, folder, arguments.seed, arguments.edges, arguments.large_edges)
+    return inputs.write(
+        arguments.binary, folder, arguments.seed, arguments.edges, arguments.large_edges, arguments.string_ids
+    )
 
 
 def begin(arguments) -> Record:
@@ -81,16 +95,26 @@ FLAGS = {
     "edges": {"type": int, "default": 40_000, "help": "the size of the small graphs"},
     "large-edges": {"type": int, "default": 5_000_000, "help": "enough for the loader to place communities"},
     "routing": {"default": "grid", "help": "the nodes' --routing"},
+    "string-ids": {"action": "store_true", "help": "add a graph whose ids are strings"},
+    "memory-mib": {"type": int, "default": 1024, "help": "the nodes' --memory"},
     "faults": {"type": int, "default": 100},
+    "kinds": {
+        "type": faults.choose,
+        "default": ",".join(faults.FAMILIES),
+        "help": "families or single faults, separated by commas (default: %(default)s); power needs root",
+    },
+    "runs": {"type": int, "default": 8, "help": "how many seeds, from --seed on"},
+    "at-once": {"type": int, "default": 4, "help": "each keeps about four cores busy"},
     "inputs": {"type": path, "required": True, "help": "a folder, at the same path on every machine"},
     "cluster": {"required": True, "help": "the coordinators' https URLs, separated by commas"},
     "credentials": {"type": path, "required": True},
     "seconds": {"type": float, "default": 600},
 }
 COMMANDS = {
-    "run": (run, "binary out seed edges large-edges faults routing"),
-    "inputs": (write_inputs, "binary inputs seed edges large-edges"),
-    "clients": (clients, "binary out inputs seed edges large-edges cluster credentials seconds"),
+    "run": (run, "binary out seed edges large-edges string-ids faults kinds routing memory-mib"),
+    "campaign": (run_campaign, "out seed runs at-once"),
+    "inputs": (write_inputs, "binary inputs seed edges large-edges string-ids"),
+    "clients": (clients, "binary out inputs seed edges large-edges string-ids cluster credentials seconds"),
     "check": (check, "binary out"),
 }
 
@@ -103,6 +127,8 @@ def main():
         command.set_defaults(action=action)
         for flag in flags.split():
             command.add_argument(f"--{flag}", **FLAGS[flag])
+        if action is run_campaign:
+            command.add_argument("flags_of_run", nargs="*")
     arguments = parser.parse_args()
     sys.exit(0 if arguments.action(arguments) else 1)
 

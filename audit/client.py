@@ -18,8 +18,28 @@ STUCK_SECONDS = 300
 """Far longer than any fault lasts. Whatever takes longer than this is stuck."""
 
 
+TRY_AGAIN = ("unavailable", "not_leader", "busy")
+
+
 class Stuck(Exception):
     pass
+
+
+@dataclass
+class Answer:
+    status: int
+    body: bytes
+
+    @property
+    def accepted(self) -> bool:
+        return self.status < 300
+
+    @property
+    def said(self) -> str:
+        return self.body[:300].decode(errors="replace")
+
+    def json(self):
+        return json.loads(self.body)
 
 
 def until(what: str, attempt):
@@ -36,63 +56,68 @@ def error_kind(reply) -> str | None:
     return reply["error"]["kind"] if isinstance(reply, dict) and "error" in reply else None
 
 
-@dataclass
 class Client:
-    binary: Path
-    urls: list[str]
-    credentials: Path
-    record: Record
+    """One user of the cluster: the operator, unless another's token is given. An empty token is nobody's."""
 
-    def __post_init__(self):
-        self._tls = ssl.create_default_context(cafile=self.credentials / "ca.pem")
-        self._headers = {
-            "Authorization": "Bearer " + (self.credentials / "token").read_text().strip(),
-            "Content-Type": "application/json",
-        }
+    def __init__(self, binary: Path, urls: list[str], credentials: Path, record: Record, token=None):
+        self.binary = binary
+        self.urls = urls
+        self.credentials = credentials
+        self.record = record
+        self.tls = ssl.create_default_context(cafile=credentials / "ca.pem")
+        if token is None:
+            token = (credentials / "token").read_text().strip()
+        self._headers = {"Content-Type": "application/json"}
+        if token:
+            self._headers["Authorization"] = f"Bearer {token}"
         self._environment = os.environ | {
-            "PHANTOM_CLUSTER": ",".join(self.urls),
-            "PHANTOM_CA": str(self.credentials / "ca.pem"),
-            "PHANTOM_TOKEN_FILE": str(self.credentials / "token"),
+            "PHANTOM_CLUSTER": ",".join(urls),
+            "PHANTOM_CA": str(credentials / "ca.pem"),
+            "PHANTOM_TOKEN": token,
         }
+
+    def with_token(self, token: str) -> "Client":
+        return Client(self.binary, self.urls, self.credentials, self.record, token)
 
     def run(self, command: str, *arguments, download=False, **about):
-        """Runs a command, again while the cluster is unavailable, and returns its reply."""
-        arguments = [str(argument) for argument in arguments]
+        """Runs and records a command, again while the cluster is unavailable, and returns its reply."""
 
         def attempt():
-            call = self._run_once(command, arguments, download)
-            self.record.write(command, arguments=arguments, **call, **about)
-            return error_kind(call["reply"]) not in ("unavailable", "not_leader") and call
+            out = self.record.folder / "downloads" / uuid.uuid4().hex
+            call = self.execute(command, *arguments, *(["--out", out] if download else []))
+            if download:
+                call["files"] = self.record.keep(out)
+            self.record.write(command, arguments=words, **call, **about)
+            return error_kind(call["reply"]) not in TRY_AGAIN and call
 
-        return until(f"phantom {command} {' '.join(arguments)}", attempt)["reply"]
+        words = [str(argument) for argument in arguments]
+        return until(f"phantom {command} {' '.join(words)}", attempt)["reply"]
 
-    def _run_once(self, command: str, arguments: list[str], download: bool) -> dict:
+    def execute(self, *arguments) -> dict:
+        """Runs a command once, and leaves it to the caller to record it."""
         start = time.time()
-        out = self.record.folder / "downloads" / uuid.uuid4().hex
-        argv = [self.binary, "--json", command, *arguments, *(["--out", out] if download else [])]
+        argv = [str(argument) for argument in (self.binary, "--json", *arguments)]
         try:
             ran = subprocess.run(
                 argv, env=self._environment, capture_output=True, text=True, timeout=STUCK_SECONDS
             )
         except subprocess.TimeoutExpired:
-            raise Stuck(f"phantom {command} {' '.join(arguments)}") from None
-        call = {"start": start, "exit": ran.returncode, "said": ran.stderr[-600:]}
+            raise Stuck(f"phantom {' '.join(argv[2:])}") from None
         try:
-            call["reply"] = json.loads(ran.stdout)
+            reply = json.loads(ran.stdout)
         except ValueError:
-            call["reply"] = {"error": {"kind": "not JSON", "message": ran.stdout[:200] + ran.stderr[-400:]}}
-        if download:
-            call["files"] = self.record.keep(out)
-        return call
+            reply = {"error": {"kind": "not JSON", "message": ran.stdout[:200] + ran.stderr[-400:]}}
+        return {"start": start, "exit": ran.returncode, "said": ran.stderr[-600:], "reply": reply}
 
-    def request(self, url: str, path: str, body=None, seconds=2.0) -> tuple[int | None, bytes]:
+    def request(self, url: str, path: str, body=None, seconds=2.0, method=None) -> tuple[int | None, bytes]:
         """One request to one process. The status is `None` if it gave no answer."""
         address = urlsplit(url)
+        payload = json.dumps(body) if isinstance(body, dict) else body
         connection = http.client.HTTPConnection(address.netloc)
         try:
             plain = socket.create_connection((address.hostname, address.port), seconds)
-            connection.sock = self._tls.wrap_socket(plain, server_hostname="phantom")
-            connection.request("POST" if body else "GET", path, body and json.dumps(body), self._headers)
+            connection.sock = self.tls.wrap_socket(plain, server_hostname="phantom")
+            connection.request(method or ("POST" if body else "GET"), path, payload, self._headers)
             response = connection.getresponse()
             return response.status, response.read()
         except (OSError, http.client.HTTPException):
@@ -108,3 +133,15 @@ class Client:
                 self.urls = sorted(self.urls, key=lambda other: other != url)
                 return json.loads(body)
         return None
+
+    def try_leader(self, method: str, path: str, body=None) -> Answer | None:
+        """Sends a request to each coordinator in turn, until one gives an answer other than "try again"."""
+        for url in self.urls:
+            status, reply = self.request(url, path, body, seconds=20, method=method)
+            if status not in (None, 429, 503):
+                return Answer(status, reply)
+        return None
+
+    def insist(self, method: str, path: str, body=None) -> Answer:
+        """Repeats a request until a leader has decided it."""
+        return until(f"{method} {path}", lambda: self.try_leader(method, path, body))

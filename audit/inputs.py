@@ -47,7 +47,9 @@ class Dataset:
                 return random.choice(self.night)
 
 
-def write(binary: Path, folder: Path, seed: int, edges: int, large_edges: int) -> list[Dataset]:
+def write(
+    binary: Path, folder: Path, seed: int, edges: int, large_edges: int, string_ids: bool
+) -> list[Dataset]:
     """The loader places communities together only in a large graph; a small one gives more jobs a fault."""
     files, model, night, distinct = payments(binary, folder / "payments", seed, edges)
     large_files, large_model, large_night, _ = payments(binary, folder / "large", seed, large_edges)
@@ -55,6 +57,7 @@ def write(binary: Path, folder: Path, seed: int, edges: int, large_edges: int) -
         Dataset("payments", files, night),
         Dataset("generated", model, distinct),
         Dataset("large", large_model if seed % 2 else large_files, large_night, weight=1),
+        *([accounts(folder / "accounts", Random(seed), edges)] if string_ids else []),
         ribbon(folder / "ribbon.csv", Random(seed)),
     ]
 
@@ -72,10 +75,41 @@ def read_jobs(path: Path) -> list[dict]:
     return [json.loads(line) for line in path.read_text().splitlines()]
 
 
+def accounts(folder: Path, random: Random, edges: int) -> Dataset:
+    """A skewed graph with string ids: some long, some not ASCII, and some that only look like numbers."""
+    forms = ["GB{:020}", "00{}", "konto-ż-{}", "口座{}", "x" * 200 + "{}"]
+    ids = [random.choice(forms).format(number) for number in range(edges // 10)]
+
+    def popular() -> str:
+        return ids[int(len(ids) * random.random() ** 3)]
+
+    tables = {
+        "edges": ["src,dst", *(f"{random.choice(ids)},{popular()}" for _ in range(edges))],
+        "vertices": ["id,risk", *(f"{id},{random.random():.3f}" for id in ids)],
+    }
+    folder.mkdir(exist_ok=True)
+    flags = ["--string-ids"]
+    for name, lines in tables.items():
+        (folder / f"{name}.csv").write_text("\n".join(lines) + "\n", encoding="utf-8")
+        flags += [f"--{name}", str(folder / f"{name}.csv")]
+    night = []
+    for _ in range(8):
+        where = f"risk >= {random.random() / 2:.2f} AND id <> '{popular()}'"
+        night += [
+            {"algorithm": "cc", "where": where},
+            {"algorithm": "kcore", "where": where},
+            {"algorithm": "bfs", "sources": [popular()], "direction": random.choice(["out", "in", "both"])},
+            {"algorithm": "pagerank", "sources": [popular(), popular()]},
+            {"algorithm": "betweenness", "sources": [popular(), popular()]},
+        ]
+    return Dataset("accounts", flags, night)
+
+
 def ribbon(path: Path, random: Random, length=60, width=16) -> Dataset:
     """A long thin graph, on which every traversal takes many supersteps, with ids all over int64."""
     rows = [[random.randrange(-(2**63), 2**63) for _ in range(width)] for _ in range(length)]
-    rows[0][0], rows[-1][0] = -(2**63), 2**63 - 1
+    rows[0][0] = -(2**63)
+    rows[-1][0] = 2**63 - 1
     edges = [
         f"{source},{random.choice(next_row)}\n"
         for row, next_row in zip(rows, rows[1:] + rows[-1:], strict=True)

@@ -8,22 +8,27 @@ import time
 from contextlib import ExitStack, contextmanager
 from random import Random
 
-from . import faults, network
 from .client import error_kind, until
-from .cluster import FAILURE_TIMEOUT, Cluster, Machine
+from .faults.fault import Fault, Scope, Target, Trait
+from .faults.processes import pause_machine
+from .testbed.cluster import FAILURE_TIMEOUT, Cluster
+from .testbed.machine import Machine
 from .workload import Workload
 
 
 class Nemesis:
-    def __init__(self, cluster: Cluster, workload: Workload, seed: int):
-        self.cluster, self.workload = cluster, workload
-        self.client, self.record = workload.client, workload.record
+    def __init__(self, cluster: Cluster, workload: Workload, kinds: list[Fault], seed: int):
+        self.cluster = cluster
+        self.workload = workload
+        self.client = workload.client
+        self.record = workload.record
+        self.kinds = kinds
         self.random = Random(f"{seed} nemesis")
         self._deck = []
 
     def run(self, count: int):
         for machine in self.cluster.machines:
-            with faults.pause_machine(self._target(machine)):
+            with pause_machine(self._target(machine)):
                 machine.back_up()
         while count > 0:
             count -= self._round(min(count, self.random.choice([1, 1, 2, 2, 3])))
@@ -44,8 +49,8 @@ class Nemesis:
             for node in machine.nodes:
                 node.kill()
         for machine in victims:
+            machine.disk.empty()
             for node in machine.nodes:
-                network.shell(f"rm -rf '{machine.disk / node.name}'")
                 node.start()
         until("the loss to be admitted", lambda: self._admits_loss(dataset.name))
         self.client.run("result", job["id"], download=True, job=job["name"], expect="lost")
@@ -57,25 +62,30 @@ class Nemesis:
         self.client.run("result", job["id"], download=True, job=job["name"], expect="found")
 
     def _admits_loss(self, name: str) -> bool:
-        status, graphs = self.client.ask("/v1/status"), self.client.run("graphs")
+        status = self.client.ask("/v1/status")
+        graphs = self.client.run("graphs")
         if not status or error_kind(graphs) or any(node["state"] != "up" for node in status["nodes"]):
             return False
         return any(graph["name"] == name and graph["lost"] for graph in graphs)
 
     def _round(self, size: int) -> int:
         """Starts up to `size` faults, one upon another, then mends them in the reverse order."""
-        random, kinds = self.random, self._deal(size)
+        random = self.random
+        kinds = self._deal(size)
         machines = random.sample(self.cluster.machines, len(self.cluster.machines))
-        outlast = len(kinds) == 1 and kinds[0] not in faults.PASSING
-        if random.random() < 0.4 or outlast or kinds[0] in faults.DESTRUCTIVE + faults.CHANGES:
+        # One fault of a machine must not stop the work, and neither must any number of attacks.
+        only_attacks = all(kind.scope is Scope.NO_MACHINE for kind in kinds)
+        outlast = only_attacks or len(kinds) == 1 and not kinds[0].has(Trait.MAY_STALL)
+        if random.random() < 0.4 or outlast or kinds[0].has(Trait.NEEDS_WHOLE_CLUSTER):
             self.await_repair()
         time.sleep(random.uniform(0.5, 2.5))
         with ExitStack() as stack:
             for kind in kinds:
-                leader, at_leader = self._leader(), random.random() < 0.35
-                if kind in faults.OF_COORDINATORS or at_leader:
+                leader = self._leader()
+                at_leader = random.random() < 0.35
+                if kind.has(Trait.AT_COORDINATOR) or at_leader:
                     machines.sort(key=lambda machine: (machine is not leader, machine.coordinator is None))
-                if kind in faults.OF_COORDINATORS and not machines[0].coordinator:
+                if kind.has(Trait.AT_COORDINATOR) and not machines[0].coordinator:
                     continue
                 self.record.await_next(random.choice(["acknowledged", "loading", "watch"]), seconds=1.5)
                 time.sleep(random.choice([0, 0.03, 0.1]))
@@ -87,15 +97,15 @@ class Nemesis:
                 self._outlast()
         return len(kinds)
 
-    def _deal(self, size: int) -> list:
+    def _deal(self, size: int) -> list[Fault]:
         """Deals from a shuffled deck of all the faults, so that even a short run meets each."""
         kinds = []
         while len(kinds) < size:
-            self._deck = self._deck or self.random.sample(faults.ALL, len(faults.ALL))
-            if kinds and self._deck[-1] in faults.FIRST:
+            self._deck = self._deck or self.random.sample(self.kinds, len(self.kinds))
+            if kinds and self._deck[-1].has(Trait.NEEDS_WHOLE_CLUSTER | Trait.ALONE):
                 break
             kinds.append(self._deck.pop())
-            if kinds[0] in faults.ALONE:
+            if kinds[0].has(Trait.ALONE):
                 break
         return kinds
 
@@ -112,24 +122,28 @@ class Nemesis:
                 return head
         return None
 
-    def _target(self, machine: Machine, other: Machine | None = None) -> faults.Target:
+    def _target(self, machine: Machine, other: Machine | None = None) -> Target:
         random = Random(self.random.random())
-        return faults.Target(self.cluster, self.workload, machine, other or machine, random)
+        return Target(self.cluster, self.workload, machine, other or machine, random)
 
     @contextmanager
-    def _strike(self, kind, machine: Machine, other: Machine, leader: Machine | None):
-        struck = [machine, other] if kind in faults.OF_LINKS else [machine]
-        struck = self.cluster.machines if kind in faults.OF_EVERY_MACHINE else struck
-        struck = [self.cluster.spare] if kind is faults.add_machine else struck
+    def _strike(self, kind: Fault, machine: Machine, other: Machine, leader: Machine | None):
+        struck = {
+            Scope.MACHINE: [machine],
+            Scope.LINK: [machine, other],
+            Scope.EVERY_MACHINE: self.cluster.machines,
+            Scope.SPARE_MACHINE: [self.cluster.spare],
+            Scope.NO_MACHINE: [],
+        }[kind.scope]
         fault = {
             "start": time.time(),
-            "kind": kind.__name__,
+            "kind": kind.name,
             "machines": [machine.name for machine in struck],
             "leader": leader in struck,
         }
         print(time.strftime("%X"), fault["kind"], *fault["machines"], flush=True)
         try:
-            with kind(self._target(machine, other)):
+            with kind.strike(self._target(machine, other)):
                 yield
         finally:
             self.record.write("fault", **fault)

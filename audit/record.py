@@ -11,6 +11,13 @@ import time
 from collections import Counter
 from pathlib import Path
 
+HOSTILE = "mallory"
+"""How the name of every hostile user begins. No promise is made about how their jobs end."""
+
+
+def is_hostile(job: dict) -> bool:
+    return (job.get("user") or "").startswith(HOSTILE)
+
 
 class Record:
     def __init__(self, folder: Path):

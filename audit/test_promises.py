@@ -4,8 +4,8 @@ import json
 
 import pytest
 
-from . import promises
-from .history import History
+from .checker import answers, durability, isolation, service
+from .checker.history import History
 
 
 def job(**fields):
@@ -44,6 +44,26 @@ def last_listing(*jobs):
     return {"event": "jobs", "final": True, "exit": 0, "reply": list(jobs)}
 
 
+def event(name, **fields):
+    return {"event": name, **fields}
+
+
+def status(down=(), leader="m0-c", **fields):
+    return event("status", down=list(down), leader=[leader], under_replicated=0, **fields)
+
+
+def peak(role, mib):
+    return event("peak", role=role, process="p", bytes=mib << 20, limit=64 << 20 if role == "node" else None)
+
+
+def exited(role, code, said=""):
+    return event("exit", role=role, process="p", machine="m0", code=code, said=said)
+
+
+def lasting(kind, *machines):
+    return event("fault", kind=kind, machines=list(machines), start=0, end=99)
+
+
 def breaches(promise, events, folder):
     opening = [
         {"event": "loading", "graph": "g", "dataset": "d"},
@@ -57,37 +77,113 @@ def breaches(promise, events, folder):
 CHECKPOINTED = seen(state="running", checkpointed_superstep=8)
 DRAINING = {"event": "fault", "kind": "drain_node", "machines": ["m1"]}
 BLAMED = seen(state="failed", error="it crashed its nodes")
+GONE_BACK = "error: the catalogue has gone back"
+OLD_CATALOGUE = lasting("old_catalogue", "m0")
+FULL_DISK = lasting("fill_disk", "m0")
+ATTACK = lasting("garbage")
 FAILED = seen(state="failed", error="too few machines")
 
 
 @pytest.mark.parametrize(
     "promise, kept, broken",
     [
-        (promises.downloads_are_whole_or_absent, [result()], [result(exit=1)]),
-        (promises.done_means_on_two_machines, [copies("m0", "m1")], [copies("m2", "m2")]),
-        (promises.done_means_on_two_machines, [seen()], [seen(stored_on=["m0"])]),
-        (promises.acknowledged_output_is_never_lost_or_changed, [result()] * 2, [result(), result("b")]),
-        (promises.acknowledged_output_is_never_lost_or_changed, [seen()], [killed("m0"), seen(error="lost")]),
-        (promises.a_job_that_has_ended_stays_so, [CHECKPOINTED, seen()], [seen(), CHECKPOINTED]),
-        (promises.what_was_accepted_stays_until_removed, [last_listing(job())], [seen(), last_listing()]),
-        (promises.a_repeated_submission_runs_once, [seen(), seen()], [seen(), seen(id=2)]),
-        (promises.a_repeated_submission_runs_once, [misused_key(409)], [misused_key(200)]),
+        (answers.downloads_are_whole_or_absent, [result()], [result(exit=1)]),
+        (durability.done_means_on_two_machines, [copies("m0", "m1")], [copies("m2", "m2")]),
+        (durability.done_means_on_two_machines, [seen()], [seen(stored_on=["m0"])]),
+        (durability.acknowledged_output_is_never_lost_or_changed, [result()] * 2, [result(), result("b")]),
         (
-            promises.jobs_resume_from_their_last_checkpoint,
+            durability.acknowledged_output_is_never_lost_or_changed,
+            [seen()],
+            [killed("m0"), seen(error="lost")],
+        ),
+        (durability.a_job_that_has_ended_stays_so, [CHECKPOINTED, seen()], [seen(), CHECKPOINTED]),
+        (durability.what_was_accepted_stays_until_removed, [last_listing(job())], [seen(), last_listing()]),
+        (durability.a_repeated_submission_runs_once, [seen(), seen()], [seen(), seen(id=2)]),
+        (durability.a_repeated_submission_runs_once, [misused_key(409)], [misused_key(200)]),
+        (
+            durability.jobs_resume_from_their_last_checkpoint,
             [CHECKPOINTED, killed("m0"), seen(resumed_from=[8])],
             [CHECKPOINTED, killed("m0"), seen(resumed_from=[4])],
         ),
         (
-            promises.jobs_resume_from_their_last_checkpoint,
+            durability.jobs_resume_from_their_last_checkpoint,
             [CHECKPOINTED, killed("m0"), CHECKPOINTED],
             [CHECKPOINTED, killed("m0"), seen(state="running")],
         ),
-        (promises.a_load_is_whole, [load(9), load(9)], [load(9), load(8)]),
-        (promises.nothing_fails_without_cause, [killed("m0"), killed("m1"), FAILED], [killed("m0"), FAILED]),
-        (promises.nothing_fails_without_cause, [DRAINING], [DRAINING, killed("m0"), FAILED]),
-        (promises.nothing_fails_without_cause, [], [killed("m0"), killed("m1"), BLAMED]),
-        (promises.a_loss_beyond_the_bounds_is_admitted_and_mended, [result()], [result(expect="lost")]),
-        (promises.nothing_is_stuck, [last_listing(job())], [last_listing(job(state="queued"))]),
+        (answers.a_load_is_whole, [load(9), load(9)], [load(9), load(8)]),
+        (service.nothing_fails_without_cause, [killed("m0"), killed("m1"), FAILED], [killed("m0"), FAILED]),
+        (service.nothing_fails_without_cause, [DRAINING], [DRAINING, killed("m0"), FAILED]),
+        (service.nothing_fails_without_cause, [], [killed("m0"), killed("m1"), BLAMED]),
+        (durability.a_loss_beyond_the_bounds_is_admitted_and_mended, [result()], [result(expect="lost")]),
+        (service.nothing_is_stuck, [last_listing(job())], [last_listing(job(state="queued"))]),
+        (service.nothing_fails_without_cause, [ATTACK], [ATTACK, killed("m0"), FAILED]),
+        (service.a_job_that_waits_says_why, [seen(state="queued", waiting="memory")], [seen(state="queued")]),
+        (durability.a_repeated_submission_runs_once, [], [misused_key(503)]),
+        (
+            answers.downloads_are_whole_or_absent,
+            [result(files={"result.parquet": "a", "_SUCCESS": "b"})],
+            [result(exit=1, files={"_SUCCESS": "b"})],
+        ),
+        (
+            answers.nothing_stale_is_passed_off_as_new,
+            [event("reused key", what="a load", stale=False)],
+            [event("reused key", what="a load", stale=True)],
+        ),
+        (
+            answers.nothing_stale_is_passed_off_as_new,
+            [event("reused folder", states=["failed"], files=[])],
+            [event("reused folder", states=["failed"], files=["result.parquet"])],
+        ),
+        (
+            durability.what_is_acknowledged_survives_a_power_loss,
+            [event("survivors", job="b0-0", blob="part", holders=["m0", "m1"])],
+            [event("survivors", job="b0-0", blob="part", holders=["m0"])],
+        ),
+        (
+            durability.what_was_accepted_stays_until_removed,
+            [event("read back", accepted=[7], listed=[7])],
+            [event("read back", accepted=[7], listed=[])],
+        ),
+        (
+            isolation.nobody_touches_what_is_not_theirs,
+            [event("trespass", what="rm", status=403)],
+            [event("trespass", what="rm", status=200)],
+        ),
+        (
+            isolation.an_attack_deposes_no_leader_and_evicts_no_node,
+            [ATTACK, status(), status()],
+            [ATTACK, status(), status(leader="m1-c")],
+        ),
+        (
+            isolation.an_attack_deposes_no_leader_and_evicts_no_node,
+            [ATTACK, status(), killed("m0"), status(down=["m0"])],
+            [ATTACK, status(), status(down=["m0"])],
+        ),
+        (
+            isolation.the_operator_can_stop_a_load,
+            [event("load stopped", graph="g", goes_on=False)],
+            [event("load stopped", graph="g", goes_on=True)],
+        ),
+        (isolation.memory_stays_within_its_limit, [peak("node", 64)], [peak("node", 65)]),
+        (isolation.memory_stays_within_its_limit, [peak("coordinator", 65)], [peak("coordinator", 2500)]),
+        (
+            isolation.data_folders_are_private,
+            [event("folder", process="p", mode=0o700)],
+            [event("folder", process="p", mode=0o755)],
+        ),
+        (service.no_process_panics_or_exits_unasked, [], [event("panic", process="p", said="panicked at")]),
+        (
+            service.no_process_panics_or_exits_unasked,
+            [OLD_CATALOGUE, exited("coordinator", 1, GONE_BACK)],
+            [OLD_CATALOGUE, exited("coordinator", 101, GONE_BACK)],
+        ),
+        (service.no_process_panics_or_exits_unasked, [], [OLD_CATALOGUE, exited("coordinator", 1, "other")]),
+        (
+            service.no_process_panics_or_exits_unasked,
+            [FULL_DISK, exited("node", 1)],
+            [FULL_DISK, exited("node", -6)],
+        ),
+        (service.no_process_panics_or_exits_unasked, [], [FULL_DISK, exited("coordinator", 1)]),
     ],
 )
 def test_the_checker_tells_a_broken_promise_from_a_kept_one(promise, kept, broken, tmp_path):

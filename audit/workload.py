@@ -1,9 +1,9 @@
 """The users: they load, submit, wait, cancel, rerun, download and remove, without a break.
 
-They judge nothing. All that they do goes into the record, for the checker.
+Each user is a thread that repeats one habit. Two more watch the jobs and the cluster's status.
+They judge nothing. All that they do goes into the record, for the checker. A new feature gets a new habit.
 """
 
-import hashlib
 import itertools
 import json
 import threading
@@ -16,7 +16,9 @@ from pathlib import Path
 from random import Random
 
 from .client import Client, error_kind, until
+from .copies import CopyFinder
 from .inputs import Dataset
+from .record import is_hostile
 
 MIRRORING = ["partial", "partial", "none", "full", "full-records"]
 BATCHES_KEPT = 12
@@ -34,14 +36,16 @@ class Batch:
 
 class Workload:
     def __init__(self, client: Client, datasets: list[Dataset], seed: int):
-        self.client, self.record, self.datasets, self.seed = client, client.record, datasets, seed
+        self.client = client
+        self.record = client.record
+        self.datasets = datasets
+        self.seed = seed
+        self.copies = CopyFinder(client)
         self._numbers = itertools.count()
-        self._stopping, self._stopped = threading.Event(), threading.Event()
+        self._stopping = threading.Event()
+        self._stopped = threading.Event()
         self._kept: list[deque[Batch]] = []
         self._nights = itertools.cycle(reversed(datasets[:3]))
-        self._machine_at: dict[str, str] = {}
-        self.retired: set[str] = set()
-        """The URLs of nodes that have been drained."""
         (self.record.folder / "batches").mkdir()
 
     def start(self):
@@ -66,6 +70,9 @@ class Workload:
         self.client.run("graphs", final=True)
         self.client.run("jobs", final=True)
 
+    def new_name(self, prefix: str) -> str:
+        return f"{prefix}{next(self._numbers)}"
+
     def load(self, graph: str, dataset: Dataset, mirroring: str) -> bool:
         self.record.write("loading", graph=graph, dataset=dataset.name)
         reply = self.client.run("load", graph, *dataset.flags, "--mirroring", mirroring, graph=graph)
@@ -73,7 +80,7 @@ class Workload:
 
     def draft(self, graph: str, jobs: list[dict], flags=()) -> Batch:
         """Gives each job a name that the record never uses again, so that a second run would show."""
-        key = f"b{next(self._numbers)}"
+        key = self.new_name("b")
         jobs = [job | {"name": f"{key}-{line}"} for line, job in enumerate(jobs)]
         file = self.record.folder / "batches" / f"{key}.jsonl"
         file.write_text("".join(json.dumps(job) + "\n" for job in jobs))
@@ -91,12 +98,6 @@ class Workload:
         (job,) = self.submit(self.draft(self.datasets[0].name, [{"algorithm": "cc"}]), download=True)
         return job
 
-    def find_every_copy(self, job: dict, without: str):
-        """Looks for all parts of an output on the nodes, but for the one at that URL."""
-        manifest = until(f"the manifest of {job['name']}", lambda: self._manifest(job))
-        for part in manifest["parts"]:
-            self._search(job, part["output"], time.time(), without)
-
     def _spawn(self, work, *arguments) -> threading.Thread:
         def guarded():
             try:
@@ -110,7 +111,8 @@ class Workload:
 
     def _repeat(self, habit, number: int):
         """Each batch is kept through later faults, and read again before it is removed."""
-        random, kept = Random(f"{self.seed} user {number}"), deque()
+        random = Random(f"{self.seed} user {number}")
+        kept = deque()
         self._kept.append(kept)
         while not self._stopping.is_set():
             if (batch := habit(random)) and batch.id is not None:
@@ -132,8 +134,8 @@ class Workload:
         """Looks for the copies of the first job to be done the moment it is, then downloads them all."""
         if self.submit(batch):
             news = self.client.ask(f"/v1/batches/{batch.id}?ended=1&wait=1") or {"jobs": []}
-            self._find_copies(news["jobs"], random)
-            self._find_copies(self.submit(batch, download=True), random)
+            self.copies.find_latest(news["jobs"], random)
+            self.copies.find_latest(self.submit(batch, download=True), random)
         return batch
 
     def _analyse(self, random: Random) -> Batch:
@@ -177,12 +179,13 @@ class Workload:
             other = body | {
                 "jobs": [{"name": job["name"], "algorithm": "cc", "where": "id < 0"} for job in batch.jobs]
             }
-            status, _ = self.client.request(self.client.urls[0], "/v1/batches", other)
-            self.record.write("misused key", key=batch.key, status=status)
+            answer = self.client.insist("POST", "/v1/batches", other)
+            self.record.write("misused key", key=batch.key, status=answer.status)
         return batch
 
     def _use_own_snapshot(self, random: Random) -> Batch | None:
-        dataset, graph = self._draw_dataset(random), f"g{next(self._numbers)}"
+        dataset = self._draw_dataset(random)
+        graph = self.new_name("g")
         if not self.load(graph, dataset, random.choice(MIRRORING)):
             return None
         batch = self._see_through(self._draw(random, dataset, graph), random)
@@ -198,38 +201,13 @@ class Workload:
             if job["state"] == "done":
                 self.client.run("result", job["id"], download=True, job=job["name"])
 
-    def _find_copies(self, jobs: list[dict], random: Random):
-        """Asks the nodes themselves for a part of an output, rather than believe the coordinator."""
-        if not (done := [job for job in jobs if job["state"] == "done"]):
-            return
-        start, job = time.time(), max(done, key=lambda job: job["ended_at"])
-        self.record.write("acknowledged", job=job["name"])
-        if manifest := self._manifest(job):
-            self._search(job, random.choice(manifest["parts"])["output"], start)
-
-    def _manifest(self, job: dict) -> dict | None:
-        return self.client.ask(f"/v1/jobs/{job['id']}/result")
-
-    def _search(self, job: dict, blob: dict, start: float, without: str | None = None):
-        machine_at, answers = self._machine_at, []
-        if not machine_at.keys() >= set(blob["holders"]):  # A node has only just joined.
-            machine_at = machine_at | machines_by_url(until("status", lambda: self.client.ask("/v1/status")))
-        # The named holders go first: a copy that is moving arrives before it leaves.
-        for url in sorted(machine_at.keys() - {without}, key=lambda url: url not in blob["holders"]):
-            status, body = self.client.request(url, f"/v1/blobs/{blob['name']}", seconds=0.5)
-            digest = hashlib.sha256(body).hexdigest()[:16] if status == 200 else None
-            answers.append({"machine": machine_at[url], "status": status, "digest": digest})
-            if len({answer["machine"] for answer in answers if answer["digest"]}) == 2:
-                break
-        name = blob["name"].split("~")[0]
-        self.record.write("copies", start=start, job=job["name"], blob=name, answers=answers)
-
     def _watch_jobs(self):
         """Records each change in the list of jobs, which is how checkpoints and resumptions are seen."""
         before = {}
         while not self._stopped.wait(0.15):
             start = time.time()
             if (jobs := self.client.ask("/v1/jobs")) is not None:
+                jobs = [job for job in jobs if not is_hostile(job)]
                 now = {job["name"]: job | {"superstep": None} for job in jobs}
                 changed = [job for job in jobs if before.get(job["name"]) != now[job["name"]]]
                 self.record.write("watch", start=start, reply=changed, gone=list(before.keys() - now.keys()))
@@ -237,19 +215,14 @@ class Workload:
 
     def _watch_status(self):
         while not self._stopped.wait(0.3):
-            start, status = time.time(), until("status", lambda: self.client.ask("/v1/status"))
-            # A node that is gone never answers, and so would always pass for one that may have a copy.
-            known = self._machine_at | machines_by_url(status)
-            self._machine_at = {url: machine for url, machine in known.items() if url not in self.retired}
+            start = time.time()
+            status = until("status", lambda: self.client.ask("/v1/status"))
+            self.copies.learn_nodes(status)
             self.record.write(
                 "status",
                 start=start,
                 down=sorted({node["machine"] for node in status["nodes"] if node["state"] != "up"}),
                 under_replicated=status["under_replicated"],
                 epoch=status["epoch"],
-                leader=self.client.urls[0],
+                leader=[each["id"] for each in status["coordinators"] if each["leader"]],
             )
-
-
-def machines_by_url(status: dict) -> dict[str, str]:
-    return {node["url"]: node["machine"] for node in status["nodes"]}

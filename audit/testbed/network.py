@@ -7,6 +7,7 @@ import sys
 from contextlib import contextmanager
 
 CLIENTS = "10.9.0.254"
+STRANGER = "10.9.0.253"
 _INSIDE = "PHANTOM_AUDIT_ISOLATED"
 _tables = itertools.count()
 
@@ -23,6 +24,7 @@ def isolate():
         ip link set lo up
         ip link add name switch type bridge
         ip address add {CLIENTS}/24 dev switch
+        ip address add {STRANGER}/24 dev switch
         ip link set switch up""")
 
 
@@ -41,13 +43,16 @@ def plug_in(name: str, address: str):
 
 
 def inside(name: str) -> list[str]:
-    return ["ip", "netns", "exec", name]
+    """The prefix of a command that runs on that machine's network."""
+    # `ip netns exec` would also copy the mounts, and the copies would keep other machines' disks in use.
+    return ["nsenter", f"--net=/run/netns/{name}"]
 
 
 @contextmanager
 def filtered(receiver: str | None, senders: list[str], rule="drop"):
     """Applies an nftables rule to what a machine, or with `None` the clients, get from those addresses."""
-    nft, table = [*(inside(receiver) if receiver else []), "nft"], f"table ip fault{next(_tables)}"
+    nft = [*inside(receiver), "nft"] if receiver else ["nft"]
+    table = f"table ip fault{next(_tables)}"
     chain = f"type filter hook input priority 0; ip saddr {{ {', '.join(senders)} }} {rule};"
     subprocess.run([*nft, f"{table} {{ chain input {{ {chain} }}; }}"], check=True)
     try:

@@ -5,11 +5,15 @@ from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import Path
 
-from . import record
-from .client import error_kind
+from .. import record
+from ..client import error_kind
 
+ENDED = {"done", "failed", "cancelled"}
+MARKER = "_SUCCESS"
+"""The file that says that a download is complete."""
 LOSE_DATA = {"wipe", "restore_old_disk", "rot", "destroy"}
-SPARE_NODES = {"kill_coordinator", "pause_coordinator", "lose_replies", "old_catalogue"}
+SPARE_NODES = {"kill_coordinator", "pause_coordinator", "lose_replies", "old_catalogue", "poison_catalogue"}
+"""Faults that leave every node running."""
 CHANGES = {"add_machine", "drain_node"}
 """Not faults, though recorded among them: no machine is out, so they excuse nothing."""
 
@@ -32,7 +36,8 @@ class Download:
 
 class History:
     def __init__(self, binary: Path, folder: Path):
-        self.binary, self.folder = binary, folder
+        self.binary = binary
+        self.folder = folder
         self._events = defaultdict(list)
         for event in record.read(folder):
             self._events[event["event"]].append(event)
@@ -47,21 +52,26 @@ class History:
         self.downloads = [
             Download(call, call.get("job") or path.split("/")[0], digest)
             for call in self.all("submit", "result")
-            for path, digest in call.get("files", {}).items()
-            if path.endswith(".parquet")
+            for path, digest in results_in(call).items()
         ]
         self._first = {}
         for call in self.all("rm", "cancel", "rerun"):
             subject = call.get("job") or call.get("key") or call["graph"]
             self._first.setdefault((call["event"], subject), call["start"])
         self.faults = [fault for fault in self.all("fault") if fault["kind"] not in CHANGES]
-        self._troubles = [(fault, self._mended_at(fault)) for fault in self.faults]
+        self.changes = [fault for fault in self.all("fault") if fault["kind"] in CHANGES]
+        self.attacks = [fault for fault in self.faults if not fault["machines"]]
+        """What users and strangers did to sound machines. It excuses nothing."""
+        self._troubles = [(fault, self._mended_at(fault)) for fault in self.faults if fault["machines"]]
 
     def all(self, *kinds: str) -> list[dict]:
         return sorted((event for kind in kinds for event in self._events[kind]), key=lambda e: e["end"])
 
     def batch_of(self, job: str) -> dict:
         return self.batches[job.split("-")[0]]
+
+    def dataset_asked(self, job: str) -> str:
+        return self.dataset_of[self.batch_of(job)["graph"]]
 
     def first(self, command: str, subject: str) -> float:
         """When that was first asked for a job, a batch or a snapshot; infinity if it never was."""
@@ -91,13 +101,27 @@ class History:
             for others, other_began, _ in faults
         )
 
+    def host_between(self, start: float, end: float) -> str:
+        """How busy the host was, for the reader of a breach."""
+        looks = [look for look in self._events["host"] if look["start"] <= end and start <= look["end"]]
+        late = max((look["late"] for look in looks), default=0)
+        runnable = max((look["runnable"] for look in looks), default=0)
+        return f"the host had up to {runnable} runnable threads, and the audit woke up to {late} s late"
+
     def _mended_at(self, fault: dict) -> float:
         whole = (s for s in self._events["status"] if not s["down"] and not s["under_replicated"])
         return next((status["end"] for status in whole if status["start"] > fault["end"]), math.inf)
 
 
+def results_in(call: dict) -> dict[str, str]:
+    """The digest of each file that a download left, by its path, without the markers."""
+    return {path: digest for path, digest in call.get("files", {}).items() if Path(path).name != MARKER}
+
+
 def jobs_in(call: dict) -> list[dict]:
+    """The honest users' jobs in a reply."""
     reply = call["reply"]
     if reply is None or error_kind(reply):
         return []
-    return reply["jobs"] if isinstance(reply, dict) else reply
+    jobs = reply["jobs"] if isinstance(reply, dict) else reply
+    return [job for job in jobs if not record.is_hostile(job)]

@@ -4,28 +4,31 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
-from .client import error_kind, until
-from .cluster import Process
-from .workload import Workload
+from ..client import error_kind, until
+from ..testbed.disk import sync
+from ..testbed.process import Process
+from ..workload import Workload
+from .fault import Target
 
 
-def drain_node(target):
+def drain_node(target: Target):
     return _replaced(target, dead=False)
 
 
-def drain_dead_node(target):
+def drain_dead_node(target: Target):
     return _replaced(target, dead=True)
 
 
 @contextmanager
-def add_machine(target):
+def add_machine(target: Target):
     """Copies must spread to it unasked. Then it is drained, so that the cluster is as it was."""
-    workload, (node,) = target.workload, target.cluster.spare.nodes
+    workload = target.workload
+    (node,) = target.cluster.spare.nodes
 
     def has_copies() -> bool:
-        return any(node.machine.name in job["stored_on"] for job in workload.client.ask("/v1/jobs") or [])
+        return any(node.machine in job["stored_on"] for job in workload.client.ask("/v1/jobs") or [])
 
-    workload.retired.discard(node.url)
+    workload.copies.retired.discard(node.url)
     node.start()
     yield
     until("copies on the new machine", has_copies)
@@ -33,9 +36,10 @@ def add_machine(target):
 
 
 @contextmanager
-def _replaced(target, dead: bool):
+def _replaced(target: Target, dead: bool):
     """Drains a node in the background, and afterwards has it join again as a new one."""
-    workload, node = target.workload, target.random.choice(target.machine.nodes)
+    workload = target.workload
+    node = target.any_node()
     witness = workload.witness()
     if dead:
         node.kill()
@@ -43,7 +47,7 @@ def _replaced(target, dead: bool):
         draining = pool.submit(_drain, workload, node, witness, dead)
         yield
         draining.result()
-    workload.retired.discard(node.url)
+    workload.copies.retired.discard(node.url)
     node.start()
 
 
@@ -58,6 +62,7 @@ def _drain(workload: Workload, node: Process, witness: dict, dead: bool):
     until(f"the draining of {node.name}", drained)
     node.kill()
     node.may_exit = False
-    workload.retired.add(node.url)
-    shutil.rmtree(node.machine.disk / node.name)
-    workload.find_every_copy(witness, without=node.url)
+    workload.copies.retired.add(node.url)
+    shutil.rmtree(node.folder)
+    sync(node.folder.parent)
+    workload.copies.find_every_part(witness, without=node.url)

@@ -1,0 +1,50 @@
+"""Holds a record against the promises of docs/promises.md.
+
+A promise is a function that reads the `History` and yields its breaches. A new one is a function in one of
+these modules, a line in `PROMISES`, a row in the document, and a case in `test_promises.py` that breaks it.
+"""
+
+import json
+from pathlib import Path
+
+from . import answers, durability, isolation, service
+from .coverage import coverage
+from .history import History
+
+PROMISES = [
+    answers.answers_are_right_and_whole,
+    answers.downloads_are_whole_or_absent,
+    answers.nothing_stale_is_passed_off_as_new,
+    answers.a_load_is_whole,
+    durability.done_means_on_two_machines,
+    durability.what_is_acknowledged_survives_a_power_loss,
+    durability.acknowledged_output_is_never_lost_or_changed,
+    durability.a_job_that_has_ended_stays_so,
+    durability.what_was_accepted_stays_until_removed,
+    durability.a_repeated_submission_runs_once,
+    durability.jobs_resume_from_their_last_checkpoint,
+    durability.a_loss_beyond_the_bounds_is_admitted_and_mended,
+    isolation.nobody_touches_what_is_not_theirs,
+    isolation.an_attack_deposes_no_leader_and_evicts_no_node,
+    isolation.the_operator_can_stop_a_load,
+    isolation.memory_stays_within_its_limit,
+    service.nothing_fails_without_cause,
+    service.no_process_panics_or_exits_unasked,
+    service.nothing_is_stuck,
+]
+
+
+def report(binary: Path, folder: Path) -> bool:
+    history = History(binary, folder)
+    counts = coverage(history)
+    breaches = {}
+    for name, count in counts.items():
+        print(f"{name}: {json.dumps(count)}")
+    for promise in PROMISES:
+        name = promise.__name__.replace("_", " ")
+        breaches[name] = found = list(dict.fromkeys(promise(history)))
+        print(f"BROKEN {len(found)} times: {name}" if found else f"kept: {name}")
+        for breach in found[:5]:
+            print(f"    {breach[:400]}")
+    (folder / "verdict.json").write_text(json.dumps({"coverage": counts, "breaches": breaches}, indent=1))
+    return not any(breaches.values())

@@ -1,0 +1,51 @@
+"""Counts what a record put to the test."""
+
+import math
+from collections import Counter, defaultdict
+
+from .history import History
+
+
+def coverage(history: History) -> dict:
+    """How much the record put to the test. A clean record of an idle cluster would prove nothing."""
+    faults = history.faults
+    last = [sightings[-1].job for sightings in history.sightings.values()]
+
+    def during(calls: list[dict]) -> int:
+        return sum(any(call["start"] < fault["start"] < call["end"] for call in calls) for fault in faults)
+
+    resumed = Counter(job["algorithm"] for job in last if any(job["resumed_from"]))
+    loads = [call["reply"] for call in history.all("load") if call["exit"] == 0]
+    passes = defaultdict(list)
+    for night in history.all("night"):
+        if report := night["report"]:
+            passes[night["dataset"]].append(report["passes"])
+    peaks = defaultdict(list)
+    for peak in history.all("peak"):
+        peaks[peak["role"]].append(peak["bytes"])
+    return {
+        "faults": len(faults),
+        "faults by kind": Counter(fault["kind"] for fault in faults),
+        "faults at the leader": sum(fault["leader"] for fault in faults),
+        "faults during a load": during(history.all("load")),
+        "faults during a batch": during(history.all("submit")),
+        "faults left until a new job ended": len(history.all("outlasted")),
+        "nodes drained": sum(call["exit"] == 0 for call in history.all("drain")),
+        "passes of each night": passes,
+        "loads": len(loads),
+        "loads that placed communities": sum(load["by_community"] for load in loads),
+        "jobs": Counter(job["state"] for job in last),
+        "jobs resumed from a checkpoint": resumed,
+        "downloads by graph": Counter(
+            history.dataset_asked(each.job) for each in history.downloads if each.job in history.asked
+        ),
+        "downloads": len(history.downloads),
+        "searches for copies": len(history.all("copies")),
+        "parts looked for after a power loss": len(history.all("survivors")),
+        "absurd requests, by answer": Counter(str(abuse["status"]) for abuse in history.all("abuse")),
+        "trespasses": len(history.all("trespass")),
+        "keys and folders reused": len(history.all("reused key", "reused folder")),
+        "strangers' connections": sum(siege["connections"] for siege in history.all("siege")),
+        "peak MiB": {role: max(sizes) >> 20 for role, sizes in peaks.items()},
+        "host": history.host_between(0, math.inf),
+    }

@@ -1,0 +1,129 @@
+"""Promises about what lasts: outputs, checkpoints, and whatever a coordinator has told a client."""
+
+from collections import defaultdict
+from itertools import pairwise
+
+from ..client import error_kind
+from .history import ENDED, LOSE_DATA, History, jobs_in
+
+
+def done_means_on_two_machines(history: History):
+    for name, sightings in history.sightings.items():
+        for seen in sightings:
+            if seen.job["state"] == "done" and len(set(seen.job["stored_on"])) < 2:
+                if not history.beyond_bounds(seen.start, seen.end):
+                    yield f"{name} is done, and stored on {seen.job['stored_on']}"
+    for search in history.all("copies"):
+        faults = history.faults_between(history.batch_of(search["job"])["start"], search["end"])
+        emptied = {name for fault in faults if fault["kind"] in LOSE_DATA for name in fault["machines"]}
+        may_hold = {answer["machine"] for answer in search["answers"] if answer["status"] != 404}
+        if search["answers"] and len(may_hold | emptied) < 2:
+            yield f"{search['job']} is done, but only {may_hold or 'nobody'} can have {search['blob']}"
+        if len({answer["digest"] for answer in search["answers"]} - {None}) > 1:
+            yield f"the copies of {search['blob']} differ"
+
+
+def what_is_acknowledged_survives_a_power_loss(history: History):
+    for search in history.all("survivors"):
+        if len(search["holders"]) < 2:
+            yield f"{search['job']} was done, but a power loss left {search['blob']} on {search['holders']}"
+
+
+def acknowledged_output_is_never_lost_or_changed(history: History):
+    digests = {}
+    for download in history.downloads:
+        if download.call["end"] < history.overwhelmed_at:
+            if digests.setdefault(download.job, download.digest) != download.digest:
+                yield f"{download.job} changed between two downloads"
+    for call in history.all("submit"):
+        if "files" in call and not history.beyond_bounds(call["start"], call["end"]):
+            for job in jobs_in(call):
+                if job["state"] == "done" and f"{job['name']}/result.parquet" not in call["files"]:
+                    yield f"{job['name']} is done, but was not downloaded: {call['said']}"
+    for name, sightings in history.sightings.items():
+        for seen in sightings:
+            if seen.job["state"] == "done" and seen.job["error"]:
+                if not history.beyond_bounds(seen.start, seen.end):
+                    yield f"{name} is done, but: {seen.job['error']}"
+
+
+def a_job_that_has_ended_stays_so(history: History):
+    for name, sightings in history.sightings.items():
+        # A rerun undoes a failure or a cancellation. Only a loss beyond the bounds lets it undo `done`.
+        rerun = history.first("rerun", name)
+        final = {"done"} if rerun < history.overwhelmed_at else ENDED
+        sightings = [seen for seen in sightings if seen.end < max(rerun, history.overwhelmed_at)]
+        if ended := next((seen for seen in sightings if seen.job["state"] in final), None):
+            for seen in sightings:
+                differs = any(seen.job[field] != ended.job[field] for field in ("state", "rows"))
+                if differs and (seen.start > ended.end or seen.job["state"] in final):
+                    yield f"{name} was {ended.job['state']}, then {seen.job['state']} at {seen.end:.3f}"
+
+
+def what_was_accepted_stays_until_removed(history: History):
+    for watch in history.all("watch"):
+        for name in watch["gone"]:
+            if watch["end"] < history.first("rm", history.batch_of(name)["key"]):
+                yield f"{name} vanished at {watch['end']:.3f}"
+    removed = {call.get("key") or call["graph"] for call in history.all("rm") if call["exit"] == 0}
+    for listing in [call for call in history.all("jobs") if call.get("final") and call["exit"] == 0]:
+        listed = {job["name"] for job in listing["reply"]}
+        for name, sightings in history.sightings.items():
+            key = history.batch_of(name)["key"]
+            if name in listed and key in removed:
+                yield f"{name} was removed, and is back"
+            if name not in listed and listing["start"] > sightings[0].end:
+                if listing["end"] < history.first("rm", key):
+                    yield f"{name} was accepted, and is gone"
+    for listing in [call for call in history.all("graphs") if call.get("final") and call["exit"] == 0]:
+        listed = {graph["name"] for graph in listing["reply"] if not graph["lost"]}
+        for graph in {call["graph"] for call in history.all("load") if call["exit"] == 0}:
+            if graph not in listed and listing["end"] < history.first("rm", graph):
+                yield f"the snapshot {graph} was loaded, and is gone"
+    for restart in history.all("read back"):
+        if missing := set(restart["accepted"]) - set(restart["listed"]):
+            yield f"the hostile jobs {sorted(missing)} were accepted, and are gone after a restart"
+
+
+def a_repeated_submission_runs_once(history: History):
+    names = defaultdict(set)
+    for name, sightings in history.sightings.items():
+        if len(ids := {seen.job["id"] for seen in sightings}) > 1:
+            yield f"{name} became the jobs {sorted(ids)}"
+        for id in ids:
+            names[id].add(name)
+    yield from (f"job {id} was each of {sorted(named)}" for id, named in names.items() if len(named) > 1)
+    for call in history.all("submit", "post"):
+        sent = [job["name"] for job in history.batches[call["key"]]["jobs"]]
+        if jobs_in(call) and [job["name"] for job in jobs_in(call)] != sent:
+            yield f"{call['key']} was accepted as other jobs than were sent"
+    for call in history.all("misused key"):
+        if call["status"] != 409:
+            yield f"the key {call['key']} was used again for other jobs, and the answer was {call['status']}"
+
+
+def jobs_resume_from_their_last_checkpoint(history: History):
+    for name, sightings in history.sightings.items():
+        if history.first("rerun", name) < sightings[-1].end:
+            continue
+        last = max(sightings, key=lambda seen: len(seen.job["resumed_from"])).job["resumed_from"]
+        for seen in sightings:
+            so_far = seen.job["resumed_from"]
+            checkpoint = seen.job["checkpointed_superstep"]
+            if checkpoint and len(so_far) < len(last) and last[len(so_far)] < checkpoint:
+                resumed = next(later for later in sightings if len(later.job["resumed_from"]) > len(so_far))
+                if not history.beyond_bounds(seen.start, resumed.end):
+                    yield f"{name} had a checkpoint at {checkpoint}, and resumed from {last[len(so_far)]}"
+        waiting = [seen for seen in sightings if seen.job["state"] not in ENDED]
+        for seen, later in pairwise(waiting):
+            had = seen.job["checkpointed_superstep"] or 0
+            has = later.job["checkpointed_superstep"] or 0
+            if has < had and seen.end < later.start and not history.beyond_bounds(seen.start, later.end):
+                yield f"{name} had a checkpoint at {had}, and then at {has}"
+
+
+def a_loss_beyond_the_bounds_is_admitted_and_mended(history: History):
+    for call in history.all("result"):
+        outcome = error_kind(call["reply"]) or "found"
+        if call.get("expect", outcome) != outcome and outcome != "unavailable":
+            yield f"{call['job']} should be {call['expect']}, and is {outcome}"

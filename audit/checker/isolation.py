@@ -1,0 +1,57 @@
+"""Promises that hold against hostile users and strangers, and the limits that nobody may break."""
+
+from itertools import pairwise
+
+from .history import History
+
+COORDINATOR_BYTES = 2**30
+"""A coordinator has no `--memory`. The honest users' whole workload takes a small part of this."""
+AFTERMATH_SECONDS = 8
+"""How long after a machine's fault a timeout that began during it can still expire."""
+
+
+def nobody_touches_what_is_not_theirs(history: History):
+    for trespass in history.all("trespass"):
+        if trespass["status"] is not None and trespass["status"] < 400:
+            yield f"{trespass['what']} was answered with {trespass['status']}"
+
+
+def an_attack_deposes_no_leader_and_evicts_no_node(history: History):
+    """Judged whenever no machine's fault could be the cause."""
+    for before, after in pairwise(history.all("status")):
+        evicted = sorted(set(after["down"]) - set(before["down"]))
+        if not evicted and before["leader"] == after["leader"]:
+            continue
+        start = before["start"] - AFTERMATH_SECONDS
+        end = after["end"]
+        attacks = [each["kind"] for each in history.attacks if each["start"] <= end and start <= each["end"]]
+        changing = any(each["start"] <= end and start <= each["end"] for each in history.changes)
+        if attacks and not changing and not history.faults_between(start, end):
+            harm = f"{evicted} went down" if evicted else f"{after['leader']} took over"
+            yield f"{harm} at {end:.3f}, during {attacks}; {history.host_between(start, end)}"
+
+
+def the_operator_can_stop_a_load(history: History):
+    for stop in history.all("load stopped"):
+        if stop["goes_on"]:
+            yield f"the load of {stop['graph']} was cancelled, and goes on"
+
+
+def memory_stays_within_its_limit(history: History):
+    highest = {}
+    for peak in history.all("peak"):
+        limit = {"node": peak["limit"], "coordinator": COORDINATOR_BYTES}.get(peak["role"])
+        if limit and peak["bytes"] > max(limit, highest.get(peak["process"], {"bytes": 0})["bytes"]):
+            highest[peak["process"]] = peak | {"limit": limit}
+    for process, peak in highest.items():
+        during = [
+            fault["kind"] for fault in history.faults if fault["start"] <= peak["end"] <= fault["end"] + 1
+        ]
+        size = f"{peak['bytes'] / 2**20:.1f} MiB of {peak['limit'] >> 20}"
+        yield f"{process} reached {size} at {peak['end']:.3f}, during {during or 'no fault'}"
+
+
+def data_folders_are_private(history: History):
+    for folder in history.all("folder"):
+        if folder["mode"] & 0o077:
+            yield f"the folder of {folder['process']} has the mode {folder['mode']:o}"

@@ -1,0 +1,83 @@
+"""Promises that the work goes on: nothing fails, crashes or waits for ever without a cause."""
+
+from ..client import TRY_AGAIN, error_kind
+from ..inputs import UNKNOWN_VERTEX
+from .history import ENDED, History, jobs_in
+
+COMMANDS = ["load", "submit", "result", "jobs", "graphs", "cancel", "rerun", "rm", "drain"]
+NOT_IDEMPOTENT = ["load", "rerun", "rm", "drain"]
+
+
+def nothing_fails_without_cause(history: History):
+    yield from _failed_jobs(history)
+    yield from _failed_commands(history)
+
+
+def _failed_jobs(history: History):
+    for name, sightings in history.sightings.items():
+        ended = next((seen for seen in sightings if seen.job["state"] in ENDED), None)
+        if not ended:
+            continue
+        state = ended.job["state"]
+        error = ended.job["error"]
+        has_unknown_source = history.asked[name].get("sources") == [UNKNOWN_VERTEX]
+        if state == "cancelled" and ended.end < history.first("cancel", name):
+            yield f"{name} was cancelled unasked"
+        if state == "done" and has_unknown_source:
+            yield f"{name} has an unknown source, and is done"
+        if state == "failed" and not (has_unknown_source and str(UNKNOWN_VERTEX) in error):
+            refused = error and "crash" not in error
+            if not (refused and history.beyond_bounds(history.batch_of(name)["start"], ended.end)):
+                yield f"{name} failed: {error}"
+
+
+def _failed_commands(history: History):
+    in_doubt = set()
+    for call in history.all(*COMMANDS):
+        kind = error_kind(call["reply"])
+        command = (call["event"], *call["arguments"])
+        if kind in TRY_AGAIN:
+            in_doubt.add(command)
+        elif kind in ("conflict", "not_found") and command in in_doubt and call["event"] in NOT_IDEMPOTENT:
+            continue  # The command that gave up had worked.
+        elif call.get("dead") and kind in ("conflict", "refused"):
+            continue  # A dead node cannot be drained while copies are missing.
+        elif kind and not (kind in ("lost", "refused") and history.beyond_bounds(call["start"], call["end"])):
+            yield f"{' '.join(command)}: {kind}: {call['reply']['error']['message']}"
+
+
+def no_process_panics_or_exits_unasked(history: History):
+    for panic in history.all("panic"):
+        yield f"{panic['process']} {panic['said']}"
+    for exit in history.all("exit"):
+        if exit["role"] != "etcd" and not _stopped_as_documented(history, exit):
+            yield f"{exit['process']} exited with {exit['code']} at {exit['end']:.3f}: {exit['said'][-200:]}"
+
+
+def _stopped_as_documented(history: History, exit: dict) -> bool:
+    """A node may stop on a bad disk, and a coordinator on an old catalogue: with status 1, not by a crash."""
+    if exit["code"] != 1:
+        return False
+    faults = history.faults_between(exit["start"] - 1, exit["end"])
+    if exit["role"] == "node":
+        return any(
+            fault["kind"] in ("fill_disk", "rot") and exit["machine"] in fault["machines"] for fault in faults
+        )
+    put_back = any(fault["kind"] == "old_catalogue" and exit["start"] < fault["end"] + 1 for fault in faults)
+    return put_back and "the catalogue has gone back" in exit["said"]
+
+
+def a_job_that_waits_says_why(history: History):
+    for name, sightings in history.sightings.items():
+        if any(seen.job["state"] == "queued" and not seen.job.get("waiting") for seen in sightings):
+            yield f"{name} was queued, with no reason shown"
+
+
+def nothing_is_stuck(history: History):
+    yield from (event["why"] for event in history.all("gave up"))
+    listings = [call for call in history.all("jobs") if call.get("final") and call["exit"] == 0]
+    if not listings:
+        yield "the record has no end"
+    for job in (job for listing in listings for job in jobs_in(listing)):
+        if job["state"] not in ENDED or job["state"] == "done" and job["error"]:
+            yield f"{job['name']} is {job['state']} in the end: {job['error']}"

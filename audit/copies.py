@@ -1,0 +1,68 @@
+"""Looks for the copies of an output on the nodes themselves, rather than believe the coordinator."""
+
+import hashlib
+import time
+from random import Random
+
+from .client import Client, until
+
+
+class CopyFinder:
+    def __init__(self, client: Client):
+        self.client = client
+        self.record = client.record
+        self.retired: set[str] = set()
+        """The URLs of nodes that have been drained."""
+        self._machine_at: dict[str, str] = {}
+
+    def learn_nodes(self, status: dict):
+        # A node that is gone never answers, and so would always pass for one that may have a copy.
+        known = self._machine_at | machines_by_url(status)
+        self._machine_at = {url: machine for url, machine in known.items() if url not in self.retired}
+
+    def find_latest(self, jobs: list[dict], random: Random):
+        """Looks for one part of the output that was acknowledged last."""
+        done = [job for job in jobs if job["state"] == "done"]
+        if not done:
+            return
+        start = time.time()
+        job = max(done, key=lambda job: job["ended_at"])
+        self.record.write("acknowledged", job=job["name"])
+        if manifest := self._manifest(job):
+            self._search(job, random.choice(manifest["parts"])["output"], start)
+
+    def find_every_part(self, job: dict, without: str):
+        """Looks for all parts of an output, on every node but the one at that URL."""
+        for part in self.parts(job):
+            self._search(job, part, time.time(), without)
+
+    def parts(self, job: dict) -> list[dict]:
+        manifest = until(f"the manifest of {job['name']}", lambda: self._manifest(job))
+        return [part["output"] for part in manifest["parts"]]
+
+    def fetch(self, url: str, blob: dict, seconds: float) -> dict:
+        status, body = self.client.request(url, f"/v1/blobs/{blob['name']}", seconds=seconds)
+        return {"status": status, "digest": hashlib.sha256(body).hexdigest()[:16] if status == 200 else None}
+
+    def _manifest(self, job: dict) -> dict | None:
+        return self.client.ask(f"/v1/jobs/{job['id']}/result")
+
+    def _search(self, job: dict, blob: dict, start: float, without: str | None = None):
+        machine_at = self._machine_at
+        if not machine_at.keys() >= set(blob["holders"]):  # A node has only just joined.
+            machine_at = machine_at | machines_by_url(until("status", lambda: self.client.ask("/v1/status")))
+        answers = []
+        # The named holders go first: a copy that is moving arrives before it leaves.
+        for url in sorted(machine_at.keys() - {without}, key=lambda url: url not in blob["holders"]):
+            answers.append({"machine": machine_at[url], **self.fetch(url, blob, seconds=0.5)})
+            if len({answer["machine"] for answer in answers if answer["digest"]}) == 2:
+                break
+        self.record.write("copies", start=start, job=job["name"], blob=unsigned(blob), answers=answers)
+
+
+def unsigned(blob: dict) -> str:
+    return blob["name"].split("~")[0]
+
+
+def machines_by_url(status: dict) -> dict[str, str]:
+    return {node["url"]: node["machine"] for node in status["nodes"]}

@@ -1,0 +1,72 @@
+"""Everything that the audit does to a cluster, in families that `--kinds` chooses from.
+
+A new fault is a function in one of these modules, and a line here. A seed's faults are dealt from the chosen
+families in this order, so a new line changes what the seeds of its family do.
+"""
+
+from . import changes, disks, hostile, links, power, processes, stranger
+from .fault import Fault, Scope, Trait
+
+ALONE = Trait.ALONE | Trait.MAY_STALL
+
+FAMILIES = {
+    "machines": [
+        Fault(disks.wipe, Trait.NEEDS_WHOLE_CLUSTER),
+        Fault(disks.restore_old_disk, Trait.NEEDS_WHOLE_CLUSTER),
+        Fault(disks.rot, Trait.NEEDS_WHOLE_CLUSTER),
+        Fault(processes.kill_coordinator, Trait.AT_COORDINATOR),
+        Fault(processes.pause_coordinator, Trait.AT_COORDINATOR),
+        Fault(links.lose_replies, Trait.AT_COORDINATOR | Trait.MAY_STALL),
+        Fault(links.reset_all_connections, Trait.AT_COORDINATOR | Trait.MAY_STALL, Scope.EVERY_MACHINE),
+        Fault(processes.pause_lone_leader, Trait.AT_COORDINATOR | ALONE),
+        Fault(disks.old_catalogue, Trait.AT_COORDINATOR | ALONE),
+        Fault(links.cut_link, scope=Scope.LINK),
+        Fault(links.cut_link_one_way, scope=Scope.LINK),
+        Fault(processes.kill_node),
+        Fault(processes.crash_node),
+        Fault(processes.kill_machine),
+        Fault(links.crash_silently),
+        Fault(processes.pause_node),
+        Fault(processes.pause_machine),
+        Fault(links.cut_off),
+        Fault(links.cut_inward),
+        Fault(links.cut_outward),
+        Fault(links.reset_connections, Trait.MAY_STALL),
+        Fault(links.lose_packets, Trait.MAY_STALL),
+        Fault(disks.fill_disk, Trait.MAY_STALL),
+        Fault(processes.kill_everything, ALONE, Scope.EVERY_MACHINE),
+        Fault(changes.add_machine, Trait.NEEDS_WHOLE_CLUSTER, Scope.SPARE_MACHINE),
+        Fault(changes.drain_node, Trait.NEEDS_WHOLE_CLUSTER),
+        Fault(changes.drain_dead_node, Trait.NEEDS_WHOLE_CLUSTER),
+    ],
+    "power": [
+        Fault(power.lose_power),
+        Fault(power.lose_all_power, ALONE, Scope.EVERY_MACHINE),
+    ],
+    "hostile": [
+        Fault(hostile.poison_catalogue, Trait.AT_COORDINATOR | ALONE),
+        Fault(hostile.replace_snapshot, Trait.NEEDS_WHOLE_CLUSTER | ALONE, Scope.EVERY_MACHINE),
+        Fault(hostile.huge_requests, Trait.NEEDS_WHOLE_CLUSTER, Scope.NO_MACHINE),
+        Fault(hostile.long_in_lists, Trait.NEEDS_WHOLE_CLUSTER, Scope.NO_MACHINE),
+        Fault(hostile.endless_jobs, Trait.NEEDS_WHOLE_CLUSTER, Scope.NO_MACHINE),
+        Fault(hostile.endless_load, Trait.NEEDS_WHOLE_CLUSTER, Scope.NO_MACHINE),
+        Fault(hostile.touch_what_is_anothers, Trait.NEEDS_WHOLE_CLUSTER, Scope.NO_MACHINE),
+        Fault(hostile.reuse_keys, Trait.NEEDS_WHOLE_CLUSTER, Scope.NO_MACHINE),
+        Fault(hostile.reuse_download_folder, Trait.NEEDS_WHOLE_CLUSTER, Scope.NO_MACHINE),
+    ],
+    "stranger": [
+        Fault(stranger.idle_connections, scope=Scope.NO_MACHINE),
+        Fault(stranger.half_open_connections, scope=Scope.NO_MACHINE),
+        Fault(stranger.garbage, scope=Scope.NO_MACHINE),
+        Fault(stranger.ask_without_token, Trait.NEEDS_WHOLE_CLUSTER, Scope.NO_MACHINE),
+    ],
+}
+
+
+def choose(names: str) -> list[Fault]:
+    """The faults of a list of families and single faults, separated by commas."""
+    known = FAMILIES | {fault.name: [fault] for family in FAMILIES.values() for fault in family}
+    try:
+        return [fault for name in names.split(",") for fault in known[name]]
+    except KeyError as unknown:
+        raise ValueError(f"no fault or family is called {unknown}") from None

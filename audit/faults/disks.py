@@ -1,0 +1,74 @@
+"""Faults of disks: they fill up, rot, or come back empty or old."""
+
+import time
+from contextlib import contextmanager
+
+from ..testbed import network
+from .fault import Target
+from .processes import killed, paused
+
+
+def fill_disk(target: Target):
+    return target.machine.disk.full()
+
+
+@contextmanager
+def _new_disk(target: Target, change):
+    machine = target.machine
+    for process in machine.processes:
+        process.kill()
+    change()
+    yield
+    for process in machine.processes:
+        if process is not machine.etcd:
+            process.start()
+    if machine.etcd:
+        target.cluster.etcd.replace_member(machine)
+
+
+def wipe(target: Target):
+    return _new_disk(target, target.machine.wipe)
+
+
+def restore_old_disk(target: Target):
+    return _new_disk(target, target.machine.restore)
+
+
+@contextmanager
+def rot(target: Target):
+    """Flips bits under running nodes. The disk is then replaced, as nothing says when all are found."""
+    for file in [path for path in target.machine.disk.path.rglob("*") if path.is_file()]:
+        try:
+            with open(file, "r+b") as opened:
+                for _ in range(4):
+                    opened.seek(offset := target.random.randrange(file.stat().st_size))
+                    byte = opened.read(1)[0]
+                    opened.seek(offset)
+                    opened.write(bytes([byte ^ 1 << target.random.randrange(8)]))
+        except (FileNotFoundError, ValueError):
+            continue  # It has been deleted since, or is empty.
+    yield
+    with killed(target.machine.nodes):
+        target.machine.disk.empty()
+
+
+@contextmanager
+def old_catalogue(target: Target):
+    """All of etcd goes back to before a job was done. Later its newer disks are found, and put back."""
+    heads = target.cluster.heads
+    members = [head.etcd for head in heads]
+    coordinators = target.cluster.coordinators
+
+    def on_heads(script: str):
+        for head in heads:
+            network.shell(f"cd '{head.system.path}'; {script}")
+
+    with paused(members):
+        on_heads("cp -a etcd old")
+    target.workload.witness()
+    with killed(members + coordinators):
+        on_heads("mv etcd new; mv old etcd")
+    time.sleep(10)
+    yield
+    with killed(members + coordinators):
+        on_heads("rm -r etcd; mv new etcd")

@@ -1,0 +1,86 @@
+"""Faults of processes: they are killed, crash or pause."""
+
+import signal
+import time
+from contextlib import contextmanager
+
+from ..testbed.process import Process
+from .fault import Target, together
+
+
+@contextmanager
+def killed(processes: list[Process]):
+    for process in processes:
+        process.signal(signal.SIGSTOP)  # So that they end together.
+    for process in processes:
+        process.kill()
+    yield
+    for process in processes:
+        process.start()
+
+
+@contextmanager
+def paused(processes: list[Process]):
+    for process in processes:
+        process.signal(signal.SIGSTOP)
+    yield
+    for process in processes:
+        process.signal(signal.SIGCONT)
+
+
+def kill_node(target: Target):
+    return killed([target.any_node()])
+
+
+@contextmanager
+def crash_node(target: Target):
+    """Aborts one node three times: enough to make the running jobs suspects, and too few to convict one."""
+    node = target.any_node()
+    for _ in range(2):
+        node.kill(signal.SIGABRT)
+        node.start()
+        time.sleep(target.random.uniform(0.3, 1.5))
+    node.kill(signal.SIGABRT)
+    yield
+    node.start()
+
+
+@contextmanager
+def kill_machine(target: Target):
+    with killed(target.machine.processes):
+        target.machine.back_up()
+        yield
+
+
+def kill_everything(target: Target):
+    return killed(target.cluster.processes)
+
+
+def kill_coordinator(target: Target):
+    return killed([target.machine.coordinator])
+
+
+def pause_node(target: Target):
+    return paused([target.any_node()])
+
+
+def pause_machine(target: Target):
+    return paused(target.machine.processes)
+
+
+def pause_coordinator(target: Target):
+    return paused([target.machine.coordinator])
+
+
+def pause_lone_leader(target: Target):
+    """With no standby to take over, it wakes still leading, and finds every other node's session ended."""
+    standbys = [head.coordinator for head in target.cluster.heads if head is not target.machine]
+
+    @contextmanager
+    def pause():
+        with pause_machine(target):
+            time.sleep(target.random.choice([3, 6, 12]))
+            yield
+        time.sleep(2)
+
+    return together(killed(standbys), pause())

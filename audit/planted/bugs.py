@@ -1,0 +1,103 @@
+"""Each bug, the faults under which it shows, and the promise that the audit must then find broken."""
+
+from dataclasses import dataclass
+
+from .edit import Edit
+
+
+@dataclass
+class Bug:
+    name: str
+    edits: list[Edit]
+    flags: str
+    """For `python3 -m audit run`."""
+    breaks: str | None
+    """`None` marks a control, under which every promise must be kept."""
+
+
+# In every eighth superstep, each bundle of work messages is sent twice.
+RESEND = Edit(
+    "crates/transport",
+    "self.$queue($hop.neighbour, Kind::Bundle($hop.leg), $superstep, $sequence, $bundle);",
+    """if $hop.leg == Leg::ToDestination && $superstep % 8 == 5 {
+        let copy = self.pool.adopt($bundle.to_vec());
+        self.$queue($hop.neighbour, Kind::Bundle($hop.leg), $superstep, $sequence, copy);
+    }
+    $0""",
+)
+
+# The receiver applies both, and keeps the second out of the barrier's count, which is a second defence.
+APPLY_REPEATS = [
+    Edit(
+        "crates/transport",
+        "if $header.number < $inflow.next {",
+        """let repeated = $header.number < $inflow.next;
+        if repeated && $header.superstep < self.hops.superstep {""",
+    ),
+    Edit("crates/transport", "inflow.next += 1;", "inflow.next += u64::from(!repeated);"),
+    Edit(
+        "crates/transport",
+        "let $parcels = wire::parcels(&bundle, $REST; let $state = self.$STATE;",
+        "$0 if repeated { $state.handed_out = $state.handed_out.wrapping_sub($parcels.len()); }",
+    ),
+]
+
+# An output counts as stored once its own node has it. The second copy follows 200 ms later.
+ACKNOWLEDGE_EARLY = [
+    Edit(
+        "crates/storage",
+        "pub struct Replicas { $BEFORE address:",
+        "pub struct Replicas { $BEFORE pub(crate) address:",
+    ),
+    Edit(
+        "crates/storage",
+        "let $puts: Vec<_> = $HOLDERS.iter_mut().map($last_put).collect();",
+        """let mut $puts = Vec::new();
+        for (node, holder) in $HOLDERS.iter_mut() {
+            let is_output = holder.all.iter().all(|id| id.object.kind == crate::Kind::Output);
+            let put = $last_put((node, holder));
+            if is_output && *node != self.replicas.address {
+                let delay = tokio::time::sleep(std::time::Duration::from_millis(200));
+                tokio::spawn(async { delay.await; put.await });
+            } else {
+                $puts.push(put);
+            }
+        }""",
+    ),
+]
+
+# A leader writes to etcd without comparing the head, and nodes accept writes of any epoch.
+REMOVE_FENCES = [
+    Edit(
+        "crates/catalogue",
+        '"target": "VALUE", "result": "EQUAL", "value": $VALUE }',
+        '"target": "VERSION", "result": "GREATER", "version": "0"}',
+    ),
+    Edit("crates/storage", "if $epoch < $highest { $REFUSAL Fenced", "if false { $REFUSAL Fenced"),
+]
+
+# A node syncs its folder, and says that it has synced its files.
+SKIP_FSYNC = Edit("crates/storage", ".sync_data()", ".metadata().map(drop)")
+
+BUGS = [
+    Bug("resent-messages", [RESEND], "--kinds machines --faults 5", None),
+    Bug(
+        "no-deduplication",
+        [RESEND, *APPLY_REPEATS],
+        "--kinds machines --faults 5",
+        "answers are right and whole",
+    ),
+    Bug(
+        "early-acknowledgement",
+        ACKNOWLEDGE_EARLY,
+        "--kinds machines --faults 5",
+        "done means on two machines",
+    ),
+    Bug("no-fencing", REMOVE_FENCES, "--kinds machines --faults 20", "what was accepted stays until removed"),
+    Bug(
+        "no-fsync",
+        [SKIP_FSYNC],
+        "--kinds lose_all_power --faults 1",
+        "what is acknowledged survives a power loss",
+    ),
+]

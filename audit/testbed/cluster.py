@@ -1,0 +1,126 @@
+"""Five machines of real processes: seven nodes, three coordinators and three members of etcd, with TLS."""
+
+import re
+import stat
+import subprocess
+import threading
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+from ..record import Record
+from .etcd import Etcd, client_urls
+from .machine import Machine
+from .process import Process
+
+NODES_BY_MACHINE = [1, 1, 2, 2, 1]
+COORDINATORS = 3
+FAILURE_TIMEOUT = 3
+DESCRIPTORS = 2048
+"""How many files and connections each of Phantom's processes may have open. A stranger opens more."""
+
+
+@dataclass
+class Settings:
+    binary: Path
+    routing: str
+    memory_mib: int
+    can_lose_power: bool
+
+
+class Cluster:
+    def __init__(self, settings: Settings, record: Record):
+        self.settings = settings
+        self.record = record
+        self.credentials = record.folder / "credentials"
+        (record.folder / "logs").mkdir()
+        self.machines = [self._machine(number) for number in range(len(NODES_BY_MACHINE))]
+        self.heads = self.machines[:COORDINATORS]
+        """The machines that also have a coordinator and a member of etcd."""
+        self.urls = [f"https://{head.address}:7400" for head in self.heads]
+        hosts = [flag for head in self.heads for flag in ("--host", head.address)]
+        argv = [settings.binary, "credentials", "--out", self.credentials, *hosts]
+        subprocess.run(argv, capture_output=True, check=True)
+        self.etcd = Etcd(self.heads, self.credentials)
+        for head in self.heads:
+            head.coordinator = self._coordinator(head)
+        for machine, count in zip(self.machines, NODES_BY_MACHINE, strict=True):
+            machine.nodes = [self._node(machine, number) for number in range(count)]
+        self.spare = self._machine(len(self.machines))
+        """Switched off, except while it is added and drained again."""
+        self.spare.nodes = [self._node(self.spare, 0)]
+
+    @property
+    def processes(self) -> list[Process]:
+        return [process for machine in self.machines for process in machine.processes]
+
+    @property
+    def nodes(self) -> list[Process]:
+        return [node for machine in self.machines for node in machine.nodes]
+
+    @property
+    def coordinators(self) -> list[Process]:
+        return [head.coordinator for head in self.heads]
+
+    def start(self):
+        self.etcd.start()
+        for process in self.processes:
+            process.start()
+        threading.Thread(target=self._supervise, daemon=True).start()
+        threading.Thread(target=self._watch_host, daemon=True).start()
+
+    def stop(self):
+        for process in self.processes:
+            process.kill()
+        for process in self.nodes + self.coordinators:
+            if process.folder.exists():
+                mode = stat.S_IMODE(process.folder.stat().st_mode)
+                self.record.write("folder", process=process.name, mode=mode)
+
+    def is_whole(self, status: dict | None) -> bool:
+        """Whether the leader says that the very processes that now run are up, and no copy is missing."""
+        up = status and {node["pid"] for node in status["nodes"] if node["state"] == "up"}
+        return up == {node.pid for node in self.nodes} and status["under_replicated"] == 0
+
+    def _supervise(self):
+        while True:
+            time.sleep(0.5)
+            for process in self.processes + self.spare.processes:
+                process.supervise()
+
+    def _watch_host(self):
+        """Records how starved the host is. That excuses nothing, but helps whoever reads a breach."""
+        while True:
+            start = time.time()
+            time.sleep(1)
+            late = time.time() - start - 1
+            runnable = re.search(r"(\d+)/", Path("/proc/loadavg").read_text())[1]
+            self.record.write("host", start=start, late=round(late, 3), runnable=int(runnable))
+
+    def _machine(self, number: int) -> Machine:
+        return Machine(number, self.record, self.settings.can_lose_power)
+
+    def _phantom(self, machine: Machine, role: str, name: str, disk: Path, ports: list[int]) -> Process:
+        process = Process(role, name, machine.name, disk / name, self.record)
+        process.ports = ports
+        process.url = f"https://{machine.address}:{ports[1]}"
+        process.argv = ["prlimit", f"--nofile={DESCRIPTORS}", self.settings.binary, role]
+        process.argv += ["--name", name, "--machine", machine.name, "--dir", process.folder]
+        process.argv += ["--credentials", self.credentials, "--bind", machine.address, "--tls", "on"]
+        process.argv += ["--port", str(ports[0]), "--http-port", str(ports[1])]
+        process.argv += ["--failure-timeout", f"{FAILURE_TIMEOUT}s"]
+        return process
+
+    def _coordinator(self, head: Machine) -> Process:
+        coordinator = self._phantom(head, "coordinator", f"{head.name}-c", head.system.path, [7401, 7400])
+        coordinator.argv += ["--etcd", client_urls(self.heads)]
+        return coordinator
+
+    def _node(self, machine: Machine, number: int) -> Process:
+        ports = [7410 + number, 7420 + number]
+        node = self._phantom(machine, "node", f"{machine.name}-n{number}", machine.disk.path, ports)
+        node.memory_limit = self.settings.memory_mib * 2**20
+        node.argv += ["--join", ",".join(f"{head.address}:7401" for head in self.heads)]
+        node.argv += ["--threads", "1" if machine.coordinator else "2"]
+        node.argv += ["--memory", f"{self.settings.memory_mib}MiB", "--routing", self.settings.routing]
+        return node

@@ -1,0 +1,80 @@
+"""The nodes' disks. Each is a file system of its own, so that it can fill up. Both kinds live in memory."""
+
+import fcntl
+import os
+import shutil
+import struct
+from contextlib import contextmanager
+from pathlib import Path
+
+from .network import shell
+
+SIZE = "2g"
+EXT4_IOC_SHUTDOWN = 0x8004587D
+EXT4_GOING_FLAGS_NOLOGFLUSH = 2
+
+
+def sync(folder: Path):
+    """Makes the audit's own changes to a disk durable, so that a later power loss does not undo them."""
+    shell(f"sync --file-system '{folder}'")
+
+
+class MemoryDisk:
+    """A tmpfs. It needs no privilege, and every write to it is as good as synced."""
+
+    def __init__(self, path: Path):
+        self.path = path
+        path.mkdir(parents=True)
+        shell(f"mount -t tmpfs -o size={SIZE} disk '{path}'")
+
+    def empty(self):
+        for entry in self.path.iterdir():
+            shutil.rmtree(entry)
+        sync(self.path)
+
+    @contextmanager
+    def full(self):
+        shell(f"""
+            used=$(df --output=used -k '{self.path}' | tail -1)
+            mount -o remount,size=$((used + 32768))k '{self.path}'
+            cat /dev/zero > '{self.path}/filler' 2>/dev/null || true""")
+        yield
+        shell(f"rm '{self.path}/filler'; mount -o remount,size={SIZE} '{self.path}'")
+
+
+class BlockDisk(MemoryDisk):
+    """An ext4 on a loop device, whose image is on a tmpfs. Only root can make one.
+
+    It can lose power: the kernel is told to drop whatever the file system has not yet written to the device.
+    """
+
+    def __init__(self, path: Path):
+        super().__init__(path.with_name(f"{path.name}-image"))
+        self._image = self.path / "ext4"
+        self.path = path
+        path.mkdir()
+        shell(f"truncate --size {SIZE} '{self._image}'; mkfs.ext4 -q -m 0 '{self._image}'")
+        self._mount()
+
+    def cut_power(self):
+        folder = os.open(self.path, os.O_RDONLY)
+        fcntl.ioctl(folder, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
+        os.close(folder)
+
+    def restore_power(self):
+        """The processes that used the disk must have ended."""
+        shell(f"umount '{self.path}'")
+        self._mount()
+
+    @contextmanager
+    def full(self):
+        shell(f"""
+            fallocate --length {SIZE} '{self.path}/filler' 2>/dev/null || true
+            cat /dev/zero >> '{self.path}/filler' 2>/dev/null || true""")
+        yield
+        shell(f"rm '{self.path}/filler'")
+        sync(self.path)
+
+    def _mount(self):
+        # By default ext4 covers for careless programs: it commits every 5 s, and flushes a renamed file.
+        shell(f"mount -o loop,discard,noauto_da_alloc,commit=300 '{self._image}' '{self.path}'")

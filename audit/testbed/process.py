@@ -1,0 +1,101 @@
+"""A supervised process. What the kernel and its log say of it goes into the record: exits, panics, memory."""
+
+import re
+import signal
+import subprocess
+import threading
+from pathlib import Path
+
+from ..record import Record
+from . import network
+
+
+class Process:
+    def __init__(self, role: str, name: str, machine: str, folder: Path, record: Record):
+        self.role = role
+        self.name = name
+        self.machine = machine
+        self.folder = folder
+        self.record = record
+        self.argv: list = []
+        self.ports: list[int] = []
+        self.url: str | None = None
+        self.memory_limit: int | None = None
+        self.may_exit = False
+        """Whether it is being drained, and so is left alone if it exits with 0."""
+        self._child = None
+        self._peak = 0
+        self._lock = threading.RLock()
+        self._log = record.folder / "logs" / f"{name}.log"
+        self._log.touch()
+        self._log_read = 0
+        self._last_words = ""
+
+    @property
+    def pid(self) -> int | None:
+        return self._child and self._child.pid
+
+    def start(self):
+        with self._lock, open(self._log, "a") as log:
+            if not self._child:
+                self._peak = 0
+                self._last_words = ""
+                argv = [*network.inside(self.machine), *self.argv]
+                # In our own process group, a paused process would be sent SIGHUP if the calling shell ended.
+                self._child = subprocess.Popen(argv, stdout=log, stderr=log, start_new_session=True)
+
+    def kill(self, number=signal.SIGKILL):
+        with self._lock:
+            self._observe()
+            if child := self._child:
+                self._child = None
+                child.send_signal(number)
+                child.wait()
+
+    def signal(self, number: signal.Signals):
+        with self._lock:
+            if self._child:
+                self._child.send_signal(number)
+
+    def supervise(self):
+        """Starts the process again if it has exited unasked."""
+        with self._lock:
+            if self._observe():
+                self.start()
+
+    def _observe(self) -> bool:
+        """Records what is new, and returns whether the process has exited unasked."""
+        if not self._child:
+            return False
+        code = self._child.poll()
+        self._read_log()
+        if code is None:
+            self._read_peak()
+            return False
+        self._child = None
+        if code == 0 and self.may_exit:
+            return False
+        self._write("exit", code=code, said=self._last_words)
+        return True
+
+    def _read_log(self):
+        """A task or thread can panic without ending its process, and then only the log shows it."""
+        with open(self._log, "rb") as log:
+            log.seek(self._log_read)
+            lines = log.read()
+        lines = lines[: lines.rfind(b"\n") + 1]
+        self._log_read += len(lines)
+        text = lines.decode(errors="replace")
+        self._last_words = (self._last_words + text)[-1500:]
+        for panic in re.findall(r"panicked at.*\n.*", text):
+            self._write("panic", said=panic[:400])
+
+    def _read_peak(self):
+        """The kernel keeps the high-water mark, so a peak between two looks is not missed."""
+        mark = re.search(r"VmHWM:\s*(\d+) kB", Path(f"/proc/{self.pid}/status").read_text())
+        if mark and (peak := int(mark[1]) * 1024) > self._peak:
+            self._peak = peak
+            self._write("peak", bytes=peak, limit=self.memory_limit)
+
+    def _write(self, event: str, **fields):
+        self.record.write(event, role=self.role, process=self.name, machine=self.machine, **fields)
