@@ -164,6 +164,7 @@ FAILED = seen(state="failed", error="too few machines")
             [event("load stopped", graph="g", goes_on=False)],
             [event("load stopped", graph="g", goes_on=True)],
         ),
+        (isolation.the_operator_can_stop_a_load, [], [event("load begun", graph="g", hidden=True)]),
         (isolation.memory_stays_within_its_limit, [peak("node", 64)], [peak("node", 65)]),
         (isolation.memory_stays_within_its_limit, [peak("coordinator", 65)], [peak("coordinator", 2500)]),
         (

@@ -32,6 +32,9 @@ def an_attack_deposes_no_leader_and_evicts_no_node(history: History):
 
 
 def the_operator_can_stop_a_load(history: History):
+    for load in history.all("load begun"):
+        if load["hidden"]:
+            yield f"the load of {load['graph']} runs, and is not listed"
     for stop in history.all("load stopped"):
         if stop["goes_on"]:
             yield f"the load of {stop['graph']} was cancelled, and goes on"

@@ -158,12 +158,17 @@ def endless_load(target: Target):
         def is_listed() -> bool:
             return graph.encode() in user.operator.insist("GET", "/v1/loads").body
 
-        user.send("an endless load", "/v1/graphs", request)
+        def is_running() -> bool:
+            answer = user.client.insist("POST", "/v1/graphs", request)
+            return answer.accepted and answer.json()["state"] == "loading"
+
+        # It can also end by itself, when a disk is full, so each time it is listed first and asked after.
+        if is_running():
+            hidden = not is_listed() and is_running()
+            user.record.write("load begun", graph=graph, hidden=hidden)
         yield
         user.operator.insist("POST", f"/v1/loads/{graph}/cancel")
-        again = user.client.insist("POST", "/v1/graphs", request)
-        goes_on = again.accepted and again.json()["state"] == "loading"
-        user.record.write("load stopped", graph=graph, goes_on=goes_on or is_listed())
+        user.record.write("load stopped", graph=graph, goes_on=is_listed() or is_running())
 
 
 @contextmanager
