@@ -1,11 +1,11 @@
 //! A cluster's credentials: a folder of five files, the same on every machine.
 
-use std::fs::{DirBuilder, File};
+use std::fs::File;
 use std::io::Write;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use phantom_runtime::private;
 use phantom_server::new_token;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
@@ -61,10 +61,12 @@ pub fn create(dir: &Path, hosts: &[String]) -> Result<()> {
         (SECRET, new_token()),
     ];
     let write = || {
-        DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
+        private::create_folder(dir)?;
         for (name, text) in files {
-            let mut file =
-                File::options().write(true).create(true).truncate(true).mode(0o600).open(dir.join(name))?;
+            let path = dir.join(name);
+            let mut file = private::file_options().write(true).create(true).truncate(true).open(&path)?;
+            // A file of that name may have been there already, with a wider mode.
+            private::restrict(&path)?;
             file.write_all(text.as_bytes())?;
             file.sync_all()?;
         }

@@ -1,6 +1,7 @@
 //! The commands that talk to a cluster, or need none.
 
 pub mod bench;
+pub mod catalogue;
 pub mod cluster;
 pub mod demo;
 pub mod estimate;

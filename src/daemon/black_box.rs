@@ -3,7 +3,7 @@
 //! The box is a file that begins with how many processes the kernel had killed for their memory. A process
 //! that aborts adds a mark. One that is killed for its memory cannot, but the kernel's count has then risen.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::Write;
 use std::os::fd::IntoRawFd;
 use std::path::Path;
@@ -22,7 +22,8 @@ pub fn open(dir: &Path) -> Option<String> {
     let (path, kills) = (dir.join("black-box"), memory_kills());
     let crash = fs::read_to_string(&path).ok().and_then(|record| crash_in(&record, &kills));
     // A node whose disk is full can still serve what it has.
-    if let Ok(file) = File::create(&path).and_then(|mut file| writeln!(file, "{kills}").map(|()| file)) {
+    let created = phantom_runtime::private::file_options().write(true).create(true).truncate(true).open(&path);
+    if let Ok(file) = created.and_then(|mut file| writeln!(file, "{kills}").map(|()| file)) {
         BOX.store(file.into_raw_fd(), Relaxed);
         FATAL_SIGNALS.into_iter().for_each(catch);
     }

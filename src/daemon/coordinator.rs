@@ -1,6 +1,5 @@
 //! `coordinator`.
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -8,13 +7,14 @@ use anyhow::{Result, ensure};
 use clap::value_parser;
 use humantime::{format_duration, parse_duration};
 use phantom_algorithms::Registry;
-use phantom_catalogue::{Catalogue, Embedded, Etcd, EtcdTls};
+use phantom_catalogue::Catalogue;
 use phantom_runtime::Workers;
 use phantom_server::{Roots, Server, expire_results, serve};
 use serde::{Deserialize, Serialize};
 
+use super::catalogue::{EtcdFlags, open_embedded};
 use super::{Common, FAILURE_TIMEOUT, Started, UseTls, host};
-use crate::credentials::{self, AUTHORITY, CERTIFICATE, KEY, TOKEN};
+use crate::credentials::{self, TOKEN};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -24,15 +24,8 @@ pub struct Args {
     /// The port for clients, the dashboard and metrics
     #[arg(long, value_name = "PORT", default_value_t = 7400)]
     http_port: u16,
-    /// Keep the catalogue in this etcd cluster, which lets other coordinators stand by
-    #[arg(long, value_name = "URLS", value_delimiter = ',')]
-    etcd: Vec<String>,
-    /// Keeps this cluster's keys apart from others' in etcd
-    #[arg(long, value_name = "NAME", default_value = "phantom")]
-    etcd_prefix: String,
-    /// A folder with the ca.pem, cert.pem and key.pem for https to etcd [default: --credentials]
-    #[arg(long, value_name = "DIR")]
-    etcd_credentials: Option<PathBuf>,
+    #[command(flatten)]
+    store: EtcdFlags,
     /// Keep one copy of everything instead of two, for a cluster of one machine
     #[arg(long)]
     single_copy: bool,
@@ -55,7 +48,7 @@ pub struct Policy {
     /// A folder or s3:// prefix that users may load from; the operator may load anything
     #[arg(long = "load-root", value_name = "PATH", value_parser = parse_root)]
     load_roots: Vec<String>,
-    /// Accept a catalogue that has gone back, and delete what it has forgotten; the refusal names the term
+    /// Delete what an old or restored catalogue has forgotten; the refusal or the restore names the term
     #[arg(long, value_name = "TERM", value_parser = value_parser!(u64).range(..1 << 31))]
     abandon_term: Option<u64>,
 }
@@ -90,8 +83,9 @@ impl Args {
     /// `command` is what would start this process again.
     pub async fn run(self, command: Vec<String>, algorithms: Registry) -> Result<()> {
         let _claim = self.common.claim()?;
-        let (catalogue, operator_token) =
-            (self.catalogue()?, credentials::load(&self.common.credentials, TOKEN)?);
+        let catalogue = self.catalogue()?;
+        refuse_other_format(&catalogue).await?;
+        let operator_token = credentials::load(&self.common.credentials, TOKEN)?;
         let failure_timeout = self.policy.failure_timeout.unwrap_or(FAILURE_TIMEOUT);
         let Started { process, network, address, peers, clients, client_tls, signer } =
             self.common.listen(command, self.port, self.http_port, failure_timeout).await?;
@@ -117,21 +111,25 @@ impl Args {
     }
 
     fn catalogue(&self) -> Result<Catalogue> {
-        if self.etcd.is_empty() {
-            return Ok(Catalogue::new(Embedded::open(self.common.dir.join("catalogue.redb"))?));
+        if self.store.etcd.is_empty() {
+            return open_embedded(&self.common.dir);
         }
-        for url in &self.etcd {
+        for url in &self.store.etcd {
             ensure!(
                 !is_exposed(url) || self.common.tls == UseTls::Off,
                 "{url} would carry the catalogue in the clear; use https, or --tls off on a network that you trust"
             );
         }
-        let dir = self.etcd_credentials.as_ref().unwrap_or(&self.common.credentials);
-        let tls = self.etcd.iter().any(|url| url.starts_with("https:")).then(|| EtcdTls {
-            authority: dir.join(AUTHORITY),
-            identity: dir.join(KEY).exists().then(|| (dir.join(CERTIFICATE), dir.join(KEY))),
-        });
-        Ok(Catalogue::new(Etcd::new(&self.etcd, &format!("/{}", self.etcd_prefix), tls.as_ref())?))
+        self.store.open(Some(&self.common.credentials))
+    }
+}
+
+/// Fails at once on a catalogue in another format, on which the coordinator would stand by for ever. A store
+/// that does not answer yet is no reason to fail, and the format is checked again at every election.
+async fn refuse_other_format(catalogue: &Catalogue) -> Result<()> {
+    match tokio::time::timeout(Duration::from_secs(1), catalogue.leader()).await {
+        Ok(Err(error)) if error.is_unsupported() => Err(error.into()),
+        _ => Ok(()),
     }
 }
 

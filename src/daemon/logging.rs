@@ -1,6 +1,5 @@
 //! Structured logs.
 
-use std::fs::File;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
@@ -29,7 +28,7 @@ impl Args {
         let writer = match &self.log_file {
             None => BoxMakeWriter::new(std::io::stderr),
             Some(path) => {
-                let file = File::options().create(true).append(true).open(path);
+                let file = crate::files::append_privately(path);
                 BoxMakeWriter::new(file.with_context(|| format!("cannot write to {}", path.display()))?)
             }
         };

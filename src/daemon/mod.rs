@@ -2,13 +2,14 @@
 
 pub mod argv;
 mod black_box;
+pub mod catalogue;
 pub mod coordinator;
 pub mod host;
 mod logging;
 pub mod node;
 pub mod pid_file;
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::net::IpAddr;
 use std::path::{PathBuf, absolute};
 use std::sync::Arc;
@@ -26,6 +27,8 @@ use tokio::net::TcpListener;
 use crate::credentials::{self, AUTHORITY, CERTIFICATE, KEY, SECRET};
 
 const FAILURE_TIMEOUT: Duration = Duration::from_secs(8);
+/// What a node or a coordinator may keep in its `--dir`.
+const OWN_ENTRIES: [&str; 6] = ["black-box", "catalogue", "catalogue.redb", "catalogue.redb.imported", "data", "pid"];
 
 #[derive(clap::Args)]
 #[command(about = None, long_about = None)]
@@ -86,7 +89,8 @@ impl Common {
     fn claim(&self) -> Result<File> {
         self.logging.start()?;
         host::raise_file_limit()?;
-        fs::create_dir_all(&self.dir).with_context(|| format!("cannot create {}", self.dir.display()))?;
+        let is_ours = |name: &str| OWN_ENTRIES.contains(&name);
+        crate::files::prepare_private_folder(&self.dir, is_ours)?;
         let path = self.pid_file.clone().unwrap_or_else(|| self.dir.join("pid"));
         pid_file::claim(&path).with_context(|| format!("cannot take {}", path.display()))
     }

@@ -55,6 +55,7 @@ impl Args {
         let disk = Folder::open(self.common.dir.join("data"))
             .with_context(|| format!("cannot use {}", process.dir))?;
         let workers = Workers::new(threads);
+        let unusable = format!("cannot use {}", process.dir);
         let config = phantom_node::Config {
             process,
             address,
@@ -65,7 +66,7 @@ impl Args {
             algorithms,
             last_crash: black_box::open(&self.common.dir),
         };
-        let (node, life) = phantom_node::start(config, network, peers, Arc::new(disk), workers).await?;
+        let (node, life) = phantom_node::start(config, network, peers, Arc::new(disk), workers).await.context(unusable)?;
         tokio::spawn(serve(clients, client_tls, node_routes(Arc::new(node), signer)));
         life.await;
         tracing::info!("drained: this node has left the cluster");

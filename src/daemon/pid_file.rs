@@ -12,8 +12,8 @@ use rustix::process::Pid;
 
 /// Makes this process the holder until the returned file is closed.
 pub fn claim(path: &Path) -> Result<File> {
-    fs::create_dir_all(path.parent().unwrap_or(path))?;
-    let mut file = File::options().create(true).append(true).open(path)?;
+    phantom_runtime::private::create_folder(path.parent().unwrap_or(path))?;
+    let mut file = crate::files::append_privately(path)?;
     // A predecessor that was killed a moment ago may still be giving back its memory.
     for _ in 0..500 {
         if file.try_lock().is_ok() {

@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
+use phantom_catalogue::Catalogue;
 use phantom_client::{Address, Client};
 use rustix::process::{Signal, kill_process};
 use serde_json::json;
@@ -25,6 +26,7 @@ use self::plan::Plan;
 pub use self::plan::Shape;
 use crate::console::Console;
 use crate::credentials;
+use crate::daemon::catalogue::{EtcdFlags, open_embedded};
 use crate::daemon::pid_file;
 
 #[derive(clap::Args)]
@@ -69,10 +71,25 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn open(dir: &Path) -> Result<Self> {
-        let plan = Plan::read(dir)?.with_context(|| {
+        Self::find(dir)?.with_context(|| {
             format!("{0} holds no cluster; start one with `phantom up --dir {0} --nodes 4`", dir.display())
-        })?;
-        Ok(Self { dir: dir.canonicalize()?, plan })
+        })
+    }
+
+    /// The cluster in a folder, if it holds one.
+    pub fn find(dir: &Path) -> Result<Option<Self>> {
+        let Some(plan) = Plan::read(dir)? else { return Ok(None) };
+        Ok(Some(Self { dir: dir.canonicalize()?, plan }))
+    }
+
+    /// Its catalogue, while it is stopped.
+    pub fn open_catalogue(&self) -> Result<Catalogue> {
+        ensure!(self.is_stopped(), "the cluster is running; stop it with `phantom down` first");
+        if self.plan.etcd.is_empty() {
+            return open_embedded(&self.dir.join("coordinator-0"));
+        }
+        let flags = EtcdFlags { etcd: self.plan.etcd.clone(), etcd_prefix: self.plan.name.clone(), etcd_credentials: None };
+        flags.open(Some(&self.credentials()))
     }
 
     /// How the operator reaches it.

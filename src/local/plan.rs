@@ -1,19 +1,18 @@
 //! What a local cluster is made of: `cluster.json`, and the flags that write it.
 
-use std::fs::File;
-use std::io::{ErrorKind, Write};
+use std::io::ErrorKind;
 use std::net::TcpListener;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
+use phantom_runtime::version::LOCAL_CLUSTER;
 use serde::{Deserialize, Serialize};
 
 use crate::daemon::coordinator::Policy;
 use crate::daemon::host;
 use crate::units::parse_limit;
 
-const FILE: &str = "cluster.json";
 /// A smaller limit would refuse even small jobs, which are what many nodes on a small host are given.
 const LEAST_SHARE: u64 = 256 << 20;
 
@@ -51,6 +50,9 @@ pub struct Shape {
 
 #[derive(Serialize, Deserialize)]
 pub struct Plan {
+    /// A plan is always written in this build's format, whichever it was read in.
+    #[serde(skip_deserializing, default = "current_format")]
+    format: u32,
     /// Keeps this cluster's keys apart from others' in a shared etcd.
     pub name: String,
     /// Where clients reach each coordinator.
@@ -72,28 +74,45 @@ pub struct Ports {
     pub clients: u16,
 }
 
+fn current_format() -> u32 {
+    LOCAL_CLUSTER.current
+}
+
 impl Plan {
+    pub const FILE: &str = "cluster.json";
+
     pub fn read(dir: &Path) -> Result<Option<Self>> {
-        let path = dir.join(FILE);
-        match std::fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            bytes => (|| anyhow::Ok(serde_json::from_slice(&bytes?)?))()
-                .with_context(|| format!("cannot read {}", path.display())),
+        let path = dir.join(Self::FILE);
+        let plan = match std::fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            Err(error) => Err(error.into()),
+            Ok(bytes) => Self::decode(&bytes),
+        };
+        plan.map(Some).with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self> {
+        /// The one field that every format has, except the first.
+        #[derive(Deserialize)]
+        struct Versioned {
+            format: Option<u32>,
         }
+
+        let advice = "it is damaged; it is plain JSON, and can be mended in an editor";
+        let Versioned { format } = serde_json::from_slice(bytes).context(advice)?;
+        LOCAL_CLUSTER.check(format.unwrap_or(1))?;
+        serde_json::from_slice(bytes).context(advice)
     }
 
     pub fn write(&self, dir: &Path) -> Result<()> {
-        let mut file = tempfile::NamedTempFile::new_in(dir)?;
-        file.write_all(&serde_json::to_vec_pretty(self)?)?;
-        file.as_file().sync_all()?;
-        file.persist(dir.join(FILE))?;
-        Ok(File::open(dir)?.sync_all()?)
+        crate::files::replace_durably(&dir.join(Self::FILE), &serde_json::to_vec_pretty(self)?)
     }
 
     /// The plan for `shape`, which keeps whatever of `old` holds data.
     pub fn new(old: Option<Self>, shape: Shape) -> Result<Self> {
         ensure!(old.is_some() || shape.nodes.is_some(), "a new cluster needs --nodes, such as --nodes 4");
         let mut plan = old.unwrap_or_else(|| Self {
+            format: current_format(),
             name: format!("local-{:016x}", host::random()),
             urls: Vec::new(),
             coordinators: vec![Ports::default()],

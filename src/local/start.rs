@@ -1,7 +1,6 @@
 //! Starts a local cluster's processes, and waits until they serve.
 
-use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
@@ -11,12 +10,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use humantime::format_duration;
 use phantom_api::{ProcessState, Status};
+use phantom_runtime::private;
 use tokio::time::timeout;
 
 use super::{Cluster, Plan, Shape, limits};
 use crate::console::Console;
 use crate::credentials;
 use crate::daemon::pid_file;
+use crate::files;
 
 /// How long to wait without any further process becoming ready.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -69,10 +70,7 @@ impl Cluster {
             console
                 .note("warning: with one machine there is one copy of everything, and losing it loses data");
         }
-        for folder in ["logs", "run"] {
-            fs::create_dir_all(dir.join(folder))
-                .with_context(|| format!("cannot create {}", dir.display()))?;
-        }
+        make_private_folders(dir, &plan)?;
         let mut cluster = Self { dir: dir.canonicalize()?, plan };
         if !cluster.credentials().join(credentials::SECRET).exists() {
             credentials::create(&cluster.credentials(), &[])?;
@@ -88,13 +86,13 @@ impl Cluster {
         Ok(cluster)
     }
 
-    fn is_stopped(&self) -> bool {
+    pub(super) fn is_stopped(&self) -> bool {
         self.plan.ids().all(|id| pid_file::holder(&self.pid_file(&id)).is_none())
     }
 
     fn settle_ports(&mut self) -> Result<()> {
         self.plan.choose_ports(self.is_stopped())?;
-        self.plan.write(&self.dir).with_context(|| format!("cannot write to {}", self.dir.display()))
+        self.plan.write(&self.dir)
     }
 
     fn spawn(&self, index: usize, id: &str) -> Result<Child> {
@@ -107,7 +105,7 @@ impl Cluster {
         command.arg("--dir").arg(self.dir.join(id)).arg("--credentials").arg(self.credentials());
         command.arg("--pid-file").arg(self.pid_file(id)).arg("--log-file").arg(self.log_file(id));
         command.current_dir(&self.dir);
-        let log = File::options().create(true).append(true).open(self.log_file(id))?;
+        let log = files::append_privately(&self.log_file(id))?;
         // In a group of its own, so that it outlives the terminal.
         Ok(command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log).process_group(0).spawn()?)
     }
@@ -203,6 +201,19 @@ impl Cluster {
             tokio::time::sleep(Duration::from_millis(200)).await;
         }
     }
+}
+
+/// Makes the cluster's folders. Those that exist may be from a build that left them open to other users.
+fn make_private_folders(dir: &Path, plan: &Plan) -> Result<()> {
+    const FOLDERS: [&str; 3] = ["credentials", "logs", "run"];
+    let ids: BTreeSet<_> = plan.ids().collect();
+    files::prepare_private_folder(dir, |name| name == Plan::FILE || FOLDERS.contains(&name) || ids.contains(name))?;
+    for folder in FOLDERS.map(|name| dir.join(name)) {
+        private::create_folder(&folder).with_context(|| format!("cannot create {}", folder.display()))?;
+    }
+    // Each process makes its own log and pid file private, and a file system may have no modes at all.
+    let _ = private::restrict_with_entries(&dir.join("credentials"));
+    Ok(())
 }
 
 /// Whether something accepts connections at a URL. Coordinators would wait for it for ever.

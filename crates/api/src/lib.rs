@@ -39,6 +39,9 @@ pub trait Service: Send + Sync {
     /// Starts moving every copy off a node, which then leaves the cluster.
     async fn drain(&self, node: &str) -> Result<()>;
 
+    /// The bytes of a backup of the catalogue, with everything in it that has been acknowledged.
+    async fn backup(&self) -> Result<Bytes>;
+
     /// Starts a load, or joins the one with the same key, and waits at most `patience` for its end.
     /// A failed load is an error and leaves nothing behind.
     async fn load(&self, request: LoadRequest, patience: Duration) -> Result<Load>;

@@ -1,4 +1,4 @@
-//! The right to write, for as long as it lasts.
+//! The leader's handle, and the task behind it that commits writes in groups and sends heartbeats.
 
 use futures::FutureExt;
 use futures::future::Shared;
@@ -6,30 +6,32 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::log::Log;
 use crate::term::{Deposed, HEARTBEAT};
-use crate::{Change, Error};
+use crate::{Backup, Change, Error};
 
 /// One term of leadership. Dropping every clone ends it.
 #[derive(Clone)]
 pub struct Leader {
     term: u64,
-    /// As long as the callers' own queues: each write has someone who waits for it.
+    /// Bounded by the callers, because each write has someone who waits for it.
     writes: mpsc::UnboundedSender<Write>,
-    /// Not a `watch`, which wakes its waiters in a random order that no simulation could replay.
-    fate: Shared<oneshot::Receiver<Result<(), Deposed>>>,
+    /// How the term ended. A `watch` would wake its waiters in a random order, which no simulation could replay.
+    ending: Shared<oneshot::Receiver<Result<(), Deposed>>>,
 }
 
 struct Write {
     changes: Vec<Change>,
-    committed: oneshot::Sender<()>,
+    wants_backup: bool,
+    /// Receives the backup, if one was wanted.
+    committed: oneshot::Sender<Option<Backup>>,
 }
 
 impl Leader {
     pub(crate) fn start(log: Log, heartbeats: bool) -> Self {
         let term = log.term();
         let (writes, queue) = mpsc::unbounded_channel();
-        let (announce, fate) = oneshot::channel();
+        let (announce, ending) = oneshot::channel();
         tokio::spawn(async move { announce.send(lead(log, queue, heartbeats).await) });
-        Self { term, writes, fate: fate.shared() }
+        Self { term, writes, ending: ending.shared() }
     }
 
     /// A number higher than that of every earlier leader.
@@ -40,13 +42,26 @@ impl Leader {
     /// Commits the changes atomically, after those of all earlier calls, whether or not the future is
     /// awaited. With no changes, success proves that this was still the leader after the call began.
     pub fn write(&self, changes: Vec<Change>) -> impl Future<Output = Result<(), Deposed>> + Send + use<> {
+        self.enqueue(changes, false).map(|outcome| outcome.map(drop))
+    }
+
+    /// The catalogue with at least the writes of all earlier calls in it, and nothing that is not committed.
+    pub async fn backup(&self) -> Result<Backup, Deposed> {
+        Ok(self.enqueue(Vec::new(), true).await?.expect("a backup was asked for"))
+    }
+
+    fn enqueue(
+        &self,
+        changes: Vec<Change>,
+        wants_backup: bool,
+    ) -> impl Future<Output = Result<Option<Backup>, Deposed>> + Send + use<> {
         let (committed, outcome) = oneshot::channel();
         // If the term is over, the write is dropped and `outcome` says so.
-        let _ = self.writes.send(Write { changes, committed });
+        let _ = self.writes.send(Write { changes, wants_backup, committed });
         let leader = self.clone();
         async move {
             match outcome.await {
-                Ok(()) => Ok(()),
+                Ok(backup) => Ok(backup),
                 Err(_) => Err(leader.deposed().await),
             }
         }
@@ -54,12 +69,12 @@ impl Leader {
 
     /// Returns when the term is known to be over.
     pub async fn deposed(&self) -> Deposed {
-        let fate = self.fate.clone().await.ok().and_then(Result::err);
-        fate.unwrap_or_else(|| Error::new("the coordinator is shutting down").into())
+        let reason = self.ending.clone().await.ok().and_then(Result::err);
+        reason.unwrap_or_else(|| Error::new("the coordinator is shutting down").into())
     }
 }
 
-/// Writes that arrive during one commit share the next.
+/// Commits writes until the term ends. Writes that arrive during one commit share the next.
 async fn lead(
     mut log: Log,
     mut queue: mpsc::UnboundedReceiver<Write>,
@@ -73,12 +88,14 @@ async fn lead(
             () = tokio::time::sleep(HEARTBEAT), if heartbeats => {}
         }
         let changes: Vec<_> = writes.iter_mut().flat_map(|write| write.changes.drain(..)).collect();
-        // Without rivals there is nothing to prove, and a client's question should not cost an fsync.
+        // An empty write only checks for a rival. A store that is not shared has none, so it skips the fsync.
         if heartbeats || !changes.is_empty() {
             log.append(changes).await?;
         }
         for write in writes {
-            let _ = write.committed.send(());
+            let backup =
+                write.wants_backup.then(|| Backup { term: log.term(), contents: log.contents.clone() });
+            let _ = write.committed.send(backup);
         }
     }
 }

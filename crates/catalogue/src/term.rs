@@ -1,4 +1,4 @@
-//! How a term is kept up, and how it ends.
+//! A leader's heartbeat, and the reasons for which its term can end.
 
 use std::time::Duration;
 

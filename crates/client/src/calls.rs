@@ -22,6 +22,11 @@ impl Client {
         self.post(&format!("/v1/nodes/{}/drain", escape(node)), &()).await
     }
 
+    /// The bytes of a backup of the catalogue.
+    pub async fn backup(&self) -> Result<Bytes> {
+        self.coordinators.call(Method::GET, "/v1/catalogue/backup", Bytes::new()).await
+    }
+
     /// Loads a snapshot and waits until it is stored on two machines, reporting progress from 0 to 1.
     pub async fn load(&self, request: &LoadRequest, mut progress: impl FnMut(f64)) -> Result<Graph> {
         self.meet_standbys().await?;

@@ -12,7 +12,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use phantom_api::{ErrorKind, Result};
-use phantom_catalogue::{Contents, Deposed, Leader};
+use phantom_catalogue::{Backup, Contents, Deposed, Leader};
 use phantom_protocol::{Order, Term};
 use phantom_runtime::Workers;
 use phantom_transport::Sender;
@@ -126,6 +126,13 @@ impl Office {
         let confirmed = self.leader.write(Vec::new()).await;
         confirmed.map_err(|_| ErrorKind::NotLeader.because("this coordinator no longer leads"))?;
         self.state.lock().cluster.check_history()
+    }
+
+    /// The committed catalogue. It waits for the nodes, which may show that the catalogue has gone back.
+    pub async fn backup(&self) -> Result<Backup> {
+        self.ask(|_| Ok(())).await?;
+        let backup = self.leader.backup().await;
+        backup.map_err(|_| ErrorKind::NotLeader.because("this coordinator no longer leads"))
     }
 
     /// Opens a session. The future sends its orders, and a heartbeat whenever there are none, until it ends.

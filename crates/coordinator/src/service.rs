@@ -27,6 +27,11 @@ impl Service for Coordinator {
         self.office()?.ask(|cluster| cluster.drain(node)).await
     }
 
+    async fn backup(&self) -> Result<bytes::Bytes> {
+        let backup = self.office()?.backup().await?;
+        Ok(self.workers.blocking(move || backup.encode()).await)
+    }
+
     async fn load(&self, request: LoadRequest, patience: Duration) -> Result<Load> {
         let office = self.office()?;
         if office.ask(|cluster| cluster.load_status(&request)).await?.is_none() {

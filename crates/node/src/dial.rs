@@ -46,7 +46,7 @@ pub async fn find_leader(node: &Parts, except: Option<&Address>) -> Welcomed {
                 Some(Ok(Some(welcomed))) => return welcomed,
                 Some(Ok(None)) => sleep(AFTER_REFUSAL).await,
                 Some(Err(error)) if error.kind() == std::io::ErrorKind::PermissionDenied => {
-                    warn!(%coordinator, %error, "the coordinator has other credentials");
+                    warn!(%coordinator, %error, "the coordinator has other credentials or another version");
                     sleep(AFTER_REFUSAL).await;
                 }
                 Some(Err(error)) => debug!(%coordinator, %error, "no session"),

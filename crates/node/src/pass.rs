@@ -9,6 +9,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use phantom_engine::{Cadence, Keeper};
 use phantom_protocol::{Answer, Event, Fault, Pass, Route};
+use phantom_runtime::version::build_id;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -30,7 +31,10 @@ pub async fn run(run: &Run, share: &Share, order: Pass) -> Result<Event, Fault> 
     let reader = Reader { run, share, routes: &routes, sharing };
     let inputs = reader.inputs(&jobs).await?;
     let resume = match resume {
-        Some(checkpoint) => Some(run.fetch_parts(checkpoint, &routes).await?),
+        Some(checkpoint) => {
+            let parts = run.fetch_parts(checkpoint, &routes).await?;
+            Some(parts.into_iter().map(check_build_id).collect::<Result<_, _>>()?)
+        }
         None => None,
     };
 
@@ -77,6 +81,23 @@ pub async fn run(run: &Run, share: &Share, order: Pass) -> Result<Event, Fault> 
     Ok(Event::Finished(answers, outcome.report))
 }
 
+/// Marks a part of a checkpoint as this build's. A checkpoint is a program's raw state, so any change to the
+/// algorithm or the engine may change its meaning without changing its size.
+fn append_build_id(part: Bytes) -> Bytes {
+    let id = build_id();
+    // Nothing else holds the part, so this takes over its allocation instead of copying it.
+    let mut part = Vec::from(part);
+    part.reserve_exact(id.len());
+    part.extend(id);
+    part.into()
+}
+
+/// Returns the part as the engine wrote it, if this build wrote it.
+fn check_build_id(part: Bytes) -> Result<Bytes, Fault> {
+    let state = part.strip_suffix(&build_id()).ok_or(Fault::ForeignCheckpoint)?;
+    Ok(part.slice(..state.len()))
+}
+
 /// Stores a pass's checkpoints in the background, for as long as the pass computes.
 struct Checkpoints {
     run: Run,
@@ -101,6 +122,7 @@ impl Keeper for Checkpoints {
         let (ended, end) = oneshot::channel::<()>();
         let mut saving = self.saving.lock();
         while saving.try_join_next().is_some() {}
+        let parts = parts.into_iter().map(append_build_id).collect();
         saving.spawn(async move {
             match run.store(vec![(run.id.checkpoint(superstep), parts)], &routes).await {
                 Ok(()) => run.report(Event::Checkpointed(superstep)),

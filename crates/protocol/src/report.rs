@@ -105,12 +105,15 @@ pub enum Fault {
     NoRoom(String),
     /// The node reached its memory limit, and stopped this work. With less beside it, the work may fit.
     OutOfMemory(String),
+    /// The checkpoint was written by another build of Phantom. The pass must start again without it.
+    ForeignCheckpoint,
 }
 
 impl std::fmt::Display for Fault {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self {
             Self::Disk(node, reason) => write!(f, "the node at {node} cannot store data: {reason}"),
+            Self::ForeignCheckpoint => f.write_str("the checkpoint was written by another build of Phantom"),
             Self::Network(_, reason)
             | Self::Unreadable(reason)
             | Self::Input(reason)
@@ -129,7 +132,7 @@ impl From<Broken> for Fault {
 impl From<Failure> for Fault {
     fn from(failure: Failure) -> Self {
         match &failure.error {
-            Error::Full | Error::Disk(_) => Self::Disk(failure.node, failure.error.to_string()),
+            Error::Full | Error::Disk(_) | Error::Unsupported(_) => Self::Disk(failure.node, failure.error.to_string()),
             Error::Unreachable(_) => Self::Network(Some(failure.node.clone()), failure.to_string()),
             Error::Fenced { .. } => Self::Network(None, failure.to_string()),
             Error::Missing(_) | Error::Damaged(_) | Error::Incomplete(..) => {

@@ -9,6 +9,9 @@ mod fork;
 pub mod memory;
 mod prefetch;
 mod workers;
+pub mod private;
+pub mod varint;
+pub mod version;
 
 pub use memory::Pages;
 pub use prefetch::prefetch;

@@ -39,6 +39,9 @@ pub enum Error {
     /// The node did not answer.
     #[error("no answer: {0}")]
     Unreachable(String),
+    /// The folder is in a format that this build cannot read, and has been left as it was.
+    #[error("{0}")]
+    Unsupported(String),
 }
 
 /// An [`Error`], and the node that it concerns.

@@ -22,6 +22,7 @@ mod stock;
 mod store;
 mod upload;
 mod values;
+mod version;
 
 pub use disk::{Disk, Folder, MemoryDisk};
 pub use error::{Error, Failure, Result};

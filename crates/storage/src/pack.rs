@@ -14,7 +14,9 @@ use crate::disk::{Disk, File};
 use crate::extent::damaged;
 use crate::{BlobId, Extent};
 
-const MAGIC: &[u8; 4] = b"PHP1";
+/// The last byte of a pack: an ASCII digit, after three letters that every version of the format keeps.
+pub(crate) const VERSION: u8 = b'1';
+const MAGIC: &[u8; 4] = &[b'P', b'H', b'P', VERSION];
 const FOOTER_BYTES: u64 = 16;
 /// Enough for the disk to work in long runs, and little enough that it starts early.
 const WRITE_BACK_BYTES: u64 = 4 << 20;
@@ -38,6 +40,15 @@ impl PackId {
 
     fn draft_file(self) -> String {
         format!("{:08}.draft", self.0)
+    }
+
+    /// The version that the file ends in, unless it cannot be read or does not end as any pack does.
+    pub fn version(self, disk: &dyn Disk) -> Option<u8> {
+        let file = disk.open(&self.file()).ok()?;
+        let mut magic = [0; MAGIC.len()];
+        file.read_at(file.size().ok()?.checked_sub(MAGIC.len() as u64)?, &mut magic).ok()?;
+        let (version, letters) = magic.split_last()?;
+        (MAGIC.starts_with(letters) && version.is_ascii_digit()).then_some(*version)
     }
 
     pub fn read_table(self, disk: &dyn Disk) -> io::Result<Table> {

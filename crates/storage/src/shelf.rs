@@ -54,6 +54,10 @@ impl Shelf {
                 Err(error) if error.raw_os_error() == Some(EIO) => {
                     warn!(file = pack.file(), %error, "doing without a pack that cannot be read");
                 }
+                // Only a pack that is certainly in this build's format can be known to be damaged.
+                Err(error) if is_damage(&error) && pack.version(&*disk) != Some(crate::pack::VERSION) => {
+                    warn!(file = pack.file(), %error, "leaving alone a file that is not a pack of this format");
+                }
                 Err(error) if is_damage(&error) => {
                     warn!(file = pack.file(), %error, "deleting a pack whose table is damaged");
                     disk.remove(&pack.file())?;

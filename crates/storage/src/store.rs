@@ -32,11 +32,12 @@ struct Inner {
 }
 
 impl Store {
-    /// Opens whatever is on the disk, leaving out anything unfinished or unreadable.
+    /// Opens whatever is on the disk, leaving out anything unfinished or unreadable. A folder in another
+    /// format is refused with [`Error::Unsupported`].
     pub async fn open(disk: Arc<dyn Disk>, workers: Workers) -> Result<Self> {
         let open = move || -> Result<Inner> {
+            let values = crate::version::open_values(&*disk)?;
             let shelf = Shelf::open(disk.clone())?;
-            let values = Values::open(&*disk)?;
             let epoch = AtomicU64::new(values.number(EPOCH).unwrap_or(0));
             Ok(Inner { shelf, values: Mutex::new(values), epoch, scratch: Scratch::new(disk) })
         };

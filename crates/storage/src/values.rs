@@ -49,6 +49,16 @@ impl Values {
         if self.number(name) >= Some(number) {
             return Ok(());
         }
+        self.set(name, number)
+    }
+
+    /// Sets a number so that damage to either slot cannot bring back its earlier value.
+    pub fn raise_in_both_slots(&mut self, name: &str, number: u64) -> io::Result<()> {
+        self.set(name, number)?;
+        self.set(name, number)
+    }
+
+    fn set(&mut self, name: &str, number: u64) -> io::Result<()> {
         let mut slot = (self.generation.wrapping_add(1), self.values.clone());
         slot.1.insert(name.into(), Bytes::copy_from_slice(&number.to_le_bytes()));
         self.file.write_at(slot.0 % 2 * SLOT_BYTES as u64, &encode(&slot))?;

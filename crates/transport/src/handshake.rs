@@ -13,6 +13,7 @@
 
 use std::{fmt, io};
 
+use phantom_runtime::version::WIRE;
 use ring::hmac;
 use ring::rand::{SecureRandom, SystemRandom};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -20,8 +21,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use crate::frame::invalid;
 use crate::sockets::Connection;
 
-/// The last byte is the version of everything that this crate puts on the wire.
-const GREETING: [u8; 8] = *b"phantom\x02";
+/// A greeting is these bytes and then the version of the wire protocol. Every version must keep that form.
+const NAME: &[u8] = b"phantom";
 
 type Nonce = [u8; 16];
 
@@ -36,13 +37,20 @@ impl Secret {
     }
 
     pub(crate) async fn call(&self, connection: &mut Connection) -> io::Result<()> {
-        let nonces = [greet(connection).await?, hear_greeting(connection).await?];
+        let ours = greet(connection).await?;
+        let (version, theirs) = hear_greeting(connection).await?;
+        check_version(version)?;
+        let nonces = [ours, theirs];
         self.prove(connection, "caller", nonces).await?;
         self.check(connection, "listener", nonces).await
     }
 
     pub(crate) async fn answer(&self, connection: &mut Connection) -> io::Result<()> {
-        let nonces = [hear_greeting(connection).await?, greet(connection).await?];
+        let (version, theirs) = hear_greeting(connection).await?;
+        // A caller of another version is greeted too, so that it can say which version it met.
+        let ours = greet(connection).await?;
+        check_version(version)?;
+        let nonces = [theirs, ours];
         self.check(connection, "caller", nonces).await?;
         self.prove(connection, "listener", nonces).await
     }
@@ -78,21 +86,33 @@ fn transcript(role: &str, nonces: [Nonce; 2]) -> Vec<u8> {
 async fn greet(connection: &mut Connection) -> io::Result<Nonce> {
     let mut nonce = Nonce::default();
     SystemRandom::new().fill(&mut nonce).map_err(|_| io::Error::other("the system has no randomness"))?;
-    connection.writer.write_all(&[&GREETING[..], &nonce].concat()).await?;
+    connection.writer.write_all(&[NAME, &[WIRE], &nonce].concat()).await?;
     connection.writer.flush().await?;
     Ok(nonce)
 }
 
-async fn hear_greeting(connection: &mut Connection) -> io::Result<Nonce> {
+/// Returns the other end's version and its nonce.
+async fn hear_greeting(connection: &mut Connection) -> io::Result<(u8, Nonce)> {
     let stranger = || invalid("the other end is not this version of Phantom, or only one end uses TLS");
-    let (mut greeting, mut nonce) = ([0; GREETING.len()], Nonce::default());
+    let mut greeting = [0; NAME.len() + 1];
     connection.reader.read_exact(&mut greeting).await.map_err(|error| match error.kind() {
         io::ErrorKind::UnexpectedEof => stranger(),
         _ => error,
     })?;
-    if greeting != GREETING {
-        return Err(stranger());
-    }
+    let Some(&[version]) = greeting.strip_prefix(NAME) else { return Err(stranger()) };
+    let mut nonce = Nonce::default();
     connection.reader.read_exact(&mut nonce).await?;
-    Ok(nonce)
+    Ok((version, nonce))
+}
+
+/// Another version is refused with the same kind of error as another secret: only an operator can mend either.
+fn check_version(theirs: u8) -> io::Result<()> {
+    if theirs == WIRE {
+        return Ok(());
+    }
+    let reason = format!(
+        "the other end speaks version {theirs} of Phantom's protocol, and this one version {WIRE}; run the same \
+         release on every machine"
+    );
+    Err(io::Error::new(io::ErrorKind::PermissionDenied, reason))
 }

@@ -15,10 +15,26 @@ use super::{Error, Store, Swap};
 #[derive(Clone, Default)]
 pub struct Memory(Arc<Mutex<State>>);
 
-#[derive(Default)]
-struct State {
-    head: Option<Bytes>,
-    records: BTreeMap<u64, Bytes>,
+/// What any store holds.
+#[derive(Clone, Default)]
+pub(super) struct State {
+    pub head: Option<Bytes>,
+    pub records: BTreeMap<u64, Bytes>,
+}
+
+impl State {
+    pub fn records_in(&self, numbers: Range<u64>) -> Vec<Bytes> {
+        self.records.range(numbers).map(|(_, record)| record.clone()).collect()
+    }
+
+    /// Makes the changes of a swap whose expectation has been checked.
+    pub fn apply(&mut self, swap: Swap) {
+        self.head = Some(swap.head);
+        self.records.extend(swap.record);
+        if let Some(first) = swap.discard_below {
+            self.records = self.records.split_off(&first);
+        }
+    }
 }
 
 impl Store for Memory {
@@ -27,15 +43,13 @@ impl Store for Memory {
     }
 
     fn records(&self, numbers: Range<u64>) -> BoxFuture<'_, Result<Vec<Bytes>, Error>> {
-        ready(Ok(self.0.lock().records.range(numbers).map(|(_, record)| record.clone()).collect())).boxed()
+        ready(Ok(self.0.lock().records_in(numbers))).boxed()
     }
 
     fn swap(&self, swap: Swap) -> BoxFuture<'_, Result<Option<Bytes>, Error>> {
         let mut state = self.0.lock();
         if state.head == swap.expected {
-            state.head = Some(swap.head);
-            state.records.extend(swap.record);
-            state.records = state.records.split_off(&swap.discard_below.unwrap_or(0));
+            state.apply(swap);
         }
         ready(Ok(state.head.clone())).boxed()
     }

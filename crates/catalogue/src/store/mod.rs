@@ -6,9 +6,11 @@ mod memory;
 
 use std::fmt::Display;
 use std::ops::Range;
+use std::path::Path;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use phantom_runtime::version::Unsupported;
 
 pub use embedded::Embedded;
 pub use etcd::{Etcd, EtcdTls};
@@ -44,14 +46,36 @@ pub struct Swap {
     pub discard_below: Option<u64>,
 }
 
-/// Why a store gave no answer.
+/// Why the catalogue could not be read or written.
 #[derive(Clone, Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct Error(String);
+#[error("{message}")]
+pub struct Error {
+    message: String,
+    is_unsupported: bool,
+}
 
 impl Error {
     /// An error with this message.
     pub fn new(message: impl Display) -> Self {
-        Self(message.to_string())
+        Self { message: message.to_string(), is_unsupported: false }
+    }
+
+    /// Damage that only a restore can mend.
+    pub(crate) fn damaged(what: impl Display) -> Self {
+        Self::new(format_args!("{what}; restore a backup with `phantom catalogue restore` (docs/backup.md)"))
+    }
+
+    pub(crate) fn unsupported(what: impl Display, error: Unsupported) -> Self {
+        Self { message: format!("cannot use {what}: {error}"), is_unsupported: true }
+    }
+
+    /// Says which file or folder the error concerns.
+    pub(crate) fn in_place(self, path: &Path) -> Self {
+        Self { message: format!("{}: {}", path.display(), self.message), ..self }
+    }
+
+    /// Whether the catalogue is in a format that this build must leave alone.
+    pub fn is_unsupported(&self) -> bool {
+        self.is_unsupported
     }
 }

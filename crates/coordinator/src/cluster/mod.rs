@@ -72,6 +72,8 @@ pub struct Cluster {
     next_run: RunId,
     /// Why the catalogue cannot be trusted, once that is known.
     gone_back: Option<String>,
+    /// The term in which the catalogue was restored from a backup, until the operator abandons that term.
+    restored_in: Option<Term>,
     /// Since this coordinator started.
     now: Duration,
     effects: Effects,
@@ -114,10 +116,12 @@ impl Cluster {
             || Root { cluster: ClusterId(config.seed), batches: 0, jobs: 0, history: Default::default() };
         let mut root = Root::read(contents)?.into_values().next().unwrap_or_else(blank);
         root.history.close(Term(config.abandoned_term));
+        let restored_in = history::resume_after_restore(&mut root, contents, Term(config.abandoned_term));
         let nodes = NodeRecord::read(contents)?.into_values().map(Node::absent);
         let mut cluster = Self {
             root,
             gone_back: None,
+            restored_in,
             // A catalogue that was restored from an old disk hands out its terms a second time.
             next_run: RunId(term.first_run().0 + config.seed % (1 << 31)),
             clocks: epochs::Clocks::starting_at(now, config.failure_timeout),

@@ -168,6 +168,10 @@ impl Cluster {
                 }
             }
             Event::Failed(Fault::OutOfMemory(reason)) => self.narrow(id, &reason),
+            Event::Failed(fault @ Fault::ForeignCheckpoint) => {
+                self.drop_checkpoint(id);
+                self.recover_from(&fault, node);
+            }
             Event::Failed(fault) if strikes.is_out_after(&fault) => {
                 let jobs: Vec<_> = self.passes[&id].jobs().collect();
                 jobs.into_iter().for_each(|job| self.withdraw(job, End::Failed(fault.to_string())));

@@ -171,6 +171,9 @@ impl Cluster {
     }
 
     fn is_garbage(&self, object: Object) -> bool {
+        if self.may_be_forgotten(object) {
+            return false;
+        }
         let run = RunId(object.run);
         // What a later leader wrote is unknown here, and this one has been deposed without knowing it yet.
         run.term() <= Term::of(self.epoch) && self.inventory.get(object).is_none() && !self.is_running(run)

@@ -52,7 +52,7 @@ impl Strikes {
     /// closes around the break.
     pub fn is_out_after(&mut self, fault: &Fault) -> bool {
         match fault {
-            Fault::Network(..) => {}
+            Fault::Network(..) | Fault::ForeignCheckpoint => {}
             Fault::Disk(..) | Fault::Unreadable(_) => self.0 += 1,
             Fault::Input(_) | Fault::NoRoom(_) | Fault::OutOfMemory(_) => self.0 = Self::LIMIT,
         }

@@ -45,6 +45,14 @@ pub async fn drain(State(server): Shared, caller: Extension<Caller>, Path(node):
     Ok(Json(server.service.drain(&node).await?))
 }
 
+/// A backup of the catalogue, for `phantom catalogue restore`. Operator only.
+#[utoipa::path(get, path = "/v1/catalogue/backup",
+    responses((status = OK, body = Vec<u8>, content_type = "application/octet-stream")))]
+pub async fn backup(State(server): Shared, caller: Extension<Caller>) -> Result<impl IntoResponse, Failure> {
+    caller.must_be_operator()?;
+    Ok(server.service.backup().await?)
+}
+
 /// The users who have a token. Operator only.
 #[utoipa::path(get, path = "/v1/tokens", responses((status = OK, body = Vec<String>)))]
 pub async fn users(State(server): Shared, caller: Extension<Caller>) -> Reply<Vec<String>> {

@@ -33,6 +33,7 @@ fn guarded() -> OpenApiRouter<Arc<Server>> {
     OpenApiRouter::new()
         .routes(routes!(cluster::status))
         .routes(routes!(cluster::drain))
+        .routes(routes!(cluster::backup))
         .routes(routes!(cluster::metrics))
         .routes(routes!(cluster::users))
         .routes(routes!(cluster::issue_token, cluster::revoke_token))

@@ -154,6 +154,10 @@ impl Service for Night {
         unused()
     }
 
+    async fn backup(&self) -> Result<bytes::Bytes> {
+        unused()
+    }
+
     async fn put_token(&self, _: Token) -> Result<()> {
         unused()
     }

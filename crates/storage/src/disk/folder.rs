@@ -1,10 +1,12 @@
 //! A disk that is a real folder.
 
-use std::fs::{self, OpenOptions, TryLockError};
+use std::fs::{self, TryLockError};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
+
+use phantom_runtime::private;
 
 use super::{Disk, File};
 
@@ -15,25 +17,29 @@ pub struct Folder {
 }
 
 impl Folder {
-    /// Opens the folder, making it if need be.
+    /// Opens the folder, making it if need be, and makes it and its files private to their owner.
     pub fn open(path: impl Into<PathBuf>) -> io::Result<Self> {
         let path = std::path::absolute(path.into())?;
         let new_folders = path.ancestors().take_while(|folder| !folder.exists()).count();
-        fs::create_dir_all(&path)?;
+        private::create_folder(&path)?;
         for parent in path.ancestors().skip(1).take(new_folders) {
             fs::File::open(parent)?.sync_all()?;
         }
         let handle = fs::File::open(&path)?;
         handle.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => io::Error::other(format!("another node is using {}", path.display())),
+            TryLockError::WouldBlock => io::Error::other(format!("another process is using {}", path.display())),
             TryLockError::Error(error) => error,
         })?;
+        // Some file systems have no modes, and the data must still be served from them.
+        if let Err(error) = private::restrict_with_entries(&path) {
+            tracing::warn!(folder = %path.display(), %error, "cannot make the folder private");
+        }
         Ok(Self { path, handle })
     }
 
     fn file(&self, name: &str, create: bool) -> io::Result<Box<dyn File>> {
         let path = self.path.join(name);
-        let file = OpenOptions::new().read(true).write(true).create(create).truncate(create).open(path)?;
+        let file = private::file_options().read(true).write(true).create(create).truncate(create).open(path)?;
         Ok(Box::new(RealFile(Arc::new(file))))
     }
 }

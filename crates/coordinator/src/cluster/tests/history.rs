@@ -77,3 +77,32 @@ fn a_node_that_slept_through_many_leaders_accuses_nobody() {
     rig.rejoin(3..4);
     assert!(rig.cluster.check_history().is_ok());
 }
+
+/// The contents as a restore in this term leaves them.
+fn restored(mut backup: Contents, term: u64) -> Contents {
+    backup.insert("restored".into(), term.to_string().into());
+    assert_eq!(phantom_catalogue::restored_in_term(&backup), Some(term));
+    backup
+}
+
+#[test]
+fn a_restored_backup_keeps_the_outputs_that_it_does_not_list_until_the_operator_abandons_them() {
+    let (mut rig, backup) = job_done_since_backup();
+    let disks = rig.disks.clone();
+    rig.lead_on(restored(backup, 50), 51, config());
+    rig.rejoin(0..4);
+    rig.wait(30);
+    assert!(rig.cluster.check_history().is_ok());
+    assert_eq!(rig.disks, disks);
+
+    // A flag that was left over from an earlier loss does not cover this one.
+    rig.lead_on(rig.catalogue.clone(), 52, Config { abandoned_term: 49, ..config() });
+    rig.rejoin(0..4);
+    rig.wait(30);
+    assert_eq!(rig.disks, disks);
+
+    rig.lead_on(rig.catalogue.clone(), 53, Config { abandoned_term: 50, ..config() });
+    rig.rejoin(0..4);
+    rig.wait(30);
+    assert!(rig.disks.iter().flatten().all(|((object, _), _)| object.kind == Kind::Snapshot));
+}

@@ -1,0 +1,50 @@
+//! Decides whether this build may use a node's folder, before anything in the folder is changed.
+//!
+//! The folder's format is a number in its file of values, which has two checksummed slots. Every later format
+//! must keep that file readable as it is now. Each pack also ends in its own version, which catches packs that
+//! were copied in from a newer folder, and a newer folder that has lost its values.
+
+use phantom_runtime::version::NODE_FOLDER;
+
+use crate::pack::{self, PackId};
+use crate::values::Values;
+use crate::{Disk, Error, Result};
+
+const FORMAT: &str = "format";
+
+/// Opens the values of a folder that this build can read, and marks the folder with this build's format.
+/// Any other folder is refused, and nothing in it is changed.
+pub(crate) fn open_values(disk: &dyn Disk) -> Result<Values> {
+    check_packs(disk)?;
+    let mut values = Values::open(disk)?;
+    // A folder without the number is new, or is from before the number was stored.
+    let found = values.number(FORMAT);
+    if let Some(found) = found {
+        let found = u32::try_from(found).unwrap_or(u32::MAX);
+        NODE_FOLDER.check(found).map_err(|error| Error::Unsupported(error.to_string()))?;
+    }
+    if found != Some(NODE_FOLDER.current.into()) {
+        values.raise_in_both_slots(FORMAT, NODE_FOLDER.current.into())?;
+    }
+    Ok(values)
+}
+
+/// Fails if a pack is of another version. No checksum covers a pack's version, so a single pack whose version
+/// is one bit away from this build's is let through: the store leaves it unused, and its blobs are repaired.
+fn check_packs(disk: &dyn Disk) -> Result<()> {
+    let mut suspects = 0;
+    for pack in disk.list()?.iter().filter_map(|name| PackId::of_file(name)) {
+        let Some(version) = pack.version(disk).filter(|&version| version != pack::VERSION) else { continue };
+        suspects += 1;
+        if suspects > 1 || (version ^ pack::VERSION).count_ones() > 1 {
+            return Err(Error::Unsupported(format!(
+                "{} is in pack format {}, and this build of Phantom reads format {}; nothing was changed: use \
+                 the Phantom that wrote it, or move the file elsewhere if it is known to be damaged",
+                pack.file(),
+                char::from(version),
+                char::from(pack::VERSION),
+            )));
+        }
+    }
+    Ok(())
+}

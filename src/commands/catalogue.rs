@@ -1,0 +1,91 @@
+//! `catalogue backup` and `catalogue restore`.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use anyhow::{Context, Result, ensure};
+use phantom_catalogue::{Backup, Catalogue};
+use serde_json::json;
+
+use crate::connect::Target;
+use crate::console::Console;
+use crate::daemon::catalogue::{EtcdFlags, open_embedded};
+use crate::files::replace_durably;
+use crate::local::Cluster;
+
+#[derive(clap::Subcommand)]
+pub enum Action {
+    /// Save the catalogue of a running cluster to a file
+    Backup {
+        /// The file to write. An earlier backup there is replaced only by a whole one
+        file: PathBuf,
+    },
+    /// Put a backup into the store of a cluster whose coordinators are stopped
+    Restore(Restore),
+}
+
+#[derive(clap::Args)]
+pub struct Restore {
+    /// The file that `catalogue backup` wrote
+    file: PathBuf,
+    /// The --dir of `phantom up`, or of a coordinator with the embedded store
+    #[arg(long, required_unless_present = "etcd", conflicts_with = "etcd")]
+    dir: Option<PathBuf>,
+    #[command(flatten)]
+    etcd: EtcdFlags,
+    /// Restore although the store holds a catalogue, which is then lost
+    #[arg(long)]
+    replace: bool,
+}
+
+impl Action {
+    pub async fn run(self, target: &Target, console: &Console) -> Result<()> {
+        match self {
+            Self::Backup { file } => back_up(&file, target, console).await,
+            Self::Restore(restore) => restore.run(console).await,
+        }
+    }
+}
+
+async fn back_up(file: &Path, target: &Target, console: &Console) -> Result<()> {
+    let bytes = target.connect()?.backup().await?;
+    let backup = Backup::decode(&bytes).context("cannot use what the coordinator sent")?;
+    replace_durably(file, &bytes)?;
+    let records = backup.contents.len();
+    let text = format!("Saved {records} records to {}.", file.display());
+    console.answer(&json!({ "file": file, "records": records, "bytes": bytes.len() }), text);
+    Ok(())
+}
+
+impl Restore {
+    async fn run(self, console: &Console) -> Result<()> {
+        let unusable = || format!("cannot restore {}", self.file.display());
+        let bytes = fs::read(&self.file).with_context(unusable)?;
+        let backup = Backup::decode(&bytes).with_context(unusable)?;
+        let records = backup.contents.len();
+        let catalogue = self.open_store()?;
+        ensure!(
+            self.replace || catalogue.is_blank().await?,
+            "the store holds a catalogue, which may be newer than the backup; back that one up if it can be \
+             read, and then add --replace"
+        );
+        let term = catalogue.restore(backup, SystemTime::now()).await.with_context(unusable)?;
+        let text = format!(
+            "Restored {records} records. Start the coordinators.\n\n\
+             Whatever was loaded or submitted after the backup is no longer listed. The nodes keep its data, in \
+             case a newer backup turns up, until a coordinator is given --abandon-term {term}.\n\
+             Tokens are as they were at the backup: check `phantom token list`."
+        );
+        console.answer(&json!({ "records": records, "term": term }), text);
+        Ok(())
+    }
+
+    fn open_store(&self) -> Result<Catalogue> {
+        let Some(dir) = &self.dir else { return self.etcd.open(None) };
+        match Cluster::find(dir)? {
+            Some(cluster) => cluster.open_catalogue(),
+            None => open_embedded(dir),
+        }
+    }
+}
