@@ -94,6 +94,18 @@ fn a_lost_checkpoint_is_not_waited_for() {
 }
 
 #[test]
+fn a_checkpoint_of_another_build_is_dropped_and_its_pass_starts_again() {
+    let mut rig = one_job_running();
+    rig.checkpoint(5, 0..4);
+    rig.change_leader();
+    (0..4).for_each(|node| rig.start(node));
+    rig.fail(2, Fault::ForeignCheckpoint);
+    rig.wait(1);
+    assert_eq!(rig.pass().1[&0].resume, None);
+    assert_eq!(rig.job(1).resumed_from, [5, 0]);
+}
+
+#[test]
 fn with_one_machine_left_jobs_wait_and_say_why() {
     let mut rig = Rig::new(2, None);
     rig.submit(vec![lone(0, "a")]);

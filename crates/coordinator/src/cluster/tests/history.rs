@@ -95,6 +95,10 @@ fn a_restored_backup_keeps_the_outputs_that_it_does_not_list_until_the_operator_
     assert!(rig.cluster.check_history().is_ok());
     assert_eq!(rig.disks, disks);
 
+    rig.submit(vec![lone(1, "a")]);
+    let ids: Vec<_> = rig.cluster.job_statuses().iter().map(|job| job.id.0).collect();
+    assert_eq!(ids, [1, 500_001], "ids that the backup has forgotten are not given out again");
+
     // A flag that was left over from an earlier loss does not cover this one.
     rig.lead_on(rig.catalogue.clone(), 52, Config { abandoned_term: 49, ..config() });
     rig.rejoin(0..4);
