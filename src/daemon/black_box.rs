@@ -22,7 +22,8 @@ pub fn open(dir: &Path) -> Option<String> {
     let (path, kills) = (dir.join("black-box"), memory_kills());
     let crash = fs::read_to_string(&path).ok().and_then(|record| crash_in(&record, &kills));
     // A node whose disk is full can still serve what it has.
-    let created = phantom_runtime::private::file_options().write(true).create(true).truncate(true).open(&path);
+    let created =
+        phantom_runtime::private::file_options().write(true).create(true).truncate(true).open(&path);
     if let Ok(file) = created.and_then(|mut file| writeln!(file, "{kills}").map(|()| file)) {
         BOX.store(file.into_raw_fd(), Relaxed);
         FATAL_SIGNALS.into_iter().for_each(catch);

@@ -28,7 +28,8 @@ use crate::credentials::{self, AUTHORITY, CERTIFICATE, KEY, SECRET};
 
 const FAILURE_TIMEOUT: Duration = Duration::from_secs(8);
 /// What a node or a coordinator may keep in its `--dir`.
-const OWN_ENTRIES: [&str; 6] = ["black-box", "catalogue", "catalogue.redb", "catalogue.redb.imported", "data", "pid"];
+const OWN_ENTRIES: [&str; 6] =
+    ["black-box", "catalogue", "catalogue.redb", "catalogue.redb.imported", "data", "pid"];
 
 #[derive(clap::Args)]
 #[command(about = None, long_about = None)]

@@ -66,7 +66,8 @@ impl Args {
             algorithms,
             last_crash: black_box::open(&self.common.dir),
         };
-        let (node, life) = phantom_node::start(config, network, peers, Arc::new(disk), workers).await.context(unusable)?;
+        let (node, life) =
+            phantom_node::start(config, network, peers, Arc::new(disk), workers).await.context(unusable)?;
         tokio::spawn(serve(clients, client_tls, node_routes(Arc::new(node), signer)));
         life.await;
         tracing::info!("drained: this node has left the cluster");

@@ -88,7 +88,11 @@ impl Cluster {
         if self.plan.etcd.is_empty() {
             return open_embedded(&self.dir.join("coordinator-0"));
         }
-        let flags = EtcdFlags { etcd: self.plan.etcd.clone(), etcd_prefix: self.plan.name.clone(), etcd_credentials: None };
+        let flags = EtcdFlags {
+            etcd: self.plan.etcd.clone(),
+            etcd_prefix: self.plan.name.clone(),
+            etcd_credentials: None,
+        };
         flags.open(Some(&self.credentials()))
     }
 

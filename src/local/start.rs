@@ -207,7 +207,9 @@ impl Cluster {
 fn make_private_folders(dir: &Path, plan: &Plan) -> Result<()> {
     const FOLDERS: [&str; 3] = ["credentials", "logs", "run"];
     let ids: BTreeSet<_> = plan.ids().collect();
-    files::prepare_private_folder(dir, |name| name == Plan::FILE || FOLDERS.contains(&name) || ids.contains(name))?;
+    files::prepare_private_folder(dir, |name| {
+        name == Plan::FILE || FOLDERS.contains(&name) || ids.contains(name)
+    })?;
     for folder in FOLDERS.map(|name| dir.join(name)) {
         private::create_folder(&folder).with_context(|| format!("cannot create {}", folder.display()))?;
     }

@@ -130,7 +130,7 @@ fn no_secret_is_in_a_log_a_process_list_or_the_catalogue() -> Result<()> {
 
     let secret = fs::read_to_string(site.path("cluster/credentials/secret"))?;
     let mut files =
-        vec![site.path("cluster/cluster.json"), site.path("cluster/coordinator-0/catalogue.redb")];
+        vec![site.path("cluster/cluster.json"), site.path("cluster/coordinator-0/catalogue/first.journal")];
     for process in site.cluster.status()?.processes() {
         files.push(site.path(&format!("cluster/logs/{}.log", process.id)));
         files.extend(["cmdline", "environ"].map(|name| format!("/proc/{}/{name}", process.pid).into()));

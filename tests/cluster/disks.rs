@@ -127,16 +127,20 @@ fn bit_rot_is_never_served_and_is_found_and_repaired() -> Result<()> {
 fn a_catalogue_from_an_old_disk_is_refused_until_the_operator_gives_up_what_it_lacks() -> Result<()> {
     let fixture = Fixture::start("--nodes 2 --threads 1")?;
     let (cluster, reference) = (&fixture.cluster, sample().reference());
-    let catalogue = cluster.status()?.coordinators[0].dir.join("catalogue.redb");
-    let stop_with = |bytes: &[u8]| cluster.down().and_then(|()| Ok(fs::write(&catalogue, bytes)?));
+    let catalogue = cluster.status()?.coordinators[0].dir.join("catalogue");
+    let copies = ["first.journal", "second.journal"].map(|name| catalogue.join(name));
+    let stop_with = |bytes: &[u8]| {
+        cluster.down()?;
+        anyhow::Ok(copies.iter().try_for_each(|copy| fs::write(copy, bytes))?)
+    };
     let up = || fixture.command("up").path("--dir", cluster.dir());
     fixture.load("g", &sample(), "")?;
     cluster.down()?;
-    let old = fs::read(&catalogue)?;
+    let old = fs::read(&copies[0])?;
     cluster.up()?;
     fixture.check("g", &reference, &[job()], "")?;
     cluster.down()?;
-    let right = fs::read(&catalogue)?;
+    let right = fs::read(&copies[0])?;
 
     stop_with(&old)?;
     up().fail(&["the catalogue has gone back", "--abandon-term 2"])?;

@@ -132,7 +132,9 @@ impl From<Broken> for Fault {
 impl From<Failure> for Fault {
     fn from(failure: Failure) -> Self {
         match &failure.error {
-            Error::Full | Error::Disk(_) | Error::Unsupported(_) => Self::Disk(failure.node, failure.error.to_string()),
+            Error::Full | Error::Disk(_) | Error::Unsupported(_) => {
+                Self::Disk(failure.node, failure.error.to_string())
+            }
             Error::Unreachable(_) => Self::Network(Some(failure.node.clone()), failure.to_string()),
             Error::Fenced { .. } => Self::Network(None, failure.to_string()),
             Error::Missing(_) | Error::Damaged(_) | Error::Incomplete(..) => {

@@ -8,10 +8,10 @@
 mod fork;
 pub mod memory;
 mod prefetch;
-mod workers;
 pub mod private;
 pub mod varint;
 pub mod version;
+mod workers;
 
 pub use memory::Pages;
 pub use prefetch::prefetch;

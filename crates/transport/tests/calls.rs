@@ -69,6 +69,28 @@ fn certificates() -> [Vec<u8>; 3] {
 }
 
 #[tokio::test]
+async fn two_versions_of_the_protocol_refuse_each_other_and_say_which_they_met() {
+    let newer_greeting = [&b"phantom\xc8"[..], &[0; 16]].concat();
+    let mut caller = TcpStream::connect(serve(network()).await.to_string()).await.unwrap();
+    caller.write_all(&newer_greeting).await.unwrap();
+    let mut answer = Vec::new();
+    caller.read_to_end(&mut answer).await.unwrap();
+    assert_eq!(answer.len(), newer_greeting.len(), "the listener greets, proves nothing and hangs up");
+    assert_eq!(answer[7], phantom_runtime::version::WIRE);
+
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = Address::new("127.0.0.1", listener.local_addr().unwrap().port());
+    tokio::spawn(async move {
+        let (mut socket, _) = listener.accept().await.unwrap();
+        socket.write_all(&newer_greeting).await.unwrap();
+        socket.read_to_end(&mut Vec::new()).await
+    });
+    let error = Client::new(network()).call(&address, &Echo("hi".into())).await.unwrap_err();
+    assert_eq!(error.cause.kind(), ErrorKind::PermissionDenied);
+    assert!(error.cause.to_string().contains("version 200"), "{error}");
+}
+
+#[tokio::test]
 async fn a_call_does_not_wait_for_an_earlier_one() {
     let (client, address) = (Client::new(network()), serve(network()).await);
     echo(&client, &address).await.unwrap();

@@ -10,7 +10,7 @@ use phantom_format::graph::{
 };
 use phantom_harness::fuzz::fuzz;
 use phantom_runtime::Workers;
-use phantom_storage::{Disk, MemoryDisk, Object, Store};
+use phantom_storage::{Disk, Error, MemoryDisk, Object, Store};
 
 /// A few bytes can rightly describe millions of equal values, which would only slow the fuzzer down.
 fn claims_a_large_shard(bytes: &[u8]) -> bool {
@@ -89,11 +89,11 @@ fn orders_of_columns() {
 #[test]
 fn packs() {
     const NAME: &str = "00000000.pack";
-    let open = |disk: &MemoryDisk| block_on(Store::open(Arc::new(disk.clone()), Workers::inline())).unwrap();
+    let open = |disk: &MemoryDisk| block_on(Store::open(Arc::new(disk.clone()), Workers::inline()));
     let object = Object { kind: phantom_storage::Kind::Snapshot, run: 1, number: 0 };
     let ids = [object.blob(0, 0), object.blob(0, 1), object.blob(9, 300)];
     let disk = MemoryDisk::default();
-    let store = open(&disk);
+    let store = open(&disk).unwrap();
     block_on(store.write(0, ids.map(|id| (id, Bytes::from("some bytes"))).into())).unwrap();
     block_on(store.sync(0, ids.into())).unwrap();
     let file = disk.open(NAME).unwrap();
@@ -110,7 +110,12 @@ fn packs() {
         let disk = MemoryDisk::default();
         disk.create(NAME).unwrap().write_at(0, &bytes).unwrap();
         disk.create("values").unwrap().write_at(0, &bytes).unwrap();
-        let store = open(&disk);
+        let store = match open(&disk) {
+            Err(Error::Unsupported(_)) if matches!(bytes[..], [.., b'P', b'H', b'P', b'0' | b'2'..=b'9']) => {
+                return false;
+            }
+            opened => opened.unwrap(),
+        };
         let inventory = store.stock().holdings().collect::<Vec<_>>();
         for held in &inventory {
             for piece in store.pieces(held.object, held.shard) {

@@ -27,7 +27,9 @@ impl Folder {
         }
         let handle = fs::File::open(&path)?;
         handle.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => io::Error::other(format!("another process is using {}", path.display())),
+            TryLockError::WouldBlock => {
+                io::Error::other(format!("another process is using {}", path.display()))
+            }
             TryLockError::Error(error) => error,
         })?;
         // Some file systems have no modes, and the data must still be served from them.
@@ -39,7 +41,8 @@ impl Folder {
 
     fn file(&self, name: &str, create: bool) -> io::Result<Box<dyn File>> {
         let path = self.path.join(name);
-        let file = private::file_options().read(true).write(true).create(create).truncate(create).open(path)?;
+        let file =
+            private::file_options().read(true).write(true).create(create).truncate(create).open(path)?;
         Ok(Box::new(RealFile(Arc::new(file))))
     }
 }

@@ -1,0 +1,102 @@
+//! A folder or a pack in another format is left alone, and damage is never taken for another format.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use phantom_runtime::Workers;
+use phantom_runtime::version::NODE_FOLDER;
+use phantom_storage::{BlobId, Disk, Error, Kind, MemoryDisk, Object, Result, Store};
+
+const PACKS: [&str; 2] = ["00000000.pack", "00000001.pack"];
+
+fn blob(run: u64) -> BlobId {
+    Object { kind: Kind::Snapshot, run, number: 0 }.blob(0, 0)
+}
+
+async fn open(disk: &MemoryDisk) -> Result<Store> {
+    Store::open(Arc::new(disk.clone()), Workers::inline()).await
+}
+
+async fn put(store: &Store, id: BlobId) {
+    store.write(0, vec![(id, Bytes::from("bytes"))]).await.unwrap();
+    store.sync(0, vec![id]).await.unwrap();
+}
+
+/// A disk with two packs, and a draft that a start would delete.
+async fn used_disk() -> MemoryDisk {
+    let disk = MemoryDisk::default();
+    let store = open(&disk).await.unwrap();
+    put(&store, blob(0)).await;
+    put(&store, blob(1)).await;
+    disk.create("00000007.draft").unwrap();
+    disk
+}
+
+fn files(disk: &MemoryDisk) -> BTreeMap<String, Vec<u8>> {
+    let read = |name: String| {
+        let file = disk.open(&name).unwrap();
+        let mut bytes = vec![0; file.size().unwrap() as usize];
+        file.read_at(0, &mut bytes).unwrap();
+        (name, bytes)
+    };
+    disk.list().unwrap().into_iter().map(read).collect()
+}
+
+fn end_with(disk: &MemoryDisk, name: &str, ending: &[u8]) {
+    let file = disk.open(name).unwrap();
+    file.write_at(file.size().unwrap() - ending.len() as u64, ending).unwrap();
+}
+
+async fn assert_refused_untouched(disk: &MemoryDisk) {
+    let before = files(disk);
+    let Err(Error::Unsupported(message)) = open(disk).await else { panic!("the folder was not refused") };
+    assert!(message.contains("nothing was changed"), "{message}");
+    assert_eq!(files(disk), before);
+}
+
+#[tokio::test]
+async fn a_folder_that_a_newer_build_has_marked_is_refused_untouched() {
+    let disk = used_disk().await;
+    open(&disk).await.unwrap().raise("format", u64::from(NODE_FOLDER.current) + 1).await.unwrap();
+    disk.create("00000007.draft").unwrap();
+    assert_refused_untouched(&disk).await;
+}
+
+#[tokio::test]
+async fn packs_of_another_version_are_refused_untouched() {
+    let disk = used_disk().await;
+    end_with(&disk, PACKS[1], b"PHP2");
+    assert_refused_untouched(&disk).await;
+
+    // One bit away from this version, but not by accident in two files.
+    PACKS.iter().for_each(|name| end_with(&disk, name, b"PHP3"));
+    assert_refused_untouched(&disk).await;
+}
+
+#[tokio::test]
+async fn a_flipped_bit_in_the_version_of_a_pack_neither_stops_the_node_nor_deletes_the_pack() {
+    for bit in 0..32 {
+        let disk = used_disk().await;
+        end_with(&disk, PACKS[1], &(u32::from_le_bytes(*b"PHP1") ^ 1 << bit).to_le_bytes());
+        let before = files(&disk)[PACKS[1]].clone();
+        let store = open(&disk).await.unwrap();
+        assert_eq!(store.get(blob(1)).await, Err(Error::Missing(blob(1))));
+        put(&store, blob(1)).await;
+        assert!(open(&disk).await.unwrap().get(blob(1)).await.is_ok());
+        store.retain(|_, _| false).await.unwrap();
+        assert_eq!(files(&disk)[PACKS[1]], before, "bit {bit}");
+    }
+}
+
+#[tokio::test]
+async fn a_flipped_bit_in_the_values_is_not_taken_for_another_format() {
+    let original = used_disk().await;
+    let values = files(&original)["values"].clone();
+    for bit in (0..2).flat_map(|slot| (0..40 * 8).map(move |bit| slot * 4096 * 8 + bit)) {
+        let disk = original.after_power_loss(0);
+        let byte = values[bit / 8] ^ 1 << (bit % 8);
+        disk.open("values").unwrap().write_at(bit as u64 / 8, &[byte]).unwrap();
+        assert!(open(&disk).await.unwrap().get(blob(0)).await.is_ok(), "bit {bit}");
+    }
+}
