@@ -44,7 +44,7 @@ impl Cluster {
         let Some(Term(term)) = self.restored_in else { return };
         let is_forgotten =
             |object: &Object| self.may_be_forgotten(*object) && self.inventory.get(*object).is_none();
-        let count = objects.filter(is_forgotten).collect::<std::collections::BTreeSet<_>>().len();
+        let count = objects.filter(is_forgotten).count();
         if count > 0 {
             warn!(
                 node = self.nodes[&node].name(),

@@ -252,7 +252,7 @@ impl Cluster {
             self.on_crash(id, &scene, &cause);
         }
         self.note_arrival();
-        self.report_forgotten(id, hello.stock.iter().map(|holding| holding.object));
+        self.report_forgotten(id, hello.stock.objects().map(|(object, _)| object));
         self.take_stock(id, &hello.stock, self.inventory.mark());
         self.reseat();
     }
