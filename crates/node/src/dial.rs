@@ -9,7 +9,7 @@ use phantom_transport::{Address, Epoch, Receiver, Sender};
 use tokio::time::sleep;
 use tracing::{debug, info, warn};
 
-use crate::Parts;
+use crate::{Parts, upkeep};
 
 /// The names under which the disk remembers its cluster, and how far that cluster's catalogue had come.
 const CLUSTER: &str = "cluster";
@@ -76,6 +76,7 @@ pub async fn witness(node: &Parts, stamp: RunId) {
 
 async fn greet(node: &Parts, coordinator: &Address) -> std::io::Result<Option<Welcomed>> {
     let (mut reports, mut orders) = node.network.session(coordinator).await?;
+    let stock = upkeep::stock(node).await;
     let hello = NodeHello {
         process: node.config.process.clone(),
         address: node.config.address.clone(),
@@ -84,7 +85,7 @@ async fn greet(node: &Parts, coordinator: &Address) -> std::io::Result<Option<We
         stamp: node.store.number(STAMP).map(RunId),
         epoch: Epoch(node.store.epoch()),
         crash: node.last_crash.lock().clone(),
-        stock: node.store.stock(),
+        stock,
     };
     reports.send(&Report::Hello(Hello::Node(hello).into())).await?;
     match orders.receive().await? {

@@ -17,12 +17,14 @@ mod run;
 mod select;
 mod session;
 mod share;
+mod upkeep;
 
 use std::ops::ControlFlow::Continue;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use phantom_algorithms::Registry;
 use phantom_api::{Blobs, ErrorKind, Process, async_trait};
@@ -31,15 +33,9 @@ use phantom_protocol::parse_blob_name;
 use phantom_runtime::Workers;
 use phantom_storage::{BlobId, Disk, Replicas, Store};
 use phantom_transport::{Address, Client, Listener, Mesh, MeshConfig, Network, Routing, Server};
-use tokio::time::sleep;
-use tracing::warn;
 
 use crate::cache::Cache;
 use crate::run::Stragglers;
-
-/// The search for bit rot is slow enough to go unnoticed beside a pass.
-const SCRUB_BYTES_A_SECOND: u64 = 8 << 20;
-const SCRUB_REST: Duration = Duration::from_secs(20);
 
 /// One node's settings.
 #[derive(Clone, Debug)]
@@ -91,6 +87,7 @@ pub async fn start(
 ) -> phantom_storage::Result<(Node, impl Future<Output = ()> + Send)> {
     let store = Store::open(disk, workers.clone()).await?;
     let (client, shares) = (Client::new(network.clone()), Shares::of(config.memory));
+    store.set_cache_limit(shares.tables as usize);
     let mesh = Mesh::new(
         network.clone(),
         MeshConfig { buffer_limit: shares.buffers as usize, routing: config.routing },
@@ -113,7 +110,10 @@ pub async fn start(
     });
     let shedder = Arc::downgrade(&node);
     phantom_runtime::memory::on_pressure(move || {
-        shedder.upgrade().iter().for_each(|node| node.cache.clear())
+        shedder.upgrade().iter().for_each(|node| {
+            node.cache.clear();
+            node.store.clear_cache();
+        })
     });
     let handle = Node(node.clone());
     let run = async move {
@@ -130,25 +130,18 @@ pub async fn start(
             biased;
             () = follow => {}
             () = server.serve(listener) => {}
-            () = scrub(&node.store) => {}
+            () = upkeep::run(&node.store) => {}
         }
     };
     Ok((handle, run))
 }
 
 impl Node {
-    /// Whether it would offer a blob. Unlike a read, asking finds no damage.
+    /// Whether it would offer a blob. It is for a simulation, whose disks never block. Unlike a read, asking finds
+    /// no damage in the blob.
     pub fn lists(&self, id: BlobId) -> bool {
-        self.0.store.pieces(id.object, id.shard).contains(&id.piece)
-    }
-}
-
-async fn scrub(store: &Store) {
-    loop {
-        for blob in store.scrub(SCRUB_BYTES_A_SECOND).await {
-            warn!(%blob, "found damage on the disk");
-        }
-        sleep(SCRUB_REST).await;
+        let pieces = self.0.store.pieces(id.object, id.shard).now_or_never();
+        pieces.expect("the disk is simulated").is_ok_and(|pieces| pieces.contains(&id.piece))
     }
 }
 

@@ -1,13 +1,15 @@
 //! One session with the leader. Every task that it starts ends with it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use phantom_protocol::{Chore, Event, Fault, Order, Report, RunId, STRETCH, Silence, heartbeat};
+use phantom_storage::Object;
 use phantom_transport::{Address, Epoch, Ping};
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 use tracing::warn;
@@ -16,7 +18,7 @@ use crate::dial::{Welcomed, outlast, pledge, witness};
 use crate::outbox::Outbox;
 use crate::run::{Run, Running};
 use crate::share::Share;
-use crate::{Parts, load, memory, pass, share};
+use crate::{Parts, load, memory, pass, share, upkeep};
 
 /// Follows a leader's orders until the session ends, perhaps because another leader has welcomed the node.
 /// Breaks if the node has been retired.
@@ -82,12 +84,16 @@ struct Session {
     runs: BTreeMap<RunId, Running>,
     layouts: BTreeMap<RunId, Slot>,
     tasks: JoinSet<()>,
+    deletions: mpsc::UnboundedSender<Vec<Object>>,
 }
 
 impl Session {
     fn new(node: Arc<Parts>, outbox: Outbox, epoch: Epoch) -> Self {
-        let (runs, layouts, tasks) = Default::default();
-        let mut session = Self { node, outbox, epoch, runs, layouts, tasks };
+        let (deletions, to_delete) = mpsc::unbounded_channel();
+        let mut tasks = JoinSet::new();
+        tasks.spawn(upkeep::delete(node.store.clone(), to_delete));
+        let mut session =
+            Self { node, outbox, epoch, runs: BTreeMap::new(), layouts: BTreeMap::new(), tasks, deletions };
         session.enter(epoch);
         session
     }
@@ -126,14 +132,7 @@ impl Session {
             Order::Chore(chore) => {
                 drop(self.tasks.spawn(tend(self.node.clone(), self.outbox.clone(), chore)))
             }
-            Order::Delete(objects) => {
-                let (store, objects) = (self.node.store.clone(), BTreeSet::from_iter(objects));
-                self.tasks.spawn(async move {
-                    if let Err(error) = store.retain(move |object, _| !objects.contains(&object)).await {
-                        warn!(%error, "cannot delete what is no longer needed");
-                    }
-                });
-            }
+            Order::Delete(objects) => drop(self.deletions.send(objects)),
             Order::Stamp(stamp) => {
                 let node = self.node.clone();
                 // Not one of the session's tasks: it matters most when the leader is about to vanish.
@@ -189,7 +188,7 @@ async fn tend(node: Arc<Parts>, outbox: Outbox, Chore { drop, fetch }: Chore) {
     let repaired =
         if fetch.is_empty() { Ok(()) } else { node.replicas.repair(node.store.epoch(), &fetch).await };
     let fault = repaired.and(released).err().map(Fault::from);
-    outbox.send(Report::Stock(node.store.stock(), fault.clone()));
+    outbox.send(Report::Stock(upkeep::stock(&node).await, fault.clone()));
     if let Some(Fault::Network(Some(peer), _)) = fault {
         probe(node, outbox, peer).await;
     }

@@ -20,6 +20,8 @@ pub struct Shares {
     pub buffers: u64,
     /// Columns and selections kept for later jobs.
     pub cache: u64,
+    /// The tables that locate blobs on the disk. They come out of the slack.
+    pub tables: u64,
     /// Blobs on their way to and from disks, and what the allocator has not yet given back.
     pub slack: u64,
     /// Loads, layouts and passes.
@@ -33,7 +35,8 @@ impl Shares {
         let buffers = (limit / 16).clamp(MIB, 32 * MIB);
         let cache = (limit / 32).min(1024 * MIB);
         let slack = 8 * MIB + limit / 16;
-        Self { buffers, cache, slack, work: limit.saturating_sub(PROCESS + buffers + cache + slack) }
+        let tables = (limit / 128).clamp(MIB, 1024 * MIB);
+        Self { buffers, cache, tables, slack, work: limit.saturating_sub(PROCESS + buffers + cache + slack) }
     }
 
     /// The least limit, in whole mebibytes, that leaves `work` bytes for work.

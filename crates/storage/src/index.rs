@@ -1,99 +1,197 @@
-//! Which pack holds each durable blob, and which packs are no longer worth their space.
+//! What stays in memory of each pack: which shards it holds, and which of its blobs are dead.
+//!
+//! Where a blob lies is in its pack's [table](crate::table), which is read from the disk when it is needed. So the
+//! index grows with the number of packs and not with the number of blobs. It does no I/O, and is rebuilt at each start.
+//!
+//! A blob is *dead* once it has been deleted, found damaged, or written again to a later pack. No blob is live in
+//! two packs.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
 
-use crate::pack::{PackId, Table};
-use crate::{BlobId, Extent, Holding, Object};
+use crate::extent::EIO;
+use crate::pack::PackId;
+use crate::table::SortedTable;
+use crate::{BlobId, Holding, Kind, Object, Stock};
 
-/// Where a blob lies.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Place {
-    pub pack: PackId,
-    pub extent: Extent,
-}
-
-/// Rebuilt from the packs' tables at each start.
 #[derive(Default)]
 pub(crate) struct Index {
-    places: BTreeMap<BlobId, Place>,
-    /// The size of all that was ever written to each pack.
-    packs: BTreeMap<PackId, u64>,
-    /// Every shard that takes space, even if none of it is usable: what is never listed is never deleted.
+    packs: BTreeMap<PackId, Summary>,
+    /// For each pack and each kind of object in it, the last object and then the first. Keyed so, a search for a
+    /// recent object passes over few packs.
+    ranges: BTreeMap<(Object, PackId), Object>,
+    /// Shards with blobs that are not yet durable or were damaged. They are listed because they take space, and
+    /// what is never listed is never deleted.
     begun: BTreeSet<(Object, u32)>,
+    /// Rises whenever a pack is added, which is the only way in which a blob moves.
+    generation: u64,
+}
+
+/// One pack.
+pub(crate) struct Summary {
+    /// Its live blobs.
+    pub stock: Arc<Stock>,
+    pub live_blobs: usize,
+    pub live_bytes: u64,
+    written_bytes: u64,
+    /// A bit for each position in its table. It is empty while none is dead.
+    dead: Vec<u64>,
+    /// Whether its table has rotted on the disk.
+    is_condemned: bool,
+    /// Whether the disk has refused to read some of it. That may be a loose cable, so its file is not deleted before
+    /// the next start has tried again.
+    pub had_read_error: bool,
+}
+
+impl Summary {
+    pub fn is_live(&self, position: usize) -> bool {
+        self.live_blobs > 0
+            && self.dead.get(position / 64).is_none_or(|word| word >> (position % 64) & 1 == 0)
+    }
+
+    /// Whether it should be deleted, after its live blobs have been copied.
+    pub fn is_wasteful(&self) -> bool {
+        self.live_blobs == 0 || self.live_bytes < self.written_bytes.div_ceil(2) || self.is_condemned
+    }
+
+    pub fn holds_outputs(&self) -> bool {
+        self.stock.objects().next().is_some_and(|(object, _)| object.kind == Kind::Output)
+    }
+
+    fn holds(&self, object: Object, shard: u32) -> bool {
+        self.stock.shards_of(object).binary_search_by_key(&shard, |copy| copy.shard).is_ok()
+    }
+
+    /// Derives the stock and the totals from the table and the dead bits.
+    fn recount(&mut self, table: &SortedTable) {
+        let entries = table.entries.iter().enumerate();
+        let live = entries.filter(|&(position, _)| self.is_live(position)).map(|(_, entry)| entry);
+        let stock =
+            live.clone().map(|(id, _)| Holding { object: id.object, shard: id.shard, pieces: 1 }).collect();
+        let live_bytes = live.clone().fold(0, |sum: u64, (_, extent)| sum.saturating_add(extent.size));
+        self.live_blobs = live.count();
+        self.live_bytes = live_bytes;
+        self.stock = Arc::new(stock);
+    }
 }
 
 impl Index {
-    pub fn add(&mut self, pack: PackId, table: Table) {
-        self.packs.insert(pack, table.iter().map(|(_, extent)| extent.size).sum());
-        table.iter().for_each(|&(id, _)| self.begin(id));
-        self.places.extend(table.into_iter().map(|(id, extent)| (id, Place { pack, extent })));
-    }
-
-    pub fn place(&self, id: BlobId) -> Option<Place> {
-        self.places.get(&id).copied()
-    }
-
-    pub fn blobs(&self) -> Vec<BlobId> {
-        self.places.keys().copied().collect()
-    }
-
-    pub fn pieces(&self, object: Object, shard: u32) -> Vec<u64> {
-        self.places.range(object.blobs_of(shard)).map(|(id, _)| id.piece).collect()
-    }
-
-    pub fn inventory(&self) -> Vec<Holding> {
-        let nothing = |(object, shard)| Holding { object, shard, pieces: 0 };
-        let mut holdings: BTreeMap<_, _> = self.begun.iter().map(|&key| (key, nothing(key))).collect();
-        for id in self.places.keys() {
-            let holding = holdings.entry((id.object, id.shard)).or_insert_with_key(|&key| nothing(key));
-            holding.pieces += 1;
+    /// Adds a pack. The caller must [kill](Self::kill) the earlier copies of its blobs under the same lock.
+    pub fn add(&mut self, pack: PackId, table: &SortedTable) {
+        let mut summary = Summary {
+            stock: Arc::default(),
+            live_blobs: table.entries.len(),
+            live_bytes: 0,
+            written_bytes: table.written_bytes,
+            dead: Vec::new(),
+            is_condemned: false,
+            had_read_error: false,
+        };
+        summary.recount(table);
+        for holding in summary.stock.holdings() {
+            self.begun.remove(&(holding.object, holding.shard));
         }
-        holdings.into_values().collect()
+        for of_one_kind in table.entries.chunk_by(|(a, _), (b, _)| a.object.kind == b.object.kind) {
+            let (last, _) = of_one_kind[of_one_kind.len() - 1];
+            self.ranges.insert((last.object, pack), of_one_kind[0].0.object);
+        }
+        self.packs.insert(pack, summary);
+        self.generation += 1;
+    }
+
+    /// Marks as dead the blobs of one pack that `is_dead` picks.
+    pub fn kill(&mut self, pack: PackId, table: &SortedTable, is_dead: impl Fn(BlobId) -> bool) {
+        let Some(summary) = self.packs.get_mut(&pack) else { return };
+        let mut has_changed = false;
+        for (position, _) in table.entries.iter().enumerate().filter(|(_, (id, _))| is_dead(*id)) {
+            summary.dead.resize(table.entries.len().div_ceil(64), 0);
+            summary.dead[position / 64] |= 1 << (position % 64);
+            has_changed = true;
+        }
+        if has_changed {
+            summary.recount(table);
+        }
+    }
+
+    /// Marks all of a pack's blobs as dead, which needs no table.
+    pub fn kill_all(&mut self, pack: PackId) {
+        if let Some(summary) = self.packs.get_mut(&pack) {
+            summary.stock = Arc::default();
+            summary.live_blobs = 0;
+            summary.live_bytes = 0;
+        }
+    }
+
+    /// Makes a pack count as wasteful, however much of it lives.
+    pub fn condemn(&mut self, pack: PackId) {
+        self.packs.entry(pack).and_modify(|summary| summary.is_condemned = true);
+    }
+
+    pub fn note_error(&mut self, pack: PackId, error: &io::Error) {
+        if let Some(summary) = self.packs.get_mut(&pack) {
+            summary.had_read_error |= error.raw_os_error() == Some(EIO);
+        }
+    }
+
+    pub fn remove(&mut self, pack: PackId) {
+        self.packs.remove(&pack);
+        self.ranges.retain(|&(_, other), _| other != pack);
+    }
+
+    pub fn generation(&self) -> u64 {
+        self.generation
+    }
+
+    pub fn packs(&self) -> impl Iterator<Item = (PackId, &Summary)> {
+        self.packs.iter().map(|(&pack, summary)| (pack, summary))
+    }
+
+    pub fn summary(&self, pack: PackId) -> Option<&Summary> {
+        self.packs.get(&pack)
+    }
+
+    pub fn is_live(&self, pack: PackId, position: usize) -> bool {
+        self.packs.get(&pack).is_some_and(|summary| summary.is_live(position))
+    }
+
+    pub fn has_live_blobs(&self, pack: PackId) -> bool {
+        self.packs.get(&pack).is_some_and(|summary| summary.live_blobs > 0)
+    }
+
+    /// The packs that have a live blob of an object.
+    pub fn packs_of(&self, object: Object) -> impl Iterator<Item = (PackId, &Summary)> {
+        let later = self
+            .ranges
+            .range((object, PackId(0))..)
+            .take_while(move |((last, _), _)| last.kind == object.kind);
+        let covering = later.filter(move |&(_, &first)| first <= object);
+        let packs = covering.map(|(&(_, pack), _)| (pack, &self.packs[&pack]));
+        packs.filter(move |(_, summary)| !summary.stock.shards_of(object).is_empty())
+    }
+
+    /// The packs that have a live piece of one shard.
+    pub fn packs_of_shard(&self, object: Object, shard: u32) -> impl Iterator<Item = PackId> {
+        self.packs_of(object).filter(move |(_, summary)| summary.holds(object, shard)).map(|(pack, _)| pack)
+    }
+
+    /// Stocks that add up to all that is on the disk.
+    pub fn stocks(&self) -> Vec<Arc<Stock>> {
+        let begun = self.begun.iter().map(|&(object, shard)| Holding { object, shard, pieces: 0 }).collect();
+        self.packs.values().map(|summary| summary.stock.clone()).chain([Arc::new(begun)]).collect()
     }
 
     pub fn begin(&mut self, id: BlobId) {
         self.begun.insert((id.object, id.shard));
     }
 
-    pub fn has_begun(&self, id: BlobId) -> bool {
+    /// Whether the blob's shard is listed, and so has not been deleted since the blob was written.
+    pub fn is_listed(&self, id: BlobId) -> bool {
         self.begun.contains(&(id.object, id.shard))
+            || self.packs_of_shard(id.object, id.shard).next().is_some()
     }
 
-    pub fn forget(&mut self, id: BlobId) {
-        self.places.remove(&id);
-    }
-
-    pub fn retain(&mut self, mut keep: impl FnMut(Object, u32) -> bool) {
-        self.places.retain(|id, _| keep(id.object, id.shard));
+    pub fn retain_begun(&mut self, keep: impl Fn(Object, u32) -> bool) {
         self.begun.retain(|&(object, shard)| keep(object, shard));
-    }
-
-    /// The packs that are empty or mostly dead, each with the blobs that still live in it.
-    pub fn wasteful_packs(&self) -> Vec<(PackId, Vec<BlobId>)> {
-        let mut live: BTreeMap<PackId, (u64, Vec<BlobId>)> = BTreeMap::new();
-        for (&id, place) in &self.places {
-            let (bytes, blobs) = live.entry(place.pack).or_default();
-            *bytes += place.extent.size;
-            blobs.push(id);
-        }
-        let wasteful = |(&pack, &size): (&PackId, &u64)| {
-            let (bytes, blobs) = live.remove(&pack).unwrap_or_default();
-            (blobs.is_empty() || 2 * bytes < size).then_some((pack, blobs))
-        };
-        self.packs.iter().filter_map(wasteful).collect()
-    }
-
-    pub fn packs(&self) -> Vec<PackId> {
-        self.packs.keys().copied().collect()
-    }
-
-    /// Makes a pack count as wasteful, however much of it lives.
-    pub fn condemn(&mut self, pack: PackId) {
-        self.packs.entry(pack).and_modify(|size| *size = u64::MAX);
-    }
-
-    /// Call it once no blob lives in the pack.
-    pub fn remove_pack(&mut self, pack: PackId) {
-        self.packs.remove(&pack);
     }
 }

@@ -8,6 +8,7 @@
 //! - [`Replicas`] writes to, reads from and repairs from the stores of other nodes.
 //! - [`Scratch`] is space for what does not fit in memory and need not survive a crash.
 
+mod compaction;
 pub mod disk;
 mod error;
 mod extent;
@@ -20,6 +21,7 @@ mod service;
 mod shelf;
 mod stock;
 mod store;
+mod table;
 mod upload;
 mod values;
 mod version;

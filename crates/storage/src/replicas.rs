@@ -122,7 +122,7 @@ impl Replicas {
                 Err(error) => failure = Some(error),
             }
         }
-        let here = self.store.pieces(object, shard);
+        let here = self.store.pieces(object, shard).await.map_err(|error| self.own(error))?;
         sources.retain(|piece, _| here.binary_search(piece).is_err());
         for (&piece, holders) in &sources {
             let id = object.blob(shard, piece);

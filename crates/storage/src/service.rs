@@ -84,7 +84,7 @@ impl Operation for List {
     type Value = Vec<u64>;
 
     async fn apply(self, store: &Store, _: Vec<Bytes>) -> Reply<Self> {
-        Ok((store.pieces(self.0, self.1), Vec::new()))
+        Ok((store.pieces(self.0, self.1).await?, Vec::new()))
     }
 }
 
@@ -93,7 +93,7 @@ impl Operation for Verify {
 
     async fn apply(self, store: &Store, _: Vec<Bytes>) -> Reply<Self> {
         let mut sound = 0;
-        for piece in store.pieces(self.0, self.1) {
+        for piece in store.pieces(self.0, self.1).await? {
             sound += u32::from(store.get(self.0.blob(self.1, piece)).await.is_ok());
         }
         Ok((sound, Vec::new()))

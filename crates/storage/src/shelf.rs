@@ -1,6 +1,9 @@
 //! The packs on one disk. All calls block; [`Store`](crate::Store) is its asynchronous face.
+//!
+//! This module writes blobs into packs and finds them again. [`compaction`](crate::compaction) deletes and merges.
+//! No disk is touched while the index is locked, because the thread that serves sockets reads the index.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -13,15 +16,27 @@ use tracing::warn;
 use crate::extent::{EIO, is_damage};
 use crate::index::Index;
 use crate::pack::{Draft, PackId};
+use crate::table::{SortedTable, TableCache};
 use crate::{BlobId, Disk, Error, Kind, Object, Result};
 
 pub(crate) struct Shelf {
-    disk: Arc<dyn Disk>,
+    pub disk: Arc<dyn Disk>,
     pub index: Mutex<Index>,
+    pub tables: Mutex<TableCache>,
     pub damage: Notify,
     groups: Mutex<BTreeMap<Object, Arc<Group>>>,
     next_pack: AtomicU64,
-    collecting: Mutex<()>,
+    /// Held while a pack enters the index, so that two packs with the same blob see each other.
+    adding: Mutex<()>,
+    /// Held while blobs are deleted or copied, so that a copy cannot bring back what was deleted.
+    pub compacting: Mutex<()>,
+}
+
+/// Where a live blob lies.
+struct Place {
+    pack: PackId,
+    table: Arc<SortedTable>,
+    position: usize,
 }
 
 /// Blobs that share packs. Whoever writes while one pack is being sealed shares the next one's fsync.
@@ -46,10 +61,19 @@ impl Shelf {
         }
         let mut packs: Vec<_> = names.iter().filter_map(|name| PackId::of_file(name)).collect();
         packs.sort();
-        let mut index = Index::default();
+        let shelf = Self {
+            disk: disk.clone(),
+            index: Mutex::default(),
+            tables: Mutex::default(),
+            damage: Notify::new(),
+            groups: Mutex::default(),
+            next_pack: AtomicU64::new(packs.last().map_or(0, |pack| pack.0.wrapping_add(1))),
+            adding: Mutex::default(),
+            compacting: Mutex::default(),
+        };
         for &pack in &packs {
             match pack.read_table(&*disk) {
-                Ok(table) => index.add(pack, table),
+                Ok(table) => shelf.add(pack, SortedTable::new(table))?,
                 // A loose cable gives the same error as a bad sector, and the next start may read it.
                 Err(error) if error.raw_os_error() == Some(EIO) => {
                     warn!(file = pack.file(), %error, "doing without a pack that cannot be read");
@@ -69,14 +93,7 @@ impl Shelf {
         if !packs.is_empty() {
             disk.sync()?;
         }
-        Ok(Self {
-            disk,
-            index: Mutex::new(index),
-            damage: Notify::new(),
-            groups: Mutex::default(),
-            next_pack: AtomicU64::new(packs.last().map_or(0, |pack| pack.0.wrapping_add(1))),
-            collecting: Mutex::default(),
-        })
+        Ok(shelf)
     }
 
     pub fn write(&self, id: BlobId, bytes: &[u8]) -> Result<()> {
@@ -94,106 +111,167 @@ impl Shelf {
     /// that was lost to a restart, or to another writer's failed fsync, is simply not there.
     pub fn sync(&self, ids: &[BlobId]) -> Result<()> {
         // One blob that is gone must not keep the others from being saved.
-        ids.iter().map(|&id| self.sync_one(id)).fold(Ok(()), Result::and)
+        let outcome = ids.iter().map(|&id| self.sync_one(id)).fold(Ok(()), Result::and);
+        self.groups.lock().retain(|_, group| is_in_use(group) || group.failure.lock().is_some());
+        outcome
     }
 
     fn sync_one(&self, id: BlobId) -> Result<()> {
-        let is_durable = || self.index.lock().place(id).is_some();
-        if is_durable() {
+        let is_durable = || self.locate(id).map(|place| place.is_some());
+        if is_durable()? {
             return Ok(());
         }
         let group = self.group(group_of(id));
         let _sealing = group.sealing.lock();
-        let draft = if is_durable() { None } else { group.draft.lock().take() };
+        let draft = if is_durable()? { None } else { group.draft.lock().take() };
         if let Some(draft) = draft {
             self.publish(draft).map_err(|e| group.fail(e))?;
         }
-        if is_durable() { Ok(()) } else { Err(group.failure.lock().clone().unwrap_or(Error::Missing(id))) }
+        if is_durable()? { Ok(()) } else { Err(group.failure.lock().clone().unwrap_or(Error::Missing(id))) }
     }
 
     pub fn read(&self, id: BlobId) -> Result<Bytes> {
         loop {
-            let place = self.index.lock().place(id).ok_or(Error::Missing(id))?;
-            let error = match self.disk.open(&place.pack.file()).and_then(|file| place.extent.read(&*file)) {
+            let Place { pack, table, position } = self.locate(id)?.ok_or(Error::Missing(id))?;
+            let (_, extent) = table.entries[position];
+            let error = match self.disk.open(&pack.file()).and_then(|file| extent.read(&*file)) {
                 Ok(bytes) => return Ok(bytes),
                 Err(error) if is_damage(&error) => error,
                 Err(error) => return Err(error.into()),
             };
             let mut index = self.index.lock();
             // Otherwise it was moved or deleted while we read.
-            if index.place(id) == Some(place) {
-                warn!(%id, file = place.pack.file(), %error, "dropping a damaged blob");
-                index.forget(id);
+            if index.is_live(pack, position) {
+                warn!(%id, file = pack.file(), %error, "dropping a damaged blob");
+                index.kill(pack, &table, |other| other == id);
+                index.note_error(pack, &error);
+                index.begin(id);
                 self.damage.notify_one();
                 return Err(Error::Damaged(id));
             }
         }
     }
 
-    pub fn retain(&self, keep: impl Fn(Object, u32) -> bool) -> Result<()> {
-        self.index.lock().retain(keep);
+    /// The live pieces of one shard, in order.
+    pub fn pieces(&self, object: Object, shard: u32) -> io::Result<Vec<u64>> {
+        let mut pieces = BTreeSet::new();
+        self.search(object, shard, |pack, table| {
+            let index = self.index.lock();
+            let live = table.positions(object, shard).filter(|&position| index.is_live(pack, position));
+            pieces.extend(live.map(|position| table.entries[position].0.piece));
+            None::<()>
+        })?;
+        Ok(pieces.into_iter().collect())
+    }
+
+    fn locate(&self, id: BlobId) -> io::Result<Option<Place>> {
+        self.search(id.object, id.shard, |pack, table| {
+            let position =
+                table.position(id).filter(|&position| self.index.lock().is_live(pack, position))?;
+            Some(Place { pack, table, position })
+        })
+    }
+
+    /// Shows `visit` each pack that has some of a shard, until it finds something. If blobs have moved to a new
+    /// pack meanwhile, the search begins again.
+    fn search<T>(
+        &self,
+        object: Object,
+        shard: u32,
+        mut visit: impl FnMut(PackId, Arc<SortedTable>) -> Option<T>,
+    ) -> io::Result<Option<T>> {
+        loop {
+            let index = self.index.lock();
+            let generation = index.generation();
+            let packs: Vec<_> = index.packs_of_shard(object, shard).collect();
+            drop(index);
+            for pack in packs {
+                if let Some(found) = self.table(pack)?.and_then(|table| visit(pack, table)) {
+                    return Ok(Some(found));
+                }
+            }
+            if self.index.lock().generation() == generation {
+                return Ok(None);
+            }
+        }
+    }
+
+    /// A pack's table, from the cache or the disk. If it can no longer be read, the pack's blobs cease to exist, as
+    /// they would at the next start, and are rebuilt from their other copies.
+    pub fn table(&self, pack: PackId) -> io::Result<Option<Arc<SortedTable>>> {
+        if let Some(table) = self.tables.lock().get(pack) {
+            return Ok(Some(table));
+        }
+        let error = match pack.read_table(&*self.disk) {
+            Ok(entries) => {
+                let table = Arc::new(SortedTable::new(entries));
+                self.tables.lock().insert(pack, table.clone());
+                return Ok(Some(table));
+            }
+            Err(error) if is_damage(&error) => error,
+            Err(error) => return Err(error),
+        };
+        let mut index = self.index.lock();
+        // Otherwise it was deleted while we read.
+        if index.has_live_blobs(pack) {
+            warn!(file = pack.file(), %error, "dropping a pack whose table cannot be read");
+            index.kill_all(pack);
+            index.note_error(pack, &error);
+            self.damage.notify_one();
+        }
+        Ok(None)
+    }
+
+    /// Drops the drafts that hold nothing but deleted blobs.
+    pub fn drop_dead_drafts(&self) {
         let groups: Vec<_> = self.groups.lock().values().cloned().collect();
         for group in groups {
-            group.draft.lock().take_if(|draft| !draft.blobs().any(|id| self.index.lock().has_begun(id)));
+            group.draft.lock().take_if(|draft| !draft.blobs().any(|id| self.index.lock().is_listed(id)));
         }
-        self.groups.lock().retain(|_, group| Arc::strong_count(group) > 1 || group.draft.lock().is_some());
-        self.collect_garbage()
+        self.groups.lock().retain(|_, group| is_in_use(group));
     }
 
-    /// Rewrites each pack whose table has rotted. Its blobs can still be read, through the index, but
-    /// all of them would be lost at the next start.
-    pub fn scrub_tables(&self) -> Result<()> {
-        let packs = self.index.lock().packs();
-        for pack in packs {
-            if pack.read_table(&*self.disk).is_err_and(|error| is_damage(&error)) {
-                self.index.lock().condemn(pack);
-            }
-        }
-        self.collect_garbage()
-    }
-
-    fn collect_garbage(&self) -> Result<()> {
-        let _collecting = self.collecting.lock();
-        let mut packs = self.index.lock().wasteful_packs();
-        // Empty ones first: on a full disk they make the room for rewriting the others.
-        packs.sort_by_key(|(_, survivors)| survivors.len());
-        for (pack, survivors) in packs {
-            if !survivors.is_empty() {
-                self.rewrite(&survivors)?;
-            }
-            match self.disk.remove(&pack.file()) {
-                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error.into()),
-                _ => self.index.lock().remove_pack(pack),
-            }
-        }
-        Ok(())
-    }
-
-    fn rewrite(&self, ids: &[BlobId]) -> Result<()> {
-        let mut draft = self.new_draft()?;
-        for &id in ids {
-            match self.read(id) {
-                Ok(bytes) => draft.append(id, &bytes)?,
-                Err(Error::Missing(_) | Error::Damaged(_)) => {}
-                Err(error) => return Err(error),
-            }
-        }
-        Ok(self.publish(draft)?)
-    }
-
-    fn new_draft(&self) -> io::Result<Draft> {
+    pub fn new_draft(&self) -> io::Result<Draft> {
         Draft::create(&self.disk, PackId(self.next_pack.fetch_add(1, Relaxed)))
     }
 
-    fn publish(&self, draft: Draft) -> io::Result<()> {
-        let (pack, table) = draft.seal()?;
-        self.index.lock().add(pack, table);
+    /// Makes a draft durable, and then readable.
+    pub fn publish(&self, draft: Draft) -> io::Result<()> {
+        let (pack, entries) = draft.seal()?;
+        // A file that the index does not know would never be deleted.
+        self.add(pack, SortedTable::new(entries)).inspect_err(|_| drop(self.disk.remove(&pack.file())))
+    }
+
+    /// Enters a pack into the index, in place of any earlier copies of its blobs.
+    fn add(&self, pack: PackId, table: SortedTable) -> io::Result<()> {
+        let _adding = self.adding.lock();
+        let mut overlapping = BTreeSet::new();
+        for shard in table.entries.chunk_by(|(a, _), (b, _)| (a.object, a.shard) == (b.object, b.shard)) {
+            let (id, _) = shard[0];
+            overlapping.extend(self.index.lock().packs_of_shard(id.object, id.shard));
+        }
+        let mut earlier = Vec::new();
+        for other in overlapping {
+            earlier.extend(self.table(other)?.map(|table| (other, table)));
+        }
+        let table = Arc::new(table);
+        self.tables.lock().insert(pack, table.clone());
+        let mut index = self.index.lock();
+        index.add(pack, &table);
+        for (other, other_table) in earlier {
+            index.kill(other, &other_table, |id| table.position(id).is_some());
+        }
         Ok(())
     }
 
     fn group(&self, key: Object) -> Arc<Group> {
         self.groups.lock().entry(key).or_default().clone()
     }
+}
+
+/// Whether a writer is using a group, or has left blobs in it. Only the map's own reference is expected.
+fn is_in_use(group: &Arc<Group>) -> bool {
+    Arc::strong_count(group) > 1 || group.draft.lock().is_some()
 }
 
 impl Group {

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::{Holding, Object};
@@ -74,6 +75,16 @@ impl Stock {
         self.spans.is_empty()
     }
 
+    /// Adds up stocks that have no piece in common.
+    pub(crate) fn sum<'a>(parts: impl Iterator<Item = &'a Self>) -> Self {
+        let mut builder = Builder::default();
+        let merged = parts.map(Self::objects).kmerge_by(|a, b| a.0 < b.0);
+        for (object, parts) in &merged.chunk_by(|&(object, _)| object) {
+            builder.push(object, parts.flat_map(|(_, shards)| shards.iter().copied()));
+        }
+        builder.finish()
+    }
+
     fn shards_in(&self, span: &Span) -> &[ShardCopy] {
         self.shard_lists.get(span.shard_list as usize).map_or(&[], Vec::as_slice)
     }
@@ -83,21 +94,10 @@ impl Stock {
 impl FromIterator<Holding> for Stock {
     fn from_iter<I: IntoIterator<Item = Holding>>(holdings: I) -> Self {
         let mut builder = Builder::default();
-        let mut shards = Vec::new();
-        let mut holdings = holdings.into_iter().peekable();
-        while let Some(Holding { object, shard, pieces }) = holdings.next() {
-            match shards.last_mut() {
-                Some(ShardCopy { shard: last, pieces: sum }) if *last == shard => *sum += pieces,
-                _ => shards.push(ShardCopy { shard, pieces }),
-            }
-            if holdings.peek().is_none_or(|next| next.object != object) {
-                builder.push(object, &shards);
-                shards.clear();
-            }
+        for (object, holdings) in &holdings.into_iter().chunk_by(|holding| holding.object) {
+            builder.push(object, holdings.map(|Holding { shard, pieces, .. }| ShardCopy { shard, pieces }));
         }
-        builder.stock.spans.shrink_to_fit();
-        builder.stock.shard_lists.shrink_to_fit();
-        builder.stock
+        builder.finish()
     }
 }
 
@@ -106,10 +106,23 @@ struct Builder {
     stock: Stock,
     /// Where each list of shards is in the stock.
     positions: BTreeMap<Vec<ShardCopy>, u32>,
+    scratch: Vec<ShardCopy>,
 }
 
 impl Builder {
-    fn push(&mut self, object: Object, shards: &[ShardCopy]) {
+    /// Adds an object that follows all earlier ones. The pieces of a shard that comes twice add up.
+    fn push(&mut self, object: Object, copies: impl Iterator<Item = ShardCopy>) {
+        let shards = &mut self.scratch;
+        shards.clear();
+        shards.extend(copies);
+        shards.sort_unstable();
+        shards.dedup_by(|later, earlier| {
+            let is_repeat = later.shard == earlier.shard;
+            if is_repeat {
+                earlier.pieces += later.pieces;
+            }
+            is_repeat
+        });
         let shard_list = self.positions.get(shards).copied().unwrap_or_else(|| {
             let position = self.stock.shard_lists.len() as u32;
             self.stock.shard_lists.push(shards.to_vec());
@@ -120,6 +133,12 @@ impl Builder {
             Some(span) if span.shard_list == shard_list && span.is_followed_by(object) => span.more += 1,
             _ => self.stock.spans.push(Span { first: object, more: 0, shard_list }),
         }
+    }
+
+    fn finish(mut self) -> Stock {
+        self.stock.spans.shrink_to_fit();
+        self.stock.shard_lists.shrink_to_fit();
+        self.stock
     }
 }
 

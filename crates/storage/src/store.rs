@@ -1,5 +1,6 @@
 //! One node's durable state.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
@@ -13,6 +14,9 @@ use crate::values::Values;
 use crate::{BlobId, Disk, Error, Object, Result, Scratch, Stock};
 
 const EPOCH: &str = "epoch";
+/// What a scrub counts for a smaller blob, which costs as much to open and read. Tiny outputs would otherwise keep a
+/// core busy.
+const LEAST_READ: usize = 16 << 10;
 
 /// One node's blobs and small values. Clones share them.
 ///
@@ -63,13 +67,34 @@ impl Store {
     }
 
     /// The pieces that are here of one shard, in order.
-    pub fn pieces(&self, object: Object, shard: u32) -> Vec<u64> {
-        self.inner.shelf.index.lock().pieces(object, shard)
+    pub async fn pieces(&self, object: Object, shard: u32) -> Result<Vec<u64>> {
+        Ok(self.blocking(move |inner| inner.shelf.pieces(object, shard)).await?)
     }
 
-    /// All that is here, in order of object and shard.
+    /// All that is here. It touches no disk, but takes a millisecond for every few thousand objects.
     pub fn stock(&self) -> Stock {
-        self.inner.shelf.index.lock().inventory().into_iter().collect()
+        let parts = self.inner.shelf.index.lock().stocks();
+        Stock::sum(parts.iter().map(|part| &**part))
+    }
+
+    /// Deletes whole objects, as [`retain`](Self::retain) would but without looking at the others.
+    pub async fn delete(&self, objects: BTreeSet<Object>) -> Result<()> {
+        self.blocking(move |inner| inner.shelf.delete(&objects)).await
+    }
+
+    /// Merges small packs, if they have become many. Call it now and then.
+    pub async fn compact(&self) -> Result<()> {
+        self.blocking(|inner| inner.shelf.merge_small_packs()).await
+    }
+
+    /// Lets the tables that locate blobs take this much memory. The rest are read when they are needed.
+    pub fn set_cache_limit(&self, bytes: usize) {
+        self.inner.shelf.tables.lock().set_limit(bytes);
+    }
+
+    /// Drops the cached tables, because the node is short of memory.
+    pub fn clear_cache(&self) {
+        self.inner.shelf.tables.lock().clear();
     }
 
     /// Deletes every (object, shard) that `keep` rejects, synced or not. One that shared a file with
@@ -83,16 +108,19 @@ impl Store {
         if let Err(error) = self.blocking(|inner| inner.shelf.scrub_tables()).await {
             tracing::warn!(%error, "cannot rewrite a pack");
         }
-        let blobs = self.inner.shelf.index.lock().blobs();
-        let (mut damaged, mut read, start) = (Vec::new(), 0, tokio::time::Instant::now());
-        for id in blobs {
-            match self.get(id).await {
-                Ok(bytes) => read += bytes.len(),
-                Err(Error::Damaged(id)) => damaged.push(id),
-                Err(_) => {}
+        let start = tokio::time::Instant::now();
+        let mut damaged = Vec::new();
+        let mut read = 0;
+        for pack in self.inner.shelf.packs_where(|_| true) {
+            for id in self.blocking(move |inner| inner.shelf.live_blobs(pack)).await.unwrap_or_default() {
+                match self.get(id).await {
+                    Ok(bytes) => read += bytes.len().max(LEAST_READ),
+                    Err(Error::Damaged(id)) => damaged.push(id),
+                    Err(_) => {}
+                }
+                let due = Duration::from_secs_f64(read as f64 / bytes_a_second as f64);
+                tokio::time::sleep_until(start + due).await;
             }
-            tokio::time::sleep_until(start + Duration::from_secs_f64(read as f64 / bytes_a_second as f64))
-                .await;
         }
         damaged
     }

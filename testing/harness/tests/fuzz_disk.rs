@@ -118,7 +118,7 @@ fn packs() {
         };
         let inventory = store.stock().holdings().collect::<Vec<_>>();
         for held in &inventory {
-            for piece in store.pieces(held.object, held.shard) {
+            for piece in block_on(store.pieces(held.object, held.shard)).unwrap() {
                 let _ = block_on(store.get(held.object.blob(held.shard, piece)));
             }
         }

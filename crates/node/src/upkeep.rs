@@ -1,0 +1,58 @@
+//! Background work on the node's own disk: looking for bit rot, merging small packs, and deleting objects.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use phantom_storage::{Object, Stock, Store};
+use tokio::sync::mpsc;
+use tokio::time::sleep;
+use tracing::warn;
+
+use crate::Parts;
+
+/// The search for bit rot is slow enough to go unnoticed beside a pass.
+const SCRUB_BYTES_A_SECOND: u64 = 8 << 20;
+const SCRUB_REST: Duration = Duration::from_secs(20);
+const COMPACTION_INTERVAL: Duration = Duration::from_secs(5);
+/// The most orders to delete that are carried out together.
+const DELETIONS_AT_ONCE: usize = 4096;
+
+/// Scrubs and compacts the disk for as long as it is polled. It needs no coordinator.
+pub async fn run(store: &Store) {
+    let scrub = async {
+        loop {
+            for blob in store.scrub(SCRUB_BYTES_A_SECOND).await {
+                warn!(%blob, "found damage on the disk");
+            }
+            sleep(SCRUB_REST).await;
+        }
+    };
+    let compact = async {
+        loop {
+            sleep(COMPACTION_INTERVAL).await;
+            if let Err(error) = store.compact().await {
+                warn!(%error, "cannot merge small packs");
+                sleep(SCRUB_REST).await;
+            }
+        }
+    };
+    tokio::select! { biased; () = scrub => {}, () = compact => {} }
+}
+
+/// Carries out orders to delete. Those that arrive while the disk is busy are done together, so that any number of
+/// them takes one thread, and a pack is not rewritten again and again as its outputs go one by one.
+pub async fn delete(store: Store, mut orders: mpsc::UnboundedReceiver<Vec<Object>>) {
+    let mut waiting = Vec::new();
+    while orders.recv_many(&mut waiting, DELETIONS_AT_ONCE).await > 0 {
+        let objects: BTreeSet<_> = waiting.drain(..).flatten().collect();
+        if let Err(error) = store.delete(objects).await {
+            warn!(%error, "cannot delete what is no longer needed");
+        }
+    }
+}
+
+/// Lists the disk, away from the thread that sends heartbeats.
+pub async fn stock(node: &Parts) -> Stock {
+    let store = node.store.clone();
+    node.workers.blocking(move || store.stock()).await
+}

@@ -1,0 +1,153 @@
+//! Deletes blobs, gives their space back, and merges small packs.
+//!
+//! Packs are immutable, so all of this is one operation: the live blobs of some packs are copied to a new one, which
+//! is made durable before the old ones are removed. A crash in between leaves two copies, and the later one counts.
+
+use std::collections::BTreeSet;
+use std::io;
+
+use crate::extent::is_damage;
+use crate::index::Summary;
+use crate::pack::PackId;
+use crate::shelf::Shelf;
+use crate::{BlobId, Error, Object, Result};
+
+/// Small packs are left alone until there are this many, so that each merge is worth its fsync.
+const PACKS_TO_MERGE: usize = 32;
+/// A pack of outputs is small while it is under both of these.
+const SMALL_BYTES: u64 = 1 << 20;
+const SMALL_BLOBS: usize = 1024;
+/// A merged pack is full once it has reached either of these. Its table is read whole to find one blob.
+const MERGED_BYTES: u64 = 16 << 20;
+const MERGED_BLOBS: usize = 2048;
+
+/// Snapshots and checkpoints are deleted whole and keep their own files, so only outputs are merged.
+fn is_small(pack: &Summary) -> bool {
+    pack.holds_outputs() && pack.live_bytes < SMALL_BYTES && pack.live_blobs < SMALL_BLOBS
+}
+
+impl Shelf {
+    /// Deletes every (object, shard) that `keep` rejects.
+    pub fn retain(&self, keep: impl Fn(Object, u32) -> bool) -> Result<()> {
+        let stocks: Vec<_> = self.index.lock().packs().map(|(_, summary)| summary.stock.clone()).collect();
+        let holdings = stocks.iter().flat_map(|stock| stock.holdings());
+        let rejected = holdings.filter(|held| !keep(held.object, held.shard));
+        self.remove_blobs(&rejected.map(|held| held.object).collect(), &keep)
+    }
+
+    /// Deletes whole objects, in a time that does not depend on what else is stored.
+    pub fn delete(&self, objects: &BTreeSet<Object>) -> Result<()> {
+        self.remove_blobs(objects, |object, _| !objects.contains(&object))
+    }
+
+    /// Deletes what `keep` rejects. All of it that is durable must belong to `objects`.
+    fn remove_blobs(&self, objects: &BTreeSet<Object>, keep: impl Fn(Object, u32) -> bool) -> Result<()> {
+        let _compacting = self.compacting.lock();
+        self.index.lock().retain_begun(&keep);
+        let mut packs = BTreeSet::new();
+        for &object in objects {
+            packs.extend(self.index.lock().packs_of(object).map(|(pack, _)| pack));
+        }
+        for pack in packs {
+            if let Some(table) = self.table(pack)? {
+                self.index.lock().kill(pack, &table, |id| !keep(id.object, id.shard));
+            }
+        }
+        self.drop_dead_drafts();
+        self.collect_garbage()
+    }
+
+    /// Rewrites each pack whose table has rotted on the disk but is still in the cache. Its blobs can be read for
+    /// now, and all of them would be lost at the next start.
+    pub fn scrub_tables(&self) -> Result<()> {
+        for pack in self.packs_where(|_| true) {
+            if pack.read_table(&*self.disk).is_err_and(|error| is_damage(&error)) {
+                self.index.lock().condemn(pack);
+            }
+        }
+        let _compacting = self.compacting.lock();
+        self.collect_garbage()
+    }
+
+    /// Merges the small packs into few, if there are many.
+    pub fn merge_small_packs(&self) -> Result<()> {
+        while self.packs_where(is_small).len() >= PACKS_TO_MERGE {
+            let _compacting = self.compacting.lock();
+            self.replace(&self.next_merge())?;
+        }
+        Ok(())
+    }
+
+    /// The oldest small packs, as many as fill one.
+    fn next_merge(&self) -> Vec<PackId> {
+        let mut packs = Vec::new();
+        let mut bytes = 0;
+        let mut blobs = 0;
+        for (pack, summary) in self.index.lock().packs().filter(|(_, summary)| is_small(summary)) {
+            if bytes >= MERGED_BYTES || blobs >= MERGED_BLOBS {
+                break;
+            }
+            packs.push(pack);
+            bytes += summary.live_bytes;
+            blobs += summary.live_blobs;
+        }
+        packs
+    }
+
+    fn collect_garbage(&self) -> Result<()> {
+        // Empty ones first: on a full disk they make the room for rewriting the others.
+        self.replace(&self.packs_where(|pack| pack.live_blobs == 0))?;
+        self.packs_where(Summary::is_wasteful).into_iter().try_for_each(|pack| self.replace(&[pack]))
+    }
+
+    /// Copies the live blobs of some packs to one new pack, and removes them.
+    fn replace(&self, packs: &[PackId]) -> Result<()> {
+        let mut draft = None;
+        for &pack in packs {
+            for id in self.live_blobs(pack)? {
+                let bytes = match self.read(id) {
+                    Ok(bytes) => bytes,
+                    Err(Error::Missing(_) | Error::Damaged(_)) => continue,
+                    Err(error) => return Err(error),
+                };
+                let open = draft.take().map_or_else(|| self.new_draft(), Ok)?;
+                draft.insert(open).append(id, &bytes)?;
+            }
+        }
+        if let Some(draft) = draft {
+            self.publish(draft)?;
+        }
+        Ok(packs.iter().try_for_each(|&pack| self.remove_pack(pack))?)
+    }
+
+    /// Removes a pack in which no blob lives.
+    fn remove_pack(&self, pack: PackId) -> io::Result<()> {
+        let index = self.index.lock();
+        assert!(!index.has_live_blobs(pack), "a pack's blobs are copied before it is removed");
+        let keeps_file = index.summary(pack).is_some_and(|summary| summary.had_read_error);
+        drop(index);
+        if !keeps_file
+            && let Err(error) = self.disk.remove(&pack.file())
+            && error.kind() != io::ErrorKind::NotFound
+        {
+            return Err(error);
+        }
+        self.index.lock().remove(pack);
+        self.tables.lock().remove(pack);
+        Ok(())
+    }
+
+    pub fn live_blobs(&self, pack: PackId) -> io::Result<Vec<BlobId>> {
+        if !self.index.lock().has_live_blobs(pack) {
+            return Ok(Vec::new());
+        }
+        let Some(table) = self.table(pack)? else { return Ok(Vec::new()) };
+        let index = self.index.lock();
+        let live = table.entries.iter().enumerate().filter(|&(position, _)| index.is_live(pack, position));
+        Ok(live.map(|(_, &(id, _))| id).collect())
+    }
+
+    pub fn packs_where(&self, is_wanted: impl Fn(&Summary) -> bool) -> Vec<PackId> {
+        self.index.lock().packs().filter(|(_, summary)| is_wanted(summary)).map(|(pack, _)| pack).collect()
+    }
+}
