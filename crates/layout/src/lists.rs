@@ -225,8 +225,8 @@ impl Lists {
 
     /// Where each of a range of rows ends in [`entries`](Self::entries).
     #[inline]
-    pub fn ends(&self, rows: Range<usize>) -> &[u32] {
-        &self.starts[rows.start + 1..=rows.end]
+    pub fn ends(&self, rows: Range<usize>) -> impl Iterator<Item = usize> {
+        self.starts[rows.start + 1..=rows.end].iter().map(|&end| end as usize)
     }
 
     /// The positions of the part of one row that lies in a piece.

@@ -133,13 +133,13 @@ impl<'a, U: Update, F: FnMut(usize, U)> Chunk<'a, U, F> {
             let len = self.unpack(lists, start..piece.entries.end);
             let sifted = self.sift();
             let (mut rows, mut last) = (0, 0);
-            for &end in lists.ends(row..piece.rows.end) {
-                let count = len.min(end as usize - start);
+            for end in lists.ends(row..piece.rows.end) {
+                let count = len.min(end - start);
                 let kept = if sifted { self.sieve.among(count) } else { count };
                 self.ends[rows] = (row as u32, kept as u32);
                 rows += usize::from(kept > last);
                 last = kept;
-                if end as usize > start + len {
+                if end > start + len {
                     break;
                 }
                 row += 1;
