@@ -10,11 +10,10 @@ use crate::round::Outbox;
 
 /// Which rank holds each shard, as one node sees it.
 ///
-/// A shard's *position* is its place among the shards of its own node, in ascending order.
+/// A *local shard* is a shard's place among those of its own node, in ascending order.
 pub struct ShardMap {
     /// By shard.
     ranks: Vec<u32>,
-    /// This node's shards, by position.
     local: Vec<usize>,
     /// The shard that this node sends to first.
     first: usize,
@@ -35,7 +34,7 @@ impl ShardMap {
         self.ranks.len()
     }
 
-    /// This node's shards, by position. There may be none.
+    /// This node's shards, by local shard. There may be none.
     #[inline]
     pub fn local(&self) -> &[usize] {
         &self.local
@@ -83,7 +82,7 @@ impl ShardMap {
         Ok(())
     }
 
-    /// Reads which of this node's shards a message is for, and returns its position.
+    /// Reads which of this node's shards a message is for, and returns it as a local shard.
     pub fn recipient(&self, message: &mut FrameReader) -> Result<usize> {
         self.local.binary_search(&message.value()?).map_err(|_| Error::malformed())
     }

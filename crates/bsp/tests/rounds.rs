@@ -46,8 +46,8 @@ async fn a_shuffle_brings_every_item_to_its_shard_once() {
             shards.scatter(outbox, &by_shard, |frame, items| frame.numbers(items.iter().copied()))
         };
         let receive = |_, message: &mut FrameReader| {
-            let position = shards.recipient(message)?;
-            received[position].lock().extend(message.numbers()?);
+            let local = shards.recipient(message)?;
+            received[local].lock().extend(message.numbers()?);
             Ok(())
         };
         let contribution = (Sums(vec![1; rank + 1]), Gathered(vec![rank]));

@@ -1,6 +1,6 @@
 //! Times a load alone: all nodes in one process over loopback TCP, with a sink that only counts.
 //!
-//! `cargo run --release -p phantom-load --example shuffle -- MODEL|EDGE_FOLDER EDGES NODES THREADS SHARDS`
+//! `cargo run --release -p phantom-ingest --example shuffle -- MODEL|EDGE_FOLDER EDGES NODES THREADS SHARDS`
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};

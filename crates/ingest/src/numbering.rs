@@ -1,62 +1,62 @@
-//! Gives every vertex its index, once all of a shard's vertices are known.
+//! Gives every vertex its index, once all of a shard's vertices are known, and stores the pieces that depend on it.
+//!
+//! Vertices with the greatest count come first, and equal counts go by key. In a hash shard the count is the degree.
+//! After a migration it is whatever gives each vertex the index that its hash shard was told.
 
 use std::cmp::Reverse;
 
-use phantom_format::graph::{MAX_SHARD_VERTICES, Order, Piece, encode_keys};
+use phantom_bsp::{Host, Result};
+use phantom_format::graph::{Order, Piece, encode_keys};
 
-use crate::Sink;
-use crate::error::{Error, Result};
-use crate::interner::Keys;
+use crate::key_table::KeyTable;
 use crate::loader::Loader;
-use crate::ranks::Ranks;
-use crate::rounds::{Pieces, Rounds};
+use crate::string_ids::StringIds;
 use crate::vertices::Vertices;
 
-/// Stores the pieces that are in index order. Returns the indices, by slot and ordinal.
+/// Stores each local shard's keys, ids and order of rows. Returns the indices, by local shard and ordinal.
 pub async fn number(
     loader: &Loader,
-    rounds: &mut Rounds<impl Sink>,
     vertices: Vertices<'_>,
-    ranks: Option<&Ranks>,
+    string_ids: Option<&StringIds>,
 ) -> Result<Vec<Vec<u32>>> {
-    let mut all = Vec::new();
-    for slots in Vec::from_iter(0..loader.owned.len()).chunks(loader.workers.threads()) {
-        let pieces = &rounds.pieces;
-        let indices =
-            loader.workers.map(slots, |&slot| sort(loader, slot, vertices.take(slot), ranks, pieces));
-        all.extend(indices.into_iter().collect::<Result<Vec<_>>>()?);
-        rounds.store_pieces().await?;
+    let mut indices = Vec::new();
+    // One shard for each thread at a time, so that few pieces wait for the sink.
+    for some in Vec::from_iter(0..loader.local_shards()).chunks(loader.workers.threads()) {
+        let number = |&local: &usize| number_shard(loader, local, vertices.take(local), string_ids);
+        for outcome in loader.workers.map(some, number) {
+            indices.push(outcome?);
+        }
+        loader.output.flush().await?;
     }
-    Ok(all)
+    Ok(indices)
 }
 
-/// Numbers a shard's vertices, those with the greatest count first.
-fn sort(
+/// Returns one shard's indices by ordinal.
+fn number_shard(
     loader: &Loader,
-    slot: usize,
-    table: Keys,
-    ranks: Option<&Ranks>,
-    pieces: &Pieces,
+    local: usize,
+    table: KeyTable,
+    string_ids: Option<&StringIds>,
 ) -> Result<Vec<u32>> {
-    let mut draft = loader.drafts()[slot].lock();
     let mut sorted = Vec::with_capacity(table.len());
-    sorted.extend({ table }.entries());
-    if sorted.len() > MAX_SHARD_VERTICES as usize {
-        let shards = loader.shards();
-        return Err(Error::Memory(format!("the graph has too many vertices for {shards} shards; add nodes")));
-    }
-    draft.vertices = sorted.len() as u32;
-    sorted.sort_unstable_by_key(|seen| (Reverse(seen.count), seen.key));
+    sorted.extend(table.entries());
+    drop(table);
+    sorted.sort_unstable_by_key(|vertex| (Reverse(vertex.count), vertex.key));
     let (keys, ordinals): (Vec<_>, Vec<_>) =
-        sorted.into_iter().map(|seen| (seen.key, seen.ordinal())).unzip();
+        sorted.into_iter().map(|vertex| (vertex.key, vertex.ordinal())).unzip();
     let mut indices = vec![0; ordinals.len()];
-    ordinals.iter().zip(0..).for_each(|(&ordinal, index)| indices[ordinal as usize] = index);
+    for (&ordinal, index) in ordinals.iter().zip(0..) {
+        indices[ordinal as usize] = index;
+    }
 
-    let ids = ranks.map(|ranks| ranks.ids(draft.shard.index(), &keys)).transpose()?;
-    let rows = std::mem::take(&mut draft.rows);
-    let rows = ordinals.into_iter().map(|ordinal| rows.of(ordinal)).collect();
-    pieces.push(draft.shard, Piece::KEYS, encode_keys(&keys));
-    pieces.push(draft.shard, Piece::IDS, ids.map_or_else(Vec::new, |ids| ids.encode()));
-    pieces.push(draft.shard, Piece::ORDER, Order::new(&draft.chunks, rows).encode());
+    let mut builder = loader.builders[local].lock();
+    let shard = builder.shard;
+    builder.vertices = keys.len() as u32;
+    let ids = string_ids.map(|string_ids| string_ids.take_ids(shard.index(), &keys)).transpose()?;
+    let row_numbers = std::mem::take(&mut builder.rows);
+    let rows = ordinals.into_iter().map(|ordinal| row_numbers.of(ordinal)).collect();
+    loader.output.push(shard, Piece::KEYS, encode_keys(&keys));
+    loader.output.push(shard, Piece::IDS, ids.map_or_else(Vec::new, |ids| ids.encode()));
+    loader.output.push(shard, Piece::ORDER, Order::new(&builder.chunk_lengths, rows).encode());
     Ok(indices)
 }

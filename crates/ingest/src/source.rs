@@ -1,15 +1,14 @@
-//! The input of a load, and one node's share of it as a stream of chunks.
+//! The planned input of a load, and the share of that plan which one node needs.
+//!
+//! Splits are numbered through both tables, those of the vertex table first. Node `r` of `n` reads the splits whose
+//! numbers are `r` modulo `n`.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use parking_lot::Mutex;
+use phantom_bsp::Error;
 use phantom_format::columns::Field;
-use phantom_io::tables::{Chunk, Chunks, IdKind, Plan};
+use phantom_io::tables::{Chunks, IdKind, Plan};
 use serde::{Deserialize, Serialize};
-
-use crate::error::{Error, Result};
-use crate::loader::Loader;
 
 /// The planned input of a load.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -27,9 +26,12 @@ pub enum Source {
 pub struct Share {
     plan: Plan,
     nodes: usize,
-    /// How many splits the whole vertex table has, and the whole edge table.
-    splits: (usize, usize),
-    /// The vertex table's files, each with its first split. An id's owner names the one that repeats it.
+    /// How many splits the whole vertex table has.
+    vertex_splits: usize,
+    /// How many the whole edge table has.
+    edge_splits: usize,
+    /// The vertex table's files, each with its first split. The node that finds an id repeated must name the
+    /// file, which another node may have read.
     vertex_files: Vec<(usize, String)>,
 }
 
@@ -62,14 +64,15 @@ impl Source {
     /// All that one node needs. A whole plan for every node would grow with the files times the nodes.
     pub fn share(self: &Arc<Self>, rank: usize, nodes: usize) -> Arc<Self> {
         let Self::Files(whole) = &**self else { return self.clone() };
-        let splits = (whole.vertices.len(), whole.edges.len());
+        let vertex_splits = whole.vertices.len();
+        let edge_splits = whole.edges.len();
         let own = |table: &[_], first: usize| {
             let skipped = (rank + nodes - first % nodes) % nodes;
             table.iter().skip(skipped).step_by(nodes).cloned().collect()
         };
         let plan = Plan {
             vertices: own(&whole.vertices, 0),
-            edges: own(&whole.edges, splits.0),
+            edges: own(&whole.edges, vertex_splits),
             fields: whole.fields.clone(),
             warnings: Vec::new(),
             ..*whole
@@ -78,7 +81,7 @@ impl Source {
         vertex_files.dedup_by_key(|(_, split)| split.file());
         let vertex_files =
             vertex_files.into_iter().map(|(first, split)| (first, split.to_string())).collect();
-        Arc::new(Self::Share(Share { plan, nodes, splits, vertex_files }))
+        Arc::new(Self::Share(Share { plan, nodes, vertex_splits, edge_splits, vertex_files }))
     }
 
     /// About how many rows both tables have.
@@ -107,9 +110,9 @@ impl Source {
     }
 
     /// The numbers of a table's splits. Those of the vertex table come first.
-    fn splits(&self, table: Table) -> std::ops::Range<usize> {
+    pub(crate) fn splits(&self, table: Table) -> std::ops::Range<usize> {
         let (vertices, edges) = match self {
-            Self::Share(share) => share.splits,
+            Self::Share(share) => (share.vertex_splits, share.edge_splits),
             _ => with_plan!(self, plan => (plan.vertices.len(), plan.edges.len())),
         };
         match table {
@@ -119,29 +122,30 @@ impl Source {
         }
     }
 
-    fn read(&self, split: usize) -> Chunks {
-        with_plan!(self, plan => nth(plan, self.position(split)).expect("the split is in the plan").read())
+    /// Opens one of this node's splits.
+    pub(crate) fn read(&self, split: usize) -> Chunks {
+        with_plan!(self, plan => nth(plan, self.index_in_plan(split)).expect("the split is in the plan").read())
     }
 
-    /// Where one of this node's splits is in the plan that it has.
-    fn position(&self, split: usize) -> usize {
+    /// Where one of this node's splits is among those of the plan that it has.
+    fn index_in_plan(&self, split: usize) -> usize {
         if let Self::Share(share) = self { split / share.nodes } else { split }
     }
 
     /// Where a split is, for a message.
     pub(crate) fn describe(&self, split: usize) -> String {
         match self {
-            Self::Share(Share { splits, vertex_files, .. }) if split < splits.0 => {
+            Self::Share(Share { vertex_splits, vertex_files, .. }) if split < *vertex_splits => {
                 vertex_files[vertex_files.partition_point(|&(first, _)| first <= split) - 1].1.clone()
             }
             Self::Files(plan) | Self::Share(Share { plan, .. }) => {
-                nth(plan, self.position(split)).map_or_else(String::new, ToString::to_string)
+                nth(plan, self.index_in_plan(split)).map_or_else(String::new, ToString::to_string)
             }
             Self::Generated(_) => "the generator".into(),
         }
     }
 
-    /// A split gave something other than its plan, or an earlier reading, promised.
+    /// The error for a split that gave something other than its plan, or an earlier reading, promised.
     pub(crate) fn changed(&self, split: usize) -> Error {
         Error::Input(format!("{} changed while it was being loaded; load it again", self.describe(split)))
     }
@@ -151,62 +155,10 @@ fn nth<S>(plan: &Plan<S>, split: usize) -> Option<&S> {
     plan.vertices.get(split).or_else(|| plan.edges.get(split - plan.vertices.len()))
 }
 
+/// Which of the input's tables to read.
 #[derive(Clone, Copy)]
 pub enum Table {
     Vertices,
     Edges,
     Both,
-}
-
-/// Which chunk of which split.
-#[derive(Clone, Copy)]
-pub struct Place {
-    pub split: usize,
-    chunk: u32,
-}
-
-impl Place {
-    /// The name of the chunk's list in a stash.
-    pub fn name(self) -> u64 {
-        (self.split as u64) << 32 | u64::from(self.chunk)
-    }
-}
-
-/// This node's splits of a table. Any thread continues any split, and no more are open than there are threads.
-pub struct Feed<'a> {
-    source: &'a Source,
-    splits: Vec<usize>,
-    opened: AtomicUsize,
-    /// Open splits that no thread is reading at the moment, each with the place of its next chunk.
-    idle: Mutex<Vec<(Place, Chunks)>>,
-}
-
-impl<'a> Feed<'a> {
-    pub fn new(loader: &'a Loader, table: Table) -> Self {
-        let splits =
-            loader.source.splits(table).filter(|split| split % loader.nodes == loader.rank).collect();
-        Self { source: &loader.source, splits, opened: AtomicUsize::new(0), idle: Mutex::default() }
-    }
-
-    /// Another chunk, unless other threads are reading all that is left.
-    pub fn next(&self) -> Result<Option<(Place, Chunk)>> {
-        loop {
-            let idle = self.idle.lock().pop();
-            let Some((place, mut chunks)) = idle.or_else(|| self.open()) else { return Ok(None) };
-            if let Some(chunk) = chunks.next().transpose()? {
-                self.idle.lock().push((Place { chunk: place.chunk + 1, ..place }, chunks));
-                return Ok(Some((place, chunk)));
-            }
-        }
-    }
-
-    /// About how much has been read, from 0 to 1.
-    pub fn progress(&self) -> f64 {
-        (self.opened.load(Relaxed) as f64 / (self.splits.len() + 1) as f64).min(1.0)
-    }
-
-    fn open(&self) -> Option<(Place, Chunks)> {
-        let &split = self.splits.get(self.opened.fetch_add(1, Relaxed))?;
-        Some((Place { split, chunk: 0 }, self.source.read(split)))
-    }
 }

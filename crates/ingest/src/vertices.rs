@@ -1,47 +1,50 @@
-//! The vertices that a node's shards know of, within the memory that is set aside for them.
+//! The vertices of a node's shards: one key table for each, charged to the load's budget as it grows.
 
 use parking_lot::{RwLock, RwLockReadGuard};
+use phantom_bsp::Result;
 
-use crate::error::Result;
-use crate::interner::{Keys, Seen};
+use crate::key_table::{KeyEntry, KeyTable};
 use crate::loader::Loader;
 
-/// One table of keys for each slot.
 pub struct Vertices<'a> {
     loader: &'a Loader,
-    tables: Vec<RwLock<Keys>>,
+    /// By local shard.
+    tables: Vec<RwLock<KeyTable>>,
 }
 
 impl<'a> Vertices<'a> {
     pub fn new(loader: &'a Loader) -> Self {
-        Self { loader, tables: loader.owned.iter().map(|_| RwLock::default()).collect() }
+        Self { loader, tables: loader.for_each_local() }
     }
 
-    /// [`Keys::add`] on one slot's table.
+    /// [`KeyTable::add`] on one shard's table. Fails if the shard or the node now has too many vertices.
     #[inline]
-    pub fn add(&self, slot: usize, keys: &[i64], visit: impl FnMut(usize, &mut Seen)) -> Result<()> {
-        let mut table = self.tables[slot].write();
+    pub fn add(&self, local: usize, keys: &[i64], visit: impl FnMut(usize, &mut KeyEntry)) -> Result<()> {
+        let mut table = self.tables[local].write();
         let before = table.memory();
         table.add(keys, visit);
-        self.loader.charge(before, table.memory())
+        self.loader.budget.resize_vertex_table(before, table.memory())?;
+        self.loader.check_shard_size(table.len())
     }
 
-    pub fn table(&self, slot: usize) -> RwLockReadGuard<'_, Keys> {
-        self.tables[slot].read()
+    pub fn table(&self, local: usize) -> RwLockReadGuard<'_, KeyTable> {
+        self.tables[local].read()
     }
 
-    /// Empties one slot's table, and returns what it held.
-    pub fn take(&self, slot: usize) -> Keys {
-        let empty = Keys::default();
-        let after = empty.memory();
-        let table = std::mem::replace(&mut *self.tables[slot].write(), empty);
-        self.loader.refund(table.memory() - after);
+    /// Empties one shard's table, and returns what it held.
+    pub fn take(&self, local: usize) -> KeyTable {
+        let empty = KeyTable::default();
+        let bytes_left = empty.memory();
+        let table = std::mem::replace(&mut *self.tables[local].write(), empty);
+        self.loader.budget.free_vertex_bytes(table.memory() - bytes_left);
         table
     }
 }
 
 impl Drop for Vertices<'_> {
     fn drop(&mut self) {
-        (0..self.tables.len()).for_each(|slot| drop(self.take(slot)));
+        for local in 0..self.tables.len() {
+            self.take(local);
+        }
     }
 }

@@ -1,18 +1,14 @@
 //! One level's graph: a node's members of it, a sample of their neighbours, and everyone's label.
 
 use parking_lot::Mutex;
+use phantom_bsp::{Buckets, FrameReader, Reduce, Result};
 use phantom_runtime::Pages;
 
 use super::scramble;
-use crate::Sink;
-use crate::error::Result;
-use crate::groups::Groups;
-use crate::kept::Kept;
-use crate::loader::Loader;
-use crate::questions::Questions;
-use crate::rounds::{Rounds, Tally};
+use crate::edges::EdgeStore;
+use crate::ghosts::Ghosts;
+use crate::loader::{Loader, Rounds};
 use crate::vertices::Vertices;
-use crate::wire::Fields;
 
 /// The name of a community. Two of a large graph's may share one by chance, which costs a little locality.
 pub type Label = u32;
@@ -51,7 +47,7 @@ impl Degrees {
     }
 }
 
-/// The vertices, or the communities of the level below, whose home is one shard. Both lists are by ordinal.
+/// The vertices, or the communities of the level below, whose hash shard is one shard. Both lists are by ordinal.
 pub struct Members {
     pub keys: Vec<i64>,
     pub weights: Vec<u64>,
@@ -68,12 +64,12 @@ fn first_label(key: i64, weight: u64) -> Label {
     (weight.max(1).ilog2() + 1).min(31) << 27 | scramble(key as u64, 0) >> 5
 }
 
-/// Its lists are by slot, and then by ordinal.
+/// Its lists are by local shard, and then by ordinal.
 pub struct Level {
     pub members: Vec<Members>,
     pub labels: Vec<Vec<Label>>,
-    /// Places in `heard`. A member knows only of the edges that its home keeps, which are about half.
-    pub neighbours: Vec<Groups<u32>>,
+    /// Places in `heard`. A member knows only of the edges that its hash shard keeps, which are about half.
+    pub neighbours: Vec<Buckets<u32>>,
     /// The labels of the far ends of this node's edges, shard after shard.
     pub heard: Pages<Label>,
 }
@@ -82,26 +78,26 @@ impl Level {
     /// The first level, in which hubs have no say, and busy vertices listen to only some of their neighbours.
     pub async fn of_vertices(
         loader: &Loader,
-        rounds: &mut Rounds<impl Sink>,
-        homes: &Vertices<'_>,
-        kept: &Kept,
-        questions: &Questions,
+        rounds: &mut Rounds,
+        hashed: &Vertices<'_>,
+        kept: &EdgeStore,
+        ghosts: &Ghosts,
         scale: Degrees,
     ) -> Result<Self> {
-        let members = loader.map_slots(|slot| {
-            let (keys, degrees) = homes.table(slot).by_ordinal();
+        let members = loader.map_local(|local| {
+            let (keys, degrees) = hashed.table(local).by_ordinal();
             let weights = degrees.iter().map(|&degree| scale.weight(degree)).collect();
             let audible =
                 keys.iter().zip(&degrees).map(|(&key, &degree)| scale.audible(key, degree)).collect();
             (Members { keys, weights }, degrees, audible)
         });
         let (members, degrees, audible): (_, Vec<_>, _) = members.into_iter().collect();
-        let mut level = Self::new(loader, members, questions);
+        let mut level = Self::new(loader, members, ghosts);
         let labels = std::mem::replace(&mut level.labels, audible);
-        level.tell(loader, rounds, questions, Tally::default()).await?;
+        level.tell(loader, rounds, ghosts, ()).await?;
         level.labels = labels;
-        level.sample(loader, kept, questions, |slot, ordinal, label| {
-            let degree = degrees[slot][ordinal];
+        level.sample(loader, kept, ghosts, |local, ordinal, label| {
+            let degree = degrees[local][ordinal];
             let draw = (u64::from(scramble(label.into(), degree.into())) * u64::from(degree)) >> 32;
             (label != SILENT) & (draw < 2 * u64::from(NEIGHBOURS))
         })?;
@@ -111,71 +107,71 @@ impl Level {
     /// A later level, whose edges are a sample already.
     pub async fn of_communities(
         loader: &Loader,
-        rounds: &mut Rounds<impl Sink>,
+        rounds: &mut Rounds,
         members: Vec<Members>,
-        kept: &Kept,
-        questions: &Questions,
+        kept: &EdgeStore,
+        ghosts: &Ghosts,
     ) -> Result<Self> {
-        let mut level = Self::new(loader, members, questions);
-        level.tell(loader, rounds, questions, Tally::default()).await?;
-        level.sample(loader, kept, questions, |_, _, _| true)?;
+        let mut level = Self::new(loader, members, ghosts);
+        level.tell(loader, rounds, ghosts, ()).await?;
+        level.sample(loader, kept, ghosts, |_, _, _| true)?;
         Ok(level)
     }
 
-    fn new(loader: &Loader, members: Vec<Members>, questions: &Questions) -> Self {
-        let labels = loader.map_slots(|slot| {
-            let Members { keys, weights } = &members[slot];
+    fn new(loader: &Loader, members: Vec<Members>, ghosts: &Ghosts) -> Self {
+        let labels = loader.map_local(|local| {
+            let Members { keys, weights } = &members[local];
             keys.iter().zip(weights).map(|(&key, &weight)| first_label(key, weight)).collect()
         });
-        Self { members, labels, neighbours: Vec::new(), heard: Pages::zeroed(questions.lengths.iter().sum()) }
+        Self { members, labels, neighbours: Vec::new(), heard: Pages::zeroed(ghosts.counts.iter().sum()) }
     }
 
-    /// Gives each member the neighbours that it `listens` to, given its slot and ordinal and their label.
+    /// Gives each member the neighbours that it `listens` to, given its local shard and ordinal and their label.
     fn sample(
         &mut self,
         loader: &Loader,
-        kept: &Kept,
-        questions: &Questions,
+        kept: &EdgeStore,
+        ghosts: &Ghosts,
         listens: impl Fn(usize, usize, Label) -> bool + Sync,
     ) -> Result<()> {
-        let neighbours = loader.map_slots(|slot| {
+        let neighbours = loader.map_local(|local| {
             let (mut ordinals, mut places, mut first) = (Vec::new(), Vec::new(), 0);
-            for (other, &length) in questions.lengths.iter().enumerate() {
-                kept.read(slot, other, |ends, positions| {
+            for (other, &length) in ghosts.counts.iter().enumerate() {
+                kept.read(local, other, |ends, positions| {
                     // Whether an edge is taken is too random for a branch.
                     let mut taken = ordinals.len();
                     ordinals.resize(taken + ends.len(), 0);
                     places.resize(taken + ends.len(), 0);
                     for (&end, &position) in ends.iter().zip(positions) {
-                        let (ordinal, place) = (end as usize / 2, first + position as usize);
+                        let (ordinal, place) = (end.vertex(), first + position as usize);
                         (ordinals[taken], places[taken]) = (ordinal as u32, place as u32);
-                        taken += usize::from(listens(slot, ordinal, self.heard[place]));
+                        taken += usize::from(listens(local, ordinal, self.heard[place]));
                     }
                     ordinals.truncate(taken);
                     places.truncate(taken);
                 })?;
                 first += length;
             }
-            Ok(Groups::new(self.labels[slot].len(), &ordinals, places.into_iter()))
+            Ok(Buckets::new(self.labels[local].len(), &ordinals, places.into_iter()))
         });
         self.neighbours = neighbours.into_iter().collect::<Result<_>>()?;
         Ok(())
     }
 
     /// Tells every node the labels that it wants to hear.
-    pub async fn tell(
+    pub async fn tell<T: Reduce>(
         &mut self,
         loader: &Loader,
-        rounds: &mut Rounds<impl Sink>,
-        questions: &Questions,
-        tally: Tally,
-    ) -> Result<Tally> {
+        rounds: &mut Rounds,
+        ghosts: &Ghosts,
+        tally: T,
+    ) -> Result<T> {
         let mut rest = &mut self.heard[..];
         let by_shard: Vec<_> =
-            questions.lengths.iter().map(|&len| rest.split_off_mut(..len).map(Mutex::new)).collect();
-        let hear = |shard: usize, answer: &mut Fields| {
+            ghosts.counts.iter().map(|&len| rest.split_off_mut(..len).map(Mutex::new)).collect();
+        let hear = |shard: usize, answer: &mut FrameReader| {
             answer.numbers_into(&mut by_shard[shard].as_ref().expect("there is room for every answer").lock())
         };
-        questions.answer(loader, rounds, &self.labels, tally, hear).await
+        ghosts.update(loader, rounds, &self.labels, tally, hear).await
     }
 }

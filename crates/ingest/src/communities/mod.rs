@@ -1,9 +1,9 @@
-//! Finds groups of vertices that are linked mostly to each other, and seats each group together.
+//! Finds groups of vertices that are linked mostly to each other, and places each group together.
 //!
 //! Label propagation (Raghavan, Albert and Kumara, 2007) finds small communities in a sample of the edges. Each
 //! then becomes one vertex of a smaller graph, in which the same is done again, with a bound on size as in
 //! Meyerhenke, Sanders and Schulz (2014). The communities of the last level are laid end to end, each with its
-//! members in a row, and that line is cut into shards of equal weight.
+//! members in a row, and that sequence is cut into shards of equal weight.
 //!
 //! Every choice depends only on keys, so the outcome does not depend on the order in which anything arrives.
 
@@ -12,15 +12,12 @@ mod level;
 mod probe;
 mod propagate;
 
-use phantom_format::graph::MAX_SHARD_VERTICES;
+use phantom_bsp::{Result, Sums};
 
 use self::level::{Degrees, Level, Members};
-use crate::Sink;
-use crate::error::Result;
-use crate::kept::Kept;
-use crate::loader::Loader;
-use crate::questions::{self, Questions};
-use crate::rounds::{Rounds, Tally};
+use crate::ghosts::{self, Ghosts};
+use crate::loader::{Loader, Rounds};
+use crate::placement::{HashedGraph, Placement};
 use crate::vertices::Vertices;
 
 /// A graph of this mean degree or less can be cut well even if it has no short cycles for the probe to find.
@@ -36,50 +33,31 @@ const MOST_LEVELS: usize = 8;
 /// How many vertices the fullest shard may have, against the mean.
 const MOST_IMBALANCE: f64 = 1.5;
 
-/// Every vertex's place in one line.
-pub struct Seats {
-    /// By slot and ordinal, the weight of all that is seated before a vertex.
-    pub numbers: Vec<Vec<u64>>,
-    /// The degree above which a vertex is a hub.
-    pub hub: u32,
-    /// The weight of one shard's stretch of the line.
-    stretch: u64,
-    /// The shards along the line, node by node.
-    shards: Vec<u32>,
-}
-
-impl Seats {
-    /// By ordinal, the shards that one slot's vertices are to go to.
-    pub fn shards(&self, slot: usize) -> Vec<u32> {
-        self.numbers[slot].iter().map(|&seat| self.shards[(seat / self.stretch) as usize]).collect()
-    }
-}
-
-/// Seats the vertices of a graph, unless they are as well off at home. This node keeps `edges` edges.
-pub async fn seat(
+/// Places the vertices of a graph, unless they are as well off in their hash shards. A vertex's position is the
+/// weight of all that come before it.
+pub async fn place(
     loader: &Loader,
-    rounds: &mut Rounds<impl Sink>,
-    homes: &Vertices<'_>,
-    kept: &Kept,
-    questions: &Questions,
-    edges: u64,
-) -> Result<Option<Seats>> {
-    let held: usize = (0..loader.owned.len()).map(|slot| homes.table(slot).len()).sum();
-    let is_cramped = memory(loader, held, edges as usize, questions) > loader.room_for_communities();
+    rounds: &mut Rounds,
+    graph: &HashedGraph<'_>,
+) -> Result<Option<Placement>> {
+    let &HashedGraph { vertices: ref hashed, edges: ref kept, ref ghosts, local_edges: edges } = graph;
+    let held: usize = (0..loader.local_shards()).map(|local| hashed.table(local).len()).sum();
+    let is_cramped =
+        memory(loader, held, edges as usize, ghosts) > loader.budget.for_placement(loader.workers.threads());
     let [vertices, edges, cramped] = rounds.sum([held as u64, edges, is_cramped.into()]).await?;
     if cramped > 0 || vertices == 0 {
         return Ok(None);
     }
     let degrees @ Degrees { mean, hub } = Degrees::new(vertices, edges);
-    if mean > SPARSE && !probe::is_promising(loader, rounds, homes, kept, questions, degrees).await? {
+    if mean > SPARSE && !probe::is_promising(loader, rounds, hashed, kept, ghosts, degrees).await? {
         return Ok(None);
     }
 
     // The edges have just shrunk, and the arrays below are too large to use the holes that they left.
     loader.workers.release_memory();
-    let mut level = Level::of_vertices(loader, rounds, homes, kept, questions, degrees).await?;
+    let mut level = Level::of_vertices(loader, rounds, hashed, kept, ghosts, degrees).await?;
     let [weight] = rounds.sum([level.members.iter().map(Members::weight).sum()]).await?;
-    let mut outside = 1.0 - propagate::settle(loader, rounds, &mut level, questions, weight, true).await?;
+    let mut outside = 1.0 - propagate::settle(loader, rounds, &mut level, ghosts, weight, true).await?;
     if 1.0 - outside < WORTH_A_LEVEL {
         return Ok(None);
     }
@@ -91,9 +69,9 @@ pub async fn seat(
         if contractions.len() == MOST_LEVELS {
             break members;
         }
-        let (kept, questions) = questions::ask(loader, rounds, &communities, kept).await?;
-        level = Level::of_communities(loader, rounds, members, &kept, &questions).await?;
-        let enclosed = propagate::settle(loader, rounds, &mut level, &questions, weight, false).await?;
+        let (kept, ghosts) = ghosts::register(loader, rounds, &communities, kept).await?;
+        level = Level::of_communities(loader, rounds, members, &kept, &ghosts).await?;
+        let enclosed = propagate::settle(loader, rounds, &mut level, &ghosts, weight, false).await?;
         if enclosed < WORTH_A_LEVEL {
             break level.members;
         }
@@ -103,43 +81,49 @@ pub async fn seat(
         return Ok(None);
     }
 
-    let mut numbers = contract::line_up(loader, rounds, top).await?;
+    let mut positions = contract::line_up(loader, rounds, top).await?;
     for contraction in contractions.into_iter().rev() {
-        numbers = contraction.down(loader, rounds, numbers).await?;
+        positions = contraction.down(loader, rounds, positions).await?;
     }
-    let mut shards = Vec::from_iter(0..loader.shards() as u32);
-    shards.sort_by_key(|&shard| loader.owner(shard as usize));
-    let seats = Seats { numbers, hub, stretch: weight.div_ceil(loader.shards() as u64), shards };
-    Ok(is_balanced(loader, rounds, &seats, vertices).await?.then_some(seats))
+    let placement =
+        Placement { shards: cut_into_shards(loader, &positions, weight), positions, hub_degree: hub };
+    Ok(is_balanced(loader, rounds, &placement, vertices).await?.then_some(placement))
+}
+
+/// Gives each shard an equal stretch of the positions below `weight`. One node's shards get neighbouring stretches.
+fn cut_into_shards(loader: &Loader, positions: &[Vec<u64>], weight: u64) -> Vec<Vec<u32>> {
+    let stretch = weight.div_ceil(loader.shards.count() as u64);
+    let mut in_order = Vec::from_iter(0..loader.shards.count() as u32);
+    in_order.sort_by_key(|&shard| loader.shards.rank_of(shard as usize));
+    loader.map_local(|local| {
+        positions[local].iter().map(|&position| in_order[(position / stretch) as usize]).collect()
+    })
 }
 
 /// About the most that the search and the move hold, beyond the edges that wait.
-fn memory(loader: &Loader, vertices: usize, edges: usize, questions: &Questions) -> usize {
-    let far: usize = questions.lengths.iter().sum();
-    if far > u32::MAX as usize {
+fn memory(loader: &Loader, vertices: usize, edges: usize, ghosts: &Ghosts) -> usize {
+    let far: usize = ghosts.counts.iter().sum();
+    // Ghosts, and the sampled edges of one shard, are numbered in 32 bits.
+    if far.max(edges) > u32::MAX as usize {
         return usize::MAX;
     }
     // Each thread sorts one shard's sample at a time, and later one block, which may be most of a shard.
-    let sorted = edges / loader.owned.len().max(1) * loader.workers.threads().min(loader.owned.len());
+    let sorted = edges / loader.local_shards().max(1) * loader.workers.threads().min(loader.local_shards());
     160 * vertices + 4 * (far + edges) + 8 * sorted
 }
 
 /// Equal weights do not give equal numbers of vertices, if some communities are much denser than others.
 async fn is_balanced(
     loader: &Loader,
-    rounds: &mut Rounds<impl Sink>,
-    seats: &Seats,
+    rounds: &mut Rounds,
+    placement: &Placement,
     vertices: u64,
 ) -> Result<bool> {
-    let mut sizes = vec![0; loader.shards()];
-    loader
-        .map_slots(|slot| seats.shards(slot))
-        .iter()
-        .flatten()
-        .for_each(|&shard| sizes[shard as usize] += 1);
-    let fullest = rounds.barrier(Tally::of(sizes)).await?.sums.into_iter().max().unwrap_or(0);
-    let most = MOST_IMBALANCE * vertices as f64 / loader.shards() as f64;
-    Ok(fullest as f64 <= most.min(MAX_SHARD_VERTICES.into()))
+    let mut sizes = vec![0; loader.shards.count()];
+    placement.shards.iter().flatten().for_each(|&shard| sizes[shard as usize] += 1);
+    let fullest = rounds.reduce(Sums(sizes)).await?.0.into_iter().max().unwrap_or(0);
+    let most = MOST_IMBALANCE * vertices as f64 / loader.shards.count() as f64;
+    Ok(fullest as f64 <= most.min(loader.max_shard_vertices as f64))
 }
 
 /// A number that looks random, and depends only on its arguments.

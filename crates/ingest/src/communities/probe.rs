@@ -6,15 +6,13 @@
 
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
+use phantom_bsp::{Error, FrameReader, Result};
+
 use super::level::{Degrees, Label, SILENT};
-use crate::Sink;
-use crate::error::{Error, Result};
-use crate::kept::Kept;
-use crate::loader::Loader;
-use crate::questions::Questions;
-use crate::rounds::{Rounds, Tally};
+use crate::edges::EdgeStore;
+use crate::ghosts::Ghosts;
+use crate::loader::{Loader, Rounds};
 use crate::vertices::Vertices;
-use crate::wire::Fields;
 
 /// One in this many of a node's shards is looked at.
 const ONE_IN: usize = 8;
@@ -26,42 +24,42 @@ const MARGIN: u64 = 4;
 /// Whether the graph shows signs of communities.
 pub async fn is_promising(
     loader: &Loader,
-    rounds: &mut Rounds<impl Sink>,
-    homes: &Vertices<'_>,
-    kept: &Kept,
-    questions: &Questions,
+    rounds: &mut Rounds,
+    hashed: &Vertices<'_>,
+    kept: &EdgeStore,
+    ghosts: &Ghosts,
     degrees: Degrees,
 ) -> Result<bool> {
-    let labels = loader.map_slots(|slot| {
-        let table = homes.table(slot);
+    let labels = loader.map_local(|local| {
+        let table = hashed.table(local);
         let mut labels = vec![SILENT; table.len()];
         table
             .entries()
             .for_each(|seen| labels[seen.ordinal() as usize] = degrees.audible(seen.key, seen.count));
         labels
     });
-    let slots = Vec::from_iter((0..loader.owned.len()).step_by(ONE_IN));
-    let blank = |&slot: &usize| labels[slot].iter().map(|_| [SILENT; 2].map(AtomicU32::new)).collect();
-    let greatest: Vec<Vec<[AtomicU32; 2]>> = slots.iter().map(blank).collect();
-    let hear = |shard: usize, answer: &mut Fields| {
+    let local_shards = Vec::from_iter((0..loader.local_shards()).step_by(ONE_IN));
+    let blank = |&local: &usize| labels[local].iter().map(|_| [SILENT; 2].map(AtomicU32::new)).collect();
+    let greatest: Vec<Vec<[AtomicU32; 2]>> = local_shards.iter().map(blank).collect();
+    let hear = |shard: usize, answer: &mut FrameReader| {
         let heard = answer.numbers()?;
-        if heard.len() != questions.lengths[shard] {
-            return Err(Error::garbled());
+        if heard.len() != ghosts.counts[shard] {
+            return Err(Error::malformed());
         }
-        slots.iter().zip(&greatest).try_for_each(|(&slot, greatest)| {
-            kept.read(slot, shard, |ends, positions| {
+        local_shards.iter().zip(&greatest).try_for_each(|(&local, greatest)| {
+            kept.read(local, shard, |ends, positions| {
                 for (&end, &position) in ends.iter().zip(positions) {
                     let label = heard[position as usize] as Label;
-                    greatest[end as usize / 2][label as usize % 2].fetch_max(label, Relaxed);
+                    greatest[end.vertex()][label as usize % 2].fetch_max(label, Relaxed);
                 }
             })
         })
     };
-    questions.answer(loader, rounds, &labels, Tally::default(), hear).await?;
+    ghosts.update(loader, rounds, &labels, (), hear).await?;
 
-    let counts = loader.workers.map(slots.into_iter().zip(greatest), |(slot, greatest)| {
+    let counts = loader.workers.map(local_shards.into_iter().zip(greatest), |(local, greatest)| {
         // Busy vertices agree more often on everything, which would look like a community.
-        let table = homes.table(slot);
+        let table = hashed.table(local);
         let ordinary = table.entries().filter(|seen| u64::from(seen.count) <= 2 * degrees.mean);
         let noted =
             ordinary.map(|seen| greatest[seen.ordinal() as usize].each_ref().map(|half| half.load(Relaxed)));

@@ -1,15 +1,13 @@
 //! Label propagation: in each round, every member takes the label that most of its neighbours have.
 
+use phantom_bsp::{Gathered, Result, Sums};
 use phantom_runtime::prefetch;
 
 use super::level::{Label, Level};
 use super::probe::{equal_pairs, pairs};
 use super::scramble;
-use crate::Sink;
-use crate::error::Result;
-use crate::loader::Loader;
-use crate::questions::Questions;
-use crate::rounds::{Rounds, Tally};
+use crate::ghosts::Ghosts;
+use crate::loader::{Loader, Rounds};
 
 const MOST_ROUNDS: u64 = 12;
 
@@ -26,23 +24,23 @@ const BOXES: usize = 1 << 13;
 /// sampled edges that lie within a community, beyond what would by chance. `weight` is that of the whole graph.
 pub async fn settle(
     loader: &Loader,
-    rounds: &mut Rounds<impl Sink>,
+    rounds: &mut Rounds,
     level: &mut Level,
-    questions: &Questions,
+    ghosts: &Ghosts,
     weight: u64,
     is_first: bool,
 ) -> Result<f64> {
-    let witnesses = loader.map_slots(|slot| witnesses(loader, level, slot, weight));
+    let witnesses = loader.map_local(|local| witnesses(loader, level, local, weight));
     let (mut full, mut enclosed, mut by_chance) = (Vec::new(), 0.0, 0.0);
     for round in 0..MOST_ROUNDS {
         let election = Election { level, round, full: &full, all_vote: is_first };
         let (labels, inside): (_, Vec<u64>) =
-            loader.map_slots(|slot| election.hold(slot)).into_iter().unzip();
+            loader.map_local(|local| election.hold(local)).into_iter().unzip();
         level.labels = labels;
         let seen =
             witnesses.iter().zip(&level.labels).flat_map(|(them, labels)| them.iter().map(|&at| labels[at]));
-        let tally = Tally { labels: seen.collect(), ..Tally::of([inside.into_iter().sum()]) };
-        let Tally { mut labels, sums, .. } = level.tell(loader, rounds, questions, tally).await?;
+        let tally = (Gathered(seen.collect()), Sums(vec![inside.into_iter().sum()]));
+        let (Gathered(mut labels), Sums(sums)) = level.tell(loader, rounds, ghosts, tally).await?;
         labels.sort_unstable();
         full = labels.chunk_by(|a, b| a == b).filter(|same| same.len() >= FULL).map(|same| same[0]).collect();
 
@@ -59,9 +57,9 @@ pub async fn settle(
 
 /// Members chosen in proportion to their weight, whose labels all nodes hear. That shows the heaviest
 /// communities, with no count kept of the others. A community is full at about half a node's weight.
-fn witnesses(loader: &Loader, level: &Level, slot: usize, total: u64) -> Vec<usize> {
+fn witnesses(loader: &Loader, level: &Level, local: usize, total: u64) -> Vec<usize> {
     let every = (total / (FULL * (2 * loader.nodes).clamp(16, 512)) as u64).max(1);
-    let members = level.members[slot].keys.iter().zip(&level.members[slot].weights);
+    let members = level.members[local].keys.iter().zip(&level.members[local].weights);
     let times = members.map(|(&key, &weight)| {
         let luck = (u128::from(scramble(key as u64, 3)) * u128::from(every)) >> 32;
         let reach = weight + luck as u64;
@@ -81,9 +79,9 @@ struct Election<'a> {
 
 impl Election<'_> {
     /// One shard's next labels, and how much of its weight is now with neighbours of the same label.
-    fn hold(&self, slot: usize) -> (Vec<Label>, u64) {
+    fn hold(&self, local: usize) -> (Vec<Label>, u64) {
         let Level { members, labels, neighbours, heard } = self.level;
-        let (members, neighbours, heard) = (&members[slot], &neighbours[slot], &heard[..]);
+        let (members, neighbours, heard) = (&members[local], &neighbours[local], &heard[..]);
         let (mut boxes, mut votes, mut inside) = ([0u16; BOXES], Vec::new(), 0);
         let elect = |(ordinal, &own): (usize, &Label)| {
             let (row, ahead) = (neighbours.get(ordinal), neighbours.start(ordinal) + LOOKAHEAD);
@@ -107,7 +105,7 @@ impl Election<'_> {
                 votes.retain(|&label| label != winner);
             }
         };
-        (labels[slot].iter().enumerate().map(elect).collect(), inside)
+        (labels[local].iter().enumerate().map(elect).collect(), inside)
     }
 
     /// The commonest of `votes`. A tie goes to the greater label, which is how neighbours first come to

@@ -1,0 +1,161 @@
+//! A hash table that numbers distinct keys in the order in which they are first seen, and keeps a count for each.
+//!
+//! A node's tables are far larger than its caches. With everything about a key in one cell, and keys looked up in
+//! batches, the cache misses overlap; a general hash table takes them one at a time. The cells are in huge pages,
+//! because a prefetch still waits for the TLB.
+
+use bytemuck::{Pod, Zeroable};
+use parking_lot::Mutex;
+use phantom_runtime::{Pages, Workers, prefetch};
+
+/// How many keys ahead of the one in hand have their cells fetched from memory.
+const LOOKAHEAD: usize = 16;
+
+/// Distinct keys, with linear probing. Its user must keep them fewer than 2^32.
+pub struct KeyTable {
+    cells: Pages<KeyEntry>,
+    len: usize,
+}
+
+/// What a table holds for one key.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub struct KeyEntry {
+    pub key: i64,
+    /// One more than the ordinal, so that a zeroed cell is vacant.
+    arrival: u32,
+    /// The sum of what was [added](Self::add), up to `u32::MAX`.
+    pub count: u32,
+}
+
+impl KeyEntry {
+    #[inline]
+    pub fn add(&mut self, times: u32) {
+        self.count = self.count.saturating_add(times);
+    }
+
+    /// How many distinct keys were seen before this one.
+    #[inline]
+    pub fn ordinal(&self) -> u32 {
+        self.arrival - 1
+    }
+
+    #[inline]
+    fn is_vacant(&self) -> bool {
+        self.arrival == 0
+    }
+}
+
+impl Default for KeyTable {
+    fn default() -> Self {
+        Self { cells: vacant_cells(256), len: 0 }
+    }
+}
+
+/// The pages are made resident at once: a probe reads a cell before it writes it, which would fault twice.
+fn vacant_cells(count: usize) -> Pages<KeyEntry> {
+    Pages::resident(count, count, &Workers::inline())
+}
+
+impl KeyTable {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn memory(&self) -> usize {
+        size_of_val(&self.cells[..])
+    }
+
+    /// Adds those of `keys` that are new, and calls `visit(i, entry)` with the entry of each `keys[i]`.
+    #[inline]
+    pub fn add(&mut self, keys: &[i64], mut visit: impl FnMut(usize, &mut KeyEntry)) {
+        for &key in keys.iter().take(LOOKAHEAD) {
+            prefetch(&self.cells, self.first_cell(key));
+        }
+        for (i, &key) in keys.iter().enumerate() {
+            if let Some(&later) = keys.get(i + LOOKAHEAD) {
+                prefetch(&self.cells, self.first_cell(later));
+            }
+            let mut cell = self.probe(key);
+            if self.cells[cell].is_vacant() {
+                if 4 * self.len >= 3 * self.cells.len() {
+                    self.grow();
+                    cell = self.probe(key);
+                }
+                self.len += 1;
+                self.cells[cell] = KeyEntry { key, arrival: self.len as u32, count: 0 };
+            }
+            visit(i, &mut self.cells[cell]);
+        }
+    }
+
+    /// The ordinal of each of `keys`, if it has been added.
+    pub fn find(&self, keys: &[i64]) -> impl Iterator<Item = Option<u32>> {
+        keys.iter().enumerate().map(|(i, &key)| {
+            if let Some(&later) = keys.get(i + LOOKAHEAD) {
+                prefetch(&self.cells, self.first_cell(later));
+            }
+            self.cells[self.probe(key)].arrival.checked_sub(1)
+        })
+    }
+
+    /// The keys and their counts, each in order of ordinal.
+    pub fn by_ordinal(&self) -> (Vec<i64>, Vec<u32>) {
+        let mut keys = vec![0; self.len];
+        let mut counts = vec![0; self.len];
+        for entry in self.entries() {
+            keys[entry.ordinal() as usize] = entry.key;
+            counts[entry.ordinal() as usize] = entry.count;
+        }
+        (keys, counts)
+    }
+
+    /// The entries, in no particular order.
+    pub fn entries(&self) -> impl Iterator<Item = KeyEntry> {
+        self.cells.iter().copied().filter(|cell| !cell.is_vacant())
+    }
+
+    /// Where the probe for a key starts.
+    #[inline]
+    fn first_cell(&self, key: i64) -> usize {
+        let hash = (key as u64 ^ key as u64 >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        ((u128::from(hash) * self.cells.len() as u128) >> 64) as usize
+    }
+
+    /// The cell that holds `key`, or else the one that would.
+    #[inline]
+    fn probe(&self, key: i64) -> usize {
+        let mut cell = self.first_cell(key);
+        while self.cells[cell].key != key && !self.cells[cell].is_vacant() {
+            cell = if cell + 1 == self.cells.len() { 0 } else { cell + 1 };
+        }
+        cell
+    }
+
+    #[cold]
+    fn grow(&mut self) {
+        let larger = Self { cells: vacant_cells(self.cells.len() * 7 / 4), len: self.len };
+        for entry in std::mem::replace(self, larger).entries() {
+            let cell = self.probe(entry.key);
+            self.cells[cell] = entry;
+        }
+    }
+}
+
+/// Tables that tasks use in turn, so that each need not grow one of its own.
+#[derive(Default)]
+pub struct KeyTablePool(Mutex<Vec<KeyTable>>);
+
+impl KeyTablePool {
+    /// Calls `task` with an empty table.
+    pub fn with_table<T>(&self, task: impl FnOnce(&mut KeyTable) -> T) -> T {
+        let mut table = self.0.lock().pop().unwrap_or_default();
+        let outcome = task(&mut table);
+        if table.len > 0 {
+            table.cells.fill(KeyEntry::zeroed());
+            table.len = 0;
+        }
+        self.0.lock().push(table);
+        outcome
+    }
+}

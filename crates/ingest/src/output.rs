@@ -1,0 +1,110 @@
+//! Finished pieces on their way out of a load.
+//!
+//! Threads may not wait, and a [`Sink`] may. So threads queue their pieces in the [`Output`], and the task that drives
+//! the rounds hands them over. When too many are queued the threads stop, which slows the load to its disks' pace.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use phantom_bsp::{Error, Host, Result};
+use phantom_format::graph::{Piece, ShardId};
+
+/// How many bytes of pieces may be queued before the threads wait for the sink.
+const MOST_QUEUED_BYTES: usize = 4 << 20;
+
+/// Where a node's shards go.
+pub trait Sink: Send + Sync + 'static {
+    /// Takes one piece of a shard that this node builds. The load pauses while this waits.
+    fn store(
+        &self,
+        shard: ShardId,
+        piece: Piece,
+        bytes: Bytes,
+    ) -> impl Future<Output = Result<(), String>> + Send;
+
+    /// Is told how far this node has come, from 0 to 1.
+    fn progress(&self, fraction: f64);
+}
+
+/// A [`Sink`] that can be boxed, so that no phase has to be generic over it.
+trait AnySink: Send + Sync {
+    fn store(&self, shard: ShardId, piece: Piece, bytes: Bytes) -> BoxFuture<'_, Result<(), String>>;
+    fn progress(&self, fraction: f64);
+}
+
+impl<S: Sink> AnySink for S {
+    fn store(&self, shard: ShardId, piece: Piece, bytes: Bytes) -> BoxFuture<'_, Result<(), String>> {
+        Box::pin(Sink::store(self, shard, piece, bytes))
+    }
+
+    fn progress(&self, fraction: f64) {
+        Sink::progress(self, fraction);
+    }
+}
+
+/// How much of one shard has been given to the sink.
+#[derive(Clone, Copy, Default)]
+pub struct Stored {
+    pub pieces: u64,
+    pub bytes: u64,
+}
+
+pub struct Output {
+    sink: Box<dyn AnySink>,
+    queue: Mutex<Vec<(ShardId, Piece, Vec<u8>)>>,
+    queued_bytes: AtomicUsize,
+    stored: Mutex<BTreeMap<ShardId, Stored>>,
+}
+
+impl Output {
+    pub fn new(sink: impl Sink) -> Self {
+        Self {
+            sink: Box::new(sink),
+            queue: Mutex::default(),
+            queued_bytes: AtomicUsize::new(0),
+            stored: Mutex::default(),
+        }
+    }
+
+    /// Queues a piece. Rounds flush the queue themselves; outside one, call [`flush`](Host::flush).
+    pub fn push(&self, shard: ShardId, piece: Piece, bytes: Vec<u8>) {
+        self.queued_bytes.fetch_add(bytes.len(), Relaxed);
+        self.queue.lock().push((shard, piece, bytes));
+    }
+
+    pub fn stored(&self, shard: ShardId) -> Stored {
+        self.stored.lock().get(&shard).copied().unwrap_or_default()
+    }
+
+    /// Reports that `fraction` of a phase is done. `phase` is the part of the whole load that it is expected to take.
+    pub fn report_progress(&self, phase: Range<f64>, fraction: f64) {
+        self.sink.progress(phase.start + fraction * (phase.end - phase.start));
+    }
+
+    fn count(&self, shard: ShardId, bytes: usize) {
+        self.queued_bytes.fetch_sub(bytes, Relaxed);
+        let mut stored = self.stored.lock();
+        let stored = stored.entry(shard).or_default();
+        stored.pieces += 1;
+        stored.bytes += bytes as u64;
+    }
+}
+
+impl Host for Output {
+    fn is_backlogged(&self) -> bool {
+        self.queued_bytes.load(Relaxed) > MOST_QUEUED_BYTES
+    }
+
+    async fn flush(&self) -> Result<()> {
+        let queue = std::mem::take(&mut *self.queue.lock());
+        for (shard, piece, bytes) in queue {
+            self.count(shard, bytes.len());
+            self.sink.store(shard, piece, bytes.into()).await.map_err(Error::Disk)?;
+        }
+        Ok(())
+    }
+}

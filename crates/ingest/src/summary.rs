@@ -1,0 +1,33 @@
+//! What a load reports of the snapshot that it made.
+
+use serde::{Deserialize, Serialize};
+
+/// What a load made. It is the same on all nodes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    /// How many vertices there are.
+    pub vertices: u64,
+    /// How many distinct edges there are.
+    pub edges: u64,
+    /// How many edges of the input repeated another.
+    pub repeated_edges: u64,
+    /// How many edges of the input were self-loops.
+    pub self_loops: u64,
+    /// Whether vertices were placed by their communities, and not by the hash of their keys.
+    pub by_community: bool,
+    /// One for each shard, in order.
+    pub shards: Vec<ShardSummary>,
+}
+
+/// The size of one shard.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardSummary {
+    /// How many vertices it has.
+    pub vertices: u32,
+    /// How many linked pairs of vertices have an end in it.
+    pub links: u64,
+    /// How many pieces it has.
+    pub pieces: u64,
+    /// The size of all its pieces.
+    pub bytes: u64,
+}
