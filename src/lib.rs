@@ -57,14 +57,16 @@ enum Command {
     Load(load::Args),
     /// List the snapshots
     Graphs,
+    /// List the loads that have not ended
+    Loads,
     /// Queue a batch of jobs
     Submit(submit::Args),
     /// List the jobs
     Jobs(jobs::List),
     /// Download a job's result
     Result(result::Args),
-    /// Cancel jobs
-    Cancel(jobs::Chosen),
+    /// Cancel jobs, or a load
+    Cancel(jobs::Cancel),
     /// Queue again jobs that failed, were cancelled or lost their output
     Rerun(jobs::Chosen),
     /// Remove jobs with their results, or a snapshot
@@ -136,10 +138,11 @@ async fn run(Cli { command, target, .. }: Cli, algorithms: Registry, console: &C
         Command::Generate(args) => args.run(console),
         Command::Load(args) => args.run(&target.connect()?, console).await,
         Command::Graphs => load::list(&target.connect()?, console).await,
+        Command::Loads => load::list_unfinished(&target.connect()?, console).await,
         Command::Submit(args) => args.run(&target.connect()?, console).await,
         Command::Jobs(args) => args.run(&target.connect()?, console).await,
         Command::Result(args) => args.run(&target.connect()?, console).await,
-        Command::Cancel(args) => args.cancel(&target.connect()?, console).await,
+        Command::Cancel(args) => args.run(&target.connect()?, console).await,
         Command::Rerun(args) => args.rerun(&target.connect()?, console).await,
         Command::Rm(args) => args.run(&target.connect()?, console).await,
         Command::Report(args) => args.run(&target.connect()?, console).await,

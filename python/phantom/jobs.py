@@ -41,6 +41,8 @@ class JobStatus:
     rows: int | None
     error: str | None
     """Why it failed, or why it cannot start yet."""
+    waiting: str | None = None
+    """Why it has not started, for every job that is queued."""
 
     @property
     def ended(self) -> bool:

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use phantom_api::{Process, ProcessState, Status};
+use phantom_api::{Process, ProcessState, SetAside, Status};
 use phantom_client::Client;
 use serde_json::json;
 
@@ -44,7 +44,11 @@ fn describe(status: &Status) -> String {
         count => format!("{count} parts are short of a copy"),
     };
     let table = table(["ID", "MACHINE", "STATE", "PID", ""], coordinators.chain(nodes));
-    format!("{table}\n{up} of {} nodes are up, and {copies}.", status.nodes.len())
+    let mut text = format!("{table}\n{up} of {} nodes are up, and {copies}.", status.nodes.len());
+    for SetAside { record, reason } in &status.set_aside {
+        text += &format!("\nThe catalogue's record {record} is set aside: {reason}.");
+    }
+    text
 }
 
 /// The token goes in the fragment, which browsers never send.

@@ -43,7 +43,7 @@ pub fn describe(jobs: &[JobStatus]) -> String {
             job.superstep.to_string(),
             job.rows.map(count).unwrap_or_default(),
             ran.map(time).unwrap_or_default(),
-            job.error.clone().or(resumed).unwrap_or_default(),
+            job.error.clone().or(job.waiting.clone()).or(resumed).unwrap_or_default(),
         ]
     };
     table(["ID", "NAME", "USER", "ALGORITHM", "STATE", "SUPERSTEP", "ROWS", "TIME", ""], jobs.iter().map(row))
@@ -65,16 +65,32 @@ fn parse_id(text: &str) -> Result<JobId, &'static str> {
         .or(Err("expected a job's number, as `phantom jobs` shows it; `rm --graph NAME` removes a snapshot"))
 }
 
-impl Chosen {
-    pub async fn cancel(self, client: &Client, console: &Console) -> Result<()> {
+#[derive(clap::Args)]
+pub struct Cancel {
+    #[command(flatten)]
+    jobs: Chosen,
+    /// The load of this snapshot, as `loads` shows it
+    #[arg(long, value_name = "NAME", group = "Chosen")]
+    load: Option<String>,
+}
+
+impl Cancel {
+    pub async fn run(self, client: &Client, console: &Console) -> Result<()> {
         let mut jobs = Vec::new();
-        for id in self.resolve(client, |job| !job.state.has_ended()).await? {
+        for id in self.jobs.resolve(client, |job| !job.state.has_ended()).await? {
             jobs.push(client.cancel(id).await?);
         }
-        console.answer(&jobs, describe(&jobs));
+        let mut text = describe(&jobs);
+        if let Some(name) = &self.load {
+            client.cancel_load(name).await?;
+            text = format!("Cancelled the load of {name}.");
+        }
+        console.answer(&jobs, text);
         Ok(())
     }
+}
 
+impl Chosen {
     pub async fn rerun(self, client: &Client, console: &Console) -> Result<()> {
         let mut jobs = Vec::new();
         let lacks_result =

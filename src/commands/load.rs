@@ -1,7 +1,7 @@
-//! `load` and `graphs`.
+//! `load`, `loads` and `graphs`.
 
 use anyhow::Result;
-use phantom_api::{Graph, LoadRequest};
+use phantom_api::{Graph, LoadRequest, LoadStatus};
 use phantom_client::{Client, fresh_key};
 
 use super::origin::Origin;
@@ -67,5 +67,15 @@ pub async fn list(client: &Client, console: &Console) -> Result<()> {
     };
     let header = ["NAME", "VERTICES", "EDGES", "SIZE", "MIRRORING", "COLUMNS"];
     console.answer(&graphs, table(header, graphs.iter().map(row)));
+    Ok(())
+}
+
+pub async fn list_unfinished(client: &Client, console: &Console) -> Result<()> {
+    let loads = client.loads().await?;
+    let row = |load: &LoadStatus| {
+        let LoadStatus { name, user, progress, waiting, .. } = load.clone();
+        [name, user.unwrap_or_default(), format!("{:.0}%", progress * 100.0), waiting.unwrap_or_default()]
+    };
+    console.answer(&loads, table(["NAME", "USER", "PROGRESS", ""], loads.iter().map(row)));
     Ok(())
 }

@@ -56,6 +56,7 @@ fn every_route_keeps_one_user_from_what_is_anothers() -> Result<()> {
         "GET /v1/status",
         "GET /v1/graphs",
         "GET /v1/jobs",
+        "GET /v1/loads",
         "POST /v1/estimate",
     ];
     let site = Site::start("")?;

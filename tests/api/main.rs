@@ -3,5 +3,6 @@
 mod access;
 mod fuzz;
 mod operations;
+mod round_trip;
 mod site;
 mod tls;

@@ -14,6 +14,18 @@ pub struct Status {
     pub under_replicated: u64,
     /// Rises with every new leader, and whenever a node that has been given work fails.
     pub epoch: u64,
+    /// Records of the catalogue that cannot be read, up to 100 of them. All else is served without them.
+    #[serde(default)]
+    pub set_aside: Vec<SetAside>,
+}
+
+/// A record of the catalogue that cannot be used. It is kept, and so is the data that it may refer to.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct SetAside {
+    /// Its name in the catalogue, such as `job/7`.
+    pub record: String,
+    /// What is wrong with it.
+    pub reason: String,
 }
 
 /// What a process says of itself.

@@ -109,6 +109,21 @@ pub enum Load {
     },
 }
 
+/// A load that has not ended.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct LoadStatus {
+    /// The name of the snapshot that it will make.
+    pub name: String,
+    /// Who asked for it, unless the operator did.
+    pub user: Option<String>,
+    /// From 0 to 1.
+    pub progress: f64,
+    /// Why it is not running, if it is not.
+    pub waiting: Option<String>,
+    /// When it was accepted, in milliseconds since 1970.
+    pub submitted_at: u64,
+}
+
 /// A snapshot.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Graph {

@@ -133,6 +133,8 @@ pub struct JobStatus {
     pub stored_on: Vec<String>,
     /// Why it failed, why it cannot start yet, or that its output was lost.
     pub error: Option<String>,
+    /// Why it has not started, for every job that is queued.
+    pub waiting: Option<String>,
     /// Its batch.
     pub batch: BatchId,
     /// The snapshot's name.

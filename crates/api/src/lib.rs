@@ -46,6 +46,13 @@ pub trait Service: Send + Sync {
     /// A failed load is an error and leaves nothing behind.
     async fn load(&self, request: LoadRequest, patience: Duration) -> Result<Load>;
 
+    /// The loads that have not ended, oldest first.
+    async fn loads(&self) -> Result<Vec<LoadStatus>>;
+
+    /// Ends the load of the snapshot with this name, and leaves nothing of it behind. If a user is given, it
+    /// must be that user's.
+    async fn cancel_load(&self, name: &str, user: Option<&str>) -> Result<()>;
+
     /// The snapshots that have been loaded.
     async fn graphs(&self) -> Result<Vec<Graph>>;
 

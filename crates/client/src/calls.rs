@@ -38,6 +38,16 @@ impl Client {
         }
     }
 
+    /// The caller's loads that have not ended.
+    pub async fn loads(&self) -> Result<Vec<phantom_api::LoadStatus>> {
+        self.get("/v1/loads").await
+    }
+
+    /// Cancels the load of a snapshot.
+    pub async fn cancel_load(&self, name: &str) -> Result<()> {
+        self.post(&format!("/v1/loads/{}/cancel", escape(name)), &()).await
+    }
+
     /// The snapshots that have been loaded.
     pub async fn graphs(&self) -> Result<Vec<Graph>> {
         self.get("/v1/graphs").await

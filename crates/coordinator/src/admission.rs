@@ -48,7 +48,8 @@ pub fn check_batch(
     let invalid = |reason: String| ErrorKind::Invalid.because(shorten(reason));
     check_names(&jobs).map_err(invalid)?;
     // Each tree of values is freed as soon as it has become text.
-    let jobs: Vec<_> = jobs.into_iter().map(|line| JobLine::new(&line)).collect();
+    let jobs =
+        jobs.into_iter().map(|line| storable(&line)).collect::<Result<Vec<_>, _>>().map_err(invalid)?;
     jobs.iter().try_for_each(check_size).map_err(invalid)?;
     let verdicts = match snapshot {
         Some(snapshot) => jobs.iter().map(|line| check_job(line, snapshot, algorithms)).collect(),
@@ -97,6 +98,19 @@ fn check_names(lines: &[Value]) -> Result<(), String> {
         }
     }
     Ok(())
+}
+
+/// The line as the leader keeps it, if the next leader would read exactly the same line from the catalogue.
+/// JSON parsers have limits and reserved keys, so that is tried and not assumed.
+fn storable(line: &Value) -> Result<JobLine, String> {
+    let reads_back = |kept: &JobLine| {
+        // Records and orders hold a line a few levels down, which counts against the parser's limit on depth.
+        let stored = format!("[[[[{}]]]]", kept.json());
+        serde_json::from_str::<Value>(&stored).is_ok_and(|read| read[0][0][0][0] == *line)
+    };
+    JobLine::new(line).ok().filter(reads_back).ok_or_else(|| {
+        format!("job {} cannot be stored: it is nested too deeply, or has a reserved key", line["name"])
+    })
 }
 
 fn check_size(line: &JobLine) -> Result<(), String> {

@@ -26,17 +26,18 @@ pub struct JobLine {
 }
 
 impl JobLine {
-    pub fn new(line: &Value) -> Self {
+    /// Fails for a line with a key that the JSON parser reserves.
+    pub fn new(line: &Value) -> serde_json::Result<Self> {
         let text = |field: &str| line[field].as_str();
-        let json = serde_json::value::to_raw_value(line).expect("a value is JSON");
+        let json = serde_json::value::to_raw_value(line)?;
         let sources = line["sources"].as_array().map_or(0, Vec::len);
-        Self {
+        Ok(Self {
             name: text("name").unwrap_or_default().to_owned(),
             user: text("user").map(str::to_owned),
             algorithm: text("algorithm").unwrap_or_default().chars().take(LONGEST_ALGORITHM).collect(),
             bytes: (json.get().len() + sources * size_of::<Id>()) as u64,
             json: json.into(),
-        }
+        })
     }
 
     /// The line as compact JSON, with its fields in order of name.
@@ -64,6 +65,6 @@ impl Serialize for JobLine {
 
 impl<'de> Deserialize<'de> for JobLine {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Value::deserialize(deserializer).map(|line| Self::new(&line))
+        Self::new(&Value::deserialize(deserializer)?).map_err(serde::de::Error::custom)
     }
 }

@@ -9,6 +9,7 @@
 mod admission;
 mod cluster;
 mod errands;
+mod fingerprint;
 mod job_line;
 mod office;
 mod placement;
@@ -62,7 +63,7 @@ pub struct Coordinator {
     /// Where a standby sends clients.
     leader_url: Arc<Mutex<Option<String>>>,
     /// The loads whose input is being surveyed.
-    plans: Arc<Errands<Result<phantom_ingest::Source, String>>>,
+    plans: Arc<Errands<Result<source::Planned, String>>>,
     algorithms: Registry,
     workers: Workers,
 }

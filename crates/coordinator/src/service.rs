@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use phantom_api::{
     Batch, BatchId, BatchReport, ErrorKind, Estimate, EstimateRequest, Graph, JobId, JobPage, JobReport,
-    JobStatus, Load, LoadRequest, Manifest, Quota, QuotaChange, Result, Service, Status, Submission, Token,
-    async_trait,
+    JobStatus, Load, LoadRequest, LoadStatus, Manifest, Quota, QuotaChange, Result, Service, Status,
+    Submission, Token, async_trait,
 };
 
 use crate::cluster::Cluster;
@@ -34,12 +34,16 @@ impl Service for Coordinator {
 
     async fn load(&self, request: LoadRequest, patience: Duration) -> Result<Load> {
         let office = self.office()?;
+        let request = source::Request::new(request);
         if office.ask(|cluster| cluster.load_status(&request)).await?.is_none() {
             let invalid = |reason| ErrorKind::Invalid.because(reason);
-            let mirroring = request.mirroring.as_deref().map(str::parse).transpose().map_err(invalid)?;
-            let (asked, workers) = (request.source.clone(), self.workers.clone());
+            let mirroring = request.load.mirroring.as_deref().map(str::parse).transpose().map_err(invalid)?;
+            let (asked, workers) = (request.load.source.clone(), self.workers.clone());
             let plan = async move { workers.blocking(|| source::plan(asked)).await };
-            let Some(source) = self.plans.join(&request.key, request.user.as_deref(), PLANNING, plan).await
+            let Some(source) = self
+                .plans
+                .join(request.fingerprint.as_str(), request.load.user.as_deref(), PLANNING, plan)
+                .await
             else {
                 return Ok(Load::Loading { progress: 0.0 });
             };
@@ -52,8 +56,16 @@ impl Service for Coordinator {
             })
             .await;
         let removed =
-            || ErrorKind::NotFound.because(format!("snapshot {} has been removed again", request.name));
+            || ErrorKind::NotFound.because(format!("snapshot {} has been removed again", request.load.name));
         office.ask(|cluster| cluster.load_status(&request)?.ok_or_else(removed)).await
+    }
+
+    async fn loads(&self) -> Result<Vec<LoadStatus>> {
+        self.office()?.ask(|cluster| Ok(cluster.load_statuses())).await
+    }
+
+    async fn cancel_load(&self, name: &str, user: Option<&str>) -> Result<()> {
+        self.office()?.ask(|cluster| cluster.cancel_load(name, user)).await
     }
 
     async fn graphs(&self) -> Result<Vec<Graph>> {

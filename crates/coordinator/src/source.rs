@@ -1,20 +1,46 @@
 //! Turns what a client asked to load into splits that nodes can read. Only footers and headers are read here.
 
+use std::sync::Arc;
+
 use phantom_api::{self as api, Files, Generated};
 use phantom_ingest::Source;
 use phantom_io::generate::Spec;
 use phantom_io::tables::Input;
 
+use crate::fingerprint::Fingerprint;
+
+/// A request for a load, with the fingerprint that tells it from another under the same key.
+#[derive(Clone)]
+pub struct Request {
+    pub load: api::LoadRequest,
+    pub fingerprint: Fingerprint,
+}
+
+impl Request {
+    pub fn new(load: api::LoadRequest) -> Self {
+        Self { fingerprint: Fingerprint::of(&load), load }
+    }
+}
+
+/// The input of a load, ready to be read.
+#[derive(Clone)]
+pub struct Planned {
+    pub source: Arc<Source>,
+    /// Two plans with the same fingerprint read the same rows.
+    pub fingerprint: Fingerprint,
+}
+
 /// Blocks on files, or on S3.
-pub fn plan(source: api::Source) -> Result<Source, String> {
-    match source {
+pub fn plan(source: api::Source) -> Result<Planned, String> {
+    let source = match source {
         api::Source::Files(files) => {
-            input(files)?.plan().map(Source::Files).map_err(|error| error.to_string())
+            input(files)?.plan().map(Source::Files).map_err(|error| error.to_string())?
         }
         api::Source::Generated(generated) => {
-            spec(generated)?.plan().map(Source::Generated).map_err(|error| error.to_string())
+            spec(generated)?.plan().map(Source::Generated).map_err(|error| error.to_string())?
         }
-    }
+    };
+    Ok(Planned { fingerprint: Fingerprint::of(&source), source: Arc::new(source) })
 }
 
 /// The generator that a client asked for.

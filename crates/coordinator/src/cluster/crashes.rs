@@ -20,6 +20,9 @@ use crate::placement::NodeId;
 const CRASHES_TO_ISOLATE: usize = 2;
 /// So many, with nothing else running, are the work's own fault.
 const CRASHES_TO_BLAME: usize = 3;
+/// Jobs that share a checkpoint lose it when they are parted, so that takes far more: this many crashes with
+/// their pass running alone, none of them at a later superstep than the first.
+const CRASHES_TO_PART: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Suspect {
@@ -39,6 +42,8 @@ pub struct Scene {
     needed_all: bool,
     suspects: Vec<Suspect>,
     company: Company,
+    /// The latest superstep that any of its jobs had reached.
+    superstep: u64,
 }
 
 /// How far a scene narrows the blame.
@@ -55,6 +60,8 @@ enum Company {
 pub struct Charges {
     scenes: BTreeSet<RunId>,
     with_its_pass: Trail,
+    /// The latest superstep that its pass had reached at any of those crashes.
+    furthest: u64,
     alone: Trail,
 }
 
@@ -68,11 +75,10 @@ struct Trail {
 }
 
 impl Trail {
-    fn add(&mut self, scene: &Scene, machine: &str) {
+    fn add(&mut self, scene: &Scene, machine: &str, enough: usize) {
         self.scenes.insert(scene.id);
         self.machines.insert(machine.to_owned());
-        self.is_proof |=
-            self.scenes.len() >= CRASHES_TO_BLAME && (self.machines.len() > 1 || scene.needed_all);
+        self.is_proof |= self.scenes.len() >= enough && (self.machines.len() > 1 || scene.needed_all);
     }
 }
 
@@ -88,13 +94,16 @@ impl Cluster {
             (1, _, 0) => Company::OwnPass,
             _ => Company::Others,
         };
+        let jobs = passes.clone().flat_map(|pass| pass.jobs());
+        let superstep = jobs.map(|job| self.jobs[&job].superstep).max().unwrap_or(0);
         suspects.extend(passes.flat_map(|pass| pass.jobs()).map(Suspect::Job));
         if !suspects.is_empty() {
             let nodes: BTreeSet<_> =
                 self.nodes.iter().filter(|(_, it)| it.is_enlisted()).map(|(&id, _)| id).collect();
             let needed_all = self.ring_of(nodes.iter().copied()).machines() <= self.config.copies;
             let (id, ended_at) = (self.fresh_run(), self.now);
-            self.scene = Some(Arc::new(Scene { id, ended_at, nodes, needed_all, suspects, company }));
+            self.scene =
+                Some(Arc::new(Scene { id, ended_at, nodes, needed_all, suspects, company, superstep }));
         }
     }
 
@@ -115,8 +124,15 @@ impl Cluster {
             let charges = self.charges.entry(suspect.clone()).or_default();
             charges.scenes.insert(scene.id);
             match scene.company {
-                Company::None => charges.alone.add(scene, &machine),
-                Company::OwnPass => charges.with_its_pass.add(scene, &machine),
+                Company::None => charges.alone.add(scene, &machine, CRASHES_TO_BLAME),
+                Company::OwnPass => {
+                    // A pass that gets further than before is not stopped by any one of its supersteps.
+                    if scene.superstep > charges.furthest {
+                        charges.furthest = scene.superstep;
+                        charges.with_its_pass = Trail::default();
+                    }
+                    charges.with_its_pass.add(scene, &machine, CRASHES_TO_PART);
+                }
                 Company::Others => {}
             }
             if charges.alone.is_proof {

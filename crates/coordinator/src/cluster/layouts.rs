@@ -47,8 +47,10 @@ impl Censuses {
 
 /// Why a snapshot's jobs cannot start.
 pub enum Obstacle {
-    /// It will clear by itself.
-    Passing,
+    /// The layout is being built.
+    Building,
+    /// Building it needs so many bytes on each node, which running work holds.
+    Memory(u64),
     /// It stays until machines are added, or copies are mended.
     Waiting(String),
     /// It stays unless a node that is down returns.
@@ -67,13 +69,19 @@ impl Cluster {
         }
         let candidates = self.ring.nodes().len();
         match &self.snapshots[&id].layout {
-            Some(layout) if layout.unbuilt.is_some() => return Err(Obstacle::Passing),
+            Some(layout) if layout.unbuilt.is_some() => return Err(Obstacle::Building),
             // Nodes that have joined are worth a new layout, but not worth interrupting a pass for.
             Some(layout) if layout.team.candidates >= candidates || self.is_in_use(id) => return Ok(()),
             _ => self.drop_layout(id),
         }
         self.build_layout(id)?;
-        Err(Obstacle::Passing)
+        Err(Obstacle::Building)
+    }
+
+    /// Whether nodes have joined since the snapshot was laid out, so that a new layout would leave more room.
+    pub(super) fn is_layout_outgrown(&self, id: RunId) -> bool {
+        let layout = self.snapshots[&id].layout.as_ref();
+        layout.is_some_and(|layout| layout.team.candidates < self.ring.nodes().len())
     }
 
     pub(super) fn drop_layout(&mut self, id: RunId) {
@@ -156,7 +164,7 @@ impl Cluster {
         }
         let shape = snapshot.shape.clone();
         if !self.make_room(memory, None) {
-            return Err(Obstacle::Passing);
+            return Err(Obstacle::Memory(memory));
         }
         let team = Arc::new(self.team(&placement::owners(&held, &self.ring)));
         let (run, homes) = (self.fresh_run(), self.homes(id));

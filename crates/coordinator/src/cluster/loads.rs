@@ -4,18 +4,22 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use phantom_api::{self as api, ErrorKind, Graph, LoadRequest, Property, Result};
+use phantom_api::{self as api, ErrorKind, Graph, LoadRequest, LoadStatus, Property, Result};
 use phantom_ingest::{Source, Summary};
 use phantom_layout::Mirroring;
 use phantom_protocol::{self as protocol, Event, Fault, Order, RunId, Snapshot};
 use tracing::info;
 
 use super::Cluster;
+use super::backfill::{Claimant, Need};
 use super::crashes::Suspect;
 use super::layouts::{Censuses, Layout};
 use super::records::{Record, SnapshotRecord};
 use super::runs::{Roll, Strikes, Team};
+use super::schedule::Next;
+use crate::fingerprint::Fingerprint;
 use crate::placement::{self, ByShard, NodeId};
+use crate::source::{Planned, Request};
 
 /// How long a failure is remembered, for a client that is still asking.
 const REMEMBER_FAILURE: Duration = Duration::from_secs(600);
@@ -26,7 +30,9 @@ const REMEMBERED_FAILURES: usize = 32;
 pub struct Load {
     name: String,
     user: Option<String>,
+    request: Fingerprint,
     source: Arc<Source>,
+    input: Fingerprint,
     mirroring: Mirroring,
     asked_at: Duration,
     strikes: Strikes,
@@ -56,6 +62,10 @@ impl Load {
         self.attempt().map_or(0, |attempt| attempt.memory)
     }
 
+    fn has_failed(&self) -> bool {
+        matches!(self.stage, Stage::Failed(..))
+    }
+
     fn attempt(&self) -> Option<&Attempt> {
         match &self.stage {
             Stage::Running(attempt) => Some(attempt),
@@ -66,63 +76,162 @@ impl Load {
 
 impl Cluster {
     /// How the load with this key stands, or `None` if it is new and may begin.
-    pub fn load_status(&self, request: &LoadRequest) -> Result<Option<api::Load>> {
-        let LoadRequest { key, name, .. } = request;
-        if let Some(snapshot) = self.snapshots.values().find(|snapshot| snapshot.record.key == *key) {
-            return Ok(Some(api::Load::Done { graph: snapshot.record.graph.clone() }));
-        }
-        match self.loads.get(key).map(|load| &load.stage) {
-            Some(Stage::Waiting) => return Ok(Some(api::Load::Loading { progress: 0.0 })),
-            Some(Stage::Running(attempt)) => {
-                return Ok(Some(api::Load::Loading { progress: attempt.progress }));
+    pub fn load_status(&self, request: &Request) -> Result<Option<api::Load>> {
+        let LoadRequest { key, name, user, .. } = &request.load;
+        let reused = |other: &str| {
+            let reason =
+                format!("the key is that of another request, for snapshot {other}; choose a new key");
+            Err(ErrorKind::Conflict.because(reason))
+        };
+        let mut records = self.snapshots.values().map(|snapshot| &snapshot.record);
+        if let Some(record) = records.find(|record| record.key == *key && !record.removed) {
+            if record.request.as_ref() != Some(&request.fingerprint) {
+                return reused(&record.graph.name);
             }
-            Some(Stage::Failed(error, _)) => return Err(error.clone()),
-            None => {}
+            let graph = Graph { lost: self.is_lost(record.shape.id), ..record.graph.clone() };
+            return Ok(Some(api::Load::Done { graph }));
         }
-        let is_rival = |load: &Load| load.name == *name && !matches!(load.stage, Stage::Failed(..));
-        if self.loads.values().any(is_rival) {
+        if let Some(load) = self.loads.get(key) {
+            return match &load.stage {
+                _ if load.request != request.fingerprint => reused(&load.name),
+                Stage::Waiting => Ok(Some(api::Load::Loading { progress: 0.0 })),
+                Stage::Running(attempt) => Ok(Some(api::Load::Loading { progress: attempt.progress })),
+                Stage::Failed(error, _) => Err(error.clone()),
+            };
+        }
+        if self.load_named(name).is_some() {
             return Err(ErrorKind::Conflict.because(format!("snapshot {name} is already being loaded")));
         }
-        match self.snapshot_named(name).ok().filter(|&id| !self.is_lost(id)) {
-            Some(id) if self.lacks_shards(id) => Err(ErrorKind::Unavailable.because(self.loss_of(id))),
-            Some(_) => Err(ErrorKind::Conflict
-                .because(format!("snapshot {name} exists; remove it or choose another name"))),
-            None => Ok(None),
+        self.check_name_is_free(name, user.as_deref()).map(|()| None)
+    }
+
+    /// A name is free if no snapshot has it, or if that one is lost and the user could remove it.
+    fn check_name_is_free(&self, name: &str, user: Option<&str>) -> Result<()> {
+        let Ok(id) = self.snapshot_named(name) else { return Ok(()) };
+        let may_remove = user.is_none() || self.snapshots[&id].record.graph.user.as_deref() == user;
+        if !may_remove || !self.lacks_shards(id) {
+            let reason = format!("snapshot {name} exists; remove it or choose another name");
+            Err(ErrorKind::Conflict.because(reason))
+        } else if !self.is_lost(id) {
+            Err(ErrorKind::Unavailable.because(self.loss_of(id)))
+        } else {
+            Ok(())
         }
     }
 
-    pub fn begin_load(&mut self, request: &LoadRequest, source: Source, mirroring: Mirroring) -> Result<()> {
-        if self.load_status(request)?.is_none() {
-            if let Some(user) = &request.user {
-                self.allow_load(user, source.bytes())?;
-            }
-            let user = request.user.clone();
-            let (name, source, strikes) = (request.name.clone(), Arc::new(source), Strikes::default());
-            let load =
-                Load { name, user, source, mirroring, asked_at: self.now, strikes, stage: Stage::Waiting };
-            self.loads.insert(request.key.clone(), load);
-            self.stirred = true;
+    pub fn begin_load(&mut self, request: &Request, planned: Planned, mirroring: Mirroring) -> Result<()> {
+        if self.load_status(request)?.is_some() {
+            return Ok(());
+        }
+        if let Some(user) = &request.load.user {
+            self.allow_load(user, planned.source.bytes())?;
+            self.refuse_if_hopeless(&planned.source, mirroring)?;
+        }
+        let load = Load {
+            name: request.load.name.clone(),
+            user: request.load.user.clone(),
+            request: request.fingerprint.clone(),
+            source: planned.source,
+            input: planned.fingerprint,
+            mirroring,
+            asked_at: self.now,
+            strikes: Strikes::default(),
+            stage: Stage::Waiting,
+        };
+        self.loads.insert(request.load.key.clone(), load);
+        self.stirred = true;
+        Ok(())
+    }
+
+    /// A generated graph costs its user nothing, and would fill the disks long before its nodes refused it.
+    fn refuse_if_hopeless(&self, source: &Source, mirroring: Mirroring) -> Result<()> {
+        let Source::Generated(plan) = source else { return Ok(()) };
+        let nodes = self.nodes.len().max(1);
+        // Repeated edges collapse, so only a graph that is many times too large is refused unseen.
+        let least =
+            protocol::memory::layout(plan.vertex_rows, plan.edge_rows / 8, 0, nodes, mirroring, false);
+        if least.build_peak > self.budget() {
+            let shortfall = self.shortfall(least.build_peak);
+            return Err(ErrorKind::Refused.because(format!("the graph does not fit: {shortfall}")));
         }
         Ok(())
     }
 
-    pub(super) fn start_loads(&mut self) {
-        let now = self.now;
-        self.loads
-            .retain(|_, load| !matches!(load.stage, Stage::Failed(_, at) if now > at + REMEMBER_FAILURE));
-        let waiting = self.loads.iter().filter(|(_, load)| matches!(load.stage, Stage::Waiting));
-        for key in waiting.map(|(key, _)| key.clone()).collect::<Vec<_>>() {
-            match self.too_few_machines() {
-                Some(_) if self.expects_nodes() || self.is_forming() => {}
-                Some(reason) => self.fail_load(&key, ErrorKind::Refused.because(reason)),
-                None => self.start_load(&key),
-            }
+    pub fn load_statuses(&self) -> Vec<LoadStatus> {
+        let status = |load: &Load| LoadStatus {
+            name: load.name.clone(),
+            user: load.user.clone(),
+            progress: load.attempt().map_or(0.0, |attempt| attempt.progress),
+            waiting: load.attempt().is_none().then(|| match self.too_few_machines() {
+                Some(reason) => reason,
+                None if !self.is_steady() => "the cluster is recovering from a failure".into(),
+                None if self.waits_for_another_load(load) => "users' loads run one at a time".into(),
+                None => "it waits for memory that running work holds".into(),
+            }),
+            submitted_at: self.config.started_at + load.asked_at.as_millis() as u64,
+        };
+        let mut statuses: Vec<_> =
+            self.loads.values().filter(|load| !load.has_failed()).map(status).collect();
+        statuses.sort_by_key(|load| load.submitted_at);
+        statuses
+    }
+
+    pub fn cancel_load(&mut self, name: &str, user: Option<&str>) -> Result<()> {
+        let key =
+            self.load_named(name).filter(|key| user.is_none() || self.loads[key].user.as_deref() == user);
+        let key = key.ok_or_else(|| {
+            let kind = if user.is_some() { ErrorKind::Forbidden } else { ErrorKind::NotFound };
+            kind.because(format!("no load of {name} is yours to cancel; `phantom loads` lists them"))
+        })?;
+        self.fail_load(&key, ErrorKind::Conflict.because(format!("the load of {name} was cancelled")));
+        Ok(())
+    }
+
+    pub(super) fn cancel_loads_of(&mut self, user: &str) {
+        let theirs =
+            self.loads.iter().filter(|(_, load)| load.user.as_deref() == Some(user) && !load.has_failed());
+        for key in theirs.map(|(key, _)| key.clone()).collect::<Vec<_>>() {
+            self.fail_load(&key, ErrorKind::Conflict.because("the load was cancelled with its user's token"));
         }
     }
 
-    /// Whether a load is waiting for passes to end and free their memory.
-    pub(super) fn has_waiting_load(&self) -> bool {
-        self.loads.values().any(|load| matches!(load.stage, Stage::Waiting))
+    /// The key of the load that is making a snapshot of this name.
+    pub(super) fn load_named(&self, name: &str) -> Option<String> {
+        let mut loads = self.loads.iter();
+        loads.find(|(_, load)| load.name == name && !load.has_failed()).map(|(key, _)| key.clone())
+    }
+
+    pub(super) fn forget_failed_loads(&mut self) {
+        let now = self.now;
+        self.loads
+            .retain(|_, load| !matches!(load.stage, Stage::Failed(_, at) if now > at + REMEMBER_FAILURE));
+    }
+
+    /// Their keys: the operator's first, and then the oldest.
+    pub(super) fn waiting_loads(&self) -> Vec<String> {
+        let mut waiting: Vec<_> =
+            self.loads.iter().filter(|(_, load)| matches!(load.stage, Stage::Waiting)).collect();
+        waiting.sort_by_key(|(_, load)| (load.user.is_some(), load.asked_at));
+        waiting.into_iter().map(|(key, _)| key.clone()).collect()
+    }
+
+    pub(super) fn try_load(&mut self, key: &str) -> Next {
+        let Some(load) = self.loads.get(key).filter(|load| matches!(load.stage, Stage::Waiting)) else {
+            return Next::Another;
+        };
+        match self.too_few_machines() {
+            Some(_) if self.expects_nodes() || self.is_forming() => {}
+            Some(reason) => self.fail_load(key, ErrorKind::Refused.because(reason)),
+            None if self.waits_for_another_load(load) => {}
+            None => return self.start_load(key),
+        }
+        Next::Another
+    }
+
+    /// Users' loads run one at a time, so that together they hold at most half of the memory.
+    fn waits_for_another_load(&self, load: &Load) -> bool {
+        load.user.is_some()
+            && self.loads.values().any(|other| other.user.is_some() && other.attempt().is_some())
     }
 
     pub(super) fn is_loading(&self, key: &str) -> bool {
@@ -187,13 +296,15 @@ impl Cluster {
         }
     }
 
-    fn start_load(&mut self, key: &str) {
+    fn start_load(&mut self, key: &str) -> Next {
         // A load spills what does not fit, so it does not wait for all the memory that it could use.
         let nodes = self.ring.nodes().len();
         let ample = crate::sizing::ample_for_load(&self.loads[key].source, nodes);
-        if !self.make_room(ample.min(self.budget() / 2), None) {
-            return;
+        let least = ample.min(self.budget() / 2);
+        if !self.make_room(least, None) {
+            return self.reserve(Claimant::Load(key.to_owned()), Need::Memory(least, None));
         }
+        let ample = if self.loads[key].user.is_some() { least } else { ample };
         self.make_room(ample, None);
         let memory = self.memory_limit().map(|_| self.free_memory().min(ample));
         let unplaced = vec![Vec::new(); placement::shard_count(nodes)];
@@ -210,6 +321,7 @@ impl Cluster {
         let (unheard, censuses, memory) = (team.roll(), Censuses::default(), memory.unwrap_or(0));
         let attempt = Attempt { run, team, homes, memory, progress: 0.0, unheard, censuses, summary: None };
         self.loads.get_mut(key).expect("it is waiting").stage = Stage::Running(attempt.into());
+        Next::Another
     }
 
     fn abandon_attempt(&mut self, key: &str) {
@@ -232,9 +344,26 @@ impl Cluster {
     }
 
     fn commit_load(&mut self, key: &str) {
+        // The snapshot that seemed lost may have come back meanwhile, and is then not replaced.
+        let Load { name, user, .. } = &self.loads[key];
+        if let Err(error) = self.check_name_is_free(name, user.as_deref()) {
+            return self.fail_load(key, ErrorKind::Conflict.because(error.message));
+        }
         self.acquit(Suspect::Load(key.to_owned()));
-        let Some((key, Load { name, user, source, mirroring, asked_at, stage: Stage::Running(attempt), .. })) =
-            self.loads.remove_entry(key)
+        let Some((
+            key,
+            Load {
+                name,
+                user,
+                request,
+                source,
+                input,
+                mirroring,
+                asked_at,
+                stage: Stage::Running(attempt),
+                ..
+            },
+        )) = self.loads.remove_entry(key)
         else {
             unreachable!("only a running load is committed");
         };
@@ -266,7 +395,14 @@ impl Cluster {
         if let Ok(replaced) = self.snapshot_named(&graph.name) {
             self.remove_snapshot(replaced);
         }
-        let record = SnapshotRecord { shape: Arc::new(shape), key, graph, removed: false };
+        let record = SnapshotRecord {
+            shape: Arc::new(shape),
+            key,
+            request: Some(request),
+            input: Some(input),
+            graph,
+            removed: false,
+        };
         self.effects.changes.push(record.put());
         self.stamp();
         self.adopt_snapshot(record, &homes);

@@ -4,6 +4,7 @@
 //! be, starts whatever is missing, and returns the [`Effects`]. Recovery is thus no separate path: a failure
 //! only takes runs away, and the ordinary scheduler finds their jobs waiting.
 
+mod backfill;
 mod budget;
 mod crashes;
 mod cuts;
@@ -22,6 +23,7 @@ mod repair;
 mod reports;
 mod runs;
 mod schedule;
+mod set_aside;
 mod silence;
 mod snapshots;
 mod stamps;
@@ -103,10 +105,14 @@ pub struct Cluster {
     batches: BTreeMap<BatchId, BatchRecord>,
     jobs: BTreeMap<JobId, JobRecord>,
     queue: queue::Queue,
+    reservation: Option<backfill::Reservation>,
+    /// Why the jobs that the scheduler last passed over cannot start.
+    waits: BTreeMap<JobId, String>,
     passes: BTreeMap<RunId, passes::Pass>,
     reports: BTreeMap<RunId, ReportRecord>,
     tokens: BTreeMap<String, Token>,
     quotas: quotas::Quotas,
+    set_aside: set_aside::SetAside,
 }
 
 impl Cluster {
@@ -114,10 +120,31 @@ impl Cluster {
     pub fn restore(config: Config, term: Term, contents: &Contents, now: Duration) -> Result<Self, String> {
         let blank =
             || Root { cluster: ClusterId(config.seed), batches: 0, jobs: 0, history: Default::default() };
-        let mut root = Root::read(contents)?.into_values().next().unwrap_or_else(blank);
+        // Without its root nothing shows that the catalogue is this cluster's, or that it is up to date.
+        let root = Root::rows(contents).next().map(|(name, root)| {
+            root.map_err(|error| {
+                format!("the catalogue's record {name} cannot be read, so restore a backup: {error}")
+            })
+        });
+        let mut root = root.transpose()?.unwrap_or_else(blank);
         root.history.close(Term(config.abandoned_term));
         let restored_in = history::resume_after_restore(&mut root, contents, Term(config.abandoned_term));
-        let nodes = NodeRecord::read(contents)?.into_values().map(Node::absent);
+        let mut reader = set_aside::Reader::new(contents, term, Term(config.abandoned_term));
+        let nodes = reader.table::<NodeRecord>().into_values().map(Node::absent);
+        let snapshots = reader.table::<SnapshotRecord>();
+        let batches = reader.table::<BatchRecord>();
+        let jobs = reader.table_where(|job: &JobRecord| {
+            let needs_snapshot = job.end.is_none() || job.output().is_some();
+            if !batches.contains_key(&job.batch) {
+                Some(format!("batch {}", job.batch))
+            } else {
+                (needs_snapshot && !snapshots.contains_key(&job.snapshot))
+                    .then(|| format!("snapshot {}", job.snapshot))
+            }
+        });
+        let passes = reader.table_where(|pass: &PassRecord| {
+            (!snapshots.contains_key(&pass.snapshot)).then(|| format!("snapshot {}", pass.snapshot))
+        });
         let mut cluster = Self {
             root,
             gone_back: None,
@@ -132,7 +159,7 @@ impl Cluster {
             stirred: true,
             nodes: (0..).map(NodeId).zip(nodes).collect(),
             sessions: BTreeMap::new(),
-            coordinators: Process::read(contents)?,
+            coordinators: reader.table(),
             standbys: BTreeMap::new(),
             cuts: BTreeSet::new(),
             ring: Ring::default(),
@@ -144,17 +171,21 @@ impl Cluster {
             narrowed: BTreeSet::new(),
             snapshots: BTreeMap::new(),
             loads: BTreeMap::new(),
-            batches: BatchRecord::read(contents)?,
-            jobs: JobRecord::read(contents)?,
+            batches,
+            jobs,
             queue: queue::Queue::default(),
+            reservation: None,
+            waits: BTreeMap::new(),
             passes: BTreeMap::new(),
-            reports: ReportRecord::read(contents)?,
-            tokens: Token::read(contents)?,
-            quotas: quotas::Quotas::new(quotas::QuotaRecord::read(contents)?),
+            reports: reader.table(),
+            tokens: reader.table(),
+            quotas: quotas::Quotas::new(reader.table()),
+            set_aside: Default::default(),
         };
         cluster.jobs.values().for_each(|job| cluster.quotas.charge(job));
-        SnapshotRecord::read(contents)?.into_values().for_each(|record| cluster.adopt_snapshot(record, &[]));
-        PassRecord::read(contents)?.into_values().for_each(|record| cluster.adopt_pass(record));
+        (cluster.set_aside, cluster.effects.changes) = reader.finish();
+        snapshots.into_values().for_each(|record| cluster.adopt_snapshot(record, &[]));
+        passes.into_values().rev().for_each(|record| cluster.adopt_stored_pass(record));
         cluster.adopt_jobs();
         cluster.effects.changes.push(cluster.root.put());
         cluster.enrol_coordinator(cluster.config.process.clone());
@@ -169,7 +200,7 @@ impl Cluster {
     /// Starts whatever can start, and says what must be done about everything since the last call.
     pub fn reconcile(&mut self) -> Effects {
         if self.is_steady() && std::mem::take(&mut self.stirred) {
-            self.start_loads();
+            self.forget_failed_loads();
             self.schedule();
         }
         let effects = std::mem::take(&mut self.effects);
@@ -188,6 +219,7 @@ impl Cluster {
     pub fn revoke_token(&mut self, user: &str) -> phantom_api::Result<()> {
         let unknown = || phantom_api::ErrorKind::NotFound.because(format!("{user} has no token"));
         self.effects.changes.push(self.tokens.remove(user).ok_or_else(unknown)?.delete());
+        self.cancel_loads_of(user);
         Ok(())
     }
 

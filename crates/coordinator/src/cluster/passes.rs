@@ -25,6 +25,8 @@ pub struct Pass {
     pub record: PassRecord,
     pub attempt: Option<Attempt>,
     strikes: Strikes,
+    /// How often it has been suspended to make room for other work.
+    pub suspensions: u32,
 }
 
 pub struct Attempt {
@@ -76,7 +78,22 @@ impl Cluster {
             self.adopt_object(checkpoint, record.snapshot, &[]);
             record.riders.iter().flatten().for_each(|&job| self.note_checkpoint(job, checkpoint.number));
         }
-        self.passes.insert(record.id, Pass { record, attempt: None, strikes: Strikes::default() });
+        self.passes
+            .insert(record.id, Pass { record, attempt: None, strikes: Strikes::default(), suspensions: 0 });
+    }
+
+    /// Takes over a pass from the catalogue. While it or its jobs were set aside, those may have gone on without it.
+    pub(super) fn adopt_stored_pass(&mut self, mut record: PassRecord) {
+        let is_waiting = |id: &JobId| {
+            let job = self.jobs.get(id).filter(|job| job.end.is_none() && job.snapshot == record.snapshot);
+            job.is_some() && !self.passes.values().any(|pass| pass.jobs().any(|other| other == *id))
+        };
+        record.riders.iter_mut().for_each(|riders| riders.retain(is_waiting));
+        if record.riders.iter().all(Vec::is_empty) {
+            self.effects.changes.push(record.delete());
+        } else {
+            self.adopt_pass(record);
+        }
     }
 
     pub(super) fn suspended_passes(&self) -> Vec<RunId> {
@@ -206,6 +223,17 @@ impl Cluster {
         self.passes.values_mut().for_each(|pass| pass.attempt = None);
     }
 
+    /// Stops a pass's attempt to make room. It resumes later, from its checkpoint.
+    pub(super) fn suspend(&mut self, id: RunId) {
+        let pass = self.pass(id);
+        pass.suspensions += 1;
+        if let Some(attempt) = pass.attempt.take() {
+            info!(run = %attempt.run, "a pass is suspended to make room");
+            self.stop(attempt.run, &attempt.team);
+        }
+        self.stirred = true;
+    }
+
     /// Gives a pass's jobs back to the queue, to start afresh.
     pub(super) fn dissolve(&mut self, id: RunId) {
         self.close(id).jobs().for_each(|job| self.requeue(job));
@@ -253,7 +281,7 @@ impl Cluster {
     }
 
     fn commit_checkpoint(&mut self, id: RunId, superstep: u64) {
-        let Pass { record, attempt: Some(attempt), strikes } = self.pass(id) else { return };
+        let Pass { record, attempt: Some(attempt), strikes, .. } = self.pass(id) else { return };
         attempt.checkpoints.retain(|&pending, _| pending > superstep);
         let (checkpoint, homes, team) =
             (attempt.run.checkpoint(superstep), attempt.homes.clone(), attempt.team.clone());

@@ -36,6 +36,10 @@ impl Queue {
         self.users.get_mut(&job.line.user)?.jobs.remove(&job.id)
     }
 
+    pub fn contains(&self, job: &JobRecord) -> bool {
+        self.users.get(&job.line.user).is_some_and(|line| line.jobs.contains_key(&job.id))
+    }
+
     pub fn lines(&self) -> impl Iterator<Item = (&Option<String>, &Line)> {
         self.users.iter().filter(|(_, line)| !line.jobs.is_empty())
     }
@@ -60,7 +64,9 @@ impl Cluster {
         let CheckedBatch { key, graph, jobs, checkpoint_every, no_sharing, verdicts, .. } = checked;
         if let Some(batch) = self.batches.values().find(|batch| batch.key == key) {
             let mut kept = self.jobs.range(batch.jobs.clone());
+            let named = self.snapshot_named(&graph).ok();
             let is_repeat = batch.graph == graph
+                && kept.clone().all(|(_, job)| Some(job.snapshot) == named)
                 && batch.jobs.end.0 - batch.jobs.start.0 == jobs.len() as u64
                 && kept.all(|(id, job)| job.line == jobs[(id.0 - batch.jobs.start.0) as usize]);
             // Joining it regardless would hand out answers to other questions under these jobs' names.
@@ -83,6 +89,7 @@ impl Cluster {
             id: batch,
             key,
             graph,
+            input: self.snapshots[&snapshot].record.input.clone(),
             jobs: JobId(first)..JobId(self.root.jobs + 1),
             options: Options { checkpoint_every, sharing: !no_sharing },
             submitted_at: self.timestamp(),
@@ -112,7 +119,15 @@ impl Cluster {
         if job.output().is_some() && !self.has_lost_output(job) {
             return Err(ErrorKind::Conflict.because(format!("job {id} is done, and its output is intact")));
         }
-        let snapshot = self.snapshot_named(&self.batches[&job.batch].graph)?;
+        let BatchRecord { graph, input, .. } = &self.batches[&job.batch];
+        let snapshot = self.snapshot_named(graph)?;
+        let has_same_input = input.is_some() && *input == self.snapshots[&snapshot].record.input;
+        if snapshot != job.snapshot && !has_same_input {
+            return Err(ErrorKind::Conflict.because(format!(
+                "job {id} belongs to an earlier snapshot named {graph}, whose input was different; \
+                 submit it again to run it on this one"
+            )));
+        }
         // A job with no output to give up can wait for a holder to return, as a new one would.
         let may_wait = job.output().is_none() && (self.expects_nodes() || self.is_mending(snapshot));
         if self.lacks_shards(snapshot) && !may_wait {
@@ -139,7 +154,9 @@ impl Cluster {
         }
         let job = self.take_job(id);
         self.effects.changes.push(job.delete());
-        if self.jobs.range(self.batches[&job.batch].jobs.clone()).next().is_none() {
+        let ids = self.batches[&job.batch].jobs.clone();
+        let is_set_aside = |id: u64| self.set_aside.contains(&format!("{}/{id}", JobRecord::TABLE));
+        if self.jobs.range(ids.clone()).next().is_none() && !(ids.start.0..ids.end.0).any(is_set_aside) {
             self.effects.changes.extend(self.batches.remove(&job.batch).map(|batch| batch.delete()));
         }
         Ok(())
@@ -196,6 +213,11 @@ impl Cluster {
             let job = &self.jobs[&id];
             if let Some((output, _)) = job.output() {
                 self.adopt_object(output, job.snapshot, &[]);
+            } else if job.end.is_none() && self.snapshots[&job.snapshot].record.removed {
+                self.withdraw(
+                    id,
+                    End::Failed("its snapshot was removed while its record was set aside".into()),
+                );
             } else if job.end.is_none() && !riding.contains(&id) {
                 self.requeue(id);
             }
@@ -233,7 +255,7 @@ impl Cluster {
         let of_its_pass =
             self.jobs.values().filter_map(|job| job.output()).filter(|(it, _)| it.run == output.run);
         let of_its_pass: Vec<_> = of_its_pass.map(|(object, _)| object).collect();
-        if of_its_pass.is_empty() {
+        if of_its_pass.is_empty() && !self.set_aside.may_refer_to(RunId(output.run)) {
             self.effects
                 .changes
                 .extend(self.reports.remove(&RunId(output.run)).map(|report| report.delete()));

@@ -1,6 +1,5 @@
 //! What the catalogue keeps, as JSON: little, and nothing that grows with both jobs and shards.
 
-use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::sync::Arc;
 
@@ -14,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::quotas::QuotaRecord;
 use super::stamps::History;
+use crate::fingerprint::Fingerprint;
 use crate::job_line::JobLine;
 
 /// A value that is stored under `{TABLE}/{key}`.
@@ -23,24 +23,32 @@ pub trait Record: Serialize + DeserializeOwned {
 
     fn key(&self) -> Self::Key;
 
+    /// Whether the nodes may hold data that only a record of this table accounts for.
+    const REFERS_TO_DATA: bool = matches!(Self::TABLE.as_bytes(), b"snapshot" | b"batch" | b"job" | b"pass");
+
+    /// Its name in the catalogue.
+    fn name(&self) -> String {
+        format!("{}/{}", Self::TABLE, self.key())
+    }
+
     fn put(&self) -> Change {
         let value = serde_json::to_vec(self).expect("a record is JSON");
-        Change::Put(format!("{}/{}", Self::TABLE, self.key()), value.into())
+        Change::Put(self.name(), value.into())
     }
 
     fn delete(&self) -> Change {
-        Change::Delete(format!("{}/{}", Self::TABLE, self.key()))
+        Change::Delete(self.name())
     }
 
-    /// Every record of this table.
-    fn read(contents: &Contents) -> Result<BTreeMap<Self::Key, Self>, String> {
+    /// Every name in this table, with its record or the reason that it cannot be read.
+    fn rows(contents: &Contents) -> impl Iterator<Item = (&String, Result<Self, String>)> {
         let prefix = format!("{}/", Self::TABLE);
-        let rows = contents.range(prefix.clone()..).take_while(|(name, _)| name.starts_with(&prefix));
+        let rows = contents.range(prefix.clone()..).take_while(move |(name, _)| name.starts_with(&prefix));
         rows.map(|(name, value)| match serde_json::from_slice::<Self>(value) {
-            Ok(record) => Ok((record.key(), record)),
-            Err(error) => Err(format!("the catalogue's record {name} cannot be read: {error}")),
+            Ok(record) if record.name() == *name => (name, Ok(record)),
+            Ok(record) => (name, Err(format!("it calls itself {}", record.name()))),
+            Err(error) => (name, Err(error.to_string())),
         })
-        .collect()
     }
 }
 
@@ -92,6 +100,12 @@ pub struct SnapshotRecord {
     pub shape: Arc<Snapshot>,
     /// The idempotency key of its load.
     pub key: String,
+    /// Of the request that loaded it.
+    #[serde(default)]
+    pub request: Option<Fingerprint>,
+    /// Of what was read: the generator's settings, or the files with their sizes and versions.
+    #[serde(default)]
+    pub input: Option<Fingerprint>,
     pub graph: Graph,
     /// Only its ids are left, for the results that need them.
     pub removed: bool,
@@ -103,6 +117,9 @@ pub struct BatchRecord {
     /// The idempotency key of its submission.
     pub key: String,
     pub graph: String,
+    /// Of the input of the snapshot that it was submitted to. Its jobs run only on that data.
+    #[serde(default)]
+    pub input: Option<Fingerprint>,
     /// Its jobs were given these ids, though some may have been removed since.
     pub jobs: std::ops::Range<JobId>,
     pub options: Options,

@@ -176,7 +176,10 @@ impl Cluster {
         }
         let run = RunId(object.run);
         // What a later leader wrote is unknown here, and this one has been deposed without knowing it yet.
-        run.term() <= Term::of(self.epoch) && self.inventory.get(object).is_none() && !self.is_running(run)
+        run.term() <= Term::of(self.epoch)
+            && self.inventory.get(object).is_none()
+            && !self.is_running(run)
+            && !self.set_aside.may_refer_to(run)
     }
 
     fn is_drained(&self, node: NodeId) -> bool {

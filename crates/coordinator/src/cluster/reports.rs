@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use phantom_algorithms::Step;
-use phantom_api::{BatchId, BatchReport, Cost, JobId, JobReport, Result, Superstep};
+use phantom_api::{BatchId, BatchReport, Cost, ErrorKind, JobId, JobReport, Result, Superstep};
 use phantom_protocol::RunId;
 
 use super::Cluster;
@@ -18,7 +18,10 @@ impl Cluster {
     pub fn job_report(&self, id: JobId) -> Result<JobReport> {
         let job = self.job(id)?;
         let (output, answer) = self.output_of(job)?;
-        let report = &self.reports[&RunId(output.run)];
+        let report = self.reports.get(&RunId(output.run)).ok_or_else(|| {
+            ErrorKind::NotFound
+                .because(format!("the report of job {id} cannot be read; see `phantom status`"))
+        })?;
         Ok(JobReport {
             id,
             name: job.line.name.clone(),
@@ -36,7 +39,8 @@ impl Cluster {
         let batch = self.batch(id)?;
         let jobs = self.jobs_of(batch);
         let runs = jobs.clone().filter_map(|job| Some(RunId(job.output()?.0.run)));
-        let passes: BTreeMap<_, _> = runs.clone().map(|run| (run, &self.reports[&run])).collect();
+        let passes: BTreeMap<_, _> =
+            runs.clone().filter_map(|run| Some((run, self.reports.get(&run)?))).collect();
         let costs = || passes.values().map(|pass| &pass.cost);
         let most = |of: fn(&Cost) -> u64| costs().map(of).max().unwrap_or(0);
 

@@ -6,11 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use phantom_api::JobId;
+use phantom_api::{BatchId, JobId};
 use phantom_format::jobs::Job;
 use phantom_protocol::RunId;
+use phantom_protocol::memory::mebibytes;
 
 use super::Cluster;
+use super::backfill::{Claimant, Need};
 use super::budget::{Grant, Room};
 use super::layouts::Obstacle;
 use super::passes::Pass;
@@ -26,9 +28,11 @@ const PASSES_WHEN_STALLED: usize = 8;
 const WIDE_TURN: Duration = Duration::from_secs(30);
 /// How far into each user's line to look, so that a decision does not slow down as the queue grows.
 const HORIZON: usize = 1024;
+/// After so many jobs have been passed over in one round, each stands for all its user's jobs of its algorithm.
+const PASSED_OVER: usize = 32;
 
 /// Whether the scheduler can go on after trying one piece of work.
-enum Next {
+pub enum Next {
     Another,
     /// The work is waiting for memory or to run alone, and anything started now would keep it waiting.
     Wait,
@@ -39,6 +43,8 @@ enum Next {
 struct Blocked {
     snapshots: BTreeSet<RunId>,
     jobs: BTreeSet<JobId>,
+    /// A batch that runs one job at a time, and whose next job holds the reservation.
+    batch: Option<BatchId>,
     /// A user's jobs of one algorithm, whose passes are of the wrong width for the place that is free.
     kinds: BTreeSet<(Option<String>, String)>,
     /// Whether the last free place is being kept for a wide pass.
@@ -48,13 +54,24 @@ struct Blocked {
 impl Cluster {
     pub(super) fn schedule(&mut self) {
         self.snapshots.values_mut().for_each(|snapshot| snapshot.obstacle = None);
-        if self.has_waiting_load() && self.too_few_machines().is_none() {
-            return;
-        }
+        self.waits.clear();
         let mut blocked = Blocked::default();
-        for pass in self.suspended_passes() {
-            let Some(snapshot) = self.passes.get(&pass).map(|pass| pass.record.snapshot) else { continue };
-            if self.is_ready(snapshot, &mut blocked) && matches!(self.resume(pass), Next::Wait) {
+        let holder = self.reservation.as_ref().map(|reservation| reservation.holder.clone());
+        if let Some(holder) = &holder {
+            self.reservation.iter_mut().for_each(|reservation| reservation.renewed = false);
+            let next = self.try_start(holder, &mut blocked);
+            self.reservation.take_if(|reservation| !reservation.renewed);
+            if let (Claimant::Job(id), Some(_)) = (holder, &self.reservation) {
+                let batch = &self.batches[&self.jobs[id].batch];
+                blocked.batch = (!batch.options.sharing).then_some(batch.id);
+            }
+            if matches!(next, Next::Wait) {
+                return;
+            }
+        }
+        let loads = self.waiting_loads().into_iter().map(Claimant::Load);
+        for work in loads.chain(self.suspended_passes().into_iter().map(Claimant::Pass)) {
+            if Some(&work) != holder.as_ref() && matches!(self.try_start(&work, &mut blocked), Next::Wait) {
                 return;
             }
         }
@@ -62,9 +79,7 @@ impl Cluster {
         for keeps_a_place in [true, false] {
             blocked = Blocked { kinds: BTreeSet::new(), keeps_a_place, ..blocked };
             while let Some(first) = self.first_pick(&blocked) {
-                if self.is_ready(self.jobs[&first].snapshot, &mut blocked)
-                    && matches!(self.form(first, &mut blocked), Next::Wait)
-                {
+                if matches!(self.try_start(&Claimant::Job(first), &mut blocked), Next::Wait) {
                     return;
                 }
             }
@@ -74,21 +89,93 @@ impl Cluster {
         }
     }
 
-    /// Whether a snapshot can take a pass. If not, it joins `blocked`, and its jobs wait or fail.
-    fn is_ready(&mut self, snapshot: RunId, blocked: &mut Blocked) -> bool {
-        if blocked.snapshots.contains(&snapshot) {
-            return false;
+    /// Why a job that is not running has not started.
+    pub(super) fn why_waiting(&self, job: &JobRecord) -> String {
+        let snapshot = &self.snapshots[&job.snapshot];
+        if let Some(reason) = self.waits.get(&job.id).or(snapshot.obstacle.as_ref()) {
+            reason.clone()
+        } else if !self.is_steady() {
+            "the cluster is recovering from a failure".into()
+        } else if snapshot.layout.as_ref().is_some_and(|layout| self.building_in(layout.run).is_some()) {
+            "its snapshot is being laid out".into()
+        } else if !self.batches[&job.batch].options.sharing {
+            "its batch runs one job at a time".into()
+        } else if let Some(reservation) = &self.reservation {
+            format!("it waits for its turn, and {} is first in line for memory", reservation.holder)
+        } else {
+            format!("it waits for its turn, with {} passes running", self.computing())
         }
-        match self.require_layout(snapshot) {
-            Ok(()) => return true,
-            Err(Obstacle::Passing) => {}
-            Err(Obstacle::Lasting(reason)) if !self.expects_nodes() => self.fail_jobs_of(snapshot, &reason),
-            Err(Obstacle::Lasting(reason) | Obstacle::Waiting(reason)) => {
+    }
+
+    fn try_start(&mut self, work: &Claimant, blocked: &mut Blocked) -> Next {
+        let snapshot = match work {
+            Claimant::Load(key) => return self.try_load(key),
+            Claimant::Job(id) => {
+                self.jobs.get(id).filter(|job| self.queue.contains(job)).map(|job| job.snapshot)
+            }
+            Claimant::Pass(id) => {
+                self.passes.get(id).filter(|pass| pass.attempt.is_none()).map(|pass| pass.record.snapshot)
+            }
+        };
+        let Some(snapshot) = snapshot.filter(|id| !blocked.snapshots.contains(id)) else {
+            return Next::Another;
+        };
+        let obstacle = match (self.require_layout(snapshot), work) {
+            (Err(obstacle), _) => obstacle,
+            (Ok(()), &Claimant::Pass(pass)) => return self.resume(pass),
+            (Ok(()), &Claimant::Job(job)) => return self.form(job, blocked),
+            (Ok(()), Claimant::Load(_)) => unreachable!("a load needs no layout"),
+        };
+        blocked.snapshots.insert(snapshot);
+        match obstacle {
+            Obstacle::Building => {
+                // The memory that was freed for the holder must still be free when its layout is ready.
+                if let Some(reservation) = self.reservation.as_mut().filter(|it| it.holder == *work) {
+                    reservation.renewed = true;
+                    return Next::Wait;
+                }
+            }
+            Obstacle::Memory(bytes) => {
+                let reason =
+                    format!("its snapshot's layout waits for {} of memory on each node", mebibytes(bytes));
+                self.snapshot(snapshot).obstacle = Some(reason);
+                return self.reserve(work.clone(), Need::Memory(bytes, None));
+            }
+            Obstacle::Lasting(reason) if !self.expects_nodes() => self.fail_jobs_of(snapshot, &reason),
+            Obstacle::Lasting(reason) | Obstacle::Waiting(reason) => {
                 self.snapshot(snapshot).obstacle = Some(reason);
             }
         }
-        blocked.snapshots.insert(snapshot);
-        false
+        Next::Another
+    }
+
+    /// Says why some work waits, if it must, and what it needs unless only time can help.
+    fn wait_for(&self, jobs: &[JobId], snapshot: RunId, bytes: u64) -> Option<(String, Option<Need>)> {
+        let room = self.room_beside(snapshot);
+        if jobs.iter().any(|&job| self.must_wait_its_turn(job)) {
+            return Some(match jobs.iter().any(|&job| self.is_isolated(job)) {
+                true => {
+                    ("it is suspected of crashing nodes, and waits to run alone".into(), Some(Need::NoPasses))
+                }
+                false => ("a job that is suspected of crashing nodes is running alone".into(), None),
+            });
+        }
+        if bytes > room.bytes && self.is_layout_outgrown(snapshot) {
+            let reason = "it needs the nodes that have joined, which the running passes do not use";
+            return Some((reason.into(), Some(Need::NoPasses)));
+        }
+        None
+    }
+
+    fn keep_waiting(&mut self, work: Claimant, jobs: &[JobId], reason: String, need: Option<Need>) -> Next {
+        self.waits.extend(jobs.iter().map(|&job| (job, reason.clone())));
+        need.map_or(Next::Another, |need| self.reserve(work, need))
+    }
+
+    fn lack_of_memory(&self, bytes: u64, snapshot: RunId) -> (String, Option<Need>) {
+        let (needed, free) = (mebibytes(bytes), mebibytes(self.free_memory()));
+        let reason = format!("it waits for {needed} of memory on each node, and running work leaves {free}");
+        (reason, Some(Need::Memory(bytes, Some(snapshot))))
     }
 
     /// The users' lines, the one whose turn it is first, each with whether its user has nothing running.
@@ -143,6 +230,7 @@ impl Cluster {
             blocked.snapshots.contains(&record.snapshot)
                 || blocked.jobs.contains(&record.id)
                 || taken.contains(&record.batch)
+                || blocked.batch == Some(record.batch)
                 || blocked.kinds.contains(&kind(job))
         };
         let mut jobs = lines.flat_map(|(_, line)| line.iter().take(HORIZON));
@@ -150,18 +238,27 @@ impl Cluster {
     }
 
     fn resume(&mut self, pass: RunId) -> Next {
-        let (record, jobs) = (&self.passes[&pass].record, || self.passes[&pass].jobs());
-        if jobs().any(|job| self.must_wait_its_turn(job)) {
-            return Next::Wait;
-        }
+        let record = &self.passes[&pass].record;
+        let jobs: Vec<_> = self.passes[&pass].jobs().collect();
         let (snapshot, room) = (record.snapshot, self.room_beside(record.snapshot));
         let grant = room.grant(&record.work.iter().collect::<Vec<_>>());
+        if let Some((reason, need)) = self.wait_for(&jobs, snapshot, grant.bytes) {
+            return self.keep_waiting(Claimant::Pass(pass), &jobs, reason, need);
+        }
         let is_stranded = record.checkpoint.is_some_and(|checkpoint| !self.is_reachable(checkpoint));
         let must_part = grant.bytes > room.bytes || self.hides_a_suspect(pass);
         if (is_stranded || must_part) && self.is_set_aside(pass) {
             return Next::Wait;
         }
-        // Progress can be made again, so it is not worth waiting for a checkpoint or for room to restore it.
+        // One job gains nothing by starting again. Several might fit apart, so they wait only while the
+        // missing nodes may be restarting.
+        let may_fit_again = if record.work.len() == 1 { self.expects_nodes() } else { self.is_in_flux() };
+        if grant.bytes > room.bytes && record.checkpoint.is_some() && may_fit_again {
+            let reason =
+                format!("it waits for more nodes: {}", self.shortfall(room.census.bytes + grant.bytes));
+            return self.keep_waiting(Claimant::Pass(pass), &jobs, reason, None);
+        }
+        // Progress can be made again, so it is not worth waiting for a checkpoint's holders.
         if is_stranded {
             self.drop_checkpoint(pass);
         }
@@ -170,36 +267,36 @@ impl Cluster {
         } else if self.make_room(grant.bytes, Some(snapshot)) {
             self.launch(pass, grant);
         } else {
-            return Next::Wait;
+            let (reason, need) = self.lack_of_memory(grant.bytes, snapshot);
+            return self.keep_waiting(Claimant::Pass(pass), &jobs, reason, need);
         }
         Next::Another
     }
 
     /// Forms a pass around its first job, and starts it.
     fn form(&mut self, first: JobId, blocked: &mut Blocked) -> Next {
-        if self.must_wait_its_turn(first) {
-            return Next::Wait;
-        }
         let record = &self.jobs[&first];
         let (snapshot, options) = (record.snapshot, self.batches[&record.batch].options);
         let room = self.room_beside(snapshot);
         let job = self.queue.remove(record).expect("the first pick is queued");
         let alone = room.grant(&[&job]);
-        if alone.bytes > room.bytes {
+        let mut wait = self.wait_for(&[first], snapshot, alone.bytes);
+        if wait.is_none() && alone.bytes > room.bytes {
             let shortfall = self.shortfall(room.census.bytes + alone.bytes);
-            if self.expects_nodes() {
-                self.snapshot(snapshot).obstacle =
-                    Some(format!("job {first} waits for more nodes: {shortfall}"));
-                self.queue.push(first, job);
-                blocked.jobs.insert(first);
-            } else {
+            if !self.expects_nodes() {
                 self.end_job(first, End::Failed(format!("the job does not fit: {shortfall}")));
+                return Next::Another;
             }
-            return Next::Another;
+            wait = Some((format!("it waits for more nodes: {shortfall}"), None));
         }
-        if !self.make_room(alone.bytes, Some(snapshot)) {
+        if wait.is_none() && !self.make_room(alone.bytes, Some(snapshot)) {
+            wait = Some(self.lack_of_memory(alone.bytes, snapshot));
+        }
+        if let Some((reason, need)) = wait {
+            blocked.jobs.insert(first);
+            blocked.kinds.extend((blocked.jobs.len() > PASSED_OVER).then(|| kind(&job)));
             self.queue.push(first, job);
-            return Next::Wait;
+            return self.keep_waiting(Claimant::Job(first), &[first], reason, need);
         }
         let fill = |room: Room| {
             let mut lanes = Lanes { work: vec![&job], riders: vec![vec![first]], grant: alone, room };
@@ -213,14 +310,14 @@ impl Cluster {
             true => self.is_wide_place_taken(&job.user),
             false => blocked.keeps_a_place && self.is_last_place_free_for_a_wide_pass(),
         };
-        if has_no_place {
+        if has_no_place && !self.was_overtaken(&Claimant::Job(first)) {
             blocked.kinds.extend(lanes.work.into_iter().map(kind));
             self.queue.push(first, job);
             return Next::Another;
         }
         if lanes.grant.bytes > free {
             // Each pass reads all the edges, so a full one a little later beats a thin one now.
-            if free < room.bytes / 2 && !self.is_stalled() {
+            if free < room.bytes / 2 && !self.is_stalled() && !self.was_overtaken(&Claimant::Job(first)) {
                 self.queue.push(first, job);
                 return Next::Wait;
             }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use phantom_api::{ErrorKind, Graph, Result};
 use phantom_protocol::{Order, RunId, ShardSize, Snapshot};
-use phantom_storage::Object;
+use phantom_storage::{Kind, Object};
 
 use super::Cluster;
 use super::layouts::Layout;
@@ -34,6 +34,9 @@ impl Cluster {
     }
 
     pub fn remove_graph(&mut self, name: &str, user: Option<&str>) -> Result<()> {
+        if self.snapshot_named(name).is_err() && self.load_named(name).is_some() {
+            return self.cancel_load(name, user);
+        }
         let id = self.snapshot_named(name)?;
         if user.is_some() && self.snapshots[&id].record.graph.user.as_deref() != user {
             let reason = format!("only the operator, or the user who loaded it, may remove snapshot {name}");
@@ -50,7 +53,7 @@ impl Cluster {
 
     pub(super) fn snapshot_named(&self, name: &str) -> Result<RunId> {
         let mut listed = self.snapshots.iter().filter(|(_, snapshot)| !snapshot.record.removed);
-        listed.find(|(_, snapshot)| snapshot.record.graph.name == name).map(|(&id, _)| id).ok_or_else(|| {
+        listed.rfind(|(_, snapshot)| snapshot.record.graph.name == name).map(|(&id, _)| id).ok_or_else(|| {
             ErrorKind::NotFound.because(format!("there is no snapshot {name}; `phantom graphs` lists them"))
         })
     }
@@ -79,7 +82,11 @@ impl Cluster {
 
     /// Deletes an object from its holders, once the catalogue no longer refers to it.
     pub(super) fn discard(&mut self, object: Object) {
-        for node in self.inventory.remove(object).iter().flat_map(|entry| entry.holders()) {
+        // Identical jobs share an output, and one of them may be set aside.
+        let is_kept = object.kind == Kind::Output && self.set_aside.may_refer_to(RunId(object.run));
+        for node in
+            self.inventory.remove(object).iter().filter(|_| !is_kept).flat_map(|entry| entry.holders())
+        {
             self.order_after_commit(node, Order::Delete(vec![object]));
         }
     }
@@ -98,7 +105,10 @@ impl Cluster {
     /// Lets go of what is left of a removed snapshot, if no result needs it.
     pub(super) fn release_ids(&mut self, id: RunId) {
         let is_removed = self.snapshots.get(&id).is_some_and(|snapshot| snapshot.record.removed);
-        if is_removed && !self.jobs.values().any(|job| job.snapshot == id && job.output().is_some()) {
+        if is_removed
+            && !self.set_aside.may_refer_to(id)
+            && !self.jobs.values().any(|job| job.snapshot == id && job.output().is_some())
+        {
             self.effects.changes.extend(self.snapshots.remove(&id).map(|snapshot| snapshot.record.delete()));
             self.discard(id.ids());
         }

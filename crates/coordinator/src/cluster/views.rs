@@ -52,7 +52,13 @@ impl Cluster {
             CoordinatorStatus { process: process.clone(), state, leader }
         });
         let (coordinators, under_replicated) = (coordinators.collect(), self.under_replicated());
-        Status { nodes, coordinators, under_replicated, epoch: self.epoch.0 }
+        Status {
+            nodes,
+            coordinators,
+            under_replicated,
+            epoch: self.epoch.0,
+            set_aside: self.set_aside.report(),
+        }
     }
 
     /// How many nodes would share a graph, and the snapshot with this name.
@@ -183,7 +189,11 @@ impl Cluster {
         let status = |job: &JobRecord| {
             let (state, error) = match &job.end {
                 None if running.contains(&job.id) => (JobState::Running, None),
-                None => (JobState::Queued, self.snapshots[&job.snapshot].obstacle.clone()),
+                None => {
+                    let obstacle =
+                        self.waits.get(&job.id).or(self.snapshots[&job.snapshot].obstacle.as_ref());
+                    (JobState::Queued, obstacle.cloned())
+                }
                 Some((_, End::Done(..))) => {
                     (JobState::Done, self.is_output_gone(job).then(|| LOST_OUTPUT.into()))
                 }
@@ -200,6 +210,7 @@ impl Cluster {
                 resumed_from: job.resumed_from.clone(),
                 stored_on: job.output().map(|(output, _)| self.stored_on(output)).unwrap_or_default(),
                 error,
+                waiting: (state == JobState::Queued).then(|| self.why_waiting(job)),
                 batch: batch.id,
                 graph: batch.graph.clone(),
                 user: job.line.user.clone(),

@@ -15,6 +15,8 @@ use crate::tables::{Error, s3};
 pub struct File {
     pub path: String,
     pub len: u64,
+    /// Changes whenever an input file is written: its time of modification, or its entity tag on S3.
+    pub version: String,
 }
 
 impl File {

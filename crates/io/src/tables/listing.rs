@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use crate::tables::file::File;
@@ -37,7 +38,7 @@ fn list_one(path: &str) -> Result<Vec<File>, Error> {
     let mut files = Vec::new();
     if s3::is_s3(path) {
         let objects = s3::list(path).map_err(|error| Error::at(path, error))?;
-        files.extend(objects.into_iter().map(|(path, len)| File { path, len }));
+        files.extend(objects.into_iter().map(|(path, len, version)| File { path, len, version }));
     } else {
         walk(path, 0, &mut files)?;
     }
@@ -65,7 +66,8 @@ fn walk(path: &str, depth: usize, files: &mut Vec<File>) -> Result<(), Error> {
     let failed = |error| Error::at(path, error);
     let metadata = fs::metadata(path).map_err(failed)?;
     if metadata.is_file() {
-        files.push(File { path: path.to_owned(), len: metadata.len() });
+        let version = format!("{}.{}", metadata.mtime(), metadata.mtime_nsec());
+        files.push(File { path: path.to_owned(), len: metadata.len(), version });
         return Ok(());
     }
     if !metadata.is_dir() {
@@ -78,7 +80,7 @@ fn walk(path: &str, depth: usize, files: &mut Vec<File>) -> Result<(), Error> {
         let name = entry.map_err(failed)?.file_name();
         let child = Path::new(path).join(&name).to_string_lossy().into_owned();
         if is_hidden(&name.to_string_lossy()) {
-            files.push(File { path: child, len: 0 });
+            files.push(File { path: child, len: 0, version: String::new() });
         } else {
             walk(&child, depth + 1, files)?;
         }

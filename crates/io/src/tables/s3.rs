@@ -39,19 +39,23 @@ pub fn export(folder: &std::path::Path, url: &str) -> Result<(), Error> {
     Object::at(url).and_then(|target| wait(target.upload(files))).map_err(|error| Error::at(url, error))
 }
 
-/// The URL and size of the object at `url`, or else of all those below it.
-pub(crate) fn list(url: &str) -> io::Result<Vec<(String, u64)>> {
+/// The URL, size and version of the object at `url`, or else of all those below it.
+pub(crate) fn list(url: &str) -> io::Result<Vec<(String, u64, String)>> {
     let Object { store, key } = Object::at(url)?;
     let url = url.trim_end_matches('/').to_owned();
+    let version = |object: &object_store::ObjectMeta| {
+        object.e_tag.clone().unwrap_or_else(|| object.last_modified.to_string())
+    };
     wait(async move {
         // Listing comes first because its errors say what is wrong, where those of HEAD have no body.
         let below: Vec<_> = store.list(Some(&key)).try_collect().await.map_err(explain)?;
         if below.is_empty() && !key.is_root() {
-            return Ok(vec![(url, store.head(&key).await.map_err(explain)?.size)]);
+            let object = store.head(&key).await.map_err(explain)?;
+            return Ok(vec![(url, object.size, version(&object))]);
         }
         let objects = below.iter().map(|object| {
             let name = object.location.as_ref()[key.as_ref().len()..].trim_start_matches('/');
-            (format!("{url}/{name}"), object.size)
+            (format!("{url}/{name}"), object.size, version(object))
         });
         Ok(objects.collect())
     })

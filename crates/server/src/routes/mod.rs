@@ -3,6 +3,7 @@
 mod cluster;
 mod graphs;
 mod jobs;
+mod loads;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -39,6 +40,8 @@ fn guarded() -> OpenApiRouter<Arc<Server>> {
         .routes(routes!(cluster::issue_token, cluster::revoke_token))
         .routes(routes!(graphs::graphs, graphs::load))
         .routes(routes!(graphs::remove_graph))
+        .routes(routes!(loads::loads))
+        .routes(routes!(loads::cancel_load))
         .routes(routes!(graphs::estimate))
         .routes(routes!(jobs::submit))
         .routes(routes!(jobs::batch))

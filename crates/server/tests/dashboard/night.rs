@@ -64,7 +64,13 @@ impl Service for Night {
     async fn status(&self) -> Result<Status> {
         let process = Process { id: "coordinator-0".into(), ..Process::default() };
         let coordinators = vec![CoordinatorStatus { process, state: ProcessState::Up, leader: true }];
-        Ok(Status { nodes: (0..1000).map(node).collect(), coordinators, under_replicated: 12, epoch: 3 })
+        Ok(Status {
+            nodes: (0..1000).map(node).collect(),
+            coordinators,
+            under_replicated: 12,
+            epoch: 3,
+            ..Status::default()
+        })
     }
 
     async fn job_page(&self, _: Option<&str>, _: JobId) -> Result<JobPage> {
@@ -115,6 +121,14 @@ impl Service for Night {
     }
 
     async fn load(&self, _: LoadRequest, _: Duration) -> Result<Load> {
+        unused()
+    }
+
+    async fn loads(&self) -> Result<Vec<LoadStatus>> {
+        unused()
+    }
+
+    async fn cancel_load(&self, _: &str, _: Option<&str>) -> Result<()> {
         unused()
     }
 

@@ -76,6 +76,29 @@ fn a_shared_pass_keeps_its_checkpoint_until_crashes_have_followed_it_to_another_
 }
 
 #[test]
+fn a_few_crashes_on_several_machines_do_not_cost_a_shared_pass_its_checkpoint() {
+    let mut rig = Rig::new(4, None);
+    rig.submit(vec![bfs(1), bfs(2)]);
+    rig.checkpoint(5, 0..4);
+    (0..7).for_each(|crash| rig.crash(crash % 4));
+    assert_eq!(rig.job(2).resumed_from, [5; 7]);
+}
+
+#[test]
+fn a_shared_pass_that_gets_further_each_time_is_never_parted() {
+    let mut rig = Rig::new(4, None);
+    rig.submit(vec![bfs(1), bfs(2)]);
+    rig.checkpoint(5, 0..4);
+    for superstep in 6..26 {
+        let (run, orders) = rig.pass();
+        let node = *orders.keys().next().unwrap();
+        rig.tell(node, Report::Run(run, Event::Reached(superstep)));
+        rig.crash(node);
+    }
+    assert!(rig.job(2).resumed_from.iter().all(|&superstep| superstep == 5));
+}
+
+#[test]
 fn crashes_with_progress_between_them_do_not_add_up() {
     let mut rig = Rig::new(4, None);
     rig.submit(vec![bfs(1)]);

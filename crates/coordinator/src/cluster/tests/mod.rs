@@ -1,12 +1,15 @@
 //! The state machine against nodes that only pretend: they keep a list for a disk, and a pass does what the
 //! test tells it to.
 
+mod backfill;
 mod commits;
 mod copies;
 mod crashes;
 mod hedge;
 mod history;
+mod identity;
 mod quotas;
+mod set_aside;
 mod silence;
 mod turns;
 
@@ -26,6 +29,7 @@ use phantom_transport::{Address, Epoch};
 use serde_json::{Value, json};
 
 use super::{Cluster, SessionId};
+use crate::source::Request;
 use crate::{Config, admission};
 
 /// For each shard of each object, a bit for each piece.
@@ -52,6 +56,12 @@ fn config() -> Config {
         seed: 1,
         started_at: 0,
     }
+}
+
+fn load_request(key: &str, name: &str, edges: u64, user: Option<&str>) -> Request {
+    let source = serde_json::from_value(json!({"generated": {"model": "rmat", "edges": edges}})).unwrap();
+    let user = user.map(String::from);
+    Request::new(LoadRequest { key: key.into(), name: name.into(), source, mirroring: None, user })
 }
 
 /// A job that shares a pass with no other.
@@ -123,20 +133,17 @@ impl Rig {
         rig
     }
 
-    fn load(&mut self, key: &str) -> LoadRequest {
-        let model = json!({"generated": {"model": "rmat", "edges": 1000}});
-        let source: api::Source = serde_json::from_value(model).unwrap();
-        let request = LoadRequest {
-            key: key.into(),
-            name: "g".into(),
-            source: source.clone(),
-            mirroring: None,
-            user: None,
-        };
-        let source = crate::source::plan(source).unwrap();
-        self.act(|cluster| cluster.begin_load(&request, source, Mirroring::Partial)).unwrap();
-        self.wait(1);
+    fn load(&mut self, key: &str) -> Request {
+        let request = load_request(key, "g", 1000, None);
+        self.begin(&request).unwrap();
         request
+    }
+
+    fn begin(&mut self, request: &Request) -> api::Result<()> {
+        let planned = crate::source::plan(request.load.source.clone()).unwrap();
+        self.act(|cluster| cluster.begin_load(request, planned, Mirroring::Partial))?;
+        self.wait(1);
+        Ok(())
     }
 
     /// Applies an event, and lets the nodes answer until nothing more happens.

@@ -21,7 +21,8 @@ impl Rig {
             serde_json::from_value(json!({"key": name, "name": name, "source": source})).unwrap();
         request.user = Some(user.into());
         let plan = crate::source::plan(request.source.clone()).unwrap();
-        self.act(|cluster| cluster.begin_load(&request, plan, Mirroring::Partial)).map_err(|error| error.kind)
+        self.act(|cluster| cluster.begin_load(&Request::new(request), plan, Mirroring::Partial))
+            .map_err(|error| error.kind)
     }
 }
 
@@ -45,7 +46,7 @@ fn a_batch_that_would_overfill_its_users_queue_is_refused_whole_and_others_go_on
 
 #[test]
 fn what_is_kept_counts_until_it_is_removed_under_any_leader() {
-    let bytes = crate::job_line::JobLine::new(&lone(0, "eve")).bytes;
+    let bytes = crate::job_line::JobLine::new(&lone(0, "eve")).unwrap().bytes;
     for (resource, limit) in [(Resource::KeptJobs, 1), (Resource::JobBytes, bytes), (Resource::ResultRows, 1)]
     {
         let mut rig = Rig::new(2, None);
