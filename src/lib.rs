@@ -91,6 +91,9 @@ enum Command {
     /// Back up and restore the catalogue, which lists the snapshots, jobs and results
     #[command(subcommand)]
     Catalogue(catalogue::Action),
+    /// Show and set users' quotas
+    #[command(subcommand)]
+    Quota(quota::Action),
     /// Make a new cluster's secret, operator's token and certificates
     Credentials(credentials::Args),
     /// Run one node in the foreground
@@ -154,6 +157,7 @@ async fn run(Cli { command, target, .. }: Cli, algorithms: Registry, console: &C
         Command::Drain(args) => args.run(&target.connect()?, console).await,
         Command::Token(action) => action.run(&target.connect()?, console).await,
         Command::Catalogue(action) => action.run(&target, console).await,
+        Command::Quota(action) => action.run(&target.connect()?, console).await,
         Command::Credentials(args) => args.run(console),
         Command::Node(args) => args.run(argv::again(&Cli::command())?, algorithms).await,
         Command::Coordinator(args) => args.run(argv::again(&Cli::command())?, algorithms).await,

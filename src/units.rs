@@ -11,7 +11,7 @@ pub fn parse_count(text: &str) -> Result<u64, String> {
 }
 
 /// Reads `512M`, `1.5GiB` or `2GB`. Only `KB`, `MB`, `GB` and `TB` are powers of ten.
-fn parse_size(text: &str) -> Result<u64, String> {
+pub fn parse_size(text: &str) -> Result<u64, String> {
     let size = || {
         let number = text.trim_end_matches(char::is_alphabetic);
         let unit = text[number.len()..].to_ascii_lowercase();

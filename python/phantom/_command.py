@@ -55,7 +55,7 @@ class Command:
     def __call__(self, name: str, /, *arguments: object, **options: object) -> Any:
         merged = {**os.environ, **self.environment}
         done = subprocess.run(
-            [binary(), "--json", name, *flags(**options), "--", *map(str, arguments)],
+            [binary(), "--json", *name.split(), *flags(**options), "--", *map(str, arguments)],
             env={variable: value for variable, value in merged.items() if value is not None},
             stdin=subprocess.DEVNULL,
             capture_output=True,

@@ -103,6 +103,18 @@ class Cluster:
         """The cluster's processes and their health, as `phantom status --json` gives them."""
         return dict(self._command("status"))
 
+    def quotas(self) -> list[dict[str, Any]]:
+        """The token's `limits` and how much is `used`. The operator gets the default, then every user's."""
+        return list(self._command("quota list"))
+
+    def set_quota(self, user: str | None = None, **limits: int | str | None) -> dict[str, Any]:
+        """Changes a user's limits, or without one the default for all users. Only the operator may.
+
+        A limit is a number, a size such as `"1TiB"`, or None to return it to its default.
+        """
+        settings = [f"{name}={'default' if limit is None else limit}" for name, limit in limits.items()]
+        return dict(self._command("quota set", *settings, user=user))
+
     def close(self) -> None:
         """Stops the cluster if this object started it."""
 

@@ -33,6 +33,10 @@ class Refused(PhantomError):
     """The cluster has too few machines, or too little memory or disk."""
 
 
+class OverQuota(Refused):
+    """The request would take its user over a quota. `Cluster.quotas` shows them."""
+
+
 class Unavailable(PhantomError, ConnectionError):
     """The cluster cannot be reached. What it had accepted is kept."""
 
@@ -53,6 +57,8 @@ BY_KIND: dict[str, type[PhantomError]] = {
     "conflict": Conflict,
     "lost": DataLost,
     "refused": Refused,
+    "over_quota": OverQuota,
+    "busy": Unavailable,
     "not_leader": Unavailable,
     "unavailable": Unavailable,
 }

@@ -158,3 +158,14 @@ def test_a_forgotten_cluster_stops_when_python_exits():
     folder, *pids = subprocess.check_output([sys.executable, "-c", script], text=True).split()
     assert len(pids) == 2 and not os.path.exists(folder)
     assert not any(os.path.exists(f"/proc/{pid}/exe") for pid in pids)
+
+
+def test_a_quota_refuses_its_user_until_it_is_lifted(cluster, name):
+    graph = cluster.load(name, pa.table({"src": [1], "dst": [2]}))
+    job = {"name": "a", "algorithm": "cc", "user": "thrifty"}
+    assert cluster.set_quota("thrifty", queued_jobs=0)["limits"]["queued_jobs"] == 0
+    with pytest.raises(phantom.OverQuota, match="queued_jobs"):
+        graph.submit([job])
+    cluster.set_quota("thrifty", queued_jobs=None)
+    graph.submit([job]).wait()
+    assert [quota["used"]["kept_jobs"] for quota in cluster.quotas() if quota["user"] == "thrifty"] == [1]

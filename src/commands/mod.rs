@@ -9,6 +9,7 @@ pub mod generate;
 pub mod jobs;
 pub mod load;
 mod origin;
+pub mod quota;
 pub mod report;
 pub mod result;
 pub mod submit;

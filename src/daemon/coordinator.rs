@@ -9,12 +9,16 @@ use humantime::{format_duration, parse_duration};
 use phantom_algorithms::Registry;
 use phantom_catalogue::Catalogue;
 use phantom_runtime::Workers;
-use phantom_server::{Roots, Server, expire_results, serve};
+use phantom_server::{Limits, Roots, Server, expire_results, serve};
 use serde::{Deserialize, Serialize};
+use tokio::net::TcpListener;
+use tokio::runtime::{Builder, Runtime};
 
 use super::catalogue::{EtcdFlags, open_embedded};
 use super::{Common, FAILURE_TIMEOUT, Started, UseTls, host};
 use crate::credentials::{self, TOKEN};
+
+const API_THREADS: usize = 4;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -87,8 +91,9 @@ impl Args {
         refuse_other_format(&catalogue).await?;
         let operator_token = credentials::load(&self.common.credentials, TOKEN)?;
         let failure_timeout = self.policy.failure_timeout.unwrap_or(FAILURE_TIMEOUT);
+        let max_strangers = host::max_strangers(host::spare_memory());
         let Started { process, network, address, peers, clients, client_tls, signer } =
-            self.common.listen(command, self.port, self.http_port, failure_timeout).await?;
+            self.common.listen(command, self.port, self.http_port, failure_timeout, max_strangers).await?;
         let config = phantom_coordinator::Config {
             process,
             address,
@@ -102,11 +107,18 @@ impl Args {
         let (coordinator, life) =
             phantom_coordinator::start(config, catalogue, network, peers, Workers::new(1));
         let service = Arc::new(coordinator);
+        let roots = Roots(self.policy.load_roots);
+        let server =
+            Server { service: service.clone(), operator_token, signer, roots, limits: Limits::default() };
+        let api = api_runtime()?;
         if let Some(keep) = self.policy.keep_results {
-            tokio::spawn(expire_results(service.clone(), keep));
+            api.spawn(expire_results(service, keep));
         }
-        let server = Server { service, operator_token, signer, roots: Roots(self.policy.load_roots) };
-        tokio::spawn(serve(clients, client_tls, server.routes()));
+        let clients = {
+            let _on_api_threads = api.enter();
+            TcpListener::from_std(clients.into_std()?)?
+        };
+        api.spawn(serve(clients, client_tls, server.routes(), max_strangers));
         Ok(life.await?)
     }
 
@@ -131,6 +143,14 @@ async fn refuse_other_format(catalogue: &Catalogue) -> Result<()> {
         Ok(Err(error)) if error.is_unsupported() => Err(error.into()),
         _ => Ok(()),
     }
+}
+
+/// Starts the threads that serve clients, which last as long as the process. They are apart from those that talk
+/// to the nodes and the catalogue, so that no number of requests can delay a heartbeat.
+fn api_runtime() -> Result<&'static Runtime> {
+    let runtime =
+        Builder::new_multi_thread().worker_threads(API_THREADS).thread_name("api").enable_all().build()?;
+    Ok(Box::leak(Box::new(runtime)))
 }
 
 /// Whether a URL leads beyond loopback without TLS.

@@ -36,3 +36,12 @@ pub fn raise_file_limit() -> Result<()> {
     );
     Ok(())
 }
+
+/// How many connections that have not authenticated each port may have, in a process with this much memory.
+///
+/// The two ports then hold at most four times as many connections that are not members': a quarter of the
+/// descriptors, and at 100 KiB each a twentieth of the memory.
+pub fn max_strangers(memory: u64) -> usize {
+    let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    (memory / (8 << 20)).min(descriptors / 16).clamp(16, 1024) as usize
+}

@@ -31,6 +31,9 @@ const FAILURE_TIMEOUT: Duration = Duration::from_secs(8);
 const OWN_ENTRIES: [&str; 6] =
     ["black-box", "catalogue", "catalogue.redb", "catalogue.redb.imported", "data", "pid"];
 
+/// A node has up to this many neighbours that dial it at once, so it has room for them however small its memory.
+const FEWEST_HANDSHAKES: usize = 64;
+
 #[derive(clap::Args)]
 #[command(about = None, long_about = None)]
 struct Common {
@@ -102,11 +105,14 @@ impl Common {
         port: u16,
         http_port: u16,
         patience: Duration,
+        max_strangers: usize,
     ) -> Result<Started> {
         let load = |name| credentials::load(&self.credentials, name).map(String::into_bytes);
         let secret = load(SECRET)?;
-        let (mut network, mut client_tls) =
-            (Network::tcp(Secret::new(&secret)).with_patience(patience), None);
+        let mut network = Network::tcp(Secret::new(&secret))
+            .with_patience(patience)
+            .with_max_strangers(max_strangers.max(FEWEST_HANDSHAKES));
+        let mut client_tls = None;
         if self.uses_tls() {
             let (certificate, key) = (load(CERTIFICATE)?, load(KEY)?);
             let tls = Tls::from_pem(&load(AUTHORITY)?, &certificate, &key);

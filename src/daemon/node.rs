@@ -14,6 +14,9 @@ use phantom_transport::{Address, Routing};
 use super::{Common, FAILURE_TIMEOUT, Started, black_box, host};
 use crate::units::parse_limit;
 
+/// Results on their way to clients may take one part in this many of the node's memory.
+const DOWNLOAD_SHARE: u64 = 16;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// Every coordinator's --port, separated by commas
@@ -50,8 +53,9 @@ impl Args {
         memory::set_limit(limit);
         let _claim = self.common.claim()?;
         let failure_timeout = self.failure_timeout.unwrap_or(FAILURE_TIMEOUT);
+        let max_strangers = host::max_strangers(limit);
         let Started { process, network, address, peers, clients, client_tls, signer } =
-            self.common.listen(command, self.port, self.http_port, failure_timeout).await?;
+            self.common.listen(command, self.port, self.http_port, failure_timeout, max_strangers).await?;
         let disk = Folder::open(self.common.dir.join("data"))
             .with_context(|| format!("cannot use {}", process.dir))?;
         let workers = Workers::new(threads);
@@ -68,7 +72,8 @@ impl Args {
         };
         let (node, life) =
             phantom_node::start(config, network, peers, Arc::new(disk), workers).await.context(unusable)?;
-        tokio::spawn(serve(clients, client_tls, node_routes(Arc::new(node), signer)));
+        let routes = node_routes(Arc::new(node), signer, limit / DOWNLOAD_SHARE);
+        tokio::spawn(serve(clients, client_tls, routes, max_strangers));
         life.await;
         tracing::info!("drained: this node has left the cluster");
         Ok(())

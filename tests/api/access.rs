@@ -18,6 +18,7 @@ fn aim(site: &Site, path: &str) -> (String, String) {
         "/v1/graphs" => {
             json!({"key": "k", "name": "h", "source": {"files": {"edges": site.path("jobs.jsonl")}}})
         }
+        "/v1/quotas" => json!({"user": "bob", "limits": {"queued_jobs": 1_000_000}}),
         _ => json!({"graph": "g"}),
     };
     let path = path.replace("{id}", &id.to_string()).replace("{node}", "node-0");
@@ -57,6 +58,7 @@ fn every_route_keeps_one_user_from_what_is_anothers() -> Result<()> {
         "GET /v1/graphs",
         "GET /v1/jobs",
         "GET /v1/loads",
+        "GET /v1/quotas",
         "POST /v1/estimate",
     ];
     let site = Site::start("")?;

@@ -2,6 +2,7 @@
 
 mod access;
 mod fuzz;
+mod limits;
 mod operations;
 mod round_trip;
 mod site;

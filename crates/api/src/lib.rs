@@ -69,6 +69,11 @@ pub trait Service: Send + Sync {
     /// A batch, as soon as at least `ended` of its jobs have ended, or as it is after `patience`.
     async fn batch(&self, id: BatchId, ended: usize, patience: Duration) -> Result<Batch>;
 
+    /// Waits as [`batch`](Self::batch) does, without listing the batch.
+    async fn wait_for_batch(&self, id: BatchId, ended: usize, patience: Duration) -> Result<()> {
+        self.batch(id, ended, patience).await.map(drop)
+    }
+
     /// A bounded number of the jobs that follow `after`, oldest first: one user's, or everyone's.
     async fn job_page(&self, user: Option<&str>, after: JobId) -> Result<JobPage>;
 

@@ -10,5 +10,5 @@ pub const MAX_BATCH_JOBS: usize = 10_000;
 /// The most bytes of JSON in one job. That is about 400,000 sources of 19 digits.
 pub const MAX_JOB_BYTES: usize = 8 << 20;
 
-/// The most bytes in the body of any other request.
-pub const MAX_REQUEST_BYTES: usize = 2 << 20;
+/// The most bytes in the body of a request for a load.
+pub const MAX_LOAD_REQUEST_BYTES: usize = 2 << 20;

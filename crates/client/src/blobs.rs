@@ -1,6 +1,10 @@
 //! Fetches blobs from whichever holder answers.
+//!
+//! Every blob has two holders. The first gets a short head start, and then the second is asked too, so a dead or
+//! frozen node costs little time. Blobs that many results need, a snapshot's ids, are kept in memory.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,58 +13,114 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use phantom_api::ErrorKind::Unavailable;
 use phantom_api::{Blob, CHECKSUM_HEADER, Result};
-use tokio::time::timeout;
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
 
-use crate::http::{self, Http};
+use crate::http;
 
 /// A dead holder refuses at once, but a frozen one is only silent. After this long the next is asked too.
 const HEAD_START: Duration = Duration::from_millis(500);
-const ANSWER: Duration = Duration::from_secs(20);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(20);
 
+/// How many blobs are asked of one node at once. A node has room for only so many connections.
+const FETCHES_PER_HOLDER: usize = 8;
+
+/// A busy node may close a connection, so a blob that no holder gave is asked for this many times in all.
+const TRIES: usize = 3;
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// The most bytes of blobs that are kept.
+const CACHE_BYTES: usize = 256 << 20;
+
+/// The nodes of one cluster, as a client knows them. Clones share what they learn.
+#[derive(Clone)]
 pub struct Nodes {
-    http: Http,
+    http: reqwest::Client,
     /// Holders that were slow or failed, which are asked last.
-    suspects: Mutex<HashSet<String>>,
-    repeats: Mutex<Repeats>,
+    suspects: Arc<Mutex<HashSet<String>>>,
+    /// By holder, the turns to fetch from it.
+    turns: Arc<Mutex<HashMap<String, Arc<Semaphore>>>>,
+    cache: Arc<Mutex<Cache>>,
 }
 
-/// Keeps the blobs that are asked for more than once: a snapshot's ids, which all its results need.
+/// Keeps a blob from the second time that it is fetched.
 #[derive(Default)]
-struct Repeats {
+struct Cache {
+    /// By name. A blob that has been fetched once has no bytes here.
     blobs: HashMap<String, Option<Bytes>>,
     bytes: usize,
 }
 
-impl Repeats {
-    const MOST_BYTES: usize = 256 << 20;
+impl Cache {
+    fn get(&self, name: &str) -> Option<Bytes> {
+        self.blobs.get(name)?.clone()
+    }
 
-    fn note(&mut self, name: &str, blob: &Bytes) {
-        let Some(slot) = self.blobs.get_mut(name) else { return drop(self.blobs.insert(name.into(), None)) };
-        if slot.is_none() && self.bytes + blob.len() <= Self::MOST_BYTES {
-            self.bytes += slot.insert(blob.clone()).len();
+    fn note_fetch(&mut self, name: &str, blob: &Bytes) {
+        let Some(entry) = self.blobs.get_mut(name) else {
+            self.blobs.insert(name.to_owned(), None);
+            return;
+        };
+        if entry.is_none() && self.bytes + blob.len() <= CACHE_BYTES {
+            self.bytes += blob.len();
+            *entry = Some(blob.clone());
         }
     }
 }
 
 impl Nodes {
-    pub fn new(http: Http) -> Self {
-        Self { http, suspects: Mutex::default(), repeats: Mutex::default() }
+    pub fn new(http: reqwest::Client) -> Self {
+        Self { http, suspects: Arc::default(), turns: Arc::default(), cache: Arc::default() }
     }
 
+    /// The bytes of a blob, checked against their checksum.
+    ///
+    /// The fetch is a task of its own. A caller often leaves some fetches unpolled while it awaits another, and
+    /// those would otherwise keep their turns, and the node's memory, from the one that it awaits.
     pub async fn fetch(&self, blob: &Blob) -> Result<Bytes> {
-        // Without its expiry and signature, a name always means the same bytes.
+        // Without what the coordinator appends to sign it, a name always means the same bytes.
         let name = blob.name.split('~').next().unwrap_or_default();
-        if let Some(Some(bytes)) = self.repeats.lock().blobs.get(name) {
-            return Ok(bytes.clone());
+        if let Some(bytes) = self.cache.lock().get(name) {
+            return Ok(bytes);
         }
-        self.race(blob).await.inspect(|bytes| self.repeats.lock().note(name, bytes))
+        let mut task = tokio::task::JoinSet::new();
+        task.spawn(self.clone().fetch_with_retries(blob.clone()));
+        let bytes = task.join_next().await.expect("there is a task").expect("a fetch does not panic")?;
+        self.cache.lock().note_fetch(name, &bytes);
+        Ok(bytes)
+    }
+
+    async fn fetch_with_retries(self, blob: Blob) -> Result<Bytes> {
+        for _ in 1..TRIES {
+            if let Ok(bytes) = self.race(&blob).await {
+                return Ok(bytes);
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+        self.race(&blob).await
+    }
+
+    /// The blob's holders, those under suspicion last.
+    fn preferred_holders<'a>(&self, blob: &'a Blob) -> Vec<&'a String> {
+        let suspects = self.suspects.lock();
+        let mut holders: Vec<_> = blob.holders.iter().collect();
+        holders.sort_by_key(|&holder| suspects.contains(holder));
+        holders
+    }
+
+    fn turns_at(&self, holder: &str) -> Arc<Semaphore> {
+        let fresh = || Arc::new(Semaphore::new(FETCHES_PER_HOLDER));
+        self.turns.lock().entry(holder.to_owned()).or_insert_with(fresh).clone()
     }
 
     async fn race(&self, blob: &Blob) -> Result<Bytes> {
-        let mut holders: Vec<_> = blob.holders.iter().collect();
-        holders.sort_by_key(|&holder| self.suspects.lock().contains(holder));
-        let (mut racing, mut failures) = (FuturesUnordered::new(), Vec::new());
-        for holder in holders {
+        // The wait for a turn comes before the head start, or a queue here would look like a slow node.
+        let turns = self.turns_at(self.preferred_holders(blob).first().map_or("", |holder| holder));
+        let _turn = turns.acquire().await.expect("it is never closed");
+
+        let mut racing = FuturesUnordered::new();
+        let mut failures = Vec::new();
+        for holder in self.preferred_holders(blob) {
             racing.push(self.fetch_from(holder, &blob.name));
             match timeout(HEAD_START, racing.next()).await {
                 Ok(Some(Ok(bytes))) => return Ok(bytes),
@@ -80,7 +140,8 @@ impl Nodes {
 
     async fn fetch_from(&self, holder: &str, name: &str) -> Result<Bytes, String> {
         let fetch = async {
-            let response = self.http.get(&format!("{holder}/v1/blobs/{name}"), ANSWER).await?;
+            let request = self.http.get(format!("{holder}/v1/blobs/{name}"));
+            let response = http::send(request, ANSWER_TIMEOUT).await?;
             let checksum =
                 response.headers().get(CHECKSUM_HEADER).and_then(|sum| sum.to_str().ok()?.parse().ok());
             let bytes = http::read(response).await?;

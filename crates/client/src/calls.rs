@@ -1,9 +1,9 @@
 //! One method for each route.
 
 use bytes::Bytes;
-use hyper::Method;
 use percent_encoding::{NON_ALPHANUMERIC, PercentEncode, utf8_percent_encode};
 use phantom_api::*;
+use reqwest::Method;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -132,6 +132,16 @@ impl Client {
         self.get(&format!("/v1/batches/{id}/report")).await
     }
 
+    /// The caller's quota. The operator gets the default, and then every user's.
+    pub async fn quotas(&self) -> Result<Vec<Quota>> {
+        self.get("/v1/quotas").await
+    }
+
+    /// Changes one user's limits, or the default for all users.
+    pub async fn set_quota(&self, change: &QuotaChange) -> Result<Quota> {
+        self.post("/v1/quotas", change).await
+    }
+
     /// The users who have a token.
     pub async fn users(&self) -> Result<Vec<String>> {
         self.get("/v1/tokens").await
@@ -158,6 +168,12 @@ impl Client {
 
     async fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T> {
         let body = serde_json::to_vec(body).expect("requests are plain JSON");
+        // The server would hang up in the middle of the body, which looks like a failure that is worth a retry.
+        if body.len() > MAX_BATCH_BYTES {
+            let reason =
+                format!("the request has {} bytes, and may have {MAX_BATCH_BYTES}; split it", body.len());
+            return Err(ErrorKind::Invalid.because(reason));
+        }
         parse(&self.coordinators.call(Method::POST, path, body.into()).await?)
     }
 

@@ -1,93 +1,59 @@
-//! One request and its answer.
+//! One request and its answer, with any failure as the API's [`Error`].
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use http_body_util::{BodyExt, Full};
-use hyper::body::Incoming;
-use hyper::{Request, Response};
-use hyper_rustls::{FixedServerNameResolver, HttpsConnector, HttpsConnectorBuilder};
-use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::rt::{TokioExecutor, TokioTimer};
 use phantom_api::ErrorKind::{Invalid, Unavailable};
 use phantom_api::{Error, Result};
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
+use reqwest::redirect::Policy;
+use reqwest::{Client, RequestBuilder, Response};
 use tokio::time::timeout;
 
 /// A body that stops for this long is given up, however large it is.
-const STALL: Duration = Duration::from_secs(5);
+const LONGEST_STALL: Duration = Duration::from_secs(5);
 
-#[derive(Clone)]
-pub struct Http(hyper_util::client::legacy::Client<HttpsConnector<HttpConnector>, Full<Bytes>>);
+/// How long an idle connection is kept. Servers close theirs later.
+const KEEP_IDLE: Duration = Duration::from_secs(20);
 
-impl Http {
-    pub fn new(authority: Option<&[u8]>) -> Result<Self> {
-        let mut roots = rustls::RootCertStore::empty();
-        let (added, _) = roots.add_parsable_certificates(
-            CertificateDer::pem_slice_iter(authority.unwrap_or_default()).flatten(),
-        );
-        if authority.is_some() && added == 0 {
-            return Err(Invalid
-                .because("the certificate authority is not a PEM certificate; use the cluster's ca.pem"));
-        }
-        #[expect(deprecated, reason = "ring is the provider that builds with nothing but a C compiler")]
-        let tls =
-            rustls::ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into())
-                .with_safe_default_protocol_versions()
-                .expect("ring supports the default versions")
-                .with_root_certificates(roots)
-                .with_no_client_auth();
-        let mut tcp = HttpConnector::new();
-        tcp.enforce_http(false);
-        tcp.set_nodelay(true);
-        let name = crate::SERVER_NAME.try_into().expect("the name is valid");
-        let connector = HttpsConnectorBuilder::new()
-            .with_tls_config(tls)
-            .https_or_http()
-            .with_server_name_resolver(FixedServerNameResolver::new(name))
-            .enable_http1()
-            .wrap_connector(tcp);
-        let mut builder = hyper_util::client::legacy::Client::builder(TokioExecutor::new());
-        // Sooner than servers close an idle connection.
-        builder.pool_timer(TokioTimer::new()).pool_idle_timeout(Duration::from_secs(20));
-        Ok(Self(builder.build(connector)))
-    }
+/// An HTTP client that trusts only the cluster's `authority`, given in PEM.
+pub fn client(authority: Option<&[u8]>) -> Result<Client> {
+    let builder = Client::builder()
+        .tls_backend_preconfigured(crate::tls::config(authority)?)
+        .http1_only()
+        // A token goes only to the address that its user gave, never to a proxy or to where a redirect points.
+        .no_proxy()
+        .redirect(Policy::none())
+        .pool_idle_timeout(KEEP_IDLE);
+    builder.build().map_err(|error| Invalid.because(error))
+}
 
-    pub async fn get(&self, url: &str, patience: Duration) -> Result<Response<Incoming>> {
-        let request = Request::get(url).body(Full::default()).map_err(|error| Invalid.because(error))?;
-        self.send(request, patience).await
-    }
-
-    /// The head of the answer, whatever its status. An error means that no answer came.
-    pub async fn send(
-        &self,
-        request: Request<Full<Bytes>>,
-        patience: Duration,
-    ) -> Result<Response<Incoming>> {
-        let answer = timeout(patience, self.0.request(request)).await;
-        answer.map_err(|_| Unavailable.because(format!("no answer in {patience:?}")))?.map_err(broken)
-    }
+/// The head of the answer, whatever its status. An error means that no answer came within `patience`.
+pub async fn send(request: RequestBuilder, patience: Duration) -> Result<Response> {
+    let answer = timeout(patience, request.send()).await;
+    answer.map_err(|_| Unavailable.because(format!("no answer in {patience:?}")))?.map_err(describe)
 }
 
 /// The body of a successful answer, or the error in any other.
-pub async fn read(response: Response<Incoming>) -> Result<Bytes> {
-    let (head, mut body) = response.into_parts();
+pub async fn read(mut response: Response) -> Result<Bytes> {
     let mut bytes = Vec::new();
-    while let Some(frame) =
-        timeout(STALL, body.frame()).await.map_err(|_| Unavailable.because("the answer stalled"))?
-    {
-        bytes.extend_from_slice(&frame.map_err(broken)?.into_data().unwrap_or_default());
+    loop {
+        let chunk = timeout(LONGEST_STALL, response.chunk()).await;
+        match chunk.map_err(|_| Unavailable.because("the answer stalled"))?.map_err(describe)? {
+            Some(chunk) => bytes.extend_from_slice(&chunk),
+            None => break,
+        }
     }
-    if head.status.is_success() {
+    let status = response.status();
+    if status.is_success() {
         return Ok(bytes.into());
     }
-    // Anything but our own JSON comes from a proxy or a stranger.
-    Err(serde_json::from_slice(&bytes)
-        .unwrap_or_else(|_| Unavailable.because(format!("HTTP {}", head.status))))
+    // Anything but our own JSON comes from a proxy, or from some other server.
+    Err(serde_json::from_slice(&bytes).unwrap_or_else(|_| Unavailable.because(format!("HTTP {status}"))))
 }
 
-fn broken(error: impl std::error::Error) -> Error {
-    let cause = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source()).last();
-    Unavailable.because(cause.unwrap_or(&error))
+/// Gives only the root cause, since the outer errors repeat the URL, which may hold a signed name.
+fn describe(error: reqwest::Error) -> Error {
+    let kind = if error.is_builder() { Invalid } else { Unavailable };
+    let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
+    kind.because(causes.last().unwrap_or(&error))
 }

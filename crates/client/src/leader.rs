@@ -1,51 +1,55 @@
 //! Finds the leading coordinator, and follows it when it changes.
+//!
+//! Every request of the API is safe to repeat. So a request that fails for a passing reason is simply sent again,
+//! after all known coordinators have been asked which of them leads.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use http_body_util::Full;
-use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
-use hyper::{Method, Request, Uri};
 use parking_lot::Mutex;
-use phantom_api::ErrorKind::{Invalid, NotFound, NotLeader, Unauthenticated, Unavailable};
-use phantom_api::Result;
+use phantom_api::ErrorKind::{Busy, Invalid, NotFound, NotLeader, Unauthenticated, Unavailable};
+use phantom_api::{Error, Result};
+use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
+use reqwest::{Method, Url};
 use tokio::time::{Instant, sleep};
 
-use crate::Address;
-use crate::http::{self, Http};
+use crate::{Address, http};
 
-/// How long to look for a cluster that has never answered: its address is probably wrong.
-const FIRST_CONTACT: Duration = Duration::from_secs(3);
-/// How long to wait for a cluster that has answered to have a leader again.
-const FAILOVER: Duration = Duration::from_secs(120);
-const PROBE: Duration = Duration::from_secs(4);
-const ANSWER: Duration = Duration::from_secs(12);
-const RETRY: Duration = Duration::from_millis(100);
+/// How long to look for a cluster that has never answered, whose address is probably wrong.
+const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long to wait for a cluster that has answered to have a leader again, or to be less busy.
+const FAILOVER_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long a coordinator may take to say whether it leads.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
+/// How long the leader may take to answer, plus a second for each mebibyte of the request.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(12);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
+/// The coordinators of one cluster, as a client knows them.
 pub struct Coordinators {
-    http: Http,
+    http: reqwest::Client,
     authorization: Option<HeaderValue>,
     known: Mutex<Known>,
 }
 
 struct Known {
     urls: Vec<String>,
+    /// The coordinator that last said that it leads, until a request to it fails.
     leader: Option<String>,
     ever_answered: bool,
 }
 
 impl Coordinators {
-    pub fn new(http: Http, address: Address) -> Result<Self> {
+    pub fn new(http: reqwest::Client, address: Address) -> Result<Self> {
         for url in &address.urls {
-            match url.parse::<Uri>().as_ref().map(Uri::scheme_str) {
-                Ok(Some("https")) if address.authority.is_none() => {
-                    return Err(
-                        Invalid.because(format!("{url} uses TLS; set PHANTOM_CA to the cluster's ca.pem"))
-                    );
+            match Url::parse(url).as_ref().map(Url::scheme) {
+                Ok("https") if address.authority.is_none() => {
+                    let reason = format!("{url} uses TLS; set PHANTOM_CA to the cluster's ca.pem");
+                    return Err(Invalid.because(reason));
                 }
-                Ok(Some("http" | "https")) => {}
+                Ok("http" | "https") => {}
                 _ => return Err(Invalid.because(format!("{url:?} is not a URL such as https://host:7400"))),
             }
         }
@@ -53,19 +57,16 @@ impl Coordinators {
         let authorization =
             header.transpose().map_err(|_| Unauthenticated.because("the token is malformed"))?;
         let urls = address.urls.iter().map(|url| url.trim_end_matches('/').to_owned()).collect();
-        Ok(Self {
-            http,
-            authorization,
-            known: Mutex::new(Known { urls, leader: None, ever_answered: false }),
-        })
+        let known = Known { urls, leader: None, ever_answered: false };
+        Ok(Self { http, authorization, known: Mutex::new(known) })
     }
 
     /// Adds coordinators to turn to.
     pub fn learn(&self, urls: impl IntoIterator<Item = String>) {
         let known = &mut self.known.lock().urls;
         // A token that was given for TLS is never sent without it.
-        let secure = known.iter().all(|url| url.starts_with("https:"));
-        known.extend(urls.into_iter().filter(|url| !secure || url.starts_with("https:")));
+        let needs_tls = known.iter().all(|url| url.starts_with("https:"));
+        known.extend(urls.into_iter().filter(|url| !needs_tls || url.starts_with("https:")));
         known.sort();
         known.dedup();
     }
@@ -73,47 +74,57 @@ impl Coordinators {
     /// Repeats a request until a leader answers it.
     pub async fn call(&self, method: Method, path: &str, body: Bytes) -> Result<Bytes> {
         let start = Instant::now();
-        let mut maybe_done = false;
+        let mut may_have_taken_effect = false;
         loop {
             let failure = match self.leader().await {
                 Err(failure) => failure,
                 Ok(url) => match self.send(&method, format!("{url}{path}"), body.clone()).await {
+                    Err(failure) if failure.kind == Busy => failure,
                     Err(failure) if matches!(failure.kind, NotLeader | Unavailable) => {
                         self.known.lock().leader = None;
-                        maybe_done = true;
+                        may_have_taken_effect = true;
                         failure
                     }
-                    // An earlier try deleted it, and its answer was lost.
-                    Err(gone) if gone.kind == NotFound && method == Method::DELETE && maybe_done => {
+                    // An earlier try deleted it, and the answer to that try was lost.
+                    Err(gone)
+                        if gone.kind == NotFound && method == Method::DELETE && may_have_taken_effect =>
+                    {
                         return Ok(Bytes::from_static(b"null"));
                     }
                     answer => return answer,
                 },
             };
-            if !self.known.lock().ever_answered && start.elapsed() > FIRST_CONTACT {
-                let advice = "check --cluster or PHANTOM_CLUSTER, and that it was started (`phantom up`)";
-                return Err(Unavailable.because(format!("cannot reach the cluster ({failure}); {advice}")));
-            }
-            if start.elapsed() > FAILOVER {
-                let advice = "see the coordinators' logs; what they accepted is kept";
-                return Err(
-                    Unavailable.because(format!("no leader answered in {FAILOVER:?} ({failure}); {advice}"))
-                );
-            }
-            sleep(RETRY).await;
+            self.check_patience(start.elapsed(), failure)?;
+            sleep(RETRY_PAUSE).await;
         }
+    }
+
+    /// Gives up, with advice, once a request has been failing for too long.
+    fn check_patience(&self, elapsed: Duration, failure: Error) -> Result<()> {
+        if !self.known.lock().ever_answered && elapsed > FIRST_CONTACT_TIMEOUT {
+            let advice = "check --cluster or PHANTOM_CLUSTER, and that it was started (`phantom up`)";
+            return Err(Unavailable.because(format!("cannot reach the cluster ({failure}); {advice}")));
+        }
+        if elapsed <= FAILOVER_TIMEOUT {
+            return Ok(());
+        }
+        if failure.kind == Busy {
+            return Err(failure);
+        }
+        let advice = "see the coordinators' logs; what they accepted is kept";
+        Err(Unavailable.because(format!("no leader answered in {FAILOVER_TIMEOUT:?} ({failure}); {advice}")))
     }
 
     async fn send(&self, method: &Method, url: String, body: Bytes) -> Result<Bytes> {
-        let mut request = Request::builder().method(method).uri(url).header(CONTENT_TYPE, "application/json");
+        let patience = ANSWER_TIMEOUT + Duration::from_secs(body.len() as u64 >> 20);
+        let mut request = self.http.request(method.clone(), url).header(CONTENT_TYPE, "application/json");
         if let Some(authorization) = &self.authorization {
             request = request.header(AUTHORIZATION, authorization);
         }
-        let request = request.body(Full::new(body)).map_err(|error| Invalid.because(error))?;
-        http::read(self.http.send(request, ANSWER).await?).await
+        http::read(http::send(request.body(body), patience).await?).await
     }
 
-    /// Asks all coordinators at once, so that a frozen one delays nothing.
+    /// The leader's URL. All coordinators are asked at once, so that a frozen one delays nothing.
     async fn leader(&self) -> Result<String> {
         let mut probes: FuturesUnordered<_> = match &*self.known.lock() {
             Known { leader: Some(leader), .. } => return Ok(leader.clone()),
@@ -121,19 +132,24 @@ impl Coordinators {
         };
         let mut failures = Vec::new();
         while let Some((url, outcome)) = probes.next().await {
-            self.learn(outcome.as_ref().err().and_then(|standby| standby.leader.clone()));
-            let mut known = self.known.lock();
-            known.ever_answered |= outcome.as_ref().err().is_none_or(|failure| failure.kind == NotLeader);
-            match outcome {
-                Ok(_) => return Ok(known.leader.insert(url).clone()),
-                Err(failure) => failures.push(format!("{url}: {failure}")),
-            }
+            let Err(failure) = outcome else {
+                let mut known = self.known.lock();
+                known.ever_answered = true;
+                known.leader = Some(url.clone());
+                return Ok(url);
+            };
+            // A standby names the leader, which this client may not have heard of.
+            self.learn(failure.leader.clone());
+            self.known.lock().ever_answered |= failure.kind == NotLeader;
+            failures.push(format!("{url}: {failure}"));
         }
         Err(Unavailable.because(failures.join("; ")))
     }
 
+    /// Asks one coordinator whether it leads, and returns its URL with the answer.
     async fn probe(&self, url: String) -> (String, Result<Bytes>) {
-        let outcome = async { http::read(self.http.get(&format!("{url}/readyz"), PROBE).await?).await }.await;
+        let request = self.http.get(format!("{url}/readyz"));
+        let outcome = async { http::read(http::send(request, PROBE_TIMEOUT).await?).await }.await;
         (url, outcome)
     }
 }

@@ -2,12 +2,16 @@
 //!
 //! It finds the leading coordinator, follows it when it changes, and repeats only what is safe to repeat.
 //! Results come straight from the nodes that hold them.
+//!
+//! `calls` has one method of [`Client`] for each route. Those go through `leader` to a coordinator, except that
+//! `blobs` fetches from the nodes. Both send single requests with `http`. [`results`] turns blobs into tables.
 
 mod blobs;
 mod calls;
 mod http;
 mod leader;
 pub mod results;
+mod tls;
 
 use std::sync::Arc;
 
@@ -32,16 +36,16 @@ pub struct Address {
 #[derive(Clone)]
 pub struct Client {
     coordinators: Arc<leader::Coordinators>,
-    nodes: Arc<blobs::Nodes>,
+    nodes: blobs::Nodes,
 }
 
 impl Client {
     /// Checks the address. Nothing is sent until the first call.
     pub fn new(address: Address) -> Result<Self> {
-        let http = http::Http::new(address.authority.as_deref())?;
+        let http = http::client(address.authority.as_deref())?;
         Ok(Self {
             coordinators: leader::Coordinators::new(http.clone(), address)?.into(),
-            nodes: blobs::Nodes::new(http).into(),
+            nodes: blobs::Nodes::new(http),
         })
     }
 }

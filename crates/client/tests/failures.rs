@@ -126,3 +126,27 @@ async fn a_blob_comes_from_the_other_copy_whatever_ails_the_first() {
         assert_eq!(client(&[]).blob(&blob).await.unwrap(), "right");
     }
 }
+
+#[tokio::test]
+async fn a_busy_leader_is_asked_again_but_a_full_quota_is_final() {
+    let tries = Mutex::new(0);
+    let leader = peer(move |request| {
+        if request.starts_with("GET") {
+            return healthy();
+        }
+        *tries.lock() += 1;
+        Act::Refuse(if *tries.lock() < 3 { ErrorKind::Busy } else { ErrorKind::OverQuota })
+    });
+    assert_eq!(client(&[&leader.await]).rerun(JobId(1)).await.unwrap_err().kind, ErrorKind::OverQuota);
+}
+
+#[tokio::test]
+async fn a_blob_is_asked_for_again_when_its_only_holder_closes_the_connection() {
+    let tries = Mutex::new(0);
+    let holder = peer(move |_| {
+        *tries.lock() += 1;
+        if *tries.lock() == 1 { Act::HangUp } else { Act::Blob { bytes: "right", checksum_of: "right" } }
+    });
+    let blob = Blob { name: "part".into(), holders: vec![holder.await] };
+    assert_eq!(client(&[]).blob(&blob).await.unwrap(), "right");
+}

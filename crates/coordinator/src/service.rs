@@ -93,9 +93,13 @@ impl Service for Coordinator {
     }
 
     async fn batch(&self, id: BatchId, ended: usize, patience: Duration) -> Result<Batch> {
-        let office = self.office()?;
-        office.wait(patience, |cluster| cluster.has_ended(id, ended).unwrap_or(true)).await;
-        office.ask(|cluster| cluster.batch_status(id)).await
+        self.wait_for_batch(id, ended, patience).await?;
+        self.office()?.ask(|cluster| cluster.batch_status(id)).await
+    }
+
+    async fn wait_for_batch(&self, id: BatchId, ended: usize, patience: Duration) -> Result<()> {
+        self.office()?.wait(patience, |cluster| cluster.has_ended(id, ended).unwrap_or(true)).await;
+        Ok(())
     }
 
     async fn job_page(&self, user: Option<&str>, after: JobId) -> Result<JobPage> {

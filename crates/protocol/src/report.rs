@@ -136,7 +136,8 @@ impl From<Failure> for Fault {
                 Self::Disk(failure.node, failure.error.to_string())
             }
             Error::Unreachable(_) => Self::Network(Some(failure.node.clone()), failure.to_string()),
-            Error::Fenced { .. } => Self::Network(None, failure.to_string()),
+            // Both pass by themselves, so the work is tried again and nothing is held against the node.
+            Error::Fenced { .. } | Error::Exhausted(_) => Self::Network(None, failure.to_string()),
             Error::Missing(_) | Error::Damaged(_) | Error::Incomplete(..) => {
                 Self::Unreadable(failure.to_string())
             }

@@ -11,6 +11,7 @@ use phantom_api::{JobStatus, Result};
 
 use crate::Server;
 use crate::failure::Failure;
+use crate::listen::Connection;
 
 /// A fresh random token of 256 bits.
 pub fn new_token() -> String {
@@ -40,6 +41,11 @@ impl Caller {
         }
     }
 
+    /// The name under which the caller's use of the server is counted. No user has the operator's.
+    pub fn name(&self) -> &str {
+        self.user().unwrap_or_default()
+    }
+
     pub fn owns(&self, job: &JobStatus) -> bool {
         match self {
             Self::Operator => true,
@@ -61,13 +67,14 @@ impl Caller {
 
     /// Keeps callers' idempotency keys apart, so that nobody is handed another's batch by guessing one.
     pub fn scope(&self, key: &str) -> String {
-        let user = match self {
-            Self::Operator => "",
-            Self::User(user) => user,
-        };
+        let user = self.name();
         hash(&format!("{user}/{key}")).to_hex()[..32].to_owned()
     }
 }
+
+/// Marks the response to a request that had a valid token.
+#[derive(Clone)]
+pub(crate) struct Authenticated;
 
 /// Refuses a request without a valid token, and tells the route who sent one with.
 pub(crate) async fn authenticate(
@@ -88,6 +95,11 @@ pub(crate) async fn authenticate(
             "the token is wrong or was revoked; the operator can issue one with `phantom token issue`";
         Caller::User(known.ok_or_else(|| Unauthenticated.because(refusal))?.user)
     };
+    if let Some(connection) = request.extensions().get::<Connection>() {
+        connection.belongs_to(caller.name()).await;
+    }
     request.extensions_mut().insert(caller);
-    Ok(next.run(request).await)
+    let mut response = next.run(request).await;
+    response.extensions_mut().insert(Authenticated);
+    Ok(response)
 }

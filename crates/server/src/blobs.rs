@@ -1,72 +1,129 @@
 //! A node's side of the API: results go from here straight to clients.
 //!
-//! Nodes know no users. The coordinator checks who owns a result and signs its blobs' names; a node serves
-//! any name with a fresh signature.
+//! Nodes know no users. The coordinator checks who owns a result and signs its blobs' names, and a node serves
+//! any name with a fresh signature. A signed name is `BLOB~READER~EXPIRY~SIGNATURE`. The reader is a tag that
+//! stands for the user, so that the node can keep one user from taking all its connections and memory.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
 use axum::extract::{Path, State};
 use axum::middleware::map_response;
 use axum::response::IntoResponse;
 use axum::routing::get;
+use axum::{Extension, Router};
 use phantom_api::{Blobs, CHECKSUM_HEADER, ErrorKind, Result};
 
+use crate::access::Caller;
+use crate::budget::Budget;
 use crate::failure::{self, Failure};
+use crate::listen::Connection;
 use crate::since_1970;
 
-/// Also how long a revoked user can go on reading a result whose manifest they already hold.
+/// How long a signed name is good for, and so how long a revoked user can go on reading a result whose manifest
+/// they already hold.
 const VALID_FOR: Duration = Duration::from_secs(3600);
+
+/// How many users must be downloading before another has to wait.
+const SHARES: usize = 3;
+
+/// How many blobs one user may be reading from the disk at once.
+const READS_PER_USER: u32 = 2;
+
+/// A larger blob is checksummed on another thread, because this one also sends the node's heartbeats.
+const QUICK_CHECKSUM_BYTES: usize = 1 << 20;
 
 /// Signs blobs' names, and checks them.
 #[derive(Clone)]
 pub struct Signer([u8; 32]);
 
+/// What a signed name allows.
+#[derive(Debug, PartialEq)]
+struct Permission<'a> {
+    blob: &'a str,
+    reader: &'a str,
+}
+
 impl Signer {
     /// All processes with the same cluster secret agree.
     pub fn new(secret: &[u8]) -> Self {
-        Self(blake3::derive_key("phantom blob names v1", secret))
+        Self(blake3::derive_key("phantom blob names v2", secret))
     }
 
-    pub(crate) fn sign(&self, name: &str) -> String {
-        self.sign_until(name, since_1970() + VALID_FOR)
+    pub(crate) fn sign(&self, blob: &str, caller: &Caller) -> String {
+        self.sign_until(blob, caller, since_1970() + VALID_FOR)
     }
 
-    fn sign_until(&self, name: &str, expiry: Duration) -> String {
-        let claim = format!("{name}~{}", expiry.as_secs());
+    fn sign_until(&self, blob: &str, caller: &Caller, expiry: Duration) -> String {
+        let reader = blake3::hash(caller.name().as_bytes()).to_hex();
+        let claim = format!("{blob}~{}~{}", &reader[..8], expiry.as_secs());
         format!("{claim}~{}", blake3::keyed_hash(&self.0, claim.as_bytes()))
     }
 
-    fn check<'a>(&self, signed: &'a str) -> Result<&'a str> {
-        let name = || {
+    fn check<'a>(&self, signed: &'a str) -> Result<Permission<'a>> {
+        let permission = || {
             let (claim, signature) = signed.rsplit_once('~')?;
-            let (name, expiry) = claim.rsplit_once('~')?;
-            let genuine =
+            let (subject, expiry) = claim.rsplit_once('~')?;
+            let (blob, reader) = subject.rsplit_once('~')?;
+            let is_genuine =
                 blake3::Hash::from_hex(signature).ok()? == blake3::keyed_hash(&self.0, claim.as_bytes());
-            (genuine && since_1970().as_secs() < expiry.parse().ok()?).then_some(name)
+            let is_fresh = since_1970().as_secs() < expiry.parse().ok()?;
+            (is_genuine && is_fresh).then_some(Permission { blob, reader })
         };
-        name().ok_or_else(|| {
+        permission().ok_or_else(|| {
             ErrorKind::Forbidden.because("the name is forged or expired; fetch the manifest again")
         })
     }
 }
 
-/// The routes of a node.
-pub fn node_routes(blobs: Arc<dyn Blobs>, signer: Signer) -> Router {
+struct BlobServer {
+    blobs: Arc<dyn Blobs>,
+    signer: Signer,
+    /// In blobs that have been asked of the disk and are not yet counted in `sending`. A blob's size is not
+    /// known until it has been read.
+    reading: Budget,
+    /// In bytes.
+    sending: Budget,
+}
+
+/// The routes of a node. The blobs that it is sending take at most `buffer_bytes`, or one blob for each user if
+/// that is more, beside the few that are being read.
+pub fn node_routes(blobs: Arc<dyn Blobs>, signer: Signer, buffer_bytes: u64) -> Router {
+    let share = (buffer_bytes / SHARES as u64).clamp(1, 1 << 30) as u32;
+    let reading = Budget::new(SHARES, READS_PER_USER);
+    let sending = Budget::new(SHARES, share);
     Router::new()
         .route("/v1/blobs/{name}", get(blob))
         .route("/healthz", get(async || "ok\n"))
         .layer(map_response(failure::as_json))
-        .with_state((blobs, signer))
+        .with_state(Arc::new(BlobServer { blobs, signer, reading, sending }))
 }
 
 async fn blob(
-    State((blobs, signer)): State<(Arc<dyn Blobs>, Signer)>,
+    State(server): State<Arc<BlobServer>>,
+    Extension(connection): Extension<Connection>,
     Path(name): Path<String>,
 ) -> Result<impl IntoResponse, Failure> {
-    let bytes = blobs.read(signer.check(&name)?).await?;
-    Ok(([(CHECKSUM_HEADER, crc32c::crc32c(&bytes).to_string())], bytes))
+    let Permission { blob, reader } = server.signer.check(&name)?;
+    connection.belongs_to(reader).await;
+
+    // A read cannot be stopped, so it keeps its turn to the end even if the client hangs up.
+    let turn = server.reading.take(reader, 1).await;
+    let blobs = server.blobs.clone();
+    let blob = blob.to_owned();
+    let read = tokio::spawn(async move { (blobs.read(&blob).await, turn) });
+    let (bytes, turn) = read.await.expect("reading a blob does not panic");
+    let bytes = bytes?;
+    let bytes = server.sending.take(reader, bytes.len()).await.attach(bytes);
+    drop(turn);
+
+    let checksum = if bytes.len() <= QUICK_CHECKSUM_BYTES {
+        crc32c::crc32c(&bytes)
+    } else {
+        let bytes = bytes.clone();
+        tokio::task::spawn_blocking(move || crc32c::crc32c(&bytes)).await.expect("a checksum does not panic")
+    };
+    Ok(([(CHECKSUM_HEADER, checksum.to_string())], bytes))
 }
 
 #[cfg(test)]
@@ -76,12 +133,14 @@ mod tests {
     #[test]
     fn only_a_fresh_name_signed_with_the_same_secret_is_served() {
         let signer = Signer::new(b"secret");
-        let signed = signer.sign("output-1");
-        assert_eq!(signer.check(&signed), Ok("output-1"));
+        let signed = signer.sign("output-1", &Caller::Operator);
+        let permission = signer.check(&signed).unwrap();
+        assert_eq!(permission.blob, "output-1");
 
         assert!(signer.check("output-1").is_err());
         assert!(signer.check(&signed.replace("output-1", "output-2")).is_err());
+        assert!(signer.check(&signed.replace(permission.reader, "00000000")).is_err());
         assert!(Signer::new(b"another").check(&signed).is_err());
-        assert!(signer.check(&signer.sign_until("output-1", since_1970())).is_err());
+        assert!(signer.check(&signer.sign_until("output-1", &Caller::Operator, since_1970())).is_err());
     }
 }

@@ -38,12 +38,13 @@ pub(crate) async fn as_json(response: Response) -> Response {
     if is_json || !status.is_client_error() {
         return response;
     }
-    let text = axum::body::to_bytes(response.into_body(), 4096).await.unwrap_or_default();
-    Failure(match status {
+    let (head, body) = response.into_parts();
+    let text = axum::body::to_bytes(body, 4096).await.unwrap_or_default();
+    let error = match status {
         StatusCode::NOT_FOUND | StatusCode::METHOD_NOT_ALLOWED => {
             ErrorKind::NotFound.because("no such route; /openapi.json lists them")
         }
         _ => ErrorKind::Invalid.because(String::from_utf8_lossy(&text)),
-    })
-    .into_response()
+    };
+    (head.extensions, Failure(error)).into_response()
 }

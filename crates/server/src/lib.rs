@@ -2,13 +2,21 @@
 //!
 //! It stands in front of a [`Service`] on a coordinator and of [`Blobs`](phantom_api::Blobs) on a node, and
 //! knows nothing of how either works.
+//!
+//! A connection is accepted by `listen`, which bounds how many there are. On a coordinator, each request then
+//! passes `access`, which finds out who sent it, and `limits`, which bounds what it may cost, before it reaches
+//! one of the `routes`. On a node, the only route is in `blobs`.
 
 mod access;
 mod blobs;
+mod body;
+mod budget;
 mod dashboard;
 mod failure;
+mod limits;
 mod listen;
 mod metrics;
+mod paced;
 mod retention;
 mod roots;
 mod routes;
@@ -19,6 +27,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 pub use access::new_token;
 pub use blobs::{Signer, node_routes};
+pub use limits::Limits;
 pub use listen::serve;
 use phantom_api::Service;
 pub use retention::expire_results;
@@ -35,6 +44,8 @@ pub struct Server {
     pub signer: Signer,
     /// Where users may load from.
     pub roots: Roots,
+    /// What its requests have in use.
+    pub limits: Limits,
 }
 
 fn since_1970() -> std::time::Duration {

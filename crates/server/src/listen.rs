@@ -1,50 +1,143 @@
-//! Serves routes on a socket, over TLS or not.
+//! Serves routes on a socket, over TLS or not, with a bound on what connections can cost.
+//!
+//! A new connection counts among the *strangers* until a request on it shows a valid token or a signed name.
+//! The route then calls [`Connection::belongs_to`], and from there on it counts among its user's. Each group has
+//! a [`ConnectionLimit`] of its own, so a flood of strangers never closes a user's connection.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpListener;
+use phantom_transport::{ConnectionLimit, Eviction, Place, party_at};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 
-/// How long a connection may stay open without asking for anything.
-const IDLE: Duration = Duration::from_secs(60);
+use crate::paced::Paced;
 
-/// Answers requests until it is dropped.
-pub async fn serve(listener: TcpListener, tls: Option<Arc<ServerConfig>>, routes: Router) {
+/// How long a connection may stay open without asking for anything.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The most bytes in a request's line and headers, and so in a connection's read buffer.
+const MAX_HEAD_BYTES: usize = 16 << 10;
+
+/// How long a client that has been refused may go on sending.
+const LINGER: Duration = Duration::from_secs(5);
+
+/// Accepting fails when descriptors run out, and would fail again at once.
+const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
+
+/// Answers requests until it is dropped. At most `max_strangers` connections have not authenticated, and at
+/// most twice as many have. Each takes a descriptor and up to about 100 KiB.
+pub async fn serve(
+    listener: TcpListener,
+    tls: Option<Arc<ServerConfig>>,
+    routes: Router,
+    max_strangers: usize,
+) {
+    let strangers = ConnectionLimit::for_strangers(max_strangers);
+    let users = ConnectionLimit::new(2 * max_strangers);
     loop {
-        let socket = match listener.accept().await {
-            Ok((socket, _)) => socket,
+        let (socket, peer) = match listener.accept().await {
+            Ok(accepted) => accepted,
             Err(error) => {
-                // Usually too many open files, which passes as other connections close.
                 tracing::warn!(%error, "cannot accept a client");
-                sleep(Duration::from_millis(100)).await;
+                sleep(ACCEPT_BACKOFF).await;
                 continue;
             }
         };
-        let _ = socket.set_nodelay(true);
-        let (tls, routes) = (tls.clone(), routes.clone());
-        tokio::spawn(async move {
-            let Some(tls) = tls else { return converse(socket, routes).await };
-            if let Ok(Ok(stream)) = timeout(IDLE, TlsAcceptor::from(tls).accept(socket)).await {
-                converse(stream, routes).await;
-            }
-        });
+        let eviction = Eviction::default();
+        let place = strangers.admit(Some(party_at(peer.ip())), &eviction).await;
+        let standing = Arc::new(Mutex::new(Standing::Stranger(place)));
+        let connection = Connection { standing, eviction, users: users.clone() };
+        tokio::spawn(connection.run(socket, tls.clone(), routes.clone()));
     }
 }
 
-async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, routes: Router) {
-    let connection = http1::Builder::new()
-        .timer(TokioTimer::new())
-        .header_read_timeout(IDLE)
-        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(routes));
-    if let Err(error) = connection.await {
-        tracing::debug!(%error, "a client's connection broke");
+/// The connection that a request came on. Routes find it among the request's extensions.
+#[derive(Clone)]
+pub(crate) struct Connection {
+    standing: Arc<Mutex<Standing>>,
+    eviction: Eviction,
+    users: ConnectionLimit<String>,
+}
+
+/// The limit that a connection counts against.
+enum Standing {
+    Stranger(Place<Option<IpAddr>>),
+    User(Place<String>),
+    Closed,
+}
+
+impl Connection {
+    /// Notes that a request has proved to be this user's. The connection stays that of its first user.
+    pub async fn belongs_to(&self, user: &str) {
+        let mut standing = self.standing.lock().await;
+        match &mut *standing {
+            Standing::User(place) => place.renew(),
+            Standing::Stranger(_) => {
+                let place = self.users.admit(user.to_owned(), &self.eviction).await;
+                if let Standing::Stranger(old) = std::mem::replace(&mut *standing, Standing::User(place)) {
+                    old.authenticated();
+                }
+            }
+            Standing::Closed => {}
+        }
     }
+
+    async fn run(self, socket: TcpStream, tls: Option<Arc<ServerConfig>>, routes: Router) {
+        // Without it, answers are only slower.
+        let _ = socket.set_nodelay(true);
+        let answer = Box::pin(async {
+            let mut socket = socket;
+            let stream = Paced::new(&mut socket);
+            match tls {
+                None => self.answer(stream, routes).await,
+                Some(tls) => {
+                    if let Ok(Ok(stream)) = timeout(IDLE_TIMEOUT, TlsAcceptor::from(tls).accept(stream)).await
+                    {
+                        self.answer(stream, routes).await;
+                    }
+                }
+            }
+            let _ = timeout(LINGER, discard_input(&mut socket)).await;
+        });
+        tokio::select! { biased; () = self.eviction.happened() => {}, () = answer => {} }
+        *self.standing.lock().await = Standing::Closed;
+    }
+
+    async fn answer(&self, stream: impl AsyncRead + AsyncWrite + Unpin + Send, routes: Router) {
+        let routes = TowerToHyperService::new(routes);
+        let service = service_fn(|mut request: hyper::Request<_>| {
+            request.extensions_mut().insert(self.clone());
+            routes.call(request)
+        });
+        let served = http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(IDLE_TIMEOUT)
+            .max_buf_size(MAX_HEAD_BYTES)
+            // Otherwise a body is copied into the connection's buffer, where no budget counts it.
+            .writev(true)
+            .serve_connection(TokioIo::new(stream), service);
+        if let Err(error) = served.await {
+            tracing::debug!(%error, "a client's connection broke");
+        }
+    }
+}
+
+/// Ends our side of a connection, and reads the client's to its end.
+///
+/// Closing a socket with unread input resets it. A client that was refused in the middle of a long request would
+/// then see a broken connection, and never the refusal.
+async fn discard_input(socket: &mut TcpStream) -> std::io::Result<u64> {
+    socket.shutdown().await?;
+    tokio::io::copy(socket, &mut tokio::io::sink()).await
 }

@@ -1,8 +1,9 @@
 //! Prometheus metrics. Each scrape reads them afresh from the service, so they survive a change of leader.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 
-use phantom_api::{ErrorKind, JobState, JobStatus, NodeStatus, ProcessState, Result, Service};
+use phantom_api::{ErrorKind, JobId, JobState, JobStatus, NodeStatus, ProcessState, Result, Service};
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -43,7 +44,9 @@ pub(crate) async fn scrape(service: &dyn Service) -> Result<String> {
 }
 
 async fn add_cluster(gauges: &mut Gauges, service: &dyn Service) -> Result<()> {
-    let (status, graphs, jobs) = (service.status().await?, service.graphs().await?, service.jobs().await?);
+    let status = service.status().await?;
+    let graphs = service.graphs().await?;
+    let jobs = JobTotals::count(service).await?;
     gauges.one("epoch", "Rises with every change of membership or leader", status.epoch);
     gauges.one(
         "under_replicated",
@@ -76,16 +79,45 @@ fn add_nodes(gauges: &mut Gauges, nodes: &[NodeStatus]) {
     add("node_failures", "How many times a node was counted as failed", |node| Some(node.failures.into()));
 }
 
-fn add_jobs(gauges: &mut Gauges, jobs: &[JobStatus]) {
+/// What the metrics say of all jobs together.
+#[derive(Default)]
+struct JobTotals {
+    by_state: BTreeMap<JobState, u64>,
+    resumes: u64,
+    /// When the oldest queued job was submitted, in seconds since 1970.
+    oldest_queued: Option<u64>,
+}
+
+impl JobTotals {
+    /// Reads the jobs a page at a time, since there may be too many to hold.
+    async fn count(service: &dyn Service) -> Result<Self> {
+        let mut totals = Self::default();
+        let mut next = Some(JobId::default());
+        while let Some(after) = next {
+            let page = service.job_page(None, after).await?;
+            page.jobs.iter().for_each(|job| totals.add(job));
+            next = page.next;
+        }
+        Ok(totals)
+    }
+
+    fn add(&mut self, job: &JobStatus) {
+        *self.by_state.entry(job.state).or_default() += 1;
+        self.resumes += job.resumed_from.len() as u64;
+        if job.state == JobState::Queued {
+            let submitted_at = job.submitted_at / 1000;
+            self.oldest_queued = Some(self.oldest_queued.map_or(submitted_at, |at| at.min(submitted_at)));
+        }
+    }
+}
+
+fn add_jobs(gauges: &mut Gauges, jobs: &JobTotals) {
     use JobState::*;
-    let in_state = |state| jobs.iter().filter(move |job| job.state == state);
     let counts = [Queued, Running, Done, Failed, Cancelled]
-        .map(|state| (vec![("state", state.to_string())], in_state(state).count() as u64));
+        .map(|state| (vec![("state", state.to_string())], jobs.by_state.get(&state).copied().unwrap_or(0)));
     gauges.many("jobs", "Jobs in each state", counts);
-    let resumes = jobs.iter().map(|job| job.resumed_from.len() as u64).sum();
-    gauges.one("job_resumes", "How many times the listed jobs were resumed after a failure", resumes);
-    let oldest = in_state(Queued).map(|job| job.submitted_at / 1000).min();
-    let wait = oldest.map_or(0, |at| since_1970().as_secs().saturating_sub(at));
+    gauges.one("job_resumes", "How many times the listed jobs were resumed after a failure", jobs.resumes);
+    let wait = jobs.oldest_queued.map_or(0, |at| since_1970().as_secs().saturating_sub(at));
     gauges.one("longest_wait_seconds", "How long the oldest queued job has waited", wait);
 }
 

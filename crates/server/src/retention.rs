@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use phantom_api::{Result, Service};
+use phantom_api::{JobId, JobStatus, Result, Service};
 
 use crate::since_1970;
 
@@ -20,13 +20,18 @@ pub async fn expire_results(service: Arc<dyn Service>, keep: Duration) {
 
 async fn sweep(service: &dyn Service, keep: Duration) -> Result<()> {
     let cutoff = since_1970().saturating_sub(keep);
-    for listed in service.jobs().await? {
-        let expired = |ended_at: Option<u64>| ended_at.is_some_and(|at| Duration::from_millis(at) < cutoff);
-        // The job may have been run again since it was listed.
-        if expired(listed.ended_at) && expired(service.job(listed.id).await?.ended_at) {
-            service.remove_job(listed.id).await?;
-            tracing::info!(job = %listed.id, "removed an old result");
+    let expired = |job: &JobStatus| job.ended_at.is_some_and(|at| Duration::from_millis(at) < cutoff);
+    let mut next = Some(JobId::default());
+    while let Some(after) = next {
+        let page = service.job_page(None, after).await?;
+        for listed in page.jobs.iter().filter(|job| expired(job)) {
+            // The job may have been run again since it was listed.
+            if expired(&service.job(listed.id).await?) {
+                service.remove_job(listed.id).await?;
+                tracing::info!(job = %listed.id, "removed an old result");
+            }
         }
+        next = page.next;
     }
     Ok(())
 }

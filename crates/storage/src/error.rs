@@ -19,6 +19,9 @@ pub enum Error {
     /// A read, a write or an fsync failed.
     #[error("the disk failed: {0}")]
     Disk(String),
+    /// The process or its host has run out of file descriptors or kernel memory. The disk is not at fault.
+    #[error("a file cannot be opened for now: {0}")]
+    Exhausted(String),
     /// The blob was never stored here, or has been deleted.
     #[error("{0} is missing")]
     Missing(BlobId),
@@ -58,7 +61,25 @@ impl From<io::Error> for Error {
     fn from(error: io::Error) -> Self {
         match error.kind() {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full,
+            io::ErrorKind::OutOfMemory => Self::Exhausted(error.to_string()),
+            _ if matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE)) => {
+                Self::Exhausted(error.to_string())
+            }
             _ => Self::Disk(error.to_string()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn running_out_of_descriptors_is_not_a_failure_of_the_disk() {
+        let error = |code| Error::from(io::Error::from_raw_os_error(code));
+        for code in [libc::EMFILE, libc::ENFILE, libc::ENOMEM] {
+            assert!(matches!(error(code), Error::Exhausted(_)), "{}", error(code));
+        }
+        assert!(matches!(error(libc::EIO), Error::Disk(_)));
     }
 }

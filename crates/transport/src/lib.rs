@@ -10,6 +10,7 @@
 //! This crate knows nothing of graphs or jobs, starts no thread, and reads time only from Tokio.
 
 mod address;
+mod connection_limit;
 mod frame;
 mod handshake;
 mod mesh;
@@ -23,6 +24,7 @@ mod sockets;
 mod tls;
 
 pub use address::Address;
+pub use connection_limit::{ConnectionLimit, Eviction, Place, party_at};
 pub use handshake::Secret;
 pub use mesh::{
     Broken, Epoch, Exchange, ExchangeStats, MAX_BATCH, Merge, Mesh, MeshConfig, Received, Routing, loopback,

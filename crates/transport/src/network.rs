@@ -14,6 +14,8 @@ use crate::{Address, Epoch, Receiver, Secret, Sender, Tls, frame, session};
 
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(30);
 
+const DEFAULT_MAX_STRANGERS: usize = 1024;
+
 /// How long a stranger may keep a connection open.
 const ANSWER_LIMIT: Duration = Duration::from_secs(120);
 
@@ -41,6 +43,7 @@ pub struct Network {
     secret: Arc<Secret>,
     tls: Option<Tls>,
     pub(crate) patience: Patience,
+    pub(crate) max_strangers: usize,
 }
 
 impl Network {
@@ -56,12 +59,19 @@ impl Network {
             secret: Arc::new(secret),
             tls: None,
             patience: Patience::new(DEFAULT_PATIENCE),
+            max_strangers: DEFAULT_MAX_STRANGERS,
         }
     }
 
     /// Requires mutual TLS of every connection, in and out.
     pub fn with_tls(self, tls: Tls) -> Self {
         Self { tls: Some(tls), ..self }
+    }
+
+    /// Sets how many incoming connections may be in their handshakes at once: 1,024 by default. Each takes a
+    /// descriptor and up to about 100 KiB. [`ConnectionLimit`](crate::ConnectionLimit) says what happens to more.
+    pub fn with_max_strangers(self, max_strangers: usize) -> Self {
+        Self { max_strangers, ..self }
     }
 
     /// Sets how long a silent peer is borne before a handshake, a call or an exchange fails: 30 s by default.

@@ -172,6 +172,10 @@ impl Client {
 
     fn keep(&self, peer: &Address, connection: Connection) {
         let mut idle = self.idle.lock();
+        if !idle.contains_key(peer) {
+            // A peer that restarts on another port is never called again, and would keep its descriptors.
+            idle.retain(|_, connections| connections.iter().any(|idle| idle.since.elapsed() < REUSE_LIMIT));
+        }
         let idle = idle.entry(peer.clone()).or_default();
         if idle.len() < IDLE_CONNECTIONS_PER_PEER {
             idle.push(Idle { connection, since: Instant::now() });

@@ -17,7 +17,9 @@ use crate::network::Purpose;
 use crate::patient::Patience;
 use crate::rpc::{self, Answered, Asked, IDLE_LIMIT};
 use crate::sockets::Connection;
-use crate::{Listener, Mesh, Network, Ping, Receiver, Request, Sender, session};
+use crate::{
+    ConnectionLimit, Eviction, Listener, Mesh, Network, Ping, Receiver, Request, Sender, party_at, session,
+};
 
 /// Accepting fails when file descriptors run out, and would fail again at once.
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
@@ -83,11 +85,24 @@ impl Server {
     /// Serves until dropped, which closes the port and every connection that came through it.
     pub async fn serve(self, listener: Listener) {
         let server = Arc::new(self);
+        let strangers = ConnectionLimit::for_strangers(listener.network.max_strangers);
         let mut connections = JoinSet::new();
         loop {
             match listener.port.accept().await {
                 Ok(connection) => {
-                    let conversation = server.clone().converse(listener.network.clone(), connection);
+                    let eviction = Eviction::default();
+                    let place = strangers.admit(connection.peer.map(party_at), &eviction).await;
+                    let server = server.clone();
+                    let network = listener.network.clone();
+                    let conversation = async move {
+                        let (connection, purpose) = tokio::select! {
+                            biased;
+                            opened = network.answer(connection) => opened?,
+                            () = eviction.happened() => return Err(io::Error::other("evicted before it authenticated")),
+                        };
+                        place.authenticated();
+                        server.converse(&network, connection, purpose).await
+                    };
                     connections.spawn(conversation.map(|ended| {
                         if let Err(error) = ended {
                             tracing::debug!(%error, "dropped a connection");
@@ -103,16 +118,15 @@ impl Server {
         }
     }
 
-    async fn converse(self: Arc<Self>, network: Network, connection: Connection) -> io::Result<()> {
-        match network.answer(connection).await? {
-            (connection, Purpose::Calls { patience }) => {
-                self.answer_calls(connection, patience, &network.patience).await?
+    async fn converse(&self, network: &Network, connection: Connection, purpose: Purpose) -> io::Result<()> {
+        match purpose {
+            Purpose::Calls { patience } => self.answer_calls(connection, patience, &network.patience).await?,
+            Purpose::Session => {
+                let handler =
+                    self.sessions.as_ref().ok_or_else(|| invalid("this process has no sessions"))?;
+                handler(connection).await;
             }
-            (connection, Purpose::Session) => {
-                self.sessions.as_ref().ok_or_else(|| invalid("this process has no sessions"))?(connection)
-                    .await;
-            }
-            (connection, Purpose::Mesh { epoch, caller }) => {
+            Purpose::Mesh { epoch, caller } => {
                 let mesh = self.mesh.as_ref().ok_or_else(|| invalid("this process is not a node"))?;
                 mesh.accept(epoch, caller, connection).await;
             }
@@ -130,7 +144,7 @@ impl Server {
         theirs: Duration,
         ours: &Patience,
     ) -> io::Result<()> {
-        let Connection { mut reader, mut writer } = connection;
+        let Connection { mut reader, mut writer, .. } = connection;
         while !timeout(IDLE_LIMIT, reader.fill_buf()).await??.is_empty() {
             let reply = async {
                 let ((name, request), bulk) = rpc::receive::<Asked>(&mut reader, ours).await?;

@@ -22,7 +22,7 @@ pub struct Receiver<T> {
     message: PhantomData<fn() -> T>,
 }
 
-pub(crate) fn halves<Out, In>(Connection { reader, writer }: Connection) -> (Sender<Out>, Receiver<In>) {
+pub(crate) fn halves<Out, In>(Connection { reader, writer, .. }: Connection) -> (Sender<Out>, Receiver<In>) {
     (Sender { writer, message: PhantomData }, Receiver { reader, message: PhantomData })
 }
 

@@ -1,6 +1,7 @@
 //! The only place that touches a socket.
 
 use std::io;
+use std::net::IpAddr;
 
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
@@ -21,6 +22,8 @@ pub(crate) type Writer = Box<dyn AsyncWrite + Send + Unpin>;
 pub struct Connection {
     pub(crate) reader: Reader,
     pub(crate) writer: Writer,
+    /// The other end's address, if this is a real socket.
+    pub(crate) peer: Option<IpAddr>,
 }
 
 impl Connection {
@@ -30,15 +33,20 @@ impl Connection {
         R: AsyncRead + Send + Unpin + 'static,
         W: AsyncWrite + Send + Unpin + 'static,
     {
-        Self { reader: BufReader::with_capacity(READ_AHEAD, Box::new(reader)), writer: Box::new(writer) }
+        Self {
+            reader: BufReader::with_capacity(READ_AHEAD, Box::new(reader)),
+            writer: Box::new(writer),
+            peer: None,
+        }
     }
 
     fn tcp(stream: TcpStream) -> io::Result<Self> {
         stream.set_nodelay(true)?;
-        if !stream.peer_addr()?.ip().is_loopback() {
+        let peer = stream.peer_addr()?.ip();
+        if !peer.is_loopback() {
             crate::retransmit::hasten(&stream);
         }
-        Ok(Self::new(stream.into_split()))
+        Ok(Self { peer: Some(peer), ..Self::new(stream.into_split()) })
     }
 }
 
@@ -78,6 +86,13 @@ impl Sockets for Tcp {
 
 impl Port for TcpListener {
     fn accept(&self) -> BoxFuture<'_, io::Result<Connection>> {
-        Box::pin(async { Connection::tcp(self.accept().await?.0) })
+        Box::pin(async {
+            loop {
+                // A caller that has hung up already is no failure of the port. Reporting one would pause it.
+                if let Ok(connection) = Connection::tcp(self.accept().await?.0) {
+                    return Ok(connection);
+                }
+            }
+        })
     }
 }

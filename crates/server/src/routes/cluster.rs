@@ -27,7 +27,8 @@ pub async fn ready(State(server): Shared) -> Result<&'static str, Failure> {
 /// Metrics for Prometheus.
 #[utoipa::path(get, path = "/metrics",
     responses((status = OK, body = String, content_type = "application/openmetrics-text")))]
-pub async fn metrics(State(server): Shared) -> Result<impl IntoResponse, Failure> {
+pub async fn metrics(State(server): Shared, caller: Extension<Caller>) -> Result<impl IntoResponse, Failure> {
+    let _turn = server.limits.listing(&caller).await;
     let text = crate::metrics::scrape(&*server.service).await?;
     Ok(([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text))
 }

@@ -2,12 +2,15 @@
 
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
-use phantom_api::{ErrorKind, Estimate, EstimateRequest, Files, Graph, Load, LoadRequest, Result, Source};
+use phantom_api::{
+    ErrorKind, Estimate, EstimateRequest, Files, Graph, Load, LoadRequest, MAX_BATCH_BYTES,
+    MAX_LOAD_REQUEST_BYTES, Result, Source,
+};
 
 use super::{Patience, Reply, Shared, check_name};
 use crate::Roots;
 use crate::access::Caller;
-use crate::strict_json::StrictJson;
+use crate::body::Parsed;
 
 /// The snapshots that have been loaded.
 #[utoipa::path(get, path = "/v1/graphs", responses((status = OK, body = Vec<Graph>)))]
@@ -25,18 +28,22 @@ pub async fn load(
     State(server): Shared,
     Extension(caller): Extension<Caller>,
     Query(patience): Query<Patience>,
-    StrictJson(mut request): StrictJson<LoadRequest>,
+    body: Parsed<LoadRequest, MAX_LOAD_REQUEST_BYTES>,
 ) -> Reply<Load> {
+    let mut request = body.value;
     check_name("snapshot", &request.name)?;
     request.key = caller.scope(&request.key);
     request.user = caller.user().map(str::to_owned);
-    if let Source::Files(files) = &mut request.source {
+    if let Source::Files(files) = &request.source {
         files.vertices.iter().chain(&files.edges).try_for_each(|path| check_absolute(path))?;
-        if let Caller::User(_) = caller {
+    }
+    let load = async move {
+        if let (Source::Files(files), Caller::User(_)) = (&mut request.source, caller) {
             *files = confine(files.clone(), server.roots.clone()).await?;
         }
-    }
-    Ok(Json(server.service.load(request, patience.duration()).await?))
+        server.service.load(request, patience.duration()).await
+    };
+    Ok(Json(body.memory.spend_on(load).await?))
 }
 
 /// A relative path would mean something else in each process.
@@ -69,7 +76,7 @@ pub async fn remove_graph(
     responses((status = OK, body = Estimate)))]
 pub async fn estimate(
     State(server): Shared,
-    StrictJson(request): StrictJson<EstimateRequest>,
+    body: Parsed<EstimateRequest, MAX_BATCH_BYTES>,
 ) -> Reply<Estimate> {
-    Ok(Json(server.service.estimate(request).await?))
+    Ok(Json(body.memory.spend_on(async move { server.service.estimate(body.value).await }).await?))
 }

@@ -7,7 +7,9 @@ use axum::extract::{FromRequestParts, Path, Query, State};
 use axum::http::request::Parts;
 use axum::{Extension, Json};
 use phantom_api::ErrorKind::{Forbidden, Invalid};
-use phantom_api::{Batch, BatchId, BatchReport, JobId, JobReport, JobStatus, Manifest, Result, Submission};
+use phantom_api::{
+    Batch, BatchId, BatchReport, JobId, JobReport, JobStatus, MAX_BATCH_BYTES, Manifest, Result, Submission,
+};
 use serde::Deserialize;
 use serde_json::Value;
 use utoipa::IntoParams;
@@ -15,8 +17,8 @@ use utoipa::IntoParams;
 use super::{Patience, Reply, Shared};
 use crate::Server;
 use crate::access::Caller;
+use crate::body::Parsed;
 use crate::failure::Failure;
-use crate::strict_json::StrictJson;
 
 /// The job in the path, once it is known to be the caller's. Routes have no other way to name one.
 pub struct Owned(JobStatus);
@@ -42,8 +44,9 @@ impl FromRequestParts<Arc<Server>> for Owned {
 pub async fn submit(
     State(server): Shared,
     Extension(caller): Extension<Caller>,
-    StrictJson(mut request): StrictJson<Submission>,
+    body: Parsed<Submission, MAX_BATCH_BYTES>,
 ) -> Reply<Batch> {
+    let mut request = body.value;
     if request.checkpoint_every == Some(0) {
         return Err(Invalid.because("checkpoint_every must be at least 1").into());
     }
@@ -51,7 +54,7 @@ pub async fn submit(
     if let Caller::User(user) = &caller {
         request.jobs.iter_mut().try_for_each(|job| claim(job, user))?;
     }
-    Ok(Json(server.service.submit(request).await?))
+    Ok(Json(body.memory.spend_on(async move { server.service.submit(request).await }).await?))
 }
 
 fn claim(job: &mut Value, user: &str) -> Result<()> {
@@ -82,9 +85,15 @@ pub async fn batch(
     Query(until): Query<Until>,
     Query(patience): Query<Patience>,
 ) -> Reply<Batch> {
-    let jobs = own_batch(&server, &caller, id).await?.jobs.len();
-    let ended = until.ended.unwrap_or(jobs).min(jobs);
-    Ok(Json(server.service.batch(id, ended, patience.duration()).await?))
+    let batch = own_batch(&server, &caller, id).await?;
+    let ended = until.ended.unwrap_or(usize::MAX).min(batch.jobs.len());
+    if patience.duration().is_zero() || batch.ended() >= ended {
+        return Ok(Json(batch));
+    }
+    // The wait may be long, so it holds no list meanwhile.
+    drop(batch);
+    server.service.wait_for_batch(id, ended, patience.duration()).await?;
+    Ok(Json(own_batch(&server, &caller, id).await?))
 }
 
 /// What a batch has cost so far.
@@ -100,15 +109,10 @@ pub async fn batch_report(
 }
 
 async fn own_batch(server: &Server, caller: &Caller, id: BatchId) -> Result<Batch> {
+    let _turn = server.limits.listing(caller).await;
     let batch = server.service.batch(id, 0, Duration::ZERO).await?;
     batch.jobs.iter().try_for_each(|job| caller.must_own(job))?;
     Ok(batch)
-}
-
-/// The caller's jobs, oldest first. The operator sees everyone's.
-#[utoipa::path(get, path = "/v1/jobs", responses((status = OK, body = Vec<JobStatus>)))]
-pub async fn jobs(State(server): Shared, caller: Extension<Caller>) -> Reply<Vec<JobStatus>> {
-    Ok(Json(server.service.jobs().await?.into_iter().filter(|job| caller.owns(job)).collect()))
 }
 
 /// One job.
@@ -149,19 +153,26 @@ pub struct Columns {
     responses((status = OK, body = Manifest)))]
 pub async fn result(
     State(server): Shared,
+    caller: Extension<Caller>,
     Owned(job): Owned,
     Query(columns): Query<Columns>,
 ) -> Reply<Manifest> {
     let with: Vec<_> =
         columns.with.iter().flat_map(|names| names.split_terminator(',')).map(String::from).collect();
+    let _turn = server.limits.listing(&caller).await;
     let mut manifest = server.service.manifest(job.id, &with).await?;
-    manifest.blobs_mut().for_each(|blob| blob.name = server.signer.sign(&blob.name));
+    manifest.blobs_mut().for_each(|blob| blob.name = server.signer.sign(&blob.name, &caller));
     Ok(Json(manifest))
 }
 
 /// What a job cost.
 #[utoipa::path(get, path = "/v1/jobs/{id}/report", params(("id" = JobId, Path)),
     responses((status = OK, body = JobReport)))]
-pub async fn job_report(State(server): Shared, Owned(job): Owned) -> Reply<JobReport> {
+pub async fn job_report(
+    State(server): Shared,
+    caller: Extension<Caller>,
+    Owned(job): Owned,
+) -> Reply<JobReport> {
+    let _turn = server.limits.listing(&caller).await;
     Ok(Json(server.service.job_report(job.id).await?))
 }

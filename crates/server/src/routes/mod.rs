@@ -2,13 +2,18 @@
 
 mod cluster;
 mod graphs;
+mod job_list;
 mod jobs;
 mod loads;
+mod quotas;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, MatchedPath, Request, State};
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
 use axum::middleware::{Next, from_fn, from_fn_with_state, map_response};
 use axum::response::Response;
 use axum::routing::get;
@@ -21,10 +26,12 @@ use utoipa::{IntoParams, OpenApi};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use crate::access::Authenticated;
 use crate::failure::{self, Failure};
-use crate::{Server, access, dashboard};
+use crate::{Server, access, dashboard, limits};
 
-const LARGEST_REQUEST: usize = 32 << 20;
+/// The most bytes in a body that a route reads without [`Parsed`](crate::body::Parsed), and so outside any budget.
+const SMALL_REQUEST_BYTES: usize = 16 << 10;
 
 type Shared = State<Arc<Server>>;
 type Reply<T> = Result<Json<T>, Failure>;
@@ -38,6 +45,7 @@ fn guarded() -> OpenApiRouter<Arc<Server>> {
         .routes(routes!(cluster::metrics))
         .routes(routes!(cluster::users))
         .routes(routes!(cluster::issue_token, cluster::revoke_token))
+        .routes(routes!(quotas::quotas, quotas::set_quota))
         .routes(routes!(graphs::graphs, graphs::load))
         .routes(routes!(graphs::remove_graph))
         .routes(routes!(loads::loads))
@@ -46,7 +54,7 @@ fn guarded() -> OpenApiRouter<Arc<Server>> {
         .routes(routes!(jobs::submit))
         .routes(routes!(jobs::batch))
         .routes(routes!(jobs::batch_report))
-        .routes(routes!(jobs::jobs))
+        .routes(routes!(job_list::jobs))
         .routes(routes!(jobs::job, jobs::remove_job))
         .routes(routes!(jobs::cancel))
         .routes(routes!(jobs::rerun))
@@ -62,12 +70,15 @@ impl Server {
     /// The API and the dashboard.
     pub fn routes(self) -> Router {
         let server = Arc::new(self);
+        // Anyone may ask for it, so all answers share one copy.
+        let description = Bytes::from(openapi().to_json().expect("the description is plain JSON"));
         Router::from(guarded())
+            .route_layer(from_fn_with_state(server.clone(), limits::enforce))
             .route_layer(from_fn_with_state(server.clone(), access::authenticate))
             .merge(open())
             .merge(dashboard::routes())
-            .route("/openapi.json", get(async || Json(openapi())))
-            .layer(DefaultBodyLimit::max(LARGEST_REQUEST))
+            .route("/openapi.json", get(([(CONTENT_TYPE, "application/json")], description)))
+            .layer(DefaultBodyLimit::max(SMALL_REQUEST_BYTES))
             .layer(map_response(failure::as_json))
             .layer(from_fn(log))
             .with_state(server)
@@ -76,11 +87,18 @@ impl Server {
 
 /// Logs the route and not the request, which holds a token.
 async fn log(route: Option<MatchedPath>, request: Request, next: Next) -> Response {
-    let (method, start) = (request.method().clone(), Instant::now());
+    let method = request.method().clone();
+    let start = Instant::now();
     let response = next.run(request).await;
+    let status = response.status();
+    // Strangers and clients that are being held back can send any number of requests, and must not fill the disk.
+    let is_unbounded =
+        response.extensions().get::<Authenticated>().is_none() || status == StatusCode::TOO_MANY_REQUESTS;
+    let is_plain_read = method.is_safe() && !status.is_client_error();
     let route = route.as_ref().map_or("unknown", MatchedPath::as_str);
-    let (status, seconds) = (response.status().as_u16(), start.elapsed().as_secs_f64());
-    if method.is_safe() && !response.status().is_client_error() {
+    let status = status.as_u16();
+    let seconds = start.elapsed().as_secs_f64();
+    if is_plain_read || is_unbounded {
         tracing::debug!(%method, route, status, seconds, "answered");
     } else {
         tracing::info!(%method, route, status, seconds, "answered");

@@ -32,6 +32,7 @@ async fn open(night: Arc<Night>, path: &str) -> String {
         operator_token: "right".into(),
         signer: Signer::new(b""),
         roots: Roots::default(),
+        limits: Default::default(),
     };
     let page_with = |script: &str| {
         get(([(CONTENT_TYPE, "text/html")], [include_str!("../../dashboard/index.html"), script].concat()))
@@ -41,7 +42,7 @@ async fn open(night: Arc<Night>, path: &str) -> String {
         server.routes().route("/driven", page_with(VIEWER)).route("/frozen", page_with(&stopped_clock));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}{path}", listener.local_addr().unwrap());
-    tokio::spawn(serve(listener, None, routes));
+    tokio::spawn(serve(listener, None, routes, 64));
 
     let profile = tempfile::tempdir().unwrap();
     let mut chromium = Command::new("chromium");

@@ -103,7 +103,7 @@ impl Link {
     ) -> io::Error {
         let _hang_up = HangUp(self);
         let read = async {
-            let Connection { mut reader, writer } = connection.await?;
+            let Connection { mut reader, writer, .. } = connection.await?;
             self.queue.lock().pen = Some(Pen { writer, lines: VecDeque::new(), written: 0 });
             self.flush();
             loop {

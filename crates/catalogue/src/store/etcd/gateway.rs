@@ -1,23 +1,16 @@
 //! JSON requests to whichever member of an etcd cluster answers.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use http_body_util::{BodyExt, Full};
-use hyper::client::conn::http1::{SendRequest, handshake};
-use hyper::{Request, Uri};
-use hyper_util::rt::TokioIo;
-use parking_lot::Mutex;
+use reqwest::redirect::Policy;
+use reqwest::{Client, Url};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::{ClientConfig, RootCertStore, crypto};
 use serde_json::Value;
-use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
-use tokio_rustls::TlsConnector;
-use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
-use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
 
 use crate::Error;
 
@@ -25,8 +18,10 @@ use crate::Error;
 /// election takes up to two seconds.
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// The port of a member whose URL gives none.
+const DEFAULT_PORT: u16 = 2379;
+
 type Failure = Box<dyn std::error::Error + Send + Sync>;
-type Connection = SendRequest<Full<Bytes>>;
 
 /// The PEM files for reaching etcd over TLS.
 #[derive(Clone, Debug)]
@@ -37,29 +32,27 @@ pub struct EtcdTls {
     pub identity: Option<(PathBuf, PathBuf)>,
 }
 
-impl EtcdTls {
-    fn connector(&self) -> Result<TlsConnector, Failure> {
-        let unreadable = |path: &PathBuf, error| format!("cannot read {}: {error}", path.display());
-        let certificates = |path| {
-            let all = CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
-            all.map_err(|error| unreadable(path, error))
-        };
-        let mut roots = RootCertStore::empty();
-        roots.add_parsable_certificates(certificates(&self.authority)?);
-        #[expect(deprecated, reason = "the other provider needs cmake to build")]
-        let provider = crypto::ring::default_provider();
-        let config = ClientConfig::builder_with_provider(provider.into())
-            .with_safe_default_protocol_versions()?
-            .with_root_certificates(roots);
-        let config = match &self.identity {
-            Some((certificate, key)) => {
-                let key = PrivateKeyDer::from_pem_file(key).map_err(|error| unreadable(key, error))?;
-                config.with_client_auth_cert(certificates(certificate)?, key)?
-            }
-            None => config.with_no_client_auth(),
-        };
-        Ok(Arc::new(config).into())
+/// Trusts the authority of `tls`. Without one, no server is trusted.
+fn tls_config(tls: Option<&EtcdTls>) -> Result<ClientConfig, Failure> {
+    let unreadable = |path: &PathBuf, error| format!("cannot read {}: {error}", path.display());
+    let certificates = |path| {
+        let all = CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+        all.map_err(|error| unreadable(path, error))
+    };
+    let mut roots = RootCertStore::empty();
+    if let Some(tls) = tls {
+        roots.add_parsable_certificates(certificates(&tls.authority)?);
     }
+    #[expect(deprecated, reason = "the other provider needs cmake to build")]
+    let provider = crypto::ring::default_provider();
+    let config = ClientConfig::builder_with_provider(provider.into())
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots);
+    let Some((certificate, key)) = tls.and_then(|tls| tls.identity.as_ref()) else {
+        return Ok(config.with_no_client_auth());
+    };
+    let key = PrivateKeyDer::from_pem_file(key).map_err(|error| unreadable(key, error))?;
+    Ok(config.with_client_auth_cert(certificates(certificate)?, key)?)
 }
 
 pub(super) struct Gateway {
@@ -69,10 +62,9 @@ pub(super) struct Gateway {
 
 struct Member {
     url: String,
-    host: String,
-    port: u16,
-    tls: Option<TlsConnector>,
-    idle: Mutex<Option<Connection>>,
+    /// The same, with its port.
+    base: Url,
+    client: Client,
 }
 
 impl Gateway {
@@ -105,49 +97,40 @@ impl Gateway {
 
 impl Member {
     fn new(url: &str, tls: Option<&EtcdTls>) -> Result<Self, Failure> {
-        let uri: Uri = url.parse()?;
-        let tls = match uri.scheme_str() {
-            Some("http") => None,
-            Some("https") => Some(tls.ok_or("https needs the certificate of etcd's authority")?.connector()?),
+        let tls = match url.split_once("://") {
+            Some(("http", _)) => None,
+            Some(("https", _)) => Some(tls.ok_or("https needs the certificate of etcd's authority")?),
             _ => return Err("the URL must start with http:// or https://".into()),
         };
-        let host = uri.host().ok_or("the URL has no host")?.trim_matches(['[', ']']).into();
-        Ok(Self { url: url.into(), host, port: uri.port_u16().unwrap_or(2379), tls, idle: Mutex::default() })
+        let mut base = Url::parse(url)?;
+        // The parser drops a port that is its scheme's usual one, so only the text shows whether there was any.
+        let gives_port =
+            url.trim_end_matches('/').rsplit_once(':').is_some_and(|(_, end)| end.parse::<u16>().is_ok());
+        if base.port().is_none() && !gives_port {
+            base.set_port(Some(DEFAULT_PORT)).map_err(|()| "the URL has no host")?;
+        }
+        let client = Client::builder()
+            .tls_backend_preconfigured(tls_config(tls)?)
+            .http1_only()
+            .no_proxy()
+            .redirect(Policy::none())
+            .pool_max_idle_per_host(1);
+        Ok(Self { url: url.into(), base, client: client.build()? })
     }
 
     async fn post(&self, path: &str, body: Bytes) -> Result<Value, Failure> {
-        let idle = self.idle.lock().take().filter(|connection| !connection.is_closed());
-        let mut connection = match idle {
-            Some(connection) => connection,
-            None => self.connect().await?,
-        };
-        connection.ready().await?;
-        let request = Request::post(path).header("host", &self.host).body(Full::new(body))?;
-        let (head, body) = connection.send_request(request).await?.into_parts();
-        let body = body.collect().await?.to_bytes();
-        *self.idle.lock() = Some(connection);
-        if !head.status.is_success() {
-            return Err(format!("{} {}", head.status, String::from_utf8_lossy(&body).trim()).into());
+        let response = self.client.post(self.base.join(path)?).body(body).send().await.map_err(root_cause)?;
+        let status = response.status();
+        let body = response.bytes().await.map_err(root_cause)?;
+        if !status.is_success() {
+            return Err(format!("{status} {}", String::from_utf8_lossy(&body).trim()).into());
         }
         Ok(serde_json::from_slice(&body)?)
     }
-
-    async fn connect(&self) -> Result<Connection, Failure> {
-        let socket = TcpStream::connect((self.host.as_str(), self.port)).await?;
-        socket.set_nodelay(true)?;
-        match &self.tls {
-            Some(tls) => {
-                speak_http(tls.connect(ServerName::try_from(self.host.clone())?, socket).await?).await
-            }
-            None => speak_http(socket).await,
-        }
-    }
 }
 
-async fn speak_http(
-    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
-) -> Result<Connection, Failure> {
-    let (connection, driver) = handshake(TokioIo::new(stream)).await?;
-    tokio::spawn(driver);
-    Ok(connection)
+/// The client's own message only says that a request failed, and its innermost source says why.
+fn root_cause(error: reqwest::Error) -> String {
+    let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
+    causes.last().unwrap_or(&error).to_string()
 }

@@ -1,0 +1,180 @@
+//! Receives and parses the JSON bodies whose size users decide: batches, estimates and loads.
+//!
+//! Parsed JSON can take a hundred times the memory of its text, so a limit on the text is not enough. A body is
+//! first scanned for what parsing it will take. It is refused if that is too much, and otherwise waits until the
+//! parsing budget has that much free.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::HttpBody;
+use axum::extract::{FromRequest, Request};
+use axum::http::header::CONTENT_TYPE;
+use futures::TryStreamExt;
+use phantom_api::ErrorKind::{Invalid, Unavailable};
+use phantom_api::{MAX_BATCH_JOBS, Result};
+use phantom_format::json::Strict;
+use serde::de::DeserializeOwned;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use crate::Server;
+use crate::access::Caller;
+use crate::budget::Lease;
+use crate::failure::Failure;
+use crate::limits::MAX_PARSED_BYTES;
+
+/// A body must arrive within this time, plus a second for every [`SLOWEST_UPLOAD`] bytes.
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
+const SLOWEST_UPLOAD: usize = 256 << 10;
+
+/// Checking a filter takes up to this many times its length, and filters are checked one at a time.
+const FILTER_EXPANSION: usize = 64;
+const LONGEST_FILTER: usize = 1 << 20;
+
+/// Every request takes this much at least, which bounds how many a user can start and then hang up on.
+const SMALLEST_GRANT: usize = 2 << 20;
+
+/// A request's JSON body of at most `MAX_BYTES`, with the memory that it was granted.
+pub(crate) struct Parsed<T, const MAX_BYTES: usize> {
+    pub value: T,
+    pub memory: Grant,
+}
+
+/// Memory for working on one request.
+pub(crate) struct Grant(Lease);
+
+impl Grant {
+    /// Runs `work` to its end and only then returns the memory, even if the client hangs up. The blocking
+    /// threads that it uses cannot be stopped, so a client could otherwise start any number of them.
+    pub async fn spend_on<T: Send + 'static>(self, work: impl Future<Output = T> + Send + 'static) -> T {
+        let task = tokio::spawn(async move {
+            let outcome = work.await;
+            drop(self.0);
+            outcome
+        });
+        task.await.expect("a request does not panic")
+    }
+}
+
+impl<T, const MAX_BYTES: usize> FromRequest<Arc<Server>> for Parsed<T, MAX_BYTES>
+where
+    T: DeserializeOwned + Send + 'static,
+{
+    type Rejection = Failure;
+
+    async fn from_request(request: Request, server: &Arc<Server>) -> Result<Self, Failure> {
+        let caller = request.extensions().get::<Caller>().expect("the route is guarded").clone();
+        let kind = request.headers().get(CONTENT_TYPE).and_then(|kind| kind.to_str().ok());
+        if !kind.is_some_and(|kind| kind.to_ascii_lowercase().starts_with("application/json")) {
+            return Err(Invalid
+                .because("the request needs the header `Content-Type: application/json`")
+                .into());
+        }
+        let announced = request.body().size_hint().exact().map_or(MAX_BYTES, |bytes| bytes as usize);
+        let expected = announced.min(MAX_BYTES);
+
+        let upload = server.limits.uploads.take(caller.name(), expected).await;
+        let text = upload.attach(receive(request, expected, MAX_BYTES).await?.into());
+        let scan = spawn_blocking(move || (parsed_bytes(&text), text));
+        let (needed, text) = scan.await.expect("scanning does not panic");
+        if needed > MAX_PARSED_BYTES as usize {
+            let advice =
+                format!("split it into batches of at most {MAX_BATCH_JOBS} jobs, with fewer sources");
+            return Err(Invalid.because(format!("the request holds too many values; {advice}")).into());
+        }
+
+        let checking = FILTER_EXPANSION * text.len().min(LONGEST_FILTER);
+        let granted = (needed + checking).max(SMALLEST_GRANT);
+        let memory = Grant(server.limits.parsing.take(caller.name(), granted).await);
+        let parse =
+            spawn_blocking(move || serde_json::from_slice(&text).map(|Strict(value)| Self { value, memory }));
+        let parsed = parse.await.expect("parsing does not panic");
+        Ok(parsed.map_err(|error| Invalid.because(describe(&error)))?)
+    }
+}
+
+/// Reads a whole body into a buffer of the size that it announced.
+async fn receive(request: Request, expected: usize, max_bytes: usize) -> Result<Vec<u8>> {
+    let mut chunks = request.into_body().into_data_stream();
+    let mut text = Vec::with_capacity(expected);
+    let read = async {
+        while let Some(chunk) = chunks.try_next().await.map_err(|error| Invalid.because(error))? {
+            if text.len() + chunk.len() > max_bytes {
+                return Err(Invalid.because(format!("the request has more than {max_bytes} bytes; split it")));
+            }
+            text.extend_from_slice(&chunk);
+        }
+        Ok(())
+    };
+    let patience = UPLOAD_TIMEOUT + Duration::from_secs((expected / SLOWEST_UPLOAD) as u64);
+    timeout(patience, read).await.map_err(|_| Unavailable.because("the request arrived too slowly"))??;
+    Ok(text)
+}
+
+/// The parser's complaint, which is cut short because it may quote the whole request.
+fn describe(error: &serde_json::Error) -> String {
+    let complaint: String = error.to_string().chars().take(1000).collect();
+    format!("the request is not the JSON that this route takes: {complaint}")
+}
+
+/// About how much memory this text takes as a tree of [`serde_json::Value`]s, erring on the high side.
+fn parsed_bytes(text: &[u8]) -> usize {
+    const VALUE: usize = size_of::<serde_json::Value>();
+    /// A map allocates its entries eleven at a time, and may leave half of them unused.
+    const OBJECT: usize = 768;
+    const ENTRY: usize = 128;
+    /// A vector has room for four values at least.
+    const ARRAY: usize = 5 * VALUE;
+    const STRING: usize = 32;
+
+    let mut bytes = 0;
+    let mut in_string = false;
+    let mut escaped = false;
+    for &byte in text {
+        if in_string {
+            bytes += 1;
+            in_string = escaped || byte != b'"';
+            escaped = !escaped && byte == b'\\';
+            continue;
+        }
+        in_string = byte == b'"';
+        bytes += match byte {
+            b'"' => STRING,
+            b'{' => OBJECT,
+            b':' => ENTRY,
+            b'[' => ARRAY,
+            b',' => VALUE,
+            _ => 0,
+        };
+    }
+    bytes
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    fn fits(text: &str) -> bool {
+        parsed_bytes(text.as_bytes()) <= MAX_PARSED_BYTES as usize
+    }
+
+    #[test]
+    fn large_ordinary_batches_fit() {
+        let sources: Vec<_> = (10_000_000..10_015_000).collect();
+        let search = json!({"name": "a", "algorithm": "bfs", "sources": sources});
+        assert!(fits(&json!(vec![search; 200]).to_string()));
+        let filtered =
+            json!({"name": "a\"", "algorithm": "cc", "where": format!("id IN ({})", "1,".repeat(1500))});
+        assert!(fits(&json!(vec![filtered; MAX_BATCH_JOBS]).to_string()));
+    }
+
+    #[test]
+    fn text_that_swells_when_parsed_does_not_fit() {
+        for item in ["1,", "[1],", r#"{"":1},"#, r#""\\","#] {
+            assert!(!fits(&item.repeat((30 << 20) / item.len())), "{item}");
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! Bounds what a coordinator's requests cost, each alone and all together.
+//!
+//! | what                                      | bounded by                                          |
+//! |-------------------------------------------|-----------------------------------------------------|
+//! | a user's requests at once                 | their quota of `requests`                           |
+//! | bodies that are being received            | [`Limits::uploads`]                                 |
+//! | bodies that are being parsed and checked  | [`Limits::parsing`], by the estimate in `crate::body` |
+//! | lists that are being put together         | [`Limits::listing`]                                 |
+//! | answers that are being sent               | [`Limits::answers`]                                 |
+//!
+//! Each budget holds several users' shares, so that one user can only make their own requests wait.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use axum::Extension;
+use axum::body::{Body, Bytes, HttpBody};
+use axum::extract::{Request, State};
+use axum::middleware::Next;
+use axum::response::Response;
+use parking_lot::Mutex;
+use phantom_api::{ErrorKind, MAX_BATCH_BYTES, Resource, Result};
+
+use crate::Server;
+use crate::access::Caller;
+use crate::budget::{Budget, Lease};
+use crate::failure::Failure;
+
+/// The most memory that parsing and checking one request may take.
+pub(crate) const MAX_PARSED_BYTES: u32 = 192 << 20;
+
+/// An answer this small is bounded well enough by the limit on connections.
+const SMALL_ANSWER_BYTES: usize = 32 << 10;
+
+/// What a coordinator's requests have in use. There is one for each [`Server`].
+pub struct Limits {
+    /// How many requests each user has under way.
+    requests: Mutex<HashMap<String, u64>>,
+    /// In bytes.
+    pub(crate) uploads: Budget,
+    /// In bytes.
+    pub(crate) parsing: Budget,
+    /// In lists, each of which is up to about 20 MB.
+    listings: Budget,
+    /// In bytes.
+    answers: Budget,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            requests: Mutex::default(),
+            uploads: Budget::new(4, MAX_BATCH_BYTES as u32),
+            parsing: Budget::new(3, MAX_PARSED_BYTES),
+            listings: Budget::new(4, 2),
+            answers: Budget::new(4, 32 << 20),
+        }
+    }
+}
+
+impl Limits {
+    /// Waits for the caller's turn to put together a list whose length users decide, such as a batch's jobs.
+    pub(crate) async fn listing(&self, caller: &Caller) -> Lease {
+        self.listings.take(caller.name(), 1).await
+    }
+
+    /// Counts an answer against the budget until it has been sent.
+    ///
+    /// It is refused rather than kept waiting, because it would hold its memory while it waited.
+    fn meter_answer(&self, caller: &Caller, bytes: Bytes) -> Result<Bytes> {
+        let lease = self.answers.try_take(caller.name(), bytes.len());
+        let refusal = || ErrorKind::Busy.because("too many large answers are being sent; repeat the request");
+        Ok(lease.ok_or_else(refusal)?.attach(bytes))
+    }
+
+    /// Waits for room to send an answer that is produced in parts of at most `bytes`.
+    pub(crate) async fn streamed_answer(&self, caller: &Caller, bytes: usize) -> Lease {
+        self.answers.take(caller.name(), bytes).await
+    }
+}
+
+/// One request of a user's, which counts against their quota until this is dropped.
+struct Counted<'a> {
+    limits: &'a Limits,
+    user: &'a str,
+}
+
+impl<'a> Counted<'a> {
+    async fn begin(server: &'a Server, user: &'a str) -> Result<Self> {
+        let quota = server.service.quota(user).await?;
+        let limit = quota.limits.get(&Resource::Requests).copied().unwrap_or(u64::MAX);
+        let mut requests = server.limits.requests.lock();
+        let under_way = requests.entry(user.to_owned()).or_default();
+        if *under_way >= limit {
+            return Err(Resource::Requests.refusal(user, *under_way + 1, limit));
+        }
+        *under_way += 1;
+        Ok(Self { limits: &server.limits, user })
+    }
+}
+
+impl Drop for Counted<'_> {
+    fn drop(&mut self) {
+        if let Some(under_way) = self.limits.requests.lock().get_mut(self.user) {
+            *under_way -= 1;
+        }
+    }
+}
+
+/// Refuses a request that is over its user's quota, and counts the answer to any other.
+pub(crate) async fn enforce(
+    State(server): State<Arc<Server>>,
+    Extension(caller): Extension<Caller>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Failure> {
+    let _counted = match caller.user() {
+        Some(user) => Some(Counted::begin(&server, user).await?),
+        None => None,
+    };
+    let response = next.run(request).await;
+    let is_large = response.body().size_hint().exact().is_some_and(|bytes| bytes > SMALL_ANSWER_BYTES as u64);
+    if !is_large {
+        return Ok(response);
+    }
+    let (head, body) = response.into_parts();
+    let bytes = axum::body::to_bytes(body, usize::MAX).await;
+    let bytes = bytes.map_err(|error| ErrorKind::Unavailable.because(error))?;
+    Ok(Response::from_parts(head, Body::from(server.limits.meter_answer(&caller, bytes)?)))
+}

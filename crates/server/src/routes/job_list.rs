@@ -1,0 +1,75 @@
+//! The list of all of a caller's jobs.
+//!
+//! There may be hundreds of thousands, so the list is sent a page at a time, as one JSON array. If a later page
+//! cannot be read the connection is broken off, and the client sees an unfinished answer and asks again.
+
+use std::sync::Arc;
+
+use axum::Extension;
+use axum::body::{Body, Bytes};
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use futures::{StreamExt, stream};
+use phantom_api::{JobId, JobStatus, Result};
+
+use super::Shared;
+use crate::Server;
+use crate::access::Caller;
+use crate::budget::Lease;
+use crate::failure::Failure;
+
+/// The most that one page of jobs takes as JSON.
+const PAGE_BYTES: usize = 4 << 20;
+
+/// The caller's jobs, oldest first. The operator sees everyone's.
+#[utoipa::path(get, path = "/v1/jobs", responses((status = OK, body = Vec<JobStatus>)))]
+pub async fn jobs(State(server): Shared, Extension(caller): Extension<Caller>) -> Result<Response, Failure> {
+    let memory = server.limits.streamed_answer(&caller, PAGE_BYTES).await;
+    let mut listing = Listing { server, caller, next: Some(JobId::default()), listed: 0, _memory: memory };
+    // Reading the first page before answering lets a standby refuse with a proper error.
+    let first = listing.next_page().await?.unwrap_or_default();
+    let body = match listing.next {
+        None => Body::from(first),
+        Some(_) => {
+            let rest = stream::try_unfold(listing, async |mut listing| -> Result<_> {
+                Ok(listing.next_page().await?.map(|page| (page, listing)))
+            });
+            Body::from_stream(stream::iter([Ok(first)]).chain(rest))
+        }
+    };
+    Ok(([(CONTENT_TYPE, "application/json")], body).into_response())
+}
+
+struct Listing {
+    server: Arc<Server>,
+    caller: Caller,
+    /// The id after which the next page starts, until the last has been read.
+    next: Option<JobId>,
+    listed: usize,
+    _memory: Lease,
+}
+
+impl Listing {
+    /// The next piece of the array's text.
+    async fn next_page(&mut self) -> Result<Option<Bytes>> {
+        let Some(after) = self.next else { return Ok(None) };
+        let page = self.server.service.job_page(self.caller.user(), after).await?;
+        let mut text = Vec::new();
+        if after == JobId::default() {
+            text.push(b'[');
+        }
+        for job in &page.jobs {
+            if self.listed > 0 {
+                text.push(b',');
+            }
+            serde_json::to_writer(&mut text, job).expect("a job's status is plain JSON");
+            self.listed += 1;
+        }
+        self.next = page.next;
+        if self.next.is_none() {
+            text.push(b']');
+        }
+        Ok(Some(text.into()))
+    }
+}

@@ -1,0 +1,195 @@
+//! Strangers and greedy users, against a cluster that others are using.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::thread;
+
+use anyhow::{Context, Result, ensure};
+use phantom_harness::eventually;
+use serde_json::{Value, json};
+
+use crate::site::Site;
+
+const MIB: u64 = 1 << 20;
+
+fn address(url: &Value) -> Result<&str> {
+    Ok(url.as_str().and_then(|url| url.split_once("://")).context("not a URL")?.1)
+}
+
+fn open_descriptors(process: &Value) -> Result<usize> {
+    Ok(fs::read_dir(format!("/proc/{}/fd", process["pid"]))?.count())
+}
+
+fn peak_memory(process: &Value) -> Result<u64> {
+    let status = fs::read_to_string(format!("/proc/{}/status", process["pid"]))?;
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).context("no peak")?;
+    Ok(line.trim().trim_end_matches(" kB").parse::<u64>()? << 10)
+}
+
+/// Every address on which a process listens.
+fn ports_of(process: &Value) -> Result<Vec<String>> {
+    let descriptors = fs::read_dir(format!("/proc/{}/fd", process["pid"]))?;
+    let targets: Vec<_> = descriptors.filter_map(|entry| fs::read_link(entry.ok()?.path()).ok()).collect();
+    let mut addresses = Vec::new();
+    for line in fs::read_to_string("/proc/net/tcp")?.lines().skip(1) {
+        let fields: Vec<_> = line.split_whitespace().collect();
+        let is_listening = fields[3] == "0A";
+        let socket = format!("socket:[{}]", fields[9]);
+        if is_listening && targets.iter().any(|target| target.as_os_str() == &*socket) {
+            let port = fields[1].split_once(':').context("no port")?.1;
+            addresses.push(format!("127.0.0.1:{}", u16::from_str_radix(port, 16)?));
+        }
+    }
+    addresses.sort();
+    addresses.dedup();
+    Ok(addresses)
+}
+
+impl Site {
+    /// Ann runs a job and downloads its result.
+    fn do_ordinary_work(&self) -> Result<()> {
+        let submit = self.command(&self.ann, "submit g --wait").arg(self.path("jobs.jsonl"));
+        submit.path("--out", self.path("out")).succeed().map(drop)
+    }
+
+    fn processes(&self) -> Result<Value> {
+        self.cluster.command("status").json()
+    }
+
+    /// The status with which Bob's batch of these jobs is answered.
+    fn submit_as_bob(&self, key: usize, jobs: &str) -> Result<u16> {
+        let body = format!(r#"{{"key": "{key}", "graph": "g", "jobs": [{jobs}]}}"#);
+        Ok(self.send(Some(&self.bob), "POST", "/v1/batches", &body)?.status)
+    }
+}
+
+#[test]
+fn strangers_on_both_ports_of_a_node_take_few_descriptors_and_lock_nobody_out() -> Result<()> {
+    let site = Site::start("--memory 128MiB")?;
+    let node = &site.processes()?["nodes"][0];
+    let before = open_descriptors(node)?;
+    let ports = ports_of(node)?;
+    assert_eq!(ports.len(), 2, "{ports:?}");
+
+    let mut strangers = Vec::new();
+    for port in &ports {
+        for _ in 0..400 {
+            let mut stranger = TcpStream::connect(port)?;
+            // Too little for either protocol to refuse.
+            stranger.write_all(b"GET")?;
+            strangers.push(stranger);
+        }
+    }
+    // The other node must open new connections, through the strangers.
+    site.cluster.status()?.nodes[1].signal("KILL")?;
+    eventually(|| {
+        ensure!(site.processes()?["nodes"][1]["state"] == "down");
+        Ok(())
+    })?;
+    site.cluster.up()?;
+    site.do_ordinary_work()?;
+    let open = open_descriptors(node)?;
+    assert!(open < before + 150, "{before} descriptors became {open}");
+    Ok(())
+}
+
+#[test]
+fn a_head_that_never_ends_is_refused_with_an_answer_that_its_client_can_read() -> Result<()> {
+    let site = Site::start("")?;
+    let mut stranger = TcpStream::connect(address(&site.processes()?["nodes"][0]["url"])?)?;
+    stranger.write_all(format!("GET / HTTP/1.1\r\nX: {}", "a".repeat(20 << 20)).as_bytes())?;
+    let mut answer = [0; 12];
+    stranger.read_exact(&mut answer)?;
+    assert_eq!(&answer, b"HTTP/1.1 431");
+    Ok(())
+}
+
+#[test]
+fn many_huge_requests_at_once_take_bounded_memory_and_others_are_served_meanwhile() -> Result<()> {
+    let site = Site::start("")?;
+    let tiny_jobs: Vec<_> = (0..700_000).map(|name| format!(r#"{{"name":"{name}"}}"#)).collect();
+    let tiny_jobs = tiny_jobs.join(",");
+    let many_sources =
+        format!(r#"{{"name": "a", "algorithm": "bfs", "sources": [{}1]}}"#, "1,".repeat(4_500_000));
+    thread::scope(|scope| {
+        let send = |(key, jobs)| {
+            scope.spawn({
+                let site = &site;
+                move || site.submit_as_bob(key, jobs)
+            })
+        };
+        let requests: Vec<_> =
+            [&*tiny_jobs, &*many_sources].repeat(8).into_iter().enumerate().map(send).collect();
+        site.do_ordinary_work()?;
+        for request in requests {
+            assert_eq!(request.join().expect("the request does not panic")?, 400);
+        }
+        anyhow::Ok(())
+    })?;
+    let peak = peak_memory(&site.processes()?["coordinators"][0])?;
+    assert!(peak < 700 * MIB, "the coordinator took {} MiB", peak / MIB);
+    Ok(())
+}
+
+#[test]
+fn thousands_of_jobs_with_long_lists_are_accepted_and_listed() -> Result<()> {
+    let site = Site::start("")?;
+    let ids: Vec<_> = (1..=50_000).map(|id| id.to_string()).collect();
+    let filter = format!("id IN ({})", ids.join(", "));
+    let mut jobs =
+        vec![json!({"name": "long", "algorithm": "bfs", "where": filter, "sources": vec![1; 50_000]})];
+    jobs.extend((1..5000).map(|name| json!({"name": name.to_string(), "algorithm": "cc"})));
+    fs::write(site.path("many.jsonl"), jobs.iter().map(|job| format!("{job}\n")).collect::<String>())?;
+    site.command(&site.bob, "submit g --wait").arg(site.path("many.jsonl")).succeed()?;
+
+    let listed: Vec<Value> = site.command(&site.bob, "jobs").json()?;
+    assert!(listed.iter().map(|job| &job["name"]).eq(jobs.iter().map(|job| &job["name"])));
+    assert_eq!(site.command(&site.ann, "jobs").json::<Value>()?, json!([site.job]));
+    Ok(())
+}
+
+#[test]
+fn a_quota_that_the_operator_sets_outlasts_a_restart_and_says_what_to_do() -> Result<()> {
+    let site = Site::start("")?;
+    site.cluster.command("quota set --user ann kept_jobs=1 load_bytes=1GiB").succeed()?;
+    site.cluster.down()?;
+    site.cluster.up()?;
+
+    let quota = &site.command(&site.ann, "quota list").json::<Value>()?[0];
+    assert_eq!(quota["limits"]["load_bytes"], 1 << 30);
+    assert_eq!(quota["used"]["kept_jobs"], 1);
+    let submit = |token| site.command(token, "submit g").arg(site.path("jobs.jsonl"));
+    submit(&site.ann).fail(&["kept_jobs", "phantom rm"])?;
+    submit(&site.bob).succeed()?;
+    site.cluster.command("quota set --user ann kept_jobs=default").succeed()?;
+    submit(&site.ann).succeed().map(drop)
+}
+
+#[test]
+fn a_user_at_their_limit_of_requests_is_told_to_wait_until_one_ends() -> Result<()> {
+    let site = Site::start("")?;
+    site.cluster.command("quota set requests=1").succeed()?;
+    let status_for = |token: &str| anyhow::Ok(site.send(Some(token), "GET", "/v1/graphs", "")?.status);
+
+    let headers = format!("authorization: Bearer {}\r\ncontent-type: application/json", site.bob);
+    // The server asks for the body once it has counted the request.
+    let unfinished = {
+        let mut socket = TcpStream::connect(address(&json!(site.url))?)?;
+        write!(
+            socket,
+            "POST /v1/estimate HTTP/1.1\r\n{headers}\r\nexpect: 100-continue\r\ncontent-length: 30000000\r\n\r\n"
+        )?;
+        let mut answer = [0; 12];
+        socket.read_exact(&mut answer)?;
+        ensure!(&answer == b"HTTP/1.1 100");
+        socket
+    };
+    assert_eq!(status_for(&site.bob)?, 429);
+    assert_eq!(status_for(&site.ann)?, 200);
+    drop(unfinished);
+    eventually(|| {
+        ensure!(status_for(&site.bob)? == 200);
+        Ok(())
+    })
+}
