@@ -49,7 +49,8 @@ impl Args {
         let file = BatchFile::read(&self.file)?;
         if let Some(out) = self.out.as_ref().filter(|out| !phantom_io::tables::is_s3(&out.to_string_lossy()))
         {
-            std::fs::create_dir_all(out).with_context(|| format!("cannot create {}", out.display()))?;
+            phantom_runtime::private::create_folder(out)
+                .with_context(|| format!("cannot create {}", out.display()))?;
         }
         if let Some(out) = &self.out {
             clear_earlier_results(out, &file).await?;

@@ -1,7 +1,7 @@
 //! A cluster in a temporary folder, and the steps that most tests share.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use phantom_format::jobs::Job;
@@ -105,6 +105,17 @@ impl Fixture {
         let graphs: Vec<Json> = self.command("graphs").json()?;
         Ok(graphs.iter().filter_map(|graph| Some(graph["name"].as_str()?.to_owned())).collect())
     }
+}
+
+/// Every file in a folder or below it, in order.
+pub fn files_under(folder: &Path) -> Result<Vec<PathBuf>> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        let path = entry?.path();
+        files.extend(if path.is_dir() { files_under(&path)? } else { vec![path] });
+    }
+    files.sort();
+    Ok(files)
 }
 
 fn named(jobs: &[Json]) -> impl Iterator<Item = Json> {

@@ -2,6 +2,7 @@
 
 mod answers;
 mod backpressure;
+mod backups;
 mod bad_input;
 mod commands;
 mod crashes;
@@ -10,6 +11,8 @@ mod downloads;
 mod estimate;
 mod fixture;
 mod memory;
+mod privacy;
 mod repeats;
 mod samples;
 mod snapshots;
+mod upgrades;

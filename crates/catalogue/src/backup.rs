@@ -41,7 +41,7 @@ impl Backup {
         file.put_u32_le(CATALOGUE.current);
         file.put_u64_le(self.term);
         file.put_slice(&encode_write(&as_changes(&self.contents)));
-        file.put_u32_le(crc32c::crc32c(&file));
+        file.put_u32_le(phantom_runtime::checksum(&file));
         file.into()
     }
 
@@ -52,7 +52,7 @@ impl Backup {
         }
         let damaged = || Error::new("it is damaged or incomplete; use another backup");
         let (checked, checksum) = file.split_last_chunk().ok_or_else(damaged)?;
-        if crc32c::crc32c(checked) != u32::from_le_bytes(*checksum) {
+        if phantom_runtime::checksum(checked) != u32::from_le_bytes(*checksum) {
             return Err(damaged());
         }
         let mut rest = checked.strip_prefix(MAGIC).ok_or_else(damaged)?;

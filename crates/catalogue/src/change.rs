@@ -37,7 +37,7 @@ pub(crate) fn as_changes(contents: &Contents) -> Vec<Change> {
 pub(crate) fn encode_write(changes: &[Change]) -> Bytes {
     let plain = postcard::to_stdvec(changes).expect("changes can be encoded");
     let compressed = lz4_flex::compress_prepend_size(&plain);
-    let frame: Frame = (crc32c::crc32c(&compressed), &compressed);
+    let frame: Frame = (phantom_runtime::checksum(&compressed), &compressed);
     postcard::to_stdvec(&frame).expect("a frame can be encoded").into()
 }
 
@@ -45,7 +45,7 @@ pub(crate) fn encode_write(changes: &[Change]) -> Bytes {
 pub(crate) fn decode_write(rest: &mut &[u8]) -> Option<Vec<Change>> {
     let ((checksum, compressed), after): (Frame, _) = postcard::take_from_bytes(rest).ok()?;
     *rest = after;
-    if crc32c::crc32c(compressed) != checksum {
+    if phantom_runtime::checksum(compressed) != checksum {
         return None;
     }
     let plain = lz4_flex::decompress_size_prepended(compressed).ok()?;

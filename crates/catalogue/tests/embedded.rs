@@ -122,7 +122,7 @@ async fn a_copy_in_a_newer_format_is_refused_and_left_alone() {
     let disk = disk_with(2).await;
     let mut header = read(&disk, COPIES[1])[..28].to_vec();
     header[4] += 1;
-    header.extend(crc32c::crc32c(&header).to_le_bytes());
+    header.extend(phantom_runtime::checksum(&header).to_le_bytes());
     disk.open(COPIES[1]).unwrap().write_at(0, &header).unwrap();
     let before = COPIES.map(|name| read(&disk, name));
     let error = open(&disk).err().expect("the format is newer");

@@ -145,7 +145,7 @@ impl Nodes {
             let checksum =
                 response.headers().get(CHECKSUM_HEADER).and_then(|sum| sum.to_str().ok()?.parse().ok());
             let bytes = http::read(response).await?;
-            if checksum != Some(crc32c::crc32c(&bytes)) {
+            if checksum != Some(phantom_runtime::checksum(&bytes)) {
                 return Err(Unavailable.because("the bytes were damaged on the way"));
             }
             self.suspects.lock().remove(holder);

@@ -37,7 +37,9 @@ async fn act(socket: TcpStream, script: &(impl Fn(&str) -> Act + Sync)) -> Optio
     let (status, checksum, body) = match script(&request) {
         Act::Answer(body) => (200, 0, body),
         Act::Refuse(kind) => (400, 0, serde_json::to_string(&kind.because("scripted")).ok()?),
-        Act::Blob { bytes, checksum_of } => (200, crc32c::crc32c(checksum_of.as_bytes()), bytes.into()),
+        Act::Blob { bytes, checksum_of } => {
+            (200, phantom_runtime::checksum(checksum_of.as_bytes()), bytes.into())
+        }
         Act::HangUp => return None,
         Act::Freeze => std::future::pending().await,
     };

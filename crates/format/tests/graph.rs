@@ -129,3 +129,18 @@ fn ids_with_a_common_stride_spread_over_all_shards() {
         assert!(sizes.iter().all(|size| (850..1150).contains(size)), "stride {stride}: {sizes:?}");
     }
 }
+
+#[test]
+fn a_blob_of_a_newer_version_is_refused_as_such_by_every_decoder() {
+    let newer = [0x80, 0x00, 100, 0, 0, 0];
+    let errors = [
+        decode_keys(&newer).unwrap_err(),
+        decode_column(&newer).unwrap_err(),
+        Order::decode(&newer).unwrap_err(),
+        Topology::decode(newer.to_vec().into()).unwrap_err(),
+        Part::decode(&newer).unwrap_err(),
+    ];
+    for error in errors {
+        assert!(error.to_string().contains("use the newer Phantom"), "{error}");
+    }
+}

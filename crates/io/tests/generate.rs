@@ -55,7 +55,7 @@ impl Whole {
         let values: Vec<Vec<_>> = self.columns.iter().map(|column| column.iter().collect()).collect();
         let bytes: Vec<u8> =
             ids.flat_map(i64::to_le_bytes).chain(format!("{values:?}").into_bytes()).collect();
-        crc32c::crc32c(&bytes)
+        phantom_runtime::checksum(&bytes)
     }
 }
 
@@ -74,8 +74,9 @@ fn standard_graph() -> Spec {
 fn the_graphs_and_nights_are_frozen() {
     let graphs =
         MODELS.map(|model| Whole::of(&Spec { pad_bytes: 20, ..Spec::new(model, 400_000) }).checksum());
-    let nights = [Night::Standard, Night::Distinct]
-        .map(|night| crc32c::crc32c(format_batch(&standard_graph().night(night).unwrap()).as_bytes()));
+    let nights = [Night::Standard, Night::Distinct].map(|night| {
+        phantom_runtime::checksum(format_batch(&standard_graph().night(night).unwrap()).as_bytes())
+    });
     assert_eq!((graphs, nights), ([3954679, 634443875, 132785179], [3993139903, 3067547693]));
 }
 

@@ -5,6 +5,7 @@
 //! - [`memory`] counts every allocation against one limit, and stops the work that would pass it.
 //! - [`Pages`] and [`prefetch`] serve the large arrays that graph work reads at random.
 
+mod checksum;
 mod fork;
 pub mod memory;
 mod prefetch;
@@ -13,6 +14,7 @@ pub mod varint;
 pub mod version;
 mod workers;
 
+pub use checksum::checksum;
 pub use memory::Pages;
 pub use prefetch::prefetch;
 pub use workers::Workers;

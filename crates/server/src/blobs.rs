@@ -118,10 +118,12 @@ async fn blob(
     drop(turn);
 
     let checksum = if bytes.len() <= QUICK_CHECKSUM_BYTES {
-        crc32c::crc32c(&bytes)
+        phantom_runtime::checksum(&bytes)
     } else {
         let bytes = bytes.clone();
-        tokio::task::spawn_blocking(move || crc32c::crc32c(&bytes)).await.expect("a checksum does not panic")
+        tokio::task::spawn_blocking(move || phantom_runtime::checksum(&bytes))
+            .await
+            .expect("a checksum does not panic")
     };
     Ok(([(CHECKSUM_HEADER, checksum.to_string())], bytes))
 }

@@ -23,13 +23,13 @@ impl Extent {
 
     pub(crate) fn write(file: &dyn File, offset: u64, bytes: &[u8]) -> io::Result<Self> {
         file.write_at(offset, bytes)?;
-        Ok(Self { offset, size: bytes.len() as u64, checksum: crc32c::crc32c(bytes) })
+        Ok(Self { offset, size: bytes.len() as u64, checksum: phantom_runtime::checksum(bytes) })
     }
 
     pub(crate) fn read(&self, file: &dyn File) -> io::Result<Bytes> {
         let mut bytes = vec![0; self.size as usize];
         file.read_at(self.offset, &mut bytes)?;
-        if crc32c::crc32c(&bytes) != self.checksum {
+        if phantom_runtime::checksum(&bytes) != self.checksum {
             return Err(damaged("the checksum does not match"));
         }
         Ok(bytes.into())

@@ -98,7 +98,7 @@ impl Draft {
     /// Makes the pack durable. It takes the draft, because a failed fsync must never be tried again.
     pub fn seal(mut self) -> io::Result<(PackId, Table)> {
         let mut tail = postcard::to_stdvec(&self.table).expect("a table can be encoded");
-        let (size, checksum) = (tail.len() as u64, crc32c::crc32c(&tail));
+        let (size, checksum) = (tail.len() as u64, phantom_runtime::checksum(&tail));
         tail.extend([&size.to_le_bytes()[..], &checksum.to_le_bytes(), MAGIC].concat());
         self.file.write_at(self.size, &tail)?;
         self.file.sync()?;

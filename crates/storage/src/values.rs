@@ -72,11 +72,12 @@ fn encode(slot: &Slot) -> [u8; SLOT_BYTES] {
     let mut bytes = [0; SLOT_BYTES];
     let (checksum, body) = bytes.split_at_mut(4);
     postcard::to_slice(slot, body).expect("a node's values are small");
-    checksum.copy_from_slice(&crc32c::crc32c(body).to_le_bytes());
+    checksum.copy_from_slice(&phantom_runtime::checksum(body).to_le_bytes());
     bytes
 }
 
 fn decode(bytes: &[u8]) -> Option<Slot> {
     let (checksum, body) = bytes.split_at(4);
-    postcard::from_bytes(Some(body).filter(|body| checksum == crc32c::crc32c(body).to_le_bytes())?).ok()
+    postcard::from_bytes(Some(body).filter(|body| checksum == phantom_runtime::checksum(body).to_le_bytes())?)
+        .ok()
 }

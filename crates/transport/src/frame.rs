@@ -19,9 +19,7 @@ pub(crate) fn invalid(error: impl Into<Box<dyn std::error::Error + Send + Sync>>
 
 /// The length is part of the sum, so that a run of zeros is not a valid empty frame.
 fn checksum(body: &[u8]) -> u32 {
-    let mut hasher = crc32fast::Hasher::new_with_initial(!(body.len() as u32));
-    hasher.update(body);
-    hasher.finalize()
+    phantom_runtime::checksum(body) ^ !(body.len() as u32)
 }
 
 pub(crate) fn prefix(body: &[u8]) -> [u8; PREFIX] {

@@ -105,7 +105,7 @@ fn packs() {
         if let Some((body, footer)) = bytes.split_last_chunk_mut::<16>() {
             let size = u64::from_le_bytes(*footer.first_chunk().unwrap()) as usize;
             let table = &body[body.len().saturating_sub(size)..];
-            footer[8..12].copy_from_slice(&crc32c::crc32c(table).to_le_bytes());
+            footer[8..12].copy_from_slice(&phantom_runtime::checksum(table).to_le_bytes());
         }
         let disk = MemoryDisk::default();
         disk.create(NAME).unwrap().write_at(0, &bytes).unwrap();

@@ -8,6 +8,7 @@ use phantom_api::{Error, ErrorKind, Result};
 use phantom_format::columns::{Column, Field};
 use phantom_io::tables::ParquetWriter;
 use phantom_io::tables::output::{DRAFT_PREFIX, DRAFT_SUFFIX_LENGTH, LABEL_KEY, RESULT_FILE, SUCCESS_FILE};
+use phantom_runtime::private;
 use tempfile::NamedTempFile;
 
 /// Where a result is saved.
@@ -51,12 +52,11 @@ impl ResultFile {
     pub fn create(destination: Destination, fields: &[Field]) -> Result<Self> {
         let path = destination.folder;
         let folder = Folder { path: path.into(), is_new: !path.exists() };
-        fs::create_dir_all(path).map_err(|cause| folder.error(cause))?;
-        // Unlike the default for temporary files, this leaves permissions to the user's umask.
+        private::create_folder(path).map_err(|cause| folder.error(cause))?;
         let draft = tempfile::Builder::new()
             .prefix(DRAFT_PREFIX)
             .rand_bytes(DRAFT_SUFFIX_LENGTH)
-            .make_in(path, |path| File::create_new(path));
+            .make_in(path, create_private);
         let draft = draft.map_err(|cause| folder.error(cause))?;
         let file = draft.as_file().try_clone().map_err(|cause| folder.error(cause))?;
         let writer = ParquetWriter::new(BufWriter::with_capacity(1 << 20, file), fields);
@@ -94,7 +94,11 @@ fn publish(draft: NamedTempFile, folder: &Path) -> io::Result<()> {
     draft.persist(folder.join(RESULT_FILE))?;
     // Some network and user-space file systems cannot sync a folder, and keep renames in order anyway.
     let _ = File::open(folder).and_then(|folder| folder.sync_all());
-    File::create_new(marker).map(drop)
+    create_private(&marker).map(drop)
+}
+
+fn create_private(path: &Path) -> io::Result<File> {
+    private::file_options().write(true).create_new(true).open(path)
 }
 
 async fn blocking<T: Send + 'static>(call: impl FnOnce() -> T + Send + 'static) -> T {

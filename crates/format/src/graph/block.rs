@@ -5,8 +5,10 @@
 //! with the widths of its fields, so the dense rows of hubs take a few bits a link and only the long tail
 //! pays for a whole index. A block with no links has no bytes.
 
+use phantom_runtime::varint;
+
+use crate::graph::codec::{Malformed, Reader, ensure};
 use crate::graph::shard::INDEX_BITS;
-use crate::graph::wire::{Malformed, Reader, ensure, put_varint};
 
 const GROUP: usize = 32;
 
@@ -108,7 +110,7 @@ pub fn pack_block(links: &[Link]) -> Vec<u8> {
         return Vec::new();
     }
     let mut out = Vec::with_capacity(links.len() * 3);
-    put_varint(&mut out, links.len() as u64);
+    varint::put(&mut out, links.len() as u64);
     let mut previous = Link::default();
     for group in links.chunks(GROUP) {
         let mut fields = [[0; 3]; GROUP];
@@ -142,7 +144,7 @@ pub fn pack_block(links: &[Link]) -> Vec<u8> {
 
 /// How many links a block says that it has.
 pub(crate) fn link_count(block: &[u8]) -> usize {
-    Reader(block).varint().unwrap_or(0) as usize
+    Reader::new(block).varint().unwrap_or(0) as usize
 }
 
 /// Calls `visit(row, column, way)` for each link of a packed block, in order. Whether the indices are in
@@ -152,7 +154,7 @@ pub fn visit_block(block: &[u8], mut visit: impl FnMut(u32, u32, Way)) -> Result
     if block.is_empty() {
         return Ok(());
     }
-    let mut reader = Reader(block);
+    let mut reader = Reader::new(block);
     let mut left = reader.count(block.len() * GROUP)?;
     let (mut row, mut column) = (0u32, 0u32);
     let mut window = [0; WINDOW];
@@ -162,7 +164,7 @@ pub fn visit_block(block: &[u8], mut visit: impl FnMut(u32, u32, Way)) -> Result
         ensure(way_bits <= 2 && step_bits.max(column_bits) <= INDEX_BITS, "a block's field is too wide")?;
         let width = (way_bits + step_bits + column_bits) as usize;
         let links = left.min(GROUP);
-        let rest = reader.0;
+        let rest = reader.rest;
         let records = reader.take((links * width).div_ceil(8))?;
         let bytes: &[u8; WINDOW] = rest.first_chunk().unwrap_or_else(|| {
             window[..records.len()].copy_from_slice(records);

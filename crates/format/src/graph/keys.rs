@@ -1,33 +1,37 @@
 //! A shard's keys, stored as differences: among vertices of equal degree they ascend in small steps.
 
-use crate::graph::wire::{Malformed, Reader, put_varint};
+use phantom_runtime::varint;
+use phantom_runtime::version::SHARD;
+
+use crate::graph::codec::{Malformed, Reader, put_version};
 
 /// Encodes a shard's keys, in index order.
 pub fn encode_keys(keys: &[i64]) -> Vec<u8> {
     let mut out = Vec::with_capacity(keys.len() * 3);
+    put_version(&mut out, SHARD);
     put(&mut out, keys);
     out
 }
 
 /// The inverse of [`encode_keys`].
 pub fn decode_keys(bytes: &[u8]) -> Result<Vec<i64>, Malformed> {
-    let mut reader = Reader(bytes);
+    let mut reader = Reader::of_blob(bytes, SHARD)?;
     let keys = read(&mut reader)?;
     reader.finish().map(|()| keys)
 }
 
 pub(crate) fn put(out: &mut Vec<u8>, keys: &[i64]) {
-    put_varint(out, keys.len() as u64);
+    varint::put(out, keys.len() as u64);
     let mut previous = 0;
     for &key in keys {
         let step = key.wrapping_sub(previous);
-        put_varint(out, ((step << 1) ^ (step >> 63)) as u64);
+        varint::put(out, ((step << 1) ^ (step >> 63)) as u64);
         previous = key;
     }
 }
 
 pub(crate) fn read(reader: &mut Reader) -> Result<Vec<i64>, Malformed> {
-    let mut keys = vec![0; reader.count(reader.0.len())?];
+    let mut keys = vec![0; reader.count(reader.rest.len())?];
     let mut previous = 0i64;
     for key in &mut keys {
         let zigzag = reader.varint()?;

@@ -9,19 +9,19 @@
 
 mod block;
 mod build;
+mod codec;
 mod keys;
 mod packed;
 mod part;
 mod piece;
 mod shard;
 mod topology;
-mod wire;
 
 pub use block::{Link, Way, pack_block, visit_block};
 pub use build::{build_shards, link_shards};
+pub use codec::Malformed;
 pub use keys::{decode_keys, encode_keys};
 pub use part::{Part, Values};
 pub use piece::{Order, Piece, decode_column, read_column};
 pub use shard::{MAX_SHARD_VERTICES, ShardId, shard_of};
 pub use topology::Topology;
-pub use wire::Malformed;

@@ -4,7 +4,9 @@
 
 use bitpacking::{BitPacker, BitPacker4x};
 
-use crate::graph::wire::{Malformed, Reader, ensure, put_varint};
+use phantom_runtime::varint;
+
+use crate::graph::codec::{Malformed, Reader, ensure};
 
 const FRAME: usize = BitPacker4x::BLOCK_LEN;
 
@@ -19,7 +21,7 @@ pub(crate) fn put(out: &mut Vec<u8>, words: &[u32]) {
         let bits = (u32::BITS - (union >> shift).leading_zeros()) as u8;
         let mut frame = [0; FRAME];
         frame.iter_mut().zip(words).for_each(|(slot, word)| *slot = (word - least) >> shift);
-        put_varint(out, least.into());
+        varint::put(out, least.into());
         out.extend([bits, shift as u8]);
         let length = packer.compress(&frame, &mut packed, bits);
         out.extend_from_slice(&packed[..length]);
@@ -28,7 +30,7 @@ pub(crate) fn put(out: &mut Vec<u8>, words: &[u32]) {
 
 /// Reads `count` words.
 pub(crate) fn read(reader: &mut Reader, count: usize) -> Result<Vec<u32>, Malformed> {
-    ensure(count / FRAME <= reader.0.len(), "it ends early")?;
+    ensure(count / FRAME <= reader.rest.len(), "it ends early")?;
     let packer = BitPacker4x::new();
     let mut words = vec![0; count.next_multiple_of(FRAME)];
     for frame in words.chunks_exact_mut(FRAME) {

@@ -1,9 +1,11 @@
 //! One job's output for one shard. It holds no ids: its rows line up with the shard's keys.
 
-use crate::columns::Bitmap;
+use phantom_runtime::varint;
+use phantom_runtime::version::OUTPUT;
 
+use crate::columns::Bitmap;
+use crate::graph::codec::{Malformed, Reader, ensure, put_version};
 use crate::graph::shard::MAX_SHARD_VERTICES;
-use crate::graph::wire::{Malformed, Reader, ensure, put_varint};
 use crate::graph::{keys, packed};
 
 /// One job's output for one shard.
@@ -32,7 +34,8 @@ impl Part {
     /// The stored form.
     pub fn encode(&self) -> Vec<u8> {
         let mut out = Vec::new();
-        put_varint(&mut out, self.rows.len as u64);
+        put_version(&mut out, OUTPUT);
+        varint::put(&mut out, self.rows.len as u64);
         let rows = put_set(&mut out, &self.rows);
         let (tag, values) = match &self.values {
             Values::None => (0, rows),
@@ -54,7 +57,7 @@ impl Part {
 
     /// The inverse of [`encode`](Self::encode).
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
-        let mut reader = Reader(bytes);
+        let mut reader = Reader::of_blob(bytes, OUTPUT)?;
         let len = reader.count(MAX_SHARD_VERTICES as usize)?;
         let (rows, count) = read_set(&mut reader, len)?;
         let values = match reader.byte()? {
@@ -62,7 +65,7 @@ impl Part {
             1 => Values::Counts(packed::read(&mut reader, count)?),
             2 => Values::Keys(read_around_mode(&mut reader, count, |reader, _| keys::read(reader))?),
             3 => Values::Reals(bytemuck::cast_vec(read_around_mode(&mut reader, count, packed::read)?)),
-            _ => return Err(Malformed("a part's values are of no known kind")),
+            _ => return Err(Malformed::Invalid("a part's values are of no known kind")),
         };
         reader.finish().map(|()| Self { rows, values })
     }
@@ -76,11 +79,11 @@ fn is_sparse(members: usize, len: usize) -> bool {
 /// Appends a set, but not its range, and returns its size.
 fn put_set(out: &mut Vec<u8>, set: &Bitmap) -> usize {
     let (size, len) = (set.count(), set.len);
-    put_varint(out, size as u64);
+    varint::put(out, size as u64);
     if is_sparse(size, len) {
         let mut next = 0;
         for member in set.iter() {
-            put_varint(out, (member - next) as u64);
+            varint::put(out, (member - next) as u64);
             next = member + 1;
         }
     } else if size < len {
@@ -93,8 +96,8 @@ fn put_set(out: &mut Vec<u8>, set: &Bitmap) -> usize {
 fn put_words(out: &mut Vec<u8>, words: &[u64]) {
     let full = words.iter().take_while(|&&word| word == !0).count();
     let end = words.iter().rposition(|&word| word != 0).map_or(0, |last| last + 1);
-    put_varint(out, full as u64);
-    put_varint(out, (end - full) as u64);
+    varint::put(out, full as u64);
+    varint::put(out, (end - full) as u64);
     out.extend(words[full..end].iter().flat_map(|word| word.to_le_bytes()));
 }
 

@@ -3,12 +3,14 @@
 //! Properties reach the disk in the order in which they arrived, long before the edges have decided the
 //! vertices' indices. A shard's [`Order`] says afterwards where each vertex's row went.
 
-use crate::columns::Column;
+use phantom_runtime::varint;
+use phantom_runtime::version::SHARD;
 use serde::{Deserialize, Serialize};
 
+use crate::columns::Column;
+use crate::graph::codec::{Malformed, Reader, ensure, put_version};
 use crate::graph::packed;
 use crate::graph::shard::MAX_SHARD_VERTICES;
-use crate::graph::wire::{Malformed, Reader, ensure, put_varint};
 
 /// One blob of a shard. A shard's pieces are numbered from zero, with no gaps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -79,8 +81,9 @@ impl Order {
     /// The stored form.
     pub fn encode(&self) -> Vec<u8> {
         let mut out = Vec::new();
+        put_version(&mut out, SHARD);
         for words in [&self.starts.windows(2).map(|ends| ends[1] - ends[0]).collect(), &self.rows] {
-            put_varint(&mut out, words.len() as u64);
+            varint::put(&mut out, words.len() as u64);
             packed::put(&mut out, words);
         }
         out
@@ -88,7 +91,7 @@ impl Order {
 
     /// The inverse of [`encode`](Self::encode).
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
-        let mut reader = Reader(bytes);
+        let mut reader = Reader::of_blob(bytes, SHARD)?;
         let mut words = || {
             let count = reader.count(MAX_SHARD_VERTICES as usize)?;
             packed::read(&mut reader, count)
@@ -101,7 +104,7 @@ impl Order {
 /// A property column in index order, from the bytes of the pieces that [`Piece::of_column`] lists.
 pub fn read_column(pieces: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Result<Column, Malformed> {
     let mut pieces = pieces.into_iter();
-    let mut next = || pieces.next().ok_or(Malformed("a column lacks a piece"));
+    let mut next = || pieces.next().ok_or(Malformed::Invalid("a column lacks a piece"));
     let order = Order::decode(next()?.as_ref())?;
     let mut arrived = decode_column(next()?.as_ref())?;
     for chunk in pieces {
@@ -116,5 +119,5 @@ pub fn read_column(pieces: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Result
 
 /// One chunk of a column, or a shard's [string ids](Piece::IDS).
 pub fn decode_column(bytes: &[u8]) -> Result<Column, Malformed> {
-    Column::decode(bytes).map_err(|_| Malformed("a column is corrupt"))
+    Column::decode(Reader::of_blob(bytes, SHARD)?.rest).map_err(|_| Malformed::Invalid("a column is corrupt"))
 }

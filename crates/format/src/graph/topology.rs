@@ -4,9 +4,12 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
+use phantom_runtime::varint;
+use phantom_runtime::version::SHARD;
+
 use crate::graph::block::{Way, link_count, visit_block};
+use crate::graph::codec::{Malformed, Reader, ensure, put_version};
 use crate::graph::shard::{MAX_SHARD_VERTICES, ShardId};
-use crate::graph::wire::{Malformed, Reader, ensure, put_varint};
 
 /// Every edge that touches one shard, in or out, still packed.
 ///
@@ -36,8 +39,9 @@ impl Topology {
     /// The stored form of a shard whose blocks have these `lengths`, and where each must be written in it.
     pub fn blank(shard: ShardId, vertices: u32, lengths: &[usize]) -> (Vec<u8>, Vec<Range<usize>>) {
         let mut header = Vec::new();
+        put_version(&mut header, SHARD);
         for &number in [shard.index(), vertices as usize, lengths.len()].iter().chain(lengths) {
-            put_varint(&mut header, number as u64);
+            varint::put(&mut header, number as u64);
         }
         let mut end = header.len();
         let place = |length| {
@@ -52,13 +56,13 @@ impl Topology {
 
     /// Checks a stored shard, and keeps its bytes.
     pub fn decode(bytes: Bytes) -> Result<Self, Malformed> {
-        let mut reader = Reader(&bytes);
+        let mut reader = Reader::of_blob(&bytes, SHARD)?;
         let shard = ShardId(reader.count(u32::MAX as usize)? as u32);
         let vertices = reader.count(MAX_SHARD_VERTICES as usize)? as u32;
         let shards = reader.count(bytes.len())?;
         ensure(shard.index() < shards, "a shard's number is out of range")?;
         let lengths = (0..shards).map(|_| reader.count(bytes.len())).collect::<Result<Vec<_>, _>>()?;
-        let mut offsets = vec![bytes.len() - reader.0.len()];
+        let mut offsets = vec![bytes.len() - reader.rest.len()];
         for (other, length) in lengths.into_iter().enumerate() {
             let bound = |side: usize| if side == shard.index() { vertices } else { MAX_SHARD_VERTICES };
             check(reader.take(length)?, bound(other.min(shard.index())), bound(other.max(shard.index())))?;

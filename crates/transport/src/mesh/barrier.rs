@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use bytes::{Buf, BufMut};
+use phantom_runtime::varint;
 
 use super::Merge;
 use super::route::{Hop, LEGS, Leg, Tree};
@@ -58,24 +58,24 @@ pub(super) struct Report {
 impl Report {
     /// Writes the tally, and the counts of `ranks` as gaps and values in LEB128.
     pub fn encode(&self, ranks: Range<usize>, out: &mut Vec<u8>) {
-        put_varint(out, self.tally.len() as u64);
+        varint::put(out, self.tally.len() as u64);
         out.extend_from_slice(&self.tally);
         let mut previous = 0;
         for (slot, count) in self.counts.of(ranks) {
-            put_varint(out, (slot - previous) as u64);
-            put_varint(out, count.into());
+            varint::put(out, (slot - previous) as u64);
+            varint::put(out, count.into());
             previous = slot;
         }
     }
 
     pub fn decode(mut bytes: &[u8], members: usize, last_to_arrive: usize) -> Option<Self> {
-        let len = get_varint(&mut bytes)? as usize;
+        let len = varint::read(&mut bytes)? as usize;
         let (tally, mut bytes) = bytes.split_at_checked(len)?;
         let (mut counts, mut slot) = (Counts::default(), 0usize);
         while !bytes.is_empty() {
             slot =
-                slot.checked_add(get_varint(&mut bytes)? as usize).filter(|&slot| slot < members * LEGS)?;
-            counts.add_at(slot, get_varint(&mut bytes)?.try_into().ok()?);
+                slot.checked_add(varint::read(&mut bytes)? as usize).filter(|&slot| slot < members * LEGS)?;
+            counts.add_at(slot, varint::read(&mut bytes)?.try_into().ok()?);
         }
         Some(Self { counts, tally: tally.to_vec(), last_to_arrive })
     }
@@ -125,24 +125,4 @@ impl Gathering {
         })?;
         Some(Report { last_to_arrive: self.last_to_arrive, ..whole })
     }
-}
-
-fn put_varint(out: &mut Vec<u8>, mut value: u64) {
-    while value >= 0x80 {
-        out.put_u8(value as u8 | 0x80);
-        value >>= 7;
-    }
-    out.put_u8(value as u8);
-}
-
-fn get_varint(bytes: &mut &[u8]) -> Option<u64> {
-    let mut value = 0;
-    for shift in (0..64).step_by(7) {
-        let byte = bytes.try_get_u8().ok()?;
-        value |= u64::from(byte & 0x7f) << shift;
-        if byte < 0x80 {
-            return Some(value);
-        }
-    }
-    None
 }

@@ -31,8 +31,8 @@ impl Entry {
         bytes.put_u32_le(CATALOGUE.current);
         bytes.put_u64_le(serial);
         bytes.put_u64_le(body.len() as u64);
-        bytes.put_u32_le(crc32c::crc32c(&body));
-        bytes.put_u32_le(crc32c::crc32c(&bytes));
+        bytes.put_u32_le(phantom_runtime::checksum(&body));
+        bytes.put_u32_le(phantom_runtime::checksum(&bytes));
         bytes.put_slice(&body);
         bytes
     }
@@ -50,7 +50,7 @@ impl Header {
     fn at(file: &[u8], offset: usize) -> Option<Self> {
         let (checked, checksum) = file.get(offset..)?.get(..HEADER_BYTES)?.split_last_chunk()?;
         let mut fields = checked.strip_prefix(MAGIC)?;
-        (crc32c::crc32c(checked) == u32::from_le_bytes(*checksum)).then(|| Self {
+        (phantom_runtime::checksum(checked) == u32::from_le_bytes(*checksum)).then(|| Self {
             format: fields.get_u32_le(),
             serial: fields.get_u64_le(),
             body_bytes: fields.get_u64_le() as usize,
@@ -63,7 +63,7 @@ impl Header {
 fn entry_at(file: &[u8], offset: usize, serial: u64) -> Option<(Entry, usize)> {
     let header = Header::at(file, offset).filter(|header| header.serial == serial)?;
     let body = file[offset + HEADER_BYTES..].get(..header.body_bytes)?;
-    if crc32c::crc32c(body) != header.body_checksum {
+    if phantom_runtime::checksum(body) != header.body_checksum {
         return None;
     }
     Some((postcard::from_bytes(body).ok()?, offset + HEADER_BYTES + body.len()))

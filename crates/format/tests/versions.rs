@@ -1,0 +1,41 @@
+//! The encoders write the same bytes for as long as their format keeps its version.
+
+use phantom_format::columns::{Bitmap, Column};
+use phantom_format::graph::{Order, Part, Values, build_shards, encode_keys};
+use phantom_runtime::checksum;
+use phantom_runtime::version::{NODE_FOLDER, OUTPUT, SHARD};
+
+const ADVICE: &str = "the stored bytes or their version have changed; follow docs/formats.md";
+
+#[test]
+fn shards_are_encoded_as_their_version_says() {
+    let edges: Vec<_> = (0..400).map(|i| (i % 7 * (i % 13), i * i % 101)).collect();
+    let mut bytes = Vec::new();
+    for (keys, topology) in build_shards(&[-5], &edges, 3) {
+        bytes.extend(encode_keys(&keys));
+        bytes.extend(topology.bytes());
+    }
+    bytes.extend(Order::new(&[3, 3], vec![5, 0, 6, 2]).encode());
+    bytes.extend(Column::ints(vec![1, -70_000, 3]).encode());
+    bytes.extend(Column::floats(vec![0.5, -1e300]).encode());
+    bytes.extend(Column::texts(["", "é", "three"]).encode());
+    assert_eq!((NODE_FOLDER.current, SHARD.current, checksum(&bytes)), (1, 1, 111), "{ADVICE}");
+}
+
+#[test]
+fn outputs_are_encoded_as_their_version_says() {
+    let mut bytes = Vec::new();
+    for step in [1, 3, 40] {
+        let rows = Bitmap::matching(&Vec::from_iter(0..300), |row| row % step == 0);
+        let numbers = || rows.iter().map(|row| row % 5 * row);
+        for values in [
+            Values::None,
+            Values::Counts(numbers().map(|number| number as u32).collect()),
+            Values::Keys(numbers().map(|number| number as i64).collect()),
+            Values::Reals(numbers().map(|number| number as f32).collect()),
+        ] {
+            bytes.extend(Part { rows: rows.clone(), values }.encode());
+        }
+    }
+    assert_eq!((NODE_FOLDER.current, OUTPUT.current, checksum(&bytes)), (1, 1, 222), "{ADVICE}");
+}

@@ -1,0 +1,112 @@
+//! The catalogue survives damage, and can be backed up and restored.
+
+use std::fs;
+
+use anyhow::{Context, Result, ensure};
+use phantom_harness::{Command, Etcd, eventually};
+use serde_json::{Value as Json, json};
+
+use crate::fixture::{Fixture, files_under};
+use crate::samples::Sample;
+
+fn sample() -> Sample {
+    Sample::skewed(100, 400)
+}
+
+fn job(name: &str) -> Json {
+    json!({"name": name, "algorithm": "pagerank"})
+}
+
+fn restore(fixture: &Fixture, backup: &str) -> Command {
+    fixture.command("catalogue restore").arg(fixture.path(backup)).path("--dir", fixture.cluster.dir())
+}
+
+fn run_and_back_up(fixture: &Fixture, name: &str) -> Result<()> {
+    fixture.check("g", &sample().reference(), &[job(name)], "--no-sharing")?;
+    fixture.command("catalogue backup").arg(fixture.path(name)).succeed().map(drop)
+}
+
+fn pack_count(fixture: &Fixture) -> Result<usize> {
+    let files = files_under(&fixture.cluster.dir().join("node-0/data"))?;
+    Ok(files.iter().filter(|file| file.extension().is_some_and(|extension| extension == "pack")).count())
+}
+
+/// Restores an old backup, works on it, and then restores a newer one that has turned up.
+fn check_restores(fixture: &Fixture) -> Result<()> {
+    let cluster = &fixture.cluster;
+    let reference = sample().reference();
+    fixture.load("g", &sample(), "")?;
+    run_and_back_up(fixture, "first")?;
+    run_and_back_up(fixture, "second")?;
+    let second = fixture.job("second")?;
+
+    restore(fixture, "first").fail(&["phantom down"])?;
+    cluster.down()?;
+    restore(fixture, "first").fail(&["--replace"])?;
+    restore(fixture, "first").arg("--replace").succeed()?;
+    cluster.up()?;
+    fixture.check_result("first", &reference, &job("first"))?;
+    ensure!(fixture.job("second").is_err());
+    let log = fs::read_to_string(cluster.dir().join("logs/coordinator-0.log"))?;
+    ensure!(log.contains("that the restored catalogue does not list"), "{log}");
+    // A node that arrives at a leader which has all its nodes is told at once to delete its garbage.
+    for node in cluster.status()?.nodes {
+        node.signal("KILL")?;
+        cluster.up()?;
+    }
+    fixture.check("g", &reference, &[job("third")], "--no-sharing")?;
+    ensure!(fixture.job("third")?.id > second.id, "an id was given out twice");
+
+    cluster.down()?;
+    let restored: Json = restore(fixture, "second").arg("--replace").json()?;
+    cluster.up()?;
+    fixture.check_result("second", &reference, &job("second"))?;
+
+    // The third job's output is now the one that no catalogue lists.
+    cluster.down()?;
+    let packs = pack_count(fixture)?;
+    fixture
+        .command(&format!("up --abandon-term {}", restored["term"]))
+        .path("--dir", cluster.dir())
+        .succeed()?;
+    eventually(|| (pack_count(fixture)? < packs).then_some(()).context("nothing was deleted"))?;
+    fixture.check_result("second", &reference, &job("second"))
+}
+
+#[test]
+fn an_old_backup_in_the_embedded_store_loses_nothing_that_a_newer_one_lists() -> Result<()> {
+    check_restores(&Fixture::start("--nodes 2 --threads 1")?)
+}
+
+#[test]
+fn an_old_backup_in_etcd_loses_nothing_that_a_newer_one_lists() -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    let etcd = Etcd::start(folder.path())?;
+    check_restores(&Fixture::start(&format!("--nodes 2 --threads 1 --etcd {}", etcd.urls().join(",")))?)
+}
+
+#[test]
+fn a_flipped_bit_in_the_catalogue_heals_and_a_lost_catalogue_is_restored() -> Result<()> {
+    let fixture = Fixture::start("--nodes 2 --threads 1")?;
+    let cluster = &fixture.cluster;
+    let catalogue = cluster.dir().join("coordinator-0/catalogue");
+    fixture.load("g", &sample(), "")?;
+    run_and_back_up(&fixture, "ranks")?;
+    // Each start must mend its copy, or the second flip would leave none that is sound.
+    for copy in files_under(&catalogue)? {
+        cluster.down()?;
+        let mut bytes = fs::read(&copy)?;
+        bytes[40] ^= 4;
+        fs::write(&copy, bytes)?;
+        cluster.up()?;
+        fixture.check_result("ranks", &sample().reference(), &job("ranks"))?;
+    }
+
+    cluster.down()?;
+    files_under(&catalogue)?.iter().try_for_each(|copy| fs::write(copy, "damage"))?;
+    fixture.command("up").path("--dir", cluster.dir()).fail(&["phantom catalogue restore"])?;
+    fs::remove_dir_all(&catalogue)?;
+    restore(&fixture, "ranks").succeed()?;
+    cluster.up()?;
+    fixture.check_result("ranks", &sample().reference(), &job("ranks"))
+}

@@ -1,0 +1,201 @@
+//! Data that another build wrote is opened, or refused and left as it is. `docs/formats.md` has the rules.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use phantom_catalogue::Backup;
+use phantom_harness::{Cluster, Command, JobStatus, eventually};
+use phantom_runtime::version::{CATALOGUE, Format, LOCAL_CLUSTER, NODE_FOLDER, OUTPUT, SHARD};
+use serde_json::Value as Json;
+use tempfile::TempDir;
+
+use crate::fixture::{BINARY, files_under};
+
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
+/// A fixture is named after its version of each of these, such as `node1-shard1-output1-catalogue1-local1`.
+const FORMATS: [(&str, Format); 5] = [
+    ("node", NODE_FOLDER),
+    ("shard", SHARD),
+    ("output", OUTPUT),
+    ("catalogue", CATALOGUE),
+    ("local", LOCAL_CLUSTER),
+];
+
+fn current_name() -> String {
+    FORMATS.map(|(word, format)| format!("{word}{}", format.current)).join("-")
+}
+
+fn is_readable(name: &str) -> bool {
+    let is_read = |(field, (word, format)): (&str, (&str, Format))| {
+        format.check(field[word.len()..].parse().expect("a fixture's name has its versions")).is_ok()
+    };
+    name.split('-').zip(FORMATS).all(is_read)
+}
+
+fn unpack(folder: &Path, name: &str) -> Result<TempDir> {
+    let root = TempDir::new()?;
+    let archive = folder.join(format!("{name}.tar.gz"));
+    let advice = format!("add it with `python3 tests/fixtures/add.py {BINARY} {name}`");
+    ensure!(archive.exists(), "there is no fixture {name}; {advice}");
+    Command::new("tar", "-x").path("-f", archive).path("-C", &root).succeed()?;
+    Ok(root)
+}
+
+fn contents(folder: &Path) -> Result<BTreeMap<PathBuf, Vec<u8>>> {
+    files_under(folder)?.into_iter().map(|file| Ok((file.clone(), fs::read(file)?))).collect()
+}
+
+/// Checks that `up` fails with advice, and changes none of the files that were in `data`.
+fn check_refused_untouched(cluster: &Path, data: &Path) -> Result<()> {
+    let before = contents(data)?;
+    let refusal = Command::new(BINARY, "up").path("--dir", cluster).fail(&["nothing was changed"]);
+    let _ = Command::new(BINARY, "down").path("--dir", cluster).run()?;
+    refusal?;
+    ensure!(!before.is_empty() && contents(data)? == before, "{} was changed", data.display());
+    Ok(())
+}
+
+/// Checks every stored result against the reference, and then runs the same jobs on the stored snapshots.
+fn check_snapshots_and_results(root: &Path, cluster: &Cluster) -> Result<()> {
+    let jobs: Vec<Json> = cluster.command("jobs").json()?;
+    for input in fs::read_dir(root.join("input"))? {
+        let input = input?.path();
+        let snapshot = input.file_name().and_then(|name| name.to_str()).context("a snapshot's name")?;
+        let stored = TempDir::new()?;
+        for job in jobs.iter().filter(|job| job["graph"] == snapshot && job["state"] == "done") {
+            let name = job["name"].as_str().context("a job's name")?;
+            cluster.download(job["id"].as_u64().context("a job's id")?, &stored.path().join(name))?;
+        }
+        let fresh = TempDir::new()?;
+        let submit = cluster.command(&format!("submit {snapshot} --no-sharing"));
+        submit.arg(input.join("jobs.jsonl")).path("--out", &fresh).succeed()?;
+        for results in [stored, fresh] {
+            let verify = cluster.command("verify").arg(input.join("jobs.jsonl")).path("--results", &results);
+            verify
+                .path("--edges", input.join("edges.csv"))
+                .path("--vertices", input.join("vertices.csv"))
+                .succeed()?;
+        }
+    }
+    Ok(())
+}
+
+fn await_job(cluster: &Cluster, name: &str, is_ready: impl Fn(&JobStatus) -> bool) -> Result<JobStatus> {
+    eventually(|| {
+        let job = cluster.jobs()?.into_iter().find(|job| job.name == name).context("the job is gone")?;
+        ensure!(is_ready(&job), "{job:?}");
+        Ok(job)
+    })
+}
+
+fn check_opens(root: &Path) -> Result<()> {
+    let cluster = Cluster::start(BINARY, root.join("cluster"), "")?;
+    // The job was running, with a checkpoint that only the build which wrote it may restore.
+    let this_build = Command::new("cksum", "").arg(BINARY).succeed()?.stdout;
+    let is_same_build = this_build.starts_with(fs::read_to_string(root.join("written-by"))?.trim());
+    let has_restarted =
+        |job: &JobStatus| job.resumed_from.last().is_some_and(|&at| (at > 0) == is_same_build);
+    let endless = await_job(&cluster, "endless", has_restarted)?;
+    cluster.command(&format!("cancel {}", endless.id)).succeed()?;
+    await_job(&cluster, "queued", |job| job.state == "done")?;
+    await_job(&cluster, "bad", |job| job.state == "failed")?;
+    ensure!(cluster.command("token list").json::<Vec<String>>()? == ["analyst"]);
+    check_snapshots_and_results(root, &cluster)?;
+
+    // What was written on top of the old data must open too, and so must the old build's backup.
+    cluster.down()?;
+    cluster.up()?;
+    await_job(&cluster, "queued", |job| job.state == "done")?;
+    let backup = root.join("catalogue.backup");
+    if backup.exists() {
+        cluster.down()?;
+        cluster.command("catalogue restore --replace").arg(backup).path("--dir", cluster.dir()).succeed()?;
+        cluster.up()?;
+        cluster.command(&format!("cancel {}", endless.id)).succeed()?;
+        check_snapshots_and_results(root, &cluster)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn every_stored_fixture_is_opened_or_refused_untouched() -> Result<()> {
+    let files = files_under(Path::new(FIXTURES))?;
+    let names: Vec<_> =
+        files.iter().filter_map(|file| file.file_name()?.to_str()?.strip_suffix(".tar.gz")).collect();
+    ensure!(names.contains(&"node1-shard1-output1-catalogue1-local1"), "a fixture must never be removed");
+    for name in names {
+        let root = unpack(Path::new(FIXTURES), name)?;
+        let cluster = root.path().join("cluster");
+        let outcome = if is_readable(name) {
+            check_opens(root.path())
+        } else {
+            check_refused_untouched(&cluster, &cluster)
+        };
+        outcome.with_context(|| format!("the fixture {name}"))?;
+    }
+    Ok(())
+}
+
+/// The path of every field in a backup's records, such as `job/end/Done`.
+fn record_fields(root: &Path) -> Result<BTreeSet<String>> {
+    fn walk(path: String, value: &Json, fields: &mut BTreeSet<String>) {
+        match value {
+            Json::Object(map) => {
+                map.iter().for_each(|(key, value)| walk(format!("{path}/{key}"), value, fields))
+            }
+            Json::Array(items) => items.iter().for_each(|item| walk(path.clone(), item, fields)),
+            _ => {}
+        }
+        fields.insert(path);
+    }
+
+    let mut fields = BTreeSet::new();
+    for (name, record) in Backup::decode(&fs::read(root.join("catalogue.backup"))?)?.contents {
+        let table = name.split('/').next().unwrap_or_default();
+        walk(table.into(), &serde_json::from_slice(&record)?, &mut fields);
+    }
+    Ok(fields)
+}
+
+/// An older build drops a field that it does not know when it next writes the record, so a new field needs a
+/// new version, which that build refuses.
+#[test]
+fn the_current_versions_have_a_fixture_with_every_field_that_the_catalogue_stores() -> Result<()> {
+    let stored = unpack(Path::new(FIXTURES), &current_name())?;
+    let scratch = TempDir::new()?;
+    // The script writes beside itself.
+    let script = scratch.path().join("add.py");
+    fs::copy(Path::new(FIXTURES).join("add.py"), &script)?;
+    Command::new("python3", "").arg(script).arg(BINARY).arg("fresh").succeed()?;
+    let fresh = unpack(scratch.path(), "fresh")?;
+
+    let new_fields = &record_fields(fresh.path())? - &record_fields(stored.path())?;
+    ensure!(
+        new_fields.is_empty(),
+        "the catalogue now stores {new_fields:?}; raise version::CATALOGUE and add a fixture (docs/formats.md)"
+    );
+    Ok(())
+}
+
+#[test]
+fn a_cluster_from_a_newer_build_is_refused_untouched() -> Result<()> {
+    let root = unpack(Path::new(FIXTURES), &current_name())?;
+    let cluster = root.path().join("cluster");
+    fs::write(cluster.join("cluster.json"), r#"{"format": 1000, "nodes": "of another shape"}"#)?;
+    check_refused_untouched(&cluster, &cluster)
+}
+
+#[test]
+fn a_node_with_packs_from_a_newer_build_refuses_them_untouched() -> Result<()> {
+    let root = unpack(Path::new(FIXTURES), &current_name())?;
+    let data = root.path().join("cluster/node-1/data");
+    for (file, mut bytes) in contents(&data)? {
+        if file.extension().is_some_and(|extension| extension == "pack") {
+            *bytes.last_mut().context("a pack is empty")? = b'9';
+            fs::write(file, bytes)?;
+        }
+    }
+    check_refused_untouched(&root.path().join("cluster"), &data)
+}
