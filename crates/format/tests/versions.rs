@@ -19,7 +19,7 @@ fn shards_are_encoded_as_their_version_says() {
     bytes.extend(Column::ints(vec![1, -70_000, 3]).encode());
     bytes.extend(Column::floats(vec![0.5, -1e300]).encode());
     bytes.extend(Column::texts(["", "é", "three"]).encode());
-    assert_eq!((NODE_FOLDER.current, SHARD.current, checksum(&bytes)), (1, 1, 111), "{ADVICE}");
+    assert_eq!((NODE_FOLDER.current, SHARD.current, checksum(&bytes)), (1, 1, 2_594_503_322), "{ADVICE}");
 }
 
 #[test]
@@ -37,5 +37,5 @@ fn outputs_are_encoded_as_their_version_says() {
             bytes.extend(Part { rows: rows.clone(), values }.encode());
         }
     }
-    assert_eq!((NODE_FOLDER.current, OUTPUT.current, checksum(&bytes)), (1, 1, 222), "{ADVICE}");
+    assert_eq!((NODE_FOLDER.current, OUTPUT.current, checksum(&bytes)), (1, 1, 712_463_505), "{ADVICE}");
 }
