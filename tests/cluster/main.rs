@@ -6,6 +6,7 @@ mod backups;
 mod bad_input;
 mod commands;
 mod crashes;
+mod dates;
 mod disks;
 mod downloads;
 mod estimate;

@@ -260,7 +260,7 @@ fn select(layout: &Layout, workers: &Workers, chosen: Option<&[Bitmap]>) -> Vert
     workers.map(numbering.sizes().enumerate(), |(position, size)| {
         for index in (0..size).step_by(64) {
             let present = !u64::MAX.unbounded_shl((size - index).min(64) as u32);
-            let bits = chosen.map_or(present, |chosen| chosen[position].words[index / 64]);
+            let bits = chosen.map_or(present, |chosen| chosen[position].words()[index / 64]);
             set.merge_word(numbering.master(position, index) / 64, bits);
         }
     });

@@ -22,7 +22,7 @@ fn part() -> impl Strategy<Value = Part> {
         let word = |rows: &[(bool, i64)]| rows.iter().rfold(0, |word, row| word << 1 | u64::from(row.0));
         let values = rows.iter().filter(|row| row.0).map(|row| row.1);
         Part {
-            rows: Bitmap { words: rows.chunks(64).map(word).collect(), len: rows.len() },
+            rows: Bitmap::from_words(rows.chunks(64).map(word).collect(), rows.len()),
             values: match kind {
                 0 => Values::None,
                 1 => Values::Counts(values.map(|value| value as u32).collect()),

@@ -1,11 +1,11 @@
 //! Columns and lists of strings as fields of a frame.
 
 use phantom_bsp::{Error, Frame, FrameReader, Result};
-use phantom_format::columns::{Column, Data, Kind, Strings};
+use phantom_format::columns::{Column, Strings};
 
 /// A column of text with no NULLs.
 pub fn text_column(strings: Strings) -> Column {
-    Column::from_parts(Kind::Text, Data::Strings(strings), None)
+    strings.into()
 }
 
 pub trait WriteColumns {
@@ -34,9 +34,6 @@ impl ReadColumns for FrameReader<'_> {
     }
 
     fn strings(&mut self) -> Result<Strings> {
-        match self.column()?.into_data() {
-            Data::Strings(strings) => Ok(strings),
-            _ => Err(Error::malformed()),
-        }
+        self.column()?.to_strings().ok_or_else(Error::malformed)
     }
 }

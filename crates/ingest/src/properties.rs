@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use phantom_bsp::{Buckets, Error, FrameReader, Host, Outbox, Result, Round};
-use phantom_format::columns::Column;
+use phantom_format::columns::{Column, ColumnBuilder};
 use phantom_io::tables::{Chunk, Ids};
 
 use crate::budget::Portion;
@@ -140,8 +140,9 @@ impl ShuffleRows<'_> {
         shards.scatter(outbox, &by_shard, |frame, chosen| {
             let mut frame =
                 frame.value(rows.split).numbers(chosen.iter().map(|&row| rows.keys[row as usize]));
+            let chosen = chosen.to_vec().into();
             for column in &rows.columns {
-                frame = frame.column(&column.take(chosen.iter().copied().map(Some)));
+                frame = frame.column(&column.take_rows(&chosen));
             }
             frame
         })
@@ -189,7 +190,7 @@ impl Round for ShuffleRows<'_> {
             }
             column.append(&values);
         }
-        if builder.columns.iter().map(Column::memory).sum::<usize>() > self.chunk_bytes {
+        if builder.columns.iter().map(ColumnBuilder::memory).sum::<usize>() > self.chunk_bytes {
             builder.cut_chunk(&self.loader.output);
         }
         Ok(())

@@ -1,6 +1,6 @@
 //! What is known of a shard while it is being built. Each phase fills in its own fields.
 
-use phantom_format::columns::{Column, Field};
+use phantom_format::columns::{ColumnBuilder, Field};
 use phantom_format::graph::{Piece, ShardId};
 
 use crate::output::Output;
@@ -9,7 +9,7 @@ pub struct ShardBuilder {
     pub shard: ShardId,
     pub rows: RowNumbers,
     /// The rows of properties that have not been stored yet.
-    pub columns: Vec<Column>,
+    pub columns: Vec<ColumnBuilder>,
     /// How many rows each stored chunk has.
     pub chunk_lengths: Vec<u32>,
     /// Known once the vertices have been numbered.
@@ -25,7 +25,7 @@ impl ShardBuilder {
         Self {
             shard,
             rows: RowNumbers::default(),
-            columns: fields.iter().map(|field| Column::new(field.kind)).collect(),
+            columns: fields.iter().map(|field| ColumnBuilder::new(field.kind)).collect(),
             chunk_lengths: Vec::new(),
             vertices: 0,
             block_sizes: vec![0; shards],
@@ -37,9 +37,9 @@ impl ShardBuilder {
     pub fn cut_chunk(&mut self, output: &Output) {
         let chunk = self.chunk_lengths.len();
         let column_count = self.columns.len();
-        self.chunk_lengths.push(self.columns.first().map_or(0, Column::len) as u32);
+        self.chunk_lengths.push(self.columns.first().map_or(0, ColumnBuilder::len) as u32);
         for (number, column) in self.columns.iter_mut().enumerate() {
-            let rows = std::mem::replace(column, Column::new(column.kind()));
+            let rows = column.finish();
             output.push(self.shard, Piece::chunk(chunk, number, column_count), rows.encode());
         }
     }

@@ -1,11 +1,11 @@
 //! Times generating, reading and filtering on one thread, for the figures in `journal/input.md`.
 //!
-//! `cargo run --release -p phantom-generate --example throughput`
+//! `cargo run --release -p phantom-io --example throughput`
 
 use std::io::Write;
 use std::time::Instant;
 
-use phantom_format::columns::Column;
+use phantom_format::columns::ColumnBuilder;
 use phantom_io::filter::Filter;
 use phantom_io::generate::{Model, Spec};
 use phantom_io::tables::{Chunk, Chunks, Ids, Input};
@@ -23,7 +23,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let path = |name: &str| folder.path().join(name).display().to_string();
     spec.write(folder.path(), |_, _| {})?;
     let mut csv = std::io::BufWriter::new(std::fs::File::create(path("edges.csv"))?);
-    let mut columns: Vec<_> = plan.fields.iter().map(|field| Column::new(field.kind)).collect();
+    let mut columns: Vec<_> = plan.fields.iter().map(|field| ColumnBuilder::new(field.kind)).collect();
     for chunk in plan.edges.iter().chain(&plan.vertices).flat_map(|split| split.read()) {
         match chunk? {
             Chunk::Edges { src: Ids::Int(src), dst: Ids::Int(dst) } => {
@@ -46,10 +46,11 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     time("read Parquet edges", EDGES, || drain(parquet.edges.iter().map(|split| split.read())));
     time("read CSV edges", EDGES, || drain(csv.edges.iter().map(|split| split.read())));
 
+    let columns: Vec<_> = columns.iter_mut().map(ColumnBuilder::finish).collect();
     let column = |name: &str| &columns[plan.fields.iter().take_while(|field| field.name != name).count()];
     for text in ["risk >= 0.5", "age_days < 730", "country IN ('DE', 'FR', 'ES')", "kind <> 'merchant'"] {
-        let filter = Filter::parse(text)?;
-        time(text, rows, || filter.select(rows as usize, column).count());
+        let filter = Filter::parse(text)?.bind(&plan.fields)?;
+        time(text, rows, || filter.select(rows as usize, column).map_or(0, |rows| rows.count()));
     }
     Ok(())
 }

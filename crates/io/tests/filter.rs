@@ -12,14 +12,14 @@ fn select(text: &str) -> Result<Vec<usize>, Error> {
         ("n", Kind::Int, [Int(-1), Int(2), Null, Int(big), Int(i64::MAX)]),
         ("x", Kind::Float, [Float(-0.0), Float(2.0), Float(f64::NAN), Float(big as f64), Null]),
         ("user", Kind::Text, [text_of("GB"), text_of("GB\0"), text_of("it's long"), Null, text_of("")]),
+        ("cores.core", Kind::Int, [Int(5), Null, Int(1), Null, Int(7)]),
         ("flag", Kind::Bool, [Int(1), Int(0), Null, Int(1), Int(0)]),
         ("date", Kind::Date, [Int(-1), Int(0), Int(1), Int(2), Null]),
     ]
     .map(|(name, kind, values)| (Field::new(name, kind), Column::from_values(kind, values)));
-    let filter = Filter::parse(text)?;
-    filter.check(&table.clone().map(|(field, _)| field))?;
+    let filter = Filter::parse(text)?.bind(&table.clone().map(|(field, _)| field))?;
     Ok(filter
-        .select(5, |name| &table.iter().find(|(field, _)| field.name == name).unwrap().1)
+        .select(5, |name| &table.iter().find(|(field, _)| field.name == name).unwrap().1)?
         .iter()
         .collect())
 }
@@ -84,6 +84,68 @@ fn text_and_dates_compare_even_under_a_keywords_name() {
 }
 
 #[test]
+fn a_list_holds_exactly_the_values_that_equal_its_literals() {
+    expect(&[
+        ("n IN (2.0, 9007199254740992.0, 9223372036854775808, 0.5, 2)", &[1]),
+        ("x IN (0, 9007199254740993, 2)", &[0, 1]),
+        ("x NOT IN (-0.0, 1e999)", &[1, 2, 3]),
+        ("flag IN (TRUE)", &[0, 3]),
+        ("2 IN (1, 2.0)", &[0, 1, 2, 3, 4]),
+        ("3 NOT IN (1, NULL)", &[]),
+    ]);
+    let words: Vec<_> = (0..100).map(|n| format!("'w{n}'")).collect();
+    expect(&[(&format!("user IN ({}, 'GB', '')", words.join(", ")), &[0, 4])]);
+}
+
+#[test]
+fn names_may_be_qualified_or_quoted_and_comments_are_blank() {
+    expect(&[
+        ("cores.core >= 5", &[0, 4]),
+        ("\"cores\".\"core\" IS NULL", &[1, 3]),
+        ("`n` == 2 /* two */ OR (n) = -(1) -- or minus one", &[0, 1]),
+        ("n NOT BETWEEN .5 AND 2.e0", &[0, 3, 4]),
+    ]);
+}
+
+/// The rows of one column of text, `day`, that pass a filter.
+fn select_days(days: &[&str], text: &str) -> Result<Vec<usize>, Error> {
+    let column = Column::texts(days);
+    let predicate = Filter::parse(text)?.bind(&[Field::new("day", Kind::Text)])?;
+    Ok(predicate.select(days.len(), |_| &column)?.iter().collect())
+}
+
+#[test]
+fn dates_in_text_compare_only_where_their_letters_agree_with_the_calendar() {
+    let iso = ["2022-09-01", "2022-09-05 10:00"];
+    assert_eq!(select_days(&iso, "day >= '2022-09-03'"), Ok(vec![1]));
+    assert_eq!(select_days(&["2022/09/01", "2022/09/05"], "day < '2022/09/03'"), Ok(vec![0]));
+    assert_eq!(
+        select_days(&["2022-09-03", "never"], "day IN ('2022-09-03') AND day = '2022-09-03'"),
+        Ok(vec![0])
+    );
+    assert_eq!(select_days(&["03/09/2022", "1.2.3"], "day = '03/09/2022' OR day > '1.2.2'"), Ok(vec![0, 1]));
+
+    for (day, text) in [
+        ("2022/09/01 00:20", "day >= '2022-09-03'"),
+        ("2022/09/01 00:20", "day BETWEEN '2022-09-03' AND '2023-01-01'"),
+        ("2022-9-1", "'2022-09-03' < day"),
+        ("2022-09-05", "day >= '2022/09/03'"),
+        ("2022-09-03T09:00", "day > '2022-09-03 10:00'"),
+        ("2022-09-03 09:00-05:00", "day > '2022-09-03 10:00'"),
+        ("01/09/2022", "day >= '2022-09-03'"),
+        ("01/09/2023", "day >= '03/09/2022'"),
+        ("unknown", "day >= '2022-09-03'"),
+        ("2022/09/03", "day = '2022-09-03'"),
+        ("03-Sep-2022", "day <> '2022-09-03'"),
+        ("2022/09/03", "day NOT IN ('2022-09-03', 'x')"),
+        ("2022-09-03", "day > TIMESTAMP '2022-09-01 00:00:00'"),
+    ] {
+        let error = select_days(&[day], text).expect_err(text).to_string();
+        assert!(error.contains("--type day=timestamp"), "{text} on {day}: {error}");
+    }
+}
+
+#[test]
 fn long_but_flat_filters_work() {
     let list: Vec<_> = (-20_000..20_000).map(|n| n.to_string()).collect();
     let chain: Vec<_> = (0..900).map(|n| format!("n = {n}")).collect();
@@ -143,7 +205,7 @@ proptest! {
         let operators: [(_, Holds); 6] =
             [("<", f64::lt), ("<=", f64::le), ("=", f64::eq), ("<>", f64::ne), (">=", f64::ge), (">", f64::gt)];
         for (operator, holds) in operators {
-            let selected = Filter::parse(&format!("n {operator} {bound}")).unwrap().select(values.len(), |_| &column);
+            let selected = Filter::parse(&format!("n {operator} {bound}")).unwrap().bind(&[Field::new("n", Kind::Int)]).unwrap().select(values.len(), |_| &column).unwrap();
             prop_assert_eq!(selected, values.iter().map(|&value| holds(&(value as f64), &bound)).collect());
         }
     }

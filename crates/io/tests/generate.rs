@@ -34,7 +34,9 @@ impl Whole {
                 }
                 Chunk::Vertices { ids: Ids::Int(ids), columns } => {
                     whole.ids.extend(ids);
-                    whole.columns.iter_mut().zip(&columns).for_each(|(all, more)| all.append(more));
+                    whole.columns.iter_mut().zip(&columns).for_each(|(all, more)| {
+                        *all = Column::concat(all.kind(), &[all.clone(), Column::clone(more)])
+                    });
                 }
                 _ => panic!("ids are integers"),
             }
@@ -43,11 +45,10 @@ impl Whole {
     }
 
     fn passing(&self, filter: &str) -> BTreeSet<i64> {
-        let filter = Filter::parse(filter).unwrap();
-        filter.check(&self.fields).unwrap();
+        let filter = Filter::parse(filter).unwrap().bind(&self.fields).unwrap();
         let column =
             |name: &str| &self.columns[self.fields.iter().position(|field| field.name == name).unwrap()];
-        filter.select(self.ids.len(), column).iter().map(|row| self.ids[row]).collect()
+        filter.select(self.ids.len(), column).unwrap().iter().map(|row| self.ids[row]).collect()
     }
 
     fn checksum(&self) -> u32 {

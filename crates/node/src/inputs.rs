@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use phantom_algorithms::Input;
-use phantom_format::columns::{Column, Value};
+use phantom_format::columns::{Bitmap, Column, Value};
 
 use phantom_format::graph::Piece;
 use phantom_format::jobs::{Id, Job};
@@ -29,15 +29,27 @@ pub struct Reader<'a> {
 }
 
 impl Reader<'_> {
-    pub async fn inputs(&self, jobs: &[Job]) -> Result<Vec<Input>, Fault> {
+    /// Each job's input, and why its filter failed on this node, if it did.
+    ///
+    /// The other nodes do not know of such a failure, so the job still runs, on all of this node's vertices. Reporting
+    /// the reason in place of its answer then fails that job alone.
+    pub async fn inputs(&self, jobs: &[Job]) -> Result<(Vec<Input>, Vec<Option<String>>), Fault> {
         let selections = self.select(jobs.iter().filter_map(|job| job.filter.as_deref()).collect()).await?;
         let places = self.locate(jobs.iter().flat_map(|job| job.sources.iter().flatten()).collect()).await?;
+        let everything = |_| {
+            let shards = (0..self.routes.len()).map(|position| self.share.layout.keys(position).len());
+            Arc::new(shards.map(Bitmap::ones).collect())
+        };
+        let failure = |job: &Job| selections[job.filter.as_deref()?].clone().err();
         let input = |job: &Job| Input {
-            selection: job.filter.as_deref().map(|filter| selections[filter].clone()),
+            selection: job
+                .filter
+                .as_deref()
+                .map(|filter| selections[filter].clone().unwrap_or_else(everything)),
             sources: job.sources.iter().flatten().map(|source| places.get(source).copied()).collect(),
             job: job.clone(),
         };
-        Ok(jobs.iter().map(input).collect())
+        Ok(jobs.iter().map(|job| (input(job), failure(job))).unzip())
     }
 
     /// The ids of those of the vertices with these keys that this node owns.

@@ -29,7 +29,7 @@ pub async fn run(run: &Run, share: &Share, order: Pass) -> Result<Event, Fault> 
     // Opened first: a member whose inputs are slow to read must not look absent to the others.
     let exchange = run.exchange(&share.crew, Channel::Work);
     let reader = Reader { run, share, routes: &routes, sharing };
-    let inputs = reader.inputs(&jobs).await?;
+    let (inputs, failures) = reader.inputs(&jobs).await?;
     let resume = match resume {
         Some(checkpoint) => {
             let parts = run.fetch_parts(checkpoint, &routes).await?;
@@ -68,8 +68,8 @@ pub async fn run(run: &Run, share: &Share, order: Pass) -> Result<Event, Fault> 
     }
 
     let (mut outputs, mut answers) = (Vec::new(), Vec::new());
-    for (lane, answer) in outcome.answers.into_iter().enumerate() {
-        answers.push(match answer {
+    for (lane, (answer, failure)) in outcome.answers.into_iter().zip(failures).enumerate() {
+        answers.push(match failure.map_or(answer, Err) {
             Ok(answer) => {
                 outputs.push((run.id.output(lane), answer.parts));
                 Ok(Answer { rows: answer.rows, sampled: reader.ids_of(&answer.sampled).await? })

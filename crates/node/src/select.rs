@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use phantom_format::columns::{Bitmap, Column};
 use phantom_format::graph::{Order, Piece, decode_column};
-use phantom_io::filter::Filter;
+use phantom_io::filter::{self, Filter, Predicate};
 use phantom_protocol::Fault;
 
 use crate::cache::Key;
@@ -16,6 +16,9 @@ use crate::inputs::Reader;
 
 /// How many bytes of columns are gathered before the filters run on them.
 const WINDOW: usize = 2 << 20;
+
+/// Filters are prepared in groups of about this much text, so that a pass of long `IN` lists holds one at a time.
+const GROUP_TEXT: usize = 256 << 10;
 
 /// The vertices that pass a filter, for each owned shard.
 pub type Selection = Arc<Vec<Bitmap>>;
@@ -27,46 +30,84 @@ struct Rows<'a> {
 }
 
 impl Reader<'_> {
-    pub async fn select<'f>(&self, texts: BTreeSet<&'f str>) -> Result<BTreeMap<&'f str, Selection>, Fault> {
-        let (mut selections, mut unknown) = (BTreeMap::new(), Vec::new());
+    /// Evaluates each of the filters. One that fails on this node's rows has its reason instead of a selection.
+    pub async fn select<'f>(
+        &self,
+        texts: BTreeSet<&'f str>,
+    ) -> Result<BTreeMap<&'f str, Result<Selection, String>>, Fault> {
+        let mut selections = BTreeMap::new();
+        let mut group = Vec::new();
+        let mut group_text = 0;
         for text in texts {
-            match self.cached(Key::Selection(text.into())) {
-                Some(selection) => drop(selections.insert(text, selection)),
-                None => unknown.push(text),
+            if let Some(selection) = self.cached(Key::Selection(text.into())) {
+                selections.insert(text, Ok(selection));
+                continue;
             }
+            if group_text + text.len() > GROUP_TEXT {
+                selections.extend(self.select_group(&std::mem::take(&mut group)).await?);
+                group_text = 0;
+            }
+            group.push(text);
+            group_text += text.len();
         }
-        if unknown.is_empty() {
-            return Ok(selections);
-        }
-        let filters = unknown.iter().map(|text| Filter::parse(text)).collect::<Result<Vec<_>, _>>();
-        let filters = filters.map_err(|error| Fault::Input(error.to_string()))?;
-        let mut by_filter = vec![Vec::new(); filters.len()];
-        for position in 0..self.routes.len() {
-            let bitmaps = self.select_in(position, &filters).await?;
-            by_filter.iter_mut().zip(bitmaps).for_each(|(shards, bitmap)| shards.push(bitmap));
-        }
-        for (text, shards) in unknown.into_iter().zip(by_filter) {
-            let bytes = text.len() + shards.iter().map(|shard| size_of_val(&*shard.words)).sum::<usize>();
-            selections.insert(text, self.keep(Key::Selection(text.into()), shards, bytes));
-        }
+        selections.extend(self.select_group(&group).await?);
         Ok(selections)
     }
 
-    /// Each filter's verdicts on one shard.
-    async fn select_in(&self, position: usize, filters: &[Filter]) -> Result<Vec<Bitmap>, Fault> {
-        let names: BTreeSet<_> = filters.iter().flat_map(Filter::columns).collect();
+    /// Evaluates some filters in one reading of their columns.
+    async fn select_group<'f>(
+        &self,
+        texts: &[&'f str],
+    ) -> Result<Vec<(&'f str, Result<Selection, String>)>, Fault> {
+        if texts.is_empty() {
+            return Ok(Vec::new());
+        }
+        let fields = self.share.snapshot.filterable();
+        let refused = |error: filter::Error| Fault::Input(error.to_string());
+        let mut names = BTreeSet::new();
+        let mut predicates = Vec::new();
+        for text in texts {
+            let filter = Filter::parse(text).map_err(refused)?;
+            names.extend(filter.columns().into_iter().map(str::to_owned));
+            predicates.push(filter.bind(&fields).map_err(refused)?);
+        }
+
+        let mut by_filter = vec![Vec::new(); texts.len()];
+        for position in 0..self.routes.len() {
+            let bitmaps = self.select_in(position, &predicates, &names).await?;
+            by_filter.iter_mut().zip(bitmaps).for_each(|(shards, bitmap)| shards.push(bitmap));
+        }
+        let selections = texts.iter().zip(by_filter).map(|(&text, shards)| {
+            let shards = shards.into_iter().collect::<Result<Vec<_>, _>>().map_err(|error| error.to_string());
+            let selection = shards.map(|shards| {
+                let bytes = text.len() + shards.iter().map(|shard| size_of_val(shard.words())).sum::<usize>();
+                self.keep(Key::Selection(text.into()), shards, bytes)
+            });
+            (text, selection)
+        });
+        Ok(selections.collect())
+    }
+
+    /// Each filter's verdicts on one shard. The filters read only the columns with these `names`.
+    async fn select_in(
+        &self,
+        position: usize,
+        predicates: &[Predicate],
+        names: &BTreeSet<String>,
+    ) -> Result<Vec<Result<Bitmap, filter::Error>>, Fault> {
         let chunks = self.chunks(position).await?;
-        let mut bitmaps = vec![Bitmap::zeros(self.share.layout.keys(position).len()); filters.len()];
+        let vertices = self.share.layout.keys(position).len();
+        let mut verdicts = vec![Ok(vec![0; vertices.div_ceil(64)]); predicates.len()];
         let mut ids = None;
-        let (mut window, mut bytes) = (Vec::new(), 0);
+        let mut window = Vec::new();
+        let mut bytes = 0;
         for (chunk, indices) in chunks.iter().enumerate() {
             let is_last = chunk + 1 == chunks.len();
             let mut columns = BTreeMap::new();
-            for &name in &names {
-                let column = match self.share.snapshot.fields.iter().position(|field| field.name == name) {
+            for name in names {
+                let column = match self.share.snapshot.fields.iter().position(|field| field.name == *name) {
                     Some(field) if is_last => {
-                        let kind = self.share.snapshot.fields[field].kind;
-                        Column::new(kind).take(indices.iter().map(|_| None)).into()
+                        Column::nulls(self.share.snapshot.fields[field].kind, indices.len()).into()
                     }
                     Some(field) => self.chunk(position, chunk, field).await?,
                     None => {
@@ -78,17 +119,22 @@ impl Reader<'_> {
                     }
                 };
                 bytes += Column::memory(&column);
-                columns.insert(name, column);
+                columns.insert(name.as_str(), column);
             }
             window.push(Rows { indices, columns });
             if bytes >= WINDOW || is_last {
-                self.run.node.workers.map(filters.iter().zip(&mut bitmaps), |(filter, bitmap)| {
-                    window.iter().for_each(|rows| rows.mark(filter, bitmap));
+                self.run.node.workers.map(predicates.iter().zip(&mut verdicts), |(predicate, verdict)| {
+                    if let Ok(words) = verdict
+                        && let Err(error) = window.iter().try_for_each(|rows| rows.mark(predicate, words))
+                    {
+                        *verdict = Err(error);
+                    }
                 });
-                (window, bytes) = (Vec::new(), 0);
+                window.clear();
+                bytes = 0;
             }
         }
-        Ok(bitmaps)
+        Ok(verdicts.into_iter().map(|verdict| Ok(Bitmap::from_words(verdict?, vertices))).collect())
     }
 
     async fn chunks(&self, position: usize) -> Result<Arc<Vec<Vec<u32>>>, Fault> {
@@ -116,8 +162,12 @@ impl Reader<'_> {
 }
 
 impl Rows<'_> {
-    fn mark(&self, filter: &Filter, selected: &mut Bitmap) {
-        let verdicts = filter.select(self.indices.len(), |name| &self.columns[name]);
-        verdicts.iter().for_each(|row| selected.set(self.indices[row] as usize));
+    /// Sets the bit of each of these vertices that passes, in the `words` of its shard.
+    fn mark(&self, predicate: &Predicate, words: &mut [u64]) -> Result<(), filter::Error> {
+        for row in predicate.select(self.indices.len(), |name| &self.columns[name])?.iter() {
+            let index = self.indices[row] as usize;
+            words[index / 64] |= 1 << (index % 64);
+        }
+        Ok(())
     }
 }

@@ -70,8 +70,9 @@ fn columns() {
         Column::from_values(Kind::Bool, [Value::Null, Value::Null]),
     ];
     fuzz(examples.map(|column| column.encode()), |bytes| {
-        let Ok(mut column) = Column::decode(bytes) else { return false };
-        column.append(&column.take((0..column.len() as u32).rev().map(Some)));
+        let Ok(column) = Column::decode(bytes) else { return false };
+        let reversed = column.take((0..column.len() as u32).rev().map(Some));
+        let column = Column::concat(column.kind(), &[column, reversed]);
         assert_eq!(Column::decode(&column.encode()).unwrap().iter().count(), column.len());
         true
     });

@@ -45,6 +45,7 @@ fn filters() {
     fuzz(examples, |bytes| {
         let Ok(filter) = Filter::parse(&String::from_utf8_lossy(bytes)) else { return false };
         let column = |name: &str| &columns.iter().find(|(known, _)| *known == name).unwrap().1;
-        filter.check(&fields).map(|()| assert_eq!(filter.select(3, column).len, 3)).is_ok()
+        let selected = filter.bind(&fields).and_then(|predicate| predicate.select(3, column));
+        selected.map(|rows| assert_eq!(rows.len(), 3)).is_ok()
     });
 }

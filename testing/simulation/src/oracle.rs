@@ -86,7 +86,7 @@ impl Oracle {
 
 fn read_rows(keys: &[u8], output: &[u8]) -> Result<Vec<(Id, Cell)>> {
     let (keys, Part { rows, values }) = (decode_keys(keys)?, Part::decode(output)?);
-    ensure!(rows.len == keys.len(), "an output does not line up with its shard");
+    ensure!(rows.len() == keys.len(), "an output does not line up with its shard");
     let cell = |row: usize| match &values {
         Values::None => Cell::Member,
         Values::Counts(counts) => Cell::Count(counts[row].into()),

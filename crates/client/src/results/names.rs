@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use phantom_api::{Manifest, Result};
-use phantom_format::columns::{Column, Kind};
+use phantom_format::columns::{Column, ColumnBuilder, Kind};
 use phantom_format::graph::{Values, decode_keys};
 
 use crate::results::{Fetch, damaged, rows};
@@ -39,13 +39,13 @@ impl<'a, F: Fetch> Names<'a, F> {
             return Ok(Column::ints(keys));
         }
         self.search(keys.iter().copied().filter(|key| !self.places.contains_key(key)).collect()).await?;
-        let mut column = Column::new(Kind::Text);
+        let mut column = ColumnBuilder::new(Kind::Text);
         for key in keys {
             let &(shard, index) =
                 self.places.get(&key).ok_or_else(|| damaged("it names an unknown vertex"))?;
             column.push(self.ids[shard as usize].as_ref().expect("it was fetched").get(index as usize));
         }
-        Ok(column)
+        Ok(column.finish())
     }
 
     /// Fetches the ids of the shards that hold the `missing` keys. A key says nothing of its shard.

@@ -25,7 +25,7 @@ impl Rows {
             return Ok(Self { indices, keys: Vec::new(), values });
         }
         let keys = decode_keys(&fetch.fetch(&part.keys).await?).map_err(damaged)?;
-        if keys.len() != rows.len {
+        if keys.len() != rows.len() {
             return Err(damaged("a part does not match its shard"));
         }
         Ok(Self { keys: indices.iter().map(|&index| keys[index as usize]).collect(), indices, values })

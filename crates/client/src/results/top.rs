@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use phantom_api::{Manifest, Result};
-use phantom_format::columns::Column;
+use phantom_format::columns::{Column, ColumnBuilder};
 use phantom_format::graph::Values;
 
 use crate::results::names::Names;
@@ -92,12 +92,15 @@ async fn properties(manifest: &Manifest, fetch: &impl Fetch, leaders: &[Candidat
             rows::properties(&manifest.parts[shard], &indices, fetch).await
         })
         .buffered(SHARDS_AHEAD);
-    let mut gathered = shards.try_next().await?.unwrap_or_default();
+    let mut gathered = Vec::new();
     while let Some(columns) = shards.try_next().await? {
-        if !columns.iter().map(Column::kind).eq(gathered.iter().map(Column::kind)) {
+        if gathered.is_empty() {
+            gathered.extend(columns.iter().map(|column| ColumnBuilder::new(column.kind())));
+        }
+        if !columns.iter().map(Column::kind).eq(gathered.iter().map(ColumnBuilder::kind)) {
             return Err(damaged("its shards have different columns"));
         }
         gathered.iter_mut().zip(&columns).for_each(|(all, more)| all.append(more));
     }
-    Ok(gathered.iter().map(|column| column.take(rows.iter().copied())).collect())
+    Ok(gathered.iter_mut().map(|column| column.finish().take(rows.iter().copied())).collect())
 }

@@ -1,16 +1,24 @@
 //! A column as bytes, for the network and the disk.
 //!
-//! `kind: u8, rows: u64, has NULLs: u8, [validity words], values`, all little-endian. Integers, and the
-//! lengths of strings, are stored as their distance from the smallest, in the fewest whole bytes.
-//! Checksums are the business of whoever carries the bytes.
+//! The layout is `kind: u8, rows: u64, has NULLs: u8, [validity words], values`, all little-endian. Integers, and
+//! the lengths of strings, are stored as their distance from the smallest, in one, two, four or eight bytes. That
+//! and the short header are why this is not Arrow's IPC format: see `journal/arrow-columns.md`. Whoever carries the
+//! bytes adds the checksum.
 
-use crate::columns::{Bitmap, Column, Data, Kind, Strings};
+use arrow_array::{
+    BooleanArray, Date32Array, Float64Array, Int64Array, LargeBinaryArray, LargeStringArray,
+    TimestampMicrosecondArray,
+};
+use arrow_buffer::{NullBuffer, OffsetBuffer};
+
+use crate::columns::{Bitmap, Column, Kind};
 
 /// The bytes are not an encoded column.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("an encoded column is corrupt")]
 pub struct Corrupt;
 
+/// A kind is stored as its position here, so a new one goes at the end.
 const KINDS: [Kind; 7] =
     [Kind::Bool, Kind::Int, Kind::Float, Kind::Text, Kind::Bytes, Kind::Date, Kind::Timestamp];
 
@@ -24,19 +32,26 @@ impl Column {
 
     /// Appends the column's bytes to `out`.
     pub fn encode_into(&self, out: &mut Vec<u8>) {
+        let nulls = self.as_array().nulls().filter(|nulls| nulls.null_count() > 0);
         out.push(KINDS.iter().position(|&kind| kind == self.kind()).expect("every kind is listed") as u8);
         out.extend((self.len() as u64).to_le_bytes());
-        out.push(self.valid().is_some().into());
-        if let Some(valid) = self.valid() {
-            out.extend(valid.words.iter().flat_map(|word| word.to_le_bytes()));
+        out.push(nulls.is_some().into());
+        if let Some(nulls) = nulls {
+            let words = nulls.inner().bit_chunks().iter_padded().take(self.len().div_ceil(64));
+            out.extend(words.flat_map(u64::to_le_bytes));
         }
-        match self.data() {
-            Data::Ints(values) => put_ints(out, values.iter().copied()),
-            Data::Floats(values) => out.extend(values.iter().flat_map(|value| value.to_le_bytes())),
-            Data::Strings(values) => {
-                put_ints(out, values.iter().map(|string| string.len() as i64));
-                out.extend_from_slice(values.bytes());
+        match self {
+            Self::Bool(array) => {
+                put_nullable_ints(out, (0..array.len()).map(|row| array.value(row).into()), nulls)
             }
+            Self::Int(array) => put_nullable_ints(out, array.values().iter().copied(), nulls),
+            Self::Date(array) => {
+                put_nullable_ints(out, array.values().iter().map(|&days| days.into()), nulls)
+            }
+            Self::Timestamp(array) => put_nullable_ints(out, array.values().iter().copied(), nulls),
+            Self::Float(array) => out.extend(array.values().iter().flat_map(|value| value.to_le_bytes())),
+            Self::Text(array) => put_strings(out, array.value_offsets(), array.value_data()),
+            Self::Bytes(array) => put_strings(out, array.value_offsets(), array.value_data()),
         }
     }
 
@@ -50,23 +65,68 @@ impl Column {
     pub fn decode_from(bytes: &mut &[u8]) -> Result<Self, Corrupt> {
         let kind = *KINDS.get(usize::from(array::<1>(bytes)?[0])).ok_or(Corrupt)?;
         let rows = usize::try_from(u64::from_le_bytes(array(bytes)?)).map_err(|_| Corrupt)?;
-        let valid = match array(bytes)? {
+        let nulls = match array(bytes)? {
             [0] => None,
-            [1] => Some(Bitmap::from_words(items(bytes, rows.div_ceil(64), u64::from_le_bytes)?, rows)),
+            [1] => {
+                let valid = Bitmap::from_words(items(bytes, rows.div_ceil(64), u64::from_le_bytes)?, rows);
+                Some(NullBuffer::new(valid.as_arrow().clone()))
+            }
             _ => return Err(Corrupt),
         };
-        let data = match kind {
-            Kind::Float => Data::Floats(items(bytes, rows, f64::from_le_bytes)?),
-            Kind::Text | Kind::Bytes => {
-                let lengths = take_ints(bytes, rows)?.into_iter().map(|length| length as usize);
-                let total = lengths.clone().fold(0, usize::saturating_add);
-                let all = bytes.split_off(..total).ok_or(Corrupt)?;
-                Data::Strings(Strings::from_lengths(lengths, all.to_vec()).ok_or(Corrupt)?)
+        Ok(match kind {
+            Kind::Bool => {
+                let bits = Bitmap::matching(&take_ints(bytes, rows)?, |value| value != 0);
+                Self::Bool(BooleanArray::new(bits.as_arrow().clone(), nulls))
             }
-            _ => Data::Ints(take_ints(bytes, rows)?),
-        };
-        Ok(Self::from_parts(kind, data, valid))
+            Kind::Int => Self::Int(Int64Array::new(take_ints(bytes, rows)?.into(), nulls)),
+            Kind::Timestamp => {
+                Self::Timestamp(TimestampMicrosecondArray::new(take_ints(bytes, rows)?.into(), nulls))
+            }
+            Kind::Date => {
+                let days =
+                    take_ints(bytes, rows)?.into_iter().map(|days| i32::try_from(days).map_err(|_| Corrupt));
+                Self::Date(Date32Array::new(days.collect::<Result<Vec<_>, _>>()?.into(), nulls))
+            }
+            Kind::Float => {
+                Self::Float(Float64Array::new(items(bytes, rows, f64::from_le_bytes)?.into(), nulls))
+            }
+            Kind::Bytes => Self::Bytes(take_strings(bytes, rows, nulls)?),
+            Kind::Text => Self::Text(
+                LargeStringArray::try_from_binary(take_strings(bytes, rows, nulls)?).map_err(|_| Corrupt)?,
+            ),
+        })
     }
+}
+
+fn put_strings(out: &mut Vec<u8>, offsets: &[i64], data: &[u8]) {
+    put_ints(out, offsets.windows(2).map(|ends| ends[1] - ends[0]));
+    out.extend_from_slice(&data[offsets[0] as usize..offsets[offsets.len() - 1] as usize]);
+}
+
+fn take_strings(
+    bytes: &mut &[u8],
+    rows: usize,
+    nulls: Option<NullBuffer>,
+) -> Result<LargeBinaryArray, Corrupt> {
+    let lengths = take_ints(bytes, rows)?;
+    // A negative length becomes a huge one, and fails with the total.
+    let lengths = lengths.iter().map(|&length| length as usize);
+    let data = bytes.split_off(..lengths.clone().fold(0, usize::saturating_add)).ok_or(Corrupt)?;
+    LargeBinaryArray::try_new(OffsetBuffer::from_lengths(lengths), data.to_vec().into(), nulls)
+        .map_err(|_| Corrupt)
+}
+
+/// Arrow leaves any value in a NULL row. Storing a value that the column has instead keeps the range narrow.
+fn put_nullable_ints(
+    out: &mut Vec<u8>,
+    values: impl Iterator<Item = i64> + Clone,
+    nulls: Option<&NullBuffer>,
+) {
+    let Some(nulls) = nulls else { return put_ints(out, values) };
+    let filler = nulls.valid_indices().next().and_then(|row| values.clone().nth(row)).unwrap_or(0);
+    let mut filled: Vec<_> = values.collect();
+    (!nulls.inner()).set_indices().for_each(|row| filled[row] = filler);
+    put_ints(out, filled.iter().copied());
 }
 
 fn put_ints(out: &mut Vec<u8>, values: impl Iterator<Item = i64> + Clone) {

@@ -1,37 +1,38 @@
-//! A column in memory.
+//! A column in memory: an immutable Arrow array of one of the seven kinds.
 
-use crate::columns::{Bitmap, Kind, Strings};
+use std::sync::Arc;
 
-/// How a column's values are held. A NULL row holds some harmless value.
+use arrow_array::cast::AsArray;
+use arrow_array::{
+    Array, ArrayRef, BooleanArray, Date32Array, Float64Array, Int64Array, LargeBinaryArray, LargeStringArray,
+    TimestampMicrosecondArray, UInt32Array, new_null_array,
+};
+use arrow_schema::{DataType, TimeUnit};
+
+use crate::columns::{Bitmap, Kind};
+
+/// Values of one kind, any of which may be NULL. Cloning or slicing a column shares its memory.
+///
+/// Strings have 64-bit offsets, because one shard's column may pass 2 GiB.
 #[derive(Clone, Debug, PartialEq)]
-pub enum Data {
-    /// Integers, dates, timestamps, and booleans as 0 and 1.
-    Ints(Vec<i64>),
-    /// Floats.
-    Floats(Vec<f64>),
-    /// Text and bytes.
-    Strings(Strings),
+pub enum Column {
+    /// A column of [`Kind::Bool`].
+    Bool(BooleanArray),
+    /// A column of [`Kind::Int`].
+    Int(Int64Array),
+    /// A column of [`Kind::Float`].
+    Float(Float64Array),
+    /// A column of [`Kind::Text`].
+    Text(LargeStringArray),
+    /// A column of [`Kind::Bytes`].
+    Bytes(LargeBinaryArray),
+    /// A column of [`Kind::Date`].
+    Date(Date32Array),
+    /// A column of [`Kind::Timestamp`]. The array names no time zone, and its times are UTC.
+    Timestamp(TimestampMicrosecondArray),
 }
 
-impl Data {
-    fn empty(kind: Kind) -> Self {
-        match kind {
-            Kind::Bool | Kind::Int | Kind::Date | Kind::Timestamp => Self::Ints(Vec::new()),
-            Kind::Float => Self::Floats(Vec::new()),
-            Kind::Text | Kind::Bytes => Self::Strings(Strings::default()),
-        }
-    }
-
-    fn len(&self) -> usize {
-        match self {
-            Self::Ints(values) => values.len(),
-            Self::Floats(values) => values.len(),
-            Self::Strings(values) => values.len(),
-        }
-    }
-}
-
-/// One row of a column, as it is held; the column's [`Kind`] says what it means.
+/// One row of a column. The column's [`Kind`] says what it means.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Value<'a> {
     /// No value.
@@ -44,75 +45,99 @@ pub enum Value<'a> {
     String(&'a [u8]),
 }
 
-/// Values of one kind, any of which may be NULL.
-#[derive(Clone, Debug)]
-pub struct Column {
-    kind: Kind,
-    data: Data,
-    /// The rows that are not NULL; absent if that is all of them.
-    valid: Option<Bitmap>,
+/// Evaluates `$body` with the array inside a column of any kind.
+macro_rules! with_array {
+    ($column:expr, $array:ident => $body:expr) => {
+        match $column {
+            Column::Bool($array) => $body,
+            Column::Int($array) => $body,
+            Column::Float($array) => $body,
+            Column::Text($array) => $body,
+            Column::Bytes($array) => $body,
+            Column::Date($array) => $body,
+            Column::Timestamp($array) => $body,
+        }
+    };
 }
 
 impl Column {
     /// A column with no rows.
     pub fn new(kind: Kind) -> Self {
-        Self { kind, data: Data::empty(kind), valid: None }
+        Self::nulls(kind, 0)
     }
 
-    /// A column of `data`, NULL outside `valid`. Panics unless `data` suits `kind` and the lengths agree.
-    pub fn from_parts(kind: Kind, data: Data, valid: Option<Bitmap>) -> Self {
-        assert_eq!(std::mem::discriminant(&data), std::mem::discriminant(&Data::empty(kind)));
-        assert!(valid.as_ref().is_none_or(|valid| valid.len == data.len()));
-        Self { kind, data, valid: valid.filter(|valid| valid.count() < valid.len) }
+    /// A column of `rows` NULLs.
+    pub fn nulls(kind: Kind, rows: usize) -> Self {
+        let data_type = match kind {
+            Kind::Bool => DataType::Boolean,
+            Kind::Int => DataType::Int64,
+            Kind::Float => DataType::Float64,
+            Kind::Text => DataType::LargeUtf8,
+            Kind::Bytes => DataType::LargeBinary,
+            Kind::Date => DataType::Date32,
+            Kind::Timestamp => DataType::Timestamp(TimeUnit::Microsecond, None),
+        };
+        Self::from_array(kind, &new_null_array(&data_type, rows))
     }
 
     /// A column of integers.
     pub fn ints(values: Vec<i64>) -> Self {
-        Self::from_parts(Kind::Int, Data::Ints(values), None)
+        Self::Int(values.into())
     }
 
     /// A column of floats.
     pub fn floats(values: Vec<f64>) -> Self {
-        Self::from_parts(Kind::Float, Data::Floats(values), None)
+        Self::Float(values.into())
     }
 
     /// A column of text.
     pub fn texts(values: impl IntoIterator<Item = impl AsRef<str>>) -> Self {
-        let mut strings = Strings::default();
-        values.into_iter().for_each(|text| strings.push(text.as_ref().as_bytes()));
-        Self::from_parts(Kind::Text, Data::Strings(strings), None)
+        let values: Vec<_> = values.into_iter().collect();
+        Self::Text(LargeStringArray::from_iter_values(values))
     }
 
-    /// A column of the given `values`, which must suit `kind`.
-    pub fn from_values<'a>(kind: Kind, values: impl IntoIterator<Item = Value<'a>>) -> Self {
-        let mut column = Self::new(kind);
-        values.into_iter().for_each(|value| column.push(value));
-        column
+    /// The column that holds `array`, which an Arrow kernel made from columns of `kind`.
+    ///
+    /// # Panics
+    /// If the array's type is not the one that holds `kind`.
+    pub fn from_array(kind: Kind, array: &dyn Array) -> Self {
+        match kind {
+            Kind::Bool => Self::Bool(array.as_boolean().clone()),
+            Kind::Int => Self::Int(array.as_primitive().clone()),
+            Kind::Float => Self::Float(array.as_primitive().clone()),
+            Kind::Text => Self::Text(array.as_string().clone()),
+            Kind::Bytes => Self::Bytes(array.as_binary().clone()),
+            Kind::Date => Self::Date(array.as_primitive().clone()),
+            Kind::Timestamp => Self::Timestamp(array.as_primitive().clone()),
+        }
+    }
+
+    /// The array, for Arrow's kernels.
+    pub fn as_array(&self) -> &dyn Array {
+        with_array!(self, array => array)
+    }
+
+    /// The array, for a record batch.
+    pub fn into_array(self) -> ArrayRef {
+        with_array!(self, array => Arc::new(array))
     }
 
     /// What the values mean.
     pub fn kind(&self) -> Kind {
-        self.kind
-    }
-
-    /// The values, with placeholders in NULL rows.
-    pub fn data(&self) -> &Data {
-        &self.data
-    }
-
-    /// The values without a copy.
-    pub fn into_data(self) -> Data {
-        self.data
-    }
-
-    /// The rows that are not NULL, unless that is all of them.
-    pub fn valid(&self) -> Option<&Bitmap> {
-        self.valid.as_ref()
+        match self {
+            Self::Bool(_) => Kind::Bool,
+            Self::Int(_) => Kind::Int,
+            Self::Float(_) => Kind::Float,
+            Self::Text(_) => Kind::Text,
+            Self::Bytes(_) => Kind::Bytes,
+            Self::Date(_) => Kind::Date,
+            Self::Timestamp(_) => Kind::Timestamp,
+        }
     }
 
     /// The number of rows.
     pub fn len(&self) -> usize {
-        self.data.len()
+        with_array!(self, array => array.len())
     }
 
     /// Whether there are no rows.
@@ -120,20 +145,45 @@ impl Column {
         self.len() == 0
     }
 
-    /// About how many bytes of memory the rows take.
+    /// How many rows are NULL.
+    pub fn null_count(&self) -> usize {
+        with_array!(self, array => array.null_count())
+    }
+
+    /// About how many bytes the rows take: eight each, which is generous for booleans and dates, and their strings.
     pub fn memory(&self) -> usize {
-        let strings = if let Data::Strings(strings) = &self.data { strings.bytes().len() } else { 0 };
-        8 * self.len() + strings
+        self.memory_of_first(self.len())
+    }
+
+    /// The [`memory`](Self::memory) of the first `rows` rows.
+    pub fn memory_of_first(&self, rows: usize) -> usize {
+        let strings = self.string_parts().map_or(0, |(offsets, _)| offsets[rows] - offsets[0]);
+        8 * rows + strings as usize
+    }
+
+    /// For text and bytes, the offset at which each row starts and the last one ends, and the bytes that they index.
+    pub fn string_parts(&self) -> Option<(&[i64], &[u8])> {
+        match self {
+            Self::Text(array) => Some((array.value_offsets(), array.value_data())),
+            Self::Bytes(array) => Some((array.value_offsets(), array.value_data())),
+            _ => None,
+        }
     }
 
     /// The value in `row`.
     #[inline]
     pub fn get(&self, row: usize) -> Value<'_> {
-        match &self.data {
-            _ if !self.is_valid(row) => Value::Null,
-            Data::Ints(values) => Value::Int(values[row]),
-            Data::Floats(values) => Value::Float(values[row]),
-            Data::Strings(values) => Value::String(values.get(row)),
+        if with_array!(self, array => array.is_null(row)) {
+            return Value::Null;
+        }
+        match self {
+            Self::Bool(array) => Value::Int(array.value(row).into()),
+            Self::Int(array) => Value::Int(array.value(row)),
+            Self::Float(array) => Value::Float(array.value(row)),
+            Self::Text(array) => Value::String(array.value(row).as_bytes()),
+            Self::Bytes(array) => Value::String(array.value(row)),
+            Self::Date(array) => Value::Int(array.value(row).into()),
+            Self::Timestamp(array) => Value::Int(array.value(row)),
         }
     }
 
@@ -142,73 +192,42 @@ impl Column {
         (0..self.len()).map(|row| self.get(row))
     }
 
-    /// Adds a row. Panics if `value` does not suit the column's kind.
-    #[inline]
-    pub fn push(&mut self, value: Value<'_>) {
-        let is_valid = !matches!(value, Value::Null);
-        if !is_valid || self.valid.is_some() {
-            self.valid_mut().push(is_valid);
-        }
-        match (&mut self.data, value) {
-            (Data::Ints(values), Value::Int(value)) => values.push(value),
-            (Data::Floats(values), Value::Float(value)) => values.push(value),
-            (Data::Strings(values), Value::String(value)) => values.push(value),
-            // Repeating the last value keeps the range, and so the encoding, narrow.
-            (Data::Ints(values), Value::Null) => values.push(values.last().copied().unwrap_or(0)),
-            (Data::Floats(values), Value::Null) => values.push(0.0),
-            (Data::Strings(values), Value::Null) => values.push(&[]),
-            _ => panic!("{value:?} does not belong in a {} column", self.kind),
-        }
+    /// The `len` rows from `first` on.
+    pub fn slice(&self, first: usize, len: usize) -> Self {
+        Self::from_array(self.kind(), &self.as_array().slice(first, len))
     }
 
-    /// Adds all the rows of `other`, a column of the same kind.
-    pub fn append(&mut self, other: &Self) {
-        assert_eq!(self.kind, other.kind);
-        if self.valid.is_some() || other.valid.is_some() {
-            self.valid_mut().extend((0..other.len()).map(|row| other.is_valid(row)));
-        }
-        match (&mut self.data, &other.data) {
-            (Data::Ints(mine), Data::Ints(theirs)) => mine.extend_from_slice(theirs),
-            (Data::Floats(mine), Data::Floats(theirs)) => mine.extend_from_slice(theirs),
-            (Data::Strings(mine), Data::Strings(theirs)) => mine.append(theirs),
-            _ => unreachable!("columns of one kind are held alike"),
-        }
-    }
-
-    /// The given `rows` in the given order; `None` gives a NULL.
+    /// The given `rows` in the given order. `None` gives a NULL.
     pub fn take(&self, rows: impl IntoIterator<Item = Option<u32>>) -> Self {
-        let rows = rows.into_iter();
-        let count = rows.size_hint().0;
-        let mut taken = Self::new(self.kind);
-        taken.data = match &self.data {
-            Data::Ints(_) => Data::Ints(Vec::with_capacity(count)),
-            Data::Floats(_) => Data::Floats(Vec::with_capacity(count)),
-            Data::Strings(all) => {
-                Data::Strings(Strings::with_capacity(count, count * (all.bytes().len() / all.len().max(1))))
-            }
-        };
-        rows.for_each(|row| taken.push(row.map_or(Value::Null, |row| self.get(row as usize))));
-        taken
+        self.take_rows(&rows.into_iter().collect())
     }
 
-    /// The rows that are set in `keep`.
+    /// As [`take`](Self::take), for a list of rows that serves several columns.
+    pub fn take_rows(&self, rows: &UInt32Array) -> Self {
+        if rows.null_count() == rows.len() {
+            return Self::nulls(self.kind(), rows.len());
+        }
+        let taken =
+            arrow_select::take::take(self.as_array(), rows, None).expect("every kind can be taken from");
+        Self::from_array(self.kind(), &taken)
+    }
+
+    /// The rows that are set in `keep`, which has one bit for each row.
     pub fn filter(&self, keep: &Bitmap) -> Self {
-        Self::from_values(self.kind, keep.iter().map(|row| self.get(row)))
+        let keep = BooleanArray::new(keep.as_arrow().clone(), None);
+        let kept = arrow_select::filter::filter(self.as_array(), &keep).expect("there is a bit for each row");
+        Self::from_array(self.kind(), &kept)
     }
 
-    #[inline]
-    fn is_valid(&self, row: usize) -> bool {
-        self.valid.as_ref().is_none_or(|valid| valid.get(row))
-    }
-
-    fn valid_mut(&mut self) -> &mut Bitmap {
-        self.valid.get_or_insert_with(|| Bitmap::ones(self.data.len()))
-    }
-}
-
-impl PartialEq for Column {
-    /// Placeholders in NULL rows do not count.
-    fn eq(&self, other: &Self) -> bool {
-        self.kind == other.kind && self.iter().eq(other.iter())
+    /// The rows of all the `parts`, in order.
+    ///
+    /// # Panics
+    /// If a part is not of `kind`.
+    pub fn concat(kind: Kind, parts: &[Self]) -> Self {
+        if parts.is_empty() {
+            return Self::new(kind);
+        }
+        let arrays: Vec<_> = parts.iter().map(Self::as_array).collect();
+        Self::from_array(kind, &arrow_select::concat::concat(&arrays).expect("the parts are of one kind"))
     }
 }

@@ -1,9 +1,11 @@
-//! Typed, nullable columns of vertex properties, and bitmaps over their rows.
+//! Typed, nullable columns, held as Arrow arrays.
 //!
-//! This is the little of Arrow that a node needs: move rows about, store them, compare them. It knows no
-//! file format and does no I/O.
+//! Arrow has dozens of types, and Phantom has seven [`Kind`]s: readers of files convert to these, so nothing else
+//! has to know the rest. A [`Column`] is immutable, and a [`ColumnBuilder`] makes one. A [`Bitmap`] is a set of rows.
+//! `codec` gives a column its stored form, and [`time`] reads and prints dates. Nothing here does I/O.
 
 mod bitmap;
+mod builder;
 mod codec;
 mod column;
 mod strings;
@@ -14,8 +16,9 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 pub use bitmap::Bitmap;
+pub use builder::ColumnBuilder;
 pub use codec::Corrupt;
-pub use column::{Column, Data, Value};
+pub use column::{Column, Value};
 pub use strings::Strings;
 
 /// What a column's values mean.

@@ -1,10 +1,18 @@
-//! Many byte strings in one allocation.
+//! A growing list of byte strings, which can be read while it grows.
+//!
+//! String ids are interned and sorted in such lists. The layout is Arrow's, so a list becomes a [`Column`] without
+//! a copy; Arrow's own builders can be neither cloned nor indexed.
+
+use arrow_array::LargeStringArray;
+use arrow_buffer::OffsetBuffer;
+
+use crate::columns::Column;
 
 /// A list of byte strings, stored end to end.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Strings {
-    /// String `i` is `bytes[offsets[i]..offsets[i + 1]]`; the first offset is zero.
-    offsets: Vec<usize>,
+    /// String `i` is `bytes[offsets[i]..offsets[i + 1]]`, and the first offset is zero.
+    offsets: Vec<i64>,
     bytes: Vec<u8>,
 }
 
@@ -22,17 +30,6 @@ impl Strings {
         Self { offsets, bytes: Vec::with_capacity(bytes) }
     }
 
-    /// Cuts `bytes` into strings of the given `lengths`, if they add up to it.
-    pub fn from_lengths(lengths: impl IntoIterator<Item = usize>, bytes: Vec<u8>) -> Option<Self> {
-        let mut end = 0usize;
-        let mut offsets = vec![0];
-        offsets.extend(lengths.into_iter().map(|length| {
-            end = end.saturating_add(length);
-            end
-        }));
-        (end == bytes.len()).then_some(Self { offsets, bytes })
-    }
-
     /// The number of strings.
     pub fn len(&self) -> usize {
         self.offsets.len() - 1
@@ -46,31 +43,26 @@ impl Strings {
     /// String number `row`.
     #[inline]
     pub fn get(&self, row: usize) -> &[u8] {
-        &self.bytes[self.offsets[row]..self.offsets[row + 1]]
+        &self.bytes[self.offsets[row] as usize..self.offsets[row + 1] as usize]
     }
 
     /// Adds a string at the end.
     #[inline]
     pub fn push(&mut self, string: &[u8]) {
         self.bytes.extend_from_slice(string);
-        self.offsets.push(self.bytes.len());
+        self.offsets.push(self.bytes.len() as i64);
     }
 
     /// Adds all of `other` at the end.
     pub fn append(&mut self, other: &Self) {
-        let base = self.bytes.len();
+        let base = self.bytes.len() as i64;
         self.offsets.extend(other.offsets[1..].iter().map(|offset| base + offset));
         self.bytes.extend_from_slice(&other.bytes);
     }
 
     /// The strings in order.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &[u8]> + Clone {
-        self.offsets.windows(2).map(|ends| &self.bytes[ends[0]..ends[1]])
-    }
-
-    /// Where each string starts in [`bytes`](Self::bytes), and then where the last one ends.
-    pub fn offsets(&self) -> &[usize] {
-        &self.offsets
+        self.offsets.windows(2).map(|ends| &self.bytes[ends[0] as usize..ends[1] as usize])
     }
 
     /// All the strings, end to end.
@@ -84,5 +76,26 @@ impl<S: AsRef<[u8]>> FromIterator<S> for Strings {
         let mut list = Self::default();
         strings.into_iter().for_each(|string| list.push(string.as_ref()));
         list
+    }
+}
+
+impl From<Strings> for Column {
+    /// A column of text. It panics unless every string is UTF-8, as ids are once they have been read.
+    fn from(strings: Strings) -> Self {
+        Self::Text(LargeStringArray::new(
+            OffsetBuffer::new(strings.offsets.into()),
+            strings.bytes.into(),
+            None,
+        ))
+    }
+}
+
+impl Column {
+    /// A copy of the rows, if they are text or bytes. The list does not say which were NULL.
+    pub fn to_strings(&self) -> Option<Strings> {
+        let (offsets, bytes) = self.string_parts()?;
+        let first = offsets[0];
+        let bytes = bytes[first as usize..offsets[self.len()] as usize].to_vec();
+        Some(Strings { offsets: offsets.iter().map(|offset| offset - first).collect(), bytes })
     }
 }

@@ -1,96 +1,68 @@
-//! Dates and timestamps as ISO 8601 text.
+//! Dates and timestamps as text, through `chrono`.
+//!
+//! Files and filters use ISO 8601, and leave out parts that RFC 3339 requires. Those parts are filled in here, and
+//! chrono's RFC 3339 parser, which is several times as fast as its general one, does the rest.
+
+use chrono::{DateTime, NaiveDate};
 
 /// Microseconds in a day.
 pub const DAY: i64 = 86_400_000_000;
 
+/// The length of `YYYY-MM-DD`.
+const DATE_LENGTH: usize = 10;
+/// The length of `hh:mm`.
+const MINUTES_LENGTH: usize = 5;
+
 /// Days since 1970-01-01 of `YYYY-MM-DD`.
 pub fn parse_date(text: &str) -> Option<i64> {
-    let mut rest = text;
-    let days = date(&mut rest)?;
-    rest.is_empty().then_some(days)
+    if text.len() != DATE_LENGTH {
+        return None;
+    }
+    parse_timestamp(text).map(|micros| micros / DAY)
 }
 
-/// Microseconds since 1970-01-01 00:00 UTC of `YYYY-MM-DD[ hh:mm[:ss[.fraction]]][Z|±hh[:mm]]`, where a
+/// Microseconds since 1970-01-01 00:00 UTC of `YYYY-MM-DD[ hh:mm[:ss[.fraction]]][Z|±hh[[:]mm]]`, where a
 /// `T` may stand for the space. A time without a zone is UTC.
 pub fn parse_timestamp(text: &str) -> Option<i64> {
-    let mut rest = text;
-    let rest = &mut rest;
-    let mut micros = date(rest)? * DAY;
-    if skip(rest, " ") || skip(rest, "T") {
-        let hours = number(rest, 2, 0..=23)?;
-        skip(rest, ":").then_some(())?;
-        let minutes = number(rest, 2, 0..=59)?;
-        let seconds = if skip(rest, ":") { number(rest, 2, 0..=59)? } else { 0 };
-        micros += ((hours * 60 + minutes) * 60 + seconds) * 1_000_000 + fraction(rest)?;
-        micros -= zone_minutes(rest)? * 60_000_000;
-    }
-    rest.is_empty().then_some(micros)
+    let (date, rest) =
+        text.split_at_checked(DATE_LENGTH).filter(|_| text.as_bytes().get(4) == Some(&b'-'))?;
+    let time = if rest.is_empty() { "00:00" } else { rest.strip_prefix([' ', 'T'])? };
+    let zone_start = time.bytes().position(|byte| matches!(byte, b'Z' | b'+' | b'-'));
+    let (clock, zone) = time.split_at(zone_start.unwrap_or(time.len()));
+    let seconds = if clock.len() == MINUTES_LENGTH { ":00" } else { "" };
+    let zone = match zone.len() {
+        0 => ["Z", "", ""],
+        3 => [zone, ":00", ""],
+        5 => [zone.get(..3)?, ":", zone.get(3..)?],
+        _ => [zone, "", ""],
+    };
+    let complete = [date, "T", clock, seconds, zone[0], zone[1], zone[2]].concat();
+    Some(DateTime::parse_from_rfc3339(&complete).ok()?.timestamp_micros())
 }
 
-/// `days` since 1970-01-01 as `YYYY-MM-DD`.
+/// As [`parse_timestamp`], and also for dates such as `2022/9/1 0:20`, which cannot be misread since the year is first.
+pub fn parse_year_first(text: &str) -> Option<i64> {
+    parse_timestamp(text).or_else(|| {
+        let (date, time) = text.split_once([' ', 'T']).unwrap_or((text, "00:00"));
+        let parts: Vec<_> = date.splitn(3, ['-', '/', '.']).collect();
+        let [year, month, day] = parts[..] else { return None };
+        if month.is_empty() || day.is_empty() {
+            return None;
+        }
+        let (hours, rest) = time.split_once(':').filter(|(hours, _)| !hours.is_empty())?;
+        parse_timestamp(&format!("{year}-{month:0>2}-{day:0>2} {hours:0>2}:{rest}"))
+    })
+}
+
+/// `days` since 1970-01-01 as `YYYY-MM-DD`, or as the number if it is beyond the calendar.
 pub fn format_date(days: i64) -> String {
-    let days = days.clamp(i32::MIN.into(), i32::MAX.into());
-    let mut year = 1970 + (days * 400).div_euclid(146_097) + 1;
-    while days_before(year, 1) > days {
-        year -= 1;
-    }
-    let month = (1..=12).rfind(|&month| days_before(year, month) <= days).unwrap_or(1);
-    format!("{year:04}-{month:02}-{:02}", days - days_before(year, month) + 1)
+    let date = i32::try_from(days).ok().and_then(NaiveDate::from_epoch_days);
+    date.map_or_else(|| days.to_string(), |date| date.to_string())
 }
 
-/// `micros` since 1970-01-01 00:00 UTC as `YYYY-MM-DD hh:mm:ss[.ffffff]`.
+/// `micros` since 1970-01-01 00:00 UTC as `YYYY-MM-DD hh:mm:ss[.ffffff]`, or as the number if it is beyond the calendar.
 pub fn format_timestamp(micros: i64) -> String {
-    let (seconds, fraction) = (micros.rem_euclid(DAY) / 1_000_000, micros.rem_euclid(1_000_000));
-    let date = format_date(micros.div_euclid(DAY));
-    let whole = format!("{date} {:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60);
-    if fraction == 0 { whole } else { format!("{whole}.{fraction:06}") }
-}
-
-/// Days from 1970-01-01 to the first of `month`, which may be 13.
-fn days_before(year: i64, month: i64) -> i64 {
-    // In a year that starts in March the leap day comes last, and month lengths repeat every five.
-    let (year, month) = if month > 2 { (year, month - 3) } else { (year - 1, month + 9) };
-    let leap_days = year.div_euclid(4) - year.div_euclid(100) + year.div_euclid(400);
-    year * 365 + leap_days + (153 * month + 2) / 5 - 719_468
-}
-
-fn date(rest: &mut &str) -> Option<i64> {
-    let year = number(rest, 4, 0..=9999)?;
-    skip(rest, "-").then_some(())?;
-    let month = number(rest, 2, 1..=12)?;
-    skip(rest, "-").then_some(())?;
-    let first = days_before(year, month);
-    Some(first + number(rest, 2, 1..=days_before(year, month + 1) - first)? - 1)
-}
-
-fn fraction(rest: &mut &str) -> Option<i64> {
-    if !skip(rest, ".") {
-        return Some(0);
-    }
-    let digits = rest.bytes().take_while(u8::is_ascii_digit).count();
-    let kept = digits.min(6);
-    let micros = number(rest, kept, 0..=999_999)? * 10i64.pow(6 - kept as u32);
-    *rest = &rest[digits - kept..];
-    Some(micros)
-}
-
-fn zone_minutes(rest: &mut &str) -> Option<i64> {
-    if rest.is_empty() || skip(rest, "Z") {
-        return Some(0);
-    }
-    let sign = if skip(rest, "+") { 1 } else { skip(rest, "-").then_some(-1)? };
-    let hours = number(rest, 2, 0..=23)?;
-    let minutes = if skip(rest, ":") || !rest.is_empty() { number(rest, 2, 0..=59)? } else { 0 };
-    Some(sign * (hours * 60 + minutes))
-}
-
-fn number(rest: &mut &str, digits: usize, range: std::ops::RangeInclusive<i64>) -> Option<i64> {
-    let (text, after) = rest.split_at_checked(digits)?;
-    *rest = after;
-    text.bytes().all(|byte| byte.is_ascii_digit()).then_some(())?;
-    text.parse().ok().filter(|value| range.contains(value))
-}
-
-fn skip(rest: &mut &str, prefix: &str) -> bool {
-    rest.strip_prefix(prefix).map(|after| *rest = after).is_some()
+    let pattern = if micros % 1_000_000 == 0 { "%Y-%m-%d %H:%M:%S" } else { "%Y-%m-%d %H:%M:%S%.6f" };
+    DateTime::from_timestamp_micros(micros)
+        .map_or_else(|| micros.to_string(), |time| time.format(pattern).to_string())
 }

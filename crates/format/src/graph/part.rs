@@ -35,7 +35,7 @@ impl Part {
     pub fn encode(&self) -> Vec<u8> {
         let mut out = Vec::new();
         put_version(&mut out, OUTPUT);
-        varint::put(&mut out, self.rows.len as u64);
+        varint::put(&mut out, self.rows.len() as u64);
         let rows = put_set(&mut out, &self.rows);
         let (tag, values) = match &self.values {
             Values::None => (0, rows),
@@ -78,7 +78,7 @@ fn is_sparse(members: usize, len: usize) -> bool {
 
 /// Appends a set, but not its range, and returns its size.
 fn put_set(out: &mut Vec<u8>, set: &Bitmap) -> usize {
-    let (size, len) = (set.count(), set.len);
+    let (size, len) = (set.count(), set.len());
     varint::put(out, size as u64);
     if is_sparse(size, len) {
         let mut next = 0;
@@ -87,7 +87,7 @@ fn put_set(out: &mut Vec<u8>, set: &Bitmap) -> usize {
             next = member + 1;
         }
     } else if size < len {
-        put_words(out, &set.words);
+        put_words(out, set.words());
     }
     size
 }

@@ -7,7 +7,7 @@ use phantom_runtime::varint;
 use phantom_runtime::version::SHARD;
 use serde::{Deserialize, Serialize};
 
-use crate::columns::Column;
+use crate::columns::{Column, ColumnBuilder};
 use crate::graph::codec::{Malformed, Reader, ensure, put_version};
 use crate::graph::packed;
 use crate::graph::shard::MAX_SHARD_VERTICES;
@@ -106,7 +106,9 @@ pub fn read_column(pieces: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Result
     let mut pieces = pieces.into_iter();
     let mut next = || pieces.next().ok_or(Malformed::Invalid("a column lacks a piece"));
     let order = Order::decode(next()?.as_ref())?;
-    let mut arrived = decode_column(next()?.as_ref())?;
+    let first = decode_column(next()?.as_ref())?;
+    let mut arrived = ColumnBuilder::new(first.kind());
+    arrived.append(&first);
     for chunk in pieces {
         let chunk = decode_column(chunk.as_ref())?;
         ensure(chunk.kind() == arrived.kind(), "a column's chunks differ in kind")?;
@@ -114,7 +116,7 @@ pub fn read_column(pieces: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Result
     }
     let length = order.starts[order.starts.len() - 1];
     ensure(arrived.len() == length as usize, "a column is not as long as its order says")?;
-    Ok(arrived.take(order.rows.iter().map(|&row| (row < length).then_some(row))))
+    Ok(arrived.finish().take(order.rows.iter().map(|&row| (row < length).then_some(row))))
 }
 
 /// One chunk of a column, or a shard's [string ids](Piece::IDS).

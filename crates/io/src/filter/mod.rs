@@ -5,60 +5,73 @@
 //! Integers and floats compare exactly, text compares by bytes, and NaN is above every number, as in
 //! PostgreSQL, DuckDB and Spark. A quoted ISO 8601 string compares with a date or a timestamp.
 //!
+//! Text becomes a [`Filter`] through `tokens`, `operand` and `parse`. `bind` checks it against a table's fields
+//! and makes a [`Predicate`], in which every literal has been converted to its column's type (`scalar`, `members`).
+//! `evaluate` runs that on Arrow arrays, and `text_dates` stops it where the order of letters would mislead.
+//!
 //! ```
-//! # use phantom_format::columns::Column;
+//! # use phantom_format::columns::{Column, Field, Kind};
 //! let risk = Column::floats(vec![0.1, 0.9, 0.5]);
 //! let filter = phantom_io::filter::Filter::parse("risk >= 0.5")?;
-//! assert!(filter.select(3, |_| &risk).iter().eq([1, 2]));
+//! let predicate = filter.bind(&[Field::new("risk", Kind::Float)])?;
+//! assert!(predicate.select(3, |_| &risk)?.iter().eq([1, 2]));
 //! # Ok::<(), phantom_io::filter::Error>(())
 //! ```
 
-mod check;
-mod compare;
+mod bind;
+mod error;
+mod evaluate;
+mod members;
+mod operand;
 mod parse;
-mod select;
-mod tree;
+mod scalar;
+mod text_dates;
+mod tokens;
+
+use std::collections::BTreeSet;
 
 use phantom_format::columns::{Bitmap, Column, Field};
 
-use tree::{Condition, Operand};
+pub use error::Error;
 
-/// What is wrong with a filter.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("bad filter: {0}")]
-pub struct Error(String);
-
-/// A parsed filter. Two spellings that differ only in spacing or the case of keywords are equal.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Filter(Condition);
+/// A parsed filter, which knows nothing yet of any table.
+#[derive(Clone, Debug)]
+pub struct Filter(parse::Condition);
 
 impl Filter {
-    /// Parses `text`. Any input takes bounded time and stack.
+    /// Parses `text`, in time and memory that are proportional to its length, and in bounded stack.
     pub fn parse(text: &str) -> Result<Self, Error> {
         parse::parse(text).map(Self)
     }
 
+    /// The columns that the filter reads, sorted, each once. A qualified name is spelled `job.column`.
+    pub fn columns(&self) -> Vec<&str> {
+        let mut names = BTreeSet::new();
+        self.0.collect_columns(&mut names);
+        names.into_iter().collect()
+    }
+
     /// Checks that every column named is among `fields`, and is compared with something of its own kind.
     pub fn check(&self, fields: &[Field]) -> Result<(), Error> {
-        check::check(&self.0, fields)
+        self.bind(fields).map(drop)
     }
 
-    /// The columns that the filter reads, sorted, each once.
-    pub fn columns(&self) -> Vec<&str> {
-        let mut names = Vec::new();
-        self.0.for_each_operand(&mut |operand| {
-            if let Operand::Column(name) = operand {
-                names.push(name.as_str());
-            }
-        });
-        names.sort_unstable();
-        names.dedup();
-        names
+    /// [Checks](Self::check) the filter, and prepares it for tables that have these `fields`.
+    pub fn bind(&self, fields: &[Field]) -> Result<Predicate, Error> {
+        bind::bind(&self.0, fields).map(Predicate)
     }
+}
 
-    /// The rows for which the filter is true. `column` gives each of [`columns`](Self::columns), with
-    /// `rows` rows and a kind that passed [`check`](Self::check).
-    pub fn select<'a>(&self, rows: usize, column: impl Fn(&str) -> &'a Column) -> Bitmap {
-        select::Table { rows, column: &column }.evaluate(&self.0).yes
+/// A filter that is ready to run on any number of chunks of one table.
+#[derive(Debug)]
+pub struct Predicate(bind::Test);
+
+impl Predicate {
+    /// The rows for which the filter is true. `column` gives each of the filter's [columns](Filter::columns), with
+    /// `rows` rows and the kind that it was bound to.
+    ///
+    /// It fails only if a column of text holds dates whose letters do not compare as the dates do.
+    pub fn select<'a>(&self, rows: usize, column: impl Fn(&str) -> &'a Column) -> Result<Bitmap, Error> {
+        evaluate::Chunk { rows, column: &column }.select(&self.0)
     }
 }

@@ -1,190 +1,231 @@
-//! From text to a [`Condition`], by way of `sqlparser`.
+//! From text to a [`Condition`], by recursive descent. The loosest operators come first:
 //!
-//! The parser knows all of SQL, and some of it backtracks or recurses without limit. So the tokens are
-//! screened first: only the filter language reaches the parser, and only a bounded amount of it.
+//! ```text
+//! disjunction = conjunction { OR conjunction }
+//! conjunction = negation { AND negation }
+//! negation    = NOT negation | test
+//! test        = comparison { IS [NOT] (NULL | TRUE | FALSE) | NOT NULL }
+//! comparison  = primary [ operator operand | [NOT] IN list | [NOT] BETWEEN operand AND operand ]
+//! primary     = "(" disjunction ")" | operand
+//! ```
 
-use phantom_format::columns::time;
-use sqlparser::ast::{BinaryOperator, Expr, InTarget, UnaryOperator, Value};
-use sqlparser::dialect::GenericDialect;
-use sqlparser::keywords::Keyword;
-use sqlparser::parser::{Parser, ParserError};
-use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+use std::collections::BTreeSet;
 
-use crate::filter::Error;
-use crate::filter::tree::{Accept, Condition, Literal, Operand};
+use super::error::Error;
+use super::operand::{List, Literal, MOST_DEPTH, Operand};
+use super::scalar::Operator;
+use super::tokens::{Token, Tokens};
 
-const MAX_BYTES: usize = 1 << 20;
-/// A chain of operators parses to a tree as deep as it is long, and dropping that tree recurses.
-const MAX_OPERATORS: usize = 2_000;
-const MAX_DEPTH: usize = 64;
+const MOST_BYTES: usize = 1 << 20;
+/// Each operator costs a pass over the rows, so their number is bounded.
+const MOST_OPERATORS: usize = 2_000;
 
-const LANGUAGE: &str = "a filter is made of columns, literals, comparisons, AND, OR, NOT, IN, BETWEEN and IS";
+/// A filter as it was written.
+#[derive(Clone, Debug)]
+pub enum Condition {
+    All(Vec<Condition>),
+    Any(Vec<Condition>),
+    Not(Box<Condition>),
+    /// Whether a condition is true, false or (for `None`) unknown. This is never unknown itself.
+    Is(Box<Condition>, Option<bool>),
+    IsNull(Operand),
+    Compare(Operand, Operator, Operand),
+    In(Operand, List),
+}
+
+impl Condition {
+    pub fn collect_columns<'a>(&'a self, names: &mut BTreeSet<&'a str>) {
+        let name = |operand: &'a Operand| match operand {
+            Operand::Column(name) => Some(name.as_str()),
+            Operand::Literal(_) => None,
+        };
+        match self {
+            Self::All(parts) | Self::Any(parts) => parts.iter().for_each(|part| part.collect_columns(names)),
+            Self::Not(inner) | Self::Is(inner, _) => inner.collect_columns(names),
+            Self::IsNull(operand) | Self::In(operand, _) => names.extend(name(operand)),
+            Self::Compare(left, _, right) => names.extend([left, right].into_iter().filter_map(name)),
+        }
+    }
+
+    fn negated_if(self, negated: bool) -> Self {
+        if negated { Self::Not(Box::new(self)) } else { self }
+    }
+}
 
 pub fn parse(text: &str) -> Result<Condition, Error> {
-    if text.len() > MAX_BYTES {
-        return Err(Error(format!("it is longer than {MAX_BYTES} bytes")));
+    if text.len() > MOST_BYTES {
+        return Err(Error(format!("it is longer than {MOST_BYTES} bytes")));
     }
-
-    let tokens = Tokenizer::new(&GenericDialect, text).tokenize_with_location();
-    let tokens = screen(tokens.map_err(|error| Error(error.to_string()))?)?;
-    let mut parser =
-        Parser::new(&GenericDialect).with_recursion_limit(MAX_DEPTH).with_tokens_with_locations(tokens);
-    let expr = parser.parse_expr().map_err(|error| match error {
-        ParserError::RecursionLimitExceeded => too_deep(),
-        ParserError::ParserError(reason) | ParserError::TokenizerError(reason) => Error(reason),
-    })?;
-    match parser.peek_token_ref() {
-        TokenWithSpan { token: Token::EOF, .. } => condition(&expr, 0),
-        extra => Err(unexpected(extra)),
+    let mut parser = Parser { tokens: Tokens::new(text)?, operators: 0 };
+    let term = parser.disjunction(0)?;
+    match parser.tokens.peek() {
+        Token::End => Ok(term.into_condition()),
+        extra => Err(parser.tokens.unexpected(extra)),
     }
 }
 
-/// Refuses what is outside the language, and quotes every name, so that a column may be called `user`.
-fn screen(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>, Error> {
-    use Keyword::{AND, BETWEEN, DATE, FALSE, IN, IS, NOT, NULL, OR, TIMESTAMP, TRUE};
-    tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
-    let mut operators = 0;
-    for i in 0..tokens.len() {
-        let starts_item = i > 0 && tokens[i - 1].token == Token::Comma;
-        let next = tokens.get(i + 1).map_or(&Token::EOF, |next| &next.token);
-        let (before_string, before_bracket) =
-            (matches!(next, Token::SingleQuotedString(_)), *next == Token::LParen);
-        match &mut tokens[i].token {
-            Token::Word(word) => match word.keyword {
-                AND | OR | NOT | IN | IS | BETWEEN => operators += 1,
-                DATE | TIMESTAMP if before_string => {}
-                _ if before_bracket => return Err(unexpected(&tokens[i])),
-                NULL | TRUE | FALSE => {}
-                _ => (word.keyword, word.quote_style) = (Keyword::NoKeyword, Some('"')),
-            },
-            Token::Minus if starts_item => {}
-            Token::Minus | Token::Plus | Token::Eq | Token::DoubleEq | Token::Neq => operators += 1,
-            Token::Lt | Token::LtEq | Token::Gt | Token::GtEq => operators += 1,
-            Token::Number(..)
-            | Token::SingleQuotedString(_)
-            | Token::Comma
-            | Token::LParen
-            | Token::RParen => {}
-            _ => return Err(unexpected(&tokens[i])),
+/// What a part of a filter turned out to be. Only what follows `(risk)` shows whether it is a condition.
+enum Term {
+    Operand(Operand),
+    Condition(Condition),
+}
+
+impl Term {
+    /// An operand that stands alone is a boolean.
+    fn into_condition(self) -> Condition {
+        match self {
+            Self::Operand(operand) => {
+                Condition::Compare(operand, Operator::EQUAL, Operand::Literal(Literal::Bool(true)))
+            }
+            Self::Condition(condition) => condition,
         }
     }
-    if operators > MAX_OPERATORS {
-        return Err(Error(format!(
-            "it has more than {MAX_OPERATORS} operators; a long list belongs in IN (...)"
-        )));
+}
+
+struct Parser<'a> {
+    tokens: Tokens<'a>,
+    operators: usize,
+}
+
+impl Parser<'_> {
+    fn disjunction(&mut self, depth: usize) -> Result<Term, Error> {
+        self.chain("OR", Condition::Any, |parser| parser.conjunction(depth))
     }
-    Ok(tokens)
-}
 
-fn condition(expr: &Expr, depth: usize) -> Result<Condition, Error> {
-    if depth > MAX_DEPTH {
-        return Err(too_deep());
+    fn conjunction(&mut self, depth: usize) -> Result<Term, Error> {
+        self.chain("AND", Condition::All, |parser| parser.negation(depth))
     }
-    let inner = |expr| condition(expr, depth + 1);
-    let is = |expr, truth| Ok(Condition::Is(Box::new(inner(expr)?), truth));
-    let is_null = |expr| operand(expr).map(Condition::IsNull).or_else(|_| is(expr, None));
-    let compare = |left, accept, right| Ok(Condition::Compare(operand(left)?, accept, operand(right)?));
-    Ok(match expr {
-        Expr::Nested(expr) => inner(expr)?,
-        Expr::UnaryOp { op: UnaryOperator::Not, expr } => not(inner(expr)?),
-        Expr::BinaryOp { op: op @ (BinaryOperator::And | BinaryOperator::Or), .. } => {
-            let parts = chain(expr, op).into_iter().map(inner).collect::<Result<_, _>>()?;
-            if *op == BinaryOperator::And { Condition::All(parts) } else { Condition::Any(parts) }
-        }
-        Expr::BinaryOp { left, op, right } => compare(left, accept(op)?, right)?,
-        Expr::Between { expr, negated, low, high } => {
-            let ends = vec![compare(expr, Accept::AT_LEAST, low)?, compare(expr, Accept::AT_MOST, high)?];
-            if *negated { not(Condition::All(ends)) } else { Condition::All(ends) }
-        }
-        Expr::In { expr, target: InTarget::List(list), negated: false, .. } => membership(expr, list)?,
-        Expr::In { expr, target: InTarget::List(list), negated: true, .. } => not(membership(expr, list)?),
-        Expr::IsNull(expr) => is_null(expr)?,
-        Expr::IsNotNull(expr) => not(is_null(expr)?),
-        Expr::IsTrue(expr) => is(expr, Some(true))?,
-        Expr::IsNotTrue(expr) => not(is(expr, Some(true))?),
-        Expr::IsFalse(expr) => is(expr, Some(false))?,
-        Expr::IsNotFalse(expr) => not(is(expr, Some(false))?),
-        _ => Condition::Compare(operand(expr)?, Accept::EQUAL, Operand::Literal(Literal::Bool(true))),
-    })
-}
 
-/// The terms of `a op b op c`, found without recursion.
-fn chain<'a>(mut expr: &'a Expr, chained: &BinaryOperator) -> Vec<&'a Expr> {
-    let mut terms = Vec::new();
-    while let Expr::BinaryOp { left, op, right } = expr
-        && op == chained
-    {
-        terms.push(&**right);
-        expr = left;
+    /// Reads parts that are joined by `keyword` into one flat list, so that a long chain is not a deep tree.
+    fn chain(
+        &mut self,
+        keyword: &str,
+        join: fn(Vec<Condition>) -> Condition,
+        part: impl Fn(&mut Self) -> Result<Term, Error>,
+    ) -> Result<Term, Error> {
+        let first = part(self)?;
+        if !self.tokens.is(keyword) {
+            return Ok(first);
+        }
+        let mut parts = vec![first.into_condition()];
+        while self.operator(keyword)? {
+            parts.push(part(self)?.into_condition());
+        }
+        Ok(Term::Condition(join(parts)))
     }
-    terms.push(expr);
-    terms.reverse();
-    terms
-}
 
-fn membership(expr: &Expr, list: &[Expr]) -> Result<Condition, Error> {
-    let literal = |item| match operand(item)? {
-        Operand::Literal(literal) => Ok(literal),
-        column => {
-            Err(Error(format!("IN takes literals, and {column} is a column; text needs 'single quotes'")))
+    fn negation(&mut self, depth: usize) -> Result<Term, Error> {
+        if depth > MOST_DEPTH {
+            return Err(Error::too_deep(MOST_DEPTH));
         }
-    };
-    Ok(Condition::In(operand(expr)?, list.iter().map(literal).collect::<Result<_, _>>()?))
-}
-
-fn accept(op: &BinaryOperator) -> Result<Accept, Error> {
-    Ok(match op {
-        BinaryOperator::Eq => Accept::EQUAL,
-        BinaryOperator::NotEq => Accept::EQUAL.opposite(),
-        BinaryOperator::LtEq => Accept::AT_MOST,
-        BinaryOperator::Gt => Accept::AT_MOST.opposite(),
-        BinaryOperator::GtEq => Accept::AT_LEAST,
-        BinaryOperator::Lt => Accept::AT_LEAST.opposite(),
-        _ => return Err(unsupported()),
-    })
-}
-
-fn operand(expr: &Expr) -> Result<Operand, Error> {
-    Ok(Operand::Literal(match expr {
-        Expr::Nested(expr) => return operand(expr),
-        Expr::Identifier(name) => return Ok(Operand::Column(name.value.clone())),
-        Expr::UnaryOp { op, expr } => match (op, operand(expr)?) {
-            (UnaryOperator::Minus, Operand::Literal(Literal::Int(value))) => Literal::Int(-value),
-            (UnaryOperator::Minus, Operand::Literal(Literal::Float(value))) => Literal::Float(-value),
-            (UnaryOperator::Plus, Operand::Literal(number @ (Literal::Int(_) | Literal::Float(_)))) => number,
-            _ => return Err(unsupported()),
-        },
-        Expr::TypedString(typed) => {
-            let text = typed.value.value.clone().into_string().unwrap_or_default();
-            let micros = time::parse_timestamp(&text);
-            Literal::Time(micros.ok_or_else(|| Error(format!("'{text}' is not an ISO 8601 date or time")))?)
+        if self.operator("NOT")? {
+            let inner = self.negation(depth + 1)?.into_condition();
+            return Ok(Term::Condition(Condition::Not(Box::new(inner))));
         }
-        Expr::Value(value) => match &value.value {
-            Value::Null => Literal::Null,
-            Value::Boolean(value) => Literal::Bool(*value),
-            Value::SingleQuotedString(text) => Literal::Text(text.clone()),
-            Value::Number(text, _) => (text.parse().map(Literal::Int))
-                .or_else(|_| text.parse().map(Literal::Float))
-                .map_err(|_| Error(format!("{text} is not a number")))?,
-            _ => return Err(unsupported()),
-        },
-        _ => return Err(unsupported()),
-    }))
+        self.test(depth)
+    }
+
+    fn test(&mut self, depth: usize) -> Result<Term, Error> {
+        let mut term = self.comparison(depth)?;
+        // Each `IS` wraps all that came before it, so the tree can be deeper than the text is nested.
+        while self.tokens.is("IS") || self.tokens.is("NOT") {
+            let has_is = self.operator("IS")?;
+            let negated = self.operator("NOT")?;
+            let truth = if self.tokens.eat("NULL")? {
+                None
+            } else if has_is && self.tokens.eat("TRUE")? {
+                Some(true)
+            } else if has_is && self.tokens.eat("FALSE")? {
+                Some(false)
+            } else {
+                return Err(self.tokens.expected(if has_is {
+                    "NULL, TRUE or FALSE"
+                } else {
+                    "IN, BETWEEN or NULL"
+                }));
+            };
+            let condition = match (term, truth) {
+                (Term::Operand(operand), None) => Condition::IsNull(operand),
+                (term, truth) => Condition::Is(Box::new(term.into_condition()), truth),
+            };
+            if height(&condition) > MOST_DEPTH {
+                return Err(Error::too_deep(MOST_DEPTH));
+            }
+            term = Term::Condition(condition.negated_if(negated));
+        }
+        Ok(term)
+    }
+
+    fn comparison(&mut self, depth: usize) -> Result<Term, Error> {
+        let left = match self.primary(depth)? {
+            Term::Operand(operand) => operand,
+            condition => return self.refuse_more_operators().map(|()| condition),
+        };
+        let negated = self.negates_membership()?;
+        let condition = if self.operator("IN")? {
+            Condition::In(left, List::parse(&mut self.tokens)?)
+        } else if self.operator("BETWEEN")? {
+            let low = Operand::parse(&mut self.tokens, depth)?;
+            self.tokens.expect("AND")?;
+            let high = Operand::parse(&mut self.tokens, depth)?;
+            Condition::All(vec![
+                Condition::Compare(left.clone(), Operator::AT_LEAST, low),
+                Condition::Compare(left, Operator::AT_MOST, high),
+            ])
+        } else if let Token::Symbol(symbol) = *self.tokens.peek()
+            && let Some(operator) = Operator::from_symbol(symbol)
+        {
+            self.operator(symbol)?;
+            Condition::Compare(left, operator, Operand::parse(&mut self.tokens, depth)?)
+        } else {
+            return self.refuse_more_operators().map(|()| Term::Operand(left));
+        };
+        self.refuse_more_operators()?;
+        Ok(Term::Condition(condition.negated_if(negated)))
+    }
+
+    fn primary(&mut self, depth: usize) -> Result<Term, Error> {
+        if !self.tokens.eat("(")? {
+            return Operand::parse(&mut self.tokens, depth).map(Term::Operand);
+        }
+        let inner = self.disjunction(depth + 1)?;
+        self.tokens.expect(")")?;
+        Ok(inner)
+    }
+
+    /// Moves past a `NOT` that comes before `IN` or `BETWEEN`.
+    fn negates_membership(&mut self) -> Result<bool, Error> {
+        let mut ahead = self.tokens.clone();
+        Ok(ahead.eat("NOT")? && (ahead.is("IN") || ahead.is("BETWEEN")) && self.operator("NOT")?)
+    }
+
+    /// Arithmetic, and comparing the outcomes of comparisons, are SQL but are not in this language.
+    fn refuse_more_operators(&self) -> Result<(), Error> {
+        match self.tokens.peek() {
+            Token::Symbol(symbol) if !matches!(*symbol, ")" | "," | "(" | ".") => Err(Error::unsupported()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Moves past the operator `wanted`, if it is next, and counts it.
+    fn operator(&mut self, wanted: &str) -> Result<bool, Error> {
+        let found = self.tokens.eat(wanted)?;
+        self.operators += usize::from(found);
+        if self.operators > MOST_OPERATORS {
+            return Err(Error(format!(
+                "it has more than {MOST_OPERATORS} operators; a long list belongs in IN (...)"
+            )));
+        }
+        Ok(found)
+    }
 }
 
-fn not(condition: Condition) -> Condition {
-    Condition::Not(Box::new(condition))
-}
-
-fn too_deep() -> Error {
-    Error(format!("it is nested more than {MAX_DEPTH} deep"))
-}
-
-fn unsupported() -> Error {
-    Error(format!("it has an expression that is not supported; {LANGUAGE}"))
-}
-
-fn unexpected(token: &TokenWithSpan) -> Error {
-    let text: String = token.token.to_string().chars().take(40).collect();
-    Error(format!("unexpected {text} at character {}; {LANGUAGE}", token.span.start.column))
+/// How many `IS` and other operators lie on the longest path down from `condition`.
+fn height(condition: &Condition) -> usize {
+    match condition {
+        Condition::All(parts) | Condition::Any(parts) => 1 + parts.iter().map(height).max().unwrap_or(0),
+        Condition::Is(inner, _) => 1 + height(inner),
+        Condition::Not(inner) => height(inner),
+        Condition::IsNull(_) | Condition::Compare(..) | Condition::In(..) => 0,
+    }
 }

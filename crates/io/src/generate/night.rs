@@ -145,9 +145,12 @@ impl<'a> Author<'a> {
 
     fn edges_inside(&self, filter: &str) -> Vec<(u64, u64)> {
         let position = |name: &str| self.fields.iter().position(|field| field.name == name);
-        let filter = Filter::parse(filter).expect("the night's filters are well formed");
+        let filter = Filter::parse(filter)
+            .and_then(|filter| filter.bind(&self.fields))
+            .expect("the night's filters are well formed");
         let kept = filter
-            .select(2 * self.edges.len(), |name| &self.columns[position(name).expect("a known column")]);
+            .select(2 * self.edges.len(), |name| &self.columns[position(name).expect("a known column")])
+            .expect("no generated column holds dates");
         (0..self.edges.len())
             .filter(|i| kept.get(2 * i) && kept.get(2 * i + 1))
             .map(|i| self.edges[i])

@@ -11,7 +11,7 @@
 //! | `flagged` | true for one in 500, and for one member of each ring |
 //! | `padding` | random bytes, standing for all the properties that no job reads |
 
-use phantom_format::columns::{Column, Field, Kind, Value};
+use phantom_format::columns::{Column, ColumnBuilder, Field, Kind, Value};
 
 use crate::generate::Spec;
 use crate::generate::graph::{Graph, Shape};
@@ -50,7 +50,8 @@ pub fn fields(spec: &Spec) -> Vec<Field> {
 
 /// One column for each of [`fields`], with a row for each of the numbered `vertices`.
 pub fn columns(graph: &Graph, vertices: impl Iterator<Item = u64>) -> Vec<Column> {
-    let mut columns: Vec<_> = fields(&graph.spec).iter().map(|field| Column::new(field.kind)).collect();
+    let mut columns: Vec<_> =
+        fields(&graph.spec).iter().map(|field| ColumnBuilder::new(field.kind)).collect();
     let pad_bytes = graph.spec.pad_bytes as usize;
     let mut padding = vec![[0; 8]; pad_bytes.div_ceil(8)];
     for vertex in vertices {
@@ -61,7 +62,7 @@ pub fn columns(graph: &Graph, vertices: impl Iterator<Item = u64>) -> Vec<Column
             column.push(Value::String(&padding.as_flattened()[..pad_bytes]));
         }
     }
-    columns
+    columns.iter_mut().map(ColumnBuilder::finish).collect()
 }
 
 fn row(graph: &Graph, vertex: u64) -> [Value<'static>; FIELDS.len()] {

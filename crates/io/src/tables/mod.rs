@@ -117,7 +117,7 @@ impl From<Ids> for Column {
     fn from(ids: Ids) -> Self {
         match ids {
             Ids::Int(ids) => Self::ints(ids),
-            Ids::Text(ids) => Self::from_parts(Kind::Text, phantom_format::columns::Data::Strings(ids), None),
+            Ids::Text(ids) => ids.into(),
         }
     }
 }

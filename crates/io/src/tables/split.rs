@@ -4,8 +4,8 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::filter::Filter;
-use phantom_format::columns::{Column, Data, Field};
+use crate::filter::{Filter, Predicate};
+use phantom_format::columns::{Column, Field};
 use serde::{Deserialize, Serialize};
 
 use crate::tables::file::File;
@@ -65,12 +65,13 @@ impl Split {
         &self.file
     }
 
-    fn open(&self) -> Result<(Box<dyn Batches>, Option<Filter>), Error> {
+    fn open(&self) -> Result<(Box<dyn Batches>, Option<Predicate>), Error> {
         let batches: Box<dyn Batches> = match &self.format {
             Format::Parquet => Box::new(parquet::Reader::open(self)?),
             Format::Csv(dialect) => Box::new(csv::Reader::open(self, dialect)?),
         };
-        Ok((batches, self.table.filter.as_deref().map(Filter::parse).transpose()?))
+        let bind = |text| Filter::parse(text)?.bind(&self.table.fields);
+        Ok((batches, self.table.filter.as_deref().map(bind).transpose()?))
     }
 }
 
@@ -89,22 +90,22 @@ impl Table {
         }
     }
 
-    fn chunk(&self, mut columns: Vec<Column>, filter: Option<&Filter>) -> Result<Chunk, String> {
+    fn chunk(&self, mut columns: Vec<Column>, filter: Option<&Predicate>) -> Result<Chunk, String> {
         if let Some(filter) = filter {
             let position = |name: &str| self.fields.iter().position(|field| field.name == name);
             let keep =
                 filter.select(columns[0].len(), |name| &columns[position(name).expect("it was planned")]);
+            let keep = keep.map_err(|error| Error::from(error).to_string())?;
             columns = columns[..self.ids].iter().map(|ids| ids.filter(&keep)).collect();
             if let Some((_, Field { name, .. })) =
-                columns.iter().zip(&self.fields).find(|(ids, _)| ids.valid().is_some())
+                columns.iter().zip(&self.fields).find(|(ids, _)| ids.null_count() > 0)
             {
                 return Err(format!("`{name}` is missing{}", self.advice_on_missing(name)));
             }
         }
-        let mut next_ids = || match columns.remove(0).into_data() {
-            Data::Ints(ids) => Ids::Int(ids),
-            Data::Strings(ids) => Ids::Text(ids),
-            Data::Floats(_) => unreachable!("ids are planned as integers or text"),
+        let mut next_ids = || match columns.remove(0) {
+            Column::Int(ids) => Ids::Int(ids.into_parts().1.into()),
+            ids => Ids::Text(ids.to_strings().expect("ids are planned as integers or text")),
         };
         Ok(match self.ids {
             1 => Chunk::Vertices { ids: next_ids(), columns },

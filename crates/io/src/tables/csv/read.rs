@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use phantom_format::columns::{Column, Field, Kind, Value};
+use phantom_format::columns::{Column, ColumnBuilder, Field, Kind, Value};
 
 use super::records::{Cell, Records, excerpt};
 use super::{Dialect, value};
@@ -38,7 +38,7 @@ impl Reader {
         })
     }
 
-    fn push_record(&self, columns: &mut [Column]) -> Result<(), String> {
+    fn push_record(&self, columns: &mut [ColumnBuilder]) -> Result<(), String> {
         if self.records.width() != self.width {
             return Err(format!("expected {} fields, found {}", self.width, self.records.width()));
         }
@@ -61,14 +61,15 @@ impl Reader {
 
 impl Batches for Reader {
     fn next_batch(&mut self) -> Result<Option<Vec<Column>>, Error> {
-        let mut columns: Vec<_> = self.table.fields.iter().map(|field| Column::new(field.kind)).collect();
+        let mut columns: Vec<_> =
+            self.table.fields.iter().map(|field| ColumnBuilder::new(field.kind)).collect();
         let (mut rows, mut bytes) = (0, 0);
         while rows < CHUNK_ROWS && bytes < CHUNK_BYTES as u64 && self.records.advance(self.end)? {
             self.push_record(&mut columns).map_err(|reason| self.records.error(reason))?;
             rows += 1;
             bytes += self.records.end - self.records.start;
         }
-        Ok((rows > 0).then_some(columns))
+        Ok((rows > 0).then(|| columns.iter_mut().map(ColumnBuilder::finish).collect()))
     }
 }
 

@@ -18,10 +18,29 @@ pub fn parse(cell: Cell<'_>, kind: Kind) -> Option<Value<'_>> {
         Kind::Bool if cell.text == b"1" || cell.text.eq_ignore_ascii_case(b"true") => Some(Value::Int(1)),
         Kind::Bool if cell.text == b"0" || cell.text.eq_ignore_ascii_case(b"false") => Some(Value::Int(0)),
         Kind::Bool => None,
-        Kind::Date => time::parse_date(text()?).map(Value::Int),
-        Kind::Timestamp => time::parse_timestamp(text()?).map(Value::Int),
+        Kind::Date => {
+            let midnight = time::parse_year_first(text()?).filter(|micros| micros % time::DAY == 0);
+            midnight.map(|micros| Value::Int(micros / time::DAY))
+        }
+        Kind::Timestamp => time::parse_year_first(text()?).map(Value::Int),
     };
     value.or_else(|| spells_null(cell.text).then_some(Value::Null))
+}
+
+/// `text` as a value of `kind`, if it is one, as if it were a field without quotes.
+pub fn parse_text(text: &[u8], kind: Kind) -> Option<Value<'_>> {
+    parse(Cell { text, quoted: false }, kind)
+}
+
+/// The narrowest kind that holds `cell`. Only ISO 8601 is taken for a time unasked: `2022.1.1` may be a version.
+fn guess_kind(cell: Cell) -> Kind {
+    let text = str::from_utf8(cell.text).unwrap_or_default();
+    match [Kind::Int, Kind::Float, Kind::Bool].into_iter().find(|&kind| parse(cell, kind).is_some()) {
+        Some(kind) => kind,
+        None if time::parse_date(text).is_some() => Kind::Date,
+        None if time::parse_timestamp(text).is_some() => Kind::Timestamp,
+        None => Kind::Text,
+    }
 }
 
 /// These are NULL in any column but one of text, where `NA` may well be Namibia.
@@ -72,8 +91,7 @@ impl Sample {
                 self.spelled_null.take().or_else(|| (!cell.text.is_empty()).then(|| excerpt(cell.text)));
             return;
         }
-        let kinds = [Kind::Int, Kind::Float, Kind::Bool, Kind::Date, Kind::Timestamp];
-        let kind = kinds.into_iter().find(|&kind| parse(cell, kind).is_some()).unwrap_or(Kind::Text);
+        let kind = guess_kind(cell);
         let is_number = matches!(kind, Kind::Int | Kind::Float);
         let zero_padded = is_zero_padded(cell.text);
         // A whole number too long for an int64 is a code too, and a float would lose its last digits.

@@ -1,16 +1,25 @@
-//! Between Arrow's many types and our few.
+//! Converts between the many Arrow types that Parquet can describe and Phantom's seven kinds.
+//!
+//! Arrow's `cast` is not used, because it does not say which row it could not convert, and it rounds times before
+//! 1970 the wrong way. An array that already has its kind's type is shared, not copied.
 
 use std::sync::Arc;
 
 use arrow_array::cast::AsArray;
 use arrow_array::types::*;
-use arrow_array::{Array, ArrayRef, BooleanArray, GenericByteArray, PrimitiveArray};
-use arrow_buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer};
+use arrow_array::{Array, ArrayRef, GenericByteArray, LargeBinaryArray, LargeStringArray, PrimitiveArray};
+use arrow_buffer::OffsetBuffer;
 use arrow_schema::{ArrowError, DataType, TimeUnit};
-use phantom_format::columns::{Bitmap, Column, Data, Kind, Strings, Value, time};
+use phantom_format::columns::{Column, ColumnBuilder, Kind, Value, time};
 
-/// A row that a column of the planned kind cannot hold, and why.
-pub type Misfit = (usize, String);
+use crate::tables::csv::value::parse_text;
+
+/// A row that a column of the planned kind cannot hold.
+pub struct Misfit {
+    pub row: usize,
+    /// What follows the column's name in a message.
+    pub reason: String,
+}
 
 /// The kind that holds values of a type that Parquet's own schema can describe, if any does.
 pub fn kind_of(data_type: &DataType) -> Option<Kind> {
@@ -29,16 +38,16 @@ pub fn kind_of(data_type: &DataType) -> Option<Kind> {
 
 /// `array` as a column of `kind`.
 pub fn from_arrow(array: &dyn Array, kind: Kind) -> Result<Column, Misfit> {
-    use {DataType as Type, TimeUnit::*};
-    let data = match (array.data_type(), kind) {
-        _ if array.logical_null_count() == array.len() => return Ok(nulls(kind, array.len())),
-        (Type::Boolean, Kind::Bool) => {
-            Data::Ints(array.as_boolean().values().iter().map(i64::from).collect())
-        }
+    use DataType as Type;
+    Ok(match (array.data_type(), kind) {
+        _ if array.logical_null_count() == array.len() => Column::nulls(kind, array.len()),
+        (Type::Boolean, Kind::Bool)
+        | (Type::Int64, Kind::Int)
+        | (Type::Float64, Kind::Float)
+        | (Type::Date32, Kind::Date) => Column::from_array(kind, array),
         (Type::Int8, _) => whole::<Int8Type>(array, kind)?,
         (Type::Int16, _) => whole::<Int16Type>(array, kind)?,
         (Type::Int32, _) => whole::<Int32Type>(array, kind)?,
-        (Type::Int64, Kind::Int) => Data::Ints(map::<Int64Type, _>(array, |value| value)),
         (Type::Int64, _) => whole::<Int64Type>(array, kind)?,
         (Type::UInt8, _) => whole::<UInt8Type>(array, kind)?,
         (Type::UInt16, _) => whole::<UInt16Type>(array, kind)?,
@@ -47,78 +56,95 @@ pub fn from_arrow(array: &dyn Array, kind: Kind) -> Result<Column, Misfit> {
         (Type::Decimal128(_, 0), _) => whole::<Decimal128Type>(array, kind)?,
         (Type::Decimal128(_, scale), Kind::Float) => {
             let divisor = 10f64.powi((*scale).into());
-            Data::Floats(map::<Decimal128Type, _>(array, |value| value as f64 / divisor))
+            Column::Float(map::<Decimal128Type, _>(array, |value| value as f64 / divisor))
         }
-        (Type::Float16, Kind::Float) => Data::Floats(map::<Float16Type, _>(array, f64::from)),
-        (Type::Float32, Kind::Float) => Data::Floats(map::<Float32Type, _>(array, f64::from)),
-        (Type::Float64, Kind::Float) => Data::Floats(map::<Float64Type, _>(array, |value| value)),
-        (Type::Date32, Kind::Date) => Data::Ints(map::<Date32Type, _>(array, i64::from)),
+        (Type::Float16, Kind::Float) => Column::Float(map::<Float16Type, _>(array, f64::from)),
+        (Type::Float32, Kind::Float) => Column::Float(map::<Float32Type, _>(array, f64::from)),
         (Type::Date32, Kind::Timestamp) => {
-            Data::Ints(map::<Date32Type, _>(array, |days| time::DAY.saturating_mul(days.into())))
+            Column::Timestamp(map::<Date32Type, _>(array, |days| time::DAY.saturating_mul(days.into())))
         }
-        (Type::Timestamp(unit, _), Kind::Timestamp) => Data::Ints(match unit {
-            Second => map::<TimestampSecondType, _>(array, |time| time.saturating_mul(1_000_000)),
-            Millisecond => map::<TimestampMillisecondType, _>(array, |time| time.saturating_mul(1_000)),
-            Microsecond => map::<TimestampMicrosecondType, _>(array, |time| time),
-            Nanosecond => map::<TimestampNanosecondType, _>(array, |time| time.div_euclid(1_000)),
+        (Type::Timestamp(unit, _), Kind::Timestamp) => Column::Timestamp(match unit {
+            TimeUnit::Second => map::<TimestampSecondType, _>(array, |time| time.saturating_mul(1_000_000)),
+            TimeUnit::Millisecond => {
+                map::<TimestampMillisecondType, _>(array, |time| time.saturating_mul(1_000))
+            }
+            TimeUnit::Microsecond => map::<TimestampMicrosecondType, _>(array, |time| time),
+            TimeUnit::Nanosecond => map::<TimestampNanosecondType, _>(array, |time| time.div_euclid(1_000)),
         }),
-        (Type::Utf8, Kind::Text | Kind::Bytes) => Data::Strings(strings(array.as_string::<i32>())),
-        (Type::Binary, Kind::Text | Kind::Bytes) => checked(strings(array.as_binary::<i32>()), kind)?,
+        (Type::Utf8, Kind::Text | Kind::Bytes) => strings(widen(array.as_string::<i32>()), kind)?,
+        (Type::Utf8, Kind::Date | Kind::Timestamp) => parse_times(array, kind)?,
+        (Type::Binary, Kind::Text | Kind::Bytes) => strings(widen(array.as_binary::<i32>()), kind)?,
         (Type::FixedSizeBinary(_), Kind::Text | Kind::Bytes) => {
-            checked(array.as_fixed_size_binary().iter().map(Option::unwrap_or_default).collect(), kind)?
+            strings(array.as_fixed_size_binary().iter().collect(), kind)?
         }
         _ => return Err(unreadable(array, kind)),
-    };
-    Ok(Column::from_parts(kind, data, array.nulls().map(|nulls| nulls.iter().collect())))
+    })
 }
 
-/// A column of `rows` NULLs.
-pub fn nulls(kind: Kind, rows: usize) -> Column {
-    Column::from_values(kind, std::iter::repeat_n(Value::Null, rows))
-}
-
-fn map<T: ArrowPrimitiveType, R>(array: &dyn Array, convert: impl Fn(T::Native) -> R) -> Vec<R> {
-    array.as_primitive::<T>().values().iter().map(|&value| convert(value)).collect()
+fn map<From: ArrowPrimitiveType, To: ArrowPrimitiveType>(
+    array: &dyn Array,
+    convert: impl Fn(From::Native) -> To::Native,
+) -> PrimitiveArray<To> {
+    array.as_primitive::<From>().unary(convert)
 }
 
 /// Whole numbers of any width, as integers, floats or decimal text.
-fn whole<T: ArrowPrimitiveType<Native: Into<i128>>>(array: &dyn Array, kind: Kind) -> Result<Data, Misfit> {
-    let values = array.as_primitive::<T>().values().iter().map(|&value| value.into());
-    let too_wide = |&(row, value): &(usize, i128)| i64::try_from(value).is_err() && array.is_valid(row);
+fn whole<T: ArrowPrimitiveType<Native: Into<i128>>>(array: &dyn Array, kind: Kind) -> Result<Column, Misfit> {
+    let numbers = array.as_primitive::<T>();
     match kind {
-        Kind::Int => match values.clone().enumerate().find(too_wide) {
-            Some((row, value)) => Err((
-                row,
-                format!("is {value}, which is not an int64; read it as text with --string-ids or --type"),
-            )),
-            None => Ok(Data::Ints(values.map(|value| value as i64).collect())),
-        },
-        Kind::Float => Ok(Data::Floats(values.map(|value| value as f64).collect())),
-        Kind::Text => Ok(Data::Strings(values.map(|value| value.to_string()).collect())),
+        Kind::Int => {
+            let mut values = numbers.values().iter().map(|&value| value.into()).enumerate();
+            if let Some((row, value)) =
+                values.find(|&(row, value)| i64::try_from(value).is_err() && array.is_valid(row))
+            {
+                let reason =
+                    format!("is {value}, which is not an int64; read it as text with --string-ids or --type");
+                return Err(Misfit { row, reason });
+            }
+            Ok(Column::Int(numbers.unary(|value| value.into() as i64)))
+        }
+        Kind::Float => Ok(Column::Float(numbers.unary(|value| value.into() as f64))),
+        Kind::Text => Ok(Column::Text(numbers.iter().map(|value| Some(value?.into().to_string())).collect())),
         _ => Err(unreadable(array, kind)),
     }
 }
 
-fn strings<T: ByteArrayType<Offset = i32>>(array: &GenericByteArray<T>) -> Strings {
-    let offsets = array.offsets();
-    let bytes = array.value_data()[offsets[0] as usize..offsets[array.len()] as usize].to_vec();
-    Strings::from_lengths(offsets.lengths(), bytes).expect("the lengths come from the same offsets")
+/// The same bytes, under 64-bit offsets.
+fn widen<T: ByteArrayType<Offset = i32>>(array: &GenericByteArray<T>) -> LargeBinaryArray {
+    let offsets = OffsetBuffer::new(array.value_offsets().iter().map(|&offset| i64::from(offset)).collect());
+    LargeBinaryArray::new(offsets, array.values().clone(), array.nulls().cloned())
 }
 
-fn checked(strings: Strings, kind: Kind) -> Result<Data, Misfit> {
-    if kind == Kind::Text
-        && let Some(row) = strings.iter().position(|string| str::from_utf8(string).is_err())
-    {
-        return Err((row, "is not UTF-8".to_owned()));
+fn strings(array: LargeBinaryArray, kind: Kind) -> Result<Column, Misfit> {
+    if kind == Kind::Bytes {
+        return Ok(Column::Bytes(array));
     }
-    Ok(Data::Strings(strings))
+    LargeStringArray::try_from_binary(array.clone()).map(Column::Text).map_err(|_| {
+        let row = array.iter().position(|value| value.is_some_and(|bytes| str::from_utf8(bytes).is_err()));
+        Misfit { row: row.unwrap_or(0), reason: "is not UTF-8".to_owned() }
+    })
+}
+
+/// Reads strings as dates or timestamps, as a CSV file's fields would be read.
+fn parse_times(array: &dyn Array, kind: Kind) -> Result<Column, Misfit> {
+    let mut times = ColumnBuilder::new(kind);
+    for (row, text) in array.as_string::<i32>().iter().enumerate() {
+        let text = text.unwrap_or_default();
+        let misfit = || Misfit {
+            row,
+            reason: format!("is '{text:.60}', which is not a {kind} that starts with its year"),
+        };
+        let value: Value = parse_text(text.as_bytes(), kind).ok_or_else(misfit)?;
+        times.push(value);
+    }
+    Ok(times.finish())
 }
 
 fn unreadable(array: &dyn Array, kind: Kind) -> Misfit {
-    (0, format!("is of type {}, which cannot be read as {kind}", array.data_type()))
+    Misfit { row: 0, reason: format!("is of type {}, which cannot be read as {kind}", array.data_type()) }
 }
 
-/// The type as which a column of `kind` is written.
+/// The type as which a column of `kind` is written. These are the types that every reader knows.
 pub fn type_of(kind: Kind) -> DataType {
     match kind {
         Kind::Bool => DataType::Boolean,
@@ -133,33 +159,24 @@ pub fn type_of(kind: Kind) -> DataType {
 
 /// `column` as an array of its [`type_of`].
 pub fn to_arrow(column: Column) -> Result<ArrayRef, ArrowError> {
-    let to_nulls =
-        |valid: &Bitmap| NullBuffer::new(BooleanBuffer::collect_bool(valid.len, |row| valid.get(row)));
-    let (kind, nulls) = (column.kind(), column.valid().map(to_nulls));
-    Ok(match (column.into_data(), kind) {
-        (Data::Ints(values), Kind::Bool) => {
-            Arc::new(BooleanArray::new(values.iter().map(|&v| v != 0).collect(), nulls))
-        }
-        (Data::Ints(values), Kind::Date) => Arc::new(PrimitiveArray::<Date32Type>::new(
-            values.iter().map(|&days| days as i32).collect(),
-            nulls,
-        )),
-        (Data::Ints(values), Kind::Timestamp) => Arc::new(
-            PrimitiveArray::<TimestampMicrosecondType>::new(values.into(), nulls).with_timezone("UTC"),
-        ),
-        (Data::Ints(values), _) => Arc::new(PrimitiveArray::<Int64Type>::new(values.into(), nulls)),
-        (Data::Floats(values), _) => Arc::new(PrimitiveArray::<Float64Type>::new(values.into(), nulls)),
-        (Data::Strings(values), Kind::Text) => byte_array::<Utf8Type>(&values, nulls)?,
-        (Data::Strings(values), _) => byte_array::<BinaryType>(&values, nulls)?,
-    })
+    match column {
+        Column::Timestamp(array) => Ok(Arc::new(array.with_timezone("UTC"))),
+        Column::Text(array) => narrow::<_, Utf8Type>(&array),
+        Column::Bytes(array) => narrow::<_, BinaryType>(&array),
+        other => Ok(other.into_array()),
+    }
 }
 
-fn byte_array<T: ByteArrayType<Offset = i32>>(
-    values: &Strings,
-    nulls: Option<NullBuffer>,
-) -> Result<ArrayRef, ArrowError> {
-    let total = values.bytes().len();
+/// The same bytes, under 32-bit offsets.
+fn narrow<From, To>(array: &GenericByteArray<From>) -> Result<ArrayRef, ArrowError>
+where
+    From: ByteArrayType<Offset = i64>,
+    To: ByteArrayType<Offset = i32>,
+{
+    let first = array.value_offsets()[0] as usize;
+    let total = array.value_offsets()[array.len()] as usize - first;
     i32::try_from(total).map_err(|_| ArrowError::OffsetOverflowError(total))?;
-    let offsets = OffsetBuffer::from_lengths(values.iter().map(<[u8]>::len));
-    Ok(Arc::new(GenericByteArray::<T>::try_new(offsets, Buffer::from(values.bytes()), nulls)?))
+    let offsets = OffsetBuffer::from_lengths(array.offsets().lengths());
+    let bytes = array.values().slice_with_length(first, total);
+    Ok(Arc::new(GenericByteArray::<To>::try_new(offsets, bytes, array.nulls().cloned())?))
 }

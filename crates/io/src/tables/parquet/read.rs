@@ -141,17 +141,20 @@ impl Reader {
     fn columns(&self, batch: &RecordBatch) -> Result<Vec<Column>, Error> {
         let table = &self.split.table;
         let columns = table.fields.iter().enumerate().map(|(i, field)| {
-            let blame = |(row, reason): convert::Misfit| {
+            let blame = |convert::Misfit { row, reason }| {
                 let row = self.row.saturating_add(row as i64 + 1);
                 Error::at(format!("{}, row {row}", self.split), format!("`{}` {reason}", field.name))
             };
             let column = match batch.column_by_name(&field.name) {
                 Some(array) => convert::from_arrow(array, field.kind).map_err(blame)?,
-                None => convert::nulls(field.kind, batch.num_rows()),
+                None => Column::nulls(field.kind, batch.num_rows()),
             };
-            if i < table.ids && table.filter.is_none() && column.valid().is_some() {
+            if i < table.ids && table.filter.is_none() && column.null_count() > 0 {
                 let row = column.iter().take_while(|id| *id != Value::Null).count();
-                return Err(blame((row, format!("is NULL{}", table.advice_on_missing(&field.name)))));
+                return Err(blame(convert::Misfit {
+                    row,
+                    reason: format!("is NULL{}", table.advice_on_missing(&field.name)),
+                }));
             }
             Ok(column)
         });

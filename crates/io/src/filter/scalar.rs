@@ -1,10 +1,67 @@
 //! Exact comparison of single values, whatever their kinds.
+//!
+//! Casting a column of int64 to floats would make 2^53 + 1 equal 2^53. So a literal is moved instead, once, to the
+//! nearest value of its column's type, and the direction in which it moved decides what a tie means.
 
 use std::cmp::Ordering;
 
 use phantom_format::columns::{Column, Kind, Value, time};
 
-use crate::filter::tree::Literal;
+use super::operand::Literal;
+
+/// A comparison operator, as the outcomes that it accepts.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Operator {
+    pub less: bool,
+    pub equal: bool,
+    pub greater: bool,
+}
+
+impl Operator {
+    pub const EQUAL: Self = Self { less: false, equal: true, greater: false };
+    pub const AT_LEAST: Self = Self { less: false, equal: true, greater: true };
+    pub const AT_MOST: Self = Self { less: true, equal: true, greater: false };
+
+    pub fn from_symbol(symbol: &str) -> Option<Self> {
+        Some(match symbol {
+            "=" | "==" => Self::EQUAL,
+            "<>" | "!=" => Self::EQUAL.opposite(),
+            "<=" => Self::AT_MOST,
+            ">" => Self::AT_MOST.opposite(),
+            ">=" => Self::AT_LEAST,
+            "<" => Self::AT_LEAST.opposite(),
+            _ => return None,
+        })
+    }
+
+    pub fn accepts(self, outcome: Ordering) -> bool {
+        match outcome {
+            Ordering::Less => self.less,
+            Ordering::Equal => self.equal,
+            Ordering::Greater => self.greater,
+        }
+    }
+
+    /// Whether it asks which operand is greater, rather than only whether they are equal.
+    pub fn orders(self) -> bool {
+        self.less != self.greater
+    }
+
+    /// The operator that means the same once its operands have changed sides.
+    pub fn mirrored(self) -> Self {
+        Self { less: self.greater, greater: self.less, ..self }
+    }
+
+    /// The operator that gives `x op pivot` the outcome of `x self literal`, if `pivot` compares with `literal` as
+    /// `tie` says and no value lies between them.
+    pub fn at_pivot(self, tie: Ordering) -> Self {
+        Self { equal: self.accepts(tie), ..self }
+    }
+
+    fn opposite(self) -> Self {
+        Self { less: !self.less, equal: !self.equal, greater: !self.greater }
+    }
+}
 
 /// A value that is not NULL. Booleans are 0 and 1, and dates and timestamps are microseconds.
 #[derive(Clone, Copy, Debug)]
@@ -74,6 +131,7 @@ impl<'a> Scalar<'a> {
     }
 }
 
+/// What one step of an integer-backed column is worth: a date counts days, and compares as microseconds.
 fn unit(kind: Kind) -> i128 {
     if kind == Kind::Date { time::DAY.into() } else { 1 }
 }

@@ -1,0 +1,186 @@
+//! Checks a filter's names and kinds against a table's fields, and converts its literals to their columns' types.
+//!
+//! This happens once for a table, and also before a job is queued, so that a mistake is reported at once.
+
+use phantom_format::columns::{Field, Kind, Strings, time};
+
+use super::error::Error;
+use super::members::Members;
+use super::operand::{List, Literal, Operand};
+use super::parse::Condition;
+use super::scalar::{Operator, Scalar};
+use super::text_dates;
+
+/// A condition whose literals have their columns' types. Columns are named.
+#[derive(Debug)]
+pub enum Test {
+    All(Vec<Test>),
+    Any(Vec<Test>),
+    Not(Box<Test>),
+    /// Whether a test is true, false or (for `None`) unknown.
+    Is(Box<Test>, Option<bool>),
+    /// The same outcome in every row. `None` is unknown.
+    Constant(Option<bool>),
+    IsNull(String),
+    /// Compares a column of integers, booleans, dates or timestamps with one of its own values.
+    CompareInt(String, Operator, i64),
+    CompareFloat(String, Operator, f64),
+    /// Compares text or bytes. If the string is a date, its time is given too.
+    CompareString(String, Operator, Vec<u8>, Option<i64>),
+    CompareColumns(String, Operator, String),
+    /// Looks a column up in a set. If some of its strings are dates, their times are given too, in order.
+    In(String, Members, Vec<i64>),
+}
+
+pub fn bind(condition: &Condition, fields: &[Field]) -> Result<Test, Error> {
+    let bind_all =
+        |parts: &[Condition]| parts.iter().map(|part| bind(part, fields)).collect::<Result<_, _>>();
+    Ok(match condition {
+        Condition::All(parts) => Test::All(bind_all(parts)?),
+        Condition::Any(parts) => Test::Any(bind_all(parts)?),
+        Condition::Not(inner) => Test::Not(Box::new(bind(inner, fields)?)),
+        Condition::Is(inner, truth) => Test::Is(Box::new(bind(inner, fields)?), *truth),
+        Condition::IsNull(Operand::Literal(literal)) => Test::Constant(Some(literal.kind().is_none())),
+        Condition::IsNull(operand @ Operand::Column(name)) => {
+            kind_of(operand, fields)?;
+            Test::IsNull(name.clone())
+        }
+        Condition::Compare(left, operator, right) => comparison(left, *operator, right, fields)?,
+        Condition::In(operand, list) => membership(operand, list, fields)?,
+    })
+}
+
+fn comparison(left: &Operand, operator: Operator, right: &Operand, fields: &[Field]) -> Result<Test, Error> {
+    let left_kind = kind_of(left, fields)?;
+    let right_kind = kind_of(right, fields).map_err(|error| match left {
+        Operand::Column(_) => Error(format!("unknown column {right}; text needs 'single quotes'")),
+        Operand::Literal(_) => error,
+    })?;
+    let (Some(left_kind), Some(right_kind)) = (left_kind, right_kind) else {
+        return Ok(Test::Constant(None));
+    };
+    check_comparable(left, left_kind, right, right_kind)?;
+    match (left, right) {
+        (Operand::Column(a), Operand::Column(b)) => Ok(Test::CompareColumns(a.clone(), operator, b.clone())),
+        (Operand::Column(name), Operand::Literal(literal)) => {
+            with_literal(name, left_kind, operator, literal)
+        }
+        (Operand::Literal(literal), Operand::Column(name)) => {
+            with_literal(name, right_kind, operator.mirrored(), literal)
+        }
+        (Operand::Literal(a), Operand::Literal(b)) => {
+            let pair = Scalar::of_literal(a, Some(right_kind)).zip(Scalar::of_literal(b, Some(left_kind)));
+            Ok(Test::Constant(pair.map(|(a, b)| operator.accepts(a.order(b)))))
+        }
+    }
+}
+
+/// Compares the column `name`, of `kind`, with a literal that suits it.
+fn with_literal(name: &str, kind: Kind, operator: Operator, literal: &Literal) -> Result<Test, Error> {
+    let name = name.to_owned();
+    Ok(match Scalar::of_literal(literal, Some(kind)) {
+        None => Test::Constant(None),
+        Some(Scalar::String(text)) => {
+            let time = text_dates::instant(text);
+            if time.is_none() && operator.orders() && text_dates::looks_like_date(text) {
+                return Err(text_dates::misleading(&name, text));
+            }
+            Test::CompareString(name, operator, text.to_vec(), time)
+        }
+        Some(number) if kind == Kind::Float => {
+            let (pivot, tie) = number.nearest_float();
+            Test::CompareFloat(name, operator.at_pivot(tie), pivot)
+        }
+        Some(number) => {
+            let (pivot, tie) = number.nearest_int(kind);
+            Test::CompareInt(name, operator.at_pivot(tie), pivot)
+        }
+    })
+}
+
+fn membership(operand: &Operand, list: &List, fields: &[Field]) -> Result<Test, Error> {
+    let Some(kind) = kind_of(operand, fields)? else { return Ok(Test::Constant(None)) };
+    let mut members = Members::new(kind);
+    let mut has_null = false;
+    let mut has_constant = false;
+    list.try_for_each(|literal| {
+        let Some(item_kind) = literal.kind() else {
+            has_null = true;
+            return Ok(());
+        };
+        let item = Operand::Literal(literal);
+        match (operand, &item) {
+            (Operand::Column(_), Operand::Literal(literal)) => {
+                check_comparable(operand, kind, &item, item_kind)?;
+                Scalar::of_literal(literal, Some(kind)).into_iter().for_each(|item| members.add(item, kind));
+            }
+            _ => {
+                let equality = comparison(operand, Operator::EQUAL, &item, fields)?;
+                has_constant |= matches!(equality, Test::Constant(Some(true)));
+            }
+        }
+        Ok(())
+    })?;
+
+    let found = match operand {
+        Operand::Literal(_) => Test::Constant(Some(has_constant)),
+        Operand::Column(name) => {
+            let members = members.sorted();
+            let times = if let Members::Strings(strings) = &members { times_of(strings) } else { Vec::new() };
+            Test::In(name.clone(), members, times)
+        }
+    };
+    // A NULL in the list might be any value, so a row that is not found is unknown.
+    Ok(if has_null { Test::Any(vec![found, Test::Constant(None)]) } else { found })
+}
+
+/// The times of those strings that are dates, in order.
+fn times_of(strings: &Strings) -> Vec<i64> {
+    let dates = strings.iter().filter(|text| text_dates::looks_like_date(text));
+    let mut times: Vec<_> = dates.filter_map(text_dates::instant).collect();
+    times.sort_unstable();
+    times
+}
+
+fn check_comparable(left: &Operand, left_kind: Kind, right: &Operand, right_kind: Kind) -> Result<(), Error> {
+    let spells_time = |operand: &Operand| match operand {
+        Operand::Literal(Literal::Text(text)) => time::parse_timestamp(text).is_some(),
+        _ => false,
+    };
+    let advice = match (left, family(left_kind), right, family(right_kind)) {
+        (_, left_family, _, right_family) if left_family == right_family => return Ok(()),
+        (_, Kind::Timestamp, other, _) | (other, _, _, Kind::Timestamp) if spells_time(other) => {
+            return Ok(());
+        }
+        (Operand::Column(name), Kind::Bytes, _, Kind::Timestamp)
+        | (_, Kind::Timestamp, Operand::Column(name), Kind::Bytes) => {
+            format!("; {}", text_dates::advice(name))
+        }
+        _ => String::new(),
+    };
+    Err(Error(format!("{left} ({left_kind}) cannot be compared with {right} ({right_kind}){advice}")))
+}
+
+/// One kind that stands for all those that compare with each other.
+fn family(kind: Kind) -> Kind {
+    match kind {
+        Kind::Int => Kind::Float,
+        Kind::Text => Kind::Bytes,
+        Kind::Date => Kind::Timestamp,
+        other => other,
+    }
+}
+
+/// The kind of a column or a literal. NULL has none.
+fn kind_of(operand: &Operand, fields: &[Field]) -> Result<Option<Kind>, Error> {
+    match operand {
+        Operand::Literal(literal) => Ok(literal.kind()),
+        Operand::Column(name) => match fields.iter().find(|field| field.name == *name) {
+            Some(field) => Ok(Some(field.kind)),
+            None => {
+                let names: Vec<_> = fields.iter().map(|field| field.name.as_str()).collect();
+                Err(Error(format!("unknown column {operand}; the columns are: {}", names.join(", "))))
+            }
+        },
+    }
+}

@@ -1,0 +1,201 @@
+//! Runs a [`Test`] on a chunk of rows, a column at a time.
+//!
+//! Every part of a filter gives an Arrow boolean array, in which NULL is SQL's unknown, and Arrow's Kleene kernels
+//! combine them. Comparisons are closures under Arrow's unary kernel. Its own comparison kernels order floats by
+//! their bits, where SQL needs `-0.0 = 0` and every NaN on top.
+
+use arrow_arith::boolean::{and_kleene, is_null, not, or_kleene};
+use arrow_array::{Array, ArrayAccessor, BooleanArray};
+use arrow_buffer::{BooleanBuffer, NullBuffer};
+use phantom_format::columns::{Bitmap, Column, Value};
+
+use super::bind::Test;
+use super::error::Error;
+use super::members::{self, Members};
+use super::scalar::{Operator, Scalar};
+use super::text_dates;
+
+const SAME_LENGTH: &str = "every column has the chunk's rows";
+const BOUND_KIND: &str = "a column has the kind that its filter was bound to";
+
+/// Up to this many members, comparing a row with each beats a binary search.
+const SHORT_LIST: usize = 16;
+
+/// Some rows of a table.
+pub struct Chunk<'t, 'c> {
+    pub rows: usize,
+    pub column: &'t dyn Fn(&str) -> &'c Column,
+}
+
+impl Chunk<'_, '_> {
+    /// The rows in which `test` is true.
+    pub fn select(&self, test: &Test) -> Result<Bitmap, Error> {
+        Ok(rows_with(&self.evaluate(test)?, Some(true)).into())
+    }
+
+    fn evaluate(&self, test: &Test) -> Result<BooleanArray, Error> {
+        let column = self.column;
+        Ok(match test {
+            Test::All(parts) => self.combine(parts, |a, b| and_kleene(a, b).expect(SAME_LENGTH))?,
+            Test::Any(parts) => self.combine(parts, |a, b| or_kleene(a, b).expect(SAME_LENGTH))?,
+            Test::Not(inner) => not(&self.evaluate(inner)?).expect(SAME_LENGTH),
+            Test::Is(inner, truth) => BooleanArray::new(rows_with(&self.evaluate(inner)?, *truth), None),
+            Test::Constant(None) => BooleanArray::new_null(self.rows),
+            Test::Constant(Some(true)) => BooleanArray::new(BooleanBuffer::new_set(self.rows), None),
+            Test::Constant(Some(false)) => BooleanArray::new(BooleanBuffer::new_unset(self.rows), None),
+            Test::IsNull(name) => is_null(column(name).as_array()).expect(SAME_LENGTH),
+            Test::CompareInt(name, operator, pivot) => compare_ints(column(name), *operator, *pivot),
+            Test::CompareFloat(name, operator, pivot) => compare_floats(column(name), *operator, *pivot),
+            Test::CompareString(name, operator, text, time) => {
+                if time.is_some() {
+                    let check = |value| text_dates::check(name, value, *operator, text, *time);
+                    strings_of(column(name)).try_for_each(check)?;
+                }
+                compare_strings(column(name), *operator, text)
+            }
+            Test::CompareColumns(left, operator, right) => {
+                compare_columns(left, column(left), *operator, column(right))?
+            }
+            Test::In(name, members, times) => {
+                let found = is_in(column(name), members);
+                if !times.is_empty() {
+                    let absent = column(name).filter(&rows_with(&found, Some(false)).into());
+                    strings_of(&absent).try_for_each(|value| text_dates::check_absent(name, value, times))?;
+                }
+                found
+            }
+        })
+    }
+
+    /// Folds the parts one at a time, so that only two outcomes are held however many there are.
+    fn combine(
+        &self,
+        parts: &[Test],
+        join: fn(&BooleanArray, &BooleanArray) -> BooleanArray,
+    ) -> Result<BooleanArray, Error> {
+        let (first, rest) = parts.split_first().expect("AND and OR have parts");
+        rest.iter().try_fold(self.evaluate(first)?, |all, part| Ok(join(&all, &self.evaluate(part)?)))
+    }
+}
+
+/// The rows whose outcome is `truth`, where `None` is unknown.
+fn rows_with(outcomes: &BooleanArray, truth: Option<bool>) -> BooleanBuffer {
+    let known = outcomes.nulls().map(NullBuffer::inner);
+    match (truth, known) {
+        (Some(true), None) => outcomes.values().clone(),
+        (Some(true), Some(known)) => outcomes.values() & known,
+        (Some(false), None) => !outcomes.values(),
+        (Some(false), Some(known)) => &!outcomes.values() & known,
+        (None, None) => BooleanBuffer::new_unset(outcomes.len()),
+        (None, Some(known)) => !known,
+    }
+}
+
+/// Applies `test` to each value of a column of integers, booleans, dates or timestamps.
+fn map_ints(column: &Column, test: impl Fn(i64) -> bool) -> BooleanArray {
+    match column {
+        Column::Int(array) => BooleanArray::from_unary(array, test),
+        Column::Timestamp(array) => BooleanArray::from_unary(array, test),
+        Column::Date(array) => BooleanArray::from_unary(array, |days| test(days.into())),
+        Column::Bool(array) => {
+            // A boolean has two values, so the test is made twice and not once for each row.
+            let outcomes = match (test(0), test(1)) {
+                (false, false) => BooleanBuffer::new_unset(array.len()),
+                (false, true) => array.values().clone(),
+                (true, false) => !array.values(),
+                (true, true) => BooleanBuffer::new_set(array.len()),
+            };
+            BooleanArray::new(outcomes, array.nulls().cloned())
+        }
+        _ => unreachable!("{BOUND_KIND}"),
+    }
+}
+
+fn map_floats(column: &Column, test: impl Fn(f64) -> bool) -> BooleanArray {
+    let Column::Float(array) = column else { unreachable!("{BOUND_KIND}") };
+    BooleanArray::from_unary(array, test)
+}
+
+fn map_strings(column: &Column, test: impl Fn(&[u8]) -> bool) -> BooleanArray {
+    fn map<A: ArrayAccessor<Item: AsRef<[u8]>>>(array: A, test: impl Fn(&[u8]) -> bool) -> BooleanArray {
+        BooleanArray::from_unary(array, |value| test(value.as_ref()))
+    }
+
+    match column {
+        Column::Text(array) => map(array, test),
+        Column::Bytes(array) => map(array, test),
+        _ => unreachable!("{BOUND_KIND}"),
+    }
+}
+
+/// Compares each value of `$column` with `$pivot`, through `$map`. Each case is a loop with one comparison and no branch.
+/// NaN fails all three tests, and so gets the outcome of the greater values.
+macro_rules! compare_numbers {
+    ($map:ident, $column:expr, $operator:expr, $pivot:expr) => {{
+        let Operator { less, equal, greater } = $operator;
+        let differs_from_greater = match (less != greater, equal != greater) {
+            (true, true) => $map($column, |value| value <= $pivot),
+            (true, false) => $map($column, |value| value < $pivot),
+            (false, true) => $map($column, |value| value == $pivot),
+            (false, false) => $map($column, |_| false),
+        };
+        if greater { not(&differs_from_greater).expect(SAME_LENGTH) } else { differs_from_greater }
+    }};
+}
+
+fn compare_ints(column: &Column, operator: Operator, pivot: i64) -> BooleanArray {
+    compare_numbers!(map_ints, column, operator, pivot)
+}
+
+fn compare_floats(column: &Column, operator: Operator, pivot: f64) -> BooleanArray {
+    compare_numbers!(map_floats, column, operator, pivot)
+}
+
+fn compare_strings(column: &Column, operator: Operator, text: &[u8]) -> BooleanArray {
+    if operator.orders() {
+        return map_strings(column, |value| operator.accepts(value.cmp(text)));
+    }
+    let equal = equals_any(column, std::iter::once(text));
+    if operator.equal { equal } else { not(&equal).expect(SAME_LENGTH) }
+}
+
+fn compare_columns(
+    name: &str,
+    left: &Column,
+    operator: Operator,
+    right: &Column,
+) -> Result<BooleanArray, Error> {
+    let outcome = |row| {
+        let (Some(a), Some(b)) = (Scalar::of_row(left, row), Scalar::of_row(right, row)) else {
+            return Ok(None);
+        };
+        if let (Scalar::String(a), Scalar::String(b)) = (a, b)
+            && text_dates::looks_like_date(a)
+            && text_dates::looks_like_date(b)
+            && operator.orders()
+        {
+            text_dates::check(name, a, operator, b, text_dates::instant(b))?;
+        }
+        Ok(Some(operator.accepts(a.order(b))))
+    };
+    (0..left.len()).map(outcome).collect()
+}
+
+fn is_in(column: &Column, members: &Members) -> BooleanArray {
+    match members {
+        Members::Ints(members) => map_ints(column, |value| members::has_number(members, value)),
+        Members::Floats(members) => map_floats(column, |value| members::has_number(members, value)),
+        Members::Strings(members) if members.len() <= SHORT_LIST => equals_any(column, members.iter()),
+        Members::Strings(members) => map_strings(column, |value| members::has_string(members, value)),
+    }
+}
+
+/// Whether each string of `column` is one of a few `texts`.
+fn equals_any<'a>(column: &Column, texts: impl Iterator<Item = &'a [u8]> + Clone) -> BooleanArray {
+    map_strings(column, |value| texts.clone().any(|text| text == value))
+}
+
+/// The strings of a column, without its NULLs.
+fn strings_of(column: &Column) -> impl Iterator<Item = &[u8]> {
+    column.iter().filter_map(|value| if let Value::String(text) = value { Some(text) } else { None })
+}

@@ -1,0 +1,160 @@
+//! The things that a filter compares: columns, literals and lists of literals.
+
+use std::fmt;
+
+use phantom_format::columns::{Kind, time};
+
+use super::error::Error;
+use super::tokens::{Token, Tokens};
+
+/// How deeply parentheses, signs, `NOT` and `IS` may nest. It bounds the stack of every walk over a filter.
+pub const MOST_DEPTH: usize = 64;
+
+/// Words that name a column only in quotes. Other keywords of SQL, such as `user` and `date`, need none.
+const RESERVED: [&str; 6] = ["AND", "OR", "NOT", "IN", "IS", "BETWEEN"];
+
+#[derive(Clone, Debug)]
+pub enum Operand {
+    Column(String),
+    Literal(Literal),
+}
+
+#[derive(Clone, Debug)]
+pub enum Literal {
+    Null,
+    Bool(bool),
+    /// This is wider than a column's integers, so that a literal just past their range stays exact.
+    Int(i128),
+    Float(f64),
+    Text(String),
+    /// Microseconds since 1970.
+    Time(i64),
+}
+
+impl Literal {
+    /// NULL has no kind, and compares with anything.
+    pub fn kind(&self) -> Option<Kind> {
+        match self {
+            Self::Null => None,
+            Self::Bool(_) => Some(Kind::Bool),
+            Self::Int(_) => Some(Kind::Int),
+            Self::Float(_) => Some(Kind::Float),
+            Self::Text(_) => Some(Kind::Text),
+            Self::Time(_) => Some(Kind::Timestamp),
+        }
+    }
+}
+
+impl Operand {
+    /// Reads one operand, which is already `depth` deep in its filter.
+    pub fn parse(tokens: &mut Tokens, depth: usize) -> Result<Self, Error> {
+        if depth > MOST_DEPTH {
+            return Err(Error::too_deep(MOST_DEPTH));
+        }
+        if RESERVED.iter().any(|word| tokens.is(word)) {
+            return Err(tokens.expected("a column or a literal"));
+        }
+        let here = tokens.clone();
+        let literal = match tokens.advance()? {
+            Token::Number(text) => parse_number(text),
+            Token::Text(text) => Literal::Text(text.into_owned()),
+            Token::Symbol("(") => {
+                let inner = Self::parse(tokens, depth + 1)?;
+                return tokens.expect(")").map(|()| inner);
+            }
+            Token::Symbol(sign @ ("-" | "+")) => match (sign, Self::parse(tokens, depth + 1)?) {
+                ("-", Self::Literal(Literal::Int(value))) => Literal::Int(-value),
+                ("-", Self::Literal(Literal::Float(value))) => Literal::Float(-value),
+                (_, Self::Literal(number @ (Literal::Int(_) | Literal::Float(_)))) => number,
+                _ => return Err(Error::unsupported()),
+            },
+            Token::Word(function) if tokens.is("(") => return Err(here.unexpected(function)),
+            Token::Word(_) if here.is("NULL") => Literal::Null,
+            Token::Word(_) if here.is("TRUE") => Literal::Bool(true),
+            Token::Word(_) if here.is("FALSE") => Literal::Bool(false),
+            Token::Word(name) => match tokens.peek() {
+                Token::Text(text) if here.is("DATE") || here.is("TIMESTAMP") => {
+                    let not_a_time = || Error(format!("'{text:.60}' is not an ISO 8601 date or time"));
+                    let micros = time::parse_timestamp(text).ok_or_else(not_a_time)?;
+                    tokens.advance()?;
+                    Literal::Time(micros)
+                }
+                _ => return parse_column(name, tokens),
+            },
+            Token::QuotedName(name) => return parse_column(&name, tokens),
+            Token::Symbol(_) | Token::End => return Err(here.expected("a column or a literal")),
+        };
+        Ok(Self::Literal(literal))
+    }
+}
+
+fn parse_number(text: &str) -> Literal {
+    match text.parse() {
+        Ok(whole) => Literal::Int(whole),
+        Err(_) => Literal::Float(text.parse().expect("a number token has the form of a float")),
+    }
+}
+
+/// Reads the rest of a column's name, which may be qualified as in `cores.core`.
+fn parse_column(first: &str, tokens: &mut Tokens) -> Result<Operand, Error> {
+    if !tokens.eat(".")? {
+        return Ok(Operand::Column(first.to_owned()));
+    }
+    let name = match tokens.peek() {
+        Token::Word(second) => format!("{first}.{second}"),
+        Token::QuotedName(second) => format!("{first}.{second}"),
+        _ => return Err(tokens.expected("a column's name")),
+    };
+    tokens.advance()?;
+    Ok(Operand::Column(name))
+}
+
+/// The literals of an `IN`. They are kept as their text, which is far smaller than any parsed form, until the type of
+/// their column is known.
+#[derive(Clone, Debug)]
+pub struct List(Box<str>);
+
+impl List {
+    /// Reads a list and its parentheses.
+    pub fn parse(tokens: &mut Tokens) -> Result<Self, Error> {
+        let text = tokens.rest();
+        read_list(tokens, |_| Ok(()))?;
+        Ok(Self(text[..text.len() - tokens.rest().len()].into()))
+    }
+
+    /// Gives each literal to `visit`, until that fails.
+    pub fn try_for_each(&self, visit: impl FnMut(Literal) -> Result<(), Error>) -> Result<(), Error> {
+        read_list(&mut Tokens::new(&self.0)?, visit)
+    }
+}
+
+fn read_list(tokens: &mut Tokens, mut visit: impl FnMut(Literal) -> Result<(), Error>) -> Result<(), Error> {
+    tokens.expect("(")?;
+    loop {
+        match Operand::parse(tokens, 0)? {
+            Operand::Literal(literal) => visit(literal)?,
+            column => {
+                return Err(Error(format!(
+                    "IN takes literals, and {column} is a column; text needs 'single quotes'"
+                )));
+            }
+        }
+        if !tokens.eat(",")? {
+            return tokens.expect(")");
+        }
+    }
+}
+
+impl fmt::Display for Operand {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Column(name) => write!(f, "`{name:.200}`"),
+            Self::Literal(Literal::Null) => f.write_str("NULL"),
+            Self::Literal(Literal::Bool(value)) => value.fmt(f),
+            Self::Literal(Literal::Int(value)) => value.fmt(f),
+            Self::Literal(Literal::Float(value)) => value.fmt(f),
+            Self::Literal(Literal::Text(text)) => write!(f, "'{text:.60}'"),
+            Self::Literal(Literal::Time(micros)) => write!(f, "'{}'", time::format_timestamp(*micros)),
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! Stops a filter from comparing dates letter by letter where that gives another answer than the calendar.
+//!
+//! Text compares by its bytes, and a column of dates is text if its file says so or if its dates are not ISO 8601.
+//! `'2022/09/01' >= '2022-09-03'` is then true, because `/` comes after `-`. Yet ISO dates that a Parquet file holds
+//! as strings are common, and compare correctly. Only the values can tell the two apart, so each row is checked: if
+//! its letters and its date disagree, or its date cannot be read, the filter fails and says what to do.
+
+use phantom_format::columns::time;
+
+use super::error::Error;
+use super::scalar::Operator;
+
+/// Whether `text` starts as a date in any usual order does, such as `2022-09-03`, `3.9.2022` or `9/3/22`.
+pub fn looks_like_date(text: &[u8]) -> bool {
+    let digits = |text: &[u8]| text.iter().take_while(|byte| byte.is_ascii_digit()).count();
+    let first = digits(text);
+    let Some((&separator @ (b'-' | b'/' | b'.'), rest)) = text[first..].split_first() else { return false };
+    // The month may be a name, as in `03-Sep-2022`.
+    let letters = rest.iter().take_while(|byte| byte.is_ascii_alphabetic()).count();
+    let second = if letters == 3 { letters } else { digits(rest) };
+    let Some(rest) = rest[second..].strip_prefix(&[separator]) else { return false };
+    let has_month = letters == 3 || matches!(second, 1..=2);
+    match (first, digits(rest)) {
+        (4, 1..=2) | (1..=2, 4) => has_month,
+        // With dots or dashes, three short numbers are as likely to be a version or a sort code.
+        (1..=2, 2) => letters == 3 || (has_month && separator == b'/'),
+        _ => false,
+    }
+}
+
+/// The time that `text` spells, if it starts with its year.
+pub fn instant(text: &[u8]) -> Option<i64> {
+    time::parse_year_first(str::from_utf8(text).ok()?)
+}
+
+/// Checks that `value operator other` has the same outcome by letters as by dates, where `other` spells `other_time`.
+pub fn check(
+    column: &str,
+    value: &[u8],
+    operator: Operator,
+    other: &[u8],
+    other_time: Option<i64>,
+) -> Result<(), Error> {
+    let is_sound = match (instant(value), other_time) {
+        _ if value == other => true,
+        (Some(time), Some(other_time)) => {
+            operator.accepts(time.cmp(&other_time)) == operator.accepts(value.cmp(other))
+        }
+        // A word that is no date has no place in their order, but it is certainly not equal to one.
+        _ => !operator.orders() && !looks_like_date(value),
+    };
+    if is_sound { Ok(()) } else { Err(misleading(column, value)) }
+}
+
+/// Checks a `value` that is not among some strings, of which those that are dates spell the sorted `times`.
+pub fn check_absent(column: &str, value: &[u8], times: &[i64]) -> Result<(), Error> {
+    let is_sound = match instant(value) {
+        Some(time) => times.binary_search(&time).is_err(),
+        None => !looks_like_date(value),
+    };
+    if is_sound { Ok(()) } else { Err(misleading(column, value)) }
+}
+
+pub fn misleading(column: &str, value: &[u8]) -> Error {
+    let value = String::from_utf8_lossy(value);
+    Error(format!(
+        "`{column}` is text, and comparing '{value:.60}' with a date letter by letter could give a wrong answer; {}",
+        advice(column)
+    ))
+}
+
+pub fn advice(column: &str) -> String {
+    format!(
+        "load it with --type {column}=timestamp if its dates start with the year, or else write them as ISO 8601"
+    )
+}
