@@ -5,8 +5,8 @@
 //! their bits, where SQL needs `-0.0 = 0` and every NaN on top.
 
 use arrow_arith::boolean::{and_kleene, is_null, not, or_kleene};
-use arrow_array::{Array, ArrayAccessor, BooleanArray};
-use arrow_buffer::{BooleanBuffer, NullBuffer};
+use arrow_array::{Array, ArrayAccessor, BooleanArray, UInt64Array};
+use arrow_buffer::{BooleanBuffer, BooleanBufferBuilder, NullBuffer};
 use phantom_format::columns::{Bitmap, Column, Value};
 
 use super::bind::Test;
@@ -18,8 +18,10 @@ use super::text_dates;
 const SAME_LENGTH: &str = "every column has the chunk's rows";
 const BOUND_KIND: &str = "a column has the kind that its filter was bound to";
 
-/// Up to this many members, comparing a row with each beats a binary search.
+/// Up to this many members, a pass over the rows for each beats a binary search for each row.
 const SHORT_LIST: usize = 16;
+/// How many of a string's bytes its [`code`] holds.
+const CODE_BYTES: usize = 7;
 
 /// Some rows of a table.
 pub struct Chunk<'t, 'c> {
@@ -183,6 +185,14 @@ fn compare_columns(
 
 fn is_in(column: &Column, members: &Members) -> BooleanArray {
     match members {
+        Members::Ints(members) if members.len() <= SHORT_LIST => union(
+            column,
+            members.iter().map(|&member| map_ints(column, |value| value == member).into_parts().0),
+        ),
+        Members::Floats(members) if members.len() <= SHORT_LIST => union(
+            column,
+            members.iter().map(|&member| map_floats(column, |value| value == member).into_parts().0),
+        ),
         Members::Ints(members) => map_ints(column, |value| members::has_number(members, value)),
         Members::Floats(members) => map_floats(column, |value| members::has_number(members, value)),
         Members::Strings(members) if members.len() <= SHORT_LIST => equals_any(column, members.iter()),
@@ -191,8 +201,48 @@ fn is_in(column: &Column, members: &Members) -> BooleanArray {
 }
 
 /// Whether each string of `column` is one of a few `texts`.
-fn equals_any<'a>(column: &Column, texts: impl Iterator<Item = &'a [u8]> + Clone) -> BooleanArray {
-    map_strings(column, |value| texts.clone().any(|text| text == value))
+///
+/// Strings are compared by their [`code`]s, which is several times as fast as comparing slices.
+fn equals_any<'a>(column: &Column, texts: impl Iterator<Item = &'a [u8]>) -> BooleanArray {
+    let (offsets, bytes) = column.string_parts().expect(BOUND_KIND);
+    let from_row = |row: usize| &bytes[offsets[row] as usize..];
+    let codes: Vec<_> = offsets
+        .windows(2)
+        .map(|ends| code(&bytes[ends[0] as usize..], (ends[1] - ends[0]) as usize))
+        .collect();
+    let codes = UInt64Array::from(codes);
+    let equals = |text: &[u8]| {
+        let wanted = code(text, text.len());
+        let (candidates, _) = BooleanArray::from_unary(&codes, |code| code == wanted).into_parts();
+        if text.len() <= CODE_BYTES {
+            return candidates;
+        }
+        let mut hits = BooleanBufferBuilder::new(codes.len());
+        hits.append_n(codes.len(), false);
+        for row in candidates.set_indices() {
+            let length = (offsets[row + 1] - offsets[row]) as usize;
+            hits.set_bit(row, from_row(row)[..length] == *text);
+        }
+        hits.finish()
+    };
+    union(column, texts.map(equals))
+}
+
+/// The first bytes and the length of the string that is the first `length` of `bytes`, in one word.
+#[inline]
+fn code(bytes: &[u8], length: usize) -> u64 {
+    let word = match bytes.first_chunk() {
+        Some(&word) => u64::from_le_bytes(word),
+        None => bytes.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte)),
+    };
+    let start = word & ((1 << (8 * length.min(CODE_BYTES))) - 1);
+    start | (length.min(255) as u64) << (8 * CODE_BYTES)
+}
+
+/// True in the rows of `column` that are in any of the sets, and unknown where it is NULL.
+fn union(column: &Column, sets: impl Iterator<Item = BooleanBuffer>) -> BooleanArray {
+    let rows = sets.reduce(|all, set| &all | &set).unwrap_or_else(|| BooleanBuffer::new_unset(column.len()));
+    BooleanArray::new(rows, column.as_array().nulls().cloned())
 }
 
 /// The strings of a column, without its NULLs.
