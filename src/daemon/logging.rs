@@ -1,6 +1,7 @@
 //! Structured logs.
 
 use std::path::PathBuf;
+use std::sync::Mutex;
 
 use anyhow::{Context, Result};
 use tracing::Level;
@@ -8,11 +9,15 @@ use tracing_subscriber::filter::Targets;
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 use tracing_subscriber::prelude::*;
 
+use super::log_file::LogFile;
+
+const LOG_BYTES: u64 = 16 << 20;
+
 #[derive(clap::Args)]
 #[group(id = "logging")]
 #[command(about = None, long_about = None)]
 pub struct Args {
-    /// Append the log to this file instead of stderr
+    /// Append the log to this file instead of stderr; at 16 MiB it moves to FILE.1
     #[arg(long, value_name = "FILE")]
     log_file: Option<PathBuf>,
     /// error, warn, info or debug
@@ -28,7 +33,7 @@ impl Args {
         let writer = match &self.log_file {
             None => BoxMakeWriter::new(std::io::stderr),
             Some(path) => {
-                let file = crate::files::append_privately(path);
+                let file = LogFile::open(path, LOG_BYTES).map(Mutex::new);
                 BoxMakeWriter::new(file.with_context(|| format!("cannot write to {}", path.display()))?)
             }
         };

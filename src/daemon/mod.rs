@@ -5,6 +5,7 @@ mod black_box;
 pub mod catalogue;
 pub mod coordinator;
 pub mod host;
+mod log_file;
 mod logging;
 pub mod node;
 pub mod pid_file;

@@ -16,4 +16,5 @@ mod privacy;
 mod repeats;
 mod samples;
 mod snapshots;
+mod soak;
 mod upgrades;

@@ -22,6 +22,9 @@ pub struct Process {
     pub state: String,
     /// Its process id.
     pub pid: u32,
+    /// What a node has allocated, by its own count.
+    #[serde(default)]
+    pub allocated_memory: u64,
     /// Its folder.
     pub dir: PathBuf,
     /// The argv that starts it again.

@@ -1,0 +1,165 @@
+#!/usr/bin/env python3
+"""Runs a year of nights on a small graph, and shows whatever grows.
+
+    benchmarks/soak.py                # 365 nights of 200 jobs, with every result kept
+    benchmarks/soak.py --remove       # each night's results are removed
+
+The graph is small so that bookkeeping, and not computing, is what is measured. Every figure but `allocated` comes
+from the kernel. At the end the cluster is restarted, and answers of the earliest night that is kept are verified.
+It exits with 1 if a node passed its limit or failed, or if threads or descriptors piled up.
+"""
+
+import argparse
+import json
+import os
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+from statistics import median
+
+MIB = 1 << 20
+# A process that leaks one of either each night passes these well within a year.
+MOST_THREADS = 128
+MOST_DESCRIPTORS = 128
+VERIFY_EVERY = 10
+
+
+class Cluster:
+    def __init__(self, binary, folder):
+        self.binary = binary
+        self.dir = folder / "cluster"
+
+    def run(self, *words):
+        command = [self.binary, *map(str, words), "--cluster", self.dir, "--json"]
+        done = subprocess.run(command, capture_output=True, text=True)
+        if done.returncode:
+            sys.exit(f"{words[0]} failed: {done.stderr[-2000:]}")
+        return json.loads(done.stdout or "null")
+
+
+def kernel_figure(process, name):
+    """One number of /proc/PID/status."""
+    lines = Path(f"/proc/{process['pid']}/status").read_text().splitlines()
+    return next(int(line.split()[1]) for line in lines if line.startswith(f"{name}:"))
+
+
+def core_seconds(processes):
+    stats = (Path(f"/proc/{process['pid']}/stat").read_text().rsplit(")")[-1].split() for process in processes)
+    return sum(int(fields[11]) + int(fields[12]) for fields in stats) / os.sysconf("SC_CLK_TCK")
+
+
+def file_sizes(folder):
+    sizes = []
+    for path in Path(folder).rglob("*"):
+        try:
+            sizes.append(path.stat().st_size)
+        except FileNotFoundError:
+            pass  # A pack was merged or deleted meanwhile.
+    return sizes
+
+
+def measure(cluster):
+    """The worst node's figures, and the coordinator's."""
+    status = cluster.run("status")
+    nodes = status["nodes"]
+    leader = status["coordinators"][0]
+    return {
+        "node peak MiB": max(kernel_figure(node, "VmHWM") for node in nodes) / 1024,
+        "allocated MiB": max(node.get("allocated_memory", 0) for node in nodes) / MIB,
+        "threads": max(kernel_figure(process, "Threads") for process in [leader, *nodes]),
+        "descriptors": max(len(os.listdir(f"/proc/{process['pid']}/fd")) for process in [leader, *nodes]),
+        "node files": max(len(file_sizes(node["dir"])) for node in nodes),
+        "leader MiB": kernel_figure(leader, "VmRSS") / 1024,
+        "leader peak MiB": kernel_figure(leader, "VmHWM") / 1024,
+        "catalogue MiB": sum(file_sizes(leader["dir"])) / MIB,
+        "logs MiB": sum(file_sizes(cluster.dir / "logs")) / MIB,
+        "failures": sum(node["failures"] for node in nodes),
+    }
+
+
+def soak(cluster, jobs, options):
+    """Yields a row for every `--every` nights: the median night among them, and the state after the last."""
+    status = cluster.run("status")
+    nights = []
+    for night in range(1, options.nights + 1):
+        start = time.monotonic(), core_seconds(status["nodes"]), core_seconds(status["coordinators"])
+        batch = cluster.run("submit", "g", jobs, "--wait", *(["--no-sharing"] if options.no_sharing else []))
+        if options.remove and night < options.nights:
+            cluster.run("rm", "--batch", batch["id"])
+        end = time.monotonic(), core_seconds(status["nodes"]), core_seconds(status["coordinators"])
+        nights.append([after - before for before, after in zip(start, end, strict=True)])
+        if night % options.every == 0 or night in (5, options.nights):
+            costs = dict(zip(["seconds", "nodes core-s", "leader core-s"], map(median, zip(*nights)), strict=True))
+            yield {"night": night, **costs, **measure(cluster)}
+            nights = []
+
+
+def verify_earliest(cluster, graph, folder):
+    """Checks a sample of the oldest results that are kept against the reference."""
+    jobs = [json.loads(line) for line in (graph / "jobs.jsonl").read_text().splitlines()][::VERIFY_EVERY]
+    earliest = {job["name"]: job["id"] for job in reversed(cluster.run("jobs"))}
+    for job in jobs:
+        cluster.run("result", earliest[job["name"]], "--out", folder / "results" / job["name"])
+    sample = folder / "sample.jsonl"
+    sample.write_text("".join(json.dumps(job) + "\n" for job in jobs))
+    tables = ["--edges", graph / "edges", "--vertices", graph / "vertices"]
+    cluster.run("verify", sample, "--results", folder / "results", *tables)
+
+
+def show(row, is_first):
+    if is_first:
+        print("| " + " | ".join(row) + " |\n" + "|---" * len(row) + "|")
+    cells = (f"{value:.2f}" if isinstance(value, float) else str(value) for value in row.values())
+    print("| " + " | ".join(cells) + " |", flush=True)
+
+
+def complaints(row, options):
+    limits = {
+        "node peak MiB": options.memory_mib,
+        "threads": MOST_THREADS,
+        "descriptors": MOST_DESCRIPTORS,
+        "failures": 0,
+    }
+    return [f"night {row['night']}: {name} is {row[name]}" for name, most in limits.items() if row[name] > most]
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--binary", default="target/release/phantom")
+    parser.add_argument("--nights", type=int, default=365)
+    parser.add_argument("--every", type=int, default=60, help="nights between rows")
+    parser.add_argument("--edges", default="5e4")
+    parser.add_argument("--memory-mib", type=int, default=64)
+    parser.add_argument("--remove", action="store_true", help="remove each night's results")
+    parser.add_argument("--no-sharing", action="store_true", help="give every job a pass of its own")
+    options = parser.parse_args()
+
+    with tempfile.TemporaryDirectory() as name:
+        folder = Path(name)
+        graph = folder / "graph"
+        cluster = Cluster(options.binary, folder)
+        cluster.run("generate", "--model", "payments", "--edges", options.edges, "--out", graph)
+        up = ["up", "--dir", cluster.dir, "--nodes", 3, "--threads", 2, "--memory", f"{options.memory_mib}MiB"]
+        cluster.run(*up)
+        try:
+            cluster.run("load", "g", "--edges", graph / "edges", "--vertices", graph / "vertices")
+            rows = []
+            for row in soak(cluster, graph / "jobs.jsonl", options):
+                show(row, is_first=not rows)
+                rows.append(row)
+            cluster.run("down", "--dir", cluster.dir)
+            start = time.monotonic()
+            cluster.run(*up)
+            restart = {"night": "restart", "seconds": time.monotonic() - start}
+            verify_earliest(cluster, graph, folder)
+            rows.append({**dict.fromkeys(rows[0], ""), **restart, **measure(cluster)})
+            show(rows[-1], is_first=False)
+        finally:
+            cluster.run("down", "--dir", cluster.dir)
+    sys.exit("\n".join(complaint for row in rows for complaint in complaints(row, options)) or None)
+
+
+if __name__ == "__main__":
+    main()
