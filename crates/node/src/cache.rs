@@ -1,4 +1,6 @@
 //! Columns and selections that later passes are likely to want again, up to a number of bytes.
+//!
+//! Entries belong to a layout, and go with it. All of them can be computed again from the disk.
 
 use std::any::Any;
 use std::collections::BTreeMap;
@@ -30,6 +32,7 @@ struct State {
     entries: BTreeMap<(RunId, Key), Entry>,
     /// The entries' keys, by when they were last used.
     by_use: BTreeMap<u64, (RunId, Key)>,
+    /// Counts uses, and so serves as their clock.
     uses: u64,
     bytes: u64,
 }
@@ -46,7 +49,8 @@ impl Cache {
     }
 
     pub fn get<T: Send + Sync + 'static>(&self, layout: RunId, key: Key) -> Option<Arc<T>> {
-        let (mut state, key) = (self.state.lock(), (layout, key));
+        let key = (layout, key);
+        let mut state = self.state.lock();
         let Entry { value, bytes, .. } = state.remove(&key)?;
         state.insert(key, value.clone(), bytes);
         value.downcast().ok()
@@ -58,7 +62,8 @@ impl Cache {
         if bytes > self.limit {
             return;
         }
-        let (mut state, key) = (self.state.lock(), (layout, key));
+        let key = (layout, key);
+        let mut state = self.state.lock();
         state.remove(&key);
         while state.bytes + bytes > self.limit {
             let oldest = state.by_use.values().next().expect("bytes are held").clone();
@@ -76,7 +81,9 @@ impl Cache {
     pub fn forget(&self, layout: RunId) {
         let mut state = self.state.lock();
         let keys: Vec<_> = state.entries.keys().filter(|(owner, _)| *owner == layout).cloned().collect();
-        keys.iter().for_each(|key| drop(state.remove(key)));
+        for key in &keys {
+            state.remove(key);
+        }
     }
 }
 
@@ -102,7 +109,8 @@ mod tests {
 
     #[test]
     fn what_was_used_longest_ago_makes_room() {
-        let (cache, key) = (Cache::new(3000), |name: &str| Key::Selection(name.into()));
+        let cache = Cache::new(3000);
+        let key = |name: &str| Key::Selection(name.into());
         cache.put(RunId(1), key("a"), Arc::new(1), 1000);
         cache.put(RunId(1), key("b"), Arc::new(2), 1000);
         cache.get::<i32>(RunId(1), key("a"));

@@ -13,22 +13,22 @@ use phantom_format::jobs::{Id, Job};
 use phantom_protocol::{Fault, Route, Snapshot};
 
 use crate::cache::Key;
+use crate::local_graph::LocalGraph;
 use crate::run::Run;
-use crate::share::Share;
 
 /// A shard's position among those that the node owns, and an index in it.
 type Place = (usize, u32);
 
-/// Reads a share's columns for one pass.
-pub struct Reader<'a> {
+/// Reads a graph's columns for one pass.
+pub struct InputReader<'a> {
     pub run: &'a Run,
-    pub share: &'a Share,
+    pub graph: &'a LocalGraph,
     pub routes: &'a [Route],
     /// Whether to use the node's cache.
     pub sharing: bool,
 }
 
-impl Reader<'_> {
+impl InputReader<'_> {
     /// Each job's input, and why its filter failed on this node, if it did.
     ///
     /// The other nodes do not know of such a failure, so the job still runs, on all of this node's vertices. Reporting
@@ -37,7 +37,7 @@ impl Reader<'_> {
         let selections = self.select(jobs.iter().filter_map(|job| job.filter.as_deref()).collect()).await?;
         let places = self.locate(jobs.iter().flat_map(|job| job.sources.iter().flatten()).collect()).await?;
         let everything = |_| {
-            let shards = (0..self.routes.len()).map(|position| self.share.layout.keys(position).len());
+            let shards = (0..self.routes.len()).map(|position| self.graph.layout.keys(position).len());
             Arc::new(shards.map(Bitmap::ones).collect())
         };
         let failure = |job: &Job| selections[job.filter.as_deref()?].clone().err();
@@ -52,11 +52,11 @@ impl Reader<'_> {
         Ok(jobs.iter().map(|job| (input(job), failure(job))).unzip())
     }
 
-    /// The ids of those of the vertices with these keys that this node owns.
+    /// The user's ids of the vertices with these keys. Keys of other nodes' vertices are left out.
     pub async fn ids_of(&self, keys: &[i64]) -> Result<Vec<Id>, Fault> {
         let mut ids = Vec::new();
         for (key, (position, index)) in self.find_keys(keys.iter().copied()) {
-            if !self.share.snapshot.text_ids {
+            if !self.graph.snapshot.text_ids {
                 ids.push(Id::Int(key));
                 continue;
             }
@@ -68,13 +68,16 @@ impl Reader<'_> {
         Ok(ids)
     }
 
-    /// Where those of the vertices are that this node owns.
+    /// The places of the vertices with these ids. Other nodes' vertices are left out.
     async fn locate(&self, ids: BTreeSet<&Id>) -> Result<BTreeMap<Id, Place>, Fault> {
-        let (mut keys, mut texts) = (Vec::new(), BTreeMap::new());
+        let mut keys = Vec::new();
+        let mut texts = BTreeMap::new();
         for id in ids {
             match id {
                 Id::Int(key) => keys.push(*key),
-                Id::Text(text) => drop(texts.insert(text.as_bytes(), id)),
+                Id::Text(text) => {
+                    texts.insert(text.as_bytes(), id);
+                }
             }
         }
         let mut places: BTreeMap<_, _> =
@@ -88,15 +91,18 @@ impl Reader<'_> {
         Ok(places)
     }
 
-    /// A key says nothing of its shard, so every shard is searched. A sieve stops nearly all other keys.
+    /// A key says nothing of its shard, so every shard is searched. A Bloom filter with one hash spares nearly
+    /// all other keys the lookup in the set.
     fn find_keys(&self, keys: impl IntoIterator<Item = i64>) -> Vec<(i64, Place)> {
         let wanted = BTreeSet::from_iter(keys);
-        let hole = |key: i64| ((key as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 49) as usize;
-        let mut sieve = vec![false; 1 << 15];
-        wanted.iter().for_each(|&key| sieve[hole(key)] = true);
+        let hash = |key: i64| ((key as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 49) as usize;
+        let mut maybe_wanted = vec![false; 1 << 15];
+        for &key in &wanted {
+            maybe_wanted[hash(key)] = true;
+        }
         let scans = (0..self.routes.len()).filter(|_| !wanted.is_empty()).flat_map(|position| {
-            let keys = self.share.layout.keys(position).iter().zip(0..);
-            let found = keys.filter(|&(&key, _)| sieve[hole(key)] && wanted.contains(&key));
+            let keys = self.graph.layout.keys(position).iter().zip(0..);
+            let found = keys.filter(|&(&key, _)| maybe_wanted[hash(key)] && wanted.contains(&key));
             found.map(move |(&key, index)| (key, (position, index)))
         });
         scans.collect()
@@ -104,10 +110,10 @@ impl Reader<'_> {
 
     /// One shard's ids, in index order.
     pub async fn ids(&self, position: usize) -> Result<Arc<Column>, Fault> {
-        if self.share.snapshot.text_ids {
+        if self.graph.snapshot.text_ids {
             self.column(position, Piece::IDS).await
         } else {
-            Ok(Column::ints(self.share.layout.keys(position).to_vec()).into())
+            Ok(Column::ints(self.graph.layout.keys(position).to_vec()).into())
         }
     }
 
@@ -117,18 +123,18 @@ impl Reader<'_> {
             .run
             .node
             .replicas
-            .fetch(Snapshot::blob(self.share.snapshot.id, route.shard, piece), &route.sources)
+            .fetch(Snapshot::blob(self.graph.snapshot.id, route.shard, piece), &route.sources)
             .await?)
     }
 
     pub fn cached<T: Send + Sync + 'static>(&self, key: Key) -> Option<Arc<T>> {
-        self.sharing.then(|| self.run.node.cache.get(self.share.id, key))?
+        self.sharing.then(|| self.run.node.cache.get(self.graph.id, key))?
     }
 
     pub fn keep<T: Send + Sync + 'static>(&self, key: Key, value: T, bytes: usize) -> Arc<T> {
         let value = Arc::new(value);
         if self.sharing {
-            self.run.node.cache.put(self.share.id, key, value.clone(), bytes);
+            self.run.node.cache.put(self.graph.id, key, value.clone(), bytes);
         }
         value
     }

@@ -1,81 +1,51 @@
-//! A node: it loads shards, runs passes and keeps copies, as its coordinator orders.
+//! A node: it loads shards, runs passes and keeps replicas, as its coordinator orders.
 //!
-//! A node decides nothing and retries nothing. It keeps a `session` with the leader, carries out each order
-//! as a task of its own (`load`, `share`, `pass`), and reports how that ended. When the session ends, all
-//! that it was doing is dropped, and only its disk remains.
+//! A node decides nothing and retries nothing. It finds the `leader` and keeps a `session` with it, carries out each
+//! order as a task, and `reports` how that ended. When the session ends, all that it was doing is dropped, and only
+//! its disk remains.
 //!
-//! This crate must not know where copies belong, which job runs next, or what HTTP is.
+//! Three orders start a `run`, which all the nodes of a team carry out together:
+//!
+//! - `load` turns tables into stored shards, and leaves a `local_graph`: this node's part of the graph, in memory.
+//! - A build makes the `local_graph` again from stored shards, after a failure or a restart.
+//! - A `pass` runs jobs on it. `inputs` and `select` find their sources and evaluate their filters, through a `cache`.
+//!
+//! `running` stops runs, `memory` holds them to the node's limit, and `upkeep` looks after the disk meanwhile.
+//!
+//! This crate must not know where replicas belong, which job runs next, or what HTTP is.
 
 mod cache;
-mod dial;
+mod context;
 mod inputs;
+mod leader;
 mod load;
+mod local_graph;
 mod memory;
-mod outbox;
 mod pass;
+mod reports;
 mod run;
+mod running;
 mod select;
 mod session;
-mod share;
 mod upkeep;
 
-use std::ops::ControlFlow::Continue;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use parking_lot::Mutex;
-use phantom_algorithms::Registry;
-use phantom_api::{Blobs, ErrorKind, Process, async_trait};
-use phantom_protocol::memory::Shares;
+use phantom_api::{Blobs, ErrorKind, async_trait};
 use phantom_protocol::parse_blob_name;
 use phantom_runtime::Workers;
-use phantom_storage::{BlobId, Disk, Replicas, Store};
-use phantom_transport::{Address, Client, Listener, Mesh, MeshConfig, Network, Routing, Server};
+use phantom_storage::{BlobId, Disk};
+use phantom_transport::{Listener, Network, Server};
 
-use crate::cache::Cache;
-use crate::run::Stragglers;
-
-/// One node's settings.
-#[derive(Clone, Debug)]
-pub struct Config {
-    /// What it says of itself.
-    pub process: Process,
-    /// Where other nodes reach it.
-    pub address: Address,
-    /// Every coordinator that might lead.
-    pub coordinators: Vec<Address>,
-    /// The limit on its resident memory, in bytes.
-    pub memory: Option<u64>,
-    /// How work messages travel. It must be the same on all nodes.
-    pub routing: Routing,
-    /// The cluster's measure of silence, from which the node's own limits follow.
-    pub failure_timeout: Duration,
-    /// The algorithms that it can run. They must be the same in all processes.
-    pub algorithms: Registry,
-    /// How its last process crashed, if that is how it ended.
-    pub last_crash: Option<String>,
-}
+pub use crate::context::Config;
+use crate::context::Context;
+use crate::session::Ending;
 
 /// A running node. It hands out the [`Blobs`] of results.
 #[derive(Clone)]
-pub struct Node(Arc<Parts>);
-
-/// What outlives a session.
-struct Parts {
-    config: Config,
-    network: Network,
-    client: Client,
-    mesh: Mesh,
-    store: Store,
-    replicas: Replicas,
-    workers: Workers,
-    cache: Cache,
-    stragglers: Stragglers,
-    /// Until a leader has been told of it.
-    last_crash: Mutex<Option<String>>,
-}
+pub struct Node(Arc<Context>);
 
 /// Opens a node's disk. The node then runs for as long as the future is polled, or until it has been drained.
 pub async fn start(
@@ -85,55 +55,31 @@ pub async fn start(
     disk: Arc<dyn Disk>,
     workers: Workers,
 ) -> phantom_storage::Result<(Node, impl Future<Output = ()> + Send)> {
-    let store = Store::open(disk, workers.clone()).await?;
-    let (client, shares) = (Client::new(network.clone()), Shares::of(config.memory));
-    store.set_cache_limit(shares.tables as usize);
-    let mesh = Mesh::new(
-        network.clone(),
-        MeshConfig { buffer_limit: shares.buffers as usize, routing: config.routing },
-    );
-    let replicas = Replicas::new(store.clone(), config.address.clone(), client.clone());
-    let server = store.serve(Server::new().mesh(&mesh));
-    let (cache, stragglers) = (Cache::new(shares.cache), Stragglers::default());
-    let last_crash = Mutex::new(config.last_crash.clone());
-    let node = Arc::new(Parts {
-        config,
-        network,
-        client,
-        mesh,
-        store,
-        replicas,
-        workers,
-        cache,
-        stragglers,
-        last_crash,
-    });
-    let shedder = Arc::downgrade(&node);
-    phantom_runtime::memory::on_pressure(move || {
-        shedder.upgrade().iter().for_each(|node| {
-            node.cache.clear();
-            node.store.clear_cache();
-        })
-    });
+    let node = Arc::new(Context::open(config, network, disk, workers).await?);
+    memory::shed_caches_under_pressure(&node);
+    let server = node.store.serve(Server::new().mesh(&node.mesh));
     let handle = Node(node.clone());
-    let run = async move {
-        let follow = async {
-            let mut welcomed = dial::find_leader(&node, None).await;
-            while let Continue(successor) = session::follow(&node, welcomed).await {
-                welcomed = match successor {
-                    Some(successor) => successor,
-                    None => dial::find_leader(&node, None).await,
-                };
-            }
-        };
+    let life = async move {
         tokio::select! {
             biased;
-            () = follow => {}
+            () = follow_leaders(&node) => {}
             () = server.serve(listener) => {}
             () = upkeep::run(&node.store) => {}
         }
     };
-    Ok((handle, run))
+    Ok((handle, life))
+}
+
+/// Follows one leader after another, until one retires the node.
+async fn follow_leaders(node: &Arc<Context>) {
+    let mut connection = leader::find(node, None).await;
+    loop {
+        connection = match session::follow(node, connection).await {
+            Ending::Disconnected => leader::find(node, None).await,
+            Ending::NewLeader(successor) => successor,
+            Ending::Retired => return,
+        };
+    }
 }
 
 impl Node {

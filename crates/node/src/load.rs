@@ -1,4 +1,7 @@
-//! This node's part in a load: its shards stream to their homes, and its layout is built while they are synced.
+//! This node's part in a load: its shards stream to their replicas, and its layout is built while they are synced.
+//!
+//! [`phantom_ingest`] reads the tables and hands over each shard piece by piece. Most pieces leave at once. Those that
+//! the layout is built from are kept if there is room, which saves reading them back.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,21 +17,20 @@ use phantom_protocol::{Build, Crew, Event, Fault, Load, Route, Snapshot};
 use phantom_storage::Upload;
 use tokio::sync::mpsc;
 
+use crate::local_graph::{self, LocalGraph};
 use crate::run::{Channel, Run};
-use crate::share::{self, Share};
 
 /// Returns the layout and, on rank 0, the summary.
-pub async fn load(run: &Run, order: Load) -> Result<(Share, Option<Summary>), Fault> {
+pub async fn load(run: &Run, order: Load) -> Result<(LocalGraph, Option<Summary>), Fault> {
     let Load { source, mirroring, crew, routes, memory } = order;
     let (faults, mut fault) = mpsc::channel(1);
-    let (kept, percent) = (Mutex::default(), (crew.rank == 0).then(AtomicU32::default));
-    let homes = Arc::new(Homes {
+    let writer = Arc::new(ShardWriter {
         run: run.clone(),
         routes: routes.clone(),
         upload: run.upload(),
-        kept,
+        kept: Mutex::default(),
         room: Shares::of(run.node.config.memory).work / 2,
-        percent,
+        percent: (crew.rank == 0).then(AtomicU32::default),
         faults,
     });
     let load = phantom_ingest::Load {
@@ -42,7 +44,7 @@ pub async fn load(run: &Run, order: Load) -> Result<(Share, Option<Summary>), Fa
     let summary = tokio::select! {
         biased;
         Some(fault) = fault.recv() => Err(fault),
-        loaded = phantom_ingest::load(load, Shared(homes.clone())) => loaded.map_err(|error| match error {
+        loaded = phantom_ingest::load(load, SharedWriter(writer.clone())) => loaded.map_err(|error| match error {
             Error::Input(reason) => Fault::Input(reason),
             Error::Memory(reason) | Error::Disk(reason) => Fault::NoRoom(reason),
             Error::Broken(broken) => broken.into(),
@@ -51,37 +53,41 @@ pub async fn load(run: &Run, order: Load) -> Result<(Share, Option<Summary>), Fa
     let spare = check_room(run, &summary, &crew, mirroring)?;
 
     let snapshot = Arc::new(Snapshot::loaded(run.id, &source, mirroring, &summary));
-    let (summary, kept) = ((crew.rank == 0).then_some(summary), std::mem::take(&mut *homes.kept.lock()));
+    let summary = (crew.rank == 0).then_some(summary);
+    let kept = std::mem::take(&mut *writer.kept.lock());
     let order = Build { snapshot, crew, routes };
     let piece = |route: &Route, piece| kept.get(&(route.shard, piece)).cloned();
     let shard = |route| Some([piece(route, Piece::KEYS)?, piece(route, Piece::TOPOLOGY)?]);
-    // A slow disk keeps the pieces in memory for longer than the layout would.
+    // Storing and laying out overlap only if there is room for the pieces beside the layout, because a slow disk may
+    // hold them in memory until the layout is built.
     let shards = order.routes.iter().map(shard).collect::<Option<Vec<_>>>().filter(|_| size(&kept) <= spare);
     let store = async {
         for ((shard, piece), bytes) in kept {
-            homes.send(shard, piece, bytes).await?;
+            writer.send(shard, piece, bytes).await?;
         }
-        Ok(homes.upload.finish().await?)
+        Ok(writer.upload.finish().await?)
     };
     let Some(shards) = shards else {
         store.await?;
-        return Ok((share::build(run, order).await?, summary));
+        return Ok((local_graph::build(run, order).await?, summary));
     };
     let builder = run.clone();
     let lay_out = run
         .node
         .workers
-        .drive(async move { share::lay_out(&builder, &order, shards).map(|share| (share, order)) });
-    let ((share, order), ()) = futures::try_join!(lay_out, store)?;
-    Ok((share::add_records(run, share, &order.routes).await?, summary))
+        .drive(async move { local_graph::lay_out(&builder, &order, shards).map(|graph| (graph, order)) });
+    let ((graph, order), ()) = futures::try_join!(lay_out, store)?;
+    Ok((local_graph::add_records(run, graph, &order.routes).await?, summary))
 }
 
-/// Only now is the size of the graph known. Every node comes to the same verdict, if their limits are equal.
+/// Refuses a graph whose layout would not fit, now that its size is known. Nodes with equal limits all agree.
 /// Returns the memory that building the layout leaves to spare.
 fn check_room(run: &Run, summary: &Summary, crew: &Crew, mirroring: Mirroring) -> Result<u64, Fault> {
     let nodes = crew.members.len();
     let mut links = vec![0; nodes];
-    summary.shards.iter().zip(&*crew.owners).for_each(|(shard, &rank)| links[rank as usize] += shard.links);
+    for (shard, &rank) in summary.shards.iter().zip(&*crew.owners) {
+        links[rank as usize] += shard.links;
+    }
     // A hub may give its node far more than an even share.
     let edges = summary.edges.max(links.into_iter().max().unwrap_or(0) * nodes as u64 / 2);
     let bytes = summary.shards.iter().map(|shard| shard.bytes).sum();
@@ -97,8 +103,8 @@ fn check_room(run: &Run, summary: &Summary, crew: &Crew, mirroring: Mirroring) -
     }
 }
 
-/// Sends each piece to its shard's homes. Those that the layout needs are kept, and sent while it is built.
-struct Homes {
+/// Sends each piece to its shard's replicas. Those that the layout needs are kept, and sent while it is built.
+struct ShardWriter {
     run: Run,
     routes: Vec<Route>,
     upload: Upload,
@@ -110,25 +116,26 @@ struct Homes {
     faults: mpsc::Sender<Fault>,
 }
 
+/// Pieces by shard.
 type Kept = BTreeMap<(u32, Piece), Bytes>;
 
 fn size(kept: &Kept) -> u64 {
     kept.values().map(|piece| piece.len() as u64).sum()
 }
 
-impl Homes {
+impl ShardWriter {
     async fn send(&self, shard: u32, piece: Piece, bytes: Bytes) -> Result<(), Fault> {
         let route = self.routes.iter().find(|route| route.shard == shard);
-        let homes = &route.expect("a node builds only its own shards").homes;
-        Ok(self.upload.add(Snapshot::blob(self.run.id, shard, piece), bytes, homes).await?)
+        let replicas = &route.expect("a node builds only its own shards").homes;
+        Ok(self.upload.add(Snapshot::blob(self.run.id, shard, piece), bytes, replicas).await?)
     }
 }
 
-struct Shared(Arc<Homes>);
+struct SharedWriter(Arc<ShardWriter>);
 
-impl Sink for Shared {
+impl Sink for SharedWriter {
     async fn store(&self, ShardId(shard): ShardId, piece: Piece, bytes: Bytes) -> Result<(), String> {
-        let Homes { kept, room, faults, .. } = &*self.0;
+        let ShardWriter { kept, room, faults, .. } = &*self.0;
         let is_needed = piece == Piece::KEYS || piece == Piece::TOPOLOGY;
         if is_needed && size(&kept.lock()) + bytes.len() as u64 <= *room {
             kept.lock().insert((shard, piece), bytes);

@@ -1,34 +1,51 @@
-//! Keeps the process's resident memory close to what it has allocated.
+//! Keeps a node's runs within its memory limit.
+//!
+//! The coordinator plans so that all runs fit, by their estimates. Two things make that plan hold. A run starts only
+//! once the memory of earlier runs is back with the operating system, and one that takes more than was planned is
+//! stopped at the limit by [`phantom_runtime::memory`], after the caches have been emptied.
 
 use std::sync::Arc;
 
 use phantom_protocol::Fault;
-use phantom_runtime::memory::OutOfMemory;
+use phantom_runtime::{Workers, memory};
 
-use crate::Parts;
+use crate::context::Context;
 
-/// Gives freed memory back to the system. The coordinator counts it as free, and a pass's large arrays cannot
-/// reuse it from the heap.
-pub fn tidy(node: &Parts) {
-    node.workers.release_memory();
-}
-
-/// Runs `work` on a tidy heap, and leaves one however the work ends.
-pub async fn tidily<T>(node: Arc<Parts>, work: impl Future<Output = T>) -> T {
-    struct TidyOnDrop(Arc<Parts>);
-
-    impl Drop for TidyOnDrop {
-        fn drop(&mut self) {
-            tidy(&self.0);
+/// Has the node's caches emptied before any work is stopped for lack of memory.
+pub fn shed_caches_under_pressure(node: &Arc<Context>) {
+    let node = Arc::downgrade(node);
+    memory::on_pressure(move || {
+        if let Some(node) = node.upgrade() {
+            node.cache.clear();
+            node.store.clear_cache();
         }
-    }
-
-    tidy(&node);
-    let _afterwards = TidyOnDrop(node);
-    work.await
+    });
 }
 
-/// The fault of a run that was stopped at the memory limit.
-pub fn overdrawn(node: &Parts, error: OutOfMemory) -> Fault {
-    Fault::OutOfMemory(format!("on {} {error}; raise --memory or add nodes", node.config.process.id))
+/// Runs a load, a build or a pass on a driver of its own.
+pub async fn run_within_budget<T: Send + 'static>(
+    node: &Context,
+    work: impl Future<Output = Result<T, Fault>> + Send + 'static,
+) -> Result<T, Fault> {
+    node.stopped_runs.wait_until_gone().await;
+    let workers = node.workers.clone();
+    // The coordinator counts freed memory as free, but a pass's large arrays cannot reuse it from the heap.
+    let driver = async move {
+        workers.release_memory();
+        let _afterwards = ReleaseOnDrop(workers);
+        work.await
+    };
+    node.workers.drive_within_budget(driver).await.unwrap_or_else(|error| {
+        let name = &node.config.process.id;
+        Err(Fault::OutOfMemory(format!("on {name} {error}; raise --memory or add nodes")))
+    })
+}
+
+/// Gives freed memory back to the operating system, however the work ends.
+struct ReleaseOnDrop(Workers);
+
+impl Drop for ReleaseOnDrop {
+    fn drop(&mut self) {
+        self.0.release_memory();
+    }
 }

@@ -1,4 +1,7 @@
 //! This node's part in one attempt at a pass: its inputs, its checkpoints and its outputs.
+//!
+//! The engine computes and knows no disk. This module gives it the jobs' inputs and the checkpoint to resume from,
+//! stores its checkpoints while it goes on computing, and stores its outputs at the end.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,21 +17,21 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use crate::inputs::Reader;
-use crate::memory;
+use crate::inputs::InputReader;
+use crate::local_graph::LocalGraph;
 use crate::run::{Channel, Run};
-use crate::share::Share;
 
 /// Supersteps can take microseconds, and nobody reads progress that fast.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Returns once this node's parts of every output are stored.
-pub async fn run(run: &Run, share: &Share, order: Pass) -> Result<Event, Fault> {
+pub async fn run(run: &Run, graph: &LocalGraph, order: Pass) -> Result<Event, Fault> {
     let Pass { jobs, copies, checkpoint_every, sharing, resume, routes, .. } = order;
-    let speaks = share.crew.rank == 0;
+    // All members are at the same superstep, so only one reports progress.
+    let reports_progress = graph.crew.rank == 0;
     // Opened first: a member whose inputs are slow to read must not look absent to the others.
-    let exchange = run.exchange(&share.crew, Channel::Work);
-    let reader = Reader { run, share, routes: &routes, sharing };
+    let exchange = run.exchange(&graph.crew, Channel::Work);
+    let reader = InputReader { run, graph, routes: &routes, sharing };
     let (inputs, failures) = reader.inputs(&jobs).await?;
     let resume = match resume {
         Some(checkpoint) => {
@@ -38,10 +41,11 @@ pub async fn run(run: &Run, share: &Share, order: Pass) -> Result<Event, Fault> 
         None => None,
     };
 
-    memory::tidy(&run.node);
+    // Reading the inputs leaves free memory on the heap, which the large arrays of the pass could not reuse.
+    run.node.workers.release_memory();
 
     let (faults, mut fault) = mpsc::channel(1);
-    let next_progress = speaks.then(|| Mutex::new(Instant::now()));
+    let next_progress = reports_progress.then(|| Mutex::new(Instant::now()));
     let keeper = Checkpoints {
         run: run.clone(),
         routes: routes.clone().into(),
@@ -50,7 +54,7 @@ pub async fn run(run: &Run, share: &Share, order: Pass) -> Result<Event, Fault> 
         saving: Mutex::default(),
     };
     let pass = phantom_engine::Pass {
-        layout: share.layout.clone(),
+        layout: graph.layout.clone(),
         exchange,
         workers: run.node.workers.clone(),
         copies,
@@ -63,11 +67,12 @@ pub async fn run(run: &Run, share: &Share, order: Pass) -> Result<Event, Fault> 
         Some(fault) = fault.recv() => return Err(fault),
         outcome = run.node.config.algorithms.run(pass, inputs) => outcome?,
     };
-    if speaks {
+    if reports_progress {
         run.report(Event::Computed);
     }
 
-    let (mut outputs, mut answers) = (Vec::new(), Vec::new());
+    let mut outputs = Vec::new();
+    let mut answers = Vec::new();
     for (lane, (answer, failure)) in outcome.answers.into_iter().zip(failures).enumerate() {
         answers.push(match failure.map_or(answer, Err) {
             Ok(answer) => {
@@ -118,7 +123,9 @@ impl Keeper for Checkpoints {
     }
 
     fn checkpoint(&self, superstep: u64, parts: Vec<Bytes>) -> BoxFuture<'static, ()> {
-        let (run, routes, faults) = (self.run.clone(), self.routes.clone(), self.faults.clone());
+        let run = self.run.clone();
+        let routes = self.routes.clone();
+        let faults = self.faults.clone();
         let (ended, end) = oneshot::channel::<()>();
         let mut saving = self.saving.lock();
         while saving.try_join_next().is_some() {}
@@ -126,7 +133,7 @@ impl Keeper for Checkpoints {
         saving.spawn(async move {
             match run.store(vec![(run.id.checkpoint(superstep), parts)], &routes).await {
                 Ok(()) => run.report(Event::Checkpointed(superstep)),
-                // The outputs would go the same way, so the sooner the pass moves the better.
+                // The outputs would go to the same disks and fail too, so the pass gives up now.
                 Err(fault) => drop(faults.try_send(fault)),
             }
             drop(ended);

@@ -1,48 +1,50 @@
-//! What a load, a build or a pass has to work with, and how one is stopped.
+//! One attempt at a load, a build or a pass, as this node sees it.
+//!
+//! A [`Run`] stamps all that it sends and stores with its id and its epoch, so that an attempt that has been given up
+//! cannot disturb a later one.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use parking_lot::Mutex;
 use phantom_protocol::{Crew, Event, Fault, Report, Route, RunId};
 use phantom_storage::{BlobId, Object, Upload};
 use phantom_transport::{Epoch, Exchange};
 use tokio::sync::watch;
-use tokio::task::AbortHandle;
 
-use crate::Parts;
-use crate::outbox::Outbox;
+use crate::context::Context;
+use crate::reports::ReportQueue;
+use crate::running::{Hold, Holders};
 
 /// One run on this node. Whatever holds the run's memory holds a clone.
 #[derive(Clone)]
 pub struct Run {
     pub id: RunId,
-    pub node: Arc<Parts>,
+    pub node: Arc<Context>,
     epoch: Epoch,
-    outbox: Outbox,
-    _presence: watch::Receiver<()>,
+    reports: ReportQueue,
+    _hold: Hold,
 }
 
-/// Closed once the last clone of a [`Run`] is gone.
-pub type Presence = watch::Sender<()>;
-
-/// A run's exchanges.
+/// What an exchange of a run is for.
 pub enum Channel {
+    /// The supersteps of a load or a pass.
     Work,
+    /// Copying properties to mirrors, under `full-records`.
     Records,
 }
 
 impl Run {
-    pub fn new(id: RunId, epoch: Epoch, node: Arc<Parts>, outbox: Outbox) -> (Self, Presence) {
-        let (presence, _presence) = watch::channel(());
-        (Self { id, node, epoch, outbox, _presence }, presence)
+    pub fn new(id: RunId, epoch: Epoch, node: Arc<Context>, reports: ReportQueue) -> (Self, Holders) {
+        let (holders, _hold) = watch::channel(());
+        (Self { id, node, epoch, reports, _hold }, holders)
     }
 
     pub fn report(&self, event: Event) {
-        self.outbox.send(Report::Run(self.id, event));
+        self.reports.send(Report::Run(self.id, event));
     }
 
+    /// Joins the exchange that the members of `crew` open for the same run and channel.
     pub fn exchange(&self, crew: &Crew, channel: Channel) -> Exchange {
         self.node.mesh.exchange(self.epoch, self.id.0 * 2 + channel as u64, crew.members.clone(), crew.rank)
     }
@@ -81,45 +83,5 @@ impl Run {
             }
         }
         Ok(upload.finish().await?)
-    }
-}
-
-/// A run that was started. Dropping this stops it.
-pub struct Running {
-    task: AbortHandle,
-    presence: Presence,
-    stragglers: Stragglers,
-}
-
-impl Running {
-    pub fn new(task: AbortHandle, presence: Presence, stragglers: Stragglers) -> Self {
-        Self { task, presence, stragglers }
-    }
-
-    pub fn has_ended(&self) -> bool {
-        self.task.is_finished() && self.presence.is_closed()
-    }
-}
-
-impl Drop for Running {
-    fn drop(&mut self) {
-        self.task.abort();
-        let mut stragglers = self.stragglers.0.lock();
-        stragglers.push(self.presence.clone());
-        stragglers.retain(|presence| !presence.is_closed());
-    }
-}
-
-/// Runs that were stopped but are still computing up to their next await. The coordinator has already given
-/// their memory to others, which must wait for it.
-#[derive(Clone, Default)]
-pub struct Stragglers(Arc<Mutex<Vec<Presence>>>);
-
-impl Stragglers {
-    pub async fn gone(&self) {
-        let stragglers = self.0.lock().clone();
-        for straggler in stragglers {
-            straggler.closed().await;
-        }
     }
 }

@@ -12,7 +12,7 @@ use phantom_io::filter::{self, Filter, Predicate};
 use phantom_protocol::Fault;
 
 use crate::cache::Key;
-use crate::inputs::Reader;
+use crate::inputs::InputReader;
 
 /// How many bytes of columns are gathered before the filters run on them.
 const WINDOW: usize = 2 << 20;
@@ -29,7 +29,7 @@ struct Rows<'a> {
     columns: BTreeMap<&'a str, Arc<Column>>,
 }
 
-impl Reader<'_> {
+impl InputReader<'_> {
     /// Evaluates each of the filters. One that fails on this node's rows has its reason instead of a selection.
     pub async fn select<'f>(
         &self,
@@ -62,7 +62,7 @@ impl Reader<'_> {
         if texts.is_empty() {
             return Ok(Vec::new());
         }
-        let fields = self.share.snapshot.filterable();
+        let fields = self.graph.snapshot.filterable();
         let refused = |error: filter::Error| Fault::Input(error.to_string());
         let mut names = BTreeSet::new();
         let mut predicates = Vec::new();
@@ -96,7 +96,7 @@ impl Reader<'_> {
         names: &BTreeSet<String>,
     ) -> Result<Vec<Result<Bitmap, filter::Error>>, Fault> {
         let chunks = self.chunks(position).await?;
-        let vertices = self.share.layout.keys(position).len();
+        let vertices = self.graph.layout.keys(position).len();
         let mut verdicts = vec![Ok(vec![0; vertices.div_ceil(64)]); predicates.len()];
         let mut ids = None;
         let mut window = Vec::new();
@@ -105,9 +105,9 @@ impl Reader<'_> {
             let is_last = chunk + 1 == chunks.len();
             let mut columns = BTreeMap::new();
             for name in names {
-                let column = match self.share.snapshot.fields.iter().position(|field| field.name == *name) {
+                let column = match self.graph.snapshot.fields.iter().position(|field| field.name == *name) {
                     Some(field) if is_last => {
-                        Column::nulls(self.share.snapshot.fields[field].kind, indices.len()).into()
+                        Column::nulls(self.graph.snapshot.fields[field].kind, indices.len()).into()
                     }
                     Some(field) => self.chunk(position, chunk, field).await?,
                     None => {
@@ -147,7 +147,7 @@ impl Reader<'_> {
     }
 
     async fn chunk(&self, position: usize, chunk: usize, field: usize) -> Result<Arc<Column>, Fault> {
-        self.column(position, Piece::chunk(chunk, field, self.share.snapshot.fields.len())).await
+        self.column(position, Piece::chunk(chunk, field, self.graph.snapshot.fields.len())).await
     }
 
     /// A stored column, or a chunk of one.

@@ -1,4 +1,7 @@
-//! One session with the leader. Every task that it starts ends with it.
+//! One session with the leader: orders come in, each becomes a task, and reports go out.
+//!
+//! Every task that a session starts ends with it, and so do its layouts. The leader treats a broken session as a
+//! failure of the node, so nothing but the disk needs to outlive one.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow::{self, Break, Continue};
@@ -14,137 +17,164 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 use tracing::warn;
 
-use crate::dial::{Welcomed, outlast, pledge, witness};
-use crate::outbox::Outbox;
-use crate::run::{Run, Running};
-use crate::share::Share;
-use crate::{Parts, load, memory, pass, share, upkeep};
+use crate::context::Context;
+use crate::leader::{self, Connection};
+use crate::local_graph::{self, LocalGraph};
+use crate::reports::ReportQueue;
+use crate::run::Run;
+use crate::running::RunHandle;
+use crate::{load, memory, pass, upkeep};
 
-/// Follows a leader's orders until the session ends, perhaps because another leader has welcomed the node.
-/// Breaks if the node has been retired.
-pub async fn follow(node: &Arc<Parts>, welcomed: Welcomed) -> ControlFlow<(), Option<Welcomed>> {
-    let Welcomed { coordinator, mut reports, mut orders, cluster, epoch } = welcomed;
-    let (outbox, mut unsent) = Outbox::new();
-    let timeout = node.config.failure_timeout;
-    let obey = async {
-        pledge(node, cluster).await;
-        let mut session = Session::new(node.clone(), outbox.clone(), epoch);
+/// How a session ended.
+pub enum Ending {
+    /// The connection broke, or the leader stayed silent.
+    Disconnected,
+    /// The leader fell silent, and another has accepted the node.
+    NewLeader(Connection),
+    /// The node has been drained, and should exit.
+    Retired,
+}
+
+/// Follows a leader's orders until the session ends.
+pub async fn follow(node: &Arc<Context>, connection: Connection) -> Ending {
+    let Connection { coordinator, mut reports, mut orders, cluster, epoch } = connection;
+    let (queue, mut unsent) = ReportQueue::new();
+    let receive_orders = async {
+        leader::record_cluster(node, cluster).await;
+        let mut session = Session::new(node.clone(), queue.clone(), epoch);
         loop {
-            tokio::select! {
+            let order = tokio::select! {
                 biased;
-                order = orders.receive() => match order {
-                    Ok(order) => session.obey(order)?,
-                    Err(_) => return Continue(None),
-                },
-                successor = outlast(node, &coordinator) => return Continue(successor),
+                order = orders.receive() => order,
+                successor = leader::await_successor(node, &coordinator) => {
+                    return successor.map_or(Ending::Disconnected, Ending::NewLeader);
+                }
+            };
+            let Ok(order) = order else { return Ending::Disconnected };
+            if session.handle(order).is_break() {
+                return Ending::Retired;
             }
         }
     };
-    let speak = async {
-        while let Some(report) = unsent.recv().await
-            && reports.send(&report).await.is_ok()
-        {}
+    let send_reports = async {
+        while let Some(report) = unsent.recv().await {
+            if reports.send(&report).await.is_err() {
+                break;
+            }
+        }
     };
-    let outcome = tokio::select! {
+    let ending = tokio::select! {
         biased;
-        outcome = obey => outcome,
-        () = speak => Continue(None),
-        () = watch(node, &outbox, heartbeat(timeout)) => Continue(None),
+        ending = receive_orders => ending,
+        () = send_reports => Ending::Disconnected,
+        never = send_heartbeats(&queue, heartbeat(node.config.failure_timeout)) => never,
+        never = report_damage(node, &queue) => never,
     };
-    if outcome.is_continue() {
+    if !matches!(ending, Ending::Retired) {
         warn!("lost the coordinator");
     }
-    outcome
+    ending
 }
 
-/// Shows signs of life, and tells of damage as it is found.
-async fn watch(node: &Parts, outbox: &Outbox, heartbeat: Duration) {
-    let beat = async {
-        loop {
-            outbox.send(Report::Heartbeat(phantom_runtime::memory::usage()));
-            sleep(heartbeat).await;
-        }
-    };
-    let damage = async {
-        loop {
-            node.store.damaged().await;
-            outbox.send(Report::Damage);
-        }
-    };
-    tokio::select! { biased; () = beat => {}, () = damage => {} }
+async fn send_heartbeats(reports: &ReportQueue, interval: Duration) -> ! {
+    loop {
+        reports.send(Report::Heartbeat(phantom_runtime::memory::usage()));
+        sleep(interval).await;
+    }
 }
 
-/// Where a run leaves the layout that it builds. Stopping the run drops the slot, and the layout with it.
-type Slot = Arc<Mutex<Option<Arc<Share>>>>;
+async fn report_damage(node: &Context, reports: &ReportQueue) -> ! {
+    loop {
+        node.store.damaged().await;
+        reports.send(Report::Damage);
+    }
+}
+
+/// Where a load or a build leaves its graph. Stopping the run drops the cell, and with it the graph, even one that
+/// is put there a moment later.
+type GraphCell = Arc<Mutex<Option<Arc<LocalGraph>>>>;
 
 struct Session {
-    node: Arc<Parts>,
-    outbox: Outbox,
+    node: Arc<Context>,
+    reports: ReportQueue,
     epoch: Epoch,
-    runs: BTreeMap<RunId, Running>,
-    layouts: BTreeMap<RunId, Slot>,
+    runs: BTreeMap<RunId, RunHandle>,
+    /// By the run that built each. They outlive the epoch.
+    graphs: BTreeMap<RunId, GraphCell>,
     tasks: JoinSet<()>,
     deletions: mpsc::UnboundedSender<Vec<Object>>,
 }
 
 impl Session {
-    fn new(node: Arc<Parts>, outbox: Outbox, epoch: Epoch) -> Self {
+    fn new(node: Arc<Context>, reports: ReportQueue, epoch: Epoch) -> Self {
         let (deletions, to_delete) = mpsc::unbounded_channel();
         let mut tasks = JoinSet::new();
         tasks.spawn(upkeep::delete(node.store.clone(), to_delete));
         let mut session =
-            Self { node, outbox, epoch, runs: BTreeMap::new(), layouts: BTreeMap::new(), tasks, deletions };
-        session.enter(epoch);
+            Self { node, reports, epoch, runs: BTreeMap::new(), graphs: BTreeMap::new(), tasks, deletions };
+        session.enter_epoch(epoch);
         session
     }
 
-    fn obey(&mut self, order: Order) -> ControlFlow<()> {
-        while self.tasks.try_join_next().is_some() {}
-        self.runs.retain(|_, run| !run.has_ended());
+    /// Starts what an order asks for, and never waits. Breaks if the node has been retired.
+    fn handle(&mut self, order: Order) -> ControlFlow<()> {
+        self.forget_finished_tasks();
         match order {
             Order::Welcome(..) | Order::Refuse(_) | Order::Heartbeat => {}
-            Order::Strained(is) => self.node.network.stretch_patience(if is { STRETCH } else { 1 }),
-            Order::Epoch(epoch) => self.enter(epoch),
+            Order::Strained(is_strained) => {
+                self.node.network.stretch_patience(if is_strained { STRETCH } else { 1 });
+            }
+            Order::Epoch(epoch) => self.enter_epoch(epoch),
             Order::Load(id, order) => {
-                let slot = self.layouts.entry(id).or_default().clone();
+                let cell = self.graphs.entry(id).or_default().clone();
                 self.start(id, |run| async move {
-                    let (share, summary) = load::load(&run, order).await?;
-                    Ok(Event::Loaded(slot.lock().insert(share.into()).census, summary))
+                    let (graph, summary) = load::load(&run, order).await?;
+                    Ok(Event::Loaded(cell.lock().insert(graph.into()).census, summary))
                 });
             }
             Order::Build(id, order) => {
-                let slot = self.layouts.entry(id).or_default().clone();
+                let cell = self.graphs.entry(id).or_default().clone();
                 self.start(id, |run| async move {
-                    let share = share::build(&run, order).await?;
-                    Ok(Event::Built(slot.lock().insert(share.into()).census))
+                    let graph = local_graph::build(&run, order).await?;
+                    Ok(Event::Built(cell.lock().insert(graph.into()).census))
                 });
             }
             Order::Pass(id, order) => {
-                let share = self.layouts.get(&order.layout).and_then(|slot| slot.lock().clone());
-                let share = share.expect("a pass is ordered only on a layout that was reported built");
-                self.start(id, |run| async move { pass::run(&run, &share, order).await });
+                let graph = self.graphs.get(&order.layout).and_then(|cell| cell.lock().clone());
+                let graph = graph.expect("a pass is ordered only on a layout that was reported built");
+                self.start(id, |run| async move { pass::run(&run, &graph, order).await });
             }
             Order::Stop(id) => {
                 self.runs.remove(&id);
-                self.layouts.remove(&id);
+                self.graphs.remove(&id);
                 self.node.cache.forget(id);
             }
             Order::Chore(chore) => {
-                drop(self.tasks.spawn(tend(self.node.clone(), self.outbox.clone(), chore)))
+                self.tasks.spawn(repair(self.node.clone(), self.reports.clone(), chore));
             }
-            Order::Delete(objects) => drop(self.deletions.send(objects)),
+            Order::Delete(objects) => {
+                self.deletions.send(objects).expect("the task that deletes lasts as long as the session");
+            }
             Order::Stamp(stamp) => {
                 let node = self.node.clone();
                 // Not one of the session's tasks: it matters most when the leader is about to vanish.
-                tokio::spawn(async move { witness(&node, stamp).await });
+                tokio::spawn(async move { leader::record_stamp(&node, stamp).await });
             }
-            Order::Probe(peer) => drop(self.tasks.spawn(probe(self.node.clone(), self.outbox.clone(), peer))),
+            Order::Probe(peer) => {
+                self.tasks.spawn(probe(self.node.clone(), self.reports.clone(), peer));
+            }
             Order::Retire => return Break(()),
         }
         Continue(())
     }
 
-    fn enter(&mut self, epoch: Epoch) {
+    fn forget_finished_tasks(&mut self) {
+        while self.tasks.try_join_next().is_some() {}
+        self.runs.retain(|_, run| !run.has_ended());
+    }
+
+    /// Stops every run of the last epoch, and has the store refuse their writes.
+    fn enter_epoch(&mut self, epoch: Epoch) {
         self.epoch = epoch;
         self.runs.clear();
         let store = self.node.store.clone();
@@ -160,41 +190,43 @@ impl Session {
     where
         F: Future<Output = Result<Event, Fault>> + Send + 'static,
     {
-        let (node, outbox) = (self.node.clone(), self.outbox.clone());
-        let (run, presence) = Run::new(id, self.epoch, node.clone(), outbox.clone());
+        let node = self.node.clone();
+        let reports = self.reports.clone();
+        let (run, holders) = Run::new(id, self.epoch, node.clone(), reports.clone());
         let work = work(run);
         let task = self.tasks.spawn(async move {
-            node.stragglers.gone().await;
-            let outcome = node.workers.drive_within_budget(memory::tidily(node.clone(), work)).await;
-            let outcome = outcome.unwrap_or_else(|error| Err(memory::overdrawn(&node, error)));
-            let event = outcome.unwrap_or_else(Event::Failed);
-            if let Event::Failed(fault) = &event {
-                warn!(run = %id, %fault, "gave up");
+            let fault = match memory::run_within_budget(&node, work).await {
+                Ok(event) => return reports.send(Report::Run(id, event)),
+                Err(fault) => fault,
+            };
+            warn!(run = %id, %fault, "gave up");
+            reports.send(Report::Run(id, Event::Failed(fault.clone())));
+            if let Fault::Network(Some(peer), _) = fault {
+                // The probe is not part of this run, which the fault is about to stop.
+                tokio::spawn(probe(node, reports, peer));
             }
-            let suspect =
-                if let Event::Failed(Fault::Network(peer, _)) = &event { peer.clone() } else { None };
-            outbox.send(Report::Run(id, event));
-            // Not part of this run, which the fault is about to stop.
-            suspect
-                .into_iter()
-                .for_each(|peer| drop(tokio::spawn(probe(node.clone(), outbox.clone(), peer))));
         });
-        self.runs.insert(id, Running::new(task, presence, self.node.stragglers.clone()));
+        self.runs.insert(id, RunHandle::new(task, holders, self.node.stopped_runs.clone()));
     }
 }
 
-async fn tend(node: Arc<Parts>, outbox: Outbox, Chore { drop, fetch }: Chore) {
-    let released = node.replicas.release(&drop).await;
-    let repaired =
-        if fetch.is_empty() { Ok(()) } else { node.replicas.repair(node.store.epoch(), &fetch).await };
-    let fault = repaired.and(released).err().map(Fault::from);
-    outbox.send(Report::Stock(upkeep::stock(&node).await, fault.clone()));
+/// Drops spare replicas and fetches missing ones, then reports all that is on the disk.
+async fn repair(node: Arc<Context>, reports: ReportQueue, chore: Chore) {
+    let dropped = node.replicas.release(&chore.drop).await;
+    let fetched = if chore.fetch.is_empty() {
+        Ok(())
+    } else {
+        node.replicas.repair(node.store.epoch(), &chore.fetch).await
+    };
+    let fault = fetched.and(dropped).err().map(Fault::from);
+    reports.send(Report::Stock(upkeep::stock(&node).await, fault.clone()));
     if let Some(Fault::Network(Some(peer), _)) = fault {
-        probe(node, outbox, peer).await;
+        probe(node, reports, peer).await;
     }
 }
 
-async fn probe(node: Arc<Parts>, outbox: Outbox, peer: Address) {
+/// Reports whether another node answers, so that the leader can tell a broken link from a failed node.
+async fn probe(node: Arc<Context>, reports: ReportQueue, peer: Address) {
     let answer = Silence(node.network.patience() / 2).bear(node.client.call(&peer, &Ping)).await;
-    outbox.send(Report::Probed(peer, matches!(answer, Some(Ok(())))));
+    reports.send(Report::Probed(peer, matches!(answer, Some(Ok(())))));
 }

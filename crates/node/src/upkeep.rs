@@ -8,7 +8,7 @@ use tokio::sync::mpsc;
 use tokio::time::sleep;
 use tracing::warn;
 
-use crate::Parts;
+use crate::context::Context;
 
 /// The search for bit rot is slow enough to go unnoticed beside a pass.
 const SCRUB_BYTES_A_SECOND: u64 = 8 << 20;
@@ -52,7 +52,7 @@ pub async fn delete(store: Store, mut orders: mpsc::UnboundedReceiver<Vec<Object
 }
 
 /// Lists the disk, away from the thread that sends heartbeats.
-pub async fn stock(node: &Parts) -> Stock {
+pub async fn stock(node: &Context) -> Stock {
     let store = node.store.clone();
     node.workers.blocking(move || store.stock()).await
 }

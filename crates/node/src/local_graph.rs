@@ -1,4 +1,7 @@
-//! This node's share of a snapshot, laid out for passes.
+//! This node's part of a snapshot, laid out in memory for passes.
+//!
+//! A layout is never stored. It is derived from the keys and the topology of the shards that the node computes on,
+//! either straight after a load or after fetching them from their replicas.
 
 use std::sync::Arc;
 
@@ -13,7 +16,8 @@ use phantom_transport::Routing;
 
 use crate::run::{Channel, Run};
 
-pub struct Share {
+/// A layout, with what a pass needs to know about where it came from.
+pub struct LocalGraph {
     /// The run that built it.
     pub id: RunId,
     pub snapshot: Arc<Snapshot>,
@@ -25,54 +29,62 @@ pub struct Share {
 }
 
 /// Reads the shards that this node owns, from whoever has them, and lays them out.
-pub async fn build(run: &Run, order: Build) -> Result<Share, Fault> {
+pub async fn build(run: &Run, order: Build) -> Result<LocalGraph, Fault> {
     let shards = try_join_all(order.routes.iter().map(|route| async {
         let blobs =
             [Piece::KEYS, Piece::TOPOLOGY].map(|piece| Snapshot::blob(order.snapshot.id, route.shard, piece));
         Ok::<_, Fault>(run.fetch(route, blobs).await?.try_into().expect("two blobs were asked for"))
     }));
-    let share = lay_out(run, &order, shards.await?)?;
-    add_records(run, share, &order.routes).await
+    let graph = lay_out(run, &order, shards.await?)?;
+    add_records(run, graph, &order.routes).await
 }
 
 /// Derives the layout from each owned shard's stored keys and topology. Blocks until it is built.
-pub fn lay_out(run: &Run, order: &Build, shards: Vec<[Bytes; 2]>) -> Result<Share, Fault> {
-    let (Build { snapshot, crew, .. }, workers) = (order, &run.node.workers);
+pub fn lay_out(run: &Run, order: &Build, shards: Vec<[Bytes; 2]>) -> Result<LocalGraph, Fault> {
+    let Build { snapshot, crew, .. } = order;
+    let workers = &run.node.workers;
     let shards =
         workers.map(shards, |[keys, topology]| Ok((decode_keys(&keys)?, Topology::decode(topology)?)));
     let shards = shards.into_iter().collect::<Result<_, Malformed>>()?;
     let sizes = snapshot.shards.iter().map(|&ShardSize(vertices, _)| vertices).collect();
-    let ownership = Assignment { ranks: crew.owners.to_vec(), sizes, nodes: crew.members.len() };
-    let layout = Arc::new(Layout::build(&ownership, crew.rank, shards, snapshot.mirroring, workers));
+    let assignment = Assignment { ranks: crew.owners.to_vec(), sizes, nodes: crew.members.len() };
+    let layout = Arc::new(Layout::build(&assignment, crew.rank, shards, snapshot.mirroring, workers));
     workers.release_memory();
     let mut census = layout.census();
     if run.node.config.routing == Routing::Combining {
         // A row's lines are spread evenly over its relays, but in a short row one has two columns.
         census.relayed = 2 * (census.mirrors + census.phantoms);
     }
-    Ok(Share { id: run.id, snapshot: snapshot.clone(), crew: crew.clone(), census, layout, records: None })
+    Ok(LocalGraph {
+        id: run.id,
+        snapshot: snapshot.clone(),
+        crew: crew.clone(),
+        census,
+        layout,
+        records: None,
+    })
 }
 
 /// Copies every mirrored vertex's properties to its mirrors, if the snapshot asks for that.
-pub async fn add_records(run: &Run, mut share: Share, routes: &[Route]) -> Result<Share, Fault> {
-    if share.snapshot.mirroring != Mirroring::FullRecords {
-        return Ok(share);
+pub async fn add_records(run: &Run, mut graph: LocalGraph, routes: &[Route]) -> Result<LocalGraph, Fault> {
+    if graph.snapshot.mirroring != Mirroring::FullRecords {
+        return Ok(graph);
     }
     let mut shards: Vec<Vec<Column>> = Vec::new();
     for route in routes {
         let mut columns = Vec::new();
-        for column in 0..share.snapshot.fields.len() {
-            columns.push(read_column(run.fetch(route, share.snapshot.column(route.shard, column)).await?)?);
+        for column in 0..graph.snapshot.fields.len() {
+            columns.push(read_column(run.fetch(route, graph.snapshot.column(route.shard, column)).await?)?);
         }
         shards.push(columns);
     }
     let record = |position: usize, index: u32, out: &mut Vec<u8>| {
         shards[position].iter().for_each(|column| append(column.get(index as usize), out));
     };
-    let exchange = run.exchange(&share.crew, Channel::Records);
-    let records = replicate_records(&share.layout, &exchange, &run.node.workers, record).await?;
-    share.census.bytes += share.records.insert(records).bytes();
-    Ok(share)
+    let exchange = run.exchange(&graph.crew, Channel::Records);
+    let records = replicate_records(&graph.layout, &exchange, &run.node.workers, record).await?;
+    graph.census.bytes += graph.records.insert(records).bytes();
+    Ok(graph)
 }
 
 fn append(value: Value, record: &mut Vec<u8>) {

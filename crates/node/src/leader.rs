@@ -1,4 +1,7 @@
-//! Finds the leading coordinator, by asking them all.
+//! Finds the leading coordinator, by asking them all, and introduces the node to it.
+//!
+//! The node says which cluster its disk belongs to and how far that cluster's catalogue had come. A leader with another
+//! catalogue, or an older one, can thus be stopped before it deletes what it does not know.
 
 use std::time::Duration;
 
@@ -9,18 +12,19 @@ use phantom_transport::{Address, Epoch, Receiver, Sender};
 use tokio::time::sleep;
 use tracing::{debug, info, warn};
 
-use crate::{Parts, upkeep};
+use crate::context::Context;
+use crate::upkeep;
 
 /// The names under which the disk remembers its cluster, and how far that cluster's catalogue had come.
 const CLUSTER: &str = "cluster";
 const STAMP: &str = "stamp";
 const FIRST_RETRY: Duration = Duration::from_millis(20);
 const SLOWEST_RETRY: Duration = Duration::from_millis(500);
-/// A refusal needs an operator, or another node's timeout.
+/// How long to wait after a refusal, which only an operator or a timeout at the leader can lift.
 const AFTER_REFUSAL: Duration = Duration::from_secs(2);
 
 /// A session that a leader has accepted.
-pub struct Welcomed {
+pub struct Connection {
     pub coordinator: Address,
     pub reports: Sender<Report>,
     pub orders: Receiver<Order>,
@@ -28,22 +32,25 @@ pub struct Welcomed {
     pub epoch: Epoch,
 }
 
-/// Waits out a leader's silence, and returns its successor if one turns up. The leader may only be slow or paused,
-/// and to hang up on it would end every run, so that is left until even a strained cluster would have evicted the node.
-pub async fn outlast(node: &Parts, leader: &Address) -> Option<Welcomed> {
+/// Runs while the leader is silent. Returns a connection to a new leader if one turns up, and nothing once even a
+/// strained cluster would have evicted the node. It waits that long because the leader may only be slow or paused, and
+/// to hang up on it would end every run.
+pub async fn await_successor(node: &Context, leader: &Address) -> Option<Connection> {
     let timeout = node.config.failure_timeout;
     // No standby takes over sooner.
     sleep(timeout / 2).await;
-    Silence(timeout * STRETCH).bear(find_leader(node, Some(leader))).await
+    Silence(timeout * STRETCH).bear(find(node, Some(leader))).await
 }
 
-/// Each coordinator is tried on its own schedule, so that one that is silent does not delay the others.
-pub async fn find_leader(node: &Parts, except: Option<&Address>) -> Welcomed {
+/// Returns once a coordinator, other than `except`, has accepted the node.
+///
+/// Each is tried on its own schedule, so that one that is silent does not delay the others.
+pub async fn find(node: &Context, except: Option<&Address>) -> Connection {
     let dial = |coordinator| async move {
         let mut retry = FIRST_RETRY;
         loop {
             match Silence(node.network.patience()).bear(greet(node, coordinator)).await {
-                Some(Ok(Some(welcomed))) => return welcomed,
+                Some(Ok(Some(connection))) => return connection,
                 Some(Ok(None)) => sleep(AFTER_REFUSAL).await,
                 Some(Err(error)) if error.kind() == std::io::ErrorKind::PermissionDenied => {
                     warn!(%coordinator, %error, "the coordinator has other credentials or another version");
@@ -57,24 +64,28 @@ pub async fn find_leader(node: &Parts, except: Option<&Address>) -> Welcomed {
         }
     };
     let candidates = node.config.coordinators.iter().filter(|&coordinator| Some(coordinator) != except);
-    select_all(candidates.map(|coordinator| dial(coordinator).boxed()).chain([pending().boxed()])).await.0
+    // There may be no other candidate, and `select_all` needs at least one future.
+    let attempts = candidates.map(|coordinator| dial(coordinator).boxed()).chain([pending().boxed()]);
+    let (connection, ..) = select_all(attempts).await;
+    connection
 }
 
 /// Writes down whose disk this is, so that no other cluster can adopt it.
-pub async fn pledge(node: &Parts, cluster: ClusterId) {
+pub async fn record_cluster(node: &Context, cluster: ClusterId) {
     if let Err(error) = node.store.raise(CLUSTER, cluster.0).await {
         warn!(%error, "cannot write down the cluster's id");
     }
 }
 
 /// Writes down a stamp, so that no older catalogue can adopt this disk.
-pub async fn witness(node: &Parts, stamp: RunId) {
+pub async fn record_stamp(node: &Context, stamp: RunId) {
     if let Err(error) = node.store.raise(STAMP, stamp.0).await {
         warn!(%error, "cannot write down the catalogue's stamp");
     }
 }
 
-async fn greet(node: &Parts, coordinator: &Address) -> std::io::Result<Option<Welcomed>> {
+/// Opens a session and says hello. Returns nothing if the node is turned away.
+async fn greet(node: &Context, coordinator: &Address) -> std::io::Result<Option<Connection>> {
     let (mut reports, mut orders) = node.network.session(coordinator).await?;
     let stock = upkeep::stock(node).await;
     let hello = NodeHello {
@@ -84,15 +95,15 @@ async fn greet(node: &Parts, coordinator: &Address) -> std::io::Result<Option<We
         cluster: node.store.number(CLUSTER).map(ClusterId),
         stamp: node.store.number(STAMP).map(RunId),
         epoch: Epoch(node.store.epoch()),
-        crash: node.last_crash.lock().clone(),
+        crash: node.unreported_crash.lock().clone(),
         stock,
     };
     reports.send(&Report::Hello(Hello::Node(hello).into())).await?;
     match orders.receive().await? {
         Order::Welcome(cluster, epoch) => {
             info!(%coordinator, %epoch, "joined");
-            node.last_crash.lock().take();
-            Ok(Some(Welcomed { coordinator: coordinator.clone(), reports, orders, cluster, epoch }))
+            node.unreported_crash.lock().take();
+            Ok(Some(Connection { coordinator: coordinator.clone(), reports, orders, cluster, epoch }))
         }
         Order::Refuse(reason) => {
             warn!(%coordinator, reason, "turned away");

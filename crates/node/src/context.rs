@@ -1,0 +1,83 @@
+//! A node's settings, and the parts of it that outlive a session.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use phantom_algorithms::Registry;
+use phantom_api::Process;
+use phantom_protocol::memory::Shares;
+use phantom_runtime::Workers;
+use phantom_storage::{Disk, Replicas, Store};
+use phantom_transport::{Address, Client, Mesh, MeshConfig, Network, Routing};
+
+use crate::cache::Cache;
+use crate::running::StoppedRuns;
+
+/// One node's settings.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// What it says of itself.
+    pub process: Process,
+    /// Where other nodes reach it.
+    pub address: Address,
+    /// Every coordinator that might lead.
+    pub coordinators: Vec<Address>,
+    /// The limit on its resident memory, in bytes.
+    pub memory: Option<u64>,
+    /// How work messages travel. It must be the same on all nodes.
+    pub routing: Routing,
+    /// The cluster's measure of silence, from which the node's own limits follow.
+    pub failure_timeout: Duration,
+    /// The algorithms that it can run. They must be the same in all processes.
+    pub algorithms: Registry,
+    /// How its last process crashed, if that is how it ended.
+    pub last_crash: Option<String>,
+}
+
+/// What every task of a node works with.
+pub struct Context {
+    pub config: Config,
+    pub network: Network,
+    /// For single requests to other nodes.
+    pub client: Client,
+    /// For the messages of supersteps.
+    pub mesh: Mesh,
+    /// This node's disk.
+    pub store: Store,
+    /// All nodes' disks.
+    pub replicas: Replicas,
+    pub workers: Workers,
+    pub cache: Cache,
+    pub stopped_runs: StoppedRuns,
+    /// How the last process crashed, until a leader has been told.
+    pub unreported_crash: Mutex<Option<String>>,
+}
+
+impl Context {
+    /// Opens the disk, and gives the buffers and the caches their shares of the memory limit.
+    pub async fn open(
+        config: Config,
+        network: Network,
+        disk: Arc<dyn Disk>,
+        workers: Workers,
+    ) -> phantom_storage::Result<Self> {
+        let shares = Shares::of(config.memory);
+        let store = Store::open(disk, workers.clone()).await?;
+        store.set_cache_limit(shares.tables as usize);
+        let client = Client::new(network.clone());
+        let mesh_config = MeshConfig { buffer_limit: shares.buffers as usize, routing: config.routing };
+        Ok(Self {
+            mesh: Mesh::new(network.clone(), mesh_config),
+            replicas: Replicas::new(store.clone(), config.address.clone(), client.clone()),
+            cache: Cache::new(shares.cache),
+            stopped_runs: StoppedRuns::default(),
+            unreported_crash: Mutex::new(config.last_crash.clone()),
+            config,
+            network,
+            client,
+            store,
+            workers,
+        })
+    }
+}
