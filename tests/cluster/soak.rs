@@ -41,9 +41,9 @@ fn ensure_settled(fixture: &Fixture, most_packs: usize) -> Result<()> {
         for node in fixture.cluster.status()?.nodes {
             let peak = node.peak_memory()? >> 20;
             ensure!(peak < LIMIT_MIB, "{} reached {peak} MiB", node.id);
-            // An index with an entry for each blob would take twice this.
-            let allocated = node.allocated_memory >> 20;
-            ensure!((1..8).contains(&allocated), "{} has {allocated} MiB allocated", node.id);
+            // An index with an entry for each blob would take several times this.
+            let allocated = node.allocated_memory >> 10;
+            ensure!((1..4096).contains(&allocated), "{} has {allocated} KiB allocated", node.id);
             let packs = packs(&node)?;
             ensure!(packs <= most_packs, "{} has {packs} packs", node.id);
             let descriptors = count(&node, "fd")?;
