@@ -4,9 +4,9 @@
     benchmarks/soak.py                # 365 nights of 200 jobs, with every result kept
     benchmarks/soak.py --remove       # each night's results are removed
 
-The graph is small so that bookkeeping, and not computing, is what is measured. Every figure but `allocated` comes
-from the kernel. At the end the cluster is restarted, and answers of the earliest night that is kept are verified.
-It exits with 1 if a node passed its limit or failed, or if threads or descriptors piled up.
+The graph is small so that bookkeeping, and not computing, is what is measured. Every figure but `allocated`
+comes from the kernel. At the end the cluster is restarted, and answers of the earliest night that is kept are
+verified. It exits with 1 if a node passed its limit or failed, or if threads or descriptors piled up.
 """
 
 import argparse
@@ -24,6 +24,7 @@ MIB = 1 << 20
 MOST_THREADS = 128
 MOST_DESCRIPTORS = 128
 VERIFY_EVERY = 10
+COSTS = ["seconds", "nodes core-s", "leader core-s"]
 
 
 class Cluster:
@@ -46,7 +47,9 @@ def kernel_figure(process, name):
 
 
 def core_seconds(processes):
-    stats = (Path(f"/proc/{process['pid']}/stat").read_text().rsplit(")")[-1].split() for process in processes)
+    stats = (
+        Path(f"/proc/{process['pid']}/stat").read_text().rsplit(")")[-1].split() for process in processes
+    )
     return sum(int(fields[11]) + int(fields[12]) for fields in stats) / os.sysconf("SC_CLK_TCK")
 
 
@@ -91,7 +94,7 @@ def soak(cluster, jobs, options):
         end = time.monotonic(), core_seconds(status["nodes"]), core_seconds(status["coordinators"])
         nights.append([after - before for before, after in zip(start, end, strict=True)])
         if night % options.every == 0 or night in (5, options.nights):
-            costs = dict(zip(["seconds", "nodes core-s", "leader core-s"], map(median, zip(*nights)), strict=True))
+            costs = {name: median(night[i] for night in nights) for i, name in enumerate(COSTS)}
             yield {"night": night, **costs, **measure(cluster)}
             nights = []
 
@@ -122,11 +125,15 @@ def complaints(row, options):
         "descriptors": MOST_DESCRIPTORS,
         "failures": 0,
     }
-    return [f"night {row['night']}: {name} is {row[name]}" for name, most in limits.items() if row[name] > most]
+    return [
+        f"night {row['night']}: {name} is {row[name]}" for name, most in limits.items() if row[name] > most
+    ]
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
     parser.add_argument("--binary", default="target/release/phantom")
     parser.add_argument("--nights", type=int, default=365)
     parser.add_argument("--every", type=int, default=60, help="nights between rows")
@@ -141,7 +148,8 @@ def main():
         graph = folder / "graph"
         cluster = Cluster(options.binary, folder)
         cluster.run("generate", "--model", "payments", "--edges", options.edges, "--out", graph)
-        up = ["up", "--dir", cluster.dir, "--nodes", 3, "--threads", 2, "--memory", f"{options.memory_mib}MiB"]
+        size = ["--nodes", 3, "--threads", 2, "--memory", f"{options.memory_mib}MiB"]
+        up = ["up", "--dir", cluster.dir, *size]
         cluster.run(*up)
         try:
             cluster.run("load", "g", "--edges", graph / "edges", "--vertices", graph / "vertices")
