@@ -4,8 +4,8 @@
 //! cargo run --release -p phantom-layout --example census -- MODEL EDGES NODES...
 //! ```
 //!
-//! Prints CSV. `lines` is the number of messages in a superstep in which every vertex sends, and `busiest` is
-//! the fullest node's layout against the mean. `combined` is the lines that would be left on the second hop of a
+//! Prints CSV. `slots` is the number of messages in a superstep in which every vertex sends, and `busiest` is
+//! the fullest node's layout against the mean. `combined` is the message slots that would be left on the second hop of a
 //! square grid, if relays merged all that their row has for one vertex.
 
 use std::cmp::Reverse;
@@ -39,7 +39,7 @@ fn main() -> Result<()> {
         rules.extend([2, 3, 4, 8, 16, 64].map(|threshold| (name, Rule { two_sided, threshold })));
     }
     println!(
-        "model,vertices,edges,nodes,placement,rule,threshold,mirrors,lines,bytes,mirror_bytes,busiest,combined"
+        "model,vertices,edges,nodes,placement,rule,threshold,mirrors,slots,bytes,mirror_bytes,busiest,combined"
     );
     for nodes in counts {
         let nodes: usize = nodes.parse()?;
@@ -51,12 +51,13 @@ fn main() -> Result<()> {
             // The most that locality could give: this knows the regions that the payments model plants.
             ("chunks by region", chunks(&graph, nodes, |v| v % regions)),
         ];
-        for (placement, homes) in placements {
-            let shards = shards(&graph, &homes, nodes);
+        for (placement, ranks) in placements {
+            let shards = shards(&graph, &ranks, nodes);
             for &(name, rule) in &rules[..if placement == "hash" { rules.len() } else { 3 }] {
                 let (counted, combined): (Vec<_>, Vec<_>) = count(&shards, rule).into_iter().unzip();
                 let sum = |part: fn(&Census) -> u64| counted.iter().map(part).sum::<u64>();
-                let (mirrors, bytes) = (sum(|census| census.mirrors), sum(|census| census.bytes));
+                let mirrors = sum(|census| census.mirrors);
+                let bytes = sum(|census| census.bytes);
                 let busiest = counted.iter().map(|census| census.bytes).max().unwrap_or(0);
                 println!(
                     "{model},{},{},{nodes},{placement},{name},{},{mirrors},{},{bytes},{},{:.2},{}",
@@ -99,26 +100,29 @@ fn generate(spec: Spec) -> Result<Graph> {
 fn chunks<K: Ord + Send>(graph: &Graph, nodes: usize, key: impl Fn(usize) -> K + Sync) -> Vec<usize> {
     let mut order: Vec<usize> = (0..graph.ids.len()).collect();
     order.par_sort_by_key(|&v| key(v));
-    let (mut homes, mut passed) = (vec![0; order.len()], 0);
+    let mut ranks = vec![0; order.len()];
+    let mut passed = 0;
     for v in order {
-        homes[v] = passed * nodes / (2 * graph.edges.len() + 1);
+        ranks[v] = passed * nodes / (2 * graph.edges.len() + 1);
         passed += graph.degrees[v] as usize;
     }
-    homes
+    ranks
 }
 
 /// One shard for each node.
-fn shards(graph: &Graph, homes: &[usize], nodes: usize) -> Vec<(Vec<i64>, Vec<u8>)> {
+fn shards(graph: &Graph, ranks: &[usize], nodes: usize) -> Vec<(Vec<i64>, Vec<u8>)> {
     let mut order: Vec<usize> = (0..graph.ids.len()).collect();
     order.par_sort_by_key(|&v| Reverse(graph.degrees[v]));
-    let (mut keys, mut places) = (vec![Vec::new(); nodes], vec![(0, 0); order.len()]);
+    let mut keys = vec![Vec::new(); nodes];
+    let mut places = vec![(0, 0); order.len()];
     for v in order {
-        places[v] = (homes[v], keys[homes[v]].len() as u32);
-        keys[homes[v]].push(graph.ids[v]);
+        places[v] = (ranks[v], keys[ranks[v]].len() as u32);
+        keys[ranks[v]].push(graph.ids[v]);
     }
     let mut blocks = vec![Vec::new(); nodes * nodes];
     for &(src, dst) in &graph.edges {
-        let (src, dst) = (places[src as usize], places[dst as usize]);
+        let src = places[src as usize];
+        let dst = places[dst as usize];
         let (row, column, way) = if src < dst { (src, dst, Way::Out) } else { (dst, src, Way::In) };
         blocks[row.0 * nodes + column.0].push(Link::new(row.1, column.1, way));
     }
@@ -142,19 +146,20 @@ fn count(shards: &[(Vec<i64>, Vec<u8>)], rule: Rule) -> Vec<(Census, usize)> {
     let census = |(rank, (keys, topology)): (usize, &(Vec<i64>, Vec<u8>))| {
         let topology = Topology::decode(topology.clone().into()).expect("it was just encoded");
         let layout =
-            Layout::build(&assignment, rank, vec![(keys.clone(), topology)], rule, &Workers::inline());
+            Layout::build(&assignment, rank, vec![(keys.clone(), topology)], rule, &Workers::inline())
+                .expect("a graph that fits one process can be numbered");
         (layout.census(), combined(&layout.sides[1]))
     };
     shards.par_iter().enumerate().map(census).collect()
 }
 
-/// A line to a read copy stands for one sender, so it merges with no other.
+/// A message slot to a read copy stands for one sender, so it merges with no other.
 fn combined(arriving: &Side) -> usize {
     let of_row = |row: &[phantom_layout::PeerSlots]| {
-        let terminals = row.iter().flat_map(|link| link.mirrored.start..link.phantoms.end);
+        let terminals = row.iter().flat_map(|slots| slots.mirrored.start..slots.phantoms.end);
         let masters: HashSet<_> =
             terminals.map(|terminal| arriving.terminals.get(terminal).number()).collect();
-        masters.len() + row.iter().map(|link| link.mirrors.len()).sum::<usize>()
+        masters.len() + row.iter().map(|slots| slots.mirrors.len()).sum::<usize>()
     };
     arriving.peers.chunks(arriving.peers.len().isqrt()).map(of_row).sum()
 }

@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Layout, Mirroring, Packed};
+use crate::layout::Layout;
+use crate::limits::MAX_IDS;
+use crate::packed::Packed;
+use crate::rule::Mirroring;
 
 /// What one node's layout holds. Summed over the nodes, each thing is counted once.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,15 +57,16 @@ impl Layout {
     /// Counts what this layout holds.
     pub fn census(&self) -> Census {
         let vertices = self.numbering.sizes().sum::<usize>();
-        let (mut bytes, mut mirror_bytes) = (vertices * size_of::<i64>() + size_of_val(&*self.degrees), 0);
+        let mut bytes = vertices * size_of::<i64>() + size_of_val(&*self.degrees);
+        let mut mirror_bytes = 0;
         for side in &self.sides {
             bytes += side.neighbours.size()
                 + side.terminals_of.size()
                 + side.members.size()
                 + side.terminals.size();
-            let mirrored = side.peers.iter().map(|link| link.mirrored.len()).sum::<usize>();
+            let mirrored = side.peers.iter().map(|slots| slots.mirrored.len()).sum::<usize>();
             let widths = Packed::width(self.numbering.masters()) + Packed::width(side.terminal_count());
-            mirror_bytes += size_of_val(&*side.members.starts) + mirrored * widths;
+            mirror_bytes += side.members.offsets.size() + mirrored * widths;
         }
         let counters = |degree: u32| u64::from(degree) * count_width(degree) as u64;
         Census {
@@ -71,7 +75,7 @@ impl Layout {
             counter_bytes: self.degrees.iter().map(|degree| counters(degree.undirected)).sum(),
             mirrors: (self.proxies() - self.numbering.masters()) as u64,
             read_copies: self.sides[1].members.rows() as u64,
-            phantoms: self.sides[0].peers.iter().map(|link| link.phantoms.len() as u64).sum(),
+            phantoms: self.sides[0].peers.iter().map(|slots| slots.phantoms.len() as u64).sum(),
             relayed: 0,
             bytes: bytes as u64,
             mirror_bytes: mirror_bytes as u64,
@@ -91,23 +95,26 @@ pub struct Estimate {
 /// Predicts one node's layout of a power-law graph from its counts alone.
 pub fn estimate(vertices: u64, edges: u64, nodes: usize, mode: Mirroring) -> Estimate {
     let nodes = nodes.max(1) as f64;
-    let (masters, held) = (vertices as f64 / nodes, edges as f64 / nodes);
+    let masters = vertices as f64 / nodes;
+    let held = edges as f64 / nodes;
     let cut = held * (1.0 - 1.0 / nodes);
 
-    // Lines for each cut edge depend on how many edges a vertex has to each peer. The curves are fitted to
+    // Message slots for each cut edge depend on how many edges a vertex has to each peer. The curves are fitted to
     // the counts in `journal/mirror-rule.md`.
     let density = edges as f64 / vertices.max(1) as f64 / nodes;
-    let lines = |rate: f64| cut / (1.0 + rate * density.powf(0.6));
+    let slots = |rate: f64| cut / (1.0 + rate * density.powf(0.6));
     let (mirrors, phantoms) = match mode {
         Mirroring::None => (0.0, cut),
-        Mirroring::Full | Mirroring::FullRecords => (lines(2.4), 0.0),
+        Mirroring::Full | Mirroring::FullRecords => (slots(2.4), 0.0),
         Mirroring::Partial => {
             let share = (0.4 * density.powf(0.3)).min(0.7);
-            (lines(4.2) * share, lines(4.2) * (1.0 - share))
+            (slots(4.2) * share, slots(4.2) * (1.0 - share))
         }
     };
 
-    let width = |limit: f64| Packed::width((limit as usize).min(1 << 31)) as f64;
+    let width = |limit: f64| Packed::width((limit as usize).min(MAX_IDS)) as f64;
+    // A terminal is listed twice, by its number and by its master. A mirror has an offset here, and a terminal at
+    // the peer. A master has a key, a degree and four offsets. Each edge that is no phantom has two entries.
     let terminal = width(masters) + width(mirrors + phantoms);
     let mirror_bytes = mirrors * (4.0 + terminal);
     let attached = (held - cut) * 2.0 * width(masters + mirrors)
@@ -124,6 +131,8 @@ pub fn estimate(vertices: u64, edges: u64, nodes: usize, mode: Mirroring) -> Est
         bytes: bytes as u64,
         mirror_bytes: mirror_bytes as u64,
     };
+    // The peak is either while the topologies are held beside the message slots, or while the last side is sorted
+    // from the list of local edges.
     let covering =
         held * 5.0 + (cut + phantoms + mirrors) * width(masters) + masters * 24.0 + cut / nodes * 32.0;
     let assembling = bytes + (held - cut) * 2.0 * width(masters);

@@ -1,11 +1,21 @@
-//! Where each vertex lives, and its number there.
+//! Which node has each vertex's master, and the master's number there.
+//!
+//! A snapshot names a vertex by its shard and its index in that shard. A node has several shards, which it calls by
+//! their place among its own in ascending order: its *local shards*. It numbers its masters by interleaving *runs* of
+//! them: 64 vertices from each shard, 64 more from each, then 128, 256 and so on. Shards list their hubs first, so the
+//! node's hubs come early, while the communities behind them are seldom cut.
+//!
+//! Any node can work out any other's numbers. Shards differ a little in size, which leaves a few numbers unused.
 
 use bytemuck::{Pod, Zeroable};
+
+/// Every run is a whole number of these, so that a run of a shard is whole words of a bit set over the masters.
+const SHORTEST_RUN: u32 = 64;
 
 /// Which node computes on each shard during one epoch.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Assignment {
-    /// The rank of each shard's node. A rank may own none.
+    /// The rank of each shard's node. A rank may have none.
     pub ranks: Vec<u32>,
     /// The number of vertices in each shard.
     pub sizes: Vec<u32>,
@@ -13,77 +23,85 @@ pub struct Assignment {
     pub nodes: usize,
 }
 
-/// Names a vertex on any layout of its snapshot. Hubs have the smallest addresses.
+/// Names a vertex on any layout of its snapshot: its index in the high half, and its shard in the low half. Hubs
+/// therefore have the smallest addresses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
 #[repr(transparent)]
 pub struct Address(pub u64);
 
-/// Numbers each node's masters by dealing *runs* of vertices from its shards in turn: 64 from each, 64 more, 128, 256
-/// and so on.
-///
-/// Shards list their hubs first, so the node's hubs come early, while the communities behind them are seldom cut. Any
-/// node can work out any other's numbers. Shards differ a little in size, which leaves a few numbers unused.
+/// The numbers of all masters of a snapshot, as one node sees them.
 pub struct Numbering {
     rank: usize,
+    /// By shard.
     sizes: Vec<u32>,
-    /// By shard: its node, and its position among that node's shards.
-    homes: Vec<(u32, u32)>,
-    /// By rank.
+    /// By shard.
+    locations: Vec<ShardLocation>,
+    /// By rank and local shard.
     shards: Vec<Vec<u32>>,
     /// By rank.
-    deals: Vec<Deal>,
+    interleavings: Vec<Interleaving>,
 }
 
-/// How one node's shards are dealt.
 #[derive(Clone, Copy)]
-pub(crate) struct Deal {
+struct ShardLocation {
+    rank: u32,
+    local_shard: u32,
+}
+
+/// How one node interleaves its shards.
+#[derive(Clone, Copy)]
+pub(crate) struct Interleaving {
     shards: u32,
-    /// The numbers set aside for each, in whole words of a bit set.
+    /// The numbers that are set aside for each shard.
     each: u32,
 }
 
-impl Deal {
+impl Interleaving {
+    /// How many numbers the node's masters take.
+    #[inline]
+    pub fn masters(self) -> usize {
+        self.shards as usize * self.each as usize
+    }
+
     /// The first index of the run that holds an index, and the run's length.
     #[inline]
     fn run(self, index: u32) -> (u32, u32) {
-        let first = (1 << (index | 1).ilog2()) & !63;
-        (first, first.max(64).min(self.each - first))
+        let first = (1 << (index | 1).ilog2()) & !(SHORTEST_RUN - 1);
+        (first, first.max(SHORTEST_RUN).min(self.each - first))
     }
 
-    /// The number of the vertex at `index` in the shard at `position`.
+    /// The number of the vertex at `index` in a local shard.
     #[inline]
-    pub fn master(self, position: u32, index: u32) -> u32 {
-        let (first, len) = self.run(index);
-        first * self.shards + position * len + (index - first)
+    pub fn master(self, local_shard: u32, index: u32) -> u32 {
+        let (first, length) = self.run(index);
+        first * self.shards + local_shard * length + (index - first)
     }
 
+    /// The inverse of [`master`](Self::master).
     #[inline]
     fn split(self, master: u32) -> (u32, u32) {
-        let (first, len) = self.run(master / self.shards);
+        let (first, length) = self.run(master / self.shards);
         let offset = master - first * self.shards;
-        (offset / len, first + offset % len)
+        (offset / length, first + offset % length)
     }
 }
 
 impl Numbering {
+    /// Its numbers mean nothing unless the assignment passes its [check](Assignment::check).
     pub(crate) fn new(assignment: &Assignment, rank: usize) -> Self {
         let mut shards = vec![Vec::new(); assignment.nodes];
-        let mut homes = Vec::with_capacity(assignment.ranks.len());
-        for (shard, &node) in assignment.ranks.iter().enumerate() {
-            homes.push((node, shards[node as usize].len() as u32));
-            shards[node as usize].push(shard as u32);
+        let mut locations = Vec::with_capacity(assignment.ranks.len());
+        for (shard, &rank) in assignment.ranks.iter().enumerate() {
+            let held = &mut shards[rank as usize];
+            locations.push(ShardLocation { rank, local_shard: held.len() as u32 });
+            held.push(shard as u32);
         }
-        let deal = |held: &Vec<u32>| {
-            let longest = held.iter().map(|&shard| assignment.sizes[shard as usize]).max().unwrap_or(0);
-            Deal { shards: held.len() as u32, each: longest.next_multiple_of(64) }
+        let interleave = |held: &Vec<u32>| {
+            let largest = held.iter().map(|&shard| assignment.sizes[shard as usize]).max().unwrap_or(0);
+            Interleaving { shards: held.len() as u32, each: largest.next_multiple_of(SHORTEST_RUN) }
         };
-        Self {
-            rank,
-            sizes: assignment.sizes.clone(),
-            homes,
-            deals: shards.iter().map(deal).collect(),
-            shards,
-        }
+        let interleavings = shards.iter().map(interleave).collect();
+        Self { rank, sizes: assignment.sizes.clone(), locations, shards, interleavings }
     }
 
     /// This node's rank.
@@ -99,53 +117,54 @@ impl Numbering {
     /// One more than the largest number that a master here could have.
     #[inline]
     pub fn masters(&self) -> usize {
-        let Deal { shards, each } = self.deal(self.rank);
-        shards as usize * each as usize
+        self.interleaving(self.rank).masters()
     }
 
-    /// The size of each of this node's shards, by position.
+    /// The size of each local shard.
     pub fn sizes(&self) -> impl ExactSizeIterator<Item = usize> {
         self.shards[self.rank].iter().map(|&shard| self.sizes[shard as usize] as usize)
     }
 
-    /// The number of the vertex at `index` in this node's shard at `position`.
+    /// The number of the vertex at `index` in a local shard.
     #[inline]
-    pub fn master(&self, position: usize, index: usize) -> usize {
-        self.deal(self.rank).master(position as u32, index as u32) as usize
+    pub fn master(&self, local_shard: usize, index: usize) -> usize {
+        self.interleaving(self.rank).master(local_shard as u32, index as u32) as usize
     }
 
-    /// The inverse of [`master`](Self::master).
+    /// A master's local shard and index: the inverse of [`master`](Self::master).
     #[inline]
     pub fn split(&self, master: usize) -> (usize, usize) {
-        let (position, index) = self.deal(self.rank).split(master as u32);
-        (position as usize, index as usize)
+        let (local_shard, index) = self.interleaving(self.rank).split(master as u32);
+        (local_shard as usize, index as usize)
     }
 
     /// The address of a master here.
     #[inline]
     pub fn address(&self, master: usize) -> Address {
-        let (position, index) = self.split(master);
-        Address((index as u64) << 32 | u64::from(self.shards[self.rank][position]))
+        let (local_shard, index) = self.split(master);
+        Address((index as u64) << 32 | u64::from(self.shards[self.rank][local_shard]))
     }
 
-    /// The rank of the node that owns a vertex, and the vertex's number there.
+    /// The rank of the node that has a vertex's master, and the master's number there.
     #[inline]
     pub fn locate(&self, address: Address) -> (usize, usize) {
-        let (node, position) = self.homes[address.0 as u32 as usize];
-        (node as usize, self.deal(node as usize).master(position, (address.0 >> 32) as u32) as usize)
+        let shard = address.0 as u32;
+        let index = (address.0 >> 32) as u32;
+        let ShardLocation { rank, local_shard } = self.locations[shard as usize];
+        (rank as usize, self.interleaving(rank as usize).master(local_shard, index) as usize)
     }
 
     #[inline]
-    pub(crate) fn deal(&self, rank: usize) -> Deal {
-        self.deals[rank]
+    pub(crate) fn interleaving(&self, rank: usize) -> Interleaving {
+        self.interleavings[rank]
     }
 
     pub(crate) fn shards_of(&self, rank: usize) -> &[u32] {
         &self.shards[rank]
     }
 
-    /// The size of a node's largest shard.
-    pub(crate) fn longest(&self, rank: usize) -> usize {
-        self.shards[rank].iter().map(|&shard| self.sizes[shard as usize] as usize).max().unwrap_or(0)
+    /// The size of the snapshot's largest shard.
+    pub(crate) fn largest_shard(&self) -> usize {
+        self.sizes.iter().copied().max().unwrap_or(0) as usize
     }
 }

@@ -1,4 +1,5 @@
-//! Which remote copies a layout keeps.
+//! Which remote copies a layout keeps. A user chooses a [`Mirroring`] mode, and each mode is one setting of the same
+//! [`Rule`], so that all of them run the same code.
 
 use std::fmt;
 use std::str::FromStr;
@@ -21,6 +22,7 @@ pub enum Mirroring {
 }
 
 impl Mirroring {
+    /// In the order of the variants.
     const NAMES: [(Self, &str); 4] = [
         (Self::Partial, "partial"),
         (Self::None, "none"),

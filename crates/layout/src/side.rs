@@ -1,14 +1,22 @@
-//! The edges that leave a node's masters, or those that arrive at them.
+//! One direction of a node's edges: those that leave its masters, or those that arrive at them.
+//!
+//! `cover` gives the message slots with each peer, listed by mirror and by terminal. A side joins those of all peers,
+//! and transposes them, with the local edges, into lists by master.
 
 use std::ops::Range;
 
 use phantom_format::graph::{Topology, Way};
-use phantom_runtime::{Pages, Workers};
+use phantom_runtime::Workers;
 
-use crate::Numbering;
-use crate::cover::Lines;
-use crate::gather::Pairs;
-use crate::lists::{Entry, Lists, Packed};
+use crate::cover::SlotEnds;
+use crate::lists::Lists;
+use crate::numbering::Numbering;
+use crate::offsets::Offsets;
+use crate::packed::{Entry, Packed};
+use crate::sort::Pairs;
+
+/// About how many entries one thread transposes at a time.
+const PIECE: usize = 1 << 16;
 
 /// One direction of a node's edges, indexed from both ends so that it can be pushed or pulled.
 pub struct Side {
@@ -20,12 +28,13 @@ pub struct Side {
     pub members: Lists,
     /// For each terminal, its master.
     pub terminals: Packed,
-    /// The message slots to each rank.
+    /// The message slots with each rank.
     pub peers: Vec<PeerSlots>,
+    /// The proxy number of mirror 0.
     first_mirror: usize,
 }
 
-/// One side's message slots to one peer. The peer's opposite side has the same message slots, seen from the other end.
+/// One side's message slots with one peer. The peer's opposite side has the same slots, seen from the other end.
 #[derive(Clone, Debug)]
 pub struct PeerSlots {
     /// Mirrors here, which are the peer's `mirrored`.
@@ -48,65 +57,66 @@ impl Side {
         self.terminals.len()
     }
 
+    /// The side of the edges that go `way`, from its message slots with each rank.
     pub(crate) fn assemble(
-        lines: Vec<Lines>,
-        local: &[LocalEdges],
+        by_peer: Vec<SlotEnds>,
+        local_edges: &[LocalEdges],
         way: Way,
         masters: usize,
         first_mirror: usize,
         workers: &Workers,
     ) -> Self {
-        let mut starts = Pages::<u32>::zeroed(lines.iter().map(|lines| lines.sizes.len()).sum::<usize>() + 1);
-        let (mut links, mut members, mut terminals) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut mirror, mut terminal) = (0, 0);
-        for lines in lines {
-            links.push(PeerSlots {
-                mirrors: mirror..mirror + lines.sizes.len(),
-                mirrored: terminal..terminal + lines.mirrored,
-                phantoms: terminal + lines.mirrored..terminal + lines.terminals.len(),
+        let mut peers = Vec::new();
+        let mut mirror_sizes = Vec::new();
+        let mut members = Vec::new();
+        let mut terminals = Vec::new();
+        let mut mirror_count = 0;
+        let mut terminal_count = 0;
+        for ends in by_peer {
+            let first_phantom = terminal_count + ends.mirrored;
+            peers.push(PeerSlots {
+                mirrors: mirror_count..mirror_count + ends.mirror_count(),
+                mirrored: terminal_count..first_phantom,
+                phantoms: first_phantom..terminal_count + ends.terminals.len(),
             });
-            for size in lines.sizes {
-                starts[mirror + 1] =
-                    starts[mirror].checked_add(size).expect("a side has fewer than 2^32 edges");
-                mirror += 1;
-            }
-            terminal += lines.terminals.len();
-            members.push(lines.members);
-            terminals.push(lines.terminals);
+            mirror_count += ends.mirror_count();
+            terminal_count += ends.terminals.len();
+            mirror_sizes.push(ends.mirror_sizes);
+            members.push(ends.members);
+            terminals.push(ends.terminals);
         }
-        let members = Lists { starts, entries: Packed::join(members, masters) };
+        let offsets = Offsets::from_lengths(mirror_count, mirror_sizes.into_iter().flatten());
+        let members = Lists { offsets, entries: Packed::join(members, masters) };
         let terminals = Packed::join(terminals, masters);
 
-        let pieces = members.cut(0..mirror, PIECE);
-        let near = Near { local, way, members: &members, pieces, first_mirror };
-        let near = Lists::gather(masters, first_mirror + mirror, &near, workers);
-        let far = Lists::gather(masters, terminal, &Far(&terminals), workers);
-        Self { neighbours: near, terminals_of: far, members, terminals, peers: links, first_mirror }
+        let mirror_pieces = members.cut(0..mirror_count, PIECE);
+        let pairs = NeighbourPairs { local_edges, way, members: &members, mirror_pieces, first_mirror };
+        let neighbours = Lists::from_pairs(masters, first_mirror + mirror_count, &pairs, workers);
+        let terminals_of = Lists::from_pairs(masters, terminal_count, &TerminalPairs(&terminals), workers);
+        Self { neighbours, terminals_of, members, terminals, peers, first_mirror }
     }
 }
 
-/// Entries that one thread takes at a time.
-const PIECE: usize = 1 << 16;
-
-/// Some edges of one block whose ends are both on this node: source, destination, source, and so on.
+/// Some edges of one block whose ends are both masters here: source, target, source, and so on.
 pub(crate) struct LocalEdges(Packed);
 
+/// The edges among a node's own shards, in pieces that serve both sides.
 pub(crate) fn local_edges(numbering: &Numbering, shards: &[Topology], workers: &Workers) -> Vec<LocalEdges> {
-    let blocks = (0..shards.len()).flat_map(|a| (a..shards.len()).map(move |b| (a, b)));
+    let blocks = (0..shards.len()).flat_map(|first| (first..shards.len()).map(move |second| (first, second)));
     let pack =
         |ends: &mut Vec<Entry>| LocalEdges(Packed::collect(ends.len(), numbering.masters(), ends.drain(..)));
-    let pieces = workers.map(blocks, |(a, b)| {
-        let (mut ends, mut pieces) = (Vec::new(), Vec::new());
-        shards[a].links(shards[b].shard(), |here, there, way| {
-            let entry = |position, index: u32| {
-                Entry::new(numbering.master(position, index as usize), way == Way::Both)
-            };
-            let (here, there) = (entry(a, here), entry(b, there));
+    let pieces = workers.map(blocks, |(first, second)| {
+        let mut ends = Vec::new();
+        let mut pieces = Vec::new();
+        shards[first].links(shards[second].shard(), |here, there, way| {
+            let is_mutual = way == Way::Both;
+            let here = Entry::new(numbering.master(first, here as usize), is_mutual);
+            let there = Entry::new(numbering.master(second, there as usize), is_mutual);
             ends.extend(if way == Way::In { [there, here] } else { [here, there] });
-            if way == Way::Both {
+            if is_mutual {
                 ends.extend([there, here]);
             }
-            // Among communities, a shard's block with itself holds most of its edges.
+            // After placement, a shard's block with itself holds most of its edges, which is too much for one piece.
             if ends.len() > 3 * PIECE {
                 pieces.push(pack(&mut ends));
             }
@@ -117,27 +127,30 @@ pub(crate) fn local_edges(numbering: &Numbering, shards: &[Topology], workers: &
     pieces.into_iter().flatten().collect()
 }
 
-/// Local edges and mirrors' members, turned round to be listed by master.
-struct Near<'a> {
-    local: &'a [LocalEdges],
+/// Pairs of a master and a proxy at the other end of one of its edges: first the local edges, then mirrors' members.
+struct NeighbourPairs<'a> {
+    local_edges: &'a [LocalEdges],
     way: Way,
     members: &'a Lists,
-    pieces: Vec<Range<usize>>,
+    mirror_pieces: Vec<Range<usize>>,
     first_mirror: usize,
 }
 
-impl Pairs for Near<'_> {
+impl Pairs for NeighbourPairs<'_> {
     fn pieces(&self) -> usize {
-        self.local.len() + self.pieces.len()
+        self.local_edges.len() + self.mirror_pieces.len()
     }
 
     fn read(&self, piece: usize, mut visit: impl FnMut(usize, Entry)) {
-        if let Some(LocalEdges(ends)) = self.local.get(piece) {
-            let own = usize::from(self.way == Way::In);
-            (0..ends.len()).step_by(2).for_each(|i| visit(ends.get(i + own).number(), ends.get(i + 1 - own)));
+        if let Some(LocalEdges(ends)) = self.local_edges.get(piece) {
+            // Leaving edges are listed by their source, and arriving ones by their target.
+            let row_end = usize::from(self.way == Way::In);
+            for edge in (0..ends.len()).step_by(2) {
+                visit(ends.get(edge + row_end).number(), ends.get(edge + 1 - row_end));
+            }
             return;
         }
-        for mirror in self.pieces[piece - self.local.len()].clone() {
+        for mirror in self.mirror_pieces[piece - self.local_edges.len()].clone() {
             for member in self.members.row(mirror) {
                 visit(member.number(), Entry::new(self.first_mirror + mirror, member.mutual()));
             }
@@ -145,10 +158,10 @@ impl Pairs for Near<'_> {
     }
 }
 
-/// Terminals, turned round to be listed by master.
-struct Far<'a>(&'a Packed);
+/// Pairs of a master and one of its terminals.
+struct TerminalPairs<'a>(&'a Packed);
 
-impl Pairs for Far<'_> {
+impl Pairs for TerminalPairs<'_> {
     fn pieces(&self) -> usize {
         self.0.len().div_ceil(PIECE)
     }

@@ -1,9 +1,9 @@
-//! One node of a graph that has more than 2^32 vertices. Only its own small shard has to exist.
+//! Graphs that have more than 2^32 vertices, of which at most one small shard has to exist.
 
 use std::collections::BTreeSet;
 
 use phantom_format::graph::{Link, MAX_SHARD_VERTICES, ShardId, Topology, Way, pack_block};
-use phantom_layout::{Address, Assignment, Layout, Mirroring};
+use phantom_layout::{Address, Assignment, Layout, Mirroring, TooLarge, estimate};
 use phantom_runtime::Workers;
 
 /// Each holds one full shard: 5.4e9 vertices in all.
@@ -18,10 +18,11 @@ fn small_node() -> Layout {
     let sizes = (0..=PEERS).map(|shard| if shard == 0 { 2 } else { MAX_SHARD_VERTICES }).collect();
     let assignment = Assignment { ranks: (0..=PEERS).collect(), sizes, nodes: PEERS as usize + 1 };
     Layout::build(&assignment, 0, vec![(vec![7, 8], topology)], Mirroring::Partial, &Workers::inline())
+        .unwrap()
 }
 
 #[test]
-fn a_node_holds_only_its_own_share_and_a_line_for_each_far_neighbour() {
+fn a_node_holds_only_its_own_share_and_a_message_slot_for_each_far_neighbour() {
     let layout = small_node();
     let census = layout.census();
     assert_eq!((census.edges, census.mirrors), (2 * u64::from(PEERS), PEERS.into()));
@@ -30,9 +31,43 @@ fn a_node_holds_only_its_own_share_and_a_line_for_each_far_neighbour() {
 }
 
 #[test]
-fn the_last_vertex_of_every_shard_has_a_home_of_its_own() {
+fn the_last_vertex_of_every_shard_has_a_master_of_its_own() {
     let numbering = small_node().numbering;
     let address = |shard: u32| Address(u64::from(LAST) << 32 | u64::from(shard));
-    let homes: BTreeSet<_> = (1..=PEERS).map(|shard| numbering.locate(address(shard))).collect();
-    assert!(homes.into_iter().eq((1..=PEERS as usize).map(|rank| (rank, LAST as usize))));
+    let masters: BTreeSet<_> = (1..=PEERS).map(|shard| numbering.locate(address(shard))).collect();
+    assert!(masters.into_iter().eq((1..=PEERS as usize).map(|rank| (rank, LAST as usize))));
+}
+
+#[test]
+fn no_node_may_be_assigned_more_vertices_than_it_can_number() {
+    // Rank 0 has one tiny shard, and rank 1 has the others, which are full.
+    let assignment = |full_shards: usize| Assignment {
+        ranks: [vec![0], vec![1; full_shards]].concat(),
+        sizes: [vec![1], vec![MAX_SHARD_VERTICES; full_shards]].concat(),
+        nodes: 2,
+    };
+    assert_eq!(assignment(16).check(), Ok(()));
+    for full_shards in [17, 33] {
+        let refusal = TooLarge::Masters(full_shards * MAX_SHARD_VERTICES as usize);
+        assert_eq!(assignment(full_shards).check(), Err(refusal));
+
+        let blocks = vec![pack_block(&[]); 1 + full_shards];
+        let topology = Topology::decode(Topology::encode(ShardId(0), 1, &blocks).into()).unwrap();
+        let shards = vec![(vec![7], topology)];
+        let built =
+            Layout::build(&assignment(full_shards), 0, shards, Mirroring::Partial, &Workers::inline());
+        assert_eq!(built.err(), Some(refusal));
+        assert!(refusal.to_string().contains("add nodes"));
+    }
+}
+
+#[test]
+fn an_estimate_limits_vertices_and_message_slots_but_not_edges() {
+    const BILLION: u64 = 1_000_000_000;
+    let check = |vertices, edges, nodes, mode| estimate(vertices, edges, nodes, mode).check();
+    assert_eq!(check(BILLION, 100 * BILLION, 1, Mirroring::Partial), Ok(()));
+    assert_eq!(check(5 * BILLION, 80 * BILLION, 300, Mirroring::Partial), Ok(()));
+    assert!(matches!(check(5 * BILLION, 80 * BILLION, 2, Mirroring::Partial), Err(TooLarge::Masters(_))));
+    assert!(matches!(check(5 * BILLION, 80 * BILLION, 3, Mirroring::Partial), Err(TooLarge::Proxies(_))));
+    assert!(matches!(check(BILLION, 20 * BILLION, 4, Mirroring::None), Err(TooLarge::Terminals(_))));
 }

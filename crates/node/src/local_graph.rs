@@ -48,7 +48,8 @@ pub fn lay_out(run: &Run, order: &Build, shards: Vec<[Bytes; 2]>) -> Result<Loca
     let shards = shards.into_iter().collect::<Result<_, Malformed>>()?;
     let sizes = snapshot.shards.iter().map(|&ShardSize(vertices, _)| vertices).collect();
     let assignment = Assignment { ranks: crew.owners.to_vec(), sizes, nodes: crew.members.len() };
-    let layout = Arc::new(Layout::build(&assignment, crew.rank, shards, snapshot.mirroring, workers));
+    let layout = Layout::build(&assignment, crew.rank, shards, snapshot.mirroring, workers);
+    let layout = Arc::new(layout.map_err(|too_large| Fault::NoRoom(too_large.to_string()))?);
     workers.release_memory();
     let mut census = layout.census();
     if run.node.config.routing == Routing::Combining {

@@ -72,7 +72,7 @@ impl Rig {
             let mine: Vec<usize> = (rank..SHARDS as usize).step_by(shape.nodes).collect();
             let (held, workers) =
                 (mine.iter().flat_map(|&s| shards[s].take()).collect(), Workers::new(shape.threads));
-            let layout = Arc::new(Layout::build(&ownership, rank, held, shape.mirroring, &workers));
+            let layout = Arc::new(Layout::build(&ownership, rank, held, shape.mirroring, &workers).unwrap());
             Node { shards: mine, layout, workers }
         };
         let reference = Graph::from_edges(&[], edges).with_column("bucket", |id| Value::Int(bucket(int(id))));

@@ -25,7 +25,7 @@ async fn graph() -> Graph {
     let ownership = Assignment { ranks: vec![0], sizes: vec![shards[0].0.len() as u32], nodes: 1 };
     let workers = Workers::inline();
     Graph::new(Pass {
-        layout: Arc::new(Layout::build(&ownership, 0, shards, Mirroring::Partial, &workers)),
+        layout: Arc::new(Layout::build(&ownership, 0, shards, Mirroring::Partial, &workers).unwrap()),
         exchange: phantom_transport::loopback(1).await.remove(0),
         workers,
         copies: Copies::Stored,

@@ -1,0 +1,130 @@
+//! Layouts at their limits, scaled down: offsets have 16 bits in these tests, and the limits on ids are passed in.
+
+use std::collections::BTreeSet;
+
+use phantom_format::graph::link_shards;
+
+use super::*;
+use crate::offsets::ShortOffset;
+use crate::rule::Mirroring;
+
+/// Builds every node's layout. Node `r` has one shard, with the `r`-th stretch of `each` keys.
+fn build_all(
+    nodes: usize,
+    each: usize,
+    edges: &[(i64, i64)],
+    mode: Mirroring,
+    limits: Limits,
+) -> Vec<Result<Layout, TooLarge>> {
+    let assignment =
+        Assignment { ranks: (0..nodes as u32).collect(), sizes: vec![each as u32; nodes], nodes };
+    let placement = (0..nodes).map(|rank| (rank * each..(rank + 1) * each).map(|key| key as i64).collect());
+    let workers = Workers::new(2);
+    let build =
+        |(rank, shard)| Layout::build_within(limits, &assignment, rank, vec![shard], mode.into(), &workers);
+    link_shards(placement.collect(), edges).into_iter().enumerate().map(build).collect()
+}
+
+/// The keys of the masters that each message slot of one side stands for, in the order in which the peer has them.
+fn slot_ends(layout: &Layout, side: usize, peer: usize, mirrors_first: bool) -> Vec<Vec<i64>> {
+    let side = &layout.sides[side];
+    let slots = &side.peers[peer];
+    let key = |entry: crate::Entry| layout.key(entry.number());
+    let terminal = |terminal| vec![key(side.terminals.get(terminal))];
+    let mirrors =
+        Vec::from_iter(slots.mirrors.clone().map(|mirror| side.members.row(mirror).map(key).collect()));
+    let mirrored = Vec::from_iter(slots.mirrored.clone().map(terminal));
+    let phantoms = Vec::from_iter(slots.phantoms.clone().map(terminal));
+    if mirrors_first { [mirrors, mirrored, phantoms] } else { [mirrored, mirrors, phantoms] }.concat()
+}
+
+/// Every edge, as the layouts have it: by local neighbours, and through the message slots between each two nodes.
+fn edges_of(layouts: &[Layout]) -> Vec<(i64, i64)> {
+    let mut edges = Vec::new();
+    for (rank, layout) in layouts.iter().enumerate() {
+        let masters = layout.numbering.masters();
+        for master in 0..masters {
+            let local = layout.sides[0].neighbours.row(master).filter(|entry| entry.number() < masters);
+            edges.extend(local.map(|entry| (layout.key(master), layout.key(entry.number()))));
+        }
+        for (peer, theirs) in layouts.iter().enumerate() {
+            let slots = slot_ends(layout, 0, peer, true).into_iter().zip(slot_ends(theirs, 1, rank, false));
+            for (sources, targets) in slots {
+                edges.extend(
+                    sources.iter().flat_map(|&source| targets.iter().map(move |&target| (source, target))),
+                );
+            }
+        }
+    }
+    edges.sort_unstable();
+    edges
+}
+
+/// The lists by master must hold the same pairs as the lists by mirror and by terminal.
+fn assert_lists_by_master_agree(layout: &Layout, side: &Side) {
+    let masters = layout.numbering.masters();
+    let first_mirror = side.mirror_proxies().start;
+    let pairs = |lists: &crate::Lists| {
+        BTreeSet::from_iter(
+            (0..lists.rows()).flat_map(|row| lists.row(row).map(move |entry| (row, entry.number()))),
+        )
+    };
+    let members = pairs(&side.members).into_iter().map(|(mirror, master)| (master, first_mirror + mirror));
+    let mirrors = pairs(&side.neighbours).into_iter().filter(|&(_, proxy)| proxy >= masters);
+    assert!(mirrors.eq(BTreeSet::from_iter(members)));
+    let terminals =
+        (0..side.terminal_count()).map(|terminal| (side.terminals.get(terminal).number(), terminal));
+    assert!(pairs(&side.terminals_of) == BTreeSet::from_iter(terminals));
+}
+
+#[test]
+fn a_node_may_hold_more_edges_than_an_offset_can_count() {
+    const KEYS: i64 = 1024;
+    let all_pairs = (0..KEYS).flat_map(|source| (0..KEYS).map(move |target| (source, target)));
+    let edges = Vec::from_iter(
+        all_pairs.filter(|&(source, target)| source != target && (source * 7 + target) % 3 > 0),
+    );
+    for (nodes, mode) in
+        [(1, Mirroring::Partial), (2, Mirroring::Partial), (2, Mirroring::Full), (2, Mirroring::None)]
+    {
+        let layouts = build_all(nodes, KEYS as usize / nodes, &edges, mode, Limits::REAL);
+        let layouts = Vec::from_iter(layouts.into_iter().map(Result::unwrap));
+        assert!(edges_of(&layouts) == edges, "{nodes} nodes, {mode}");
+        for layout in &layouts {
+            for side in &layout.sides {
+                assert!(side.neighbours.len() > 2 * usize::from(ShortOffset::MAX));
+                assert_lists_by_master_agree(layout, side);
+            }
+        }
+    }
+}
+
+/// What each of two nodes of 64 vertices says when it may number `ids` things.
+fn refusals(edges: &[(i64, i64)], mode: Mirroring, ids: usize) -> Vec<Option<TooLarge>> {
+    build_all(2, 64, edges, mode, Limits { ids, ..Limits::REAL }).into_iter().map(Result::err).collect()
+}
+
+#[test]
+fn a_node_refuses_exactly_what_it_cannot_number() {
+    // Each vertex of the first node points at the same ten of the second.
+    let edges = Vec::from_iter((0..64).flat_map(|source| (64..74).map(move |target| (source, target))));
+
+    assert_eq!(refusals(&[], Mirroring::Partial, 64), [None, None]);
+    assert_eq!(refusals(&[], Mirroring::Partial, 63), [Some(TooLarge::Masters(64)); 2]);
+
+    assert_eq!(refusals(&edges, Mirroring::Partial, 74), [None, None]);
+    assert_eq!(refusals(&edges, Mirroring::Partial, 73), [Some(TooLarge::Proxies(74)), None]);
+
+    assert_eq!(refusals(&edges, Mirroring::None, 640), [None, None]);
+    assert_eq!(refusals(&edges, Mirroring::None, 639), [Some(TooLarge::Terminals(640)); 2]);
+}
+
+#[test]
+fn a_degree_that_cannot_be_counted_is_refused() {
+    let star = Vec::from_iter((1..=100).map(|leaf| (leaf, 0)));
+    let refusal = |degree| {
+        build_all(2, 64, &star, Mirroring::Partial, Limits { degree, ..Limits::REAL }).remove(0).err()
+    };
+    assert_eq!(refusal(100), None);
+    assert_eq!(refusal(99), Some(TooLarge::Degree));
+}
