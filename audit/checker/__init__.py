@@ -28,6 +28,7 @@ PROMISES = [
     isolation.an_attack_deposes_no_leader_and_evicts_no_node,
     isolation.the_operator_can_stop_a_load,
     isolation.memory_stays_within_its_limit,
+    isolation.data_folders_are_private,
     service.nothing_fails_without_cause,
     service.no_process_panics_or_exits_unasked,
     service.nothing_is_stuck,

@@ -4,7 +4,7 @@ A new fault is a function in one of these modules, and a line here. A seed's fau
 families in this order, so a new line changes what the seeds of its family do.
 """
 
-from . import changes, disks, hostile, links, power, processes, stranger
+from . import changes, disks, hostile, links, memory, power, processes, stranger
 from .fault import Fault, Scope, Trait
 
 ALONE = Trait.ALONE | Trait.MAY_STALL
@@ -42,6 +42,9 @@ FAMILIES = {
     "power": [
         Fault(power.lose_power),
         Fault(power.lose_all_power, ALONE, Scope.EVERY_MACHINE),
+    ],
+    "memory": [
+        Fault(memory.outage_under_a_full_pass, Trait.NEEDS_WHOLE_CLUSTER | ALONE),
     ],
     "hostile": [
         Fault(hostile.poison_catalogue, Trait.AT_COORDINATOR | ALONE),
