@@ -31,6 +31,7 @@ PROMISES = [
     isolation.data_folders_are_private,
     service.nothing_fails_without_cause,
     service.no_process_panics_or_exits_unasked,
+    service.a_job_that_waits_says_why,
     service.nothing_is_stuck,
 ]
 
