@@ -36,6 +36,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Slow or dead, and what a lost machine costs](slow-or-dead.md)
 - [Simulation and fuzzing](simulation.md)
 - [The audit](audit.md)
+- [Auditing attacks, power losses and tight memory](audit-attacks.md)
 
 **Users**
 - [The client, and a cluster on one host](clients.md)
