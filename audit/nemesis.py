@@ -94,7 +94,7 @@ class Nemesis:
                     random.choice([0.2, 1, FAILURE_TIMEOUT, 2 * FAILURE_TIMEOUT]) * random.uniform(0.7, 1.3)
                 )
             if outlast:
-                self._outlast()
+                self._outlast(kinds)
         return len(kinds)
 
     def _deal(self, size: int) -> list[Fault]:
@@ -109,12 +109,13 @@ class Nemesis:
                 break
         return kinds
 
-    def _outlast(self):
+    def _outlast(self, kinds: list[Fault]):
         """Leaves the fault in place until a new job has ended: recovery must need no operator."""
         job = {"algorithm": "pagerank", "iterations": self.random.randint(10, 30)}
         batch = self.workload.draft(self.workload.datasets[0].name, [job])
+        start = time.time()
         self.workload.submit(batch, download=True)
-        self.record.write("outlasted", key=batch.key)
+        self.record.write("outlasted", start=start, key=batch.key, kinds=[kind.name for kind in kinds])
 
     def _leader(self) -> Machine | None:
         for head, url in zip(self.cluster.heads, self.cluster.urls, strict=True):

@@ -20,6 +20,7 @@ def coverage(history: History) -> dict:
     for night in history.all("night"):
         if report := night["report"]:
             passes[night["dataset"]].append(report["passes"])
+    slowest = sorted(history.all("outlasted"), key=lambda job: job["start"] - job["end"])
     peaks = defaultdict(list)
     for peak in history.all("peak"):
         peaks[peak["role"]].append(peak["bytes"])
@@ -30,6 +31,9 @@ def coverage(history: History) -> dict:
         "faults during a load": during(history.all("load")),
         "faults during a batch": during(history.all("submit")),
         "faults left until a new job ended": len(history.all("outlasted")),
+        "seconds that the slowest of those jobs took": [
+            [round(job["end"] - job["start"], 1), *job["kinds"]] for job in slowest[:3]
+        ],
         "nodes drained": sum(call["exit"] == 0 for call in history.all("drain")),
         "passes of each night": passes,
         "loads": len(loads),

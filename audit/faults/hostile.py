@@ -117,7 +117,7 @@ def huge_requests(target: Target):
             "10 million sources", ['{"name":"a","algorithm":"bfs","sources":[' + "1," * 10**7 + "1]}"]
         )
         user.submit("a filter of 100 MB", [line("a", where="x" * 10**8)])
-        user.send("a key of 20 MB", "/v1/graphs", load_request("k" * 2 * 10**7, user.graph, 10))
+        user.send("a key of 20 MB", "/v1/graphs", load_request("k" * 2 * 10**7, f"{user.name}-graph", 10))
         estimate = {"vertices": 2**63, "edges": 2**64 - 1, "nodes": 2**32 - 1}
         user.send("an estimate at the limits of its numbers", "/v1/estimate", estimate)
         yield
