@@ -18,6 +18,9 @@ class Dataset:
     weight: int = 3
     """How often it is drawn."""
 
+    def any_source(self):
+        return next(job["sources"][0] for job in self.night if "sources" in job)
+
     def draw_jobs(self, random: Random) -> list[dict]:
         """Unrelated jobs, or near twins, which a shared pass could take for one another."""
         count = random.randint(1, 6)

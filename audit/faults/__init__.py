@@ -44,12 +44,14 @@ FAMILIES = {
         Fault(power.lose_all_power, ALONE, Scope.EVERY_MACHINE),
     ],
     "memory": [
-        Fault(memory.outage_under_a_full_pass, Trait.NEEDS_WHOLE_CLUSTER | ALONE),
+        Fault(memory.outage_under_a_wide_job, Trait.NEEDS_WHOLE_CLUSTER | ALONE),
+        Fault(memory.outage_under_a_shared_pass, Trait.NEEDS_WHOLE_CLUSTER | ALONE),
     ],
     "hostile": [
         Fault(hostile.poison_catalogue, Trait.AT_COORDINATOR | ALONE),
         Fault(hostile.replace_snapshot, Trait.NEEDS_WHOLE_CLUSTER | ALONE, Scope.EVERY_MACHINE),
         Fault(hostile.huge_requests, Trait.NEEDS_WHOLE_CLUSTER, Scope.NO_MACHINE),
+        Fault(hostile.requests_at_the_limits, Trait.NEEDS_WHOLE_CLUSTER, Scope.NO_MACHINE),
         Fault(hostile.long_in_lists, Trait.NEEDS_WHOLE_CLUSTER, Scope.NO_MACHINE),
         Fault(hostile.endless_jobs, Trait.NEEDS_WHOLE_CLUSTER, Scope.NO_MACHINE),
         Fault(hostile.endless_load, Trait.NEEDS_WHOLE_CLUSTER, Scope.NO_MACHINE),

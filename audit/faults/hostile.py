@@ -4,6 +4,7 @@ Phantom may accept an absurd request or refuse it. What the checker demands is t
 """
 
 import json
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 from ..client import Answer, until
@@ -120,6 +121,22 @@ def huge_requests(target: Target):
         user.send("a key of 20 MB", "/v1/graphs", load_request("k" * 2 * 10**7, f"{user.name}-graph", 10))
         estimate = {"vertices": 2**63, "edges": 2**64 - 1, "nodes": 2**32 - 1}
         user.send("an estimate at the limits of its numbers", "/v1/estimate", estimate)
+        yield
+
+
+@contextmanager
+def requests_at_the_limits(target: Target):
+    """What docs/limits.md just allows, and several at once."""
+    with attacker(target) as user:
+        many_sources = line("a", "bfs", sources=list(range(900_000)))
+        same_source = line("a", "pagerank", sources=[target.workload.datasets[0].any_source()] * 300_000)
+        with ThreadPoolExecutor(6) as pool:
+            list(
+                pool.map(
+                    lambda job: user.submit("a job of megabytes", [job]), [many_sources, same_source] * 3
+                )
+            )
+        user.submit("10,000 jobs", [line(number, where=f"id > {number}") for number in range(10_000)])
         yield
 
 

@@ -1,36 +1,51 @@
-"""A fault aimed at work that fills the nodes' memory. It bites only when `--memory-mib` is tight."""
+"""Outages under work that fills the nodes' memory, so that the nodes that are left may have no room for it.
 
+They bite only when `--memory-mib` is tight.
+"""
+
+import time
 from contextlib import contextmanager
 
 from ..client import until
 from .fault import Target
 from .processes import killed
 
-SAMPLES = 3000
-"""Enough to fill a pass, and to outlast the fault."""
+
+def outage_under_a_wide_job(target: Target):
+    job = {"algorithm": "betweenness", "samples": 3000, "seed": target.random.randrange(1000)}
+    return _outage(target, [job], extra_seconds=0)
+
+
+def outage_under_a_shared_pass(target: Target):
+    """As long as a supervisor and a reboot might take."""
+    jobs = [{"algorithm": "pagerank", "iterations": 5000, "damping": 0.9 + n / 1000} for n in range(16)]
+    return _outage(target, jobs, extra_seconds=12)
 
 
 @contextmanager
-def outage_under_a_full_pass(target: Target):
-    """A machine is briefly away, and the rest may have no room for a pass that has a checkpoint."""
+def _outage(target: Target, jobs: list[dict], extra_seconds: float):
+    """Strikes once the jobs have a checkpoint, and cancels them once they have gone on past it."""
     workload = target.workload
-    job = {"algorithm": "betweenness", "samples": SAMPLES, "seed": target.random.randrange(1000)}
-    batch = workload.draft("large", [job], ["--checkpoint-every", 5])
+    batch = workload.draft("large", jobs, ["--checkpoint-every", 5])
     workload.submit(batch)
 
-    def look() -> dict:
-        (job,) = workload.client.run("jobs", "--batch", batch.id, key=batch.key)
-        return job
+    def look() -> list[dict]:
+        return workload.client.run("jobs", "--batch", batch.id, key=batch.key)
 
-    def await_progress(past: int) -> dict:
-        def progressed():
-            job = look()
-            return (job["ended_at"] or (job["checkpointed_superstep"] or 0) > past) and job
+    def furthest(jobs: list[dict]) -> int:
+        return max(job["checkpointed_superstep"] or 0 for job in jobs)
 
-        return until(f"a checkpoint of {batch.key}", progressed)
+    def await_checkpoint(past: int):
+        def reached() -> bool:
+            jobs = look()
+            return furthest(jobs) > past or all(job["ended_at"] for job in jobs)
 
-    await_progress(past=0)
+        until(f"a checkpoint of {batch.key}", reached)
+
+    await_checkpoint(past=0)
     with killed(target.machine.nodes):
+        time.sleep(extra_seconds)
         yield
-    job = await_progress(past=look()["checkpointed_superstep"] or 0)
-    workload.client.run("cancel", job["id"], job=job["name"])
+    await_checkpoint(past=furthest(look()))
+    for job in reversed(look()):
+        workload.client.run("cancel", job["id"], job=job["name"])
