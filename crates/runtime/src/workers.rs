@@ -147,6 +147,11 @@ impl Workers {
         if self.simulated {
             return call();
         }
+        let call = move || {
+            // Such a call is never refused, but on a node that runs nothing it is what sheds the caches.
+            let _ = memory::check(0);
+            call()
+        };
         tokio::task::spawn_blocking(call).await.expect("a blocking call does not panic")
     }
 }

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use super::{count, heap};
+use super::{code, count, heap};
 
 const MIB: u64 = 1 << 20;
 /// The least growth after which the kernel is asked again.
@@ -27,7 +27,7 @@ struct Budget {
     limit: u64,
     /// `/proc/self/statm`, kept open so that it can be read when descriptors run short.
     statm: Option<File>,
-    /// What was resident and not counted when the limit was set: mostly the program's code.
+    /// What may be resident without being counted: the program's code, its libraries and its stacks.
     overhead: u64,
     /// Bytes that were granted and are not yet resident.
     reserved: AtomicU64,
@@ -92,7 +92,7 @@ pub fn set_limit(limit: u64) {
     let budget = Budget {
         limit,
         statm,
-        overhead: resident.saturating_sub(count::allocated()),
+        overhead: resident.saturating_sub(count::allocated()) + code::size(),
         reserved: AtomicU64::new(0),
         next_look: AtomicU64::new(0),
         is_overcommitted: AtomicBool::new(false),
@@ -165,6 +165,7 @@ impl Budget {
         if needed > ceiling {
             self.shedders.lock().iter().for_each(|shed| shed());
             heap::trim();
+            code::shed();
             needed = self.needed();
         }
         *last_look = Instant::now();
@@ -195,7 +196,5 @@ fn read_resident(statm: &File) -> Option<u64> {
     let mut text = [0; 128];
     let length = statm.read_at(&mut text, 0).ok()?;
     let pages: u64 = str::from_utf8(&text[..length]).ok()?.split(' ').nth(1)?.parse().ok()?;
-    // SAFETY: the call takes no pointer, and only reads a constant of the system.
-    let page_size = unsafe { libc::sysconf(libc::_SC_PAGESIZE) };
-    Some(pages * page_size as u64)
+    Some(pages * code::page_size() as u64)
 }

@@ -6,12 +6,13 @@
 //!   allocated and never touched is not resident, and memory that was freed may still be.
 //! - `stop` ends the work that overdrew. An allocator cannot refuse without aborting the process, so work is stopped
 //!   at the next *safe point*: a new [`Pages`], the start of a parallel task, or a poll of its driver.
-//! - `heap` keeps the C library from holding on to freed memory.
+//! - `heap` keeps the C library from holding on to freed memory, and `code` lets go of unused pages of the program.
 //!
 //! The heap can pass the limit by what is allocated between two safe points. Code that is about to make one large
 //! allocation whose size an input decides should therefore call [`check`] first.
 
 mod budget;
+mod code;
 mod count;
 mod heap;
 mod pages;
