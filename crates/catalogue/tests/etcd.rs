@@ -90,7 +90,8 @@ fn members_with_a_lost_or_an_old_disk_are_replaced_and_then_carry_the_catalogue(
         progress();
         members.replace(0).unwrap();
 
-        let (disk, backup) = (members.disk(1), members.disk(1).with_extension("old"));
+        let disk = members.disk(1);
+        let backup = members.disk(1).with_extension("old");
         members.kill(1);
         copy(&disk, &backup);
         members.restart(1).unwrap();
@@ -151,7 +152,8 @@ async fn tls_needs_the_right_authority_and_a_certificate() {
     };
     authority("other.pem");
     let certify = |hosts: &[String]| {
-        let (mut params, key) = (CertificateParams::new(hosts).unwrap(), KeyPair::generate().unwrap());
+        let mut params = CertificateParams::new(hosts).unwrap();
+        let key = KeyPair::generate().unwrap();
         params.distinguished_name = DistinguishedName::new();
         params.distinguished_name.push(rcgen::DnType::OrganizationName, "phantom");
         fs::write(file("cert.pem"), params.signed_by(&key, &authority("ca.pem")).unwrap().pem()).unwrap();

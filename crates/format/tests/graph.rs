@@ -43,12 +43,14 @@ proptest! {
     #[test]
     fn every_edge_is_seen_once_from_each_end(edges in vec((key(), key()), 0..600), count in 1u32..7) {
         let shards = build_shards(&[], &edges, count);
-        let (mut leaving, mut entering) = (Vec::new(), Vec::new());
+        let mut leaving = Vec::new();
+        let mut entering = Vec::new();
         for (keys, topology) in &shards {
             for other in (0..count).map(ShardId) {
                 let mut seen = 0;
                 topology.links(other, |here, there, way| {
-                    let (here, there) = (keys[here as usize], shards[other.index()].0[there as usize]);
+                    let here = keys[here as usize];
+                    let there = shards[other.index()].0[there as usize];
                     let views = [(here, there, way), (there, here, way.reversed())];
                     for (here, there, way) in &views[..1 + usize::from(other == topology.shard())] {
                         leaving.extend(way.has_out().then_some((*here, *there)));

@@ -9,7 +9,7 @@ use std::io;
 use crate::extent::is_damage;
 use crate::index::Summary;
 use crate::pack::PackId;
-use crate::shelf::Shelf;
+use crate::pack_store::PackStore;
 use crate::{BlobId, Error, Object, Result};
 
 /// Small packs are left alone until there are this many, so that each merge is worth its fsync.
@@ -26,7 +26,7 @@ fn is_small(pack: &Summary) -> bool {
     pack.holds_outputs() && pack.live_bytes < SMALL_BYTES && pack.live_blobs < SMALL_BLOBS
 }
 
-impl Shelf {
+impl PackStore {
     /// Deletes every (object, shard) that `keep` rejects.
     pub fn retain(&self, keep: impl Fn(Object, u32) -> bool) -> Result<()> {
         let stocks: Vec<_> = self.index.lock().packs().map(|(_, summary)| summary.stock.clone()).collect();

@@ -21,11 +21,13 @@ impl Extent {
         self.size
     }
 
+    /// Writes `bytes` at `offset`, and returns their extent.
     pub(crate) fn write(file: &dyn File, offset: u64, bytes: &[u8]) -> io::Result<Self> {
         file.write_at(offset, bytes)?;
         Ok(Self { offset, size: bytes.len() as u64, checksum: phantom_runtime::checksum(bytes) })
     }
 
+    /// Reads the bytes back, and fails with an error for which [`is_damage`] holds if they have changed.
     pub(crate) fn read(&self, file: &dyn File) -> io::Result<Bytes> {
         let mut bytes = vec![0; self.size as usize];
         file.read_at(self.offset, &mut bytes)?;
@@ -40,13 +42,14 @@ impl Extent {
     }
 }
 
+/// The error number with which the kernel reports a failing device.
 pub(crate) const EIO: i32 = 5;
 
 pub(crate) fn damaged(why: &'static str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, why)
 }
 
-/// Whether an error condemns the data, as opposed to the process being short of memory or descriptors.
+/// Whether an error means that the data is unusable, and not that the process lacks memory or descriptors.
 pub(crate) fn is_damage(error: &io::Error) -> bool {
     use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
     matches!(error.kind(), InvalidData | NotFound | UnexpectedEof) || error.raw_os_error() == Some(EIO)

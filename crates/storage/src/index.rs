@@ -39,7 +39,7 @@ pub(crate) struct Summary {
     dead: Vec<u64>,
     /// Whether its table has rotted on the disk.
     is_condemned: bool,
-    /// Whether the disk has refused to read some of it. That may be a loose cable, so its file is not deleted before
+    /// Whether the disk has refused to read some of it. The error may be temporary, so its file is not deleted before
     /// the next start has tried again.
     pub had_read_error: bool,
 }

@@ -7,6 +7,10 @@
 //! - A [`Store`] keeps one node's blobs on its disk, many to a file and to an fsync.
 //! - [`Replicas`] writes to, reads from and repairs from the stores of other nodes.
 //! - [`Scratch`] is space for what does not fit in memory and need not survive a crash.
+//!
+//! Inside a store, `pack_store` appends blobs to `pack` files, `index` and `table` find them again, and
+//! `compaction` deletes and merges. `values` holds the node's few numbers, and `version` refuses a folder of
+//! another format. Between nodes, `upload` and `replicas` make the requests that `service` answers.
 
 mod compaction;
 pub mod disk;
@@ -15,10 +19,10 @@ mod extent;
 mod id;
 mod index;
 mod pack;
+mod pack_store;
 mod replicas;
 mod scratch;
 mod service;
-mod shelf;
 mod stock;
 mod store;
 mod table;

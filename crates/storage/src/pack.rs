@@ -18,7 +18,7 @@ use crate::{BlobId, Extent};
 pub(crate) const VERSION: u8 = b'1';
 const MAGIC: &[u8; 4] = &[b'P', b'H', b'P', VERSION];
 const FOOTER_BYTES: u64 = 16;
-/// Enough for the disk to work in long runs, and little enough that it starts early.
+/// Write-back is started after each this many bytes, so that the disk works while the draft is still growing.
 const WRITE_BACK_BYTES: u64 = 4 << 20;
 
 /// Where each of a pack's blobs lies.
@@ -29,6 +29,7 @@ pub(crate) type Table = Vec<(BlobId, Extent)>;
 pub(crate) struct PackId(pub u64);
 
 impl PackId {
+    /// The pack that a file name denotes, if it is exactly the name that [`Self::file`] would give.
     pub fn of_file(name: &str) -> Option<Self> {
         let pack = Self(name.strip_suffix(".pack")?.parse().ok()?);
         (pack.file() == name).then_some(pack)
@@ -51,6 +52,7 @@ impl PackId {
         (MAGIC.starts_with(letters) && version.is_ascii_digit()).then_some(*version)
     }
 
+    /// Reads and checks the table at the end of the pack's file.
     pub fn read_table(self, disk: &dyn Disk) -> io::Result<Table> {
         let file = disk.open(&self.file())?;
         let table_end = file.size()?.checked_sub(FOOTER_BYTES).ok_or(damaged("the file is too short"))?;
@@ -98,8 +100,11 @@ impl Draft {
     /// Makes the pack durable. It takes the draft, because a failed fsync must never be tried again.
     pub fn seal(mut self) -> io::Result<(PackId, Table)> {
         let mut tail = postcard::to_stdvec(&self.table).expect("a table can be encoded");
-        let (size, checksum) = (tail.len() as u64, phantom_runtime::checksum(&tail));
-        tail.extend([&size.to_le_bytes()[..], &checksum.to_le_bytes(), MAGIC].concat());
+        let size = tail.len() as u64;
+        let checksum = phantom_runtime::checksum(&tail);
+        tail.extend(size.to_le_bytes());
+        tail.extend(checksum.to_le_bytes());
+        tail.extend(MAGIC);
         self.file.write_at(self.size, &tail)?;
         self.file.sync()?;
         self.disk.rename(&self.id.draft_file(), &self.id.file())?;

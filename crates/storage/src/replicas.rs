@@ -1,4 +1,7 @@
-//! Blobs wherever they are: on this node or on another.
+//! Reads, repairs and drops replicas of blobs, on this node or on others.
+//!
+//! The coordinator decides where replicas belong. This module only carries that out: it fetches a blob from any node
+//! that has it, copies shards to this node, and deletes spare replicas once the others have been verified.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,9 +16,9 @@ use tokio::time::timeout;
 use crate::service::{self, Get, List, Operation, Verify};
 use crate::{BlobId, Error, Failure, Object, Store, Upload};
 
-/// How long one holder has to deliver a blob before the next is asked as well.
-const HEAD_START: Duration = Duration::from_secs(1);
-/// Most shards of outputs are small, and copying them one by one is all round trips.
+/// How long one holder has to deliver a blob before the read is hedged by asking the next as well.
+const HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// How many shards are copied or verified at once. Most are small, so one at a time would be bound by round trips.
 const COPIES_AT_ONCE: usize = 4;
 
 /// A node's access to all stores in the cluster, its own included. Cheap to clone.
@@ -41,13 +44,13 @@ impl Replicas {
     pub async fn fetch(&self, id: BlobId, holders: &[Address]) -> Result<Bytes, Failure> {
         let mut failure = match self.store.get(id).await {
             Ok(bytes) => return Ok(bytes),
-            Err(error) => self.own(error),
+            Err(error) => self.local_failure(error),
         };
         let mut holders = holders.iter().filter(|&holder| *holder != self.address);
         let mut asked = FuturesUnordered::new();
         loop {
             asked.extend(holders.next().map(|holder| self.ask(holder, Get(id), Vec::new())));
-            match timeout(HEAD_START, asked.next()).await {
+            match timeout(HEDGE_DELAY, asked.next()).await {
                 Ok(Some(Ok(((), mut bulk)))) if bulk.len() == 1 => return Ok(bulk.remove(0)),
                 // A holder that could not be reached is the better explanation: it may still have the blob.
                 Ok(Some(Err(other))) if !matches!(failure.error, Error::Unreachable(_)) => failure = other,
@@ -61,10 +64,12 @@ impl Replicas {
     pub async fn repair(&self, epoch: u64, wants: &[Want]) -> Result<(), Failure> {
         let copy = |index: usize| async move {
             let mut written = Vec::new();
-            (self.copy(epoch, &wants[index], &mut written).await, written)
+            let copied = self.copy(epoch, &wants[index], &mut written).await;
+            (copied, written)
         };
         let mut copies = futures::stream::iter(0..wants.len()).map(copy).buffered(COPIES_AT_ONCE);
-        let (mut outcome, mut written) = (Ok(()), Vec::new());
+        let mut outcome = Ok(());
+        let mut written = Vec::new();
         while let Some((copied, pieces)) = copies.next().await {
             written.extend(pieces);
             if is_unreachable(&copied) {
@@ -75,7 +80,7 @@ impl Replicas {
             outcome = outcome.and(copied);
         }
         drop(copies);
-        self.store.sync(epoch, written).await.map_err(|error| self.own(error)).and(outcome)
+        self.store.sync(epoch, written).await.map_err(|error| self.local_failure(error)).and(outcome)
     }
 
     /// Deletes this node's copy of each of these shards, once every one of its holders has read its own
@@ -83,21 +88,26 @@ impl Replicas {
     pub async fn release(&self, spares: &[Want]) -> Result<(), Failure> {
         let verify = |index: usize| self.verify(&spares[index]).map_ok(move |()| &spares[index]);
         let mut verdicts = futures::stream::iter(0..spares.len()).map(verify).buffered(COPIES_AT_ONCE);
-        let (mut released, mut outcome) = (BTreeSet::new(), Ok(()));
+        let mut released = BTreeSet::new();
+        let mut outcome = Ok(());
         while let Some(verdict) = verdicts.next().await {
-            let gives_up = is_unreachable(&verdict);
-            outcome = outcome.and(verdict.map(|spare| _ = released.insert((spare.object, spare.shard))));
-            if gives_up {
+            let is_holder_silent = is_unreachable(&verdict);
+            match verdict {
+                Ok(spare) => _ = released.insert((spare.object, spare.shard)),
+                Err(failure) => outcome = outcome.and(Err(failure)),
+            }
+            if is_holder_silent {
                 break;
             }
         }
         if !released.is_empty() {
             let keep = move |object, shard| !released.contains(&(object, shard));
-            self.store.retain(keep).await.map_err(|error| self.own(error))?;
+            self.store.retain(keep).await.map_err(|error| self.local_failure(error))?;
         }
         outcome
     }
 
+    /// Succeeds if every holder reads back every piece of the shard.
     async fn verify(&self, want: &Want) -> Result<(), Failure> {
         let &Want { object, shard, pieces, .. } = want;
         let counts = want.holders.iter().map(|holder| self.ask(holder, Verify(object, shard), Vec::new()));
@@ -109,6 +119,8 @@ impl Replicas {
         }
     }
 
+    /// Writes the pieces of a shard that this node lacks, without syncing them, and lists them in `written`.
+    /// Each piece may come from a different holder, so two damaged replicas can make a whole one.
     async fn copy(&self, epoch: u64, want: &Want, written: &mut Vec<BlobId>) -> Result<(), Failure> {
         let &Want { object, shard, pieces, .. } = want;
         let lists = want.holders.iter().map(|holder| self.ask(holder, List(object, shard), Vec::new()));
@@ -117,25 +129,31 @@ impl Replicas {
         for (holder, list) in want.holders.iter().zip(join_all(lists).await) {
             match list {
                 Ok((list, _)) => {
-                    list.into_iter().for_each(|p| sources.entry(p).or_default().push(holder.clone()))
+                    for piece in list {
+                        sources.entry(piece).or_default().push(holder.clone());
+                    }
                 }
                 Err(error) => failure = Some(error),
             }
         }
-        let here = self.store.pieces(object, shard).await.map_err(|error| self.own(error))?;
+        let here = self.store.pieces(object, shard).await.map_err(|error| self.local_failure(error))?;
         sources.retain(|piece, _| here.binary_search(piece).is_err());
         for (&piece, holders) in &sources {
             let id = object.blob(shard, piece);
             let bytes = self.fetch(id, holders).await?;
-            self.store.write(epoch, vec![(id, bytes)]).await.map_err(|error| self.own(error))?;
+            self.store.write(epoch, vec![(id, bytes)]).await.map_err(|error| self.local_failure(error))?;
             written.push(id);
         }
-        let is_whole = here.len() + sources.len() >= pieces as usize;
-        failure
-            .or_else(|| (!is_whole).then(|| self.own(Error::Incomplete(object, shard))))
-            .map_or(Ok(()), Err)
+        if let Some(failure) = failure {
+            return Err(failure);
+        }
+        if here.len() + sources.len() < pieces as usize {
+            return Err(self.local_failure(Error::Incomplete(object, shard)));
+        }
+        Ok(())
     }
 
+    /// Carries out an operation on a node's store, without the network if the node is this one.
     pub(crate) async fn ask<O: Operation>(
         &self,
         node: &Address,
@@ -150,12 +168,12 @@ impl Replicas {
         reply.map_err(|error| Failure { node: node.clone(), error })
     }
 
-    fn own(&self, error: Error) -> Failure {
+    fn local_failure(&self, error: Error) -> Failure {
         Failure { node: self.address.clone(), error }
     }
 }
 
-/// A silent holder ends a list of shards early: it would cost a timeout for each of the rest.
+/// Whether a holder did not answer. A list of shards ends there, because each of the rest would cost a timeout.
 fn is_unreachable<T>(outcome: &Result<T, Failure>) -> bool {
     matches!(outcome, Err(Failure { error: Error::Unreachable(_), .. }))
 }

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{BlobId, Error, Object, Result, Store};
 
-/// One broken connection says little about the node at its other end.
-const BROKEN_CONNECTIONS: usize = 2;
+/// How often a request is repeated after its connection broke, which alone does not show that the node is down.
+const RETRIES: usize = 2;
 
 /// A request that a store carries out, whether it came from this node or over the network.
 pub(crate) trait Operation: Request<Response = Result<Self::Value>> + Clone {
@@ -18,6 +18,7 @@ pub(crate) trait Operation: Request<Response = Result<Self::Value>> + Clone {
     fn apply(self, store: &Store, bulk: Vec<Bytes>) -> impl Future<Output = Reply<Self>> + Send;
 }
 
+/// An operation's value, and the blobs that travel beside it without being copied (the *bulk*).
 type Reply<O> = Result<(<O as Operation>::Value, Vec<Bytes>)>;
 
 /// Writes the bulk under the ids in `write`, then makes those in `sync` durable.
@@ -103,10 +104,13 @@ impl Operation for Verify {
 impl Store {
     /// Adds the handlers through which other nodes reach this store.
     pub fn serve(&self, server: Server) -> Server {
-        self.offer::<Put>(self.offer::<Get>(self.offer::<List>(self.offer::<Verify>(server))))
+        let server = self.add_handler::<Verify>(server);
+        let server = self.add_handler::<List>(server);
+        let server = self.add_handler::<Get>(server);
+        self.add_handler::<Put>(server)
     }
 
-    fn offer<O: Operation>(&self, server: Server) -> Server {
+    fn add_handler<O: Operation>(&self, server: Server) -> Server {
         let store = self.clone();
         server.handle(move |operation: O, bulk| {
             let store = store.clone();
@@ -131,7 +135,7 @@ pub(crate) async fn call<O: Operation>(
     loop {
         match client.call_bulk(node, operation, bulk).await {
             Ok((response, bulk)) => return Ok((response?, bulk)),
-            Err(error) if error.cause.kind() != TimedOut && broken < BROKEN_CONNECTIONS => broken += 1,
+            Err(error) if error.cause.kind() != TimedOut && broken < RETRIES => broken += 1,
             Err(error) => return Err(Error::Unreachable(error.cause.to_string())),
         }
     }

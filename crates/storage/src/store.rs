@@ -1,4 +1,7 @@
-//! One node's durable state.
+//! One node's durable state, behind an async interface.
+//!
+//! The store moves each blocking call of the pack store to a thread that may block. It also fences writers: once it
+//! has seen an epoch, it refuses writes and syncs on behalf of any earlier one.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -9,7 +12,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use phantom_runtime::Workers;
 
-use crate::shelf::Shelf;
+use crate::pack_store::PackStore;
 use crate::values::Values;
 use crate::{BlobId, Disk, Error, Object, Result, Scratch, Stock};
 
@@ -29,7 +32,7 @@ pub struct Store {
 }
 
 struct Inner {
-    shelf: Shelf,
+    pack_store: PackStore,
     values: Mutex<Values>,
     epoch: AtomicU64,
     scratch: Scratch,
@@ -41,9 +44,9 @@ impl Store {
     pub async fn open(disk: Arc<dyn Disk>, workers: Workers) -> Result<Self> {
         let open = move || -> Result<Inner> {
             let values = crate::version::open_values(&*disk)?;
-            let shelf = Shelf::open(disk.clone())?;
+            let pack_store = PackStore::open(disk.clone())?;
             let epoch = AtomicU64::new(values.number(EPOCH).unwrap_or(0));
-            Ok(Inner { shelf, values: Mutex::new(values), epoch, scratch: Scratch::new(disk) })
+            Ok(Inner { pack_store, values: Mutex::new(values), epoch, scratch: Scratch::new(disk) })
         };
         Ok(Self { inner: Arc::new(workers.blocking(open).await?), workers })
     }
@@ -51,83 +54,86 @@ impl Store {
     /// Hands blobs to the disk without waiting for it, unless `epoch` is over.
     pub async fn write(&self, epoch: u64, blobs: Vec<(BlobId, Bytes)>) -> Result<()> {
         self.fence(epoch)?;
-        self.blocking(move |inner| blobs.iter().try_for_each(|(id, bytes)| inner.shelf.write(*id, bytes)))
-            .await
+        self.blocking(move |inner| {
+            blobs.iter().try_for_each(|(id, bytes)| inner.pack_store.write(*id, bytes))
+        })
+        .await
     }
 
     /// Succeeds only if all of these blobs will survive a power loss, and `epoch` is not over.
     pub async fn sync(&self, epoch: u64, ids: Vec<BlobId>) -> Result<()> {
-        self.blocking(move |inner| inner.shelf.sync(&ids)).await?;
+        self.blocking(move |inner| inner.pack_store.sync(&ids)).await?;
         self.fence(epoch)
     }
 
     /// Reads a blob and checks it.
     pub async fn get(&self, id: BlobId) -> Result<Bytes> {
-        self.blocking(move |inner| inner.shelf.read(id)).await
+        self.blocking(move |inner| inner.pack_store.read(id)).await
     }
 
     /// The pieces that are here of one shard, in order.
     pub async fn pieces(&self, object: Object, shard: u32) -> Result<Vec<u64>> {
-        Ok(self.blocking(move |inner| inner.shelf.pieces(object, shard)).await?)
+        Ok(self.blocking(move |inner| inner.pack_store.pieces(object, shard)).await?)
     }
 
     /// All that is here. It touches no disk, but takes a millisecond for every few thousand objects.
     pub fn stock(&self) -> Stock {
-        let parts = self.inner.shelf.index.lock().stocks();
+        let parts = self.inner.pack_store.index.lock().stocks();
         Stock::sum(parts.iter().map(|part| &**part))
     }
 
     /// Deletes whole objects, as [`retain`](Self::retain) would but without looking at the others.
     pub async fn delete(&self, objects: BTreeSet<Object>) -> Result<()> {
-        self.blocking(move |inner| inner.shelf.delete(&objects)).await
+        self.blocking(move |inner| inner.pack_store.delete(&objects)).await
     }
 
     /// Merges small packs, if they have become many. Call it now and then.
     pub async fn compact(&self) -> Result<()> {
-        self.blocking(|inner| inner.shelf.merge_small_packs()).await
+        self.blocking(|inner| inner.pack_store.merge_small_packs()).await
     }
 
     /// Lets the tables that locate blobs take this much memory. The rest are read when they are needed.
     pub fn set_cache_limit(&self, bytes: usize) {
-        self.inner.shelf.tables.lock().set_limit(bytes);
+        self.inner.pack_store.tables.lock().set_limit(bytes);
     }
 
     /// Drops the cached tables, because the node is short of memory.
     pub fn clear_cache(&self) {
-        self.inner.shelf.tables.lock().clear();
+        self.inner.pack_store.tables.lock().clear();
     }
 
     /// Deletes every (object, shard) that `keep` rejects, synced or not. One that shared a file with
     /// others may reappear after a restart, to be deleted again.
     pub async fn retain(&self, keep: impl Fn(Object, u32) -> bool + Send + 'static) -> Result<()> {
-        self.blocking(move |inner| inner.shelf.retain(keep)).await
+        self.blocking(move |inner| inner.pack_store.retain(keep)).await
     }
 
     /// Reads every blob once, no faster than the given rate, and returns those that were damaged.
-    pub async fn scrub(&self, bytes_a_second: u64) -> Vec<BlobId> {
-        if let Err(error) = self.blocking(|inner| inner.shelf.scrub_tables()).await {
+    pub async fn scrub(&self, bytes_per_second: u64) -> Vec<BlobId> {
+        if let Err(error) = self.blocking(|inner| inner.pack_store.scrub_tables()).await {
             tracing::warn!(%error, "cannot rewrite a pack");
         }
         let start = tokio::time::Instant::now();
         let mut damaged = Vec::new();
         let mut read = 0;
-        for pack in self.inner.shelf.packs_where(|_| true) {
-            for id in self.blocking(move |inner| inner.shelf.live_blobs(pack)).await.unwrap_or_default() {
+        for pack in self.inner.pack_store.packs_where(|_| true) {
+            for id in self.blocking(move |inner| inner.pack_store.live_blobs(pack)).await.unwrap_or_default()
+            {
                 match self.get(id).await {
                     Ok(bytes) => read += bytes.len().max(LEAST_READ),
                     Err(Error::Damaged(id)) => damaged.push(id),
                     Err(_) => {}
                 }
-                let due = Duration::from_secs_f64(read as f64 / bytes_a_second as f64);
+                let due = Duration::from_secs_f64(read as f64 / bytes_per_second as f64);
                 tokio::time::sleep_until(start + due).await;
             }
         }
         damaged
     }
 
-    /// Returns once a read or a scrub has found damage since it last returned: the inventory has shrunk.
+    /// Waits until a read or a scrub has dropped a damaged blob, which makes the last inventory out of date.
     pub async fn damaged(&self) {
-        self.inner.shelf.damage.notified().await;
+        self.inner.pack_store.damage.notified().await;
     }
 
     /// One of a few named numbers, unless it was never set or has been damaged.
@@ -156,6 +162,7 @@ impl Store {
         self.inner.scratch.clone()
     }
 
+    /// Fails if `epoch` is older than the highest that this node has seen.
     fn fence(&self, epoch: u64) -> Result<()> {
         let highest = self.epoch();
         if epoch < highest { Err(Error::Fenced { epoch, highest }) } else { Ok(()) }

@@ -1,4 +1,7 @@
-//! Streaming blobs to their holders, with bounded memory and one fsync on each at the end.
+//! Streams blobs to the nodes that are to hold them, within a bounded window of memory.
+//!
+//! Blobs for one node are gathered into batches, and full batches are sent without waiting for the disk. At the end,
+//! one request to each node carries its last batch and asks it to sync everything, so an upload costs one fsync a node.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,6 +25,7 @@ const WINDOW_BYTES: usize = 8 << 20;
 pub struct Upload {
     replicas: Replicas,
     epoch: u64,
+    /// One permit for each byte that may be in flight.
     window: Arc<Semaphore>,
     state: Mutex<State>,
 }
@@ -30,11 +34,13 @@ pub struct Upload {
 struct State {
     holders: BTreeMap<Address, Holder>,
     in_flight: JoinSet<Result<(), Failure>>,
+    /// The first failure of a batch, which every later call returns.
     failure: Option<Failure>,
 }
 
 #[derive(Default)]
 struct Holder {
+    /// Every blob that was added for this node, sent or not. The last request syncs them all.
     all: Vec<BlobId>,
     unsent: Batch,
 }
@@ -56,10 +62,10 @@ impl Upload {
     pub async fn add(&self, id: BlobId, blob: Bytes, holders: &[Address]) -> Result<(), Failure> {
         for node in holders {
             let Some(batch) = self.state.lock().queue(node, id, blob.clone())? else { continue };
-            let room = self.window.clone().acquire_many_owned(batch.bytes.min(WINDOW_BYTES) as u32).await;
+            let permits = self.window.clone().acquire_many_owned(batch.bytes.min(WINDOW_BYTES) as u32).await;
             let put = self.put(node.clone(), batch, Vec::new());
             self.state.lock().in_flight.spawn(async move {
-                let _room = room;
+                let _permits = permits;
                 put.await
             });
         }
@@ -71,7 +77,7 @@ impl Upload {
         self.state.lock().failure.clone().map_or(Ok(()), Err)?;
         let mut in_flight = std::mem::take(&mut self.state.lock().in_flight);
         while let Some(outcome) = in_flight.join_next().await {
-            self.state.lock().note(outcome)?;
+            self.state.lock().record_outcome(outcome)?;
         }
         let last_put = |(node, holder): (&Address, &mut Holder)| {
             self.put(node.clone(), std::mem::take(&mut holder.unsent), holder.all.clone())
@@ -81,27 +87,29 @@ impl Upload {
         Ok(())
     }
 
+    /// The request that writes `batch` on a node and then syncs the blobs in `sync`.
     fn put(
         &self,
         node: Address,
         batch: Batch,
         sync: Vec<BlobId>,
     ) -> impl Future<Output = Result<(), Failure>> + use<> {
-        let (replicas, put) = (self.replicas.clone(), Put { epoch: self.epoch, write: batch.ids, sync });
+        let replicas = self.replicas.clone();
+        let put = Put { epoch: self.epoch, write: batch.ids, sync };
         async move { replicas.ask(&node, put, batch.blobs).await.map(drop) }
     }
 }
 
 impl State {
-    fn note(&mut self, outcome: Result<Result<(), Failure>, JoinError>) -> Result<(), Failure> {
+    fn record_outcome(&mut self, outcome: Result<Result<(), Failure>, JoinError>) -> Result<(), Failure> {
         // A task is cancelled only when the runtime shuts down; the sync would find its blobs missing.
         outcome.unwrap_or(Ok(())).inspect_err(|failure| self.failure = Some(failure.clone()))
     }
 
-    /// Returns the holder's batch if this blob fills it.
+    /// Adds a blob to a node's batch, and returns the batch if it is now full.
     fn queue(&mut self, node: &Address, id: BlobId, blob: Bytes) -> Result<Option<Batch>, Failure> {
         while let Some(outcome) = self.in_flight.try_join_next() {
-            self.note(outcome)?;
+            self.record_outcome(outcome)?;
         }
         self.failure.clone().map_or(Ok(()), Err)?;
         let Holder { all, unsent } = self.holders.entry(node.clone()).or_default();

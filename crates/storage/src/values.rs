@@ -15,6 +15,7 @@ use crate::extent::is_damage;
 const FILE: &str = "values";
 const SLOT_BYTES: usize = 4096;
 
+/// A generation, which rises with each change, and all the values.
 type Slot = (u64, BTreeMap<String, Bytes>);
 
 pub(crate) struct Values {
@@ -24,6 +25,7 @@ pub(crate) struct Values {
 }
 
 impl Values {
+    /// Reads the newest slot that passes its checksum. A missing or unreadable file is replaced by an empty one.
     pub fn open(disk: &dyn Disk) -> io::Result<Self> {
         let mut slots = [0; 2 * SLOT_BYTES];
         let file = match disk.open(FILE).and_then(|file| file.read_at(0, &mut slots).map(|()| file)) {
@@ -45,6 +47,7 @@ impl Values {
         Some(u64::from_le_bytes(self.values.get(name)?[..].try_into().ok()?))
     }
 
+    /// Sets a number durably, unless it is as high already.
     pub fn raise(&mut self, name: &str, number: u64) -> io::Result<()> {
         if self.number(name) >= Some(number) {
             return Ok(());
@@ -59,11 +62,14 @@ impl Values {
     }
 
     fn set(&mut self, name: &str, number: u64) -> io::Result<()> {
-        let mut slot = (self.generation.wrapping_add(1), self.values.clone());
-        slot.1.insert(name.into(), Bytes::copy_from_slice(&number.to_le_bytes()));
-        self.file.write_at(slot.0 % 2 * SLOT_BYTES as u64, &encode(&slot))?;
+        let generation = self.generation.wrapping_add(1);
+        let mut values = self.values.clone();
+        values.insert(name.into(), Bytes::copy_from_slice(&number.to_le_bytes()));
+        let offset = generation % 2 * SLOT_BYTES as u64;
+        self.file.write_at(offset, &encode(&(generation, values.clone())))?;
         self.file.sync()?;
-        (self.generation, self.values) = slot;
+        self.generation = generation;
+        self.values = values;
         Ok(())
     }
 }
@@ -78,6 +84,8 @@ fn encode(slot: &Slot) -> [u8; SLOT_BYTES] {
 
 fn decode(bytes: &[u8]) -> Option<Slot> {
     let (checksum, body) = bytes.split_at(4);
-    postcard::from_bytes(Some(body).filter(|body| checksum == phantom_runtime::checksum(body).to_le_bytes())?)
-        .ok()
+    if checksum != phantom_runtime::checksum(body).to_le_bytes() {
+        return None;
+    }
+    postcard::from_bytes(body).ok()
 }

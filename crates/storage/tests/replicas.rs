@@ -55,7 +55,8 @@ async fn assert_whole_after_power_loss(node: &Node) {
 
 #[tokio::test]
 async fn a_finished_upload_survives_a_power_loss_on_every_holder() {
-    let (a, b) = (node().await, node().await);
+    let a = node().await;
+    let b = node().await;
     upload(&a, &[&a, &b]).await.unwrap();
     assert_whole_after_power_loss(&a).await;
     assert_whole_after_power_loss(&b).await;
@@ -63,7 +64,8 @@ async fn a_finished_upload_survives_a_power_loss_on_every_holder() {
 
 #[tokio::test]
 async fn an_upload_fails_naming_the_holder_that_could_not_store_it() {
-    let (a, b) = (node().await, node().await);
+    let a = node().await;
+    let b = node().await;
     let on_b = |error| Err(Failure { node: b.address.clone(), error });
     b.disk.set_fault(Some(Fault::Full));
     assert_eq!(upload(&a, &[&a, &b]).await, on_b(Error::Full));
@@ -76,7 +78,9 @@ async fn an_upload_fails_naming_the_holder_that_could_not_store_it() {
 
 #[tokio::test]
 async fn a_fetch_passes_over_silent_and_damaged_holders() {
-    let (a, b, reader) = (node().await, node().await, node().await);
+    let a = node().await;
+    let b = node().await;
+    let reader = node().await;
     upload(&a, &[&a, &b]).await.unwrap();
     a.disk.rot(0);
     let silent = network().listen(&"127.0.0.1:0".into()).await.unwrap();
@@ -90,7 +94,9 @@ async fn a_fetch_passes_over_silent_and_damaged_holders() {
 
 #[tokio::test]
 async fn two_damaged_copies_make_a_whole_one_but_one_does_not() {
-    let (a, b, fresh) = (node().await, node().await, node().await);
+    let a = node().await;
+    let b = node().await;
+    let fresh = node().await;
     upload(&a, &[&a, &b]).await.unwrap();
     a.disk.rot(0);
     b.disk.rot(8 * b.disk.used() / 2);
@@ -105,7 +111,8 @@ async fn two_damaged_copies_make_a_whole_one_but_one_does_not() {
 
 #[tokio::test]
 async fn a_spare_copy_is_kept_while_a_holder_has_rot_that_nobody_has_noticed() {
-    let (spare, home) = (node().await, node().await);
+    let spare = node().await;
+    let home = node().await;
     upload(&spare, &[&spare, &home]).await.unwrap();
     let at = |node: &Node| {
         [Want { object: SNAPSHOT, shard: 0, pieces: PIECES, holders: vec![node.address.clone()] }]

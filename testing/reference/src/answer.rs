@@ -42,6 +42,7 @@ pub struct Answer<'g> {
     pub(crate) table: Table,
 }
 
+/// The rows of an answer, apart from their graph so that they can be archived.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Table {
     /// The name of the column beside `id`, if there is one.
@@ -60,7 +61,7 @@ impl Answer<'_> {
 
     /// Checks that `rows`, in any order, are this answer: none missing, extra, repeated or wrong.
     pub fn check(&self, rows: impl IntoIterator<Item = (Id, Cell)>) -> Result<()> {
-        let mut awaited = self.table.present.clone();
+        let mut unseen = self.table.present.clone();
         // Looking up many ids before using any lets their cache misses overlap.
         for chunk in &rows.into_iter().chunks(1024) {
             let chunk = chunk.collect_vec();
@@ -68,7 +69,7 @@ impl Answer<'_> {
             for ((id, found), vertex) in chunk.into_iter().zip(vertices) {
                 let vertex = vertex.with_context(|| format!("{id} is not a vertex"))?;
                 ensure!(self.table.present[vertex], "vertex {id} should have no row");
-                ensure!(std::mem::take(&mut awaited[vertex]), "vertex {id} has two rows");
+                ensure!(std::mem::take(&mut unseen[vertex]), "vertex {id} has two rows");
                 ensure!(
                     self.accepts(vertex, &found),
                     "vertex {id} has {found:?}, not {:?}",
@@ -76,8 +77,8 @@ impl Answer<'_> {
                 );
             }
         }
-        if let Some(vertex) = awaited.iter().position(|&awaited| awaited) {
-            let missing = awaited.iter().filter(|&&awaited| awaited).count();
+        if let Some(vertex) = unseen.iter().position(|&unseen| unseen) {
+            let missing = unseen.iter().filter(|&&unseen| unseen).count();
             bail!("{missing} rows are missing, the first for vertex {}", self.graph.ids()[vertex]);
         }
         Ok(())
@@ -92,6 +93,7 @@ impl Answer<'_> {
         }
     }
 
+    /// Whether a value is right: within the promised error for reals, and equal otherwise.
     fn accepts(&self, vertex: Vertex, found: &Cell) -> bool {
         match (&self.table.values, found) {
             (Values::Reals { values, floor }, Cell::Real(found)) => {

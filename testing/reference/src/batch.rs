@@ -15,14 +15,14 @@ pub fn read_jobs(path: &Path) -> Result<Vec<Job>> {
     parse_batch(&file, &text)?.into_iter().map(job).collect()
 }
 
-/// Runs `check` on each of `jobs`, one to a core. Verdicts come in the same order.
+/// Runs `check` on each of `jobs`, with one job on each core at a time. Verdicts come in the order of the jobs.
 pub fn check_each(jobs: &[Job], check: impl Fn(&Job) -> Result<()> + Sync) -> Vec<Result<()>> {
     let next = AtomicUsize::new(0);
     let work = || {
         let claimed = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
         claimed.map_while(|n| Some((n, check(jobs.get(n)?)))).collect::<Vec<_>>()
     };
-    // Not rayon's threads: one that waits inside a job would start another, and memory would have no bound.
+    // A rayon thread that waits inside one job would start another, and memory would have no bound.
     let mut verdicts: Vec<_> = thread::scope(|scope| {
         let workers: Vec<_> = (0..rayon::current_num_threads()).map(|_| scope.spawn(work)).collect();
         workers.into_iter().flat_map(|worker| worker.join().expect("a check panicked")).collect()

@@ -87,7 +87,7 @@ impl Numbering {
         self.ids.len()
     }
 
-    /// The vertex of an id that was numbered.
+    /// The vertex of an id that is known to be in the graph.
     pub fn vertex(&self, id: &Id) -> Vertex {
         self.vertices[id] as Vertex
     }
@@ -96,7 +96,7 @@ impl Numbering {
         self.vertices.get(id).map(|&vertex| vertex as Vertex)
     }
 
-    /// The edge between two ids that were numbered.
+    /// The edge between two ids that are known to be in the graph.
     pub fn edge(&self, src: &Id, dst: &Id) -> Edge {
         Edge::new(self.vertices[src], self.vertices[dst])
     }

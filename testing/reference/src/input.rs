@@ -17,8 +17,9 @@ use rayon::prelude::*;
 use crate::graph::Numbering;
 use crate::{Graph, Value};
 
-const MICROSECONDS_A_DAY: i64 = 86_400_000_000;
+const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
 
+/// Builds the graph from the chunks that `read` gives for each of `splits`. `edge_rows` only reserves memory.
 pub(crate) fn build<'a, S: Sync + 'a>(
     fields: &[columns::Field],
     splits: impl ParallelIterator<Item = &'a S> + Clone,
@@ -28,8 +29,8 @@ pub(crate) fn build<'a, S: Sync + 'a>(
     let distinct = Distinct::new();
     splits.clone().flat_map_iter(&read).try_for_each(|chunk| {
         chunk.map(|chunk| match chunk {
-            Chunk::Edges { src, dst } => distinct.add(each(&src).chain(each(&dst))),
-            Chunk::Vertices { ids, .. } => distinct.add(each(&ids)),
+            Chunk::Edges { src, dst } => distinct.add(each_id(&src).chain(each_id(&dst))),
+            Chunk::Vertices { ids, .. } => distinct.add(each_id(&ids)),
         })
     })?;
     let numbering = Numbering::new(distinct.into_ids())?;
@@ -40,13 +41,14 @@ pub(crate) fn build<'a, S: Sync + 'a>(
     splits.flat_map_iter(&read).try_for_each(|chunk| {
         match chunk? {
             Chunk::Edges { src, dst } => {
-                let chunk: Vec<_> = each(&src).zip(each(&dst)).map(|(a, b)| numbering.edge(&a, &b)).collect();
+                let chunk: Vec<_> =
+                    each_id(&src).zip(each_id(&dst)).map(|(a, b)| numbering.edge(&a, &b)).collect();
                 edges.lock().extend(chunk);
             }
             Chunk::Vertices { ids, columns } => {
-                let vertices: Vec<_> = each(&ids).map(|id| numbering.vertex(&id)).collect();
+                let vertices: Vec<_> = each_id(&ids).map(|id| numbering.vertex(&id)).collect();
                 let mut listed = is_listed.lock();
-                for (id, &v) in each(&ids).zip(&vertices) {
+                for (id, &v) in each_id(&ids).zip(&vertices) {
                     ensure!(!std::mem::replace(&mut listed[v], true), "{id} is repeated in the vertex table");
                 }
                 drop(listed);
@@ -68,7 +70,7 @@ pub(crate) fn build<'a, S: Sync + 'a>(
     Ok(graph)
 }
 
-pub(crate) fn each(ids: &Ids) -> impl Iterator<Item = Id> {
+pub(crate) fn each_id(ids: &Ids) -> impl Iterator<Item = Id> {
     (0..ids.len()).map(move |row| match ids {
         Ids::Int(ids) => Id::Int(ids[row]),
         Ids::Text(ids) => Id::Text(String::from_utf8_lossy(ids.get(row)).into_owned()),
@@ -79,7 +81,7 @@ fn value(kind: Kind, cell: columns::Value) -> Value {
     match (kind, cell) {
         (_, columns::Value::Null) => Value::Null,
         (Kind::Bool, columns::Value::Int(truth)) => Value::Bool(truth != 0),
-        (Kind::Date, columns::Value::Int(days)) => Value::Time(days.saturating_mul(MICROSECONDS_A_DAY)),
+        (Kind::Date, columns::Value::Int(days)) => Value::Time(days.saturating_mul(MICROSECONDS_PER_DAY)),
         (Kind::Timestamp, columns::Value::Int(microseconds)) => Value::Time(microseconds),
         (_, columns::Value::Int(number)) => Value::Int(number),
         (_, columns::Value::Float(number)) => Value::Float(number),
@@ -87,26 +89,29 @@ fn value(kind: Kind, cell: columns::Value) -> Value {
     }
 }
 
-/// A set of ids, in enough pieces that threads seldom want the same one.
+/// A concurrent set of ids. It is partitioned by hash, so that threads seldom wait for the same lock.
 struct Distinct {
-    pieces: Vec<Mutex<HashSet<Id>>>,
+    partitions: Vec<Mutex<HashSet<Id>>>,
     hasher: RandomState,
 }
 
 impl Distinct {
-    const PIECES: usize = 256;
+    const PARTITIONS: usize = 256;
 
     fn new() -> Self {
-        Self { pieces: (0..Self::PIECES).map(|_| Mutex::default()).collect(), hasher: RandomState::default() }
+        Self {
+            partitions: (0..Self::PARTITIONS).map(|_| Mutex::default()).collect(),
+            hasher: RandomState::default(),
+        }
     }
 
     fn add(&self, ids: impl Iterator<Item = Id>) {
-        let mut dealt = vec![Vec::new(); Self::PIECES];
-        ids.for_each(|id| dealt[self.hasher.hash_one(&id) as usize % Self::PIECES].push(id));
-        self.pieces.iter().zip(dealt).for_each(|(piece, ids)| piece.lock().extend(ids));
+        let mut by_partition = vec![Vec::new(); Self::PARTITIONS];
+        ids.for_each(|id| by_partition[self.hasher.hash_one(&id) as usize % Self::PARTITIONS].push(id));
+        self.partitions.iter().zip(by_partition).for_each(|(partition, ids)| partition.lock().extend(ids));
     }
 
     fn into_ids(self) -> Vec<Id> {
-        self.pieces.into_iter().flat_map(Mutex::into_inner).collect()
+        self.partitions.into_iter().flat_map(Mutex::into_inner).collect()
     }
 }

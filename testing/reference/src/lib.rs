@@ -2,7 +2,13 @@
 //!
 //! It shares no code with the engine: it numbers vertices, reads parameters and evaluates filters in
 //! its own way, so that a mistake would have to be made twice to go unnoticed. Each algorithm is the
-//! textbook's. Speed comes from checking many jobs at once, not from cleverness.
+//! textbook's. It is made fast enough by checking many jobs in parallel.
+//!
+//! - `source` and `input` read a whole `graph`, and `partial` reads only what one filter keeps.
+//! - `filter` evaluates a job's `where` over `value`s, which gives a `subgraph`.
+//! - `algorithms` computes an `answer` on it, and `results` compares that with downloaded Parquet files.
+//! - `batch` checks many jobs in parallel, and `archive` keeps answers on disk for reuse.
+//! - `proof` checks results against conditions, for graphs whose edges do not fit in memory.
 //!
 //! ```
 //! use phantom_format::jobs::Id;
@@ -21,7 +27,7 @@ mod batch;
 mod filter;
 mod graph;
 mod input;
-mod narrow;
+mod partial;
 mod proof;
 mod results;
 mod source;

@@ -8,7 +8,7 @@ use rayon::prelude::*;
 
 use crate::Graph;
 use crate::input::build;
-use crate::narrow::build_within;
+use crate::partial::build_within;
 
 /// Where a graph comes from.
 pub enum Source {

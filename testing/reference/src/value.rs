@@ -24,6 +24,7 @@ pub enum Value {
 }
 
 impl Value {
+    /// The value as a condition. `None` is SQL's unknown.
     pub(crate) fn truth(&self) -> Result<Option<bool>> {
         match self {
             Self::Null => Ok(None),
@@ -32,7 +33,7 @@ impl Value {
         }
     }
 
-    /// `None` if either side is NULL.
+    /// Orders two values as SQL does. Returns `None` if either is NULL.
     pub(crate) fn compare(&self, other: &Self) -> Result<Option<Ordering>> {
         Ok(Some(match (self, other) {
             (Self::Null, _) | (_, Self::Null) => return Ok(None),
@@ -69,7 +70,7 @@ fn compare_floats(a: f64, b: f64) -> Ordering {
     a.partial_cmp(&b).unwrap_or_else(|| a.is_nan().cmp(&b.is_nan()))
 }
 
-/// An integer past 2^53 can round to a float that it does not equal.
+/// Compares without rounding: an integer past 2^53 can round to a float that it does not equal.
 fn compare_exactly(a: i64, b: f64) -> Ordering {
     compare_floats(a as f64, b).then_with(|| i128::from(a).cmp(&(b as i128)))
 }

@@ -41,12 +41,14 @@ fn is_accepted(source: &Source, job: &Job, rows: &Rows) -> bool {
 
 #[test]
 fn only_the_right_answer_meets_the_conditions() {
-    let (source, filter) = (Source::Generated(Spec::new(Model::Payments, 20_000)), "risk >= 0.5");
+    let source = Source::Generated(Spec::new(Model::Payments, 20_000));
+    let filter = "risk >= 0.5";
     let job = |mut job: serde_json::Value| {
         (job["name"], job["where"]) = ("a".into(), filter.into());
         phantom_format::jobs::parse_job(&job).unwrap()
     };
-    let (components, cores) = (job(json!({"algorithm": "cc"})), job(json!({"algorithm": "kcore"})));
+    let components = job(json!({"algorithm": "cc"}));
+    let cores = job(json!({"algorithm": "kcore"}));
     let graph = Graph::read(&source, std::slice::from_ref(&cores)).unwrap();
     let (hub, _) = answer(&graph, &cores).into_iter().max_by_key(|&(_, core)| core).unwrap();
     let outsider =

@@ -1,4 +1,6 @@
-//! A user's view of the world. Time passes, and faults strike, only while the user waits.
+//! The simulated user's connection to the cluster, which retries calls as the real client does.
+//!
+//! The client also drives the simulation: time passes, and faults are injected, only while it waits.
 
 use std::time::Duration;
 
@@ -14,7 +16,7 @@ use crate::network::HostId;
 use crate::world::{Role, World};
 
 /// Far longer than all faults together last. A run that is still going then is stuck.
-const END_OF_TIME: Duration = Duration::from_secs(1200);
+const TIME_LIMIT: Duration = Duration::from_secs(1200);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
@@ -22,14 +24,15 @@ pub struct Client {
     pub world: World,
     pub adversary: Box<dyn Adversary>,
     /// The coordinator to try first.
-    favourite: HostId,
+    preferred: HostId,
 }
 
 impl Client {
     pub fn new(world: World, adversary: impl Adversary + 'static) -> Self {
-        Self { favourite: world.coordinators().start, world, adversary: Box::new(adversary) }
+        Self { preferred: world.coordinators().start, world, adversary: Box::new(adversary) }
     }
 
+    /// Lets this much simulated time pass.
     pub fn wait(&mut self, time: Duration) -> Result<()> {
         let until = self.world.now() + time;
         while self.world.now() < until {
@@ -38,7 +41,8 @@ impl Client {
         Ok(())
     }
 
-    /// Repeats a call until a leader's answer gets back. Some answers are lost, so calls are seen twice.
+    /// Repeats a call until a leader answers. One answer in eight is dropped, so the cluster sees calls twice.
+    /// The outer error is a failure of the simulation, and the inner one is the cluster's answer.
     pub fn call<T, F>(&mut self, call: impl Fn(Coordinator) -> F) -> Result<api::Result<T>>
     where
         T: Send + 'static,
@@ -51,12 +55,12 @@ impl Client {
                 Some(answer) => return Ok(answer),
                 None => {}
             }
-            self.favourite = self.world.random.random_range(self.world.coordinators());
+            self.preferred = self.world.random.random_range(self.world.coordinators());
             self.wait(RETRY_PAUSE)?;
         }
     }
 
-    /// Asks each of a blob's holders that is running.
+    /// Reads a blob from the first of its holders that is running and has it.
     pub fn fetch(&self, blob: &Blob) -> Option<Bytes> {
         blob.holders.iter().find_map(|holder| {
             let process = self.world.processes[holder.parse::<HostId>().ok()?].as_ref();
@@ -65,11 +69,12 @@ impl Client {
         })
     }
 
+    /// Returns `None` if the preferred coordinator is down or does not answer in time.
     fn call_once<T: Send + 'static, F>(&mut self, call: impl Fn(Coordinator) -> F) -> Result<Option<T>>
     where
         F: Future<Output = T> + Send + 'static,
     {
-        let Some(process) = &self.world.processes[self.favourite] else { return Ok(None) };
+        let Some(process) = &self.world.processes[self.preferred] else { return Ok(None) };
         let Role::Coordinator(coordinator) = &process.role else {
             unreachable!("it is a coordinator's host")
         };
@@ -78,14 +83,14 @@ impl Client {
         while !task.is_finished() && self.world.now() < deadline {
             self.step()?;
         }
-        // A call that is given up stays where it is, to be carried out late.
+        // A call that timed out is not cancelled, so it may still take effect later.
         Ok(task.now_or_never().and_then(Result::ok))
     }
 
     fn step(&mut self) -> Result<()> {
         self.world.step()?;
         self.adversary.act(&mut self.world);
-        ensure!(self.world.now() < END_OF_TIME, "the cluster is stuck");
+        ensure!(self.world.now() < TIME_LIMIT, "the cluster is stuck");
         Ok(())
     }
 }

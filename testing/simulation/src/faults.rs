@@ -1,4 +1,8 @@
-//! What goes wrong, and when.
+//! The faults that a simulation injects, and when.
+//!
+//! An [`Adversary`] acts between the steps of the world. [`Storm`] is the general one: it draws faults at random, lets
+//! them overlap, and undoes each after a random time. Only one machine ever loses data, because two replicas promise
+//! no more than that.
 
 use std::time::Duration;
 
@@ -16,10 +20,10 @@ use crate::world::World;
 pub trait Adversary {
     fn act(&mut self, world: &mut World);
 
-    /// Whether it has done its worst, and every fault has ended.
-    fn is_spent(&self) -> bool;
+    /// Whether it has injected all its faults, and every one has ended.
+    fn is_finished(&self) -> bool;
 
-    /// The machine that has lost data, if one has. That is all that two copies promise to survive.
+    /// The machine that has lost data, if one has.
     fn damaged_machine(&self) -> Option<usize> {
         None
     }
@@ -49,7 +53,7 @@ enum Fault {
     BitRot,
 }
 
-/// With how often each is drawn.
+/// Each fault, and its weight in the random draw.
 const FAULTS: [(Fault, usize); 15] = [
     (Fault::Kill, 3),
     (Fault::PowerLoss, 3),
@@ -68,22 +72,26 @@ const FAULTS: [(Fault, usize); 15] = [
     (Fault::BitRot, 2),
 ];
 
-enum Cure {
+/// What ends a fault.
+enum Undo {
     Start(Vec<HostId>),
     Resume(Vec<HostId>),
-    Mend(Vec<(HostId, HostId)>),
-    MendDisk(HostId),
+    Reconnect(Vec<(HostId, HostId)>),
+    RepairDisk(HostId),
 }
 
-/// Random faults that overlap. Each strikes after some work or some time, whichever comes first, so they
-/// fall in the middle of passes as well as in the middle of recoveries.
+/// Random faults that overlap. Each is injected after some frames of work or some time, whichever comes
+/// first, so that faults fall in the middle of passes as well as in the middle of recoveries.
 pub struct Storm {
     faults_left: usize,
+    /// The next fault is due once the network has delivered this many frames of work, or at `next_time`.
     next_work: u64,
     next_time: Duration,
-    cures: Vec<(Duration, Cure)>,
-    /// A host on the one machine that may lose data, and that machine's disks at earlier faults.
-    victim: HostId,
+    /// When each fault that is in effect ends.
+    undos: Vec<(Duration, Undo)>,
+    /// A host on the one machine that may lose data.
+    lossy_host: HostId,
+    /// That machine's disks as they were at each earlier fault.
     backups: Vec<Vec<MemoryDisk>>,
     damaged_machine: Option<usize>,
     failed_disks: bool,
@@ -91,42 +99,56 @@ pub struct Storm {
 
 impl Storm {
     pub fn new(world: &mut World) -> Self {
-        let (faults_left, victim) =
-            (world.random.random_range(1..=12), world.random.random_range(0..world.shape.nodes));
-        let (next_work, next_time, cures, backups, damaged_machine, failed_disks) = Default::default();
-        let mut storm =
-            Self { faults_left, next_work, next_time, cures, victim, backups, damaged_machine, failed_disks };
+        let faults_left = world.random.random_range(1..=12);
+        let lossy_host = world.random.random_range(0..world.shape.nodes);
+        let mut storm = Self {
+            faults_left,
+            next_work: 0,
+            next_time: Duration::ZERO,
+            undos: Vec::new(),
+            lossy_host,
+            backups: Vec::new(),
+            damaged_machine: None,
+            failed_disks: false,
+        };
         storm.plan_next(world);
         storm
     }
 
+    /// Draws when the next fault is due, and keeps a copy of the disks that an old-disk fault may bring back.
     fn plan_next(&mut self, world: &mut World) {
         let work = 50 * world.shape.nodes.pow(2) as u64;
         self.next_work = world.network.lock().work + world.random.random_range(0..work);
-        self.next_time = world.now() + span(world);
+        self.next_time = world.now() + random_duration(world);
         let disks =
-            world.neighbours(self.victim).into_iter().map(|node| world.disks[node].after_power_loss(0));
+            world.hosts_beside(self.lossy_host).into_iter().map(|node| world.disks[node].after_power_loss(0));
         self.backups.push(disks.collect());
     }
 
-    fn strike(&mut self, world: &mut World, fault: Fault) -> Option<Cure> {
+    /// Applies a fault to random hosts, and returns what ends it, unless it ends by itself.
+    fn inject(&mut self, world: &mut World, fault: Fault) -> Option<Undo> {
         let pick = |world: &mut World| match world.random.random_ratio(1, 4) {
             true => world.random.random_range(world.coordinators()),
             false => world.random.random_range(0..world.shape.nodes),
         };
-        let (host, other) = (pick(world), pick(world));
+        let host = pick(world);
+        let other = pick(world);
         let node = host % world.shape.nodes;
-        let machine = world.neighbours(host);
-        let some = if world.random.random() { machine.clone() } else { vec![host] };
+        let machine = world.hosts_beside(host);
+        let targets = if world.random.random() { machine.clone() } else { vec![host] };
         let rest: Vec<_> = world.hosts().filter(|host| !machine.contains(host)).chain([STORE]).collect();
-        info!(at = ?world.now(), ?fault, host, other, ?some, victim = self.victim, "FAULT");
+        info!(at = ?world.now(), ?fault, host, other, ?targets, lossy_host = self.lossy_host, "FAULT");
         match fault {
-            Fault::Kill => Some(stop(world, some, World::kill)),
+            Fault::Kill => Some(stop(world, targets, World::kill)),
             Fault::PowerLoss => Some(stop(world, machine, World::cut_power)),
             Fault::Blackout => Some(stop(world, world.hosts().collect(), World::cut_power)),
             Fault::Pause => {
-                some.iter().for_each(|&host| world.processes[host].iter_mut().for_each(|it| it.host.pause()));
-                Some(Cure::Resume(some))
+                for &host in &targets {
+                    if let Some(process) = &mut world.processes[host] {
+                        process.host.pause();
+                    }
+                }
+                Some(Undo::Resume(targets))
             }
             Fault::Isolation => Some(cut(world, &machine, &rest, true)),
             Fault::OneWayIsolation => Some(cut(world, &machine, &rest, false)),
@@ -141,46 +163,48 @@ impl Storm {
                 let fault = if fault == Fault::FullDisk { DiskFault::Full } else { DiskFault::FailedSync };
                 world.disks[node].set_fault(Some(fault));
                 self.failed_disks = true;
-                Some(Cure::MendDisk(node))
+                Some(Undo::RepairDisk(node))
             }
             Fault::EmptyDisk | Fault::OldDisk | Fault::BitRot => self.damage(world, fault),
         }
     }
 
-    fn damage(&mut self, world: &mut World, fault: Fault) -> Option<Cure> {
-        self.damaged_machine = Some(world.machine_of(self.victim));
+    /// Makes the one machine that may lose data lose some.
+    fn damage(&mut self, world: &mut World, fault: Fault) -> Option<Undo> {
+        self.damaged_machine = Some(world.machine_of(self.lossy_host));
         if fault == Fault::BitRot {
-            (0..5).for_each(|_| world.disks[self.victim].rot(world.random.random()));
+            (0..5).for_each(|_| world.disks[self.lossy_host].rot(world.random.random()));
             return None;
         }
-        let nodes = world.neighbours(self.victim);
+        let nodes = world.hosts_beside(self.lossy_host);
         let backup = self.backups.choose(&mut world.random).expect("one is taken at the start");
         for (&node, old) in nodes.iter().zip(backup) {
             world.cut_power(node);
             world.disks[node] =
                 if fault == Fault::OldDisk { old.after_power_loss(0) } else { MemoryDisk::default() };
         }
-        Some(Cure::Start(nodes))
+        Some(Undo::Start(nodes))
     }
 }
 
 impl Adversary for Storm {
     fn act(&mut self, world: &mut World) {
-        let (now, work) = (world.now(), world.network.lock().work);
-        self.cures.extract_if(.., |(due, _)| *due <= now).for_each(|(_, cure)| cure.apply(world));
+        let now = world.now();
+        let work = world.network.lock().work;
+        self.undos.extract_if(.., |(due, _)| *due <= now).for_each(|(_, undo)| undo.apply(world));
         if self.faults_left > 0 && (work >= self.next_work || now >= self.next_time) {
             self.faults_left -= 1;
             let faults: Vec<_> = FAULTS.iter().flat_map(|&(fault, weight)| vec![fault; weight]).collect();
             let fault = *faults.choose(&mut world.random).expect("there are faults");
             world.tally.add(&format!("faults: {fault:?}"), 1);
-            let cure = self.strike(world, fault);
-            self.cures.extend(cure.map(|cure| (now + span(world), cure)));
+            let undo = self.inject(world, fault);
+            self.undos.extend(undo.map(|undo| (now + random_duration(world), undo)));
             self.plan_next(world);
         }
     }
 
-    fn is_spent(&self) -> bool {
-        self.faults_left == 0 && self.cures.is_empty()
+    fn is_finished(&self) -> bool {
+        self.faults_left == 0 && self.undos.is_empty()
     }
 
     fn damaged_machine(&self) -> Option<usize> {
@@ -192,7 +216,7 @@ impl Adversary for Storm {
     }
 }
 
-impl Cure {
+impl Undo {
     fn apply(self, world: &mut World) {
         match self {
             Self::Start(hosts) => {
@@ -201,20 +225,22 @@ impl Cure {
             }
             Self::Resume(hosts) => {
                 info!(at = ?world.now(), ?hosts, "RESUME");
-                hosts
-                    .into_iter()
-                    .for_each(|host| world.processes[host].iter_mut().for_each(|it| it.host.resume()));
+                for host in hosts {
+                    if let Some(process) = &mut world.processes[host] {
+                        process.host.resume();
+                    }
+                }
             }
-            Self::Mend(links) => {
-                info!(at = ?world.now(), ?links, "MEND");
+            Self::Reconnect(links) => {
+                info!(at = ?world.now(), ?links, "RECONNECT");
                 let cuts = &mut world.network.lock().cuts;
                 for link in links {
                     cuts.swap_remove(cuts.iter().position(|&cut| cut == link).expect("it was cut"));
                 }
-                world.backend.lock().deliver_stranded();
+                world.backend.lock().deliver_delayed_swaps();
             }
-            Self::MendDisk(node) => {
-                info!(at = ?world.now(), node, "MEND DISK");
+            Self::RepairDisk(node) => {
+                info!(at = ?world.now(), node, "REPAIR DISK");
                 world.disks[node].set_fault(None);
                 world.start(node);
             }
@@ -223,21 +249,22 @@ impl Cure {
 }
 
 /// A time that is well under the failure timeout, about as long, or well over.
-fn span(world: &mut World) -> Duration {
+fn random_duration(world: &mut World) -> Duration {
     let longest = [100, 3_000, 12_000, 30_000].choose(&mut world.random).expect("there are spans");
     Duration::from_millis(world.random.random_range(0..*longest))
 }
 
-fn stop(world: &mut World, hosts: Vec<HostId>, how: fn(&mut World, HostId)) -> Cure {
+fn stop(world: &mut World, hosts: Vec<HostId>, how: fn(&mut World, HostId)) -> Undo {
     hosts.iter().for_each(|&host| how(world, host));
-    Cure::Start(hosts)
+    Undo::Start(hosts)
 }
 
-fn cut(world: &mut World, these: &[HostId], those: &[HostId], both_ways: bool) -> Cure {
+/// Cuts every link between two sets of hosts, in both directions or in a random one.
+fn cut(world: &mut World, these: &[HostId], those: &[HostId], both_ways: bool) -> Undo {
     let outward = world.random.random();
     let ways = |a, b| [(both_ways || outward).then_some((a, b)), (both_ways || !outward).then_some((b, a))];
     let links: Vec<_> =
         these.iter().flat_map(|&a| those.iter().flat_map(move |&b| ways(a, b))).flatten().collect();
     world.network.lock().cuts.extend(&links);
-    Cure::Mend(links)
+    Undo::Reconnect(links)
 }

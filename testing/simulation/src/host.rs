@@ -33,6 +33,7 @@ impl Host {
         Self { runtime: runtime.expect("a runtime needs no resources"), missed: None }
     }
 
+    /// Runs its tasks while its clock advances by `time`, unless it is paused. Fails if a task panicked.
     pub fn run_for(&mut self, time: Duration) -> Result<()> {
         match &mut self.missed {
             Some(missed) => *missed += time,
@@ -52,7 +53,7 @@ impl Host {
         self.missed.get_or_insert_default();
     }
 
-    /// All its timers that fell due meanwhile fire at once.
+    /// Ends a pause. All the timers that fell due meanwhile fire at once, as they do after SIGCONT.
     pub fn resume(&mut self) {
         if let Some(missed) = self.missed.take() {
             self.runtime.block_on(tokio::time::advance(missed));

@@ -1,9 +1,14 @@
 //! A whole cluster on one thread, under faults that replay from a seed.
 //!
-//! The coordinators, nodes, engine, transport and storage are the real ones. Only what lies beneath them
-//! is simulated: the `network`, the disks, the `store` that stands for etcd, and time, which the `world`
-//! deals out to each `host`. A `client` works through a `night` while `faults` strike, and an
-//! `oracle` holds what it is told against the reference implementation and against the disks themselves.
+//! The coordinators, nodes, engine, transport and storage are the real ones. Only what lies beneath them is
+//! simulated: the `network`, the disks, the `store` that stands in for etcd, and the clock.
+//!
+//! - The `world` holds every process, each a `host`, and advances their clocks in turn.
+//! - A `client` carries out a `workload`, while an adversary injects `faults`.
+//! - The `oracle` checks what the client is told against the reference implementation and against the disks.
+//! - `scenario` and `starvation` put these together into runs, and each run returns a `tally` of what happened.
+//!
+//! All randomness comes from the seed, so a change in the order of random draws changes what every seed does.
 //!
 //! ```sh
 //! cargo run --release -p phantom-simulation -- 10000     # that many seeds
@@ -14,12 +19,12 @@ mod client;
 mod faults;
 mod host;
 mod network;
-mod night;
 mod oracle;
 mod scenario;
 mod starvation;
 mod store;
 mod tally;
+mod workload;
 mod world;
 
 pub use scenario::{Crash, crash_during_commits, sparse_storm, storm};

@@ -1,4 +1,4 @@
-//! Holds what the cluster says against the reference implementation, and against its disks.
+//! Checks the cluster's answers against the reference implementation, and its acknowledgements against its disks.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,6 +21,7 @@ pub struct Oracle {
     graph: Graph,
     /// The blobs of every result that was acknowledged: for each shard, its keys and its output.
     results: BTreeMap<JobId, Vec<[Bytes; 2]>>,
+    /// The same blobs by id, to be looked for on the disks.
     blobs: BTreeMap<BlobId, Bytes>,
 }
 
@@ -58,10 +59,11 @@ impl Oracle {
         Ok(())
     }
 
-    /// If the power failed everywhere now, two machines would still have each acknowledged blob. A machine
-    /// that has lost data is taken to have been one of the two.
+    /// Checks that two machines would still have each acknowledged blob if the power failed everywhere now. A
+    /// machine that has lost data is counted as one of the two.
     pub fn check_disks(&self, world: &World, damaged_machine: Option<usize>) -> Result<()> {
-        let _not_the_clusters_log = tracing::subscriber::set_default(NoSubscriber::new());
+        // What these stores log is not the cluster's, and would confuse a replay.
+        let _silenced = tracing::subscriber::set_default(NoSubscriber::new());
         let open =
             |disk| Store::open(Arc::new(disk), Workers::inline()).now_or_never().expect("it cannot wait");
         let stores = world.disks.iter().map(|disk| open(disk.after_power_loss(0)));

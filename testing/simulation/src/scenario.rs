@@ -1,4 +1,7 @@
-//! The two kinds of run: a storm of random faults, and one crash at an exact step.
+//! The scenarios that tests run.
+//!
+//! A *storm* runs batches on a random cluster while random faults overlap. [`crash_during_commits`] instead cuts the
+//! power at one exact step, so that a test can try every step of a commit in turn.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -18,8 +21,8 @@ use tracing::info;
 use crate::Tally;
 use crate::client::Client;
 use crate::faults::{Adversary, Storm};
-use crate::network::Weather;
-use crate::night::Night;
+use crate::network::NetworkModel;
+use crate::workload::Workload;
 use crate::world::{Shape, World};
 
 /// Runs batches on a random cluster and graph until a storm of random faults is over.
@@ -27,7 +30,7 @@ pub fn storm(seed: u64) -> Result<Tally> {
     storm_on(seed, |spec| spec)
 }
 
-/// The same storm on a graph so sparse that it falls into communities, so that its load moves vertices.
+/// As [`storm`], on a graph so sparse that it falls into communities, which makes the load move vertices.
 pub fn sparse_storm(seed: u64) -> Result<Tally> {
     storm_on(seed, |spec| Spec { vertices: Some(spec.edges), ..spec })
 }
@@ -40,10 +43,10 @@ fn storm_on(seed: u64, reshape: fn(Spec) -> Spec) -> Result<Tally> {
         nodes: machines + random.random_range(0..=2),
         coordinators: random.random_range(1..=3),
         routing: pick(random, [Routing::Auto, Routing::Direct, Routing::Grid]),
-        weather: Weather {
+        network_model: NetworkModel {
             latency: pick(random, [1, 3, 20]),
-            hiccups: pick(random, [0.0, 0.0005, 0.003]),
-            replays: pick(random, [0.0, 0.02, 0.3]),
+            delay_probability: pick(random, [0.0, 0.0005, 0.003]),
+            replay_probability: pick(random, [0.0, 0.02, 0.3]),
         },
     };
     let model = pick(random, [Model::Rmat, Model::ChungLu, Model::Payments]);
@@ -52,26 +55,28 @@ fn storm_on(seed: u64, reshape: fn(Spec) -> Spec) -> Result<Tally> {
     let spec = reshape(spec);
     let mirroring = pick(random, ["partial", "partial", "none", "full", "full-records"]);
     info!(?shape, ?spec, mirroring);
-    let menus = menus(&spec)?;
+    let job_pools = job_pools(&spec)?;
 
     let mut world = World::new(shape, SmallRng::from_rng(random));
     let storm = Storm::new(&mut world);
-    let mut night = Night::begin(Client::new(world, storm), spec, mirroring, &menus.concat())?;
-    let mut leaver = (machines > 2 && seed.is_multiple_of(4)).then_some(seed as usize / 4 % shape.nodes);
+    let mut workload = Workload::begin(Client::new(world, storm), spec, mirroring, &job_pools.concat())?;
+    let mut node_to_drain =
+        (machines > 2 && seed.is_multiple_of(4)).then_some(seed as usize / 4 % shape.nodes);
     loop {
         let job = |i| {
-            let job = menus.choose(random).and_then(|menu| menu.choose(random)).expect("no menu is empty");
+            let job =
+                job_pools.choose(random).and_then(|pool| pool.choose(random)).expect("no pool is empty");
             Job { name: format!("job-{i}"), ..job.clone() }
         };
         let jobs: Vec<_> = (0..6).map(job).collect();
         let checkpoint_every = pick(random, [None, Some(1), Some(2), Some(5)]);
-        night.run(&jobs, checkpoint_every, random.random_ratio(4, 5), random.random_ratio(1, 4))?;
-        leaver.take().into_iter().try_for_each(|node| night.drain(node))?;
-        if night.client.adversary.is_spent() {
-            return Ok(sum_up(night.end(random.random_range(0..shape.nodes))?));
+        workload.run(&jobs, checkpoint_every, random.random_ratio(4, 5), random.random_ratio(1, 4))?;
+        node_to_drain.take().into_iter().try_for_each(|node| workload.drain(node))?;
+        if workload.client.adversary.is_finished() {
+            return Ok(final_tally(workload.end(random.random_range(0..shape.nodes))?));
         }
-        // A long fault would otherwise fill the disks with results.
-        night.client.wait(Duration::from_millis(pick(random, [0, 0, 8000])))?;
+        // Without pauses, the batches that run during a long fault would fill the disks with results.
+        workload.client.wait(Duration::from_millis(pick(random, [0, 0, 8000])))?;
     }
 }
 
@@ -87,45 +92,47 @@ pub enum Crash {
 /// Runs one job with checkpoints on three nodes, and crashes as told. Returns nothing if the job was over
 /// before that step.
 pub fn crash_during_commits(crash: Crash) -> Result<Option<Tally>> {
-    let weather = Weather { latency: 2, hiccups: 0.0, replays: 0.0 };
-    let shape = Shape { machines: 3, nodes: 3, coordinators: 2, routing: Routing::Auto, weather };
-    let struck = Rc::new(Cell::new(false));
-    let tripwire = Tripwire { struck: struck.clone(), back_at: None };
-    let client = Client::new(World::new(shape, SmallRng::seed_from_u64(0)), tripwire);
+    let network_model = NetworkModel { latency: 2, delay_probability: 0.0, replay_probability: 0.0 };
+    let shape = Shape { machines: 3, nodes: 3, coordinators: 2, routing: Routing::Auto, network_model };
+    let has_crashed = Rc::new(Cell::new(false));
+    let adversary = CrashAtStep { has_crashed: has_crashed.clone(), back_at: None };
+    let client = Client::new(World::new(shape, SmallRng::seed_from_u64(0)), adversary);
     let job = [serde_json::from_value(json!({"name": "job", "algorithm": "pagerank", "iterations": 6}))?];
-    let mut night = Night::begin(client, Spec::new(Model::Rmat, 1000), "partial", &job)?;
+    let mut workload = Workload::begin(client, Spec::new(Model::Rmat, 1000), "partial", &job)?;
     match crash {
-        Crash::Node(node, step) => _ = night.client.world.disks[node].set_fault(Some(Fault::StopAfter(step))),
-        Crash::Leader(step) => night.client.world.backend.lock().steps_left = Some(step),
+        Crash::Node(node, step) => {
+            _ = workload.client.world.disks[node].set_fault(Some(Fault::StopAfter(step)))
+        }
+        Crash::Leader(step) => workload.client.world.backend.lock().steps_left = Some(step),
     }
-    night.run(&job, Some(3), true, false)?;
+    workload.run(&job, Some(3), true, false)?;
     // The last checkpoint is deleted only after the job is done.
-    night.client.wait(Duration::from_millis(50))?;
-    if !struck.get() {
+    workload.client.wait(Duration::from_millis(50))?;
+    if !has_crashed.get() {
         return Ok(None);
     }
-    night.client.wait(Tripwire::OUTAGE)?;
-    Ok(Some(sum_up(night.end(0)?)))
+    workload.client.wait(CrashAtStep::OUTAGE)?;
+    Ok(Some(final_tally(workload.end(0)?)))
 }
 
-/// Cuts the power of whatever has run out of steps.
-struct Tripwire {
-    struck: Rc<Cell<bool>>,
+/// Cuts the power of the node or the leader that has run out of steps, and starts it again later.
+struct CrashAtStep {
+    has_crashed: Rc<Cell<bool>>,
     back_at: Option<Duration>,
 }
 
-impl Tripwire {
+impl CrashAtStep {
     /// Long enough that the others carry on without it.
     const OUTAGE: Duration = Duration::from_secs(12);
 }
 
-impl Adversary for Tripwire {
+impl Adversary for CrashAtStep {
     fn act(&mut self, world: &mut World) {
         let node = world.disks.iter().position(|disk| disk.has_stopped());
-        let leader = world.backend.lock().tripped.take();
+        let leader = world.backend.lock().stopped_host.take();
         if let Some(host) = node.or(leader) {
             world.cut_power(host);
-            self.struck.set(true);
+            self.has_crashed.set(true);
             self.back_at = Some(world.now() + Self::OUTAGE);
         }
         if self.back_at.take_if(|at| *at <= world.now()).is_some() {
@@ -133,13 +140,13 @@ impl Adversary for Tripwire {
         }
     }
 
-    fn is_spent(&self) -> bool {
-        self.struck.get() && self.back_at.is_none()
+    fn is_finished(&self) -> bool {
+        self.has_crashed.get() && self.back_at.is_none()
     }
 }
 
-/// Jobs to draw from, by algorithm: the standard night's, and the one algorithm that it leaves out.
-fn menus(spec: &Spec) -> Result<Vec<Vec<Job>>> {
+/// The jobs to draw from, in one pool for each algorithm: the standard night's, and label propagation.
+fn job_pools(spec: &Spec) -> Result<Vec<Vec<Job>>> {
     let mut jobs = spec.night(phantom_io::generate::Night::Standard)?;
     jobs.push(serde_json::from_value(json!({"name": "", "algorithm": "communities", "iterations": 4}))?);
     jobs.sort_by_key(|job| job.algorithm.clone());
@@ -150,8 +157,9 @@ fn pick<T: Copy, const N: usize>(random: &mut SmallRng, choices: [T; N]) -> T {
     choices[random.random_range(0..N)]
 }
 
-fn sum_up(client: Client) -> Tally {
-    let (mut tally, network) = (client.world.tally.clone(), client.world.network.lock());
+fn final_tally(client: Client) -> Tally {
+    let mut tally = client.world.tally.clone();
+    let network = client.world.network.lock();
     tally.add("runs", 1);
     tally.add("simulated milliseconds", network.now.as_millis() as u64);
     tally.add("frames of work delivered", network.work);

@@ -1,4 +1,6 @@
-//! A host so busy that its processes run only now and then. None of them fails, so none may be evicted.
+//! A scenario in which the machine is so busy that every process stalls again and again.
+//!
+//! No process fails, so the failure detector must evict none.
 
 use std::time::Duration;
 
@@ -11,29 +13,29 @@ use serde_json::json;
 
 use crate::client::Client;
 use crate::faults::Adversary;
-use crate::network::Weather;
-use crate::night::Night;
+use crate::network::NetworkModel;
+use crate::workload::Workload;
 use crate::world::{Shape, World};
 
 /// Well over the failure timeout.
 const LONGEST_STALL: Duration = Duration::from_secs(14);
-/// The load builds up over this time, and then stays for as long again.
-const ONSET: Duration = Duration::from_secs(60);
+/// Stalls grow longer over this time, and then stay at their longest for the same time again.
+const RAMP_UP: Duration = Duration::from_secs(60);
 
 /// Runs jobs while every process stalls again and again, and returns how many epochs that ended.
 pub fn setbacks_when_starved(seed: u64) -> Result<u64> {
-    let weather = Weather { latency: 2, hiccups: 0.0, replays: 0.0 };
-    let shape = Shape { machines: 6, nodes: 6, coordinators: 1, routing: Routing::Auto, weather };
+    let network_model = NetworkModel { latency: 2, delay_probability: 0.0, replay_probability: 0.0 };
+    let shape = Shape { machines: 6, nodes: 6, coordinators: 1, routing: Routing::Auto, network_model };
     let world = World::new(shape, SmallRng::seed_from_u64(seed));
     let starvation = Starvation { turns_end: vec![Duration::ZERO; world.hosts().len()], is_over: false };
     let job = [serde_json::from_value(json!({"name": "job", "algorithm": "pagerank", "iterations": 6}))?];
-    let mut night =
-        Night::begin(Client::new(world, starvation), Spec::new(Model::Rmat, 1000), "partial", &job)?;
-    let first = night.epoch()?;
-    while !night.client.adversary.is_spent() {
-        night.run(&job, None, true, false)?;
+    let mut workload =
+        Workload::begin(Client::new(world, starvation), Spec::new(Model::Rmat, 1000), "partial", &job)?;
+    let first = workload.epoch()?;
+    while !workload.client.adversary.is_finished() {
+        workload.run(&job, None, true, false)?;
     }
-    Ok(night.epoch()? - first)
+    Ok(workload.epoch()? - first)
 }
 
 struct Starvation {
@@ -45,8 +47,8 @@ struct Starvation {
 impl Adversary for Starvation {
     fn act(&mut self, world: &mut World) {
         let now = world.now();
-        let longest = LONGEST_STALL.mul_f64(now.min(ONSET).div_duration_f64(ONSET));
-        self.is_over = now > ONSET * 2;
+        let longest = LONGEST_STALL.mul_f64(now.min(RAMP_UP).div_duration_f64(RAMP_UP));
+        self.is_over = now > RAMP_UP * 2;
         for (process, turn_ends) in world.processes.iter_mut().flatten().zip(&mut self.turns_end) {
             if now >= *turn_ends && process.host.is_paused() {
                 process.host.resume();
@@ -58,7 +60,7 @@ impl Adversary for Starvation {
         }
     }
 
-    fn is_spent(&self) -> bool {
+    fn is_finished(&self) -> bool {
         self.is_over
     }
 }

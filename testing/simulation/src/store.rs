@@ -1,4 +1,6 @@
-//! What stands for etcd: a correct store at the end of an unreliable link.
+//! The stand-in for etcd: a correct store that each coordinator reaches over an unreliable link.
+//!
+//! A request or its reply may be lost, and a lost swap may still be applied much later.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,7 +12,6 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use phantom_catalogue::store::Swap;
 use phantom_catalogue::{Error, Memory, Store};
-use rand::Rng;
 use tokio::time::sleep;
 
 use crate::network::{Endpoint, HostId};
@@ -23,40 +24,40 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 pub struct Backend {
     pub memory: Memory,
     /// Swaps that were sent down a cut link. They arrive when it heals, whoever leads by then.
-    pub stranded: Vec<Swap>,
-    /// If set, whoever takes a step after this many is stopped. A swap is two: its request and its reply.
+    pub delayed_swaps: Vec<Swap>,
+    /// If set, the coordinator that takes a step after this many is stopped. A swap's request and its reply
+    /// are one step each.
     pub steps_left: Option<u64>,
-    /// Who was stopped.
-    pub tripped: Option<HostId>,
+    /// The coordinator that was stopped.
+    pub stopped_host: Option<HostId>,
 }
 
 impl Backend {
     fn allows_step(&mut self, host: HostId) -> bool {
         let Some(left) = self.steps_left else { return true };
-        (self.steps_left, self.tripped) = (left.checked_sub(1), (left == 0).then_some(host));
+        self.steps_left = left.checked_sub(1);
+        self.stopped_host = (left == 0).then_some(host);
         left > 0
     }
 
-    pub fn deliver_stranded(&mut self) {
-        for swap in std::mem::take(&mut self.stranded) {
+    pub fn deliver_delayed_swaps(&mut self) {
+        for swap in std::mem::take(&mut self.delayed_swaps) {
             self.memory.swap(swap).now_or_never();
         }
     }
 }
 
-/// One coordinator's way to the store.
+/// One coordinator's connection to the store.
 pub struct Link {
     pub endpoint: Endpoint,
     pub backend: Arc<Mutex<Backend>>,
 }
 
 impl Link {
+    /// Waits for one message to cross the network, and fails after a timeout if it is lost.
     async fn travel(&self, from: HostId, to: HostId) -> Result<(), Error> {
-        let (latency, lost) = {
-            let mut network = self.endpoint.network.lock();
-            let hiccups = network.weather.hiccups;
-            (network.latency(), network.is_cut(from, to) || network.random.random_bool(hiccups))
-        };
+        let latency = self.endpoint.network.lock().latency();
+        let lost = self.endpoint.network.lock().loses_request(from, to);
         sleep(if lost { TIMEOUT } else { latency }).await;
         if lost { Err(Error::new("no answer from the store")) } else { Ok(()) }
     }
@@ -70,6 +71,7 @@ impl Link {
         self.travel(STORE, self.endpoint.host).await.and(reply)
     }
 
+    /// Counts a step, and never returns if the coordinator is to be stopped here.
     async fn step(&self) {
         if !self.backend.lock().allows_step(self.endpoint.host) {
             std::future::pending().await
@@ -89,7 +91,7 @@ impl Store for Link {
     fn swap(&self, swap: Swap) -> BoxFuture<'_, Result<Option<Bytes>, Error>> {
         Box::pin(async move {
             let memory =
-                self.request().await.inspect_err(|_| self.backend.lock().stranded.push(swap.clone()))?;
+                self.request().await.inspect_err(|_| self.backend.lock().delayed_swaps.push(swap.clone()))?;
             self.step().await;
             let head = memory.swap(swap).await;
             self.step().await;

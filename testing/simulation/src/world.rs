@@ -1,4 +1,6 @@
-//! The machines and their processes, and the clock that drives them.
+//! The simulated machines, their processes and disks, and the clock.
+//!
+//! Each step delivers the packets that are due, and then lets every process run for the same short time.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -21,7 +23,7 @@ use tracing::{info, info_span};
 
 use crate::Tally;
 use crate::host::Host;
-use crate::network::{Endpoint, HostId, Network, Weather};
+use crate::network::{Endpoint, HostId, Network, NetworkModel};
 use crate::store::{Backend, Link};
 
 pub const FAILURE_TIMEOUT: Duration = Duration::from_secs(8);
@@ -36,7 +38,7 @@ pub struct Shape {
     pub nodes: usize,
     pub coordinators: usize,
     pub routing: Routing,
-    pub weather: Weather,
+    pub network_model: NetworkModel,
 }
 
 pub struct World {
@@ -66,7 +68,7 @@ impl World {
     pub fn new(shape: Shape, mut random: SmallRng) -> Self {
         let mut world = Self {
             shape,
-            network: Network::new(shape.weather, SmallRng::from_rng(&mut random)),
+            network: Network::new(shape.network_model, SmallRng::from_rng(&mut random)),
             backend: Arc::default(),
             disks: (0..shape.nodes).map(|_| MemoryDisk::default()).collect(),
             processes: (0..shape.nodes + shape.coordinators).map(|_| None).collect(),
@@ -95,10 +97,11 @@ impl World {
     }
 
     /// The hosts on the same machine, this one included.
-    pub fn neighbours(&self, host: HostId) -> Vec<HostId> {
+    pub fn hosts_beside(&self, host: HostId) -> Vec<HostId> {
         self.hosts().filter(|&other| self.machine_of(other) == self.machine_of(host)).collect()
     }
 
+    /// Advances the world to the next packet, or by a bounded time. Fails if a process panicked or gave up.
     pub fn step(&mut self) -> Result<()> {
         let due = self.network.lock().deliver();
         let step = due.map_or(LONGEST_STEP, |due| due.saturating_sub(self.now()));
@@ -120,12 +123,13 @@ impl World {
     pub fn kill(&mut self, host: HostId) {
         self.network.lock().stop(host, true);
         let disk = self.disks.get(host);
-        // A killed process tidies nothing away.
+        // Dropping the process runs destructors that a real kill would not, so the disk refuses their changes.
         let fault = disk.and_then(|disk| disk.set_fault(Some(Fault::StopAfter(0))));
         self.processes[host] = None;
         disk.map(|disk| disk.set_fault(fault));
     }
 
+    /// Ends a process without closing its connections, and drops a random part of its unsynced writes.
     pub fn cut_power(&mut self, host: HostId) {
         self.network.lock().stop(host, false);
         if let Some(disk) = self.disks.get_mut(host) {
@@ -206,7 +210,8 @@ impl World {
     }
 
     fn describe(&self, host: HostId) -> Process {
-        let (id, machine) = (host.to_string(), self.machine_of(host).to_string());
+        let id = host.to_string();
+        let machine = self.machine_of(host).to_string();
         Process { url: id.clone(), id, machine, ..Process::default() }
     }
 }

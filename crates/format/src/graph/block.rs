@@ -1,18 +1,22 @@
-//! A block: every linked pair of vertices between two shards, sorted and bit-packed.
+//! A block: all edges between two shards, as a sorted and bit-packed sparse matrix.
 //!
-//! A block is its number of links and then groups of [`GROUP`] links. A link is three fields: its way, the
-//! step from the previous row, and its column (a step too, when the row did not change). Each group opens
-//! with the widths of its fields, so the dense rows of hubs take a few bits a link and only the long tail
-//! pays for a whole index. A block with no links has no bytes.
+//! A *link* is one entry of the matrix: a pair of vertices with an edge in one direction or in both. A block is its
+//! number of links and then groups of [`GROUP`] links. A block with no links has no bytes.
+//!
+//! A link has three fields: its direction, the step from the previous link's row, and its column. Within a row the
+//! column is stored as a step too. Each group opens with two bytes that give the widths of the three fields, so the
+//! dense rows of hubs take a few bits a link, and only sparse rows pay for a whole index.
 
 use phantom_runtime::varint;
 
 use crate::graph::codec::{Malformed, Reader, ensure};
 use crate::graph::shard::INDEX_BITS;
 
+/// How many links share one set of field widths.
 const GROUP: usize = 32;
 
-/// Room for the widest group and for an eight-byte access at its last bit.
+/// The bytes of the widest group, and eight more so that a 64-bit access at its last bit stays inside. Offsets
+/// into the window are taken modulo 256 only so that the compiler can leave out the bounds checks.
 const WINDOW: usize = 256 + 8;
 
 /// The direction of the edges between two vertices, seen from the first.
@@ -92,8 +96,8 @@ impl Link {
         Way::from_bits(self.0 & 3)
     }
 
-    /// Leaves one link for each pair in `sorted`, with the edges of all its repeats. Returns how many edges
-    /// remain.
+    /// Merges the links in `sorted` that join the same pair, keeping the directions of all of them. Returns how
+    /// many directed edges remain.
     pub fn collapse(sorted: &mut Vec<Self>) -> u64 {
         sorted.dedup_by(|next, kept| {
             let same = next.0 >> 2 == kept.0 >> 2;
@@ -114,6 +118,7 @@ pub fn pack_block(links: &[Link]) -> Vec<u8> {
     let mut previous = Link::default();
     for group in links.chunks(GROUP) {
         let mut fields = [[0; 3]; GROUP];
+        // The bitwise OR of each field over the group, whose highest bit gives that field's width.
         let mut union = [0; 3];
         for (fields, &link) in fields.iter_mut().zip(group) {
             debug_assert!(previous < link);
@@ -128,7 +133,9 @@ pub fn pack_block(links: &[Link]) -> Vec<u8> {
 
         let width = (way_bits + step_bits + column_bits) as usize;
         let mut window = [0; WINDOW];
-        let (mut bit, mut pending) = (0, 0);
+        let mut bit = 0;
+        // The bits of the current byte that earlier links have filled.
+        let mut pending = 0;
         for &[way, step, column] in &fields[..group.len()] {
             let record = (u64::from(column) << step_bits | u64::from(step)) << way_bits | u64::from(way);
             pending |= record << (bit % 8);
@@ -156,16 +163,20 @@ pub fn visit_block(block: &[u8], mut visit: impl FnMut(u32, u32, Way)) -> Result
     }
     let mut reader = Reader::new(block);
     let mut left = reader.count(block.len() * GROUP)?;
-    let (mut row, mut column) = (0u32, 0u32);
+    let mut row = 0u32;
+    let mut column = 0u32;
     let mut window = [0; WINDOW];
     while left > 0 {
         let header = u32::from(reader.byte()?) | u32::from(reader.byte()?) << 8;
-        let (way_bits, step_bits, column_bits) = (header & 3, header >> 2 & 31, header >> 7);
+        let way_bits = header & 3;
+        let step_bits = header >> 2 & 31;
+        let column_bits = header >> 7;
         ensure(way_bits <= 2 && step_bits.max(column_bits) <= INDEX_BITS, "a block's field is too wide")?;
         let width = (way_bits + step_bits + column_bits) as usize;
         let links = left.min(GROUP);
         let rest = reader.rest;
         let records = reader.take((links * width).div_ceil(8))?;
+        // Near the block's end a whole window is not left, so the group is copied into one.
         let bytes: &[u8; WINDOW] = rest.first_chunk().unwrap_or_else(|| {
             window[..records.len()].copy_from_slice(records);
             &window
@@ -175,6 +186,7 @@ pub fn visit_block(block: &[u8], mut visit: impl FnMut(u32, u32, Way)) -> Result
             let bit = link * width;
             let word = u64::from_le_bytes(std::array::from_fn(|i| bytes[bit / 8 % 256 + i])) >> (bit % 8);
             let step = low(word >> way_bits, step_bits) as u32;
+            // Whether the row changes is close to random, so a branch here would often be mispredicted.
             let base = std::hint::select_unpredictable(step == 0, column, 0);
             row = row.wrapping_add(step);
             column = base.wrapping_add(low(word >> (way_bits + step_bits), column_bits) as u32);

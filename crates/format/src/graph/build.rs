@@ -1,12 +1,12 @@
-//! Shards of a graph that fits in memory: the plain statement of what a distributed load must produce.
+//! Builds the shards of a graph that fits in memory. Tests compare the distributed load with it.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use crate::graph::{Link, ShardId, Topology, Way, pack_block, shard_of};
 
-/// The keys and topology of each shard of a small graph whose vertices stay at home, hubs first. Its vertices
-/// are `vertices` and every endpoint.
+/// The keys and topology of each shard of a small graph, with each vertex in its hash shard and hubs first.
+/// The vertices are `vertices` and every endpoint of an edge.
 pub fn build_shards(vertices: &[i64], edges: &[(i64, i64)], shards: u32) -> Vec<(Vec<i64>, Topology)> {
     let mut occurrences: BTreeMap<i64, u64> = vertices.iter().map(|&key| (key, 0)).collect();
     for &(source, target) in edges {
@@ -25,17 +25,21 @@ pub fn build_shards(vertices: &[i64], edges: &[(i64, i64)], shards: u32) -> Vec<
 /// As [`build_shards`], given each shard's keys in index order. Repeated edges collapse and self-loops are
 /// dropped.
 pub fn link_shards(keys: Vec<Vec<i64>>, edges: &[(i64, i64)]) -> Vec<(Vec<i64>, Topology)> {
-    let (shards, mut places) = (keys.len(), BTreeMap::new());
+    let shards = keys.len();
+    let mut places = BTreeMap::new();
     for (shard, keys) in keys.iter().enumerate() {
         places.extend(keys.iter().zip(0u32..).map(|(&key, index)| (key, (shard, index))));
     }
 
     let mut links = BTreeMap::<_, Vec<Link>>::new();
     for (source, target) in edges.iter().filter(|(source, target)| source != target) {
-        let (source, target) = (places[source], places[target]);
-        let (row, column, way) =
-            if source < target { (source, target, Way::Out) } else { (target, source, Way::In) };
-        links.entry((row.0, column.0)).or_default().push(Link::new(row.1, column.1, way));
+        // A place is a shard and an index. The smaller of an edge's two places is its link's row.
+        let from = places[source];
+        let to = places[target];
+        let (row_shard, row) = from.min(to);
+        let (column_shard, column) = from.max(to);
+        let way = if from < to { Way::Out } else { Way::In };
+        links.entry((row_shard, column_shard)).or_default().push(Link::new(row, column, way));
     }
     let mut blocks = BTreeMap::new();
     for (pair, mut links) in links {

@@ -1,4 +1,6 @@
-//! A shard's keys, stored as differences: among vertices of equal degree they ascend in small steps.
+//! A shard's keys: their number, and then each key's difference from the one before, as a zigzag varint.
+//!
+//! Vertices of equal degree are in order of key, so most differences are small.
 
 use phantom_runtime::varint;
 use phantom_runtime::version::SHARD;
@@ -20,6 +22,7 @@ pub fn decode_keys(bytes: &[u8]) -> Result<Vec<i64>, Malformed> {
     reader.finish().map(|()| keys)
 }
 
+/// Appends a list of keys, with its length.
 pub(crate) fn put(out: &mut Vec<u8>, keys: &[i64]) {
     varint::put(out, keys.len() as u64);
     let mut previous = 0;
@@ -30,6 +33,7 @@ pub(crate) fn put(out: &mut Vec<u8>, keys: &[i64]) {
     }
 }
 
+/// The inverse of [`put`].
 pub(crate) fn read(reader: &mut Reader) -> Result<Vec<i64>, Malformed> {
     let mut keys = vec![0; reader.count(reader.rest.len())?];
     let mut previous = 0i64;

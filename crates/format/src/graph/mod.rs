@@ -1,11 +1,14 @@
-//! The durable form of a snapshot and of a job's output.
+//! The stored form of a snapshot and of a job's output.
 //!
-//! Every vertex has an `i64` *key*, and lies in one of the snapshot's shards, where it is known by its *index*.
-//! The load chooses both, with hubs first, and only a shard's list of keys records its choice. A shard is
-//! stored as a few [`Piece`]s; a job adds one [`Part`].
+//! Every vertex has an `i64` *key*: its id, or for string ids its rank in byte order. It lies in one of the snapshot's
+//! shards, where it is known by its *index*. The load chooses the shard and the index, with hubs first, and only the
+//! shard's list of keys records that choice.
 //!
-//! This crate does no I/O and knows nothing of nodes. Its decoders return an error on bad bytes, whatever
-//! they are.
+//! A shard is stored as a few [`Piece`]s: its `keys`, its [`Topology`] (one `block` of edges for each other shard),
+//! and chunks of its property columns. A job adds one [`Part`] to each shard. `codec` and `packed` are the encodings
+//! that these share, and `build` makes shards in memory for tests.
+//!
+//! This module does no I/O and knows nothing of nodes. Its decoders return an error on any bad bytes.
 
 mod block;
 mod build;

@@ -1,6 +1,8 @@
-//! Lists of 32-bit words, in frames that store only the bits in which their words differ.
+//! Lists of 32-bit words, bit-packed in frames of 128 (frame-of-reference encoding).
 //!
-//! Vertices are ordered by community and degree, so neighbouring rows have like distances, cores and exponents.
+//! A frame stores its smallest word, a width and a shift. Each word is then its distance from the smallest, without the
+//! low bits that are zero throughout the frame. Vertices are ordered by community and degree, so neighbouring rows have
+//! similar distances, core numbers and exponents, and frames are narrow.
 
 use bitpacking::{BitPacker, BitPacker4x};
 
@@ -10,7 +12,7 @@ use crate::graph::codec::{Malformed, Reader, ensure};
 
 const FRAME: usize = BitPacker4x::BLOCK_LEN;
 
-/// Appends `words`, but not their number.
+/// Appends `words`, but not how many there are: the reader must know that.
 pub(crate) fn put(out: &mut Vec<u8>, words: &[u32]) {
     let packer = BitPacker4x::new();
     let mut packed = [0; FRAME * 4];
@@ -35,7 +37,8 @@ pub(crate) fn read(reader: &mut Reader, count: usize) -> Result<Vec<u32>, Malfor
     let mut words = vec![0; count.next_multiple_of(FRAME)];
     for frame in words.chunks_exact_mut(FRAME) {
         let least = reader.count(u32::MAX as usize)? as u32;
-        let (bits, shift) = (reader.byte()?, reader.byte()?);
+        let bits = reader.byte()?;
+        let shift = reader.byte()?;
         ensure(bits <= 32 && shift < 32, "a frame is too wide")?;
         packer.decompress(reader.take(BitPacker4x::compressed_block_size(bits))?, frame, bits);
         frame.iter_mut().for_each(|word| *word = least.wrapping_add(*word << shift));

@@ -78,7 +78,8 @@ fn is_sparse(members: usize, len: usize) -> bool {
 
 /// Appends a set, but not its range, and returns its size.
 fn put_set(out: &mut Vec<u8>, set: &Bitmap) -> usize {
-    let (size, len) = (set.count(), set.len());
+    let size = set.count();
+    let len = set.len();
     varint::put(out, size as u64);
     if is_sparse(size, len) {
         let mut next = 0;
@@ -149,7 +150,8 @@ fn read_around_mode<T: Copy>(
         return Ok(Vec::new());
     }
     let (differs, count) = read_set(reader, rows)?;
-    let (mode, rest) = (read(reader, 1)?, read(reader, count)?);
+    let mode = read(reader, 1)?;
+    let rest = read(reader, count)?;
     ensure(mode.len() == 1 && rest.len() == count, "a part's values are not as many as its rows")?;
     let mut values = vec![mode[0]; rows];
     differs.iter().zip(rest).for_each(|(row, value)| values[row] = value);

@@ -44,7 +44,7 @@ impl Piece {
 pub struct Order {
     /// The first row of each chunk, and then the number of rows.
     starts: Vec<u32>,
-    /// By index. A vertex that only edges name has a row past the end.
+    /// Each vertex's row, by index. A vertex that is not in the vertex table has the row after the last.
     rows: Vec<u32>,
 }
 
@@ -53,8 +53,14 @@ impl Order {
     /// them all. A row past the end stands for NULL properties.
     pub fn new(lengths: &[u32], mut rows: Vec<u32>) -> Self {
         let mut starts = vec![0u32];
-        lengths.iter().for_each(|&length| starts.push(starts[starts.len() - 1].saturating_add(length)));
-        rows.iter_mut().for_each(|row| *row = starts[lengths.len()].min(*row));
+        let mut total = 0u32;
+        for &length in lengths {
+            total = total.saturating_add(length);
+            starts.push(total);
+        }
+        for row in &mut rows {
+            *row = total.min(*row);
+        }
         Self { starts, rows }
     }
 
@@ -65,17 +71,19 @@ impl Order {
         (after < self.starts.len()).then(|| (after - 1, row - self.starts[after - 1]))
     }
 
-    /// For each chunk, the index of the vertex in each of its rows. Then the vertices with no properties.
+    /// For each chunk, the index of the vertex in each of its rows. One more list at the end has the vertices
+    /// that have no properties.
     pub fn chunks(&self) -> Vec<Vec<u32>> {
-        let (mut by_row, mut bare) = (vec![0; self.starts[self.starts.len() - 1] as usize], Vec::new());
+        let mut by_row = vec![0; self.starts[self.starts.len() - 1] as usize];
+        let mut without_properties = Vec::new();
         for (index, &row) in (0..).zip(&self.rows) {
             match by_row.get_mut(row as usize) {
                 Some(slot) => *slot = index,
-                None => bare.push(index),
+                None => without_properties.push(index),
             }
         }
         let chunks = self.starts.windows(2).map(|ends| by_row[ends[0] as usize..ends[1] as usize].to_vec());
-        chunks.chain([bare]).collect()
+        chunks.chain([without_properties]).collect()
     }
 
     /// The stored form.

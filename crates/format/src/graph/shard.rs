@@ -27,7 +27,7 @@ impl fmt::Display for ShardId {
     }
 }
 
-/// A key's *home*: the shard that a load puts it in, unless it finds a better one.
+/// A key's *hash shard*: the shard that a load puts it in, unless placement finds a better one.
 #[inline]
 pub fn shard_of(key: i64, shards: u32) -> ShardId {
     let mut hash = key as u64;

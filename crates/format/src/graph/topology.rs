@@ -1,4 +1,7 @@
 //! A shard's edges: one block for each shard of the snapshot.
+//!
+//! The stored form is the shard's number, its count of vertices, the number of shards and each block's length, all as
+//! varints, and then the blocks.
 
 use std::ops::Range;
 
@@ -13,7 +16,7 @@ use crate::graph::shard::{MAX_SHARD_VERTICES, ShardId};
 
 /// Every edge that touches one shard, in or out, still packed.
 ///
-/// The block between two shards is stored byte for byte in both, so their owners agree on every cut edge
+/// The block between two shards is stored byte for byte in both, so their nodes agree on every cut edge
 /// without talking to each other.
 #[derive(Clone, Debug)]
 pub struct Topology {
@@ -29,14 +32,14 @@ impl Topology {
     pub fn encode(shard: ShardId, vertices: u32, blocks: &[impl AsRef<[u8]>]) -> Vec<u8> {
         let lengths: Vec<_> = blocks.iter().map(|block| block.as_ref().len()).collect();
         let (mut bytes, places) = Self::blank(shard, vertices, &lengths);
-        places
-            .into_iter()
-            .zip(blocks)
-            .for_each(|(place, block)| bytes[place].copy_from_slice(block.as_ref()));
+        for (place, block) in places.into_iter().zip(blocks) {
+            bytes[place].copy_from_slice(block.as_ref());
+        }
         bytes
     }
 
-    /// The stored form of a shard whose blocks have these `lengths`, and where each must be written in it.
+    /// The stored form of a shard whose blocks have these `lengths`, with zeros in place of the blocks, and the
+    /// range that each block must be written to.
     pub fn blank(shard: ShardId, vertices: u32, lengths: &[usize]) -> (Vec<u8>, Vec<Range<usize>>) {
         let mut header = Vec::new();
         put_version(&mut header, SHARD);
@@ -64,6 +67,7 @@ impl Topology {
         let lengths = (0..shards).map(|_| reader.count(bytes.len())).collect::<Result<Vec<_>, _>>()?;
         let mut offsets = vec![bytes.len() - reader.rest.len()];
         for (other, length) in lengths.into_iter().enumerate() {
+            // The size of the other shard is not known here.
             let bound = |side: usize| if side == shard.index() { vertices } else { MAX_SHARD_VERTICES };
             check(reader.take(length)?, bound(other.min(shard.index())), bound(other.max(shard.index())))?;
             offsets.push(offsets[other] + length);
@@ -116,6 +120,7 @@ impl Topology {
     }
 }
 
+/// Checks that a block decodes, and that its rows and columns are below these bounds.
 fn check(block: &[u8], rows: u32, columns: u32) -> Result<(), Malformed> {
     let mut in_range = true;
     visit_block(block, |row, column, _| in_range &= (row < rows) & (column < columns))?;

@@ -1,7 +1,7 @@
-//! Batch files: JSON Lines, one job a line.
+//! Batch files: JSON Lines, with one job on each line.
 //!
-//! A file whose jobs cannot be told apart (broken JSON, a repeated field, or a missing, unsafe or repeated name) is refused
-//! whole. Anything else that is wrong with a line fails that job alone.
+//! A file is refused whole if its jobs cannot be told apart: it has broken JSON, a repeated field, or a name that is
+//! missing, unsafe or repeated. Anything else that is wrong with a line fails only that job.
 
 use std::collections::BTreeMap;
 
@@ -70,6 +70,7 @@ pub fn check_name(name: &str) -> Result<(), String> {
     }
 }
 
+/// Fails only for a mistake that refuses the whole file. Other mistakes go into [`Line::job`].
 fn parse_line(number: usize, text: &str) -> Result<Line, String> {
     let parsed = crate::json::refuse_repeated_fields(text).and_then(|()| serde_json::from_str(text));
     let value: Value = parsed.map_err(|error| {

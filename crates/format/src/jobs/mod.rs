@@ -1,6 +1,6 @@
 //! A job as its user wrote it, and the parser of batch files.
 //!
-//! This crate knows no algorithm: each one reads its own parameters from [`Job::params`].
+//! This module knows no algorithm: each one reads its own parameters from [`Job::params`].
 
 mod batch;
 
@@ -42,7 +42,7 @@ pub struct Job {
     /// A SQL boolean over vertex columns; the job runs on the subgraph that it induces.
     #[serde(default, rename = "where", skip_serializing_if = "Option::is_none")]
     pub filter: Option<String>,
-    /// The vertices that the algorithm starts from, for those that take any.
+    /// The vertices that the algorithm starts from, if it takes any.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sources: Option<Vec<Id>>,
     /// Every other field of the line.

@@ -22,6 +22,7 @@ impl Folder {
         let path = std::path::absolute(path.into())?;
         let new_folders = path.ancestors().take_while(|folder| !folder.exists()).count();
         private::create_folder(&path)?;
+        // A new folder survives a power loss only once its parent has been synced.
         for parent in path.ancestors().skip(1).take(new_folders) {
             fs::File::open(parent)?.sync_all()?;
         }
@@ -92,12 +93,13 @@ impl File for RealFile {
         self.0.write_all_at(bytes, offset)
     }
 
-    /// Left alone, Linux keeps gigabytes dirty and the disk idle until the fsync. The call that starts
-    /// the disk blocks while its queue is full, so it gets a thread and the writer carries on.
+    /// Without this, Linux keeps gigabytes of dirty pages and leaves the disk idle until the fsync. The call that
+    /// starts write-back blocks while the disk's queue is full, so it runs on a thread of its own.
     #[cfg(target_os = "linux")]
     fn start_write_back(&self) {
         use std::os::fd::AsRawFd;
 
+        // A thread from an earlier call is still running, and will see the new bytes.
         if Arc::strong_count(&self.0) > 1 {
             return;
         }

@@ -1,4 +1,7 @@
-//! A disk in memory that is as unkind as POSIX allows.
+//! A disk in memory, for tests and simulation. It can fail in each of the ways that POSIX allows.
+//!
+//! Each file, and the folder's list of names, exists twice: as the kernel's cache has it, and as it is durable. A sync
+//! copies the first to the second, and a simulated power loss keeps the second and a random part of the rest.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -51,19 +54,19 @@ impl MemoryDisk {
         self.0.lock().fault == Some(Fault::StopAfter(0))
     }
 
-    /// A separate disk holding what this one would after a power loss. `luck` picks what survives of
-    /// the rest: with 0 nothing does, otherwise some unsynced names and some sectors of unsynced writes.
-    pub fn after_power_loss(&self, mut luck: u64) -> Self {
+    /// A separate disk holding what this one would after a power loss. `seed` picks which unsynced changes
+    /// survive: with 0 none do, and otherwise perhaps the names, and some sectors of the writes.
+    pub fn after_power_loss(&self, mut seed: u64) -> Self {
         const SECTOR: usize = 512;
-        let mut lucky = move || {
-            luck = luck.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
-            luck & 1 == 1
+        let mut survives = move || {
+            seed = seed.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
+            seed & 1 == 1
         };
         let state = self.0.lock();
-        let names = if lucky() { &state.names } else { &state.durable_names };
+        let names = if survives() { &state.names } else { &state.durable_names };
         let mut survivor = |contents: &Contents| {
             let mut durable = contents.durable.clone();
-            for (i, sector) in contents.cached.chunks(SECTOR).enumerate().filter(|_| lucky()) {
+            for (i, sector) in contents.cached.chunks(SECTOR).enumerate().filter(|_| survives()) {
                 overwrite(&mut durable, i * SECTOR, sector);
             }
             Arc::new(Mutex::new(Contents { cached: durable.clone(), durable }))

@@ -37,6 +37,8 @@ pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Result<Answer<
     Ok(super::answer(graph, graph.vertices(), Some("score"), Values::Reals { values: score, floor: 1.0 }))
 }
 
+/// Adds each vertex's dependency on `source` to its score: shortest paths are counted in the order of a
+/// breadth-first search, and dependencies are accumulated in the reverse order.
 fn add_dependencies(graph: &Subgraph, source: Vertex, score: &mut [f64]) {
     let (order, distance) = bfs::search(graph, vec![source], u64::MAX, |v| graph.successors(v));
     let distance = &distance;
@@ -45,7 +47,9 @@ fn add_dependencies(graph: &Subgraph, source: Vertex, score: &mut [f64]) {
     let mut paths = graph.array(Wide::ZERO);
     paths[source] = Wide::ONE;
     for &v in &order {
-        children(v).for_each(|w| paths[w] = paths[w] + paths[v]);
+        for w in children(v) {
+            paths[w] = paths[w] + paths[v];
+        }
     }
 
     let mut dependency = graph.array(0.0);

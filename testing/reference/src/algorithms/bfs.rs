@@ -1,4 +1,4 @@
-//! Distance from the nearest source, with a queue.
+//! Breadth-first search: each vertex's distance from the nearest source.
 
 use anyhow::Result;
 use phantom_format::jobs::Id;
@@ -48,7 +48,8 @@ pub fn search<Next: Iterator<Item = Vertex>>(
 ) -> (Vec<Vertex>, Vec<u32>) {
     let mut distance = graph.array(UNREACHED);
     sources.iter().for_each(|&source| distance[source] = 0);
-    let (mut queue, mut head) = (sources, 0);
+    let mut queue = sources;
+    let mut head = 0;
     while let Some(&v) = queue.get(head).filter(|&&v| u64::from(distance[v]) < max_depth) {
         head += 1;
         next(v).for_each(|w| {

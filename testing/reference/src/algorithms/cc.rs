@@ -14,7 +14,8 @@ pub fn solve<'g>(graph: &Subgraph<'g>, _: Parameters) -> Answer<'g> {
     let mut parent: Vec<Vertex> = (0..graph.graph.ids().len()).collect();
     for v in graph.vertices() {
         for w in graph.successors(v) {
-            let (a, b) = (root(&mut parent, v), root(&mut parent, w));
+            let a = root(&mut parent, v);
+            let b = root(&mut parent, w);
             // The smaller root wins, so a tree's root is its smallest vertex.
             parent[a.max(b)] = a.min(b);
         }
@@ -23,6 +24,7 @@ pub fn solve<'g>(graph: &Subgraph<'g>, _: Parameters) -> Answer<'g> {
     super::answer(graph, graph.vertices(), Some("component"), Values::Labels(components))
 }
 
+/// Finds the root of `v`, and halves the path to it on the way.
 fn root(parent: &mut [Vertex], mut v: Vertex) -> Vertex {
     while parent[v] != v {
         parent[v] = parent[parent[v]];

@@ -1,4 +1,7 @@
 //! The algorithms, each as its textbook gives it.
+//!
+//! Each file has the algorithm's `Parameters`, and a `solve` that runs it on a job's subgraph. To add one, write such a
+//! file and give it a line in [`solve_on`].
 
 mod betweenness;
 mod bfs;

@@ -5,27 +5,27 @@ use std::ops::Add;
 /// 2^256. Scaling by a power of two is exact.
 const BASE: f64 = f64::from_bits((1023 + 256) << 52);
 
-/// The number `digits` × `BASE`^`exponent`, with `digits` below `BASE`.
+/// The number `mantissa` × `BASE`^`exponent`, with `mantissa` below `BASE`.
 #[derive(Clone, Copy)]
 pub struct Wide {
-    digits: f64,
+    mantissa: f64,
     exponent: i32,
 }
 
 impl Wide {
-    pub const ZERO: Self = Self { digits: 0.0, exponent: 0 };
-    pub const ONE: Self = Self { digits: 1.0, exponent: 0 };
+    pub const ZERO: Self = Self { mantissa: 0.0, exponent: 0 };
+    pub const ONE: Self = Self { mantissa: 1.0, exponent: 0 };
 
     /// `self / whole`, for a `whole` that is no smaller.
     pub fn fraction_of(self, whole: Self) -> f64 {
-        self.digits_at(whole.exponent) / whole.digits
+        self.mantissa_at(whole.exponent) / whole.mantissa
     }
 
-    /// The digits of this number when it is written with an `exponent` no smaller than its own.
-    fn digits_at(self, exponent: i32) -> f64 {
+    /// The mantissa of this number when it is written with an `exponent` no smaller than its own.
+    fn mantissa_at(self, exponent: i32) -> f64 {
         match exponent - self.exponent {
-            0 => self.digits,
-            shift => self.digits / BASE.powi(shift),
+            0 => self.mantissa,
+            shift => self.mantissa / BASE.powi(shift),
         }
     }
 }
@@ -35,11 +35,11 @@ impl Add for Wide {
 
     fn add(self, other: Self) -> Self {
         let exponent = self.exponent.max(other.exponent);
-        let digits = self.digits_at(exponent) + other.digits_at(exponent);
-        if digits < BASE {
-            Self { digits, exponent }
+        let mantissa = self.mantissa_at(exponent) + other.mantissa_at(exponent);
+        if mantissa < BASE {
+            Self { mantissa, exponent }
         } else {
-            Self { digits: digits / BASE, exponent: exponent + 1 }
+            Self { mantissa: mantissa / BASE, exponent: exponent + 1 }
         }
     }
 }

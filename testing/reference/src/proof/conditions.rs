@@ -1,7 +1,7 @@
-//! What a right answer must satisfy, along each edge and at each vertex.
+//! The conditions that a right answer satisfies, along each edge and at each vertex.
 //!
-//! For searches and components only the right answer does. For cores a result that is too small throughout could,
-//! and in a large graph only a sample of the vertices is tested.
+//! For searches and components, only the right answer satisfies them. For core numbers, a result that is too small
+//! throughout could satisfy them too, and in a large graph only a sample of the vertices is tested.
 
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 
@@ -11,14 +11,15 @@ use phantom_format::jobs::{Id, Job};
 
 use super::slots::Slots;
 
-/// The value of a slot whose vertex is not in the job's subgraph, or that has none.
+/// The value of a slot that is empty, or whose vertex is not in the job's subgraph.
 pub const OUTSIDE: u32 = u32::MAX;
+/// The value of a slot whose vertex is in the subgraph, but has no row in the result.
 pub const NO_ROW: u32 = u32::MAX - 1;
 
 /// About how many edges a sample of vertices may have.
 const SAMPLED_EDGES: u64 = 20_000_000;
 
-/// A slot and its value.
+/// One end of an edge: its vertex's slot, and the result's value for it.
 type End = (usize, u32);
 
 pub enum Conditions {
@@ -32,7 +33,8 @@ pub enum Conditions {
     },
     /// An edge's ends have one label, and each vertex is joined to its label, which is no larger than it.
     Components { parents: Vec<AtomicU32> },
-    /// A vertex has as many neighbours in its own core as that needs, and too few in the next to be in it.
+    /// A vertex of core number c has at least c neighbours in the c-core, and at most c in the next core.
+    /// One slot in `one_in` is tested, and `neighbours` collects the edges of those.
     Cores { k: Option<u64>, one_in: usize, neighbours: Mutex<Vec<(u32, u32)>> },
 }
 
@@ -59,7 +61,7 @@ impl Conditions {
         })
     }
 
-    /// What to keep of a row, whose second column is `cell`.
+    /// The value to keep for a row of the result. `cell` reads its second column.
     pub fn value(&self, cell: impl Fn() -> Result<i64>, slots: &Slots) -> Result<u32> {
         match self {
             Self::Cores { k: Some(_), .. } => Ok(0),
@@ -70,7 +72,7 @@ impl Conditions {
         }
     }
 
-    /// Takes in an edge of the job's subgraph. It may come more than once.
+    /// Checks or records an edge of the job's subgraph. The same edge may be given more than once.
     pub fn edge(&self, u: End, v: End) -> Result<(), &'static str> {
         match self {
             Self::Levels { max_depth, forwards, backwards, has_parent, .. } => {
@@ -97,20 +99,20 @@ impl Conditions {
         Ok(())
     }
 
-    /// Tests the vertices, once every edge has been taken in.
+    /// Tests the vertices, once every edge has been given to [`Self::edge`].
     pub fn conclude(self, values: &[u32], slots: &Slots) -> Result<()> {
-        let all = |holds: &dyn Fn(usize, u32) -> bool, breach: &str| {
+        let all = |holds: &dyn Fn(usize, u32) -> bool, violation: &str| {
             let wrong = (0..values.len()).find(|&v| values[v] != OUTSIDE && !holds(v, values[v]));
-            wrong.map_or(Ok(()), |v| bail!("vertex {} {breach}", slots.id(v)))
+            wrong.map_or(Ok(()), |v| bail!("vertex {} {violation}", slots.id(v)))
         };
         match self {
             Self::Levels { sources, has_parent, .. } => {
                 ensure!(sources.iter().all(|&source| values[source] == 0), "a source is not at distance 0");
-                let is_earned = |v: usize, level| match level {
+                let has_right_level = |v: usize, level| match level {
                     0 => sources.contains(&v),
                     _ => level == NO_ROW || has_parent[v].load(Relaxed),
                 };
-                all(&is_earned, "has no parent in the search")
+                all(&has_right_level, "has no parent in the search")
             }
             Self::Components { parents } => {
                 all(&|_, label| label != NO_ROW, "has no row")?;
@@ -130,12 +132,12 @@ impl Conditions {
                     own.filter(|pair| (least..NO_ROW).contains(&values[pair.1 as usize])).count() as u64
                 };
                 all(&|_, core| k.is_some() || core != NO_ROW, "has no row")?;
-                let is_settled = |v, core: u32| match k {
+                let has_right_core = |v, core: u32| match k {
                     Some(k) => (core != NO_ROW) == (count(v, 0) >= k),
                     None => count(v, core) >= core.into() && count(v, core + 1) <= core.into(),
                 };
                 all(
-                    &|v, core| v % one_in != 0 || is_settled(v, core),
+                    &|v, core| v % one_in != 0 || has_right_core(v, core),
                     "is in the wrong core for its neighbours",
                 )
             }
@@ -143,7 +145,7 @@ impl Conditions {
     }
 }
 
-/// Union-find that threads share. A parent is always in a lower slot, so no race can make a cycle.
+/// Finds a root in a union-find that threads share. A parent is always in a lower slot, so no race can make a cycle.
 fn root(parents: &[AtomicU32], mut v: usize) -> usize {
     loop {
         let parent = parents[v].load(Relaxed);
@@ -158,7 +160,8 @@ fn root(parents: &[AtomicU32], mut v: usize) -> usize {
 
 fn join(parents: &[AtomicU32], u: usize, v: usize) {
     loop {
-        let (a, b) = (root(parents, u) as u32, root(parents, v) as u32);
+        let a = root(parents, u) as u32;
+        let b = root(parents, v) as u32;
         if a == b || parents[a.max(b) as usize].compare_exchange(a.max(b), a.min(b), Relaxed, Relaxed).is_ok()
         {
             return;

@@ -20,7 +20,7 @@ use rayon::prelude::*;
 
 use self::conditions::{Conditions, NO_ROW, OUTSIDE};
 use self::slots::Slots;
-use crate::narrow::from_chunks;
+use crate::partial::from_chunks;
 use crate::results::files_in;
 use crate::{Source, filter};
 
@@ -32,13 +32,14 @@ pub fn prove(source: &Source, jobs: &[Job], folder: &Path) -> Result<Vec<Result<
     }
 }
 
-/// What one result says, by slot.
+/// What one result says of each slot, and the first edge that was found to contradict it.
 struct Claim {
     values: Vec<u32>,
     conditions: Conditions,
-    breach: OnceLock<Error>,
+    violation: OnceLock<Error>,
 }
 
+/// Reads the vertices to find each job's subgraph, then the results, and then every edge once for all jobs.
 fn sweep<S: Sync>(
     plan: &Plan<S>,
     read: impl Fn(&S) -> Chunks + Sync,
@@ -66,7 +67,7 @@ fn sweep<S: Sync>(
         let conditions = Conditions::new(job, &slots, plan.edge_rows)?;
         let mut values: Vec<u32> = values.into_iter().map(AtomicU32::into_inner).collect();
         read_result(&folder.join(&job.name), &conditions, &slots, &mut values)?;
-        Ok(Claim { values, conditions, breach: OnceLock::new() })
+        Ok(Claim { values, conditions, violation: OnceLock::new() })
     };
     let claims: Vec<Result<Claim>> = jobs.par_iter().zip(subgraphs).map(claim).collect();
 
@@ -74,14 +75,15 @@ fn sweep<S: Sync>(
         let Chunk::Edges { src: Ids::Int(src), dst: Ids::Int(dst) } = chunk? else {
             bail!("ids are not integers")
         };
-        let (src, dst) = (slots.find_all(&src)?, slots.find_all(&dst)?);
-        for Claim { values, conditions, breach } in claims.iter().flatten() {
+        let src = slots.find_all(&src)?;
+        let dst = slots.find_all(&dst)?;
+        for Claim { values, conditions, violation } in claims.iter().flatten() {
             // Reading all values before using any lets their cache misses overlap.
             let ends: Vec<_> =
                 src.iter().zip(&dst).map(|(&u, &v)| [(u, values[u]), (v, values[v])]).collect();
             for [u, v] in ends.into_iter().filter(|[u, v]| u.0 != v.0 && u.1 != OUTSIDE && v.1 != OUTSIDE) {
                 if let Err(reason) = conditions.edge(u, v) {
-                    breach.get_or_init(|| {
+                    violation.get_or_init(|| {
                         Error::msg(format!("{} → {}: {reason}", slots.id(u.0), slots.id(v.0)))
                     });
                 }
@@ -91,12 +93,13 @@ fn sweep<S: Sync>(
     })?;
 
     let verdict = |claim: Result<Claim>| {
-        let Claim { values, conditions, breach } = claim?;
-        breach.into_inner().map_or_else(|| conditions.conclude(&values, &slots), Err)
+        let Claim { values, conditions, violation } = claim?;
+        violation.into_inner().map_or_else(|| conditions.conclude(&values, &slots), Err)
     };
     Ok(claims.into_par_iter().map(verdict).collect())
 }
 
+/// Reads a result's rows into `values`, where the slots of the job's subgraph hold [`NO_ROW`].
 fn read_result(folder: &Path, conditions: &Conditions, slots: &Slots, values: &mut [u32]) -> Result<()> {
     for file in files_in(folder)? {
         for batch in ParquetRecordBatchReaderBuilder::try_new(std::fs::File::open(file)?)?.build()? {

@@ -1,4 +1,4 @@
-//! A place for each vertex: its slot in a hash table that holds nothing but the ids.
+//! A concurrent hash table of ids with linear probing. A vertex's slot in it serves as its index in arrays.
 
 use std::hash::BuildHasher;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
@@ -41,18 +41,18 @@ impl Slots {
         let mut slots = Vec::with_capacity(ids.len());
         for ids in ids.chunks(256) {
             // Touching each one's slot first lets the cache misses overlap.
-            std::hint::black_box(ids.iter().fold(0, |all, &id| all ^ self.id(self.home(id))));
+            std::hint::black_box(ids.iter().fold(0, |all, &id| all ^ self.id(self.first_probe(id))));
             ids.iter().try_for_each(|&id| self.find(id).map(|slot| slots.push(slot)))?;
         }
         Ok(slots)
     }
 
-    fn home(&self, id: i64) -> usize {
+    fn first_probe(&self, id: i64) -> usize {
         ((u128::from(FixedState::default().hash_one(id)) * self.len() as u128) >> 64) as usize
     }
 
     fn probes(&self, id: i64) -> impl Iterator<Item = usize> {
-        let home = self.home(id);
-        (home..self.len()).chain(0..home)
+        let first = self.first_probe(id);
+        (first..self.len()).chain(0..first)
     }
 }

@@ -1,7 +1,10 @@
-//! A network that behaves like TCP on a bad day, and one step worse: it replays work messages.
+//! A simulated TCP network with delays, cut links and resets. Unlike TCP, it also repeats work messages.
 //!
 //! A cut link holds what is sent until it heals. A killed process closes its connections, but one that
 //! loses power says nothing, and its peers find out only by silence or by a reset once it is back.
+//!
+//! A connection is two *pipes*, one for each direction. `sockets` presents them to the transport as streams, and
+//! `framing` finds the boundaries of frames in them.
 
 mod framing;
 mod sockets;
@@ -26,15 +29,15 @@ pub type HostId = usize;
 /// A connection's number times two, plus one for the direction back to the caller.
 type PipeId = usize;
 
-/// How the network misbehaves all the time.
+/// The delays and repeats that the network has even when no fault is injected.
 #[derive(Clone, Copy, Debug)]
-pub struct Weather {
+pub struct NetworkModel {
     /// The longest that a packet normally takes, in milliseconds.
     pub latency: u64,
-    /// The chance that one is held up for as much as a second.
-    pub hiccups: f64,
+    /// The chance that a packet is held up for as much as a second.
+    pub delay_probability: f64,
     /// The chance that a frame between the members of a pass is followed by itself or by an earlier one.
-    pub replays: f64,
+    pub replay_probability: f64,
 }
 
 #[derive(Clone)]
@@ -42,11 +45,12 @@ pub struct Network(Arc<Mutex<State>>);
 
 pub struct State {
     pub now: Duration,
-    pub weather: Weather,
+    pub model: NetworkModel,
     /// Directed pairs between which nothing passes, once for each fault that cuts them.
     pub cuts: Vec<(HostId, HostId)>,
-    /// Frames delivered between the members of loads and passes: a clock that runs only while there is work.
+    /// How many frames the members of loads and passes have been delivered. Faults are timed by it.
     pub work: u64,
+    /// How many of those frames were repeats.
     pub replayed: u64,
     pub random: SmallRng,
     pipes: BTreeMap<PipeId, Pipe>,
@@ -57,12 +61,14 @@ pub struct State {
     unpowered: BTreeSet<HostId>,
 }
 
+/// The connections that wait to be accepted at a host's port.
 #[derive(Default)]
 struct Backlog {
     callers: VecDeque<PipeId>,
     waker: Option<Waker>,
 }
 
+/// One direction of a connection.
 #[derive(Default)]
 struct Pipe {
     from: HostId,
@@ -90,10 +96,20 @@ enum End {
 }
 
 impl Network {
-    pub fn new(weather: Weather, random: SmallRng) -> Self {
-        let (now, cuts, work, replayed, pipes, busy, next_pipe, ports, unpowered) = Default::default();
-        let state =
-            State { now, weather, cuts, work, replayed, random, pipes, busy, next_pipe, ports, unpowered };
+    pub fn new(model: NetworkModel, random: SmallRng) -> Self {
+        let state = State {
+            now: Duration::ZERO,
+            model,
+            cuts: Vec::new(),
+            work: 0,
+            replayed: 0,
+            random,
+            pipes: BTreeMap::new(),
+            busy: BTreeSet::new(),
+            next_pipe: 0,
+            ports: BTreeMap::new(),
+            unpowered: BTreeSet::new(),
+        };
         Self(Arc::new(Mutex::new(state)))
     }
 
@@ -103,7 +119,8 @@ impl Network {
 }
 
 impl State {
-    /// Delivers what is due, and says when to call again: at once if there may now be answers.
+    /// Delivers the packets that are due, and returns when to call again. That is now if any were delivered,
+    /// because they may be answered.
     pub fn deliver(&mut self) -> Option<Duration> {
         let mut delivered = false;
         for id in self.busy.clone() {
@@ -123,12 +140,19 @@ impl State {
         self.cuts.contains(&(from, to))
     }
 
+    /// Draws whether a request to or from the catalogue's store is lost.
+    pub fn loses_request(&mut self, from: HostId, to: HostId) -> bool {
+        self.is_cut(from, to) || self.random.random_bool(self.model.delay_probability)
+    }
+
+    /// Draws how long one packet takes.
     pub fn latency(&mut self) -> Duration {
-        let most = if self.random.random_bool(self.weather.hiccups) { 1000 } else { self.weather.latency };
+        let most =
+            if self.random.random_bool(self.model.delay_probability) { 1000 } else { self.model.latency };
         Duration::from_millis(self.random.random_range(0..=most))
     }
 
-    /// Does what a kernel does when a process dies, or nothing of that if the power has gone.
+    /// Closes the connections of a process that died, as its kernel would. Without power, nothing is sent.
     pub fn stop(&mut self, host: HostId, powered: bool) {
         self.ports.remove(&host);
         if !powered {
@@ -166,6 +190,7 @@ impl State {
         self.pipes.get_mut(&id).expect("a pipe is kept for the whole run")
     }
 
+    /// When the pipe's next packet arrives, unless it has none or its link is down.
     fn next_due(&self, id: PipeId) -> Option<Duration> {
         let Pipe { from, to, in_flight, .. } = &self.pipes[&id];
         let passes =
@@ -183,10 +208,11 @@ impl State {
     }
 
     fn write(&mut self, id: PipeId, bytes: &[u8]) {
-        for frame in self.pipe(id).framing.cut(bytes) {
+        for frame in self.pipe(id).framing.split(bytes) {
             self.send(id, Packet::Data(frame.clone()));
             if self.carries_work(id) && self.pipe(id).framing.remember(frame, id.is_multiple_of(2)) {
-                let (replay, pick) = (self.random.random_bool(self.weather.replays), self.random.random());
+                let replay = self.random.random_bool(self.model.replay_probability);
+                let pick = self.random.random();
                 if replay {
                     self.replayed += 1;
                     let earlier = self.pipe(id).framing.earlier(pick);

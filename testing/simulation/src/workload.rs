@@ -1,4 +1,7 @@
-//! What the user does, and what the user may expect.
+//! What the simulated user does, and the promises that are checked on the way.
+//!
+//! A workload begins with a load, runs any number of batches, and ends by checking that the cluster repairs itself,
+//! survives the loss of a machine, and deletes everything when it is told to.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,17 +22,18 @@ use crate::oracle::Oracle;
 const GRAPH: &str = "graph";
 const PATIENCE: Duration = Duration::from_secs(1);
 
-/// Calls a method of the leading coordinator, with a clone of each argument for each try.
+/// Calls a method of the leading coordinator until it answers. The arguments before a `;` are cloned for each
+/// try, and those after it are evaluated for each.
 macro_rules! call {
-    ($night:ident.$method:ident($($argument:ident),* $(; $($rest:expr),*)?)) => {
-        $night.client.call(|service| {
+    ($workload:ident.$method:ident($($argument:ident),* $(; $($rest:expr),*)?)) => {
+        $workload.client.call(|service| {
             $(let $argument = Clone::clone(&$argument);)*
             async move { service.$method($($argument),* $(, $($rest),*)?).await }
         })
     };
 }
 
-pub struct Night {
+pub struct Workload {
     pub client: Client,
     oracle: Oracle,
     /// Every job that was accepted, and how it was last seen.
@@ -37,32 +41,32 @@ pub struct Night {
     requests: u64,
 }
 
-impl Night {
+impl Workload {
     /// Loads a graph. `jobs` are all that may later be run on it.
     pub fn begin(client: Client, spec: Spec, mirroring: &str, jobs: &[Job]) -> Result<Self> {
         let source = api::Source::Generated(serde_json::from_value(serde_json::to_value(&spec)?)?);
         let graph = Graph::read(&Source::Generated(spec), jobs)?;
         let size = (graph.ids().len() as u64, graph.edge_count() as u64);
-        let mut night = Self { client, oracle: Oracle::new(graph), jobs: BTreeMap::new(), requests: 0 };
+        let mut workload = Self { client, oracle: Oracle::new(graph), jobs: BTreeMap::new(), requests: 0 };
         let mut request = LoadRequest {
-            key: night.key(),
+            key: workload.key(),
             name: GRAPH.into(),
             source,
             mirroring: Some(mirroring.into()),
             user: None,
         };
         loop {
-            match call!(night.load(request; PATIENCE)).context("loading")? {
+            match call!(workload.load(request; PATIENCE)).context("loading")? {
                 Ok(Load::Done { graph }) if (graph.vertices, graph.edges) == size => {
-                    night.client.world.tally.add("graphs placed by community", graph.by_community.into());
-                    return Ok(night);
+                    workload.client.world.tally.add("graphs placed by community", graph.by_community.into());
+                    return Ok(workload);
                 }
                 Ok(Load::Done { graph }) => bail!("the wrong graph was loaded: {graph:?}"),
                 Ok(Load::Loading { .. }) => {}
                 Err(error) if error.kind == ErrorKind::Refused => {
-                    night.client.world.tally.add("loads refused", 1);
-                    night.client.wait(PATIENCE)?;
-                    request.key = night.key();
+                    workload.client.world.tally.add("loads refused", 1);
+                    workload.client.wait(PATIENCE)?;
+                    request.key = workload.key();
                 }
                 Err(error) => bail!("the load failed: {error}"),
             }
@@ -90,7 +94,8 @@ impl Night {
         let accepted =
             batch.jobs.iter().zip(jobs).map(|(status, job)| (status.id, (job.clone(), JobState::Queued)));
         self.jobs.extend(accepted);
-        let (id, first) = (batch.id, batch.jobs[0].id);
+        let id = batch.id;
+        let first = batch.jobs[0].id;
         if cancel {
             self.client.wait(PATIENCE / 20)?;
             if call!(self.cancel(first))??.state == JobState::Cancelled {
@@ -102,7 +107,10 @@ impl Night {
             batch = call!(self.batch(id, ended; PATIENCE))
                 .with_context(|| format!("waiting for {:?}", batch.jobs))??;
             ensure!(batch.jobs.len() == jobs.len(), "the batch has lost jobs");
-            batch.jobs.iter().try_for_each(|job| self.notice(job).with_context(|| format!("{job:?}")))?;
+            batch
+                .jobs
+                .iter()
+                .try_for_each(|job| self.check_status(job).with_context(|| format!("{job:?}")))?;
             self.check_disks()?;
         }
         Ok(())
@@ -124,27 +132,30 @@ impl Night {
         Ok(call!(self.status())??.epoch)
     }
 
-    /// With every fault over: all copies come back, and then any one machine can be lost for good.
-    pub fn end(mut self, doomed: usize) -> Result<Client> {
+    /// Once every fault is over, waits for two replicas of everything. Then cuts the power of the machine of
+    /// `lost_node`, reads every result again, and removes all data.
+    pub fn end(mut self, lost_node: usize) -> Result<Client> {
         let listed: Vec<_> = call!(self.jobs())??.iter().map(|job| (job.id, job.state)).collect();
         ensure!(
             listed.iter().copied().eq(self.jobs.iter().map(|(&id, (_, state))| (id, *state))),
             "{listed:?}"
         );
-        while let Err(flaw) = self.oracle.check_disks(&self.client.world, None) {
-            self.client.wait(2 * PATIENCE).context(flaw)?;
+        while let Err(violation) = self.oracle.check_disks(&self.client.world, None) {
+            self.client.wait(2 * PATIENCE).context(violation)?;
         }
         self.await_two_copies()?;
 
         let world = &mut self.client.world;
-        world.neighbours(doomed).into_iter().for_each(|node| world.cut_power(node));
+        world.hosts_beside(lost_node).into_iter().for_each(|node| world.cut_power(node));
         self.oracle.acknowledged().into_iter().try_for_each(|job| self.read(job))?;
         self.remove_everything()?;
         Ok(self.client)
     }
 
-    fn notice(&mut self, job: &JobStatus) -> Result<()> {
-        let (id, known) = (job.id, self.jobs[&job.id].1);
+    /// Checks a job's reported state against what was seen before, and reads its result if it is newly done.
+    fn check_status(&mut self, job: &JobStatus) -> Result<()> {
+        let id = job.id;
+        let known = self.jobs[&job.id].1;
         match job.state {
             state if known.has_ended() => ensure!(state == known, "it was {known}"),
             JobState::Queued | JobState::Running => {}
@@ -215,7 +226,7 @@ impl Night {
         }
     }
 
-    /// Nothing may be left behind: no checkpoint, and no part of an attempt that failed.
+    /// Removes all jobs and the snapshot, and waits until no checkpoint or part of a failed attempt is left.
     fn remove_everything(&mut self) -> Result<()> {
         let gone = |outcome: api::Result<()>| {
             outcome.or_else(|e| (e.kind == ErrorKind::NotFound).then_some(()).ok_or(e))
@@ -237,6 +248,7 @@ impl Night {
         }
     }
 
+    /// An idempotency key that has not been used.
     fn key(&mut self) -> String {
         self.requests += 1;
         self.requests.to_string()

@@ -6,7 +6,7 @@ use phantom_format::jobs::Id;
 use phantom_io::tables::{Chunk, Chunks, Ids, Plan};
 use rayon::prelude::*;
 
-use crate::input::{build, each};
+use crate::input::{build, each_id};
 use crate::{Graph, Value, filter};
 
 /// The graph of the vertex table's rows that pass `filter`, and the edges between them.
@@ -15,6 +15,8 @@ pub(crate) fn build_within<S: Sync>(
     read: impl Fn(&S) -> Chunks + Sync,
     filter: &str,
 ) -> Result<Graph> {
+    // A vertex that only edges name has NULL properties and is in no chunk of the vertex table. This way of
+    // reading would miss it, so the filter must reject it.
     let unlisted = |graph: Graph, field: &phantom_format::columns::Field| {
         graph.with_column(&field.name, |_| Value::Null)
     };
@@ -35,14 +37,15 @@ pub(crate) fn build_within<S: Sync>(
     let kept: HashSet<Id> = kept.into_iter().flatten().collect();
 
     let chunks = plan.vertices.par_iter().chain(&plan.edges).flat_map_iter(&read);
-    let chunks = chunks.map(|chunk| Ok(narrow(chunk?, &kept))).collect::<Result<_>>()?;
+    let chunks = chunks.map(|chunk| Ok(keep_rows(chunk?, &kept))).collect::<Result<_>>()?;
     drop(kept);
     from_chunks(plan, chunks)
 }
 
-fn narrow(chunk: Chunk, kept: &HashSet<Id>) -> Chunk {
+/// The rows of a chunk whose vertices are all in `kept`.
+fn keep_rows(chunk: Chunk, kept: &HashSet<Id>) -> Chunk {
     let rows_of = |ids: &Ids| -> Vec<u32> {
-        (0..).zip(each(ids)).filter(|(_, id)| kept.contains(id)).map(|(row, _)| row).collect()
+        (0..).zip(each_id(ids)).filter(|(_, id)| kept.contains(id)).map(|(row, _)| row).collect()
     };
     match chunk {
         Chunk::Vertices { ids, columns } => {
@@ -52,7 +55,8 @@ fn narrow(chunk: Chunk, kept: &HashSet<Id>) -> Chunk {
         }
         Chunk::Edges { src, dst } => {
             let rows = rows_of(&src);
-            let (src, dst) = (take(&src, &rows), take(&dst, &rows));
+            let src = take(&src, &rows);
+            let dst = take(&dst, &rows);
             let rows = rows_of(&dst);
             Chunk::Edges { src: take(&src, &rows), dst: take(&dst, &rows) }
         }
@@ -88,7 +92,8 @@ mod tests {
 
     #[test]
     fn the_subgraph_read_alone_is_the_one_that_the_filter_induces() {
-        let (source, filter) = (Source::Generated(Spec::new(Model::Payments, 100_000)), "risk >= 0.5");
+        let source = Source::Generated(Spec::new(Model::Payments, 100_000));
+        let filter = "risk >= 0.5";
         let [whole, part] =
             [Graph::read, Graph::read_subgraph].map(|read| read(&source, &job(filter)).unwrap());
         let lists = |graph| {

@@ -1,4 +1,4 @@
-//! The packs on one disk. All calls block; [`Store`](crate::Store) is its asynchronous face.
+//! The packs on one disk. All calls block; [`Store`](crate::Store) wraps them for async code.
 //!
 //! This module writes blobs into packs and finds them again. [`compaction`](crate::compaction) deletes and merges.
 //! No disk is touched while the index is locked, because the thread that serves sockets reads the index.
@@ -19,10 +19,11 @@ use crate::pack::{Draft, PackId};
 use crate::table::{SortedTable, TableCache};
 use crate::{BlobId, Disk, Error, Kind, Object, Result};
 
-pub(crate) struct Shelf {
+pub(crate) struct PackStore {
     pub disk: Arc<dyn Disk>,
     pub index: Mutex<Index>,
     pub tables: Mutex<TableCache>,
+    /// Notified when blobs are dropped as damaged.
     pub damage: Notify,
     groups: Mutex<BTreeMap<Object, Arc<Group>>>,
     next_pack: AtomicU64,
@@ -44,16 +45,17 @@ struct Place {
 struct Group {
     draft: Mutex<Option<Draft>>,
     sealing: Mutex<()>,
-    /// Why a draft was last lost, to tell the other writers who had blobs in it.
+    /// Why a draft was last lost. It is kept to tell the other writers who had blobs in it.
     failure: Mutex<Option<Error>>,
 }
 
-/// The outputs of one pass are written together; anything else is alone, so that deleting it frees files.
+/// The outputs of one pass share a group. Any other object has its own, so that deleting it frees whole files.
 fn group_of(id: BlobId) -> Object {
     if id.object.kind == Kind::Output { Object { number: 0, ..id.object } } else { id.object }
 }
 
-impl Shelf {
+impl PackStore {
+    /// Indexes the packs on the disk, and deletes unfinished drafts and packs whose tables are damaged.
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
         let names = disk.list()?;
         for leftover in names.iter().filter(|name| name.ends_with(".draft")) {
@@ -61,7 +63,7 @@ impl Shelf {
         }
         let mut packs: Vec<_> = names.iter().filter_map(|name| PackId::of_file(name)).collect();
         packs.sort();
-        let shelf = Self {
+        let pack_store = Self {
             disk: disk.clone(),
             index: Mutex::default(),
             tables: Mutex::default(),
@@ -73,10 +75,10 @@ impl Shelf {
         };
         for &pack in &packs {
             match pack.read_table(&*disk) {
-                Ok(table) => shelf.add(pack, SortedTable::new(table))?,
-                // A loose cable gives the same error as a bad sector, and the next start may read it.
+                Ok(table) => pack_store.add(pack, SortedTable::new(table))?,
+                // An I/O error may be temporary, so the file is kept for the next start to try again.
                 Err(error) if error.raw_os_error() == Some(EIO) => {
-                    warn!(file = pack.file(), %error, "doing without a pack that cannot be read");
+                    warn!(file = pack.file(), %error, "skipping a pack that cannot be read");
                 }
                 // Only a pack that is certainly in this build's format can be known to be damaged.
                 Err(error) if is_damage(&error) && pack.version(&*disk) != Some(crate::pack::VERSION) => {
@@ -93,9 +95,10 @@ impl Shelf {
         if !packs.is_empty() {
             disk.sync()?;
         }
-        Ok(shelf)
+        Ok(pack_store)
     }
 
+    /// Appends a blob to its group's draft. It is neither durable nor readable until it is synced.
     pub fn write(&self, id: BlobId, bytes: &[u8]) -> Result<()> {
         let group = self.group(group_of(id));
         let mut slot = group.draft.lock();
@@ -107,8 +110,8 @@ impl Shelf {
         Ok(())
     }
 
-    /// Succeeds only if the index holds every blob, so it needs no memory of who wrote what: a write
-    /// that was lost to a restart, or to another writer's failed fsync, is simply not there.
+    /// Makes blobs durable. It succeeds only if the index then holds every one, so it need not remember who wrote
+    /// what: a write that was lost to a restart, or to another writer's failed fsync, is not in the index.
     pub fn sync(&self, ids: &[BlobId]) -> Result<()> {
         // One blob that is gone must not keep the others from being saved.
         let outcome = ids.iter().map(|&id| self.sync_one(id)).fold(Ok(()), Result::and);
@@ -130,6 +133,7 @@ impl Shelf {
         if is_durable()? { Ok(()) } else { Err(group.failure.lock().clone().unwrap_or(Error::Missing(id))) }
     }
 
+    /// Reads a blob and checks it. A damaged blob is dropped from the index, so that repair replaces it.
     pub fn read(&self, id: BlobId) -> Result<Bytes> {
         loop {
             let Place { pack, table, position } = self.locate(id)?.ok_or(Error::Missing(id))?;
@@ -172,7 +176,7 @@ impl Shelf {
         })
     }
 
-    /// Shows `visit` each pack that has some of a shard, until it finds something. If blobs have moved to a new
+    /// Calls `visit` on each pack that has part of a shard, until it returns a value. If blobs have moved to a new
     /// pack meanwhile, the search begins again.
     fn search<T>(
         &self,
