@@ -69,6 +69,7 @@ impl Args {
             failure_timeout,
             algorithms,
             last_crash: black_box::open(&self.common.dir),
+            build_id: phantom_runtime::version::BuildId::of_this_process(),
         };
         let (node, life) =
             phantom_node::start(config, network, peers, Arc::new(disk), workers).await.context(unusable)?;

@@ -212,7 +212,7 @@ impl File for CachedFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        if self.cache.is_failing.swap(false, Relaxed) {
+        if self.cache.is_failing.load(Relaxed) {
             self.cache.has_failed.store(true, Relaxed);
             return Err(io::Error::other("the disk failed"));
         }
@@ -227,6 +227,7 @@ async fn what_can_be_read_after_a_failed_fsync_survives_a_power_loss() {
     cache.is_failing.store(true, Relaxed);
     assert!(write(&store, 0).await.is_err());
     drop(store);
+    cache.is_failing.store(false, Relaxed);
 
     let reopened = Embedded::on_disk(Arc::new(cache.clone())).unwrap();
     assert_eq!(swaps_in(&reopened).await, 1);

@@ -8,6 +8,7 @@ use phantom_algorithms::Registry;
 use phantom_api::Process;
 use phantom_protocol::memory::Shares;
 use phantom_runtime::Workers;
+use phantom_runtime::version::BuildId;
 use phantom_storage::{Disk, Replicas, Store};
 use phantom_transport::{Address, Client, Mesh, MeshConfig, Network, Routing};
 
@@ -33,6 +34,8 @@ pub struct Config {
     pub algorithms: Registry,
     /// How its last process crashed, if that is how it ended.
     pub last_crash: Option<String>,
+    /// Which build it is. It restores only checkpoints that were written under the same id.
+    pub build_id: BuildId,
 }
 
 /// What every task of a node works with.

@@ -12,7 +12,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use phantom_engine::{Cadence, Keeper};
 use phantom_protocol::{Answer, Event, Fault, Pass, Route};
-use phantom_runtime::version::build_id;
+use phantom_runtime::version::BuildId;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -36,7 +36,12 @@ pub async fn run(run: &Run, graph: &LocalGraph, order: Pass) -> Result<Event, Fa
     let resume = match resume {
         Some(checkpoint) => {
             let parts = run.fetch_parts(checkpoint, &routes).await?;
-            Some(parts.into_iter().map(check_build_id).collect::<Result<_, _>>()?)
+            Some(
+                parts
+                    .into_iter()
+                    .map(|part| check_build_id(part, run.node.config.build_id))
+                    .collect::<Result<_, _>>()?,
+            )
         }
         None => None,
     };
@@ -88,8 +93,7 @@ pub async fn run(run: &Run, graph: &LocalGraph, order: Pass) -> Result<Event, Fa
 
 /// Marks a part of a checkpoint as this build's. A checkpoint is a program's raw state, so any change to the
 /// algorithm or the engine may change its meaning without changing its size.
-fn append_build_id(part: Bytes) -> Bytes {
-    let id = build_id();
+fn append_build_id(part: Bytes, BuildId(id): BuildId) -> Bytes {
     // Nothing else holds the part, so this takes over its allocation instead of copying it.
     let mut part = Vec::from(part);
     part.reserve_exact(id.len());
@@ -98,8 +102,8 @@ fn append_build_id(part: Bytes) -> Bytes {
 }
 
 /// Returns the part as the engine wrote it, if this build wrote it.
-fn check_build_id(part: Bytes) -> Result<Bytes, Fault> {
-    let state = part.strip_suffix(&build_id()).ok_or(Fault::ForeignCheckpoint)?;
+fn check_build_id(part: Bytes, BuildId(id): BuildId) -> Result<Bytes, Fault> {
+    let state = part.strip_suffix(&id).ok_or(Fault::ForeignCheckpoint)?;
     Ok(part.slice(..state.len()))
 }
 
@@ -129,7 +133,7 @@ impl Keeper for Checkpoints {
         let (ended, end) = oneshot::channel::<()>();
         let mut saving = self.saving.lock();
         while saving.try_join_next().is_some() {}
-        let parts = parts.into_iter().map(append_build_id).collect();
+        let parts = parts.into_iter().map(|part| append_build_id(part, run.node.config.build_id)).collect();
         saving.spawn(async move {
             match run.store(vec![(run.id.checkpoint(superstep), parts)], &routes).await {
                 Ok(()) => run.report(Event::Checkpointed(superstep)),

@@ -4,8 +4,6 @@
 //! names. It refuses any other version and leaves the data as it is. The numbers are kept together so that a
 //! change of format has one place to go; `docs/formats.md` says when to raise each, and how to add a fixture.
 
-use std::sync::OnceLock;
-
 /// A node's folder: the pack files, the file of values, and every kind of blob that a pack may hold. Raise it
 /// whenever [`SHARD`] or [`OUTPUT`] is raised too, so that an older node does not start on the newer blobs.
 pub const NODE_FOLDER: Format = Format { name: "node folder", oldest: 1, current: 1 };
@@ -67,22 +65,21 @@ impl std::fmt::Display for Unsupported {
 
 impl std::error::Error for Unsupported {}
 
-/// Identifies the running executable, including any algorithms that were linked into it from other crates.
+/// Identifies an executable, including any algorithms that were linked into it from other crates.
 ///
 /// It marks data such as checkpoints, whose meaning can change with any line of code and which can be
-/// computed again. If the linker recorded no id, the process gets one of its own, so that it trusts only
-/// what it wrote itself.
-pub fn build_id() -> [u8; 16] {
-    static ID: OnceLock<[u8; 16]> = OnceLock::new();
-    *ID.get_or_init(|| {
-        let mut id = [0; 16];
-        match buildid::build_id() {
-            Some(linked) => id.iter_mut().zip(linked).for_each(|(byte, linked)| *byte = *linked),
-            None => {
-                let started = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
-                id = (started << 32 | u128::from(std::process::id())).to_le_bytes();
-            }
-        }
-        id
-    })
+/// computed again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BuildId(pub [u8; 16]);
+
+impl BuildId {
+    /// The id that the linker gave the running executable. If it gave none, this makes up a new id, so that
+    /// the process trusts only what it wrote itself.
+    pub fn of_this_process() -> Self {
+        let Some(linked) = buildid::build_id() else {
+            let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
+            return Self((now << 32 | u128::from(std::process::id())).to_le_bytes());
+        };
+        Self(std::array::from_fn(|index| linked.get(index).copied().unwrap_or(0)))
+    }
 }

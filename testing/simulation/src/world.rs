@@ -180,6 +180,8 @@ impl World {
             failure_timeout: FAILURE_TIMEOUT,
             algorithms: phantom_algorithms::Registry::standard(),
             last_crash: None,
+            // The real id would change the bytes on the disks, and a seed would replay only in the same binary.
+            build_id: phantom_runtime::version::BuildId([0; 16]),
         };
         let disk = Arc::new(self.disks[id].clone());
         let (node, run) = phantom_node::start(config, network, listener, disk, Workers::inline()).await?;
