@@ -18,7 +18,10 @@ def outage_under_a_wide_job(target: Target):
 
 def outage_under_a_shared_pass(target: Target):
     """As long as a supervisor and a reboot might take."""
-    jobs = [{"algorithm": "pagerank", "iterations": 5000, "damping": 0.9 + n / 1000} for n in range(16)]
+    (large,) = [dataset for dataset in target.workload.datasets if dataset.name == "large"]
+    # The night's own have different filters and sources, which makes a pass as large as it gets.
+    pageranks = [job for job in large.night if job["algorithm"] == "pagerank"]
+    jobs = [job | {"iterations": 5000} for job in pageranks[:16]]
     return _outage(target, jobs, extra_seconds=12)
 
 
