@@ -10,6 +10,8 @@ use phantom_storage::Scratch;
 
 /// What a thread needs to decode a chunk of the input and shuffle it.
 const THREAD_BYTES: usize = 8 << 20;
+/// The part of that which the chunk and its messages take.
+const SHUFFLE_BYTES: usize = 2 << 20;
 
 /// Parts of a load's memory, in 32nds. They add up to more than the whole, because not all are in use at once.
 #[derive(Clone, Copy)]
@@ -47,6 +49,11 @@ impl Budget {
 
     pub fn affordable_threads(&self) -> usize {
         (self.of(Portion::Threads) / THREAD_BYTES).max(1)
+    }
+
+    /// What each of `threads` threads may hold of a file's pages and decoded rows.
+    pub fn for_decoding(&self, threads: usize) -> usize {
+        (self.of(Portion::Threads) / threads).max(THREAD_BYTES) - SHUFFLE_BYTES
     }
 
     /// The vertices' portion, and what the buffers of `threads` threads leave of theirs.

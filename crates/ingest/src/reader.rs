@@ -5,7 +5,7 @@
 
 use parking_lot::Mutex;
 use phantom_bsp::{Error, Result, Tasks};
-use phantom_io::tables::{Chunk, Chunks};
+use phantom_io::tables::{self, Chunk, Chunks};
 
 use crate::loader::Loader;
 use crate::source::{Source, Table};
@@ -28,6 +28,8 @@ impl ChunkId {
 pub struct ChunkReader<'a> {
     source: &'a Source,
     splits: Vec<usize>,
+    /// The memory that each open split may hold.
+    allowance: usize,
     opened: Tasks,
     /// Open splits that no thread is reading at the moment, each with the id of its next chunk.
     idle: Mutex<Vec<(ChunkId, Chunks)>>,
@@ -37,7 +39,14 @@ impl<'a> ChunkReader<'a> {
     pub fn new(loader: &'a Loader, table: Table) -> Self {
         let splits =
             Vec::from_iter(loader.source.splits(table).filter(|split| split % loader.nodes == loader.rank));
-        Self { source: &loader.source, opened: Tasks::new(splits.len()), splits, idle: Mutex::default() }
+        let allowance = loader.budget.for_decoding(loader.workers.threads());
+        Self {
+            source: &loader.source,
+            allowance,
+            opened: Tasks::new(splits.len()),
+            splits,
+            idle: Mutex::default(),
+        }
     }
 
     /// Another chunk, unless none is left or other threads are reading all splits that are.
@@ -46,7 +55,10 @@ impl<'a> ChunkReader<'a> {
             let idle = self.idle.lock().pop();
             let Some((id, mut chunks)) = idle.or_else(|| self.open()) else { return Ok(None) };
             if let Some(chunk) = chunks.next() {
-                let chunk = chunk.map_err(|error| Error::Input(error.to_string()))?;
+                let chunk = chunk.map_err(|error| match error {
+                    tables::Error::Memory(reason) => Error::Memory(reason),
+                    other => Error::Input(other.to_string()),
+                })?;
                 self.idle.lock().push((ChunkId { chunk: id.chunk + 1, ..id }, chunks));
                 return Ok(Some((id, chunk)));
             }
@@ -60,6 +72,6 @@ impl<'a> ChunkReader<'a> {
 
     fn open(&self) -> Option<(ChunkId, Chunks)> {
         let split = self.splits[self.opened.next()?];
-        Some((ChunkId { split, chunk: 0 }, self.source.read(split)))
+        Some((ChunkId { split, chunk: 0 }, self.source.read(split, self.allowance)))
     }
 }

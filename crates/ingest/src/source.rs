@@ -123,8 +123,15 @@ impl Source {
     }
 
     /// Opens one of this node's splits.
-    pub(crate) fn read(&self, split: usize) -> Chunks {
-        with_plan!(self, plan => nth(plan, self.index_in_plan(split)).expect("the split is in the plan").read())
+    pub(crate) fn read(&self, split: usize, allowance: usize) -> Chunks {
+        const IN_PLAN: &str = "the split is in the plan";
+        let index = self.index_in_plan(split);
+        match self {
+            Self::Files(plan) | Self::Share(Share { plan, .. }) => {
+                nth(plan, index).expect(IN_PLAN).read_within(allowance)
+            }
+            Self::Generated(plan) => nth(plan, index).expect(IN_PLAN).read(),
+        }
     }
 
     /// Where one of this node's splits is among those of the plan that it has.

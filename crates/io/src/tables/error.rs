@@ -16,6 +16,9 @@ pub enum Error {
     /// The options do not suit the files.
     #[error("{0}")]
     Options(String),
+    /// Some part of a file that cannot be divided is too large for the process's memory limit.
+    #[error("{0}")]
+    Memory(String),
 }
 
 impl Error {

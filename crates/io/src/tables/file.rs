@@ -55,6 +55,8 @@ impl fmt::Display for File {
 pub enum Handle {
     Disk(Arc<fs::File>),
     S3(s3::Object),
+    /// The bytes of the file from some offset on, which have been [fetched](Handle::fetch).
+    Fetched(u64, Bytes),
 }
 
 impl Handle {
@@ -68,7 +70,15 @@ impl Handle {
                 Ok(bytes.into())
             }
             Self::S3(object) => object.read(range),
+            Self::Fetched(start, bytes) => {
+                Ok(bytes.slice((range.start - start) as usize..(range.end - start) as usize))
+            }
         }
+    }
+
+    /// Reads `range` now, and returns a handle that serves any part of it from memory.
+    pub fn fetch(&self, range: Range<u64>) -> io::Result<Self> {
+        Ok(Self::Fetched(range.start, self.read(range)?))
     }
 
     /// Whether a request costs so much that it pays to read far ahead.
@@ -88,13 +98,8 @@ pub struct Reader {
 impl Reader {
     /// Blocks start small and grow, so neither a glance at a header nor a long scan is wasteful.
     pub fn new(handle: Handle, range: Range<u64>) -> Self {
-        Self::after(Bytes::new(), handle, range)
-    }
-
-    /// A reader of `ready`, and then of `rest`.
-    pub fn after(ready: Bytes, handle: Handle, rest: Range<u64>) -> Self {
-        let block = if handle.is_remote() { 256 << 10 } else { 4 << 10 };
-        Self { handle, ready, rest, block }
+        let block = if handle.is_remote() { 64 << 10 } else { 4 << 10 };
+        Self { handle, ready: Bytes::new(), rest: range, block }
     }
 }
 

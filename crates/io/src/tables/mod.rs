@@ -9,6 +9,7 @@ mod error;
 mod file;
 mod lake;
 mod listing;
+mod memory;
 pub mod output;
 mod parquet;
 mod plan;

@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 use crate::tables::file::File;
 use crate::tables::{Chunk, Chunks, Error, Ids, Plan, csv, parquet};
 
+/// This holds the usual row group, of 128 MiB, and its decoders.
+const AMPLE_ALLOWANCE: usize = 512 << 20;
+
 /// Some row groups of a Parquet file, or some bytes of a CSV file, with all that is needed to read them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Split {
@@ -42,9 +45,18 @@ pub(crate) trait Batches: Send {
 }
 
 impl Split {
-    /// Streams the rows.
+    /// Streams the rows, in as much memory as a process with no limit would want to spend.
     pub fn read(&self) -> Chunks {
-        let mut reading = match self.open() {
+        self.read_within(AMPLE_ALLOWANCE)
+    }
+
+    /// Streams the rows, and holds about `allowance` bytes at most beside the chunk that it returns. The same allowance
+    /// always gives the same chunks.
+    ///
+    /// A Parquet page or a row that cannot be read in so little is read if the process's memory limit has room for it,
+    /// and is otherwise an [`Error::Memory`].
+    pub fn read_within(&self, allowance: usize) -> Chunks {
+        let mut reading = match self.open(allowance) {
             Ok(reading) => Some(reading),
             Err(error) => return Box::new(std::iter::once(Err(error))),
         };
@@ -65,9 +77,9 @@ impl Split {
         &self.file
     }
 
-    fn open(&self) -> Result<(Box<dyn Batches>, Option<Predicate>), Error> {
+    fn open(&self, allowance: usize) -> Result<(Box<dyn Batches>, Option<Predicate>), Error> {
         let batches: Box<dyn Batches> = match &self.format {
-            Format::Parquet => Box::new(parquet::Reader::open(self)?),
+            Format::Parquet => Box::new(parquet::Reader::open(self, allowance)?),
             Format::Csv(dialect) => Box::new(csv::Reader::open(self, dialect)?),
         };
         let bind = |text| Filter::parse(text)?.bind(&self.table.fields);

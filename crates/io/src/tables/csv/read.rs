@@ -63,11 +63,13 @@ impl Batches for Reader {
     fn next_batch(&mut self) -> Result<Option<Vec<Column>>, Error> {
         let mut columns: Vec<_> =
             self.table.fields.iter().map(|field| ColumnBuilder::new(field.kind)).collect();
-        let (mut rows, mut bytes) = (0, 0);
+        let mut rows = 0;
+        let mut bytes = 0;
         while rows < CHUNK_ROWS && bytes < CHUNK_BYTES as u64 && self.records.advance(self.end)? {
             self.push_record(&mut columns).map_err(|reason| self.records.error(reason))?;
             rows += 1;
-            bytes += self.records.end - self.records.start;
+            // A field of one digit, or one that this file lacks, still takes eight bytes in its column.
+            bytes += (self.records.end - self.records.start).max(8 * columns.len() as u64);
         }
         Ok((rows > 0).then(|| columns.iter_mut().map(ColumnBuilder::finish).collect()))
     }

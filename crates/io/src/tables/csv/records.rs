@@ -5,11 +5,17 @@ use std::ops::Range;
 
 use flate2::bufread::MultiGzDecoder;
 
-use crate::tables::Error;
 use crate::tables::file::{self, File};
+use crate::tables::{Error, memory};
 
 /// Bounds the memory that an unclosed quote, or a file that is not text, can take.
 const LONGEST_RECORD: u64 = 16 << 20;
+/// Bounds the list of a record's fields, which takes 24 bytes for each delimiter.
+const MOST_FIELDS: usize = 1 << 16;
+/// A longer record is read a piece of this size at a time, and only while the process has memory for it.
+const RECORD_PIECE: u64 = 1 << 20;
+/// How many copies of a record are held on its way to a shard: its text, its column, a message and a stored chunk.
+const RECORD_COPIES: usize = 4;
 
 /// One field of the current record.
 #[derive(Clone, Copy)]
@@ -94,6 +100,9 @@ impl Records {
         let is_padding = |byte: u8| byte.is_ascii_whitespace() && (spaced || byte != delimiter);
         let mut at = self.skip(0, is_padding);
         loop {
+            if self.cells.len() == MOST_FIELDS {
+                return Err(self.error(format!("a row has more than {MOST_FIELDS} fields")));
+            }
             if self.text.get(at) == Some(&b'"') {
                 at = self.quoted(at + 1)?;
             } else {
@@ -159,17 +168,31 @@ impl Records {
         }
     }
 
+    /// Adds a line to the current record. Returns false at the end of the file.
     fn read_line(&mut self) -> Result<bool, Error> {
         self.last_line = self.end;
-        let mut bounded = (&mut self.input).take(LONGEST_RECORD - self.text.len() as u64);
-        let count = bounded.read_until(b'\n', &mut self.text).map_err(|error| self.error(error))?;
-        self.end += count as u64;
-        if self.text.len() as u64 == LONGEST_RECORD {
+        loop {
+            let mut piece = (&mut self.input).take(RECORD_PIECE);
+            let count = piece.read_until(b'\n', &mut self.text).map_err(|error| self.error(error))? as u64;
+            self.end += count;
+            if self.text.len() as u64 >= RECORD_PIECE {
+                self.admit_long_record()?;
+            }
+            if count < RECORD_PIECE || self.text.ends_with(b"\n") {
+                return Ok(self.end > self.last_line);
+            }
+        }
+    }
+
+    #[cold]
+    fn admit_long_record(&self) -> Result<(), Error> {
+        if self.text.len() as u64 >= LONGEST_RECORD {
             return Err(
                 self.error(format!("a row is longer than {LONGEST_RECORD} bytes; is a quote left open?"))
             );
         }
-        Ok(count > 0)
+        let row = || format!("the row at byte {}, which may have a quote left open,", self.start);
+        memory::check(RECORD_COPIES * self.text.len(), &self.file, row)
     }
 }
 

@@ -5,13 +5,17 @@
 //! able to end a node. A decoder owns all the state that it touches, and is dropped after an error.
 
 use std::cell::Cell;
+use std::fmt::Display;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::Once;
 
+use crate::tables::Error;
+use crate::tables::file::File;
+
 thread_local!(static CONTAINED: Cell<bool> = const { Cell::new(false) });
 
-/// Runs `decode`. If it panics, the process's own hook does not hear of it.
-pub fn contain<T>(decode: impl FnOnce() -> parquet::errors::Result<T>) -> Result<T, String> {
+/// Runs `decode` on some of `file`. If it panics, the process's own hook does not hear of it.
+pub fn contain<T, E: Display>(file: &File, decode: impl FnOnce() -> Result<T, E>) -> Result<T, Error> {
     static WRAP_HOOK: Once = Once::new();
     WRAP_HOOK.call_once(|| {
         let outer = panic::take_hook();
@@ -26,7 +30,12 @@ pub fn contain<T>(decode: impl FnOnce() -> parquet::errors::Result<T>) -> Result
     CONTAINED.set(false);
     match outcome {
         Ok(Ok(value)) => Ok(value),
-        Ok(Err(error)) => Err(format!("cannot be read as Parquet; is it torn or damaged? ({error})")),
-        Err(_) => Err("cannot be read as Parquet: it is damaged".to_owned()),
+        Ok(Err(error)) => Err(damaged(file, error)),
+        Err(_) => Err(Error::at(file, "cannot be read as Parquet: it is damaged")),
     }
+}
+
+/// The error for a file that contradicts itself or the format.
+pub fn damaged(file: &File, reason: impl Display) -> Error {
+    Error::at(file, format!("cannot be read as Parquet; is it torn or damaged? ({reason})"))
 }

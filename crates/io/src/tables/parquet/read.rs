@@ -1,222 +1,213 @@
-//! Surveys a file from its footer, and streams its row groups.
+//! Streams a split's row groups as chunks, and divides the split's allowance among their columns.
 
 use std::ops::Range;
+use std::sync::{Arc, OnceLock};
 
-use arrow_array::RecordBatch;
-use arrow_schema::DataType;
-use bytes::Bytes;
-use parquet::arrow::ProjectionMask;
-use parquet::arrow::arrow_reader::{
-    ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder,
-};
-use parquet::errors::{ParquetError, Result as ParquetResult};
-use parquet::file::reader::{ChunkReader, Length};
+use parquet::file::metadata::ColumnChunkMetaData;
 use phantom_format::columns::{Column, Value};
 
-use super::contain::contain;
-use super::convert;
-use crate::tables::csv::value::Sample;
-use crate::tables::file::{self, File, Handle};
-use crate::tables::output::LABEL_KEY;
-use crate::tables::split::{Batches, Format};
-use crate::tables::survey::{Evidence, Found, Survey};
+use super::column::{ColumnReader, Grant, ROW_BYTES, Residence, Widths};
+use super::contain::{contain, damaged};
+use super::footer::Footer;
+use super::layout::Layout;
+use super::pages::ColumnChunk;
+use crate::tables::file::Handle;
+use crate::tables::split::Batches;
 use crate::tables::{CHUNK_BYTES, CHUNK_ROWS, Error, Split};
 
-/// Small row groups are joined up to this size, since every split parses the footer again.
-const SPLIT_BYTES: u64 = 4 << 20;
-
-pub fn survey(file: &File) -> Result<Survey, Error> {
-    let footer = Source::open(file)?.footer().map_err(|reason| Error::at(file, reason))?;
-    let columns = footer.schema().fields().iter().map(|field| Found {
-        name: field.name().clone(),
-        kind: match field.data_type() {
-            // Writers give this type to a column that has nothing in it to judge by.
-            DataType::Null => Evidence::Sampled(Sample::default()),
-            other => convert::kind_of(other).map_or(Evidence::Unsupported, Evidence::Declared),
-        },
-    });
-    let (mut ranges, mut rows, mut bytes) = (Vec::<Range<u64>>::new(), 0u64, 0u64);
-    let mut full_at = 0;
-    for (index, group) in (0..).zip(footer.metadata().row_groups()) {
-        match ranges.last_mut() {
-            Some(last) if bytes < full_at => last.end += 1,
-            _ => {
-                ranges.push(index..index + 1);
-                full_at = bytes.saturating_add(SPLIT_BYTES);
-            }
-        }
-        rows = rows.saturating_add_signed(group.num_rows());
-        bytes = bytes.saturating_add_signed(group.total_byte_size());
-    }
-    Ok(Survey {
-        file: file.clone(),
-        format: Format::Parquet,
-        columns: columns.collect(),
-        ranges,
-        rows,
-        bytes,
-        doubts: Default::default(),
-    })
-}
-
-/// The label of a file that Phantom wrote as a result, or `None` for any other file.
-pub fn result_label(file: &File) -> Result<Option<String>, Error> {
-    let Ok(footer) = Source::open(file)?.footer() else { return Ok(None) };
-    let metadata = footer.metadata().file_metadata();
-    let mut pairs = metadata.key_value_metadata().into_iter().flatten();
-    if let Some(pair) = pairs.find(|pair| pair.key == LABEL_KEY) {
-        return Ok(Some(pair.value.clone().unwrap_or_default()));
-    }
-    // Version 0.1.0 wrote no label. Its files are known by their writer and their first column.
-    let is_unlabelled_result =
-        metadata.created_by().is_some_and(|writer| writer.starts_with("parquet-rs version 60."))
-            && footer.schema().fields().first().is_some_and(|field| field.name() == "id");
-    Ok(is_unlabelled_result.then(String::new))
-}
+/// Pages up to this size are never sliced. Most writers end a page soon after its first mebibyte.
+const USUAL_PAGE: usize = 2 << 20;
 
 pub struct Reader {
     split: Split,
-    source: Source,
-    footer: ArrowReaderMetadata,
-    /// The row groups not yet begun, and the one being read.
+    handle: Handle,
+    footer: Footer,
+    allowance: usize,
+    /// For each of the table's fields, the number of its column in this file, if it has one.
+    positions: Vec<Option<usize>>,
+    /// The row groups that have not been begun.
     groups: Range<usize>,
-    current: Option<ParquetRecordBatchReader>,
-    /// How many rows of the file come before the next batch, and before the end of its row group.
-    row: i64,
-    group_end: i64,
+    /// For each field that this file has, its reader in the current row group.
+    columns: Vec<Option<ColumnReader>>,
+    /// How many rows of the current row group make a chunk, and how many are left.
+    chunk_rows: usize,
+    rows_left: usize,
+    /// How many rows of the file come before the next chunk.
+    row: usize,
 }
 
 impl Reader {
-    pub fn open(split: &Split) -> Result<Self, Error> {
-        let source = Source::open(&split.file)?;
-        let footer = source.footer().map_err(|reason| Error::at(split, reason))?;
+    pub fn open(split: &Split, allowance: usize) -> Result<Self, Error> {
+        let handle = split.file.open()?;
+        let footer = Footer::read(&split.file, &handle)?;
         let groups = split.range.start as usize..split.range.end as usize;
-        let earlier = footer.metadata().row_groups().iter().take(groups.start);
-        let row = earlier.map(|group| group.num_rows()).fold(0, i64::saturating_add);
-        Ok(Self { split: split.clone(), source, footer, groups, current: None, row, group_end: row })
-    }
-
-    fn next_record_batch(&mut self) -> ParquetResult<Option<RecordBatch>> {
-        loop {
-            if let Some(batch) = self.current.as_mut().and_then(Iterator::next) {
-                return Ok(Some(batch?));
-            }
-            if self.row != self.group_end {
-                return Err(ParquetError::General(
-                    "a row group does not hold the rows that the footer counts".into(),
-                ));
-            }
-            let Some(group) = self.groups.next() else { return Ok(None) };
-            self.current = Some(self.begin(group)?);
+        if groups.end > footer.metadata.num_row_groups() {
+            return Err(Error::at(split, "it changed during the load"));
         }
+        let earlier = footer.metadata.row_groups()[..groups.start].iter();
+        let row = earlier.map(|group| group.num_rows() as usize).fold(0, usize::saturating_add);
+        let positions = split.table.fields.iter().map(|field| footer.column(&field.name)).collect();
+        let split = split.clone();
+        Ok(Self {
+            split,
+            handle,
+            footer,
+            allowance,
+            positions,
+            groups,
+            columns: Vec::new(),
+            chunk_rows: 0,
+            rows_left: 0,
+            row,
+        })
     }
 
-    fn begin(&mut self, index: usize) -> ParquetResult<ParquetRecordBatchReader> {
-        let (group, schema) = (self.footer.metadata().row_group(index), self.footer.parquet_schema());
-        self.group_end = self.row.saturating_add(group.num_rows());
-        let wanted = self
-            .split
-            .table
-            .fields
-            .iter()
-            .filter_map(|field| self.footer.schema().index_of(&field.name).ok());
-        let mask = ProjectionMask::roots(schema, wanted);
-        let chunks = group.columns().iter().enumerate().filter(|&(leaf, _)| mask.leaf_included(leaf));
-        let (mut source, mut bytes) = (self.source.clone(), 0i64);
-        for (_, chunk) in chunks {
-            bytes = bytes.saturating_add(chunk.uncompressed_size());
-            if source.handle.is_remote() {
-                let (start, length) = chunk.byte_range();
-                source.fetched.push((start, source.get_bytes(start, length as usize)?));
-            }
+    fn begin_group(&mut self, group: usize) -> Result<(), Error> {
+        self.columns.clear();
+        let rows = usize::try_from(self.footer.metadata.row_group(group).num_rows());
+        self.rows_left = rows.map_err(|_| damaged(&self.split.file, "a row group has a negative size"))?;
+        if self.rows_left == 0 {
+            return Ok(());
         }
-        let row_bytes = (bytes / group.num_rows().max(1)).max(1) as usize;
-        ParquetRecordBatchReaderBuilder::new_with_metadata(source, self.footer.clone())
-            .with_row_groups(vec![index])
-            .with_projection(mask)
-            .with_batch_size((CHUNK_BYTES / row_bytes).clamp(1, CHUNK_ROWS))
-            .build()
-    }
+        let (chunks, fetched_bytes) = self.column_chunks(group)?;
+        if chunks.is_empty() {
+            return Err(damaged(&self.split.file, "its ids are missing"));
+        }
+        let widths = chunks.iter().map(Widths::of).collect::<Result<Vec<_>, _>>()?;
+        let missing_columns = self.positions.len() - chunks.len();
+        let row_bytes = widths.iter().map(|widths| widths.usual).sum::<usize>() + missing_columns * ROW_BYTES;
+        self.chunk_rows = (CHUNK_BYTES / row_bytes).clamp(1, CHUNK_ROWS);
 
-    fn columns(&self, batch: &RecordBatch) -> Result<Vec<Column>, Error> {
-        let table = &self.split.table;
-        let columns = table.fields.iter().enumerate().map(|(i, field)| {
-            let blame = |convert::Misfit { row, reason }| {
-                let row = self.row.saturating_add(row as i64 + 1);
-                Error::at(format!("{}, row {row}", self.split), format!("`{}` {reason}", field.name))
-            };
-            let column = match batch.column_by_name(&field.name) {
-                Some(array) => convert::from_arrow(array, field.kind).map_err(blame)?,
-                None => Column::nulls(field.kind, batch.num_rows()),
-            };
-            if i < table.ids && table.filter.is_none() && column.null_count() > 0 {
-                let row = column.iter().take_while(|id| *id != Value::Null).count();
-                return Err(blame(convert::Misfit {
-                    row,
-                    reason: format!("is NULL{}", table.advice_on_missing(&field.name)),
-                }));
-            }
-            Ok(column)
+        let allowance = self.allowance - fetched_bytes;
+        let residences = residences(&chunks, allowance);
+        // The buffers of columns that take turns hold the same rows, so that they run low together.
+        let rows_in_turn =
+            (allowance / 3 / row_bytes).clamp(self.chunk_rows, self.rows_left.max(self.chunk_rows));
+        let mut present = chunks.into_iter().zip(widths).zip(residences);
+        let readers = self.split.table.fields.iter().zip(&self.positions).map(|(field, position)| {
+            let ((chunk, widths), residence) = position.and_then(|_| present.next())?;
+            // An open decoder's quota leaves room for rows that are wider than usual.
+            let rows = if residence == Residence::Open { 2 * self.chunk_rows } else { rows_in_turn };
+            let grant =
+                Grant { residence, quota: rows.saturating_mul(widths.usual), chunk_rows: self.chunk_rows };
+            Some(ColumnReader::new(Arc::new(chunk), field.kind, widths, self.row, grant))
         });
-        columns.collect()
+        self.columns = readers.collect();
+        Ok(())
+    }
+
+    /// The wanted columns of a row group, and how many of their bytes are held in memory.
+    fn column_chunks(&self, group: usize) -> Result<(Vec<ColumnChunk>, usize), Error> {
+        let file = &self.split.file;
+        let metadata = self.footer.metadata.row_group(group);
+        let mut wanted = Vec::new();
+        for &column in self.positions.iter().flatten() {
+            let chunk =
+                metadata.columns().get(column).ok_or_else(|| damaged(file, "a row group lacks a column"))?;
+            wanted.push((column, chunk, self.range_of(chunk)?));
+        }
+        // A request to S3 costs as much as megabytes do, so whole columns are fetched if they fit. Else a page is.
+        let stored_bytes = wanted.iter().map(|(.., range)| (range.end - range.start) as usize).sum::<usize>();
+        let fetches_whole = self.handle.is_remote() && stored_bytes <= self.allowance / 2;
+
+        let largest_whole = (self.allowance / 16).max(USUAL_PAGE);
+        let mut chunks = Vec::new();
+        for (column, chunk, range) in wanted {
+            let handle = match fetches_whole {
+                true => self.handle.fetch(range.clone()).map_err(|error| Error::at(file, error))?,
+                false => self.handle.clone(),
+            };
+            let layout =
+                contain(file, || Layout::scan(&handle, chunk, range, self.rows_left, largest_whole))?;
+            let footer = self.footer.metadata.clone();
+            chunks.push(ColumnChunk {
+                file: file.clone(),
+                handle,
+                footer,
+                group,
+                column,
+                layout,
+                shortage: OnceLock::new(),
+            });
+        }
+        Ok((chunks, if fetches_whole { stored_bytes } else { 0 }))
+    }
+
+    /// Where a column chunk is in the file.
+    fn range_of(&self, chunk: &ColumnChunkMetaData) -> Result<Range<u64>, Error> {
+        let file = &self.split.file;
+        let (start, length) = contain(file, || Ok::<_, Error>(chunk.byte_range()))?;
+        let end = start.checked_add(length).filter(|&end| end <= file.len);
+        Ok(start..end.ok_or_else(|| damaged(file, "a column reaches past the end of the file"))?)
+    }
+
+    /// How many of the buffered rows make the next chunk: those that every column has, unless they are too large.
+    fn next_chunk_rows(&self) -> usize {
+        let buffers = || self.columns.iter().flatten().map(ColumnReader::buffer);
+        let mut rows = buffers().map(Column::len).fold(self.chunk_rows, usize::min);
+        while rows > 1
+            && buffers().map(|buffer| buffer.memory_of_first(rows)).sum::<usize>() > 2 * CHUNK_BYTES
+        {
+            rows /= 2;
+        }
+        rows
+    }
+
+    /// Ids may be NULL only in rows that a filter is yet to remove.
+    fn check_ids(&self, columns: &[Column]) -> Result<(), Error> {
+        let table = &self.split.table;
+        let mut ids = columns[..table.ids].iter().zip(&table.fields);
+        let Some((ids, field)) = ids.find(|(ids, _)| table.filter.is_none() && ids.null_count() > 0) else {
+            return Ok(());
+        };
+        let row = self.row.saturating_add(ids.iter().take_while(|id| *id != Value::Null).count() + 1);
+        let reason = format!("`{}` is NULL{}", field.name, table.advice_on_missing(&field.name));
+        Err(Error::at(format!("{}, row {row}", self.split), reason))
     }
 }
 
 impl Batches for Reader {
     fn next_batch(&mut self) -> Result<Option<Vec<Column>>, Error> {
-        let batch = contain(|| self.next_record_batch()).map_err(|reason| Error::at(&self.split, reason))?;
-        let Some(batch) = batch else { return Ok(None) };
-        let columns = self.columns(&batch)?;
-        self.row = self.row.saturating_add(batch.num_rows() as i64);
+        while self.rows_left == 0 {
+            let Some(group) = self.groups.next() else { return Ok(None) };
+            self.begin_group(group)?;
+        }
+        for column in self.columns.iter_mut().flatten() {
+            column.refill(self.chunk_rows)?;
+        }
+        let rows = self.next_chunk_rows();
+        let columns =
+            self.columns.iter_mut().zip(&self.split.table.fields).map(|(column, field)| match column {
+                Some(column) => column.take(rows),
+                None => Column::nulls(field.kind, rows),
+            });
+        let columns: Vec<_> = columns.collect();
+        self.check_ids(&columns)?;
+        self.rows_left -= rows;
+        self.row = self.row.saturating_add(rows);
         Ok(Some(columns))
     }
 }
 
-/// A file as the decoder reads it: a page at a time from a disk, a column chunk at a time from S3.
-#[derive(Clone)]
-struct Source {
-    handle: Handle,
-    len: u64,
-    /// Column chunks already in memory, each with its offset.
-    fetched: Vec<(u64, Bytes)>,
-}
-
-impl Source {
-    fn open(file: &File) -> Result<Self, Error> {
-        Ok(Self { handle: file.open()?, len: file.len, fetched: Vec::new() })
+/// Keeps every decoder open if they fit in two thirds of `allowance`. Otherwise the smallest stay open, in a sixth of
+/// it, while a third holds decoded rows and a half is for the decoder whose turn it is.
+fn residences(chunks: &[ColumnChunk], allowance: usize) -> Vec<Residence> {
+    let held: Vec<_> = chunks.iter().map(|chunk| chunk.layout.held()).collect();
+    let transient: Vec<_> = chunks.iter().map(|chunk| chunk.layout.transient()).collect();
+    if held.iter().sum::<usize>() + transient.iter().max().unwrap_or(&0) <= allowance / 3 * 2 {
+        return vec![Residence::Open; chunks.len()];
     }
-
-    fn footer(&self) -> Result<ArrowReaderMetadata, String> {
-        // Without the writer's Arrow hints, dictionaries, views and large strings all read as plain types.
-        contain(|| ArrowReaderMetadata::load(self, ArrowReaderOptions::new().with_skip_arrow_metadata(true)))
+    let mut smallest_first: Vec<_> = (0..chunks.len()).collect();
+    smallest_first.sort_by_key(|&column| held[column]);
+    let mut room = allowance / 6;
+    let mut residences = vec![Residence::InTurn; chunks.len()];
+    for column in smallest_first {
+        if held[column] + transient[column] > allowance / 2 {
+            residences[column] = Residence::Oversized;
+        } else if held[column] <= room {
+            room -= held[column];
+            residences[column] = Residence::Open;
+        }
     }
-
-    /// Whatever has been fetched from `start` on.
-    fn fetched_from(&self, start: u64) -> Bytes {
-        let holder = self.fetched.iter().find(|(at, bytes)| (*at..at + bytes.len() as u64).contains(&start));
-        holder.map_or_else(Bytes::new, |(at, bytes)| bytes.slice((start - at) as usize..))
-    }
-}
-
-impl Length for Source {
-    fn len(&self) -> u64 {
-        self.len
-    }
-}
-
-impl ChunkReader for Source {
-    type T = file::Reader;
-
-    fn get_read(&self, start: u64) -> ParquetResult<file::Reader> {
-        let ready = self.fetched_from(start);
-        let rest = start + ready.len() as u64..self.len;
-        Ok(file::Reader::after(ready, self.handle.clone(), rest))
-    }
-
-    fn get_bytes(&self, start: u64, length: usize) -> ParquetResult<Bytes> {
-        let end = start.checked_add(length as u64).filter(|&end| end <= self.len);
-        let end = end.ok_or_else(|| ParquetError::EOF("a page reaches past the end of the file".into()))?;
-        let ready = self.fetched_from(start);
-        Ok(if ready.len() >= length { ready.slice(..length) } else { self.handle.read(start..end)? })
-    }
+    residences
 }

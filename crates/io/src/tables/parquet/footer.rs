@@ -1,0 +1,114 @@
+//! Reads a file's footer: its schema, its row groups, and who wrote it.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow_schema::{DataType, Schema};
+use parquet::arrow::parquet_to_arrow_schema;
+use parquet::errors::ParquetError;
+use parquet::file::FOOTER_SIZE;
+use parquet::file::metadata::{
+    FooterTail, ParquetMetaData, ParquetMetaDataOptions, ParquetMetaDataReader, ParquetStatisticsPolicy,
+};
+
+use super::contain::{contain, damaged};
+use super::convert;
+use crate::tables::csv::value::Sample;
+use crate::tables::file::{File, Handle};
+use crate::tables::output::LABEL_KEY;
+use crate::tables::split::Format;
+use crate::tables::survey::{Evidence, Found, Survey};
+use crate::tables::{Error, memory};
+
+/// Small row groups are joined up to this size, since every split parses the footer again.
+const SPLIT_BYTES: u64 = 4 << 20;
+/// About how many times its stored size a footer takes while it is parsed.
+const FOOTER_EXPANSION: usize = 8;
+
+pub struct Footer {
+    pub metadata: Arc<ParquetMetaData>,
+    /// The writer's Arrow hints are ignored, so dictionaries, views and large strings all read as plain types.
+    pub schema: Schema,
+}
+
+impl Footer {
+    pub fn read(file: &File, handle: &Handle) -> Result<Self, Error> {
+        let read = |range| handle.read(range).map_err(|error| Error::at(file, error));
+        let too_short = || damaged(file, "it is too short for its footer");
+        let tail_start = file.len.checked_sub(FOOTER_SIZE as u64).ok_or_else(too_short)?;
+        let tail =
+            FooterTail::try_from(&read(tail_start..file.len)?[..]).map_err(|error| damaged(file, error))?;
+        if tail.is_encrypted_footer() {
+            return Err(Error::at(file, "it is encrypted, and Phantom cannot read encrypted Parquet"));
+        }
+        let start = tail_start.checked_sub(tail.metadata_length() as u64).ok_or_else(too_short)?;
+        memory::check(FOOTER_EXPANSION * tail.metadata_length(), file, || "its footer".to_owned())?;
+        let bytes = read(start..tail_start)?;
+        contain(file, || {
+            let options = ParquetMetaDataOptions::new()
+                .with_column_stats_policy(ParquetStatisticsPolicy::SkipAll)
+                .with_size_stats_policy(ParquetStatisticsPolicy::SkipAll);
+            let metadata = ParquetMetaDataReader::decode_metadata_with_options(&bytes, Some(&options))?;
+            let schema = parquet_to_arrow_schema(metadata.file_metadata().schema_descr(), None)?;
+            Ok::<_, ParquetError>(Self { metadata: Arc::new(metadata), schema })
+        })
+    }
+
+    /// The number, among the file's columns of values, of the flat column called `name`.
+    pub fn column(&self, name: &str) -> Option<usize> {
+        let columns = self.metadata.file_metadata().schema_descr().columns();
+        columns.iter().position(|column| column.path().parts() == [name])
+    }
+}
+
+/// Surveys a file from its footer alone.
+pub fn survey(file: &File) -> Result<Survey, Error> {
+    let footer = Footer::read(file, &file.open()?)?;
+    let columns = footer.schema.fields().iter().map(|field| Found {
+        name: field.name().clone(),
+        kind: match field.data_type() {
+            // Writers give this type to a column that has nothing in it to judge by.
+            DataType::Null => Evidence::Sampled(Sample::default()),
+            other => convert::kind_of(other).map_or(Evidence::Unsupported, Evidence::Declared),
+        },
+    });
+    let mut ranges: Vec<Range<u64>> = Vec::new();
+    let mut rows = 0u64;
+    let mut bytes = 0u64;
+    let mut full_at = 0;
+    for (index, group) in (0..).zip(footer.metadata.row_groups()) {
+        match ranges.last_mut() {
+            Some(last) if bytes < full_at => last.end += 1,
+            _ => {
+                ranges.push(index..index + 1);
+                full_at = bytes.saturating_add(SPLIT_BYTES);
+            }
+        }
+        rows = rows.saturating_add_signed(group.num_rows());
+        bytes = bytes.saturating_add_signed(group.total_byte_size());
+    }
+    Ok(Survey {
+        file: file.clone(),
+        format: Format::Parquet,
+        columns: columns.collect(),
+        ranges,
+        rows,
+        bytes,
+        doubts: Default::default(),
+    })
+}
+
+/// The label of a file that Phantom wrote as a result, or `None` for any other file.
+pub fn result_label(file: &File) -> Result<Option<String>, Error> {
+    let Ok(footer) = Footer::read(file, &file.open()?) else { return Ok(None) };
+    let metadata = footer.metadata.file_metadata();
+    let mut pairs = metadata.key_value_metadata().into_iter().flatten();
+    if let Some(pair) = pairs.find(|pair| pair.key == LABEL_KEY) {
+        return Ok(Some(pair.value.clone().unwrap_or_default()));
+    }
+    // Version 0.1.0 wrote no label. Its files are known by their writer and their first column.
+    let has_our_writer =
+        metadata.created_by().is_some_and(|writer| writer.starts_with("parquet-rs version 60."));
+    let starts_with_id = footer.schema.fields().first().is_some_and(|field| field.name() == "id");
+    Ok((has_our_writer && starts_with_id).then(String::new))
+}

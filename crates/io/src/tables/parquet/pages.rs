@@ -1,0 +1,171 @@
+//! Hands one column's pages to the Arrow decoder, from any row on.
+
+use std::io;
+use std::sync::{Arc, OnceLock};
+
+use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, RowGroups, RowSelector};
+use parquet::arrow::{ProjectionMask, parquet_to_arrow_field_levels};
+use parquet::column::page::{Page, PageIterator, PageMetadata, PageReader};
+use parquet::errors::{ParquetError, Result};
+use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
+use parquet::file::serialized_reader::SerializedPageReader;
+
+use super::layout::{Layout, PageSpan};
+use super::slicer::Slicer;
+use crate::tables::file::{File, Handle};
+use crate::tables::{Error, memory};
+
+/// One column of one row group, and all that is needed to decode it.
+pub struct ColumnChunk {
+    pub file: File,
+    pub handle: Handle,
+    pub footer: Arc<ParquetMetaData>,
+    pub group: usize,
+    /// Its number among the file's columns of values.
+    pub column: usize,
+    pub layout: Layout,
+    /// Why a value was not read. The decoder would turn this error into text, so it is kept here.
+    pub shortage: OnceLock<Error>,
+}
+
+impl ColumnChunk {
+    pub fn name(&self) -> &str {
+        self.layout.chunk.column_descr().name()
+    }
+
+    pub fn rows(&self) -> usize {
+        self.layout.pages.last().map_or(0, |page| page.first_row + page.rows)
+    }
+
+    /// A decoder that gives `batch_rows` rows at a time, from `row` on. It reads no page before the one that has `row`.
+    pub fn decoder(self: &Arc<Self>, row: usize, batch_rows: usize) -> Result<ParquetRecordBatchReader> {
+        let first_page = self.layout.pages.partition_point(|page| page.first_row + page.rows <= row);
+        let skipped = row - self.layout.pages[first_page].first_row;
+        let selection = (skipped > 0)
+            .then(|| vec![RowSelector::skip(skipped), RowSelector::select(self.rows() - row)].into());
+        let schema = self.footer.file_metadata().schema_descr();
+        let levels =
+            parquet_to_arrow_field_levels(schema, ProjectionMask::leaves(schema, [self.column]), None)?;
+        let remainder = Remainder { chunk: self.clone(), first_page };
+        ParquetRecordBatchReader::try_new_with_row_groups(&levels, &remainder, batch_rows, selection)
+    }
+
+    /// Reads, checks and decompresses one page, by showing it to the `parquet` crate as a chunk of its own.
+    pub fn read_page(&self, page: &PageSpan) -> Result<Page> {
+        let bytes = self.handle.read(page.start..page.body.end)?;
+        let alone = (self.layout.chunk.clone().into_builder())
+            .set_dictionary_page_offset(None)
+            .set_data_page_offset(0)
+            .set_total_compressed_size(bytes.len() as i64)
+            .build()?;
+        let read = SerializedPageReader::new(Arc::new(bytes), &alone, page.rows, None)?.get_next_page()?;
+        read.ok_or_else(|| ParquetError::General("a page is empty".into()))
+    }
+
+    fn admit_value(&self, bytes: usize) -> io::Result<()> {
+        // It is held by the slicer, its page, the decoder's batch and the column's buffer.
+        memory::check(4 * bytes, &self.file, || format!("one value of `{}`", self.name())).map_err(|error| {
+            self.shortage.get_or_init(|| error);
+            io::ErrorKind::OutOfMemory.into()
+        })
+    }
+}
+
+/// A column chunk from some page on, which the decoder takes for a whole row group.
+struct Remainder {
+    chunk: Arc<ColumnChunk>,
+    first_page: usize,
+}
+
+impl RowGroups for Remainder {
+    fn num_rows(&self) -> usize {
+        self.chunk.rows() - self.chunk.layout.pages[self.first_page].first_row
+    }
+
+    fn column_chunks(&self, _: usize) -> Result<Box<dyn PageIterator>> {
+        let layout = &self.chunk.layout;
+        // Writers give a dictionary up when it grows too large, and the later pages then do without it.
+        let needs_dictionary = layout.pages[self.first_page..].iter().any(PageSpan::uses_dictionary);
+        let dictionary = layout.dictionary.as_ref().filter(|_| needs_dictionary);
+        let peeked = dictionary.map(|page| self.chunk.read_page(page)).transpose()?;
+        Ok(Box::new(OneChunk(Some(Pages {
+            chunk: self.chunk.clone(),
+            next: self.first_page,
+            slicer: None,
+            peeked,
+        }))))
+    }
+
+    fn row_groups(&self) -> Box<dyn Iterator<Item = &RowGroupMetaData> + '_> {
+        Box::new(std::iter::once(self.chunk.footer.row_group(self.chunk.group)))
+    }
+
+    fn metadata(&self) -> &ParquetMetaData {
+        &self.chunk.footer
+    }
+}
+
+struct OneChunk(Option<Pages>);
+
+impl Iterator for OneChunk {
+    type Item = Result<Box<dyn PageReader>>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        Some(Ok(Box::new(self.0.take()?)))
+    }
+}
+
+impl PageIterator for OneChunk {}
+
+/// The pages that the decoder sees: those of the file, but with slices in place of the very large ones.
+struct Pages {
+    chunk: Arc<ColumnChunk>,
+    /// The number of the next page of the file.
+    next: usize,
+    slicer: Option<Slicer>,
+    /// A page that has been read, and that the decoder has not yet taken.
+    peeked: Option<Page>,
+}
+
+impl PageReader for Pages {
+    fn get_next_page(&mut self) -> Result<Option<Page>> {
+        if let Some(page) = self.peeked.take() {
+            return Ok(Some(page));
+        }
+        loop {
+            if let Some(slicer) = &mut self.slicer {
+                match slicer.next_slice(|bytes| self.chunk.admit_value(bytes))? {
+                    Some(slice) => return Ok(Some(slice)),
+                    None => self.slicer = None,
+                }
+            }
+            let Some(page) = self.chunk.layout.pages.get(self.next) else { return Ok(None) };
+            self.next += 1;
+            if !page.is_sliced {
+                return self.chunk.read_page(page).map(Some);
+            }
+            self.slicer = Some(Slicer::open(&self.chunk.handle, &self.chunk.layout.chunk, page)?);
+        }
+    }
+
+    fn peek_next_page(&mut self) -> Result<Option<PageMetadata>> {
+        self.peeked = self.get_next_page()?;
+        Ok(self.peeked.as_ref().map(|page| {
+            // In a flat column each level is a row.
+            let rows = page.is_data_page().then_some(page.num_values() as usize);
+            PageMetadata { num_rows: rows, num_levels: rows, is_dict: page.is_dictionary_page() }
+        }))
+    }
+
+    fn skip_next_page(&mut self) -> Result<()> {
+        self.get_next_page().map(drop)
+    }
+}
+
+impl Iterator for Pages {
+    type Item = Result<Page>;
+
+    fn next(&mut self) -> Option<Result<Page>> {
+        self.get_next_page().transpose()
+    }
+}
