@@ -111,7 +111,7 @@ impl Common {
         let load = |name| credentials::load(&self.credentials, name).map(String::into_bytes);
         let secret = load(SECRET)?;
         let mut network = Network::tcp(Secret::new(&secret))
-            .with_patience(patience)
+            .with_silence_timeout(patience)
             .with_max_strangers(max_strangers.max(FEWEST_HANDSHAKES));
         let mut client_tls = None;
         if self.uses_tls() {

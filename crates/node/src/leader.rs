@@ -49,7 +49,7 @@ pub async fn find(node: &Context, except: Option<&Address>) -> Connection {
     let dial = |coordinator| async move {
         let mut retry = FIRST_RETRY;
         loop {
-            match Silence(node.network.patience()).bear(greet(node, coordinator)).await {
+            match Silence(node.network.silence_timeout()).bear(greet(node, coordinator)).await {
                 Some(Ok(Some(connection))) => return connection,
                 Some(Ok(None)) => sleep(AFTER_REFUSAL).await,
                 Some(Err(error)) if error.kind() == std::io::ErrorKind::PermissionDenied => {

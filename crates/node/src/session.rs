@@ -122,7 +122,7 @@ impl Session {
         match order {
             Order::Welcome(..) | Order::Refuse(_) | Order::Heartbeat => {}
             Order::Strained(is_strained) => {
-                self.node.network.stretch_patience(if is_strained { STRETCH } else { 1 });
+                self.node.network.stretch_silence_timeout(if is_strained { STRETCH } else { 1 });
             }
             Order::Epoch(epoch) => self.enter_epoch(epoch),
             Order::Load(id, order) => {
@@ -227,6 +227,6 @@ async fn repair(node: Arc<Context>, reports: ReportQueue, chore: Chore) {
 
 /// Reports whether another node answers, so that the leader can tell a broken link from a failed node.
 async fn probe(node: Arc<Context>, reports: ReportQueue, peer: Address) {
-    let answer = Silence(node.network.patience() / 2).bear(node.client.call(&peer, &Ping)).await;
+    let answer = Silence(node.network.silence_timeout() / 2).bear(node.client.call(&peer, &Ping)).await;
     reports.send(Report::Probed(peer, matches!(answer, Some(Ok(())))));
 }

@@ -8,10 +8,10 @@ use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 /// The bytes that precede a frame's body.
-pub(crate) const PREFIX: usize = 8;
+pub(crate) const PREFIX_BYTES: usize = 8;
 
 /// The longest encoded request, response or message.
-pub(crate) const MESSAGE_LIMIT: usize = 256 << 20;
+pub(crate) const MAX_MESSAGE_BYTES: usize = 256 << 20;
 
 pub(crate) fn invalid(error: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, error)
@@ -22,17 +22,18 @@ fn checksum(body: &[u8]) -> u32 {
     phantom_runtime::checksum(body) ^ !(body.len() as u32)
 }
 
-pub(crate) fn prefix(body: &[u8]) -> [u8; PREFIX] {
+/// The bytes to send before `body`.
+pub(crate) fn prefix(body: &[u8]) -> [u8; PREFIX_BYTES] {
     (u64::from(checksum(body)) << 32 | body.len() as u64).to_le_bytes()
 }
 
-/// A frame whose body has yet to be read.
-pub(crate) struct Announced {
+/// The prefix of a frame whose body has yet to be read.
+pub(crate) struct Prefix {
     pub len: usize,
     checksum: u32,
 }
 
-impl Announced {
+impl Prefix {
     /// Reads a prefix, refusing a body longer than `limit` before any memory is set aside for it.
     pub async fn read(from: &mut (impl AsyncRead + Unpin), limit: usize) -> io::Result<Self> {
         let prefix = from.read_u64_le().await?;
@@ -44,7 +45,11 @@ impl Announced {
     }
 
     /// Appends the body to `buffer`, and checks it.
-    pub async fn append(self, from: &mut (impl AsyncRead + Unpin), buffer: &mut Vec<u8>) -> io::Result<()> {
+    pub async fn read_body(
+        self,
+        from: &mut (impl AsyncRead + Unpin),
+        buffer: &mut Vec<u8>,
+    ) -> io::Result<()> {
         let start = buffer.len();
         buffer.reserve(self.len);
         let mut rest = (&mut *buffer).limit(self.len);
@@ -60,9 +65,10 @@ impl Announced {
     }
 }
 
+/// Reads one frame of at most `limit` bytes, and returns its body.
 pub(crate) async fn read(from: &mut (impl AsyncRead + Unpin), limit: usize) -> io::Result<Vec<u8>> {
     let mut body = Vec::new();
-    Announced::read(from, limit).await?.append(from, &mut body).await?;
+    Prefix::read(from, limit).await?.read_body(from, &mut body).await?;
     Ok(body)
 }
 
@@ -71,7 +77,7 @@ pub(crate) async fn write(to: &mut (impl AsyncWrite + Unpin), body: &[u8]) -> io
     to.write_all_buf(&mut bytes::Buf::chain(&prefix(body)[..], body)).await
 }
 
-/// MessagePack with field names: self-describing, so that any Serde type survives the trip.
+/// Encodes a message as MessagePack with field names. That is self-describing, so that any Serde type survives the trip.
 pub(crate) fn encode(value: &impl Serialize) -> io::Result<Vec<u8>> {
     rmp_serde::to_vec_named(value).map_err(invalid)
 }

@@ -38,7 +38,7 @@ impl Secret {
 
     pub(crate) async fn call(&self, connection: &mut Connection) -> io::Result<()> {
         let ours = greet(connection).await?;
-        let (version, theirs) = hear_greeting(connection).await?;
+        let (version, theirs) = read_greeting(connection).await?;
         check_version(version)?;
         let nonces = [ours, theirs];
         self.prove(connection, "caller", nonces).await?;
@@ -46,7 +46,7 @@ impl Secret {
     }
 
     pub(crate) async fn answer(&self, connection: &mut Connection) -> io::Result<()> {
-        let (version, theirs) = hear_greeting(connection).await?;
+        let (version, theirs) = read_greeting(connection).await?;
         // A caller of another version is greeted too, so that it can say which version it met.
         let ours = greet(connection).await?;
         check_version(version)?;
@@ -92,7 +92,7 @@ async fn greet(connection: &mut Connection) -> io::Result<Nonce> {
 }
 
 /// Returns the other end's version and its nonce.
-async fn hear_greeting(connection: &mut Connection) -> io::Result<(u8, Nonce)> {
+async fn read_greeting(connection: &mut Connection) -> io::Result<(u8, Nonce)> {
     let stranger = || invalid("the other end is not this version of Phantom, or only one end uses TLS");
     let mut greeting = [0; NAME.len() + 1];
     connection.reader.read_exact(&mut greeting).await.map_err(|error| match error.kind() {

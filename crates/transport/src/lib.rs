@@ -7,6 +7,8 @@
 //! - **A [session](Network::session)**: typed messages both ways, for as long as both ends live.
 //! - **The [`Mesh`]**, on which each pass opens an [`Exchange`] for its work messages and barriers.
 //!
+//! Until a connection has proved the secret, it counts against a [`ConnectionLimit`].
+//!
 //! This crate knows nothing of graphs or jobs, starts no thread, and reads time only from Tokio.
 
 mod address;
@@ -15,11 +17,11 @@ mod frame;
 mod handshake;
 mod mesh;
 mod network;
-mod patient;
 mod retransmit;
 mod rpc;
 mod server;
 mod session;
+mod silence;
 mod sockets;
 mod tls;
 

@@ -1,4 +1,7 @@
 //! Opening connections that are known to lead to a member of the cluster.
+//!
+//! Both ends go through the same steps: a socket, TLS if it is configured, the proof of the cluster's secret, and
+//! one frame in which the caller states the connection's [`Purpose`].
 
 use std::io;
 use std::sync::Arc;
@@ -8,28 +11,28 @@ use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
 use tokio::time::timeout;
 
-use crate::patient::Patience;
+use crate::silence::SilenceTimeout;
 use crate::sockets::{Connection, Port, Sockets, Tcp};
 use crate::{Address, Epoch, Receiver, Secret, Sender, Tls, frame, session};
 
-const DEFAULT_PATIENCE: Duration = Duration::from_secs(30);
+const DEFAULT_SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
 
 const DEFAULT_MAX_STRANGERS: usize = 1024;
 
-/// How long a stranger may keep a connection open.
-const ANSWER_LIMIT: Duration = Duration::from_secs(120);
+/// How long a caller may take to authenticate, if it is not evicted sooner.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(120);
 
-const PURPOSE_LIMIT: usize = 1024;
+const MAX_PURPOSE_BYTES: usize = 1024;
 
 /// The first frame of a connection.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Purpose {
-    /// The caller says how long it will bear silence, so that the server can speak up in time.
+    /// The caller gives its timeout, so that the server can send keep-alives often enough.
     Calls {
-        patience: Duration,
+        silence_timeout: Duration,
     },
     Session,
-    /// A link lives for one epoch, which stamps everything that it carries.
+    /// A link lives for one epoch, so its frames need not say which they belong to.
     Mesh {
         epoch: Epoch,
         caller: Address,
@@ -42,7 +45,7 @@ pub struct Network {
     sockets: Arc<dyn Sockets>,
     secret: Arc<Secret>,
     tls: Option<Tls>,
-    pub(crate) patience: Patience,
+    pub(crate) silence_timeout: SilenceTimeout,
     pub(crate) max_strangers: usize,
 }
 
@@ -58,7 +61,7 @@ impl Network {
             sockets: Arc::new(sockets),
             secret: Arc::new(secret),
             tls: None,
-            patience: Patience::new(DEFAULT_PATIENCE),
+            silence_timeout: SilenceTimeout::new(DEFAULT_SILENCE_TIMEOUT),
             max_strangers: DEFAULT_MAX_STRANGERS,
         }
     }
@@ -74,20 +77,20 @@ impl Network {
         Self { max_strangers, ..self }
     }
 
-    /// Sets how long a silent peer is borne before a handshake, a call or an exchange fails: 30 s by default.
+    /// Sets how long a peer may be silent before a handshake, a call or an exchange fails: 30 s by default.
     /// A peer that is merely busy is not silent, because the thread that serves its sockets answers for it.
-    pub fn with_patience(self, patience: Duration) -> Self {
-        Self { patience: Patience::new(patience), ..self }
+    pub fn with_silence_timeout(self, silence_timeout: Duration) -> Self {
+        Self { silence_timeout: SilenceTimeout::new(silence_timeout), ..self }
     }
 
-    /// Bears silence this many times as long from now on, in waits that have begun as well.
-    pub fn stretch_patience(&self, times: u32) {
-        self.patience.stretch(times);
+    /// Makes the timeout this many times as long as it was set to, in waits that have begun as well.
+    pub fn stretch_silence_timeout(&self, times: u32) {
+        self.silence_timeout.stretch(times);
     }
 
-    /// How long a silent peer is borne at present.
-    pub fn patience(&self) -> Duration {
-        self.patience.at_present()
+    /// How long a peer may be silent at present.
+    pub fn silence_timeout(&self) -> Duration {
+        self.silence_timeout.at_present()
     }
 
     /// Opens a session with a server that [accepts them](crate::Server::sessions).
@@ -101,6 +104,7 @@ impl Network {
         Ok(Listener { number, port, network: self.clone() })
     }
 
+    /// Opens a connection, as its caller.
     pub(crate) async fn call(&self, address: &Address, purpose: &Purpose) -> io::Result<Connection> {
         // Boxed so that a connection's long-lived task does not keep the room that a handshake needs.
         let open = Box::pin(async {
@@ -114,24 +118,25 @@ impl Network {
             Ok(connection)
         });
         match purpose {
-            // The exchanges that wait for a link each know how long to.
+            // A link has no timeout of its own, because each channel that waits for it has a failure detector.
             Purpose::Mesh { .. } => open.await,
             _ => {
-                tokio::select! { biased; open = open => open, error = self.patience.run_out() => Err(error) }
+                tokio::select! { biased; open = open => open, error = self.silence_timeout.elapse() => Err(error) }
             }
         }
     }
 
+    /// Authenticates a connection that was accepted, and learns its purpose.
     pub(crate) async fn answer(&self, mut connection: Connection) -> io::Result<(Connection, Purpose)> {
         let open = Box::pin(async {
             if let Some(tls) = &self.tls {
                 connection = tls.answer(connection).await?;
             }
             self.secret.answer(&mut connection).await?;
-            let purpose = frame::decode(&frame::read(&mut connection.reader, PURPOSE_LIMIT).await?)?;
+            let purpose = frame::decode(&frame::read(&mut connection.reader, MAX_PURPOSE_BYTES).await?)?;
             Ok((connection, purpose))
         });
-        timeout(ANSWER_LIMIT, open).await?
+        timeout(HANDSHAKE_TIMEOUT, open).await?
     }
 }
 

@@ -9,7 +9,7 @@ use tokio::net::TcpStream;
 
 /// Shortens the timers, where the kernel allows it: Linux 6.15 and later.
 #[cfg(target_os = "linux")]
-pub(crate) fn hasten(stream: &TcpStream) {
+pub(crate) fn shorten_timers(stream: &TcpStream) {
     use std::os::fd::AsRawFd;
 
     use libc::c_int;
@@ -29,4 +29,4 @@ pub(crate) fn hasten(stream: &TcpStream) {
 }
 
 #[cfg(not(target_os = "linux"))]
-pub(crate) fn hasten(_: &TcpStream) {}
+pub(crate) fn shorten_timers(_: &TcpStream) {}

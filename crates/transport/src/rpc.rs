@@ -17,15 +17,15 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt};
 use tokio::time::Instant;
 
-use crate::frame::{self, Announced, MESSAGE_LIMIT, invalid};
+use crate::frame::{self, MAX_MESSAGE_BYTES, Prefix, invalid};
 use crate::network::Purpose;
-use crate::patient::{Patience, Patient};
+use crate::silence::{SilenceTimeout, TimeoutReader};
 use crate::sockets::{Connection, Reader, Writer};
 use crate::{Address, Network};
 
 /// How long a server waits for a caller's next frame. Clients give up an idle connection well before.
-pub(crate) const IDLE_LIMIT: Duration = Duration::from_secs(120);
-const REUSE_LIMIT: Duration = Duration::from_secs(60);
+pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+const LONGEST_IDLE_FOR_REUSE: Duration = Duration::from_secs(60);
 const IDLE_CONNECTIONS_PER_PEER: usize = 8;
 
 /// Bulk bytes are checksummed in pieces small enough to be still in cache when they are copied.
@@ -66,10 +66,11 @@ struct Envelope<T> {
 }
 
 /// A request's name and encoded value.
-pub(crate) type Asked = (String, Bytes);
+pub(crate) type EncodedRequest = (String, Bytes);
 /// A response's encoded value, or why the request was not understood.
-pub(crate) type Answered = Result<Bytes, String>;
+pub(crate) type EncodedResponse = Result<Bytes, String>;
 
+/// Sends an envelope, and then each part of `bulk` in frames of at most [`CHUNK`] bytes.
 pub(crate) async fn send(to: &mut Writer, content: impl Serialize, bulk: &[Bytes]) -> io::Result<()> {
     let envelope = frame::encode(&Envelope { content, parts: bulk.iter().map(Bytes::len).collect() })?;
     frame::write(to, &envelope).await?;
@@ -84,14 +85,15 @@ pub(crate) async fn keep_alive(to: &mut Writer) -> io::Result<()> {
     to.flush().await
 }
 
+/// Receives what [`send`] sent, skipping any keep-alives before it.
 pub(crate) async fn receive<T: DeserializeOwned>(
     from: &mut Reader,
-    patience: &Patience,
+    silence_timeout: &SilenceTimeout,
 ) -> io::Result<(T, Vec<Bytes>)> {
-    let from = &mut Patient::new(from, patience);
+    let from = &mut TimeoutReader::new(from, silence_timeout);
     let mut envelope = Vec::new();
     while envelope.is_empty() {
-        envelope = frame::read(from, MESSAGE_LIMIT).await?;
+        envelope = frame::read(from, MAX_MESSAGE_BYTES).await?;
     }
     let Envelope { content, parts } = frame::decode(&envelope)?;
     let mut bulk = Vec::with_capacity(parts.len());
@@ -100,7 +102,7 @@ pub(crate) async fn receive<T: DeserializeOwned>(
         part.try_reserve_exact(len).map_err(invalid)?;
         while part.len() < len {
             let limit = CHUNK.min(len - part.len());
-            Announced::read(from, limit).await?.append(from, &mut part).await?;
+            Prefix::read(from, limit).await?.read_body(from, &mut part).await?;
         }
         bulk.push(part.into());
     }
@@ -109,7 +111,7 @@ pub(crate) async fn receive<T: DeserializeOwned>(
 
 /// Makes calls to any member of the cluster. Clones share their connections.
 ///
-/// A call fails when its peer is [silent](Network::with_patience), never for being slow, and is not repeated.
+/// A call fails when its peer is [silent](Network::with_silence_timeout), never for being slow, and is not repeated.
 /// Dropping its future is safe at any point.
 #[derive(Clone)]
 pub struct Client {
@@ -140,20 +142,22 @@ impl Client {
         request: &R,
         bulk: &[Bytes],
     ) -> Result<(R::Response, Vec<Bytes>), CallError> {
-        let patience = &self.network.patience;
+        let silence_timeout = &self.network.silence_timeout;
         let call = async {
             let request = Bytes::from(frame::encode(request)?);
             let mut connection = match self.reuse(peer) {
                 Some(connection) => connection,
-                None => self.network.call(peer, &Purpose::Calls { patience: patience.least }).await?,
+                None => {
+                    self.network.call(peer, &Purpose::Calls { silence_timeout: silence_timeout.base }).await?
+                }
             };
-            let suspicion = Suspicion { client: self, peer };
-            // Listening from the start, because the server's signs of life are what bounds the sending too.
+            let on_failure = CloseIdleOnDrop { client: self, peer };
+            // The answer is read from the start, because the server's keep-alives are also what times out the sending.
             let ((), (answer, bulk)) = futures::try_join!(
                 send(&mut connection.writer, (R::NAME, request), bulk),
-                receive::<Answered>(&mut connection.reader, patience),
+                receive::<EncodedResponse>(&mut connection.reader, silence_timeout),
             )?;
-            std::mem::forget(suspicion);
+            std::mem::forget(on_failure);
             self.keep(peer, connection);
             Ok((frame::decode(&answer.map_err(invalid)?)?, bulk))
         };
@@ -163,8 +167,8 @@ impl Client {
     fn reuse(&self, peer: &Address) -> Option<Connection> {
         let mut idle = self.idle.lock();
         let idle = idle.get_mut(peer)?;
-        idle.retain(|idle| idle.since.elapsed() < REUSE_LIMIT);
-        // The only thing to read on an idle connection is its end.
+        idle.retain(|idle| idle.since.elapsed() < LONGEST_IDLE_FOR_REUSE);
+        // If an idle connection has anything to read, the server has closed it.
         std::iter::from_fn(|| idle.pop()).find_map(|Idle { mut connection, .. }| {
             connection.reader.fill_buf().now_or_never().is_none().then_some(connection)
         })
@@ -174,7 +178,9 @@ impl Client {
         let mut idle = self.idle.lock();
         if !idle.contains_key(peer) {
             // A peer that restarts on another port is never called again, and would keep its descriptors.
-            idle.retain(|_, connections| connections.iter().any(|idle| idle.since.elapsed() < REUSE_LIMIT));
+            idle.retain(|_, connections| {
+                connections.iter().any(|idle| idle.since.elapsed() < LONGEST_IDLE_FOR_REUSE)
+            });
         }
         let idle = idle.entry(peer.clone()).or_default();
         if idle.len() < IDLE_CONNECTIONS_PER_PEER {
@@ -185,12 +191,12 @@ impl Client {
 
 /// Closes a peer's idle connections when a call fails or is given up. Whatever silenced one connection has
 /// probably silenced them all, and each would otherwise cost a later call its whole deadline.
-struct Suspicion<'a> {
+struct CloseIdleOnDrop<'a> {
     client: &'a Client,
     peer: &'a Address,
 }
 
-impl Drop for Suspicion<'_> {
+impl Drop for CloseIdleOnDrop<'_> {
     fn drop(&mut self) {
         self.client.idle.lock().remove(self.peer);
     }
@@ -215,7 +221,8 @@ mod tests {
                 wire.extend([&frame::prefix(body)[..], body].concat());
             }
             let Connection { mut reader, .. } = Connection::new((io::Cursor::new(wire), tokio::io::sink()));
-            let asked = runtime.block_on(receive::<Asked>(&mut reader, &Patience::new(IDLE_LIMIT)));
+            let asked =
+                runtime.block_on(receive::<EncodedRequest>(&mut reader, &SilenceTimeout::new(IDLE_TIMEOUT)));
             asked.is_ok_and(|((_, request), _)| frame::decode::<serde::de::IgnoredAny>(&request).is_ok())
         });
     }

@@ -1,4 +1,7 @@
-//! Answering a process's one port.
+//! Answering a process's port for other members.
+//!
+//! Each connection gets a task, which authenticates it and then hands it to whatever serves its purpose: the
+//! handlers of calls, the handler of sessions, or the mesh.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -14,8 +17,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::frame::{self, invalid};
 use crate::network::Purpose;
-use crate::patient::Patience;
-use crate::rpc::{self, Answered, Asked, IDLE_LIMIT};
+use crate::rpc::{self, EncodedRequest, EncodedResponse, IDLE_TIMEOUT};
+use crate::silence::SilenceTimeout;
 use crate::sockets::Connection;
 use crate::{
     ConnectionLimit, Eviction, Listener, Mesh, Network, Ping, Receiver, Request, Sender, party_at, session,
@@ -94,16 +97,16 @@ impl Server {
                     let place = strangers.admit(connection.peer.map(party_at), &eviction).await;
                     let server = server.clone();
                     let network = listener.network.clone();
-                    let conversation = async move {
+                    let served = async move {
                         let (connection, purpose) = tokio::select! {
                             biased;
                             opened = network.answer(connection) => opened?,
                             () = eviction.happened() => return Err(io::Error::other("evicted before it authenticated")),
                         };
                         place.authenticated();
-                        server.converse(&network, connection, purpose).await
+                        server.serve_connection(&network, connection, purpose).await
                     };
-                    connections.spawn(conversation.map(|ended| {
+                    connections.spawn(served.map(|ended| {
                         if let Err(error) = ended {
                             tracing::debug!(%error, "dropped a connection");
                         }
@@ -118,9 +121,16 @@ impl Server {
         }
     }
 
-    async fn converse(&self, network: &Network, connection: Connection, purpose: Purpose) -> io::Result<()> {
+    async fn serve_connection(
+        &self,
+        network: &Network,
+        connection: Connection,
+        purpose: Purpose,
+    ) -> io::Result<()> {
         match purpose {
-            Purpose::Calls { patience } => self.answer_calls(connection, patience, &network.patience).await?,
+            Purpose::Calls { silence_timeout } => {
+                self.answer_calls(connection, silence_timeout, &network.silence_timeout).await?
+            }
             Purpose::Session => {
                 let handler =
                     self.sessions.as_ref().ok_or_else(|| invalid("this process has no sessions"))?;
@@ -138,29 +148,31 @@ impl Server {
         self.handlers.get(name).ok_or_else(|| invalid("no such request here"))?(request, bulk)?.await
     }
 
+    /// Answers one call after another. While a handler runs, keep-alives tell the caller that this end lives.
     async fn answer_calls(
         &self,
         connection: Connection,
-        theirs: Duration,
-        ours: &Patience,
+        callers_timeout: Duration,
+        own_timeout: &SilenceTimeout,
     ) -> io::Result<()> {
         let Connection { mut reader, mut writer, .. } = connection;
-        while !timeout(IDLE_LIMIT, reader.fill_buf()).await??.is_empty() {
+        while !timeout(IDLE_TIMEOUT, reader.fill_buf()).await??.is_empty() {
             let reply = async {
-                let ((name, request), bulk) = rpc::receive::<Asked>(&mut reader, ours).await?;
+                let ((name, request), bulk) =
+                    rpc::receive::<EncodedRequest>(&mut reader, own_timeout).await?;
                 io::Result::Ok(
                     self.reply(&name, &request, bulk).await.map_err(|error| format!("{name}: {error}")),
                 )
             };
-            let reassure = async {
-                sleep(theirs / 4).await;
+            let keep_alive = async {
+                sleep(callers_timeout / 4).await;
                 while rpc::keep_alive(&mut writer).await.is_ok() {
-                    sleep(theirs / 4).await;
+                    sleep(callers_timeout / 4).await;
                 }
                 std::future::pending().await
             };
-            let reply = tokio::select! { biased; reply = reply => reply?, never = reassure => never };
-            let (answer, bulk): (Answered, _) = match reply {
+            let reply = tokio::select! { biased; reply = reply => reply?, never = keep_alive => never };
+            let (answer, bulk): (EncodedResponse, _) = match reply {
                 Ok((response, bulk)) => (Ok(response), bulk),
                 Err(reason) => (Err(reason), Vec::new()),
             };

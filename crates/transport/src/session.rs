@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::AsyncWriteExt;
 
-use crate::frame::{self, MESSAGE_LIMIT};
+use crate::frame::{self, MAX_MESSAGE_BYTES};
 use crate::sockets::{Connection, Reader, Writer};
 
 /// The sending half of a session. Dropping it ends the other end's [`Receiver`].
@@ -37,6 +37,6 @@ impl<T: Serialize> Sender<T> {
 impl<T: DeserializeOwned> Receiver<T> {
     /// The next message, or an error once the connection has ended. If this is cancelled, drop the session.
     pub async fn receive(&mut self) -> io::Result<T> {
-        frame::decode(&frame::read(&mut self.reader, MESSAGE_LIMIT).await?)
+        frame::decode(&frame::read(&mut self.reader, MAX_MESSAGE_BYTES).await?)
     }
 }

@@ -1,4 +1,6 @@
 //! The only place that touches a socket.
+//!
+//! The rest of the crate sees the [`Sockets`] and [`Port`] traits, which a simulation implements too.
 
 use std::io;
 use std::net::IpAddr;
@@ -44,7 +46,7 @@ impl Connection {
         stream.set_nodelay(true)?;
         let peer = stream.peer_addr()?.ip();
         if !peer.is_loopback() {
-            crate::retransmit::hasten(&stream);
+            crate::retransmit::shorten_timers(&stream);
         }
         Ok(Self { peer: Some(peer), ..Self::new(stream.into_split()) })
     }

@@ -131,8 +131,9 @@ async fn a_session_carries_messages_both_ways_and_shows_its_end() {
 
 #[test]
 fn a_call_waits_for_a_slow_server_but_not_for_a_silent_one() {
-    let network =
-        || Network::over(simulated::Turmoil, Secret::new(SECRET)).with_patience(Duration::from_secs(1));
+    let network = || {
+        Network::over(simulated::Turmoil, Secret::new(SECRET)).with_silence_timeout(Duration::from_secs(1))
+    };
     let mut sim = turmoil::Builder::new().simulation_duration(Duration::from_secs(60)).rng_seed(0).build();
     sim.host("server", move || async move {
         let server = Server::new().handle(|Hang, _| std::future::pending());

@@ -147,7 +147,7 @@ impl World {
         let host = Host::new();
         let endpoint = Endpoint { network: self.network.clone(), host: id };
         let network = phantom_transport::Network::over(endpoint.clone(), Secret::new("simulation"));
-        let network = network.with_patience(FAILURE_TIMEOUT);
+        let network = network.with_silence_timeout(FAILURE_TIMEOUT);
         let started = host.runtime.block_on(async {
             let listener = network.listen(&Endpoint::address(id)).await?;
             if id < self.shape.nodes {

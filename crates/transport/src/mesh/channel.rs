@@ -1,4 +1,11 @@
-//! Joins one exchange's [`Protocol`] to links, to its consumer's wake-ups, and to a watch on its neighbours.
+//! Connects one exchange's [`Protocol`] to the world: to links, to its consumer's wake-ups, and to a clock.
+//!
+//! The consumer's threads and the thread that reads sockets all run the protocol, under one lock, through
+//! [`Channel::update`]. That sends the frames that the step produced, and wakes the consumer if it can now go on.
+//!
+//! A channel ends in one of two ways. Either it *breaks*, because a neighbour is silent or misbehaves, or its
+//! consumer leaves and its last bundles have gone out. [`Channel::watch`] then returns a [`Tombstone`], with which
+//! the multiplexer answers any member that still sends to it.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -8,31 +15,29 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::link::Link;
+use super::liveness::{CHECKS_PER_TIMEOUT, Liveness};
 use super::pool::Pool;
 use super::protocol::Protocol;
 use super::route::{Router, Routing};
 use super::wire::{Frame, Header, Kind};
 use super::{Broken, ExchangeStats};
 use crate::Address;
-use crate::patient::Patience;
+use crate::silence::SilenceTimeout;
 
-/// Silence is counted in looks, not by the clock, so that a node that was itself paused blames nobody.
-const LOOKS_BEFORE_GIVING_UP: u32 = 10;
+/// The silence timeout is multiplied by the number of members over this, rounded up. An exchange breaks with its
+/// unluckiest link, and among tens of thousands on a congested network some always lose several packets in a row.
+const MEMBERS_PER_TIMEOUT: usize = 128;
 
-/// Patience grows by its own length for each so many members. An exchange breaks with its unluckiest link,
-/// and among tens of thousands on a congested network some always lose several packets in a row.
-const MEMBERS_FOR_MORE_PATIENCE: usize = 128;
-
-/// Gives the link from one member to another, dialling if there is none.
+/// Given this member's address and a neighbour's, returns the link between them, dialling it if there is none.
 pub(super) type Dial = Box<dyn Fn(&Address, &Address) -> Arc<Link> + Send + Sync>;
 
-/// All that remains of a channel: what to tell a member that still counts on it.
-pub(super) struct Farewell {
-    pub header: Header,
-    pub reason: String,
+/// All that remains of a channel that has ended: the frame that tells other members so.
+pub(super) struct Tombstone {
+    header: Header,
+    reason: String,
 }
 
-impl Farewell {
+impl Tombstone {
     pub fn frame(&self, pool: &Arc<Pool>) -> Frame {
         Frame { header: self.header, payload: pool.adopt(self.reason.as_bytes().to_vec()) }
     }
@@ -43,7 +48,9 @@ pub(super) struct Channel {
     pub id: u64,
     pub members: Arc<[Address]>,
     pub rank: usize,
+    /// Wakes the consumer.
     pub changed: Notify,
+    /// Wakes [`Self::watch`], to return.
     ended: Notify,
     dial: Dial,
     state: Mutex<State>,
@@ -51,17 +58,14 @@ pub(super) struct Channel {
 
 struct State {
     protocol: Protocol,
-    /// A neighbour keeps its first link for good: a second could overtake frames or hide their loss.
+    /// By rank. A neighbour keeps its first link for good, since a second could overtake frames or hide their loss.
     links: BTreeMap<usize, Arc<Link>>,
-    /// For how many looks each probed neighbour has not answered.
-    silence: BTreeMap<usize, u32>,
-    /// For how many looks nothing has come, once a neighbour has left with the current superstep behind it.
-    stranded: Option<u32>,
+    liveness: Liveness,
     bytes_sent: u64,
     broken: Option<Broken>,
-    /// The consumer has left. The channel stays until it owes nothing.
+    /// Whether the consumer has left. The channel stays until its last bundles have gone out.
     abandoned: bool,
-    /// The consumer was told that there is no room, and may be waiting for some.
+    /// Whether the consumer was told that there is no room, and so may be waiting for some.
     wants_room: bool,
 }
 
@@ -77,8 +81,7 @@ impl Channel {
         let state = Mutex::new(State {
             protocol: Protocol::new(id, rank, Router::new(&members, routing, id), pool.clone()),
             links: BTreeMap::new(),
-            silence: BTreeMap::new(),
-            stranded: None,
+            liveness: Liveness::default(),
             bytes_sent: 0,
             broken: None,
             abandoned: false,
@@ -92,47 +95,63 @@ impl Channel {
         self.update(|state| step(&mut state.protocol))
     }
 
-    /// Frames take their place in line under the lock, and are written after it is released.
+    /// Changes the state, sends the frames that result, and wakes the consumer if it has something new to do.
+    ///
+    /// Frames are queued on their links under the lock, which fixes their order. They are written after it has been
+    /// released, so that no thread waits for another's system call.
     fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let mut guard = self.state.lock();
         let state = &mut *guard;
-        let before = (state.protocol.urgent_mail(), state.protocol.may_depart());
-        let result = change(state);
+        let bytes_before = state.protocol.bytes_worth_waking_for();
+        let could_depart = state.protocol.may_depart();
 
-        let mut stirred: Vec<Arc<Link>> = Vec::new();
-        for (to, frame) in state.protocol.frames().filter(|_| state.broken.is_none()) {
-            let link = state.links.entry(to).or_insert_with(|| self.link(to));
-            state.bytes_sent += frame.size() as u64;
-            link.push(frame);
-            if !stirred.last().is_some_and(|last| Arc::ptr_eq(last, link)) {
-                stirred.push(link.clone());
-            }
+        let result = change(state);
+        let links_to_flush = self.queue_frames(state);
+
+        let gained_room = state.wants_room && state.protocol.has_room();
+        if gained_room {
+            state.wants_room = false;
         }
-        let room = state.wants_room && state.protocol.has_room();
-        state.wants_room &= !room;
-        let news =
-            room || before.0 < state.protocol.urgent_mail() || (!before.1 && state.protocol.may_depart());
-        if state.abandoned && !state.protocol.owes() {
+        let should_wake = gained_room
+            || state.protocol.bytes_worth_waking_for() > bytes_before
+            || (!could_depart && state.protocol.may_depart());
+        if state.abandoned && !state.protocol.has_unsent_bundles() {
             self.ended.notify_one();
         }
         drop(guard);
 
-        stirred.iter().for_each(|link| link.flush());
-        if news {
+        for link in links_to_flush {
+            link.flush();
+        }
+        if should_wake {
             self.changed.notify_one();
         }
         result
     }
 
-    fn link(&self, to: usize) -> Arc<Link> {
-        (self.dial)(&self.members[self.rank], &self.members[to])
+    /// Moves the protocol's frames to their links, and returns those links. A broken channel drops its frames.
+    fn queue_frames(&self, state: &mut State) -> Vec<Arc<Link>> {
+        let mut links: Vec<Arc<Link>> = Vec::new();
+        for (to, frame) in state.protocol.take_frames().filter(|_| state.broken.is_none()) {
+            let link = state.links.entry(to).or_insert_with(|| self.link_to(to));
+            state.bytes_sent += frame.size() as u64;
+            link.push(frame);
+            if !links.last().is_some_and(|last| Arc::ptr_eq(last, link)) {
+                links.push(link.clone());
+            }
+        }
+        links
+    }
+
+    fn link_to(&self, rank: usize) -> Arc<Link> {
+        (self.dial)(&self.members[self.rank], &self.members[rank])
     }
 
     pub fn has_room(&self) -> bool {
         let mut state = self.state.lock();
-        let room = state.broken.is_none() && state.protocol.has_room();
-        state.wants_room |= !room;
-        room
+        let has_room = state.broken.is_none() && state.protocol.has_room();
+        state.wants_room |= !has_room;
+        has_room
     }
 
     pub fn depart(&self) -> Result<Option<Vec<u8>>, Broken> {
@@ -151,33 +170,39 @@ impl Channel {
         }
     }
 
+    /// Notes that the consumer has left.
     pub fn abandon(&self) {
         self.update(|state| state.abandoned = true);
     }
 
-    pub fn hear(&self, frame: Frame) {
+    /// Takes in a frame. Those about liveness are handled here, and the rest go to the protocol.
+    pub fn handle_frame(&self, frame: Frame) {
         let Header { sender, number, superstep, kind, .. } = frame.header;
         if sender >= self.members.len() {
             return self.fail(None, "the members of an exchange disagree on who they are".into());
         }
         match kind {
-            Kind::Alive => drop(self.state.lock().silence.remove(&sender)),
-            Kind::Left if self.state.lock().can_spare(sender, superstep) => {}
-            Kind::Left => self.fail(Some(sender), "it left before the others".into()),
+            Kind::Alive => self.state.lock().liveness.answered(sender),
+            Kind::Left => {
+                let is_needed = self.state.lock().note_leaver(sender, superstep);
+                if is_needed {
+                    self.fail(Some(sender), "it left before the others".into());
+                }
+            }
             Kind::Broke => self.fail(Some(number as usize), String::from_utf8_lossy(&frame.payload).into()),
             _ => {
-                let hear = |state: &mut State| {
-                    state.stranded = None;
-                    state.protocol.hear(frame)
-                };
-                if let Err(violation) = self.update(hear) {
+                let handled = self.update(|state| {
+                    state.liveness.frame_came();
+                    state.protocol.handle_frame(frame)
+                });
+                if let Err(violation) = handled {
                     self.fail(Some(sender), violation.into());
                 }
             }
         }
     }
 
-    /// Breaks the exchange, here and, along the barrier's tree, everywhere.
+    /// Breaks the exchange, blaming the rank `culprit`. The news spreads to all members along the barrier's tree.
     pub fn fail(&self, culprit: Option<usize>, reason: String) {
         let mut state = self.state.lock();
         if state.broken.is_some() {
@@ -185,51 +210,51 @@ impl Channel {
         }
         let peer = culprit.and_then(|rank| self.members.get(rank)).cloned();
         state.broken = Some(Broken { peer, reason });
-        let neighbours: Vec<_> = state.protocol.tree().neighbours().filter(|&n| Some(n) != culprit).collect();
+        let mut neighbours: Vec<_> = state.protocol.tree().neighbours().collect();
+        neighbours.retain(|&neighbour| Some(neighbour) != culprit);
         drop(state);
 
-        let farewell = self.farewell();
-        for link in neighbours.into_iter().map(|neighbour| self.link(neighbour)) {
-            link.push(farewell.frame(&self.pool));
+        let tombstone = self.tombstone();
+        for neighbour in neighbours {
+            let link = self.link_to(neighbour);
+            link.push(tombstone.frame(&self.pool));
             link.flush();
         }
         self.changed.notify_one();
         self.ended.notify_one();
     }
 
-    /// What to tell members that still count on this one.
-    fn farewell(&self) -> Farewell {
+    fn tombstone(&self) -> Tombstone {
         let state = self.state.lock();
         let superstep = state.protocol.superstep();
         let left = Header { channel: self.id, superstep, number: 0, sender: self.rank, kind: Kind::Left };
         let Some(Broken { peer, reason }) = &state.broken else {
-            return Farewell { header: left, reason: String::new() };
+            return Tombstone { header: left, reason: String::new() };
         };
         let culprit = self.members.iter().position(|member| Some(member) == peer.as_ref());
         let number = culprit.map_or(u64::MAX, |rank| rank as u64);
-        Farewell { header: Header { number, kind: Kind::Broke, ..left }, reason: reason.clone() }
+        Tombstone { header: Header { number, kind: Kind::Broke, ..left }, reason: reason.clone() }
     }
 
-    /// Probes neighbours whenever a superstep takes long, until the channel ends. A channel that is making
-    /// progress costs nothing.
-    pub async fn watch(&self, patience: &Patience) -> Farewell {
-        let mut superstep = 0;
+    /// Runs the channel's [failure detector](super::liveness) until the channel ends.
+    pub async fn watch(&self, timeout: &SilenceTimeout) -> Tombstone {
+        let mut superstep_at_last_check = 0;
         loop {
-            let patience =
-                patience.at_present() * self.members.len().div_ceil(MEMBERS_FOR_MORE_PATIENCE) as u32;
+            let timeout = timeout.at_present() * self.members.len().div_ceil(MEMBERS_PER_TIMEOUT) as u32;
             tokio::select! {
                 biased;
-                () = self.ended.notified() => return self.farewell(),
-                () = tokio::time::sleep(patience / LOOKS_BEFORE_GIVING_UP) => {}
+                () = self.ended.notified() => return self.tombstone(),
+                () = tokio::time::sleep(timeout / CHECKS_PER_TIMEOUT) => {}
             }
-            let earlier = std::mem::replace(&mut superstep, self.step(|protocol| protocol.superstep()));
-            if earlier != superstep {
-                self.state.lock().silence.clear();
-            } else if let Some((rank, link)) = self.update(State::probe) {
-                let reason = format!("it was silent for {patience:?}");
+            let superstep = self.step(|protocol| protocol.superstep());
+            if superstep != superstep_at_last_check {
+                superstep_at_last_check = superstep;
+                self.state.lock().liveness.barrier_passed();
+            } else if let Some((rank, link)) = self.update(State::probe_neighbours) {
+                let reason = format!("it was silent for {timeout:?}");
                 self.fail(Some(rank), reason.clone());
                 link.close(io::Error::new(io::ErrorKind::TimedOut, reason));
-            } else if self.state.lock().is_stranded() {
+            } else if self.state.lock().check_for_lost_frame() {
                 self.fail(None, "the others have finished, and some of what they sent never came".into());
             }
         }
@@ -237,36 +262,34 @@ impl Channel {
 }
 
 impl State {
+    /// Notes that a member left before finishing the superstep `left_in`, and says whether this one still needs it.
+    ///
     /// Members finish at different moments, so a leaver matters only to one that goes on further than it did.
-    fn can_spare(&mut self, leaver: usize, left_in: u64) -> bool {
-        self.silence.remove(&leaver);
-        if left_in > self.protocol.superstep() {
-            self.stranded.get_or_insert(0);
+    fn note_leaver(&mut self, leaver: usize, left_in: u64) -> bool {
+        let superstep = self.protocol.superstep();
+        self.liveness.answered(leaver);
+        if left_in > superstep {
+            self.liveness.neighbour_finished();
         }
-        let going_on = self.protocol.has_begun() && !self.abandoned;
-        left_in >= self.protocol.superstep() + u64::from(going_on)
+        let needs_this_superstep = self.protocol.has_begun() && !self.abandoned;
+        left_in < superstep + u64::from(needs_this_superstep)
     }
 
-    /// Takes one look for a frame that was lost in the last superstep. Its sender has left and cannot notice.
-    fn is_stranded(&mut self) -> bool {
-        let starved = !self.abandoned && self.protocol.is_starved();
-        self.stranded = self.stranded.filter(|_| starved).map(|looks| looks + 1);
-        self.stranded >= Some(LOOKS_BEFORE_GIVING_UP)
-    }
-
-    /// Asks every neighbour for a sign of life, and returns one that has owed it for too long. A lost frame
-    /// is noticed by its sender, because the probe is stuck behind it.
-    fn probe(&mut self) -> Option<(usize, Arc<Link>)> {
-        self.silence.values_mut().for_each(|looks| *looks += 1);
+    /// Probes each neighbour that has no probe outstanding, and returns one that has not answered for too long.
+    fn probe_neighbours(&mut self) -> Option<(usize, Arc<Link>)> {
+        self.liveness.begin_check();
         let neighbours: Vec<_> =
             self.protocol.tree().neighbours().chain(self.links.keys().copied()).collect();
         for neighbour in neighbours {
-            self.silence.entry(neighbour).or_insert_with(|| {
-                self.protocol.post(neighbour, Kind::Probe, neighbour as u64, Vec::new());
-                0
-            });
+            if self.liveness.begin_probe(neighbour) {
+                self.protocol.send_control(neighbour, Kind::Probe, neighbour as u64, Vec::new());
+            }
         }
-        let (&rank, _) = self.silence.iter().find(|&(_, &looks)| looks >= LOOKS_BEFORE_GIVING_UP)?;
+        let rank = self.liveness.silent_neighbour()?;
         Some((rank, self.links.get(&rank)?.clone()))
+    }
+
+    fn check_for_lost_frame(&mut self) -> bool {
+        self.liveness.check_for_lost_frame(!self.abandoned && self.protocol.is_starved())
     }
 }

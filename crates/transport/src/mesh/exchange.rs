@@ -1,4 +1,6 @@
-//! What a pass sees of the mesh.
+//! What a pass sees of the mesh: an [`Exchange`], and the batches that it receives.
+//!
+//! This is a thin handle on a channel, whose protocol does the work.
 
 use std::fmt;
 use std::ops::{Deref, Range};
@@ -14,14 +16,14 @@ use crate::Address;
 /// The most bytes that one batch may have.
 pub const MAX_BATCH: usize = 256 << 10;
 
-/// Folds the tally of some higher ranks into that of the ranks just below them. It must be associative, and
-/// quick: it runs on the thread that serves sockets.
+/// Merges the barrier's value of some ranks into that of the ranks just below them. It must be associative, and
+/// it must be quick, because it runs on the thread that serves sockets.
 pub type Merge = fn(&mut Vec<u8>, &[u8]);
 
 /// The exchange cannot go on. It is never repaired: the pass starts again from a checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Broken {
-    /// The member that some member lost touch with; none if nobody is to blame, as when the epoch has ended.
+    /// The member that another lost touch with. It is `None` if nobody is to blame, as when the epoch has ended.
     pub peer: Option<Address>,
     /// What happened.
     pub reason: String,
@@ -63,6 +65,7 @@ pub struct Exchange {
     direct: bool,
 }
 
+/// Tells the channel when the last clone of its exchange has been dropped.
 struct End(Arc<Channel>);
 
 impl Drop for End {
@@ -125,16 +128,16 @@ impl Exchange {
     /// A batch of the current superstep, if one has come. Call it until it returns `None` before waiting.
     pub fn try_receive(&self) -> Option<Received> {
         let delivery = self.channel().step(Protocol::receive)?;
-        Some(Received { from: delivery.parcel.from.into(), delivery, channel: self.channel().clone() })
+        Some(Received { from: delivery.span.from.into(), delivery, channel: self.channel().clone() })
     }
 
-    /// Says that everything of this superstep has been sent, and adds `tally` to the barrier's reduction.
-    pub fn arrive(&self, tally: Vec<u8>, merge: Merge) {
-        self.channel().step(|protocol| protocol.arrive(tally, merge));
+    /// Says that everything of this superstep has been sent, and adds `value` to the barrier's reduction.
+    pub fn arrive(&self, value: Vec<u8>, merge: Merge) {
+        self.channel().step(|protocol| protocol.arrive(value, merge));
     }
 
     /// Begins the next superstep if all members have arrived and every batch for this one has been handed
-    /// out. Returns the merged tally, which is the same on all members.
+    /// out. Returns the merged value, which is the same on all members.
     pub fn try_depart(&self) -> Result<Option<Vec<u8>>, Broken> {
         self.channel().depart()
     }
@@ -148,15 +151,15 @@ impl Exchange {
     /// Arrives, passes the superstep's remaining batches to `consume`, and departs.
     pub async fn barrier(
         &self,
-        tally: Vec<u8>,
+        value: Vec<u8>,
         merge: Merge,
         mut consume: impl FnMut(Received),
     ) -> Result<Vec<u8>, Broken> {
-        self.arrive(tally, merge);
+        self.arrive(value, merge);
         loop {
             std::iter::from_fn(|| self.try_receive()).for_each(&mut consume);
             match self.try_depart()? {
-                Some(tally) => return Ok(tally),
+                Some(value) => return Ok(value),
                 None => self.changed().await,
             }
         }
@@ -180,7 +183,7 @@ impl Deref for Received {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        &self.delivery.bundle[self.delivery.parcel.batch()]
+        &self.delivery.bundle[self.delivery.span.batch()]
     }
 }
 

@@ -1,4 +1,8 @@
-//! The two ends of one hop: bundling, sequence numbers and credits.
+//! Flow control on one hop: an [`Outflow`] at its sender, and an [`Inflow`] at its receiver.
+//!
+//! The sender appends small batches to an *open* bundle. *Sealing* it gives it a sequence number and queues it. It
+//! leaves when the bytes that have been sent and not yet credited are fewer than the window. The receiver returns
+//! credit as its consumer finishes with bundles, so a slow consumer slows its senders and nothing piles up.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -14,36 +18,37 @@ pub(super) struct Sealed {
 
 #[derive(Default)]
 pub(super) struct Outflow {
-    gathering: Option<Buffer>,
+    open: Option<Buffer>,
+    /// Sealed bundles that wait for credit.
     waiting: VecDeque<Sealed>,
-    sealed: u64,
+    next_sequence: u64,
     sent_bytes: u64,
     credited_bytes: u64,
 }
 
 impl Outflow {
-    pub fn gathered(&self) -> usize {
-        self.gathering.as_ref().map_or(0, |bundle| bundle.len())
+    pub fn open_bytes(&self) -> usize {
+        self.open.as_ref().map_or(0, |bundle| bundle.len())
     }
 
-    /// Copies a small bundle into the open one.
-    pub fn gather(&mut self, pool: &Arc<Pool>, parcels: &[u8]) {
-        let bundle = self.gathering.get_or_insert_with(|| pool.take(parcels.len()));
-        bundle.make_room(parcels.len());
-        bundle.extend_from_slice(parcels);
+    /// Copies batches, with their trailers, into the open bundle.
+    pub fn append(&mut self, pool: &Arc<Pool>, batches: &[u8]) {
+        let bundle = self.open.get_or_insert_with(|| pool.take(batches.len()));
+        bundle.make_room(batches.len());
+        bundle.extend_from_slice(batches);
     }
 
     /// Makes a large bundle the open one, without copying it.
     pub fn adopt(&mut self, bundle: Buffer) {
-        assert!(self.gathering.replace(bundle).is_none(), "earlier batches are sealed first");
+        assert!(self.open.replace(bundle).is_none(), "earlier batches are sealed first");
     }
 
-    /// Closes the open bundle, and returns the memory that this adds to the backlog.
+    /// Seals the open bundle, and returns the memory that this adds to the backlog.
     pub fn seal(&mut self, superstep: u64) -> usize {
-        let Some(bundle) = self.gathering.take() else { return 0 };
+        let Some(bundle) = self.open.take() else { return 0 };
         let memory = bundle.capacity();
-        self.waiting.push_back(Sealed { superstep, sequence: self.sealed, bundle });
-        self.sealed += 1;
+        self.waiting.push_back(Sealed { superstep, sequence: self.next_sequence, bundle });
+        self.next_sequence += 1;
         memory
     }
 
@@ -52,15 +57,17 @@ impl Outflow {
         if self.sent_bytes - self.credited_bytes >= window as u64 {
             return None;
         }
-        self.waiting.pop_front().inspect(|sealed| self.sent_bytes += sealed.bundle.len() as u64)
+        let sealed = self.waiting.pop_front()?;
+        self.sent_bytes += sealed.bundle.len() as u64;
+        Some(sealed)
     }
 
     /// Whether a bundle from before `superstep` has yet to leave.
-    pub fn lags(&self, superstep: u64) -> bool {
+    pub fn has_unsent_before(&self, superstep: u64) -> bool {
         self.waiting.front().is_some_and(|sealed| sealed.superstep < superstep)
     }
 
-    /// Credits are running totals, so one that is repeated grants nothing.
+    /// Takes in the receiver's credit. Credits are running totals, so one that is repeated grants nothing.
     pub fn credit(&mut self, consumed_bytes: u64) {
         self.credited_bytes = consumed_bytes.clamp(self.credited_bytes, self.sent_bytes);
     }
@@ -69,7 +76,7 @@ impl Outflow {
 #[derive(Default)]
 pub(super) struct Inflow {
     /// The sequence number of the first bundle not yet seen.
-    pub next: u64,
+    pub next_sequence: u64,
     consumed_bytes: u64,
     credited_bytes: u64,
 }
@@ -78,9 +85,10 @@ impl Inflow {
     /// Notes that bytes have been consumed, and returns the credit to send, if one is due.
     pub fn consume(&mut self, bytes: usize) -> Option<u64> {
         self.consumed_bytes += bytes as u64;
-        (self.consumed_bytes - self.credited_bytes >= CREDIT_STEP as u64).then(|| {
-            self.credited_bytes = self.consumed_bytes;
-            self.credited_bytes
-        })
+        if self.consumed_bytes - self.credited_bytes < CREDIT_STEP as u64 {
+            return None;
+        }
+        self.credited_bytes = self.consumed_bytes;
+        Some(self.credited_bytes)
     }
 }

@@ -15,38 +15,42 @@ use parking_lot::Mutex;
 use tokio::io::AsyncWrite;
 use tokio::sync::Notify;
 
-use super::pool::{Buffer, Pool, SLACK};
+use super::pool::{Buffer, Pool, TRAILER_ROOM};
 use super::wire::Frame;
 use crate::Address;
-use crate::frame::{self, Announced, PREFIX};
+use crate::frame::{self, PREFIX_BYTES, Prefix};
 use crate::sockets::{Connection, Reader, Writer};
 
-/// Far above a bundle, because a barrier's tally has no bound of its own.
-const FRAME_LIMIT: usize = 64 << 20;
+/// This is far above the size of a bundle, because a barrier's value has no bound of its own.
+const MAX_FRAME_BYTES: usize = 64 << 20;
+
+/// How many frames one system call writes at most.
 const FRAMES_PER_WRITE: usize = 16;
 
 pub(super) struct Link {
     pub peer: Address,
     queue: Mutex<Queue>,
-    attention: Arc<Attention>,
+    task: Arc<TaskWaker>,
 }
 
 #[derive(Default)]
 struct Queue {
     frames: Vec<Frame>,
-    /// Absent until connected, and while some thread is writing.
-    pen: Option<Pen>,
-    /// Set when there may be something to write, and cleared by the thread that holds the pen.
-    stirred: bool,
+    /// Absent until the link is connected. A thread takes it out to write, so only one writes at a time.
+    writer: Option<FrameWriter>,
+    /// Set when there may be something to write, and cleared by the thread that holds the writer. That thread
+    /// goes round again if it finds it set, so another that found no writer need not wait.
+    needs_flush: bool,
+    /// Why the link was closed, until its task has taken that.
     failure: Option<io::Error>,
     closed: bool,
 }
 
-/// Calls the link's task: the socket has room again, or the link has failed.
+/// Wakes the link's task, because the socket has room again or the link has failed.
 #[derive(Default)]
-struct Attention(Notify);
+struct TaskWaker(Notify);
 
-impl Wake for Attention {
+impl Wake for TaskWaker {
     fn wake(self: Arc<Self>) {
         self.0.notify_one();
     }
@@ -54,10 +58,10 @@ impl Wake for Attention {
 
 impl Link {
     pub fn new(peer: Address) -> Arc<Self> {
-        Arc::new(Self { peer, queue: Mutex::default(), attention: Arc::default() })
+        Arc::new(Self { peer, queue: Mutex::default(), task: Arc::default() })
     }
 
-    /// Fixes a frame's place in line. It leaves at the next [`flush`](Self::flush).
+    /// Queues a frame, which fixes its order among the others. It leaves at the next [`flush`](Self::flush).
     pub fn push(&self, frame: Frame) {
         let mut queue = self.queue.lock();
         if !queue.closed {
@@ -68,21 +72,25 @@ impl Link {
     /// Writes what the socket will take, without waiting for it or for another writer.
     pub fn flush(&self) {
         let mut queue = self.queue.lock();
-        queue.stirred = true;
-        let Some(mut pen) = queue.pen.take() else { return };
-        let waker = Waker::from(self.attention.clone());
-        while std::mem::take(&mut queue.stirred) {
+        queue.needs_flush = true;
+        let Some(mut writer) = queue.writer.take() else { return };
+        let waker = Waker::from(self.task.clone());
+        while std::mem::take(&mut queue.needs_flush) {
             let frames = std::mem::take(&mut queue.frames);
             drop(queue);
-            pen.lines.extend(frames.into_iter().map(Frame::encode).map(|body| (frame::prefix(&body), body)));
-            // Tokio would otherwise refuse a busy task its 129th write, and leave that to the link's task.
-            let write = std::future::poll_fn(|_| pen.write(&mut Context::from_waker(&waker)));
+            writer
+                .frames
+                .extend(frames.into_iter().map(Frame::encode).map(|body| (frame::prefix(&body), body)));
+            // Tokio makes a task yield after 128 operations, which would needlessly leave the write to the link's task.
+            let write = std::future::poll_fn(|_| writer.write(&mut Context::from_waker(&waker)));
             if let Some(Err(error)) = tokio::task::unconstrained(write).now_or_never() {
                 return self.close(error);
             }
             queue = self.queue.lock();
         }
-        queue.pen = (!queue.closed).then_some(pen);
+        if !queue.closed {
+            queue.writer = Some(writer);
+        }
     }
 
     /// Gives the link up, with whatever has not been sent.
@@ -90,7 +98,7 @@ impl Link {
         let mut queue = self.queue.lock();
         if !queue.closed {
             *queue = Queue { closed: true, failure: Some(cause), ..Queue::default() };
-            self.attention.0.notify_one();
+            self.task.0.notify_one();
         }
     }
 
@@ -99,20 +107,20 @@ impl Link {
         &self,
         connection: impl Future<Output = io::Result<Connection>>,
         pool: &Arc<Pool>,
-        hear: impl Fn(Frame),
+        on_frame: impl Fn(Frame),
     ) -> io::Error {
-        let _hang_up = HangUp(self);
+        let _close_on_drop = CloseOnDrop(self);
         let read = async {
             let Connection { mut reader, writer, .. } = connection.await?;
-            self.queue.lock().pen = Some(Pen { writer, lines: VecDeque::new(), written: 0 });
+            self.queue.lock().writer = Some(FrameWriter { writer, frames: VecDeque::new(), written: 0 });
             self.flush();
             loop {
-                hear(read_frame(&mut reader, pool).await?);
+                on_frame(read_frame(&mut reader, pool).await?);
             }
         };
         let write = async {
             loop {
-                self.attention.0.notified().await;
+                self.task.0.notified().await;
                 self.flush();
                 if let Some(cause) = self.queue.lock().failure.take() {
                     return Err(cause);
@@ -126,35 +134,36 @@ impl Link {
 }
 
 /// Closes the socket however the link's task ends, even by being dropped.
-struct HangUp<'a>(&'a Link);
+struct CloseOnDrop<'a>(&'a Link);
 
-impl Drop for HangUp<'_> {
+impl Drop for CloseOnDrop<'_> {
     fn drop(&mut self) {
         *self.0.queue.lock() = Queue { closed: true, ..Queue::default() };
     }
 }
 
 async fn read_frame(reader: &mut Reader, pool: &Arc<Pool>) -> io::Result<Frame> {
-    let announced = Announced::read(reader, FRAME_LIMIT).await?;
-    let mut body = pool.take(announced.len.saturating_sub(SLACK));
-    announced.append(reader, &mut body).await?;
+    let prefix = Prefix::read(reader, MAX_FRAME_BYTES).await?;
+    let mut body = pool.take(prefix.len.saturating_sub(TRAILER_ROOM));
+    prefix.read_body(reader, &mut body).await?;
     Frame::decode(body)
 }
 
-/// The right to write to the socket, with the frames that it has not taken yet.
-struct Pen {
+/// The writing half of the socket, and the encoded frames that it has not taken yet, each with its prefix.
+struct FrameWriter {
     writer: Writer,
-    lines: VecDeque<([u8; PREFIX], Buffer)>,
-    /// How much of the first line has been written.
+    frames: VecDeque<([u8; PREFIX_BYTES], Buffer)>,
+    /// How many bytes of the first frame have been written.
     written: usize,
 }
 
-impl Pen {
+impl FrameWriter {
+    /// Writes until no frame is left or the socket is full.
     fn write(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        while !self.lines.is_empty() {
-            let lines = self.lines.iter().take(FRAMES_PER_WRITE);
+        while !self.frames.is_empty() {
+            let frames = self.frames.iter().take(FRAMES_PER_WRITE);
             let mut slices: Vec<_> =
-                lines.flat_map(|(prefix, body)| [IoSlice::new(prefix), IoSlice::new(body)]).collect();
+                frames.flat_map(|(prefix, body)| [IoSlice::new(prefix), IoSlice::new(body)]).collect();
             let mut slices = &mut slices[..];
             IoSlice::advance_slices(&mut slices, self.written);
             match ready!(Pin::new(&mut self.writer).poll_write_vectored(context, slices))? {
@@ -162,9 +171,9 @@ impl Pen {
                 bytes => self.written += bytes,
             }
             while let Some((_, body)) =
-                self.lines.pop_front_if(|(_, body)| PREFIX + body.len() <= self.written)
+                self.frames.pop_front_if(|(_, body)| PREFIX_BYTES + body.len() <= self.written)
             {
-                self.written -= PREFIX + body.len();
+                self.written -= PREFIX_BYTES + body.len();
             }
         }
         Pin::new(&mut self.writer).poll_flush(context)

@@ -1,10 +1,14 @@
 //! The superstep exchange: batches of work messages between all nodes, and the barrier that ends each round.
 //!
 //! ```text
-//! Mesh ── a Switchboard for each epoch ─┬─ a Link for each neighbour      sockets
-//!                                       └─ a Channel for each Exchange    locks, wake-ups, liveness
-//!                                            └─ Protocol                  no I/O: flows, routes, barrier
+//! Mesh ── a Multiplexer for each epoch ─┬─ a Link for each neighbour       sockets
+//!                                       └─ a Channel for each Exchange     the lock, wake-ups, the failure detector
+//!                                            └─ Protocol                   a state machine with no I/O
 //! ```
+//!
+//! Start with `exchange`, which is what a pass sees, and then `protocol`, which follows one superstep. The protocol
+//! is made of `route` (which hops a batch takes), `hops` and `flow` (bundles and credits), and `barrier` and `tree`.
+//! `wire` has the bytes of a frame, and `pool` the buffers that hold them.
 
 mod barrier;
 mod channel;
@@ -12,10 +16,12 @@ mod exchange;
 mod flow;
 mod hops;
 mod link;
+mod liveness;
+mod multiplexer;
 mod pool;
 mod protocol;
 mod route;
-mod switchboard;
+mod tree;
 mod wire;
 
 use std::collections::BTreeMap;
@@ -27,9 +33,9 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 
 pub use self::exchange::{Broken, Exchange, ExchangeStats, MAX_BATCH, Merge, Received};
+use self::multiplexer::Multiplexer;
 use self::pool::Pool;
 pub use self::route::Routing;
-use self::switchboard::Switchboard;
 use crate::sockets::Connection;
 use crate::{Address, Network, Secret, Server};
 
@@ -70,9 +76,10 @@ pub struct Mesh {
 
 #[derive(Default)]
 struct Epochs {
+    /// The newest epoch in which this node has opened an exchange.
     newest: Epoch,
     /// The newest epoch, and any later ones that other nodes have already entered.
-    boards: BTreeMap<Epoch, Arc<Switchboard>>,
+    multiplexers: BTreeMap<Epoch, Arc<Multiplexer>>,
 }
 
 impl Mesh {
@@ -92,33 +99,33 @@ impl Mesh {
         let older = {
             let mut epochs = self.epochs.lock();
             epochs.newest = epochs.newest.max(epoch);
-            let current = epochs.boards.split_off(&epoch);
-            std::mem::replace(&mut epochs.boards, current)
+            let current = epochs.multiplexers.split_off(&epoch);
+            std::mem::replace(&mut epochs.multiplexers, current)
         };
-        older.values().for_each(|board| board.supersede());
-        let opened = self.board(epoch).open(channel, members.clone(), rank);
+        older.values().for_each(|multiplexer| multiplexer.supersede());
+        let opened = self.multiplexer(epoch).open(channel, members.clone(), rank);
         Exchange::new(opened.unwrap_or_else(|| {
-            // On a board without links, so that it cannot disturb the channel's first user.
-            let refused = self.dead_board(epoch).channel(channel, members, rank);
+            // On a multiplexer without links, so that it cannot disturb the channel's first user.
+            let refused = self.superseded_multiplexer(epoch).channel(channel, members, rank);
             refused.fail(None, format!("channel {channel} was already used in epoch {epoch}"));
             refused
         }))
     }
 
     pub(crate) async fn accept(&self, epoch: Epoch, caller: Address, connection: Connection) {
-        self.board(epoch).accept(caller, connection).await;
+        self.multiplexer(epoch).accept(caller, connection).await;
     }
 
-    fn board(&self, epoch: Epoch) -> Arc<Switchboard> {
+    fn multiplexer(&self, epoch: Epoch) -> Arc<Multiplexer> {
         let mut epochs = self.epochs.lock();
         if epoch < epochs.newest {
-            return self.dead_board(epoch);
+            return self.superseded_multiplexer(epoch);
         }
-        epochs.boards.entry(epoch).or_insert_with(|| self.new_board(epoch)).clone()
+        epochs.multiplexers.entry(epoch).or_insert_with(|| self.new_multiplexer(epoch)).clone()
     }
 
-    fn new_board(&self, epoch: Epoch) -> Arc<Switchboard> {
-        Arc::new(Switchboard::new(
+    fn new_multiplexer(&self, epoch: Epoch) -> Arc<Multiplexer> {
+        Arc::new(Multiplexer::new(
             epoch,
             self.network.clone(),
             self.config,
@@ -127,10 +134,11 @@ impl Mesh {
         ))
     }
 
-    fn dead_board(&self, epoch: Epoch) -> Arc<Switchboard> {
-        let board = self.new_board(epoch);
-        board.supersede();
-        board
+    /// A multiplexer that accepts no link, and on which every channel is broken from the start.
+    fn superseded_multiplexer(&self, epoch: Epoch) -> Arc<Multiplexer> {
+        let multiplexer = self.new_multiplexer(epoch);
+        multiplexer.supersede();
+        multiplexer
     }
 }
 
@@ -142,7 +150,8 @@ pub async fn loopback(nodes: usize) -> Vec<Exchange> {
 /// As [`loopback`], with other settings.
 pub async fn loopback_with(nodes: usize, config: MeshConfig) -> Vec<Exchange> {
     let network = Network::tcp(Secret::new("loopback"));
-    let (mut meshes, mut members) = (Vec::new(), Vec::new());
+    let mut meshes = Vec::new();
+    let mut members = Vec::new();
     for _ in 0..nodes {
         let listener = network.listen(&"127.0.0.1:0".into()).await.expect("loopback has a free port");
         let mesh = Mesh::new(network.clone(), config);

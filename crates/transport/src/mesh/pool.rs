@@ -1,7 +1,8 @@
 //! A node's one pool of buffers, shared by all of its exchanges.
 //!
-//! The pool recycles and counts. It never refuses: the bound comes from the shares of its limit that flow
-//! control hands out, so that nothing ever waits for a buffer while holding another.
+//! The pool recycles buffers and counts their bytes, but never refuses one. If it did, a thread could wait for a
+//! buffer while holding another, and deadlock. Memory is bounded by flow control instead, which keeps each exchange
+//! within its [`Shares`] of the pool's limit.
 
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
@@ -14,20 +15,23 @@ use parking_lot::Mutex;
 pub(super) const CREDIT_STEP: usize = 16 << 10;
 
 /// Room past a batch for the trailers that are appended to it, so that sending never moves it.
-pub(super) const SLACK: usize = 64;
+pub(super) const TRAILER_ROOM: usize = 64;
 
-/// Below this the allocator is as quick as the pool.
-const SMALLEST: usize = 4 << 10;
+/// The size of the smallest buffers that are recycled. Below it the allocator is as quick as the pool.
+const SMALLEST_CLASS: usize = 4 << 10;
+
+/// Each class is twice the size of the last, and the largest holds a whole batch.
 const CLASSES: usize = 7;
 
 pub(super) struct Pool {
     limit: usize,
-    /// Class `c` holds buffers with room for at least `SMALLEST << c` bytes.
+    /// Class `c` holds buffers with room for at least `SMALLEST_CLASS << c` bytes.
     spare: [Mutex<Vec<Vec<u8>>>; CLASSES],
     spare_bytes: AtomicUsize,
     /// Spare bytes, and those of every live [`Buffer`].
     held: AtomicUsize,
     peak: AtomicUsize,
+    /// How many exchanges are open.
     exchanges: AtomicUsize,
 }
 
@@ -44,19 +48,25 @@ pub(super) struct Shares {
 
 impl Pool {
     pub fn new(limit: usize) -> Arc<Self> {
-        let [spare_bytes, held, peak, exchanges] = <[AtomicUsize; 4]>::default();
-        Arc::new(Self { limit, spare: Default::default(), spare_bytes, held, peak, exchanges })
+        Arc::new(Self {
+            limit,
+            spare: Default::default(),
+            spare_bytes: AtomicUsize::new(0),
+            held: AtomicUsize::new(0),
+            peak: AtomicUsize::new(0),
+            exchanges: AtomicUsize::new(0),
+        })
     }
 
     /// Half of the limit goes to receiving, a quarter to the backlog and a quarter to bundling. Every node
     /// has the same limit and about the same exchanges, so a sender can size the receiver's window itself.
     pub fn shares(&self, neighbours: usize) -> Shares {
         let share = self.limit / self.exchanges.load(Relaxed).max(1);
-        let each = share / neighbours.max(1);
+        let per_neighbour = share / neighbours.max(1);
         Shares {
-            window: (each / 2).max(2 * CREDIT_STEP),
+            window: (per_neighbour / 2).max(2 * CREDIT_STEP),
             backlog: (share / 4).max(1),
-            bundle: (each / 4).clamp(8 << 10, 64 << 10),
+            bundle: (per_neighbour / 4).clamp(8 << 10, 64 << 10),
         }
     }
 
@@ -66,7 +76,7 @@ impl Pool {
         }
     }
 
-    /// An idle node keeps no buffers.
+    /// Frees the spare buffers if this was the last exchange, so that an idle node keeps none.
     pub fn exchange_closed(&self) {
         if self.exchanges.fetch_sub(1, Relaxed) == 1 {
             for class in &self.spare {
@@ -82,19 +92,21 @@ impl Pool {
 
     /// An empty vector, which counts against the pool again once it is [adopted](Self::adopt).
     pub fn lend(&self, capacity: usize) -> Vec<u8> {
-        let class = capacity.div_ceil(SMALLEST).next_power_of_two().ilog2() as usize;
-        if capacity < SMALLEST / 2 || class >= CLASSES {
-            return Vec::with_capacity(capacity + SLACK);
+        let class = capacity.div_ceil(SMALLEST_CLASS).next_power_of_two().ilog2() as usize;
+        if capacity < SMALLEST_CLASS / 2 || class >= CLASSES {
+            return Vec::with_capacity(capacity + TRAILER_ROOM);
         }
         let spare = self.spare[class].lock().pop().inspect(|bytes| self.forget_spare(bytes));
-        spare.unwrap_or_else(|| Vec::with_capacity((SMALLEST << class) + SLACK))
+        spare.unwrap_or_else(|| Vec::with_capacity((SMALLEST_CLASS << class) + TRAILER_ROOM))
     }
 
+    /// Makes a vector count against the pool, and return to it when dropped.
     pub fn adopt(self: &Arc<Self>, mut bytes: Vec<u8>) -> Buffer {
-        bytes.reserve_exact(SLACK);
+        bytes.reserve_exact(TRAILER_ROOM);
         self.count(bytes)
     }
 
+    /// An empty buffer with room for `capacity` bytes.
     pub fn take(self: &Arc<Self>, capacity: usize) -> Buffer {
         self.count(self.lend(capacity))
     }
@@ -110,8 +122,9 @@ impl Pool {
         self.held.fetch_sub(bytes.capacity(), Relaxed);
     }
 
+    /// Keeps a vector as a spare, if it is of a recycled size and the pool is not full.
     fn recycle(&self, mut bytes: Vec<u8>) {
-        let class = (bytes.capacity().saturating_sub(SLACK) / SMALLEST).checked_ilog2();
+        let class = (bytes.capacity().saturating_sub(TRAILER_ROOM) / SMALLEST_CLASS).checked_ilog2();
         let Some(class) = class.and_then(|class| self.spare.get(class as usize)) else { return };
         let wanted = self.exchanges.load(Relaxed) > 0
             && self.spare_bytes.load(Relaxed) < self.limit / 2
@@ -136,7 +149,7 @@ impl Buffer {
     /// Makes room for `more` bytes, by moving to a larger buffer of the pool if need be.
     pub fn make_room(&mut self, more: usize) {
         let needed = self.len() + more;
-        if needed + SLACK > self.capacity() {
+        if needed + TRAILER_ROOM > self.capacity() {
             let mut larger = self.pool.take(needed.next_power_of_two());
             larger.extend_from_slice(self);
             *self = larger;

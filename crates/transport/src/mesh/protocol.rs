@@ -1,80 +1,63 @@
 //! One member's side of an exchange, as a state machine that does no I/O.
 //!
-//! Calls and frames go in; frames for neighbours come out of [`Protocol::frames`].
+//! The consumer's calls and the neighbours' frames go in, and frames for neighbours come out of
+//! [`Protocol::take_frames`]. One superstep goes like this:
 //!
-//! **Why it cannot deadlock.** A node forwards only for its current superstep, and departs only when it has
-//! sealed everything of that superstep, so every hop carries supersteps in order: an early bundle can never
-//! take the credit that a current one needs. Within a superstep, each leg waits only on the next, and the last
-//! only on consumers. Barrier frames and credits need no credit.
+//! 1. [`send`](Protocol::send) gives each batch a route of up to three [legs](Leg), and counts it on every hop.
+//! 2. [`arrive`](Protocol::arrive) sends those counts up the barrier's tree. The root adds them up and releases
+//!    the barrier, which tells each member how many batches it must receive and how many it must forward.
+//! 3. Meanwhile [`handle_frame`](Protocol::handle_frame) puts batches in the inbox, or forwards them.
+//! 4. [`depart`](Protocol::depart) succeeds once the member has handed out and forwarded that many.
+//!
+//! A member may be a hop on its own routes. It then sends a frame to itself, which never reaches a socket.
+//!
+//! **Why it cannot deadlock.** A member forwards only for its current superstep, and departs only when it has
+//! sealed every bundle of that superstep. So each hop carries supersteps in order, and an early bundle can never
+//! take the credit that a current one needs. Within a superstep, each leg waits only for the next, and the last
+//! waits only for consumers. Barrier frames and credits need no credit.
 
-use std::collections::{BTreeSet, VecDeque};
+mod superstep;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::barrier::{Counts, Gathering, Report};
+pub(super) use self::superstep::Delivery;
+use self::superstep::{FORWARDED_LEGS, Superstep, Transit};
+use super::barrier::Report;
 use super::hops::Hops;
 use super::pool::{Buffer, CREDIT_STEP, Pool, Shares};
-use super::route::{Hop, Leg, Router, Tree};
-use super::wire::{self, Frame, Header, Kind, Parcel};
+use super::route::{Hop, Leg, Router};
+use super::tree::Tree;
+use super::wire::{self, BatchSpan, Frame, Header, Kind};
 use super::{MAX_BATCH, Merge};
 
-/// Each leg that ends short of the destination, with the one after it.
-const FORWARDED: [(Leg, Leg); 2] = [(Leg::ToHub, Leg::ToRelay), (Leg::ToRelay, Leg::ToDestination)];
-
-/// A neighbour sent something that a correct member cannot.
+/// What a neighbour did that a correct member cannot. It completes the sentence "lost the node because…".
 pub(super) type Violation = &'static str;
 
-/// A batch that has reached its destination.
-pub(super) struct Delivery {
-    pub bundle: Arc<Buffer>,
-    pub parcel: Parcel,
-    /// A bundle's credit is returned with its last batch.
-    pub ends_bundle: bool,
-    neighbour: usize,
-}
-
-/// A bundle that has reached a hub or a relay.
-struct Transit {
-    neighbour: usize,
-    bundle: Buffer,
-    parcels: Vec<Parcel>,
-}
-
-#[derive(Default)]
-struct Superstep {
-    /// The batches sent so far, as one bundle, while they are so few that their route is still open.
-    unrouted: Vec<u8>,
-    sent: Counts,
-    /// Whether they were [sent directly](Protocol::send_directly).
-    direct: bool,
-    inbox: VecDeque<Delivery>,
-    /// Of the bundles that have a batch in the inbox.
-    inbox_bytes: usize,
-    handed_out: usize,
-    /// By the leg on which they came.
-    transit: [VecDeque<Transit>; FORWARDED.len()],
-    forwarded: [usize; FORWARDED.len()],
-    gathering: Gathering,
-    release: Option<Report>,
-}
+/// Room in a barrier frame for the counts of a small exchange, so that its buffer need not grow.
+const COUNTS_BYTES: usize = 64;
 
 pub(super) struct Protocol {
     router: Router,
     tree: Tree,
     hops: Hops,
     current: Superstep,
-    /// What came early. Nobody can be two ahead, because that takes a barrier that this node is part of.
+    /// What has come early. No member can be two supersteps ahead, because that takes a barrier with this one.
     next: Superstep,
+    /// The rank that the latest barrier waited for.
     pub last_to_arrive: usize,
 }
 
+/// What the consumer and the channel may ask.
 impl Protocol {
     pub fn new(channel: u64, rank: usize, router: Router, pool: Arc<Pool>) -> Self {
-        let (tree, hops) = (Tree::new(router.size(), rank), Hops::new(channel, rank, pool));
         Self {
+            tree: Tree::new(router.size(), rank),
             router,
-            tree,
-            hops,
+            hops: Hops::new(channel, rank, pool),
             current: Superstep::default(),
             next: Superstep::default(),
             last_to_arrive: 0,
@@ -89,186 +72,233 @@ impl Protocol {
         &self.tree
     }
 
-    /// Takes the frames that are ready to leave, each with its neighbour.
-    pub fn frames(&mut self) -> impl Iterator<Item = (usize, Frame)> {
-        self.hops.outbox.drain(..)
-    }
-
-    pub fn shares(&self) -> Shares {
-        let shares = self.hops.pool.shares(self.router.neighbours());
-        Shares { window: shares.window.min(self.router.widest_window), ..shares }
-    }
-
+    /// Whether the consumer may produce more, which it may until too much is waiting for credit.
     pub fn has_room(&self) -> bool {
         let backlog = self.hops.backlog.iter().sum::<usize>();
         backlog == 0 || backlog < self.shares().backlog
     }
 
-    /// The bytes of mail that are worth waking the consumer for. At the barrier, a trickle is left to gather
-    /// until the last of it has come, or until a sender may need its credit.
-    pub fn urgent_mail(&self) -> usize {
-        let Superstep { inbox, inbox_bytes, handed_out, gathering, .. } = &self.current;
-        let complete = self.expected(Leg::ToDestination) == Some(handed_out + inbox.len());
-        if complete || *inbox_bytes >= CREDIT_STEP || !gathering.has_arrived() { *inbox_bytes } else { 0 }
+    /// The bytes in the inbox if they are worth waking the consumer for, and otherwise 0.
+    ///
+    /// At the barrier, small batches are left to pile up until the last of them has come, or until a sender may
+    /// need their credit. That saves a wake-up for each.
+    pub fn bytes_worth_waking_for(&self) -> usize {
+        let Superstep { inbox, inbox_bytes, handed_out, reduction, .. } = &self.current;
+        let has_all = self.expected(Leg::ToDestination) == Some(handed_out + inbox.len());
+        let owes_credit = *inbox_bytes >= CREDIT_STEP;
+        if has_all || owes_credit || !reduction.has_arrived() { *inbox_bytes } else { 0 }
     }
 
-    /// Whether this node has sent or arrived in its current superstep.
+    /// Whether this member has sent or arrived in its current superstep.
     pub fn has_begun(&self) -> bool {
-        let Superstep { unrouted, sent, gathering, .. } = &self.current;
-        !unrouted.is_empty() || !sent.is_empty() || gathering.has_arrived()
+        let Superstep { unrouted, sent, reduction, .. } = &self.current;
+        !unrouted.is_empty() || !sent.is_empty() || reduction.has_arrived()
     }
 
-    /// Whether others still need bundles from a superstep that this node has finished.
-    pub fn owes(&self) -> bool {
-        self.hops.lag()
+    /// Whether bundles of a superstep that this member has finished are still waiting for credit.
+    pub fn has_unsent_bundles(&self) -> bool {
+        self.hops.has_unsent_from_earlier_supersteps()
     }
 
+    /// Whether the barrier has been released, and every batch that it counted has been handed out or forwarded.
     pub fn may_depart(&self) -> bool {
         self.expected(Leg::ToDestination) == Some(self.current.handed_out)
-            && FORWARDED.iter().all(|&(leg, _)| self.has_forwarded_all(leg))
+            && FORWARDED_LEGS.iter().all(|&(leg, _)| self.has_forwarded_all(leg))
     }
 
-    /// Whether only a frame from another member can bring this node closer to departing.
+    /// Whether only a frame from another member can bring this one closer to departing.
     pub fn is_starved(&self) -> bool {
-        let Superstep { gathering, transit, .. } = &self.current;
-        // A trickle of mail lies unread for as long as the rest has not come.
-        let is_idle = self.urgent_mail() == 0 && transit.iter().all(VecDeque::is_empty);
-        gathering.has_arrived() && is_idle && !self.may_depart()
+        let Superstep { reduction, transit, .. } = &self.current;
+        // The inbox need not be empty, since small batches lie there unread until the rest have come.
+        let is_idle = self.bytes_worth_waking_for() == 0 && transit.iter().all(|bundles| bundles.is_empty());
+        reduction.has_arrived() && is_idle && !self.may_depart()
     }
 
+    fn shares(&self) -> Shares {
+        let shares = self.hops.pool.shares(self.router.neighbours());
+        Shares { window: shares.window.min(self.router.widest_window), ..shares }
+    }
+
+    /// How many batches must come to this member on a leg. It is known once the barrier has been released.
+    fn expected(&self, leg: Leg) -> Option<usize> {
+        self.current.release.as_ref().map(|release| release.expected(self.hops.rank, leg))
+    }
+
+    fn has_forwarded_all(&self, leg: Leg) -> bool {
+        self.expected(leg) == Some(self.current.forwarded[leg as usize])
+    }
+}
+
+/// What the consumer does in a superstep.
+impl Protocol {
+    /// Sends a batch to another member.
+    ///
+    /// The best route depends on how much this member sends in the whole superstep. So the first batches are held
+    /// back, until there are enough to make the superstep heavy or until the member arrives.
     pub fn send(&mut self, to: usize, mut batch: Vec<u8>) {
         let rank = self.hops.rank;
         assert!(to < self.router.size() && to != rank, "rank {rank} cannot send to {to}");
         assert!(batch.len() <= MAX_BATCH, "a batch of {} bytes is too large", batch.len());
-        assert!(!self.current.gathering.has_arrived(), "a batch is sent before arriving");
-        wire::address(&mut batch, rank, to);
+        assert!(!self.current.reduction.has_arrived(), "a batch is sent before arriving");
+        wire::append_trailer(&mut batch, rank, to);
+
         let Superstep { unrouted, sent, .. } = &mut self.current;
         if sent.is_empty() && unrouted.len() + batch.len() <= self.router.light_bytes() {
-            return unrouted.extend_from_slice(&batch);
+            unrouted.extend_from_slice(&batch);
+            return;
         }
-        let leg = self.route_held(|router, _| router.heavy_leg());
-        let (hop, batch) = (self.route(to, leg), self.hops.pool.adopt(batch));
-        self.hops.send(hop, batch, self.shares());
-        self.hear_itself();
+        let leg = self.route_held_batches(|router, _| router.heavy_leg());
+        let hop = self.count_route(to, leg);
+        let bundle = self.hops.pool.adopt(batch);
+        self.hops.send(hop, bundle, self.shares());
+        self.handle_own_frames();
     }
 
+    // COMBINING{
     /// Sends in one hop, to any member. A member does not mix this with [`send`](Self::send) in one superstep.
     pub fn send_directly(&mut self, to: usize, mut batch: Vec<u8>) {
-        wire::address(&mut batch, self.hops.rank, to);
-        let (hop, batch) = (self.route(to, Leg::ToDestination), self.hops.pool.adopt(batch));
+        wire::append_trailer(&mut batch, self.hops.rank, to);
+        let hop = self.count_route(to, Leg::ToDestination);
+        let bundle = self.hops.pool.adopt(batch);
         self.current.direct = true;
-        self.hops.send(hop, batch, self.shares());
-        self.hear_itself();
+        self.hops.send(hop, bundle, self.shares());
+        self.handle_own_frames();
     }
 
     pub fn router(&self) -> &Router {
         &self.router
     }
+    // }COMBINING
 
+    /// Hands out the next batch of the current superstep, if one has come.
     pub fn receive(&mut self) -> Option<Delivery> {
         let delivery = self.current.inbox.pop_front()?;
         self.current.handed_out += 1;
-        self.current.inbox_bytes -= if delivery.ends_bundle { delivery.bundle.len() } else { 0 };
+        if delivery.ends_bundle {
+            self.current.inbox_bytes -= delivery.bundle.len();
+        }
         Some(delivery)
     }
 
-    /// The consumer is done with a delivery.
+    /// Notes that the consumer is done with a batch. The last of a bundle returns the bundle's credit.
     pub fn consumed(&mut self, delivery: &Delivery) {
         if delivery.ends_bundle {
             let hop = Hop { neighbour: delivery.neighbour, leg: Leg::ToDestination };
             self.hops.return_credit(hop, delivery.bundle.len());
-            self.hear_itself();
+            self.handle_own_frames();
         }
     }
 
-    pub fn arrive(&mut self, tally: Vec<u8>, merge: Merge) {
-        let leg = self.route_held(|router, parcels| match parcels {
+    /// Ends this member's sending, and adds `value` to the barrier's reduction.
+    pub fn arrive(&mut self, value: Vec<u8>, merge: Merge) {
+        let leg = self.route_held_batches(|router, held| match held {
             [] => router.heavy_leg(),
-            _ => router.light_leg(|| parcels.iter().map(|parcel| parcel.to).collect::<BTreeSet<_>>().len()),
+            _ => router.light_leg(|| held.iter().map(|batch| batch.to).collect::<BTreeSet<_>>().len()),
         });
-        let (counts, rank) = (std::mem::take(&mut self.current.sent), self.hops.rank);
+        let leg = if self.current.direct { Leg::ToDestination } else { leg }; // COMBINING
+        let rank = self.hops.rank;
+        let counts = std::mem::take(&mut self.current.sent);
         let has_sent = !counts.is_empty();
-        self.current.gathering.arrive(rank, Report { counts, tally, last_to_arrive: rank }, merge);
+        self.current.reduction.arrive(rank, Report { counts, value, last_to_arrive: rank }, merge);
         // The barrier has further to go than the batches, so it leaves first.
-        self.climb();
+        self.report_upward();
         if has_sent {
-            self.hops.seal_leg(if self.current.direct { Leg::ToDestination } else { leg }, self.shares());
+            self.hops.seal_leg(leg, self.shares());
         }
         self.forward();
-        self.hear_itself();
+        self.handle_own_frames();
     }
 
+    /// Begins the next superstep if this member [may](Self::may_depart), and returns the reduced value.
     pub fn depart(&mut self) -> Option<Vec<u8>> {
         if !self.may_depart() {
             return None;
         }
-        let release = std::mem::replace(&mut self.current, std::mem::take(&mut self.next)).release?;
+        let next = std::mem::take(&mut self.next);
+        let release = std::mem::replace(&mut self.current, next).release?;
         self.hops.superstep += 1;
         self.last_to_arrive = release.last_to_arrive;
+        // Bundles that came early have been waiting for this.
         self.forward();
-        self.hear_itself();
-        Some(release.tally)
+        self.handle_own_frames();
+        Some(release.value)
     }
 
-    /// Takes in a bundle, a credit or a barrier frame. Repeated and stale ones have no effect.
-    pub fn hear(&mut self, frame: Frame) -> Result<(), Violation> {
-        if frame.header.sender == self.hops.rank {
-            return Err("it has a different list of members");
+    /// Counts a batch on each hop of its route, and returns the first hop.
+    fn count_route(&mut self, to: usize, leg: Leg) -> Hop {
+        for hop in self.router.route(self.hops.rank, to, leg) {
+            self.current.sent.add(hop);
         }
-        self.take_in(frame).map(|()| self.hear_itself())
+        self.router.first_hop(self.hops.rank, to, leg)
+    }
+
+    /// Sends the batches that were held back on the first leg that `choose` picks for them, and returns that leg.
+    /// All of a member's batches in a superstep begin on the same leg, which keeps them in order.
+    fn route_held_batches(&mut self, choose: fn(&Router, &[BatchSpan]) -> Leg) -> Leg {
+        let held = std::mem::take(&mut self.current.unrouted);
+        let batches = wire::batches(&held, self.router.size()).expect("this member wrote the bundle");
+        let leg = choose(&self.router, &batches);
+        let shares = self.shares();
+        for batch in batches {
+            let hop = self.count_route(batch.to.into(), leg);
+            self.hops.append(hop, &held[batch.with_trailer()], shares);
+        }
+        leg
+    }
+}
+
+/// Frames, to and from neighbours.
+impl Protocol {
+    /// Takes the frames that are ready to leave, each with the rank of its neighbour.
+    pub fn take_frames(&mut self) -> impl Iterator<Item = (usize, Frame)> {
+        self.hops.outbox.drain(..)
     }
 
     /// Queues a frame of the current superstep that needs no credit.
-    pub fn post(&mut self, to: usize, kind: Kind, number: u64, payload: Vec<u8>) {
-        self.hops.post(to, kind, number, payload);
+    pub fn send_control(&mut self, to: usize, kind: Kind, number: u64, payload: Vec<u8>) {
+        self.hops.send_control(to, kind, number, payload);
     }
 
-    fn hear_itself(&mut self) {
-        while let Some(frame) = self.hops.own.pop_front() {
-            // Only counts that a neighbour made up can put a member out of step with itself. It then starves.
-            let _ = self.take_in(frame);
+    /// Takes in a neighbour's bundle, credit or barrier frame. Repeated and stale ones have no effect.
+    pub fn handle_frame(&mut self, frame: Frame) -> Result<(), Violation> {
+        if frame.header.sender == self.hops.rank {
+            return Err("it has a different list of members");
+        }
+        self.apply(frame)?;
+        self.handle_own_frames();
+        Ok(())
+    }
+
+    fn handle_own_frames(&mut self) {
+        while let Some(frame) = self.hops.to_self.pop_front() {
+            // This fails only if a neighbour made up counts. The member then starves, which its channel notices.
+            let _ = self.apply(frame);
         }
     }
 
-    fn take_in(&mut self, Frame { header, payload }: Frame) -> Result<(), Violation> {
-        let (Header { sender, superstep, number, .. }, size) = (header, self.router.size());
+    fn apply(&mut self, Frame { header, payload }: Frame) -> Result<(), Violation> {
+        let Header { sender, superstep, number, .. } = header;
+        let size = self.router.size();
         let report =
             || Report::decode(&payload, size, number as usize).ok_or("it sent a malformed barrier report");
         match header.kind {
-            Kind::Bundle(leg) => self.hear_bundle(header, leg, payload)?,
+            Kind::Bundle(leg) => self.accept_bundle(header, leg, payload)?,
             Kind::Credit(leg) => self.hops.credit(Hop { neighbour: sender, leg }, number, self.shares()),
             Kind::Arrived if superstep >= self.superstep() => {
                 if !self.tree.children.iter().any(|child| child.start == sender) {
                     return Err("it has a different list of members");
                 }
-                self.state_of(superstep)?.gathering.hear(sender, report()?);
-                self.climb();
+                self.state_of(superstep)?.reduction.add(sender, report()?);
+                self.report_upward();
             }
             Kind::Released if superstep == self.superstep() && self.current.release.is_none() => {
                 self.release(report()?);
             }
+            // These are replays of barrier frames, and the kinds that the channel handles itself.
             _ => {}
         }
         self.forward();
         Ok(())
-    }
-
-    /// Counts a batch on each hop of its route, and returns the first.
-    fn route(&mut self, to: usize, leg: Leg) -> Hop {
-        self.router.route(self.hops.rank, to, leg).for_each(|hop| self.current.sent.add(hop));
-        self.router.first_hop(self.hops.rank, to, leg)
-    }
-
-    /// All of a node's batches in a superstep begin on the same leg, which keeps them in order.
-    fn route_held(&mut self, choose: fn(&Router, &[Parcel]) -> Leg) -> Leg {
-        let held = std::mem::take(&mut self.current.unrouted);
-        let parcels = wire::parcels(&held, self.router.size()).expect("this node wrote the bundle");
-        let (leg, shares) = (choose(&self.router, &parcels), self.shares());
-        for parcel in parcels {
-            let hop = self.route(parcel.to.into(), leg);
-            self.hops.gather(hop, &held[parcel.whole()], shares);
-        }
-        leg
     }
 
     fn state_of(&mut self, superstep: u64) -> Result<&mut Superstep, Violation> {
@@ -279,90 +309,77 @@ impl Protocol {
         }
     }
 
-    fn hear_bundle(&mut self, header: Header, leg: Leg, bundle: Buffer) -> Result<(), Violation> {
-        let neighbour = header.sender;
-        let inflow = self.hops.inflows.entry(Hop { neighbour, leg }).or_default();
-        if header.number < inflow.next {
+    /// Stores a bundle if it is the next in its hop's sequence. This is what delivers each batch exactly once.
+    fn accept_bundle(&mut self, header: Header, leg: Leg, bundle: Buffer) -> Result<(), Violation> {
+        let hop = Hop { neighbour: header.sender, leg };
+        let inflow = self.hops.inflows.entry(hop).or_default();
+        if header.number < inflow.next_sequence {
             return Ok(());
         }
-        if header.number > inflow.next {
+        if header.number > inflow.next_sequence {
             return Err("a bundle from it was lost");
         }
-        inflow.next += 1;
-        let parcels = wire::parcels(&bundle, self.router.size()).ok_or("it sent a malformed bundle")?;
-        let state = self.state_of(header.superstep)?;
-        if leg == Leg::ToDestination {
-            state.inbox_bytes += bundle.len();
-            let bundle = Arc::new(bundle);
-            state.inbox.extend(parcels.into_iter().map(|parcel| {
-                let ends_bundle = parcel.whole().end == bundle.len();
-                Delivery { bundle: bundle.clone(), parcel, ends_bundle, neighbour }
-            }));
-        } else {
-            state.transit[leg as usize].push_back(Transit { neighbour, bundle, parcels });
-        }
+        inflow.next_sequence += 1;
+        let batches = wire::batches(&bundle, self.router.size()).ok_or("it sent a malformed bundle")?;
+        self.state_of(header.superstep)?.store(hop, bundle, batches);
         Ok(())
     }
 
-    /// Re-bundles by next hop. Part-filled bundles stay until the last batch to forward has come: passing
-    /// each on at once would make as many small writes as direct routing does.
+    /// Moves bundles in transit to their next hops, as far as the backlog allows.
+    ///
+    /// A bundle that is only partly filled stays open until the last batch to forward has come. Passing each
+    /// batch on at once would make as many small writes as direct routing does.
     fn forward(&mut self) {
         let shares = self.shares();
-        for (leg, next) in FORWARDED {
-            while self.hops.backlog[next as usize] < shares.backlog
+        for (leg, next_leg) in FORWARDED_LEGS {
+            while self.hops.backlog[next_leg as usize] < shares.backlog
                 && let Some(transit) = self.current.transit[leg as usize].pop_front()
             {
-                self.current.forwarded[leg as usize] += transit.parcels.len();
-                self.pass_on(transit, leg, shares);
+                self.current.forwarded[leg as usize] += transit.batches.len();
+                self.forward_bundle(transit, leg, shares);
             }
             if self.has_forwarded_all(leg) {
-                self.hops.seal_leg(next, shares);
+                self.hops.seal_leg(next_leg, shares);
             }
         }
     }
 
-    fn pass_on(&mut self, Transit { neighbour, bundle, parcels }: Transit, leg: Leg, shares: Shares) {
+    /// Sorts one bundle's batches by their next hop, copying each run of them that goes the same way.
+    fn forward_bundle(&mut self, Transit { neighbour, bundle, batches }: Transit, leg: Leg, shares: Shares) {
         self.hops.return_credit(Hop { neighbour, leg }, bundle.len());
-        let onward =
-            |parcel: &Parcel| self.router.hop_after(leg, parcel.to.into()).expect("the route goes on");
-        for run in parcels.chunk_by(|a, b| onward(a) == onward(b)) {
-            if run.len() == parcels.len() {
-                return self.hops.send(onward(&run[0]), bundle, shares);
+        let next_hop =
+            |batch: &BatchSpan| self.router.hop_after(leg, batch.to.into()).expect("the route goes on");
+        for run in batches.chunk_by(|a, b| next_hop(a) == next_hop(b)) {
+            let hop = next_hop(&run[0]);
+            if run.len() == batches.len() {
+                // They all go the same way, so the bundle may need no copy.
+                return self.hops.send(hop, bundle, shares);
             }
-            let bytes = run[0].whole().start..run[run.len() - 1].whole().end;
-            self.hops.gather(onward(&run[0]), &bundle[bytes], shares);
+            let bytes = run[0].with_trailer().start..run[run.len() - 1].with_trailer().end;
+            self.hops.append(hop, &bundle[bytes], shares);
         }
     }
 
-    fn expected(&self, leg: Leg) -> Option<usize> {
-        self.current.release.as_ref().map(|release| release.expected(self.hops.rank, leg))
-    }
-
-    fn has_forwarded_all(&self, leg: Leg) -> bool {
-        self.expected(leg) == Some(self.current.forwarded[leg as usize])
-    }
-
-    fn climb(&mut self) {
-        let Some(report) = self.current.gathering.complete(&self.tree) else { return };
+    /// Once this member's whole subtree has arrived, tells its parent. The root releases the barrier instead.
+    fn report_upward(&mut self) {
+        let Some(report) = self.current.reduction.take_if_complete(&self.tree) else { return };
         match self.tree.parent {
-            Some(parent) => self.post_report(parent, Kind::Arrived, &report, 0..self.router.size()),
+            Some(parent) => self.send_report(parent, Kind::Arrived, &report, 0..self.router.size()),
             None => self.release(report),
         }
     }
 
+    /// Keeps the barrier's outcome, and sends each child the part of it that its subtree needs.
     fn release(&mut self, report: Report) {
         for subtree in self.tree.children.clone() {
-            self.post_report(subtree.start, Kind::Released, &report, subtree);
+            self.send_report(subtree.start, Kind::Released, &report, subtree);
         }
         self.current.release = Some(report);
     }
 
-    fn post_report(&mut self, to: usize, kind: Kind, report: &Report, ranks: Range<usize>) {
-        let mut payload = self.hops.pool.lend(report.tally.len() + 64);
+    fn send_report(&mut self, to: usize, kind: Kind, report: &Report, ranks: Range<usize>) {
+        let mut payload = self.hops.pool.lend(report.value.len() + COUNTS_BYTES);
         report.encode(ranks, &mut payload);
-        self.post(to, kind, report.last_to_arrive as u64, payload);
+        self.send_control(to, kind, report.last_to_arrive as u64, payload);
     }
 }
-
-#[cfg(test)]
-mod tests;

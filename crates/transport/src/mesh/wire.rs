@@ -1,14 +1,15 @@
-//! What a link carries.
+//! The bytes of the frames that a link carries.
 //!
-//! Everything that describes a payload comes *after* it, so a batch becomes a frame by appending a few bytes
-//! to the buffer in which it was built.
+//! A *batch* is what a consumer sends. A *bundle* is one or more batches that take a hop together. A *frame* holds
+//! a bundle or a control message.
 //!
 //! ```text
 //! frame  = payload, channel u64, superstep u64, number u64, sender u32, kind u8
 //! bundle = (batch, length u32, origin u16, destination u16)*
 //! ```
 //!
-//! A batch keeps its trailer on every hop, so passing some on is one copy.
+//! Everything that describes a payload comes after it, so a batch becomes a frame by appending a few bytes to the
+//! buffer in which it was built. A batch keeps its trailer on every hop, so forwarding a run of them is one copy.
 
 use std::io;
 use std::ops::Range;
@@ -19,11 +20,13 @@ use super::pool::Buffer;
 use super::route::Leg;
 use crate::frame::invalid;
 
-const HEADER: usize = 29;
-pub(super) const BATCH_TRAILER: usize = 8;
-/// As many as a trailer can name.
+const HEADER_BYTES: usize = 29;
+const TRAILER_BYTES: usize = 8;
+
+/// The most members of an exchange, which is as many as a trailer can name.
 pub(super) const MOST_MEMBERS: usize = 1 << 16;
 
+/// What a frame says, and what the `number` in its header means.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Kind {
     /// A bundle. `number` is its place in the sequence of its hop.
@@ -34,7 +37,7 @@ pub(super) enum Kind {
     Arrived,
     /// Everyone has arrived. `number` is the last rank to do so.
     Released,
-    /// Are you there?
+    /// Asks for a sign of life. `number` is the rank that is asked.
     Probe,
     /// The answer to a probe. `number` is the rank that was asked.
     Alive,
@@ -44,6 +47,7 @@ pub(super) enum Kind {
     Broke,
 }
 
+/// A kind's byte on the wire is its index here.
 const KINDS: [Kind; 12] = [
     Kind::Bundle(Leg::ToHub),
     Kind::Bundle(Leg::ToRelay),
@@ -64,6 +68,7 @@ pub(super) struct Header {
     pub channel: u64,
     pub superstep: u64,
     pub number: u64,
+    /// The rank of the neighbour that sent the frame, which need not be the origin of its batches.
     pub sender: usize,
     pub kind: Kind,
 }
@@ -85,7 +90,7 @@ impl Frame {
     }
 
     pub fn decode(mut payload: Buffer) -> io::Result<Self> {
-        let end = payload.len().checked_sub(HEADER).ok_or_else(|| invalid("a frame has no header"))?;
+        let end = payload.len().checked_sub(HEADER_BYTES).ok_or_else(|| invalid("a frame has no header"))?;
         let mut fields = &payload[end..];
         let header = Header {
             channel: fields.get_u64_le(),
@@ -100,48 +105,54 @@ impl Frame {
 
     /// Its length on the wire.
     pub fn size(&self) -> usize {
-        crate::frame::PREFIX + self.payload.len() + HEADER
+        crate::frame::PREFIX_BYTES + self.payload.len() + HEADER_BYTES
     }
 }
 
 /// Where one batch lies in a bundle, and the ends of its route.
 #[derive(Clone, Copy)]
-pub(super) struct Parcel {
+pub(super) struct BatchSpan {
     pub from: u16,
     pub to: u16,
     start: u32,
     len: u32,
 }
 
-impl Parcel {
+impl BatchSpan {
+    /// The batch's own bytes.
     pub fn batch(self) -> Range<usize> {
         self.start as usize..(self.start + self.len) as usize
     }
 
     /// The batch and its trailer.
-    pub fn whole(self) -> Range<usize> {
-        self.start as usize..self.batch().end + BATCH_TRAILER
+    pub fn with_trailer(self) -> Range<usize> {
+        self.start as usize..self.batch().end + TRAILER_BYTES
     }
 }
 
-/// Makes a batch a bundle of one.
-pub(super) fn address(batch: &mut Vec<u8>, from: usize, to: usize) {
+/// Turns a batch into a bundle of one.
+pub(super) fn append_trailer(batch: &mut Vec<u8>, from: usize, to: usize) {
     batch.put_u32_le(batch.len() as u32);
     batch.put_u16_le(from as u16);
     batch.put_u16_le(to as u16);
 }
 
-/// The batches of a bundle, in order; `None` if it is malformed.
-pub(super) fn parcels(bundle: &[u8], members: usize) -> Option<Vec<Parcel>> {
-    let mut parcels = Vec::new();
+/// The batches of a bundle, in order, or `None` if it is malformed. Trailers can only be found from the end.
+pub(super) fn batches(bundle: &[u8], members: usize) -> Option<Vec<BatchSpan>> {
+    let mut batches = Vec::new();
     let mut rest = bundle.len();
     while rest > 0 {
-        let end = rest.checked_sub(BATCH_TRAILER)?;
+        let end = rest.checked_sub(TRAILER_BYTES)?;
         let mut trailer = &bundle[end..];
-        let (len, from, to) = (trailer.get_u32_le(), trailer.get_u16_le(), trailer.get_u16_le());
-        rest = end.checked_sub(len as usize).filter(|_| usize::from(from.max(to)) < members)?;
-        parcels.push(Parcel { from, to, start: rest as u32, len });
+        let len = trailer.get_u32_le();
+        let from = trailer.get_u16_le();
+        let to = trailer.get_u16_le();
+        if usize::from(from.max(to)) >= members {
+            return None;
+        }
+        rest = end.checked_sub(len as usize)?;
+        batches.push(BatchSpan { from, to, start: rest as u32, len });
     }
-    parcels.reverse();
-    Some(parcels)
+    batches.reverse();
+    Some(batches)
 }

@@ -1,6 +1,6 @@
 //! Whole exchanges on one thread, over links that delay frames at random and replay old ones.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -37,8 +37,8 @@ fn router(size: usize, routing: Routing) -> Router {
     Router::new(&vec![Address::new("host", 0); size], routing, 0)
 }
 
-fn concatenate(tally: &mut Vec<u8>, more: &[u8]) {
-    tally.extend_from_slice(more);
+fn concatenate(value: &mut Vec<u8>, more: &[u8]) {
+    value.extend_from_slice(more);
 }
 
 impl World {
@@ -79,18 +79,18 @@ impl World {
         let Member { protocol, unsent, received } = &mut self.members[rank];
         let superstep = protocol.superstep();
         // As lazy as a consumer that sleeps until it is woken.
-        if protocol.urgent_mail() > 0
+        if protocol.bytes_worth_waking_for() > 0
             && let Some(delivery) = protocol.receive()
         {
-            received.push((delivery.parcel.from.into(), delivery.bundle[delivery.parcel.batch()].to_vec()));
+            received.push((delivery.span.from.into(), delivery.bundle[delivery.span.batch()].to_vec()));
             protocol.consumed(&delivery);
         }
         if let Some((to, batch)) = unsent.pop_front_if(|_| protocol.has_room() && superstep < SUPERSTEPS) {
             protocol.send(to, batch);
-        } else if unsent.is_empty() && !protocol.current.gathering.has_arrived() && superstep < SUPERSTEPS {
+        } else if unsent.is_empty() && !protocol.current.reduction.has_arrived() && superstep < SUPERSTEPS {
             protocol.arrive(vec![rank as u8], concatenate);
-        } else if let Some(tally) = protocol.depart() {
-            assert_eq!(tally, (0..size as u8).collect::<Vec<_>>());
+        } else if let Some(value) = protocol.depart() {
+            assert_eq!(value, (0..size as u8).collect::<Vec<_>>());
             let sent =
                 |from| batches(size, from, superstep).into_iter().map(move |(to, batch)| (to, from, batch));
             let mine = (0..size).flat_map(sent).filter(|sent| sent.0 == rank);
@@ -107,7 +107,7 @@ impl World {
         for index in [self.history.len() - 1, self.random.random_range(0..self.history.len())] {
             let (to, frame) = self.history[index].clone();
             let protocol = &mut self.members[to].protocol;
-            protocol.hear(Frame::decode(protocol.hops.pool.adopt(frame)).unwrap()).unwrap();
+            protocol.handle_frame(Frame::decode(protocol.hops.pool.adopt(frame)).unwrap()).unwrap();
             self.collect(to);
         }
     }
@@ -119,7 +119,7 @@ impl World {
     }
 
     fn collect(&mut self, rank: usize) {
-        for (to, frame) in self.members[rank].protocol.frames() {
+        for (to, frame) in self.members[rank].protocol.take_frames() {
             self.links.entry((rank, to)).or_default().push_back(frame.encode().to_vec());
         }
     }
@@ -145,7 +145,7 @@ fn a_little_for_everyone_leaves_in_few_writes() {
     (1..36).for_each(|to| protocol.send(to, vec![0; 100]));
     protocol.arrive(Vec::new(), concatenate);
     // One for each relay in its row. What is for its own column waits for the rest of the row's.
-    assert_eq!(protocol.frames().map(|(to, _)| to).collect::<Vec<_>>(), [1, 2, 3, 4, 5]);
+    assert_eq!(protocol.take_frames().map(|(to, _)| to).collect::<Vec<_>>(), [1, 2, 3, 4, 5]);
 }
 
 #[test]
@@ -178,7 +178,7 @@ fn a_lost_bundle_is_noticed() {
     let [mut sender, mut receiver] =
         [0, 1].map(|rank| Protocol::new(0, rank, router(2, Routing::Direct), Pool::new(1 << 24)));
     (0..2).for_each(|_| sender.send(1, vec![0; 100_000]));
-    assert!(receiver.hear(sender.hops.outbox.pop().unwrap().1).is_err());
+    assert!(receiver.handle_frame(sender.hops.outbox.pop().unwrap().1).is_err());
 }
 
 /// The input is a few frames as a neighbour might send them, each after one byte of length.
@@ -193,7 +193,7 @@ fn fuzzed_frames_are_refused_or_absorbed() {
         for rank in 0..SIZE {
             let Member { protocol, unsent, .. } = &mut world.members[rank];
             unsent.drain(..).for_each(|(to, batch)| protocol.send(to, batch));
-            if !protocol.current.gathering.has_arrived() {
+            if !protocol.current.reduction.has_arrived() {
                 protocol.arrive(vec![1], concatenate);
             }
             protocol.receive().inspect(|delivery| protocol.consumed(delivery));
@@ -213,18 +213,18 @@ fn fuzzed_frames_are_refused_or_absorbed() {
         protocol.arrive(vec![1], concatenate);
         while let Some(frame) = rest.split_off_first().and_then(|&len| rest.split_off(..len.into())) {
             let Ok(frame) = Frame::decode(protocol.hops.pool.adopt(frame.to_vec())) else { return false };
-            if protocol.hear(frame).is_err() {
+            if protocol.handle_frame(frame).is_err() {
                 return false;
             }
             while let Some(delivery) = protocol.receive() {
                 assert!(
-                    usize::from(delivery.parcel.from) < SIZE
-                        && delivery.parcel.batch().end <= delivery.bundle.len()
+                    usize::from(delivery.span.from) < SIZE
+                        && delivery.span.batch().end <= delivery.bundle.len()
                 );
                 protocol.consumed(&delivery);
             }
             protocol.depart();
-            assert!(protocol.frames().all(|(to, _)| to < SIZE));
+            assert!(protocol.take_frames().all(|(to, _)| to < SIZE));
         }
         true
     });

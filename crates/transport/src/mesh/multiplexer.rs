@@ -1,4 +1,10 @@
-//! One epoch's links and channels, and the sorting of frames from the first to the second.
+//! Carries all the channels of one epoch over one link to each neighbour.
+//!
+//! Outward, it gives channels their links, and dials a neighbour the first time that one is needed. Inward, it
+//! hands each frame to the channel that its header names. Members open and close a channel at different moments,
+//! so it also keeps the frames of a channel that is not open here yet, and answers for one that has ended.
+//!
+//! Links belong to the epoch, so a frame from an older epoch has no way in.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -7,7 +13,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
-use super::channel::{Channel, Farewell};
+use super::channel::{Channel, Tombstone};
 use super::link::Link;
 use super::pool::Pool;
 use super::wire::{Frame, Header, Kind};
@@ -18,7 +24,7 @@ use crate::{Address, Network};
 
 const SUPERSEDED: &str = "a newer epoch has begun";
 
-pub(super) struct Switchboard {
+pub(super) struct Multiplexer {
     config: MeshConfig,
     pool: Arc<Pool>,
     network: Network,
@@ -26,7 +32,7 @@ pub(super) struct Switchboard {
     runtime: Handle,
     /// A channel takes this lock while holding its own, so nothing else is ever locked under it.
     links: Mutex<Links>,
-    channels: Mutex<BTreeMap<u64, Slot>>,
+    channels: Mutex<BTreeMap<u64, ChannelState>>,
 }
 
 #[derive(Default)]
@@ -36,22 +42,22 @@ struct Links {
     superseded: bool,
 }
 
-enum Slot {
-    /// Others have begun before this node. Their windows bound what is held.
+enum ChannelState {
+    /// Other members have begun before this one. Their windows bound how many frames are held.
     Early(Vec<Frame>),
     Open(Arc<Channel>),
-    Ended(Farewell),
+    Ended(Tombstone),
 }
 
-impl Switchboard {
+impl Multiplexer {
     pub fn new(epoch: Epoch, network: Network, config: MeshConfig, pool: Arc<Pool>, runtime: Handle) -> Self {
         Self { config, pool, epoch, network, runtime, links: Mutex::default(), channels: Mutex::default() }
     }
 
-    /// A channel that sends on this board's links. It hears nothing unless it is [opened](Self::open).
+    /// A channel that sends on this epoch's links. It receives nothing unless it is [opened](Self::open).
     pub fn channel(self: &Arc<Self>, id: u64, members: Arc<[Address]>, rank: usize) -> Arc<Channel> {
-        let board = self.clone();
-        let dial = Box::new(move |caller: &Address, peer: &Address| board.link(caller, peer));
+        let multiplexer = self.clone();
+        let dial = Box::new(move |caller: &Address, peer: &Address| multiplexer.link(caller, peer));
         Channel::new(id, members, rank, self.config.routing, self.pool.clone(), dial)
     }
 
@@ -59,24 +65,28 @@ impl Switchboard {
     pub fn open(self: &Arc<Self>, id: u64, members: Arc<[Address]>, rank: usize) -> Option<Arc<Channel>> {
         let channel = self.channel(id, members, rank);
         let mut channels = self.channels.lock();
-        let slot = channels.entry(id).or_insert(Slot::Early(Vec::new()));
-        let Slot::Early(early) = slot else { return None };
+        let state = channels.entry(id).or_insert(ChannelState::Early(Vec::new()));
+        let ChannelState::Early(early) = state else { return None };
         self.pool.exchange_opened();
         // Still under the lock, or a later frame could overtake these.
-        std::mem::take(early).into_iter().for_each(|frame| channel.hear(frame));
-        *slot = Slot::Open(channel.clone());
+        std::mem::take(early).into_iter().for_each(|frame| channel.handle_frame(frame));
+        *state = ChannelState::Open(channel.clone());
         drop(channels);
 
-        let (board, watched) = (self.clone(), channel.clone());
-        self.runtime.spawn(async move { board.retire(id, watched.watch(&board.network.patience).await) });
+        let multiplexer = self.clone();
+        let watched = channel.clone();
+        self.runtime.spawn(async move {
+            multiplexer.retire(id, watched.watch(&multiplexer.network.silence_timeout).await)
+        });
         if self.links.lock().superseded {
             channel.fail(None, SUPERSEDED.into());
         }
         Some(channel)
     }
 
-    fn retire(&self, id: u64, farewell: Farewell) {
-        self.channels.lock().insert(id, Slot::Ended(farewell));
+    /// Replaces a channel that has ended with its tombstone.
+    fn retire(&self, id: u64, tombstone: Tombstone) {
+        self.channels.lock().insert(id, ChannelState::Ended(tombstone));
         self.pool.exchange_closed();
     }
 
@@ -96,14 +106,17 @@ impl Switchboard {
         }
         let link = Link::new(peer.clone());
         if links.admit(&link) {
-            let (board, link) = (self.clone(), link.clone());
+            let multiplexer = self.clone();
+            let link = link.clone();
             let purpose = Purpose::Mesh { epoch: self.epoch, caller: caller.clone() };
-            self.runtime
-                .spawn(async move { board.run(&link, board.network.call(&link.peer, &purpose)).await });
+            self.runtime.spawn(async move {
+                multiplexer.run(&link, multiplexer.network.call(&link.peer, &purpose)).await
+            });
         }
         link
     }
 
+    /// Runs a link that another node has dialled, until it fails.
     pub async fn accept(&self, caller: Address, connection: Connection) {
         let link = Link::new(caller);
         if self.links.lock().admit(&link) {
@@ -111,8 +124,9 @@ impl Switchboard {
         }
     }
 
+    /// Runs a link until it fails, and then breaks every channel of which its peer is a member.
     async fn run(&self, link: &Arc<Link>, connection: impl Future<Output = io::Result<Connection>>) {
-        let cause = link.run(connection, &self.pool, |frame| self.sort(link, frame)).await;
+        let cause = link.run(connection, &self.pool, |frame| self.dispatch(link, frame)).await;
         let reason = match cause.kind() {
             io::ErrorKind::UnexpectedEof => "it closed the connection".into(),
             _ => cause.to_string(),
@@ -129,25 +143,30 @@ impl Switchboard {
 
     fn open_channels(&self) -> Vec<Arc<Channel>> {
         let channels = self.channels.lock();
-        let open = |slot: &Slot| if let Slot::Open(channel) = slot { Some(channel.clone()) } else { None };
+        let open = |state: &ChannelState| {
+            if let ChannelState::Open(channel) = state { Some(channel.clone()) } else { None }
+        };
         channels.values().filter_map(open).collect()
     }
 
-    fn sort(&self, link: &Link, frame: Frame) {
+    /// Hands a frame to its channel, or answers it on the link that it came by.
+    fn dispatch(&self, link: &Link, frame: Frame) {
         let Header { channel: id, kind, number, .. } = frame.header;
         let mut channels = self.channels.lock();
-        let reply = match (channels.entry(id).or_insert(Slot::Early(Vec::new())), kind) {
-            (Slot::Ended(_), Kind::Credit(_) | Kind::Alive | Kind::Left | Kind::Broke) => return,
-            (Slot::Ended(farewell), _) => farewell.frame(&self.pool),
+        let reply = match (channels.entry(id).or_insert(ChannelState::Early(Vec::new())), kind) {
+            // Their senders wait for nothing, and two tombstones must not answer each other for ever.
+            (ChannelState::Ended(_), Kind::Credit(_) | Kind::Alive | Kind::Left | Kind::Broke) => return,
+            (ChannelState::Ended(tombstone), _) => tombstone.frame(&self.pool),
+            // A member that has not opened the channel yet is alive too.
             (_, Kind::Probe) => Frame {
                 header: Header { kind: Kind::Alive, sender: number as usize, ..frame.header },
                 ..frame
             },
-            (Slot::Early(early), _) => return early.push(frame),
-            (Slot::Open(channel), _) => {
+            (ChannelState::Early(early), _) => return early.push(frame),
+            (ChannelState::Open(channel), _) => {
                 let channel = channel.clone();
                 drop(channels);
-                return channel.hear(frame);
+                return channel.handle_frame(frame);
             }
         };
         drop(channels);
@@ -157,6 +176,7 @@ impl Switchboard {
 }
 
 impl Links {
+    /// Adds a link and returns true, unless the epoch is over.
     fn admit(&mut self, link: &Arc<Link>) -> bool {
         if !self.superseded {
             self.by_peer.entry(link.peer.clone()).or_default().push(link.clone());
