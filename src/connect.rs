@@ -1,4 +1,7 @@
 //! How a command finds its cluster.
+//!
+//! `--cluster` is either some URLs or the folder of a local cluster. The folder also supplies the operator's token and
+//! the certificate authority, and a flag or a variable overrides each of those.
 
 use std::env;
 use std::path::{Path, PathBuf};
@@ -33,12 +36,11 @@ impl Target {
         let cluster = self.cluster.as_deref().context(
             "no cluster was named; pass --cluster or set PHANTOM_CLUSTER to a URL, or to the --dir of `phantom up`",
         )?;
-        let mut address = match cluster.contains("://") {
-            true => Address {
-                urls: cluster.split(',').map(|url| url.trim().into()).collect(),
-                ..Address::default()
-            },
-            false => Cluster::open(Path::new(cluster))?.address()?,
+        let mut address = if cluster.contains("://") {
+            let urls = cluster.split(',').map(|url| url.trim().into()).collect();
+            Address { urls, ..Address::default() }
+        } else {
+            Cluster::open(Path::new(cluster))?.address()?
         };
         let token = self.token_file.as_deref().map(read).transpose()?;
         address.token = token.or(env::var("PHANTOM_TOKEN").ok()).or(address.token);

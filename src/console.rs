@@ -28,11 +28,12 @@ impl Console {
         let _ = writeln!(stdout(), "{}", json.as_deref().unwrap_or(text.as_ref().trim_end()));
     }
 
-    /// Tells the user something on the way.
+    /// Prints progress or a warning.
     pub fn note(&self, text: impl AsRef<str>) {
         let _ = writeln!(stderr(), "{}", text.as_ref());
     }
 
+    /// Prints an error, which with `--json` is also the answer unless there has been one.
     pub fn fail(&self, error: &anyhow::Error) -> ExitCode {
         let message = format!("{error:#}");
         if self.json && !self.answered.load(Relaxed) {

@@ -68,7 +68,7 @@ enum Command {
     /// Cancel jobs, or a load
     Cancel(jobs::Cancel),
     /// Queue again jobs that failed, were cancelled or lost their output
-    Rerun(jobs::Chosen),
+    Rerun(jobs::Selection),
     /// Remove jobs with their results, or a snapshot
     Rm(jobs::Remove),
     /// Show what a job or a batch cost
@@ -159,7 +159,7 @@ async fn run(Cli { command, target, .. }: Cli, algorithms: Registry, console: &C
         Command::Catalogue(action) => action.run(&target, console).await,
         Command::Quota(action) => action.run(&target.connect()?, console).await,
         Command::Credentials(args) => args.run(console),
-        Command::Node(args) => args.run(argv::again(&Cli::command())?, algorithms).await,
-        Command::Coordinator(args) => args.run(argv::again(&Cli::command())?, algorithms).await,
+        Command::Node(args) => args.run(argv::restart_command(&Cli::command())?, algorithms).await,
+        Command::Coordinator(args) => args.run(argv::restart_command(&Cli::command())?, algorithms).await,
     }
 }

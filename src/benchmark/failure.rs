@@ -21,9 +21,9 @@ pub struct Failure {
 }
 
 impl Failure {
-    /// Returns the seconds until jobs were running without the `doomed` nodes.
-    pub(crate) fn strike(self, cluster: &Cluster, doomed: &[&Process]) -> Result<f64> {
-        let signal = |signal| doomed.iter().try_for_each(|node| node.signal(signal));
+    /// Kills or freezes the `victims`, and returns the seconds until jobs were running without them.
+    pub(crate) fn inject(self, cluster: &Cluster, victims: &[&Process]) -> Result<f64> {
+        let signal = |signal| victims.iter().try_for_each(|node| node.signal(signal));
         sleep(self.after);
         let is_busy = cluster.jobs()?.iter().any(|job| job.state == "running");
         ensure!(is_busy, "no job was running when the machine was to be lost");
@@ -31,7 +31,7 @@ impl Failure {
         signal(if self.silently { "STOP" } else { "KILL" })?;
 
         if self.spare {
-            doomed.iter().copied().try_for_each(replace)?;
+            victims.iter().copied().try_for_each(replace)?;
         }
 
         let is_waiting = |jobs: Vec<JobStatus>| {
@@ -45,7 +45,7 @@ impl Failure {
         if self.silently {
             // Its connections must stay open until it has been evicted, which may be well after that.
             let is_unnoticed =
-                |node: &Process| node.state == "up" && doomed.iter().any(|it| it.pid == node.pid);
+                |node: &Process| node.state == "up" && victims.iter().any(|it| it.pid == node.pid);
             while cluster.status()?.nodes.iter().any(is_unnoticed) {
                 sleep(POLL);
             }
@@ -55,6 +55,7 @@ impl Failure {
     }
 }
 
+/// Starts a node with an empty disk in place of one that was killed.
 fn replace(node: &Process) -> Result<()> {
     while node.is_alive() {
         sleep(POLL / 10);

@@ -1,7 +1,9 @@
 //! Times a night of jobs on a local cluster, and verifies its answers.
 //!
 //! The timer covers `load` and `submit --wait`: from input files to every output stored on two machines.
-//! Every cost comes from the kernel, so Phantom's own accounts cannot flatter it.
+//! Every cost is read from the kernel, so a mistake in Phantom's own counters cannot improve a figure.
+//!
+//! `workload` prepares the graph and the jobs, `network` counts bytes, and `failure` loses a machine on the way.
 
 mod failure;
 mod network;
@@ -58,7 +60,7 @@ pub struct Figures {
     pub load_seconds: f64,
     /// The time from submission to the last output on two machines.
     pub batch_seconds: f64,
-    /// The time from the loss of a machine until jobs ran again. Its own costs are in no figure.
+    /// The time from the loss of a machine until jobs ran again. That machine's costs are in no figure.
     pub recovery_seconds: Option<f64>,
     /// The main figure, load included.
     pub jobs_per_hour: f64,
@@ -91,8 +93,8 @@ impl Bench {
         note(&format!("Starting a cluster in {}", dir.display()));
         let cluster = &Cluster::start(&self.binary, dir, &self.up)?;
         let status = cluster.status()?;
-        let is_doomed = |node: &&Process| self.failure.is_some() && node.machine == status.nodes[0].machine;
-        let (doomed, nodes): (Vec<_>, Vec<_>) = status.nodes.iter().partition(is_doomed);
+        let is_victim = |node: &&Process| self.failure.is_some() && node.machine == status.nodes[0].machine;
+        let (victims, nodes): (Vec<_>, Vec<_>) = status.nodes.iter().partition(is_victim);
         let processes: Vec<_> = nodes.iter().copied().chain(&status.coordinators).collect();
 
         note("Loading");
@@ -104,7 +106,7 @@ impl Bench {
         note(&format!("Running {} jobs, after a load of {:.2} s", jobs.len(), load.seconds));
         let submit = cluster.command("submit night --wait").arg(batch_file).words(&self.submit);
         let (batch, recovery_seconds) = std::thread::scope(|scope| {
-            let failure = self.failure.map(|failure| scope.spawn(move || failure.strike(cluster, &doomed)));
+            let failure = self.failure.map(|failure| scope.spawn(move || failure.inject(cluster, &victims)));
             let batch = Cost::of(submit, &processes)?;
             anyhow::Ok((batch, failure.map(|thread| thread.join().expect("it does not panic")).transpose()?))
         })?;
@@ -147,7 +149,9 @@ struct Cost {
 impl Cost {
     fn of(command: Command, processes: &[&Process]) -> Result<Self> {
         let core_seconds = || processes.iter().map(|process| process.core_seconds()).sum::<Result<f64>>();
-        let (cores_before, bytes_before, start) = (core_seconds()?, network::bytes()?, Instant::now());
+        let cores_before = core_seconds()?;
+        let bytes_before = network::bytes()?;
+        let start = Instant::now();
         command.succeed()?;
         Ok(Self {
             seconds: start.elapsed().as_secs_f64(),
@@ -166,7 +170,8 @@ fn verify(
     scratch: &Path,
     answers: Option<&Path>,
 ) -> Result<()> {
-    let (statuses, graph) = (cluster.jobs()?, Graph::read(source, jobs)?);
+    let statuses = cluster.jobs()?;
+    let graph = Graph::read(source, jobs)?;
     let archive = answers.map(|folder| Archive::open(&graph, folder)).transpose()?;
     let verdicts = check_each(jobs, |job| {
         let answer = archive.as_ref().map_or_else(|| solve(&graph, job), |archive| archive.solve(job))?;

@@ -1,4 +1,4 @@
-//! `bench`.
+//! `bench`: turns flags into a run of [`crate::benchmark`], and prints what it cost.
 
 use std::path::PathBuf;
 use std::time::Duration;

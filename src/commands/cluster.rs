@@ -1,4 +1,4 @@
-//! `status`, `dashboard` and `drain`.
+//! `status`, `dashboard` and `drain`: the commands about the cluster's processes.
 
 use std::time::Duration;
 
@@ -29,8 +29,8 @@ fn describe(status: &Status) -> String {
         let role = if coordinator.leader { "leader" } else { "standby" };
         row(&coordinator.process, coordinator.state, format!("{role} at {}", coordinator.process.url))
     });
-    let few = status.nodes.len() <= MOST_NODES_LISTED;
-    let nodes = status.nodes.iter().filter(|node| few || node.state != ProcessState::Up).map(|node| {
+    let lists_all = status.nodes.len() <= MOST_NODES_LISTED;
+    let nodes = status.nodes.iter().filter(|node| lists_all || node.state != ProcessState::Up).map(|node| {
         let limit = node.memory_limit.map(|limit| format!(" of {}", size(limit))).unwrap_or_default();
         row(
             &node.process,
@@ -51,7 +51,7 @@ fn describe(status: &Status) -> String {
     text
 }
 
-/// The token goes in the fragment, which browsers never send.
+/// Prints the dashboard's link. The token goes in the URL's fragment, which browsers never send to a server.
 pub async fn dashboard(target: &Target, console: &Console) -> Result<()> {
     let address = target.address()?;
     let status = Client::new(address.clone())?.status().await?;
@@ -81,9 +81,10 @@ impl Drain {
         while self.wait && client.status().await?.nodes.iter().any(|listed| listed.process.id == *node) {
             tokio::time::sleep(Duration::from_millis(250)).await;
         }
-        let text = match self.wait {
-            true => format!("{node} has left the cluster, and can be switched off."),
-            false => format!("{node} is draining. Switch it off once `phantom status` no longer lists it."),
+        let text = if self.wait {
+            format!("{node} has left the cluster, and can be switched off.")
+        } else {
+            format!("{node} is draining. Switch it off once `phantom status` no longer lists it.")
         };
         console.answer(&json!({ "node": node, "drained": self.wait }), text);
         Ok(())

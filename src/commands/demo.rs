@@ -1,4 +1,6 @@
 //! `demo`: the nightly batch in miniature, from nothing to verified answers.
+//!
+//! It starts a local cluster in a temporary folder and runs the other commands' code against it.
 
 use std::path::Path;
 
@@ -12,7 +14,7 @@ use phantom_reference::{Graph, check_each, read_jobs, solve};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 
-use super::submit::BatchFile;
+use super::batch_file::BatchFile;
 use super::{generate, load, report, submit};
 use crate::console::Console;
 use crate::local::{Cluster, Shape};
@@ -32,16 +34,21 @@ impl Args {
     pub async fn run(self, console: &Console) -> Result<()> {
         let folder = tempfile::Builder::new().prefix("phantom-demo-").tempdir()?;
         let shape = Shape { nodes: Some(self.nodes), ..Shape::default() };
-        let (home, interrupted) = (folder.path().join("cluster"), tokio::signal::ctrl_c());
+        let cluster_dir = folder.path().join("cluster");
+        let interrupted = tokio::signal::ctrl_c();
         let mut terminated = signal(SignalKind::terminate())?;
+        let night = async {
+            let cluster = Cluster::start(&cluster_dir, shape, console).await?;
+            self.run_night(&cluster, folder.path(), console).await
+        };
         let outcome = tokio::select! {
             biased;
             _ = interrupted => Err(anyhow::anyhow!("interrupted")),
             _ = terminated.recv() => Err(anyhow::anyhow!("terminated")),
-            outcome = async { self.night(&Cluster::start(&home, shape, console).await?, folder.path(), console).await } => outcome,
+            outcome = night => outcome,
         };
-        // Its processes would outlive this one, however the night went.
-        let stopped = Cluster::open(&home).and_then(|cluster| cluster.stop());
+        // The cluster's processes would outlive this one, so they are stopped even after a failure.
+        let stopped = Cluster::open(&cluster_dir).and_then(|cluster| cluster.stop());
         let report = outcome?;
         stopped?;
 
@@ -52,12 +59,13 @@ impl Args {
         Ok(())
     }
 
-    async fn night(&self, cluster: &Cluster, dir: &Path, console: &Console) -> Result<BatchReport> {
+    async fn run_night(&self, cluster: &Cluster, dir: &Path, console: &Console) -> Result<BatchReport> {
         let client = cluster.connect()?;
         console
             .note(format!("Started {} nodes, each a process with its own sockets and folder.", self.nodes));
 
-        let (input, results) = (dir.join("input"), dir.join("results"));
+        let input = dir.join("input");
+        let results = dir.join("results");
         generate::write(&Spec::new(Model::Payments, self.edges), &input, console)?;
         console.note(format!("Generated {} payments, and a night of jobs.", count(self.edges)));
 
@@ -70,12 +78,14 @@ impl Args {
         console.note(load::describe(&load::load(&client, &request, console).await?));
 
         let file = BatchFile::read(&input.join("jobs.jsonl"))?;
-        let (key, graph, jobs) = (request.key, request.name, file.jobs());
+        let key = request.key;
+        let graph = request.name;
+        let jobs = file.jobs();
         let batch = client
             .submit(&Submission { key, graph, jobs, checkpoint_every: None, no_sharing: false })
             .await?;
         let batch = submit::follow(&client, batch, Some(&results), console).await?;
-        file.blame(&batch)?;
+        file.report_failures(&batch)?;
         console.note(format!(
             "Ran {} jobs, stored each result on two machines, and downloaded it.",
             batch.jobs.len()

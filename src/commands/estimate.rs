@@ -1,4 +1,4 @@
-//! `estimate`.
+//! `estimate`: predicts a node's memory, for a loaded snapshot or from counts alone, which needs no cluster.
 
 use std::path::PathBuf;
 
@@ -7,8 +7,8 @@ use clap::value_parser;
 use phantom_algorithms::Registry;
 use phantom_api::{Estimate, EstimateRequest};
 
+use super::batch_file::BatchFile;
 use super::load::MIRRORING;
-use super::submit::BatchFile;
 use crate::connect::Target;
 use crate::console::Console;
 use crate::units::{parse_count, size};

@@ -1,4 +1,4 @@
-//! `generate`.
+//! `generate`: writes a synthetic graph and a night of jobs for it. It needs no cluster.
 
 use std::path::{Path, PathBuf};
 

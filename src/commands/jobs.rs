@@ -1,4 +1,4 @@
-//! `jobs`, `cancel`, `rerun` and `rm`.
+//! `jobs`, `cancel`, `rerun` and `rm`: list jobs, and act on those that are named or on a whole batch.
 
 use anyhow::Result;
 use phantom_api::{BatchId, JobId, JobStatus};
@@ -32,7 +32,8 @@ impl List {
 
 pub fn describe(jobs: &[JobStatus]) -> String {
     let row = |job: &JobStatus| {
-        let ran = job.started_at.zip(job.ended_at).map(|(start, end)| end.saturating_sub(start) as f64 / 1e3);
+        let seconds =
+            job.started_at.zip(job.ended_at).map(|(start, end)| end.saturating_sub(start) as f64 / 1e3);
         let resumed = job.resumed_from.last().map(|superstep| format!("resumed from superstep {superstep}"));
         [
             job.id.to_string(),
@@ -42,7 +43,7 @@ pub fn describe(jobs: &[JobStatus]) -> String {
             job.state.to_string(),
             job.superstep.to_string(),
             job.rows.map(count).unwrap_or_default(),
-            ran.map(time).unwrap_or_default(),
+            seconds.map(time).unwrap_or_default(),
             job.error.clone().or(job.waiting.clone()).or(resumed).unwrap_or_default(),
         ]
     };
@@ -51,7 +52,7 @@ pub fn describe(jobs: &[JobStatus]) -> String {
 
 #[derive(clap::Args)]
 #[group(required = true)]
-pub struct Chosen {
+pub struct Selection {
     /// The jobs' ids, as `jobs` shows them
     #[arg(value_name = "ID", value_parser = parse_id)]
     ids: Vec<JobId>,
@@ -68,9 +69,9 @@ fn parse_id(text: &str) -> Result<JobId, &'static str> {
 #[derive(clap::Args)]
 pub struct Cancel {
     #[command(flatten)]
-    jobs: Chosen,
+    jobs: Selection,
     /// The load of this snapshot, as `loads` shows it
-    #[arg(long, value_name = "NAME", group = "Chosen")]
+    #[arg(long, value_name = "NAME", group = "Selection")]
     load: Option<String>,
 }
 
@@ -90,7 +91,7 @@ impl Cancel {
     }
 }
 
-impl Chosen {
+impl Selection {
     pub async fn rerun(self, client: &Client, console: &Console) -> Result<()> {
         let mut jobs = Vec::new();
         let lacks_result =
@@ -115,15 +116,16 @@ impl Chosen {
 #[derive(clap::Args)]
 pub struct Remove {
     #[command(flatten)]
-    jobs: Chosen,
+    jobs: Selection,
     /// A snapshot; results computed on it stay readable
-    #[arg(long, value_name = "NAME", group = "Chosen")]
+    #[arg(long, value_name = "NAME", group = "Selection")]
     graph: Option<String>,
 }
 
 impl Remove {
     pub async fn run(self, client: &Client, console: &Console) -> Result<()> {
-        let (ids, mut text) = (self.jobs.resolve(client, |_| true).await?, String::new());
+        let ids = self.jobs.resolve(client, |_| true).await?;
+        let mut text = String::new();
         for &id in &ids {
             client.remove_job(id).await?;
             text += &format!("Removed job {id}.\n");

@@ -1,10 +1,10 @@
-//! `load`, `loads` and `graphs`.
+//! `load`, `loads` and `graphs`: load a snapshot, and list those that are loading or loaded.
 
 use anyhow::Result;
 use phantom_api::{Graph, LoadRequest, LoadStatus};
 use phantom_client::{Client, fresh_key};
 
-use super::origin::Origin;
+use super::source_flags::SourceFlags;
 use crate::console::{Console, table};
 use crate::units::{count, size, time};
 
@@ -18,12 +18,12 @@ pub struct Args {
     #[arg(long, value_name = "MODE", value_parser = MIRRORING)]
     mirroring: Option<String>,
     #[command(flatten)]
-    origin: Origin,
+    source: SourceFlags,
 }
 
 impl Args {
     pub async fn run(self, client: &Client, console: &Console) -> Result<()> {
-        let source = self.origin.for_cluster()?;
+        let source = self.source.for_cluster()?;
         let request =
             LoadRequest { key: fresh_key(), name: self.graph, source, mirroring: self.mirroring, user: None };
         let graph = load(client, &request, console).await?;

@@ -1,4 +1,4 @@
-//! `report`.
+//! `report`: what a batch or one job cost, and for a job, where each superstep's time went.
 
 use anyhow::{Context, Result};
 use phantom_api::{BatchId, BatchReport, Cost, JobId, JobReport, Superstep};
@@ -38,7 +38,8 @@ impl Args {
 
 pub fn describe_batch(report: &BatchReport) -> String {
     let BatchReport { id, jobs, done, passes, cost, .. } = report;
-    let (median, slowest) = (time(report.median_wait_seconds), time(report.p99_wait_seconds));
+    let median = time(report.median_wait_seconds);
+    let slowest = time(report.p99_wait_seconds);
     format!(
         "Batch {id}: {done} of {jobs} jobs done, in {passes} passes\n{}  wait         median {median}, slowest 1% {slowest}\n",
         describe_cost(cost),
@@ -72,10 +73,16 @@ fn describe_cost(cost: &Cost) -> String {
     .concat()
 }
 
+/// A table of the slowest supersteps, in their own order, each with a bar of where its time went.
 fn describe_timeline(timeline: &[Superstep]) -> String {
     let total = |step: &Superstep| step.compute + step.transfer + step.barrier;
-    let firsts = timeline.iter().scan(0, |next, step| Some(std::mem::replace(next, *next + step.supersteps)));
-    let mut steps: Vec<_> = firsts.zip(timeline).collect();
+    // Each entry, with the number of its first superstep. One entry may stand for several.
+    let mut steps = Vec::new();
+    let mut first = 0;
+    for step in timeline {
+        steps.push((first, step));
+        first += step.supersteps;
+    }
     steps.sort_by(|(_, a), (_, b)| total(b).total_cmp(&total(a)));
     let longest = steps.first().map_or(0.0, |(_, step)| total(step));
     steps.truncate(MOST_SUPERSTEPS_LISTED);

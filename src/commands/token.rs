@@ -1,4 +1,4 @@
-//! `token`.
+//! `token`: lets the operator issue, list and revoke the tokens by which users are known.
 
 use anyhow::Result;
 use phantom_client::Client;

@@ -1,4 +1,4 @@
-//! `verify`.
+//! `verify`: checks downloaded results against the single-machine reference, which reads the graph itself.
 
 use std::path::PathBuf;
 
@@ -7,7 +7,7 @@ use phantom_format::jobs::Job;
 use phantom_reference::{Graph, check_each, prove, read_jobs, solve};
 use serde::Serialize;
 
-use super::origin::Origin;
+use super::source_flags::SourceFlags;
 use crate::console::Console;
 
 /// The graph is named as it was for `load`. No cluster is needed.
@@ -26,7 +26,7 @@ pub struct Args {
     #[arg(long, conflicts_with = "subgraph")]
     conditions: bool,
     #[command(flatten)]
-    origin: Origin,
+    source: SourceFlags,
 }
 
 #[derive(Serialize)]
@@ -38,9 +38,11 @@ struct Verdict {
 impl Args {
     pub fn run(self, console: &Console) -> Result<()> {
         let jobs = read_jobs(&self.file)?;
-        let (outcomes, standard) = match self.conditions {
-            true => (prove(&self.origin.for_reference()?, &jobs, &self.results)?, "meet their conditions"),
-            false => (self.compare(&jobs, console)?, "equal the reference's"),
+        let standard = if self.conditions { "meet their conditions" } else { "equal the reference's" };
+        let outcomes = if self.conditions {
+            prove(&self.source.for_reference()?, &jobs, &self.results)?
+        } else {
+            self.compare(&jobs, console)?
         };
         let errors = outcomes.into_iter().map(|outcome| outcome.err().map(|error| format!("{error:#}")));
         let verdicts: Vec<_> =
@@ -48,7 +50,8 @@ impl Args {
         let complaint =
             |Verdict { name, error }: &Verdict| Some(format!("\n  job {name:?}: {}", error.as_ref()?));
         let wrong: Vec<_> = verdicts.iter().filter_map(complaint).collect();
-        let (right, all) = (verdicts.len() - wrong.len(), verdicts.len());
+        let right = verdicts.len() - wrong.len();
+        let all = verdicts.len();
         console.answer(&verdicts, format!("{right} of {all} results {standard}."));
         ensure!(wrong.is_empty(), "{} results could not be confirmed{}", wrong.len(), wrong.concat());
         Ok(())
@@ -56,7 +59,7 @@ impl Args {
 
     fn compare(self, jobs: &[Job], console: &Console) -> Result<Vec<Result<()>>> {
         let read = if self.subgraph { Graph::read_subgraph } else { Graph::read };
-        let graph = read(&self.origin.for_reference()?, jobs)?;
+        let graph = read(&self.source.for_reference()?, jobs)?;
         let bar = console.progress("Verifying", jobs.len() as u64);
         Ok(check_each(jobs, |job| {
             bar.inc(1);

@@ -1,4 +1,7 @@
-//! A process's own command line: what its configuration file adds, and how to say it again from anywhere.
+//! A process's own command line.
+//!
+//! [`with_config`] adds the settings of a configuration file to it before it is parsed, so the file needs no parser
+//! of its own. [`restart_command`] writes it out again in a form that works from any folder, for `status`.
 
 use std::ffi::OsString;
 use std::path::{PathBuf, absolute};
@@ -56,12 +59,13 @@ fn as_flags(key: &str, value: Value) -> Vec<String> {
 }
 
 /// The command line that started this process, with every path made absolute.
-pub fn again(cli: &Command) -> Result<Vec<String>> {
+pub fn restart_command(cli: &Command) -> Result<Vec<String>> {
     let (name, given) =
         subcommand(cli, &std::env::args_os().collect::<Vec<_>>()).context("it was parsed before")?;
     let mut argv = vec![std::env::current_exe()?.display().to_string(), name.clone()];
     for flag in flags_of(cli, &name) {
-        let (id, long) = (flag.get_id().as_str(), flag.get_long().unwrap_or_default());
+        let id = flag.get_id().as_str();
+        let long = flag.get_long().unwrap_or_default();
         if given.value_source(id) != Some(ValueSource::CommandLine) {
             continue;
         }

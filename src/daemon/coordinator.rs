@@ -1,4 +1,4 @@
-//! `coordinator`.
+//! `coordinator`: leads the cluster or stands by to, and serves the API and the dashboard.
 
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
@@ -15,7 +15,7 @@ use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 
 use super::catalogue::{EtcdFlags, open_embedded};
-use super::{Common, FAILURE_TIMEOUT, Started, UseTls, host};
+use super::{CommonFlags, Endpoints, FAILURE_TIMEOUT, UseTls, host};
 use crate::credentials::{self, TOKEN};
 
 const API_THREADS: usize = 4;
@@ -36,7 +36,7 @@ pub struct Args {
     #[command(flatten)]
     policy: Policy,
     #[command(flatten)]
-    common: Common,
+    common: CommonFlags,
 }
 
 /// The coordinator's settings that `up` passes on.
@@ -92,7 +92,7 @@ impl Args {
         let operator_token = credentials::load(&self.common.credentials, TOKEN)?;
         let failure_timeout = self.policy.failure_timeout.unwrap_or(FAILURE_TIMEOUT);
         let max_strangers = host::max_strangers(host::spare_memory());
-        let Started { process, network, address, peers, clients, client_tls, signer } =
+        let Endpoints { process, network, address, peers, clients, client_tls, signer } =
             self.common.listen(command, self.port, self.http_port, failure_timeout, max_strangers).await?;
         let config = phantom_coordinator::Config {
             process,
@@ -104,7 +104,7 @@ impl Args {
             seed: host::random(),
             started_at: UNIX_EPOCH.elapsed()?.as_millis() as u64,
         };
-        let (coordinator, life) =
+        let (coordinator, running) =
             phantom_coordinator::start(config, catalogue, network, peers, Workers::new(1));
         let service = Arc::new(coordinator);
         let roots = Roots(self.policy.load_roots);
@@ -119,7 +119,7 @@ impl Args {
             TcpListener::from_std(clients.into_std()?)?
         };
         api.spawn(serve(clients, client_tls, server.routes(), max_strangers));
-        Ok(life.await?)
+        Ok(running.await?)
     }
 
     fn catalogue(&self) -> Result<Catalogue> {

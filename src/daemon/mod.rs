@@ -1,9 +1,12 @@
-//! One node or coordinator in the foreground: what both kinds need before they can start.
+//! One node or coordinator, in the foreground.
+//!
+//! `node` and `coordinator` each put their crate together with a real disk, a real network and an HTTP server. This
+//! file has what both do first: start the log, lock the folder, read the credentials, and bind two ports.
 
 pub mod argv;
-mod black_box;
 pub mod catalogue;
 pub mod coordinator;
+mod crash_record;
 pub mod host;
 mod log_file;
 mod logging;
@@ -37,7 +40,7 @@ const FEWEST_HANDSHAKES: usize = 64;
 
 #[derive(clap::Args)]
 #[command(about = None, long_about = None)]
-struct Common {
+struct CommonFlags {
     /// A TOML file of these flags, without their dashes. Flags win over it
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
@@ -77,8 +80,8 @@ enum UseTls {
     Off,
 }
 
-/// A process that has its ports and knows who it is.
-struct Started {
+/// A process's bound ports, and what it tells others about itself.
+struct Endpoints {
     process: Process,
     network: Network,
     /// Where other processes reach `peers`.
@@ -89,7 +92,7 @@ struct Started {
     signer: Signer,
 }
 
-impl Common {
+impl CommonFlags {
     /// Takes the folder for as long as the returned file is open.
     fn claim(&self) -> Result<File> {
         self.logging.start()?;
@@ -100,22 +103,24 @@ impl Common {
         pid_file::claim(&path).with_context(|| format!("cannot take {}", path.display()))
     }
 
+    /// Binds the port for other processes and the port for clients. Nothing is answered until they are served.
     async fn listen(
         &self,
         command: Vec<String>,
         port: u16,
         http_port: u16,
-        patience: Duration,
+        failure_timeout: Duration,
         max_strangers: usize,
-    ) -> Result<Started> {
+    ) -> Result<Endpoints> {
         let load = |name| credentials::load(&self.credentials, name).map(String::into_bytes);
         let secret = load(SECRET)?;
         let mut network = Network::tcp(Secret::new(&secret))
-            .with_silence_timeout(patience)
+            .with_silence_timeout(failure_timeout)
             .with_max_strangers(max_strangers.max(FEWEST_HANDSHAKES));
         let mut client_tls = None;
         if self.uses_tls() {
-            let (certificate, key) = (load(CERTIFICATE)?, load(KEY)?);
+            let certificate = load(CERTIFICATE)?;
+            let key = load(KEY)?;
             let tls = Tls::from_pem(&load(AUTHORITY)?, &certificate, &key);
             network = network.with_tls(
                 tls.with_context(|| format!("bad certificates in {}", self.credentials.display()))?,
@@ -139,7 +144,7 @@ impl Common {
             .identify(command, format!("{scheme}://{}", Address::new(&host, clients.local_addr()?.port())))?;
         let address = Address::new(&host, peers.port());
         tracing::info!(id = process.id, machine = process.machine, %address, url = process.url, "listening");
-        Ok(Started { process, network, address, peers, clients, client_tls, signer: Signer::new(&secret) })
+        Ok(Endpoints { process, network, address, peers, clients, client_tls, signer: Signer::new(&secret) })
     }
 
     fn uses_tls(&self) -> bool {
@@ -152,7 +157,8 @@ impl Common {
     }
 
     fn identify(&self, command: Vec<String>, url: String) -> Result<Process> {
-        let (dir, machine) = (absolute(&self.dir)?, self.machine.clone().unwrap_or_else(host::name));
+        let dir = absolute(&self.dir)?;
+        let machine = self.machine.clone().unwrap_or_else(host::name);
         let id = self
             .name
             .clone()
@@ -161,7 +167,7 @@ impl Common {
     }
 }
 
-/// Clients show a token, not a certificate.
+/// The TLS settings of the HTTP port. It asks for no certificate, because clients show a token.
 fn server_config(certificate: &[u8], key: &[u8]) -> Result<Arc<ServerConfig>> {
     let chain = CertificateDer::pem_slice_iter(certificate).collect::<Result<_, _>>()?;
     #[expect(deprecated, reason = "ring is the provider that builds with nothing but a C compiler")]

@@ -1,4 +1,4 @@
-//! `node`.
+//! `node`: holds shards and computes on them, until it is drained or killed. Its HTTP port serves results.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use phantom_server::{node_routes, serve};
 use phantom_storage::Folder;
 use phantom_transport::{Address, Routing};
 
-use super::{Common, FAILURE_TIMEOUT, Started, black_box, host};
+use super::{CommonFlags, Endpoints, FAILURE_TIMEOUT, crash_record, host};
 use crate::units::parse_limit;
 
 /// Results on their way to clients may take one part in this many of the node's memory.
@@ -41,7 +41,7 @@ pub struct Args {
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     failure_timeout: Option<Duration>,
     #[command(flatten)]
-    common: Common,
+    common: CommonFlags,
 }
 
 impl Args {
@@ -54,7 +54,7 @@ impl Args {
         let _claim = self.common.claim()?;
         let failure_timeout = self.failure_timeout.unwrap_or(FAILURE_TIMEOUT);
         let max_strangers = host::max_strangers(limit);
-        let Started { process, network, address, peers, clients, client_tls, signer } =
+        let Endpoints { process, network, address, peers, clients, client_tls, signer } =
             self.common.listen(command, self.port, self.http_port, failure_timeout, max_strangers).await?;
         let disk = Folder::open(self.common.dir.join("data"))
             .with_context(|| format!("cannot use {}", process.dir))?;
@@ -68,14 +68,14 @@ impl Args {
             routing: self.routing,
             failure_timeout,
             algorithms,
-            last_crash: black_box::open(&self.common.dir),
+            last_crash: crash_record::open(&self.common.dir),
             build_id: phantom_runtime::version::BuildId::of_this_process(),
         };
-        let (node, life) =
+        let (node, running) =
             phantom_node::start(config, network, peers, Arc::new(disk), workers).await.context(unusable)?;
         let routes = node_routes(Arc::new(node), signer, limit / DOWNLOAD_SHARE);
         tokio::spawn(serve(clients, client_tls, routes, max_strangers));
-        life.await;
+        running.await;
         tracing::info!("drained: this node has left the cluster");
         Ok(())
     }

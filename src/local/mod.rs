@@ -7,6 +7,8 @@
 //! run/ID.pid       locked while the process lives; outside its folder, which may be wiped under it
 //! ID/              each process's data
 //! ```
+//!
+//! `plan` is the contents of `cluster.json`, `limits` checks that the host can run it, and `start` starts it.
 
 mod limits;
 mod plan;
@@ -41,7 +43,9 @@ pub struct Up {
 impl Up {
     pub async fn run(self, console: &Console) -> Result<()> {
         let cluster = Cluster::start(&self.dir, self.shape, console).await?;
-        let (dir, urls, nodes) = (&cluster.dir, &cluster.plan.urls, cluster.plan.nodes.len());
+        let dir = &cluster.dir;
+        let urls = &cluster.plan.urls;
+        let nodes = cluster.plan.nodes.len();
         let text = format!("The cluster is up at {}. Next:\n\n  export PHANTOM_CLUSTER={dir:?}", urls[0]);
         console.answer(&json!({ "dir": dir, "urls": urls, "nodes": nodes }), text);
         Ok(())
@@ -112,19 +116,22 @@ impl Cluster {
 
     /// Stops every process, whoever started it, and says how many there were.
     ///
-    /// There is no gentle way: whatever was acknowledged is on disk already. Coordinators go first, so that
-    /// they do not take their nodes' end for failures.
+    /// They are simply killed, which is safe because whatever was acknowledged is on disk already. Coordinators
+    /// go first, so that they do not count their nodes as failed.
     pub fn stop(&self) -> Result<usize> {
-        let living =
+        let running_pids =
             || self.plan.ids().filter_map(|id| pid_file::holder(&self.pid_file(&id))).collect::<Vec<_>>();
-        let (start, mut pids) = (Instant::now(), living());
+        let start = Instant::now();
+        let mut pids = running_pids();
         let count = pids.len();
         while let Some(pid) = pids.first() {
             ensure!(start.elapsed().as_secs() < 60, "process {pid} will not stop; is it another user's?");
             // A process may end by itself first; one that does not end is caught above.
-            pids.iter().for_each(|&pid| _ = kill_process(pid, Signal::KILL));
+            for &pid in &pids {
+                let _ = kill_process(pid, Signal::KILL);
+            }
             thread::sleep(Duration::from_millis(10));
-            pids = living();
+            pids = running_pids();
         }
         Ok(count)
     }
@@ -141,7 +148,8 @@ impl Cluster {
         self.dir.join(format!("logs/{id}.log"))
     }
 
-    fn last_words(&self, id: &str) -> String {
+    /// The last line of a process's log and where to find the rest, for an error message.
+    fn end_of_log(&self, id: &str) -> String {
         let log = fs::read_to_string(self.log_file(id)).unwrap_or_default();
         format!("{}\n(see {})", log.lines().last().unwrap_or_default(), self.log_file(id).display())
     }

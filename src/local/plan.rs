@@ -13,10 +13,11 @@ use crate::daemon::coordinator::Policy;
 use crate::daemon::host;
 use crate::units::parse_limit;
 
-/// A smaller limit would refuse even small jobs, which are what many nodes on a small host are given.
+/// The least memory that a node is given by default. Many nodes on a small host get small jobs, and a fair share
+/// of its memory might refuse even those.
 const LEAST_SHARE: u64 = 256 << 20;
 
-/// On an existing cluster, what is left out stays as it was.
+/// The flags of `up`. On an existing cluster, what is left out stays as it was.
 #[derive(clap::Args, Default)]
 #[command(about = None, long_about = None)]
 pub struct Shape {
@@ -48,6 +49,7 @@ pub struct Shape {
     pub policy: Policy,
 }
 
+/// The contents of `cluster.json`.
 #[derive(Serialize, Deserialize)]
 pub struct Plan {
     /// A plan is always written in this build's format, whichever it was read in.

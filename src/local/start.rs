@@ -20,7 +20,7 @@ use crate::daemon::pid_file;
 use crate::files;
 
 /// How long to wait without any further process becoming ready.
-const PATIENCE: Duration = Duration::from_secs(60);
+const START_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Cluster {
     /// Creates the cluster if it is new, starts whichever of its processes are not running, and returns when
@@ -30,7 +30,7 @@ impl Cluster {
         while let Err(error) = cluster.launch(console).await {
             // Another program may take a port between its being chosen and the coordinator's listening on it.
             let tried = cluster.plan.coordinators.clone();
-            cluster.settle_ports()?;
+            cluster.choose_and_save_ports()?;
             if cluster.plan.coordinators == tried {
                 return Err(error);
             }
@@ -38,27 +38,32 @@ impl Cluster {
         Ok(cluster)
     }
 
+    /// Starts the missing processes and waits for all. If that fails, it kills those that it started.
     async fn launch(&self, console: &Console) -> Result<()> {
         let mut started = BTreeMap::new();
         let outcome = tokio::select! {
             biased;
-            death = self.start_missing(&mut started) => death,
-            ready = self.ready(console) => ready,
+            exited = self.start_missing(&mut started) => exited,
+            ready = self.wait_until_ready(console) => ready,
         };
         if outcome.is_err() {
-            started.values_mut().for_each(|child| _ = child.kill().and_then(|()| child.wait()));
+            for child in started.values_mut() {
+                let _ = child.kill().and_then(|()| child.wait());
+            }
         }
         outcome
     }
 
+    /// Merges the flags into the stored plan, and writes the folders, credentials and plan that processes need.
     fn prepare(dir: &Path, shape: Shape, console: &Console) -> Result<Self> {
-        let (asked, old) = (shape.nodes, Plan::read(dir)?);
+        let asked = shape.nodes;
+        let old = Plan::read(dir)?;
         let had_one_machine = old.as_ref().is_some_and(Plan::has_one_machine);
         let old_sizes = old.as_ref().map(|old| (old.threads, old.memory));
         let plan = Plan::new(old, shape)?;
         limits::check(&plan)?;
-        let (urls, is_up) =
-            (plan.etcd.join(", "), plan.etcd.is_empty() || plan.etcd.iter().any(|url| listens(url)));
+        let urls = plan.etcd.join(", ");
+        let is_up = plan.etcd.is_empty() || plan.etcd.iter().any(|url| accepts_connections(url));
         ensure!(is_up, "nothing answers at {urls}; start etcd first, or leave --etcd out");
         if asked.is_some_and(|asked| (asked as usize) < plan.nodes.len()) {
             console.note(format!(
@@ -82,7 +87,7 @@ impl Cluster {
         if !cluster.is_stopped() && old_sizes != Some((cluster.plan.threads, cluster.plan.memory)) {
             console.note("warning: running nodes keep their old --threads and --memory until `phantom down`");
         }
-        cluster.settle_ports()?;
+        cluster.choose_and_save_ports()?;
         Ok(cluster)
     }
 
@@ -90,11 +95,12 @@ impl Cluster {
         self.plan.ids().all(|id| pid_file::holder(&self.pid_file(&id)).is_none())
     }
 
-    fn settle_ports(&mut self) -> Result<()> {
+    fn choose_and_save_ports(&mut self) -> Result<()> {
         self.plan.choose_ports(self.is_stopped())?;
         self.plan.write(&self.dir)
     }
 
+    /// Starts the process at `index` of [`Plan::ids`].
     fn spawn(&self, index: usize, id: &str) -> Result<Child> {
         let mut command = Command::new(std::env::current_exe()?);
         command.args(match index.checked_sub(self.plan.coordinators.len()) {
@@ -111,7 +117,8 @@ impl Cluster {
     }
 
     fn coordinator_flags(&self, number: usize) -> Vec<String> {
-        let (plan, ports) = (&self.plan, self.plan.coordinators[number]);
+        let plan = &self.plan;
+        let ports = self.plan.coordinators[number];
         let mut flags = vec![
             "coordinator".to_owned(),
             format!("--machine=coordinator-{number}"),
@@ -142,23 +149,25 @@ impl Cluster {
         flags
     }
 
-    async fn ready(&self, console: &Console) -> Result<()> {
+    async fn wait_until_ready(&self, console: &Console) -> Result<()> {
         let client = self.connect()?;
         let total = self.plan.ids().count();
         let bar = console.progress("Starting", total as u64);
-        let (mut fewest, mut since) = (total, Instant::now());
+        let mut fewest_waiting = total;
+        let mut last_progress = Instant::now();
         loop {
             // On a busy host the coordinator can take longer to listen than a client waits.
-            let status = timeout(PATIENCE / 4, client.status()).await.ok().and_then(Result::ok);
+            let status = timeout(START_TIMEOUT / 4, client.status()).await.ok().and_then(Result::ok);
             let waiting = self.not_serving(&status.unwrap_or_default());
             let Some(first) = waiting.first() else { return Ok(()) };
-            if waiting.len() < fewest {
-                (fewest, since) = (waiting.len(), Instant::now());
-            } else if since.elapsed() > PATIENCE {
+            if waiting.len() < fewest_waiting {
+                fewest_waiting = waiting.len();
+                last_progress = Instant::now();
+            } else if last_progress.elapsed() > START_TIMEOUT {
                 bail!(
                     "{} processes did not become ready; {first} last said: {}",
                     waiting.len(),
-                    self.last_words(first)
+                    self.end_of_log(first)
                 );
             }
             bar.set_position((total - waiting.len()) as u64);
@@ -166,7 +175,9 @@ impl Cluster {
         }
     }
 
-    /// The catalogue remembers processes from before, so an entry counts only if its pid is the living one.
+    /// The ids of the processes that are not serving yet.
+    ///
+    /// The catalogue remembers processes from before a restart, so an entry counts only if its pid is running.
     fn not_serving(&self, status: &Status) -> Vec<String> {
         let nodes = status.nodes.iter().map(|node| (&node.process, node.state));
         let coordinators =
@@ -191,7 +202,7 @@ impl Cluster {
             for (index, id) in self.plan.ids().enumerate() {
                 if let Some(child) = children.get_mut(&id) {
                     if let Some(status) = child.try_wait()? {
-                        bail!("{id} ended at once ({status}): {}", self.last_words(&id));
+                        bail!("{id} ended at once ({status}): {}", self.end_of_log(&id));
                     }
                 } else if pid_file::holder(&self.pid_file(&id)).is_none() {
                     let child = self.spawn(index, &id).with_context(|| format!("cannot start {id}"))?;
@@ -219,7 +230,7 @@ fn make_private_folders(dir: &Path, plan: &Plan) -> Result<()> {
 }
 
 /// Whether something accepts connections at a URL. Coordinators would wait for it for ever.
-fn listens(url: &str) -> bool {
+fn accepts_connections(url: &str) -> bool {
     let authority = url.split("://").last().unwrap_or_default().trim_end_matches('/');
     let connect = |address| TcpStream::connect_timeout(&address, Duration::from_secs(2)).is_ok();
     authority.to_socket_addrs().is_ok_and(|mut addresses| addresses.any(connect))

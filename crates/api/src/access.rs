@@ -1,4 +1,4 @@
-//! Users' credentials.
+//! Users' tokens. The cluster stores only a hash of each, and shows the token itself once.
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;

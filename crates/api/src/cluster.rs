@@ -1,4 +1,4 @@
-//! The cluster's processes.
+//! The cluster's processes and their health, as `status` reports them.
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;

@@ -1,4 +1,4 @@
-//! The one error of the API.
+//! The one error of the API. The server maps its kind to an HTTP status, and clients decide by it whether to retry.
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;

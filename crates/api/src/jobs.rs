@@ -1,4 +1,4 @@
-//! Jobs and batches.
+//! Jobs and batches: what a client submits, and what it is told of their progress.
 
 use std::fmt;
 

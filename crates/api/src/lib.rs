@@ -42,9 +42,9 @@ pub trait Service: Send + Sync {
     /// The bytes of a backup of the catalogue, with everything in it that has been acknowledged.
     async fn backup(&self) -> Result<Bytes>;
 
-    /// Starts a load, or joins the one with the same key, and waits at most `patience` for its end.
+    /// Starts a load, or joins the one with the same key, and waits at most `timeout` for its end.
     /// A failed load is an error and leaves nothing behind.
-    async fn load(&self, request: LoadRequest, patience: Duration) -> Result<Load>;
+    async fn load(&self, request: LoadRequest, timeout: Duration) -> Result<Load>;
 
     /// The loads that have not ended, oldest first.
     async fn loads(&self) -> Result<Vec<LoadStatus>>;
@@ -66,12 +66,12 @@ pub trait Service: Send + Sync {
     /// recorded as failed, and the others are queued.
     async fn submit(&self, request: Submission) -> Result<Batch>;
 
-    /// A batch, as soon as at least `ended` of its jobs have ended, or as it is after `patience`.
-    async fn batch(&self, id: BatchId, ended: usize, patience: Duration) -> Result<Batch>;
+    /// A batch, as soon as at least `ended` of its jobs have ended, or as it is after `timeout`.
+    async fn batch(&self, id: BatchId, ended: usize, timeout: Duration) -> Result<Batch>;
 
     /// Waits as [`batch`](Self::batch) does, without listing the batch.
-    async fn wait_for_batch(&self, id: BatchId, ended: usize, patience: Duration) -> Result<()> {
-        self.batch(id, ended, patience).await.map(drop)
+    async fn wait_for_batch(&self, id: BatchId, ended: usize, timeout: Duration) -> Result<()> {
+        self.batch(id, ended, timeout).await.map(drop)
     }
 
     /// A bounded number of the jobs that follow `after`, oldest first: one user's, or everyone's.

@@ -42,7 +42,7 @@ pub struct JobReport {
     pub compute_seconds: f64,
     /// How many checkpoints the pass took.
     pub checkpoints: u64,
-    /// How many jobs rode that pass, this one included.
+    /// How many jobs shared that pass, this one included.
     pub jobs_in_pass: u32,
     /// The sources that `samples` chose.
     pub sources: Vec<serde_json::Value>,

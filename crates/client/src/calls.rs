@@ -1,4 +1,4 @@
-//! One method for each route.
+//! One method of [`Client`] for each route of the API. They only name the route and convert JSON.
 
 use bytes::Bytes;
 use percent_encoding::{NON_ALPHANUMERIC, PercentEncode, utf8_percent_encode};
@@ -29,7 +29,7 @@ impl Client {
 
     /// Loads a snapshot and waits until it is stored on two machines, reporting progress from 0 to 1.
     pub async fn load(&self, request: &LoadRequest, mut progress: impl FnMut(f64)) -> Result<Graph> {
-        self.meet_standbys().await?;
+        self.learn_standbys().await?;
         loop {
             match self.post("/v1/graphs?wait=1", request).await? {
                 Load::Loading { progress: fraction } => progress(fraction),
@@ -65,7 +65,7 @@ impl Client {
 
     /// Queues a batch. However often the request has to be repeated, it runs once.
     pub async fn submit(&self, request: &Submission) -> Result<Batch> {
-        self.meet_standbys().await?;
+        self.learn_standbys().await?;
         self.post("/v1/batches", request).await
     }
 
@@ -157,8 +157,8 @@ impl Client {
         self.delete(&format!("/v1/tokens/{}", escape(user))).await
     }
 
-    /// Before long work, so that a client that was given only the leader's URL can outlive it.
-    async fn meet_standbys(&self) -> Result<()> {
+    /// Learns the other coordinators' URLs before long work, in case this client was given only the leader's.
+    async fn learn_standbys(&self) -> Result<()> {
         self.status().await.map(drop)
     }
 

@@ -27,10 +27,10 @@ pub fn client(authority: Option<&[u8]>) -> Result<Client> {
     builder.build().map_err(|error| Invalid.because(error))
 }
 
-/// The head of the answer, whatever its status. An error means that no answer came within `patience`.
-pub async fn send(request: RequestBuilder, patience: Duration) -> Result<Response> {
-    let answer = timeout(patience, request.send()).await;
-    answer.map_err(|_| Unavailable.because(format!("no answer in {patience:?}")))?.map_err(describe)
+/// The head of the answer, whatever its status. An error means that no answer came within `limit`.
+pub async fn send(request: RequestBuilder, limit: Duration) -> Result<Response> {
+    let answer = timeout(limit, request.send()).await;
+    answer.map_err(|_| Unavailable.because(format!("no answer in {limit:?}")))?.map_err(describe)
 }
 
 /// The body of a successful answer, or the error in any other.

@@ -94,13 +94,13 @@ impl Coordinators {
                     answer => return answer,
                 },
             };
-            self.check_patience(start.elapsed(), failure)?;
+            self.give_up_if_overdue(start.elapsed(), failure)?;
             sleep(RETRY_PAUSE).await;
         }
     }
 
     /// Gives up, with advice, once a request has been failing for too long.
-    fn check_patience(&self, elapsed: Duration, failure: Error) -> Result<()> {
+    fn give_up_if_overdue(&self, elapsed: Duration, failure: Error) -> Result<()> {
         if !self.known.lock().ever_answered && elapsed > FIRST_CONTACT_TIMEOUT {
             let advice = "check --cluster or PHANTOM_CLUSTER, and that it was started (`phantom up`)";
             return Err(Unavailable.because(format!("cannot reach the cluster ({failure}); {advice}")));
@@ -116,12 +116,12 @@ impl Coordinators {
     }
 
     async fn send(&self, method: &Method, url: String, body: Bytes) -> Result<Bytes> {
-        let patience = ANSWER_TIMEOUT + Duration::from_secs(body.len() as u64 >> 20);
+        let timeout = ANSWER_TIMEOUT + Duration::from_secs(body.len() as u64 >> 20);
         let mut request = self.http.request(method.clone(), url).header(CONTENT_TYPE, "application/json");
         if let Some(authorization) = &self.authorization {
             request = request.header(AUTHORIZATION, authorization);
         }
-        http::read(http::send(request.body(body), patience).await?).await
+        http::read(http::send(request.body(body), timeout).await?).await
     }
 
     /// The leader's URL. All coordinators are asked at once, so that a frozen one delays nothing.

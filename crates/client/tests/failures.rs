@@ -18,7 +18,8 @@ enum Act {
 
 /// Serves `script`, which sees each request's text, and returns the URL.
 async fn peer(script: impl Fn(&str) -> Act + Send + Sync + 'static) -> String {
-    let (listener, script) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::new(script));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let script = Arc::new(script);
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(async move {
         while let Ok((socket, _)) = listener.accept().await {
@@ -30,7 +31,8 @@ async fn peer(script: impl Fn(&str) -> Act + Send + Sync + 'static) -> String {
 }
 
 async fn act(socket: TcpStream, script: &(impl Fn(&str) -> Act + Sync)) -> Option<()> {
-    let (mut socket, mut request) = (BufReader::new(socket), String::new());
+    let mut socket = BufReader::new(socket);
+    let mut request = String::new();
     while socket.read_line(&mut request).await.ok()? > "\r\n".len() {}
     let length = request.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
     (&mut socket).take(length.unwrap_or(0)).read_to_string(&mut request).await.ok()?;
@@ -86,7 +88,8 @@ async fn a_submission_whose_answer_was_lost_goes_unchanged_to_the_next_leader() 
 
 #[tokio::test]
 async fn a_frozen_coordinator_does_not_hide_the_leader() {
-    let (frozen, leader) = (peer(|_| Act::Freeze).await, peer(|_| healthy()).await);
+    let frozen = peer(|_| Act::Freeze).await;
+    let leader = peer(|_| healthy()).await;
     client(&[&frozen, &leader]).status().await.unwrap();
 }
 

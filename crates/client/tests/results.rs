@@ -44,7 +44,8 @@ fn result(
     has_row: fn(i64) -> bool,
     values: fn(&[i64]) -> Values,
 ) -> (Manifest, Blobs) {
-    let (mut blobs, mut parts) = (Blobs::default(), Vec::new());
+    let mut blobs = Blobs::default();
+    let mut parts = Vec::new();
     for (shard, (keys, _)) in build_shards(&Vec::from_iter(0..VERTICES), &[], 4).into_iter().enumerate() {
         let present: Vec<_> = keys.iter().copied().filter(|&key| has_row(key)).collect();
         let part = Part { rows: keys.iter().map(|&key| has_row(key)).collect(), values: values(&present) };
@@ -80,7 +81,8 @@ fn counts(keys: &[i64]) -> Values {
 
 /// The rows of a saved result, as text and sorted.
 fn read(folder: &Path) -> Vec<String> {
-    let (path, id) = (folder.display().to_string(), Some("id".to_owned()));
+    let path = folder.display().to_string();
+    let id = Some("id".to_owned());
     let edges = folder.with_extension("csv");
     std::fs::write(&edges, "src,dst\n").unwrap();
     let input =

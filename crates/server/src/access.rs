@@ -1,4 +1,7 @@
 //! Who is calling, and what is theirs.
+//!
+//! [`authenticate`] turns a request's bearer token into a [`Caller`] before any guarded route runs. Each route then
+//! asks the caller whether it owns what it names. The service behind the routes checks no permissions of jobs.
 
 use std::sync::Arc;
 
@@ -76,7 +79,7 @@ impl Caller {
 #[derive(Clone)]
 pub(crate) struct Authenticated;
 
-/// Refuses a request without a valid token, and tells the route who sent one with.
+/// Refuses a request that has no valid token, and adds the [`Caller`] to the extensions of any other.
 pub(crate) async fn authenticate(
     State(server): State<Arc<Server>>,
     mut request: Request,

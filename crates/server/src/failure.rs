@@ -1,4 +1,4 @@
-//! Errors as HTTP responses.
+//! Errors as HTTP responses. Every error, whoever raised it, reaches the client as the API's JSON [`Error`].
 
 use axum::Json;
 use axum::http::StatusCode;
@@ -6,6 +6,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use phantom_api::{Error, ErrorKind};
 
+/// An error that a route can return. The API's own type cannot be a response, since it knows nothing of HTTP.
 pub struct Failure(Error);
 
 impl From<Error> for Failure {

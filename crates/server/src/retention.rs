@@ -1,4 +1,4 @@
-//! Removes old results.
+//! `--keep-results`: removes old jobs and their results, through the same calls that a client would make.
 
 use std::sync::Arc;
 use std::time::Duration;

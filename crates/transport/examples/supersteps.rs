@@ -112,7 +112,8 @@ impl Load {
     }
 
     async fn superstep(self, exchange: &Exchange) -> Outcome {
-        let (rank, size) = (exchange.rank(), exchange.size());
+        let rank = exchange.rank();
+        let size = exchange.size();
         let mut received = 0;
         let mut consume = |batch: Received| {
             assert_eq!(batch.last(), Some(&(batch.from as u8)));

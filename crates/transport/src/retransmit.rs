@@ -17,7 +17,8 @@ pub(crate) fn shorten_timers(stream: &TcpStream) {
     const TCP_RTO_MAX_MS: c_int = 44;
     const TCP_RTO_MIN_US: c_int = 45;
     let set = |option: c_int, value: c_int| {
-        let (value, size) = ((&raw const value).cast(), size_of::<c_int>() as libc::socklen_t);
+        let value = (&raw const value).cast();
+        let size = size_of::<c_int>() as libc::socklen_t;
         // SAFETY: the socket is open, and `value` points at `size` bytes that outlive the call.
         unsafe { libc::setsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, option, value, size) == 0 }
     };

@@ -92,7 +92,8 @@ async fn two_versions_of_the_protocol_refuse_each_other_and_say_which_they_met()
 
 #[tokio::test]
 async fn a_call_does_not_wait_for_an_earlier_one() {
-    let (client, address) = (Client::new(network()), serve(network()).await);
+    let client = Client::new(network());
+    let address = serve(network()).await;
     echo(&client, &address).await.unwrap();
     tokio::select! {
         biased;
@@ -141,7 +142,8 @@ fn a_call_waits_for_a_slow_server_but_not_for_a_silent_one() {
         Ok(())
     });
     sim.client("client", async move {
-        let (client, address) = (Client::new(network()), "server:1".into());
+        let client = Client::new(network());
+        let address = "server:1".into();
         let mut call = std::pin::pin!(client.call(&address, &Hang));
         assert!(tokio::time::timeout(Duration::from_secs(10), &mut call).await.is_err());
         turmoil::partition("client", "server");
@@ -204,7 +206,8 @@ async fn noise_on_the_port_does_no_harm() {
 
 #[tokio::test]
 async fn tls_admits_only_certificates_from_the_cluster_authority() {
-    let ([authority, certificate, key], [_, other_certificate, other_key]) = (certificates(), certificates());
+    let [authority, certificate, key] = certificates();
+    let [_, other_certificate, other_key] = certificates();
     let member = network().with_tls(Tls::from_pem(&authority, &certificate, &key).unwrap());
     let impostor = network().with_tls(Tls::from_pem(&authority, &other_certificate, &other_key).unwrap());
     let address = serve(member.clone()).await;

@@ -10,7 +10,8 @@ const ADD: Merge = |sum, more| sum[0] += more[0];
 
 /// Sends `each` batches of `len` bytes to every other member in one superstep, and counts those received by origin.
 async fn flood(exchange: &Exchange, each: usize, len: usize) -> Result<Vec<usize>, Broken> {
-    let (rank, size) = (exchange.rank(), exchange.size());
+    let rank = exchange.rank();
+    let size = exchange.size();
     let mut counts = vec![0; size];
     let mut count = |batch: phantom_transport::Received| {
         assert!(batch.iter().all(|&byte| byte == counts[batch.from] as u8), "out of order or damaged");

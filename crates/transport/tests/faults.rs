@@ -174,7 +174,8 @@ fn a_slow_reader_gets_its_last_batches_after_everyone_else_has_left() {
 #[test]
 fn channels_share_links_without_mixing() {
     let work = |node: Node| async move {
-        let (first, second) = (node.open(1, 0), node.open(1, 1));
+        let first = node.open(1, 0);
+        let second = node.open(1, 1);
         tokio::try_join!(ring(&first, 9), ring(&second, 5)).map(drop)
     };
     all_succeed(&simulate(work, |_| {}));

@@ -1,4 +1,4 @@
-//! Health, nodes and tokens.
+//! The routes about the cluster itself: its health, its nodes, its catalogue and its users' tokens.
 
 use axum::extract::{Path, State};
 use axum::http::header::CONTENT_TYPE;

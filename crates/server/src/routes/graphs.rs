@@ -1,4 +1,4 @@
-//! Snapshots.
+//! The routes for snapshots: loading, listing, removing, and estimating their memory.
 
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
@@ -7,7 +7,7 @@ use phantom_api::{
     MAX_LOAD_REQUEST_BYTES, Result, Source,
 };
 
-use super::{Patience, Reply, Shared, check_name};
+use super::{Reply, Shared, Wait, check_name};
 use crate::Roots;
 use crate::access::Caller;
 use crate::body::Parsed;
@@ -22,12 +22,12 @@ pub async fn graphs(State(server): Shared) -> Reply<Vec<Graph>> {
 ///
 /// Repeat the request, with the same key, until its state is `done`. Users may load only from the roots that
 /// the operator allows.
-#[utoipa::path(post, path = "/v1/graphs", params(Patience), request_body = LoadRequest,
+#[utoipa::path(post, path = "/v1/graphs", params(Wait), request_body = LoadRequest,
     responses((status = OK, body = Load)))]
 pub async fn load(
     State(server): Shared,
     Extension(caller): Extension<Caller>,
-    Query(patience): Query<Patience>,
+    Query(wait): Query<Wait>,
     body: Parsed<LoadRequest, MAX_LOAD_REQUEST_BYTES>,
 ) -> Reply<Load> {
     let mut request = body.value;
@@ -41,7 +41,7 @@ pub async fn load(
         if let (Source::Files(files), Caller::User(_)) = (&mut request.source, caller) {
             *files = confine(files.clone(), server.roots.clone()).await?;
         }
-        server.service.load(request, patience.duration()).await
+        server.service.load(request, wait.duration()).await
     };
     Ok(Json(body.memory.spend_on(load).await?))
 }
@@ -53,6 +53,7 @@ fn check_absolute(path: &str) -> Result<()> {
     (path.starts_with('/') || path.starts_with("s3://")).then_some(()).ok_or_else(refusal)
 }
 
+/// Refuses paths outside the roots that users may load from, and resolves the links in the others.
 async fn confine(files: Files, roots: Roots) -> Result<Files> {
     let admit = move || {
         let admit_all = |paths: &[String]| paths.iter().map(|path| roots.admit(path)).collect::<Result<_>>();

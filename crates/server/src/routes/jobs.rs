@@ -14,7 +14,7 @@ use serde::Deserialize;
 use serde_json::Value;
 use utoipa::IntoParams;
 
-use super::{Patience, Reply, Shared};
+use super::{Reply, Shared, Wait};
 use crate::Server;
 use crate::access::Caller;
 use crate::body::Parsed;
@@ -52,12 +52,13 @@ pub async fn submit(
     }
     request.key = caller.scope(&request.key);
     if let Caller::User(user) = &caller {
-        request.jobs.iter_mut().try_for_each(|job| claim(job, user))?;
+        request.jobs.iter_mut().try_for_each(|job| assign_to_user(job, user))?;
     }
     Ok(Json(body.memory.spend_on(async move { server.service.submit(request).await }).await?))
 }
 
-fn claim(job: &mut Value, user: &str) -> Result<()> {
+/// Writes the caller's name into a job, and refuses one that names someone else.
+fn assign_to_user(job: &mut Value, user: &str) -> Result<()> {
     let fields = job.as_object_mut().ok_or_else(|| Invalid.because("each job must be a JSON object"))?;
     match fields.insert("user".into(), user.into()) {
         Some(named) if !named.is_null() && named != user => Err(Forbidden.because(format!(
@@ -76,23 +77,23 @@ pub struct Until {
 }
 
 /// A batch and its jobs, now or after a wait.
-#[utoipa::path(get, path = "/v1/batches/{id}", params(("id" = BatchId, Path), Until, Patience),
+#[utoipa::path(get, path = "/v1/batches/{id}", params(("id" = BatchId, Path), Until, Wait),
     responses((status = OK, body = Batch)))]
 pub async fn batch(
     State(server): Shared,
     caller: Extension<Caller>,
     Path(id): Path<BatchId>,
     Query(until): Query<Until>,
-    Query(patience): Query<Patience>,
+    Query(wait): Query<Wait>,
 ) -> Reply<Batch> {
     let batch = own_batch(&server, &caller, id).await?;
     let ended = until.ended.unwrap_or(usize::MAX).min(batch.jobs.len());
-    if patience.duration().is_zero() || batch.ended() >= ended {
+    if wait.duration().is_zero() || batch.ended() >= ended {
         return Ok(Json(batch));
     }
     // The wait may be long, so it holds no list meanwhile.
     drop(batch);
-    server.service.wait_for_batch(id, ended, patience.duration()).await?;
+    server.service.wait_for_batch(id, ended, wait.duration()).await?;
     Ok(Json(own_batch(&server, &caller, id).await?))
 }
 
@@ -108,6 +109,7 @@ pub async fn batch_report(
     Ok(Json(server.service.batch_report(id).await?))
 }
 
+/// A batch as it is now, if all its jobs are the caller's.
 async fn own_batch(server: &Server, caller: &Caller, id: BatchId) -> Result<Batch> {
     let _turn = server.limits.listing(caller).await;
     let batch = server.service.batch(id, 0, Duration::ZERO).await?;

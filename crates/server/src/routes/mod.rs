@@ -62,6 +62,7 @@ fn guarded() -> OpenApiRouter<Arc<Server>> {
         .routes(routes!(jobs::job_report))
 }
 
+/// The routes that need none.
 fn open() -> OpenApiRouter<Arc<Server>> {
     OpenApiRouter::new().routes(routes!(cluster::alive)).routes(routes!(cluster::ready))
 }
@@ -85,7 +86,7 @@ impl Server {
     }
 }
 
-/// Logs the route and not the request, which holds a token.
+/// Logs each request's route and outcome. The request itself is never logged, because it holds a token.
 async fn log(route: Option<MatchedPath>, request: Request, next: Next) -> Response {
     let method = request.method().clone();
     let start = Instant::now();
@@ -135,12 +136,12 @@ pub fn openapi() -> openapi::OpenApi {
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-struct Patience {
+struct Wait {
     /// How many seconds to wait at most, up to 60. By default the answer comes at once.
     wait: Option<u32>,
 }
 
-impl Patience {
+impl Wait {
     fn duration(&self) -> Duration {
         Duration::from_secs(self.wait.unwrap_or(0).min(60).into())
     }

@@ -10,7 +10,7 @@ use super::generate::Details;
 use crate::units::parse_count;
 
 #[derive(clap::Args)]
-pub struct Origin {
+pub struct SourceFlags {
     /// A Parquet or CSV file, a folder of them, or s3://BUCKET/PREFIX; may be repeated. With --model, how many edges
     #[arg(long, value_name = "PATH", required = true)]
     edges: Vec<String>,
@@ -49,7 +49,7 @@ struct Tables {
     types: Vec<(String, String)>,
 }
 
-impl Origin {
+impl SourceFlags {
     pub fn for_cluster(self) -> Result<Source> {
         let Some(model) = self.model else {
             return Ok(Source::Files(self.tables.with_edges(&self.edges)?));
@@ -79,8 +79,8 @@ impl Tables {
             types.insert(column, kind);
         }
         Ok(Files {
-            edges: edges.iter().map(|path| from_anywhere(path)).collect::<Result<_>>()?,
-            vertices: self.vertices.iter().map(|path| from_anywhere(path)).collect::<Result<_>>()?,
+            edges: edges.iter().map(|path| absolute_path(path)).collect::<Result<_>>()?,
+            vertices: self.vertices.iter().map(|path| absolute_path(path)).collect::<Result<_>>()?,
             src_column: self.src,
             dst_column: self.dst,
             id_column: self.id,
@@ -92,7 +92,7 @@ impl Tables {
 }
 
 /// Nodes do not share the client's working folder.
-fn from_anywhere(path: &str) -> Result<String> {
+fn absolute_path(path: &str) -> Result<String> {
     Ok(if path.contains("://") { path.to_owned() } else { std::path::absolute(path)?.display().to_string() })
 }
 

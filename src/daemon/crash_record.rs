@@ -1,6 +1,6 @@
 //! Lets a node tell, when it starts again, whether its last process crashed or was stopped from outside.
 //!
-//! The box is a file that begins with how many processes the kernel had killed for their memory. A process
+//! The record is a file that begins with how many processes the kernel had killed for their memory. A process
 //! that aborts adds a mark. One that is killed for its memory cannot, but the kernel's count has then risen.
 
 use std::fs;
@@ -12,31 +12,36 @@ use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 use libc::c_int;
 
 const ABORTED: &str = "aborted";
-/// A panic and a failed allocation end in the first.
+
+/// The signals of a crash. A panic and a failed allocation both end in `SIGABRT`.
 const FATAL_SIGNALS: [c_int; 5] = [libc::SIGABRT, libc::SIGSEGV, libc::SIGBUS, libc::SIGILL, libc::SIGFPE];
 
-static BOX: AtomicI32 = AtomicI32::new(-1);
+/// The record's descriptor, for the signal handler.
+static RECORD: AtomicI32 = AtomicI32::new(-1);
 
 /// Says how the last process in this folder crashed, if it did, and starts recording for this one.
 pub fn open(dir: &Path) -> Option<String> {
-    let (path, kills) = (dir.join("black-box"), memory_kills());
+    let path = dir.join("black-box");
+    let kills = memory_kills();
     let crash = fs::read_to_string(&path).ok().and_then(|record| crash_in(&record, &kills));
     // A node whose disk is full can still serve what it has.
     let created =
         phantom_runtime::private::file_options().write(true).create(true).truncate(true).open(&path);
     if let Ok(file) = created.and_then(|mut file| writeln!(file, "{kills}").map(|()| file)) {
-        BOX.store(file.into_raw_fd(), Relaxed);
-        FATAL_SIGNALS.into_iter().for_each(catch);
+        RECORD.store(file.into_raw_fd(), Relaxed);
+        FATAL_SIGNALS.into_iter().for_each(mark_on_signal);
     }
     crash.map(String::from)
 }
 
+/// Why the process that wrote this record crashed, if it did.
 fn crash_in(record: &str, kills_now: &str) -> Option<&'static str> {
     let (kills_then, mark) = record.split_once('\n')?;
-    let ((boot_then, then), (boot_now, now)) = (kills_then.split_once(' ')?, kills_now.split_once(' ')?);
+    let (boot_then, count_then) = kills_then.split_once(' ')?;
+    let (boot_now, count_now) = kills_now.split_once(' ')?;
     if mark.starts_with(ABORTED) {
         Some("it aborted, and its log says why")
-    } else if boot_then == boot_now && then != now {
+    } else if boot_then == boot_now && count_then != count_now {
         Some("its machine ran out of memory; set a --memory that the machine can give")
     } else {
         None
@@ -46,16 +51,17 @@ fn crash_in(record: &str, kills_now: &str) -> Option<&'static str> {
 /// Which boot of the machine this is, and how many processes have been killed in it for their memory.
 fn memory_kills() -> String {
     let read = |file| fs::read_to_string(file).unwrap_or_default();
-    let (boot, counters) = (read("/proc/sys/kernel/random/boot_id"), read("/proc/vmstat"));
+    let boot = read("/proc/sys/kernel/random/boot_id");
+    let counters = read("/proc/vmstat");
     let kills = counters.lines().find_map(|line| line.strip_prefix("oom_kill "));
     format!("{} {}", boot.trim(), kills.unwrap_or_default())
 }
 
-fn catch(signal: c_int) {
+fn mark_on_signal(signal: c_int) {
     extern "C" fn mark_and_die(signal: c_int) {
         // SAFETY: both calls are allowed in a signal handler, and the descriptor is never closed.
         unsafe {
-            libc::write(BOX.load(Relaxed), ABORTED.as_ptr().cast(), ABORTED.len());
+            libc::write(RECORD.load(Relaxed), ABORTED.as_ptr().cast(), ABORTED.len());
             libc::raise(signal);
         }
     }
