@@ -1,6 +1,6 @@
-//! Columns and selections that later passes are likely to want again, up to a number of bytes.
+//! Columns and filters' verdicts that later passes are likely to want again, up to a number of bytes.
 //!
-//! Entries belong to a layout, and go with it. All of them can be computed again from the disk.
+//! Entries belong to a snapshot, and go with it. All of them can be computed again from the disk.
 
 use std::any::Any;
 use std::collections::BTreeMap;
@@ -10,15 +10,15 @@ use parking_lot::Mutex;
 use phantom_format::graph::Piece;
 use phantom_protocol::RunId;
 
-/// What is cached for a layout.
+/// What is cached for a snapshot. Each key begins with a shard.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Key {
-    /// A decoded piece of the shard at a position.
-    Column(usize, Piece),
-    /// Which vertices are in each chunk of the shard at a position.
-    Order(usize),
-    /// The vertices that a filter selects.
-    Selection(String),
+    /// A decoded piece.
+    Column(u32, Piece),
+    /// Which vertices are in each chunk.
+    Order(u32),
+    /// The vertices that pass the filter with this digest.
+    Verdicts(u32, [u8; 32]),
 }
 
 /// Evicts what was used longest ago.
@@ -48,21 +48,21 @@ impl Cache {
         Self { limit, state: Mutex::default() }
     }
 
-    pub fn get<T: Send + Sync + 'static>(&self, layout: RunId, key: Key) -> Option<Arc<T>> {
-        let key = (layout, key);
+    pub fn get<T: Send + Sync + 'static>(&self, snapshot: RunId, key: Key) -> Option<Arc<T>> {
+        let key = (snapshot, key);
         let mut state = self.state.lock();
         let Entry { value, bytes, .. } = state.remove(&key)?;
         state.insert(key, value.clone(), bytes);
         value.downcast().ok()
     }
 
-    pub fn put<T: Send + Sync + 'static>(&self, layout: RunId, key: Key, value: Arc<T>, bytes: usize) {
+    pub fn put<T: Send + Sync + 'static>(&self, snapshot: RunId, key: Key, value: Arc<T>, bytes: usize) {
         // An empty value still takes room for its key.
         let bytes = bytes as u64 + 256;
         if bytes > self.limit {
             return;
         }
-        let key = (layout, key);
+        let key = (snapshot, key);
         let mut state = self.state.lock();
         state.remove(&key);
         while state.bytes + bytes > self.limit {
@@ -77,10 +77,10 @@ impl Cache {
         *self.state.lock() = State::default();
     }
 
-    /// Drops all that belongs to a layout.
-    pub fn forget(&self, layout: RunId) {
+    /// Drops all that belongs to a snapshot.
+    pub fn forget(&self, snapshot: RunId) {
         let mut state = self.state.lock();
-        let keys: Vec<_> = state.entries.keys().filter(|(owner, _)| *owner == layout).cloned().collect();
+        let keys: Vec<_> = state.entries.keys().filter(|(owner, _)| *owner == snapshot).cloned().collect();
         for key in &keys {
             state.remove(key);
         }
@@ -110,7 +110,7 @@ mod tests {
     #[test]
     fn what_was_used_longest_ago_makes_room() {
         let cache = Cache::new(3000);
-        let key = |name: &str| Key::Selection(name.into());
+        let key = |name: &str| Key::Order(name.as_bytes()[0].into());
         cache.put(RunId(1), key("a"), Arc::new(1), 1000);
         cache.put(RunId(1), key("b"), Arc::new(2), 1000);
         cache.get::<i32>(RunId(1), key("a"));

@@ -3,28 +3,31 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bytes::Bytes;
-
 use phantom_algorithms::Input;
-use phantom_format::columns::{Bitmap, Column, Value};
-
-use phantom_format::graph::Piece;
+use phantom_format::columns::{Bitmap, Value};
 use phantom_format::jobs::{Id, Job};
-use phantom_protocol::{Fault, Route, Snapshot};
+use phantom_protocol::{Fault, Route};
 
-use crate::cache::Key;
+use crate::columns::ShardColumns;
+use crate::context::Context;
 use crate::local_graph::LocalGraph;
-use crate::run::Run;
+use crate::lookup::{Answer, Question};
 
-/// A shard's position among those that the node owns, and an index in it.
+/// Filters are evaluated in batches of about this much text, so that a pass of long `IN` lists holds one at a time.
+const BATCH_TEXT: usize = 256 << 10;
+
+/// A shard's position among those that the node computes on, and an index in it.
 type Place = (usize, u32);
 
-/// Reads a graph's columns for one pass.
+/// The vertices that pass a filter, for each of those shards, or why the filter fails on one of their rows.
+type Selection = Result<Arc<Vec<Bitmap>>, String>;
+
+/// Looks up what the jobs of one pass name.
 pub struct InputReader<'a> {
-    pub run: &'a Run,
+    pub node: &'a Context,
     pub graph: &'a LocalGraph,
     pub routes: &'a [Route],
-    /// Whether to use the node's cache.
+    /// Whether to use the nodes' caches.
     pub sharing: bool,
 }
 
@@ -60,86 +63,91 @@ impl InputReader<'_> {
                 ids.push(Id::Int(key));
                 continue;
             }
-            let column = self.ids(position).await?;
-            ids.extend(
-                text(column.get(index as usize)).map(|id| Id::Text(String::from_utf8_lossy(id).into())),
-            );
+            let columns = ShardColumns {
+                node: self.node,
+                snapshot: &self.graph.snapshot,
+                route: &self.routes[position],
+                sharing: self.sharing,
+            };
+            if let Value::String(id) = columns.ids().await?.get(index as usize) {
+                ids.push(Id::Text(String::from_utf8_lossy(id).into()));
+            }
         }
         Ok(ids)
+    }
+
+    async fn select<'f>(&self, filters: BTreeSet<&'f str>) -> Result<BTreeMap<&'f str, Selection>, Fault> {
+        let mut selections = BTreeMap::new();
+        for batch in in_batches(filters) {
+            let answers = self.ask(batch.iter().map(|&filter| filter.into()).collect(), [].into()).await?;
+            for (number, filter) in batch.into_iter().enumerate() {
+                let shards = answers.iter().map(|answer| answer.verdicts[number].clone());
+                selections.insert(filter, shards.collect::<Result<_, _>>().map(Arc::new));
+            }
+        }
+        Ok(selections)
     }
 
     /// The places of the vertices with these ids. Other nodes' vertices are left out.
     async fn locate(&self, ids: BTreeSet<&Id>) -> Result<BTreeMap<Id, Place>, Fault> {
         let mut keys = Vec::new();
-        let mut texts = BTreeMap::new();
+        let mut texts = Vec::new();
         for id in ids {
             match id {
                 Id::Int(key) => keys.push(*key),
-                Id::Text(text) => {
-                    texts.insert(text.as_bytes(), id);
-                }
+                Id::Text(text) => texts.push(text.clone()),
             }
         }
         let mut places: BTreeMap<_, _> =
             self.find_keys(keys).into_iter().map(|(key, place)| (Id::Int(key), place)).collect();
-        for position in (0..self.routes.len()).filter(|_| !texts.is_empty()) {
-            let column = self.ids(position).await?;
-            let found =
-                column.iter().zip(0..).filter_map(|(id, index)| Some((*texts.get(text(id)?)?, index)));
-            places.extend(found.map(|(id, index)| (id.clone(), (position, index))));
+        let texts: Arc<[String]> = texts.into();
+        for (position, answer) in self.ask([].into(), texts.clone()).await?.into_iter().enumerate() {
+            for (number, index) in answer.found {
+                places.insert(Id::Text(texts[number].clone()), (position, index));
+            }
         }
         Ok(places)
+    }
+
+    async fn ask(&self, filters: Arc<[String]>, ids: Arc<[String]>) -> Result<Vec<Answer>, Fault> {
+        let question =
+            Question { snapshot: self.graph.snapshot.clone(), filters, ids, sharing: self.sharing };
+        question.ask(self.node, self.routes).await
     }
 
     /// A key says nothing of its shard, so every shard is searched. A Bloom filter with one hash spares nearly
     /// all other keys the lookup in the set.
     fn find_keys(&self, keys: impl IntoIterator<Item = i64>) -> Vec<(i64, Place)> {
         let wanted = BTreeSet::from_iter(keys);
+        if wanted.is_empty() {
+            return Vec::new();
+        }
         let hash = |key: i64| ((key as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 49) as usize;
         let mut maybe_wanted = vec![false; 1 << 15];
         for &key in &wanted {
             maybe_wanted[hash(key)] = true;
         }
-        let scans = (0..self.routes.len()).filter(|_| !wanted.is_empty()).flat_map(|position| {
+        let by_shard = self.node.workers.map(0..self.routes.len(), |position| {
             let keys = self.graph.layout.keys(position).iter().zip(0..);
             let found = keys.filter(|&(&key, _)| maybe_wanted[hash(key)] && wanted.contains(&key));
-            found.map(move |(&key, index)| (key, (position, index)))
+            Vec::from_iter(found.map(|(&key, index)| (key, (position, index))))
         });
-        scans.collect()
-    }
-
-    /// One shard's ids, in index order.
-    pub async fn ids(&self, position: usize) -> Result<Arc<Column>, Fault> {
-        if self.graph.snapshot.text_ids {
-            self.column(position, Piece::IDS).await
-        } else {
-            Ok(Column::ints(self.graph.layout.keys(position).to_vec()).into())
-        }
-    }
-
-    pub async fn piece(&self, position: usize, piece: Piece) -> Result<Bytes, Fault> {
-        let route = &self.routes[position];
-        Ok(self
-            .run
-            .node
-            .replicas
-            .fetch(Snapshot::blob(self.graph.snapshot.id, route.shard, piece), &route.sources)
-            .await?)
-    }
-
-    pub fn cached<T: Send + Sync + 'static>(&self, key: Key) -> Option<Arc<T>> {
-        self.sharing.then(|| self.run.node.cache.get(self.graph.id, key))?
-    }
-
-    pub fn keep<T: Send + Sync + 'static>(&self, key: Key, value: T, bytes: usize) -> Arc<T> {
-        let value = Arc::new(value);
-        if self.sharing {
-            self.run.node.cache.put(self.graph.id, key, value.clone(), bytes);
-        }
-        value
+        by_shard.concat()
     }
 }
 
-fn text(id: Value<'_>) -> Option<&[u8]> {
-    if let Value::String(bytes) = id { Some(bytes) } else { None }
+fn in_batches(filters: BTreeSet<&str>) -> Vec<Vec<&str>> {
+    let mut batches: Vec<Vec<&str>> = Vec::new();
+    let mut text = 0;
+    for filter in filters {
+        text += filter.len();
+        match batches.last_mut() {
+            Some(batch) if text <= BATCH_TEXT => batch.push(filter),
+            _ => {
+                batches.push(vec![filter]);
+                text = filter.len();
+            }
+        }
+    }
+    batches
 }

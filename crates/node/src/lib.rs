@@ -8,24 +8,26 @@
 //!
 //! - `load` turns tables into stored shards, and leaves a `local_graph`: this node's part of the graph, in memory.
 //! - A build makes the `local_graph` again from stored shards, after a failure or a restart.
-//! - A `pass` runs jobs on it. `inputs` and `select` find their sources and evaluate their filters, through a `cache`.
+//! - A `pass` runs jobs on it. `inputs` finds their sources and filters' verdicts, by a `lookup` on whichever node
+//!   stores each shard's `columns`, through a `cache`.
 //!
 //! `running` stops runs, `memory` holds them to the node's limit, and `upkeep` looks after the disk meanwhile.
 //!
 //! This crate must not know where replicas belong, which job runs next, or what HTTP is.
 
 mod cache;
+mod columns;
 mod context;
 mod inputs;
 mod leader;
 mod load;
 mod local_graph;
+mod lookup;
 mod memory;
 mod pass;
 mod reports;
 mod run;
 mod running;
-mod select;
 mod session;
 mod upkeep;
 
@@ -57,7 +59,7 @@ pub async fn start(
 ) -> phantom_storage::Result<(Node, impl Future<Output = ()> + Send)> {
     let node = Arc::new(Context::open(config, network, disk, workers).await?);
     memory::shed_caches_under_pressure(&node);
-    let server = node.store.serve(Server::new().mesh(&node.mesh));
+    let server = lookup::serve(&node, node.store.serve(Server::new().mesh(&node.mesh)));
     let handle = Node(node.clone());
     let life = async move {
         tokio::select! {

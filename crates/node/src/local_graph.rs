@@ -11,15 +11,13 @@ use phantom_engine::{Records, replicate_records};
 use phantom_format::columns::{Column, Value};
 use phantom_format::graph::{Malformed, Piece, Topology, decode_keys, read_column};
 use phantom_layout::{Assignment, Census, Layout, Mirroring};
-use phantom_protocol::{Build, Crew, Fault, Route, RunId, ShardSize, Snapshot};
+use phantom_protocol::{Build, Crew, Fault, Route, ShardSize, Snapshot};
 use phantom_transport::Routing;
 
 use crate::run::{Channel, Run};
 
 /// A layout, with what a pass needs to know about where it came from.
 pub struct LocalGraph {
-    /// The run that built it.
-    pub id: RunId,
     pub snapshot: Arc<Snapshot>,
     pub crew: Crew,
     pub layout: Arc<Layout>,
@@ -56,14 +54,7 @@ pub fn lay_out(run: &Run, order: &Build, shards: Vec<[Bytes; 2]>) -> Result<Loca
         // A row's lines are spread evenly over its relays, but in a short row one has two columns.
         census.relayed = 2 * (census.mirrors + census.phantoms);
     }
-    Ok(LocalGraph {
-        id: run.id,
-        snapshot: snapshot.clone(),
-        crew: crew.clone(),
-        census,
-        layout,
-        records: None,
-    })
+    Ok(LocalGraph { snapshot: snapshot.clone(), crew: crew.clone(), census, layout, records: None })
 }
 
 /// Copies every mirrored vertex's properties to its mirrors, if the snapshot asks for that.

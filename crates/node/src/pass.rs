@@ -31,7 +31,7 @@ pub async fn run(run: &Run, graph: &LocalGraph, order: Pass) -> Result<Event, Fa
     let reports_progress = graph.crew.rank == 0;
     // Opened first: a member whose inputs are slow to read must not look absent to the others.
     let exchange = run.exchange(&graph.crew, Channel::Work);
-    let reader = InputReader { run, graph, routes: &routes, sharing };
+    let reader = InputReader { node: &run.node, graph, routes: &routes, sharing };
     let (inputs, failures) = reader.inputs(&jobs).await?;
     let resume = match resume {
         Some(checkpoint) => {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use phantom_protocol::{Chore, Event, Fault, Order, Report, RunId, STRETCH, Silence, heartbeat};
-use phantom_storage::Object;
+use phantom_storage::{Kind, Object};
 use phantom_transport::{Address, Epoch, Ping};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -147,12 +147,14 @@ impl Session {
             Order::Stop(id) => {
                 self.runs.remove(&id);
                 self.graphs.remove(&id);
-                self.node.cache.forget(id);
             }
             Order::Chore(chore) => {
                 self.tasks.spawn(repair(self.node.clone(), self.reports.clone(), chore));
             }
             Order::Delete(objects) => {
+                for snapshot in objects.iter().filter(|object| object.kind == Kind::Snapshot) {
+                    self.node.cache.forget(RunId(snapshot.run));
+                }
                 self.deletions.send(objects).expect("the task that deletes lasts as long as the session");
             }
             Order::Stamp(stamp) => {

@@ -1,0 +1,220 @@
+//! Questions about a shard's columns, answered by a node that has the shard on its disk.
+//!
+//! A group computes on shards that other nodes store. Their properties stay where they are: the question goes to a
+//! replica, and one bit for each vertex and filter comes back.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use phantom_format::columns::Bitmap;
+use phantom_protocol::{Fault, Route, Snapshot};
+use phantom_transport::{Address, Request, Server};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+
+use crate::columns::{Filters, ShardColumns, Verdicts};
+use crate::context::Context;
+
+/// How many other nodes a node asks at once.
+const ASKED_AT_ONCE: usize = 16;
+
+/// How many questions of other nodes a node works on at once. Each takes a thread and a few chunks of columns.
+const ANSWERED_AT_ONCE: usize = 2;
+
+/// What a pass needs to know of every shard that it computes on.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Question {
+    pub snapshot: Arc<Snapshot>,
+    pub filters: Arc<[String]>,
+    /// String ids to find.
+    pub ids: Arc<[String]>,
+    /// Whether the answer may come from a cache, and be kept in one.
+    pub sharing: bool,
+}
+
+/// The answer for one shard.
+pub struct Answer {
+    /// For each of the question's filters.
+    pub verdicts: Vec<Verdicts>,
+    /// The question's ids that are in this shard, as their positions in the question and their indices in the shard.
+    pub found: Vec<(usize, u32)>,
+}
+
+/// A question about some shards, on its way to a node that stores them.
+#[derive(Serialize, Deserialize)]
+struct Lookup {
+    question: Question,
+    routes: Vec<Route>,
+}
+
+/// An [`Answer`] on its way back. The bitmap of each filter that did not fail is in the bulk, in order.
+#[derive(Serialize, Deserialize)]
+struct PackedAnswer {
+    failures: Vec<Option<String>>,
+    found: Vec<(usize, u32)>,
+}
+
+impl Request for Lookup {
+    const NAME: &str = "node.lookup";
+    type Response = Result<Vec<PackedAnswer>, Fault>;
+}
+
+/// Adds the handler through which other nodes ask this one.
+pub fn serve(node: &Arc<Context>, server: Server) -> Server {
+    let node = node.clone();
+    let turns = Arc::new(Semaphore::new(ANSWERED_AT_ONCE));
+    server.handle(move |lookup: Lookup, _| {
+        let node = node.clone();
+        let turns = turns.clone();
+        async move {
+            let _turn = turns.acquire().await;
+            let workers = node.workers.clone();
+            let address = node.config.address.clone();
+            let work = async move { lookup.question.answer_here(&node, &lookup.routes).await };
+            match workers.drive_within_budget(work).await {
+                Ok(Ok(answers)) => pack(answers),
+                Ok(Err(fault)) => (Err(fault), Vec::new()),
+                Err(error) => (Err(Fault::OutOfMemory(format!("at {address} {error}"))), Vec::new()),
+            }
+        }
+    })
+}
+
+impl Question {
+    /// Returns an answer for each route. Call it from a driver, because it computes for this node's own shards.
+    pub async fn ask(&self, node: &Context, routes: &[Route]) -> Result<Vec<Answer>, Fault> {
+        let mut answers = BTreeMap::new();
+        let mut stored_here = Vec::new();
+        let mut stored_elsewhere = Vec::new();
+        for route in routes {
+            if let Some(answer) = self.cached(node, route) {
+                answers.insert(route.shard, answer);
+            } else if route.sources.contains(&node.config.address) {
+                stored_here.push(route.clone());
+            } else {
+                stored_elsewhere.push(route.clone());
+            }
+        }
+        let answer_here = async {
+            let answers = self.answer_here(node, &stored_here).await?;
+            Ok(Vec::from_iter(stored_here.iter().map(|route| route.shard).zip(answers)))
+        };
+        let (remote, local) = futures::try_join!(self.ask_sources(node, stored_elsewhere, 0), answer_here)?;
+        answers.extend(remote.into_iter().chain(local));
+        Ok(routes.iter().map(|route| answers.remove(&route.shard).expect("each shard was asked")).collect())
+    }
+
+    fn columns<'a>(&'a self, node: &'a Context, route: &'a Route) -> ShardColumns<'a> {
+        ShardColumns { node, snapshot: &self.snapshot, route, sharing: self.sharing }
+    }
+
+    fn cached(&self, node: &Context, route: &Route) -> Option<Answer> {
+        if !self.ids.is_empty() {
+            return None;
+        }
+        let columns = self.columns(node, route);
+        let verdicts = self.filters.iter().map(|filter| columns.cached_verdicts(filter).map(Ok));
+        Some(Answer { verdicts: verdicts.collect::<Option<_>>()?, found: Vec::new() })
+    }
+
+    async fn answer_here(&self, node: &Context, routes: &[Route]) -> Result<Vec<Answer>, Fault> {
+        if routes.is_empty() {
+            return Ok(Vec::new());
+        }
+        let filters = Filters::prepare(&self.filters, &self.snapshot)?;
+        let mut answers = Vec::new();
+        for route in routes {
+            let columns = self.columns(node, route);
+            let verdicts = columns.select(&filters).await?;
+            let found = columns.locate(&self.ids).await?;
+            answers.push(Answer { verdicts, found });
+        }
+        Ok(answers)
+    }
+
+    /// Asks each shard's source at position `choice`, and the later ones if that fails.
+    fn ask_sources<'a>(
+        &'a self,
+        node: &'a Context,
+        routes: Vec<Route>,
+        choice: usize,
+    ) -> BoxFuture<'a, Result<Vec<(u32, Answer)>, Fault>> {
+        let mut by_source: BTreeMap<Option<Address>, Vec<Route>> = BTreeMap::new();
+        for route in routes {
+            by_source.entry(route.sources.get(choice).cloned()).or_default().push(route);
+        }
+        let ask_one = move |(source, routes): (Option<Address>, Vec<Route>)| async move {
+            let Some(source) = source else {
+                return Err(Fault::Unreadable(format!("no node has shard {}", routes[0].shard)));
+            };
+            match self.ask_source(node, &source, &routes).await {
+                Err(_) if routes.iter().all(|route| route.sources.len() > choice + 1) => {
+                    self.ask_sources(node, routes, choice + 1).await
+                }
+                outcome => outcome,
+            }
+        };
+        stream::iter(by_source).map(ask_one).buffer_unordered(ASKED_AT_ONCE).try_concat().boxed()
+    }
+
+    async fn ask_source(
+        &self,
+        node: &Context,
+        source: &Address,
+        routes: &[Route],
+    ) -> Result<Vec<(u32, Answer)>, Fault> {
+        let lookup = Lookup { question: self.clone(), routes: routes.to_vec() };
+        let reply = node.client.call_bulk(source, &lookup, &[]).await;
+        let (packed, bulk) =
+            reply.map_err(|error| Fault::Network(Some(source.clone()), error.to_string()))?;
+        let mut packed = packed?.into_iter();
+        let mut bulk = bulk.into_iter();
+        let mut answers = Vec::new();
+        for route in routes {
+            let columns = self.columns(node, route);
+            let answer = packed.next().and_then(|packed| packed.unpack(&mut bulk, columns.vertices()));
+            let answer = answer.filter(|answer| answer.verdicts.len() == self.filters.len());
+            let answer =
+                answer.ok_or_else(|| Fault::Unreadable(format!("{source} sent a malformed answer")))?;
+            for (filter, verdicts) in self.filters.iter().zip(&answer.verdicts) {
+                if let Ok(verdicts) = verdicts {
+                    columns.keep_verdicts(filter, verdicts);
+                }
+            }
+            answers.push((route.shard, answer));
+        }
+        Ok(answers)
+    }
+}
+
+fn pack(answers: Vec<Answer>) -> (<Lookup as Request>::Response, Vec<Bytes>) {
+    let mut packed = Vec::new();
+    let mut bulk = Vec::new();
+    for Answer { verdicts, found } in answers {
+        let bitmaps = verdicts.iter().flatten();
+        bulk.push(bitmaps.flat_map(Bitmap::words).flat_map(|word| word.to_le_bytes()).collect());
+        packed.push(PackedAnswer { failures: verdicts.into_iter().map(Result::err).collect(), found });
+    }
+    (Ok(packed), bulk)
+}
+
+impl PackedAnswer {
+    fn unpack(self, bulk: &mut impl Iterator<Item = Bytes>, vertices: usize) -> Option<Answer> {
+        let bytes = bulk.next()?;
+        let mut words = bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes);
+        let mut verdicts = Vec::new();
+        for failure in self.failures {
+            verdicts.push(match failure {
+                Some(reason) => Err(reason),
+                None => {
+                    let words = (0..vertices.div_ceil(64)).map(|_| words.next()).collect::<Option<_>>()?;
+                    Ok(Bitmap::from_words(words, vertices))
+                }
+            });
+        }
+        Some(Answer { verdicts, found: self.found })
+    }
+}
