@@ -13,7 +13,7 @@ use phantom_storage::{Disk, Replicas, Store};
 use phantom_transport::{Address, Client, Mesh, MeshConfig, Network, Routing};
 
 use crate::cache::Cache;
-use crate::running::StoppedRuns;
+use crate::running::{ComputingRuns, StoppedRuns};
 
 /// One node's settings.
 #[derive(Clone, Debug)]
@@ -52,6 +52,7 @@ pub struct Context {
     pub replicas: Replicas,
     pub workers: Workers,
     pub cache: Cache,
+    pub computing_runs: ComputingRuns,
     pub stopped_runs: StoppedRuns,
     /// How the last process crashed, until a leader has been told.
     pub unreported_crash: Mutex<Option<String>>,
@@ -74,6 +75,7 @@ impl Context {
             mesh: Mesh::new(network.clone(), mesh_config),
             replicas: Replicas::new(store.clone(), config.address.clone(), client.clone()),
             cache: Cache::new(shares.cache),
+            computing_runs: ComputingRuns::default(),
             stopped_runs: StoppedRuns::default(),
             unreported_crash: Mutex::new(config.last_crash.clone()),
             config,

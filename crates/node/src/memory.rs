@@ -5,11 +5,15 @@
 //! stopped at the limit by [`phantom_runtime::memory`], after the caches have been emptied.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use phantom_protocol::Fault;
 use phantom_runtime::{Workers, memory};
+use tokio::time::sleep;
 
 use crate::context::Context;
+
+const ROOM_POLL: Duration = Duration::from_millis(20);
 
 /// Has the node's caches emptied before any work is stopped for lack of memory.
 pub fn shed_caches_under_pressure(node: &Arc<Context>) {
@@ -28,9 +32,15 @@ pub async fn run_within_budget<T: Send + 'static>(
     work: impl Future<Output = Result<T, Fault>> + Send + 'static,
 ) -> Result<T, Fault> {
     node.stopped_runs.wait_until_gone().await;
+    // Beside a run that has overdrawn and has yet to reach a safe point, this one would be stopped in its place.
+    while node.computing_runs.any() && node.workers.blocking(|| memory::check(0)).await.is_err() {
+        sleep(ROOM_POLL).await;
+    }
     let workers = node.workers.clone();
+    let computing = node.computing_runs.enter();
     // The coordinator counts freed memory as free, but a pass's large arrays cannot reuse it from the heap.
     let driver = async move {
+        let _computing = computing;
         workers.release_memory();
         let _afterwards = ReleaseOnDrop(workers);
         work.await

@@ -54,3 +54,18 @@ impl StoppedRuns {
         }
     }
 }
+
+/// Counts the runs that are computing, whether or not they have been stopped.
+#[derive(Default)]
+pub struct ComputingRuns(Arc<()>);
+
+impl ComputingRuns {
+    /// Counts one more, until the result is dropped.
+    pub fn enter(&self) -> Arc<()> {
+        self.0.clone()
+    }
+
+    pub fn any(&self) -> bool {
+        Arc::strong_count(&self.0) > 1
+    }
+}

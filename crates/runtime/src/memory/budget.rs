@@ -115,6 +115,17 @@ pub fn check(bytes: usize) -> Result<(), OutOfMemory> {
     reserve(bytes).map(drop)
 }
 
+/// Makes what room it can for an allocation that cannot be refused. The allocator calls it with any lock held, so it
+/// takes none, and leaves the registered caches to the next safe point.
+pub(super) fn relieve(bytes: usize) {
+    let Some(budget) = BUDGET.get() else { return };
+    if budget.is_time_to_look(bytes as u64) && budget.needed() + bytes as u64 > budget.ceiling() {
+        heap::trim();
+        code::shed();
+        budget.next_look.store(0, Relaxed);
+    }
+}
+
 /// As [`check`], and keeps the room from others for as long as the reservation lives.
 #[inline]
 pub(super) fn reserve(bytes: usize) -> Result<Reservation, OutOfMemory> {
@@ -156,7 +167,7 @@ impl Budget {
     #[cold]
     fn make_room(&self) -> Result<(), OutOfMemory> {
         let mut last_look = self.last_look.lock();
-        let ceiling = self.limit.saturating_sub(margin(self.limit));
+        let ceiling = self.ceiling();
         let mut needed = self.needed();
         if needed > ceiling {
             heap::trim();
@@ -178,6 +189,10 @@ impl Budget {
         self.is_overcommitted.store(room == 0, Relaxed);
         self.next_look.store(count::growth() + (room / 4).max(LEAST_STRIDE), Relaxed);
         Ok(())
+    }
+
+    fn ceiling(&self) -> u64 {
+        self.limit.saturating_sub(margin(self.limit))
     }
 
     /// What is resident or reserved. Where the kernel does not say, the count stands in for it.

@@ -3,7 +3,6 @@
 //! Each thread adds to one of several stripes, and a stripe is moved into the shared total only once it has drifted
 //! by [`BATCH`]. The stripes outlive the threads, so nothing is lost when a thread ends.
 
-use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicI64, AtomicU64, AtomicUsize};
@@ -26,7 +25,7 @@ thread_local! {
 }
 
 /// The bytes that are allocated now, on the heap and as [`Pages`](super::Pages). The heap is counted only in a
-/// program that has installed [`CountingAllocator`].
+/// program that has installed [`CountingAllocator`](super::CountingAllocator).
 pub fn allocated() -> u64 {
     let pending: i64 = PENDING.iter().map(|stripe| stripe.0.load(Relaxed)).sum();
     (TOTAL.0.load(Relaxed) + pending).max(0) as u64
@@ -57,42 +56,4 @@ fn choose_stripe() -> usize {
     let stripe = THREADS.fetch_add(1, Relaxed);
     STRIPE.set(Some(stripe));
     stripe
-}
-
-/// The system's allocator, with every allocation counted. A program installs it with `#[global_allocator]`.
-pub struct CountingAllocator;
-
-fn counted(pointer: *mut u8, bytes: i64) -> *mut u8 {
-    if !pointer.is_null() {
-        add(bytes);
-    }
-    pointer
-}
-
-// SAFETY: every call is passed on unchanged to the system's allocator, and counting neither allocates nor unwinds.
-unsafe impl GlobalAlloc for CountingAllocator {
-    #[inline]
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        // SAFETY: the caller keeps the same contract.
-        counted(unsafe { System.alloc(layout) }, layout.size() as i64)
-    }
-
-    #[inline]
-    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        // SAFETY: the caller keeps the same contract.
-        counted(unsafe { System.alloc_zeroed(layout) }, layout.size() as i64)
-    }
-
-    #[inline]
-    unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
-        // SAFETY: the caller keeps the same contract.
-        counted(unsafe { System.realloc(pointer, layout, new_size) }, new_size as i64 - layout.size() as i64)
-    }
-
-    #[inline]
-    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
-        // SAFETY: the caller keeps the same contract.
-        unsafe { System.dealloc(pointer, layout) };
-        add(-(layout.size() as i64));
-    }
 }

@@ -11,6 +11,7 @@
 //! The heap can pass the limit by what is allocated between two safe points. Code that is about to make one large
 //! allocation whose size an input decides should therefore call [`check`] first.
 
+mod allocator;
 mod budget;
 mod code;
 mod count;
@@ -18,8 +19,9 @@ mod heap;
 mod pages;
 pub(crate) mod stop;
 
+pub use allocator::CountingAllocator;
 pub use budget::{OutOfMemory, Usage, check, on_pressure, set_limit, usage};
-pub use count::{CountingAllocator, allocated};
+pub use count::allocated;
 pub(crate) use heap::trim;
 pub use heap::tune_heap;
 pub use pages::Pages;
