@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use phantom_format::graph::{Link, MAX_SHARD_VERTICES, ShardId, Topology, Way, pack_block};
-use phantom_layout::{Address, Assignment, Layout, Mirroring, TooLarge, estimate};
+use phantom_layout::{Address, Assignment, Entry, Layout, Mirroring, TooLarge, estimate};
 use phantom_runtime::Workers;
 
 /// Each holds one full shard: 5.4e9 vertices in all.
@@ -70,4 +70,36 @@ fn an_estimate_limits_vertices_and_message_slots_but_not_edges() {
     assert!(matches!(check(5 * BILLION, 80 * BILLION, 2, Mirroring::Partial), Err(TooLarge::Masters(_))));
     assert!(matches!(check(5 * BILLION, 80 * BILLION, 3, Mirroring::Partial), Err(TooLarge::Proxies(_))));
     assert!(matches!(check(BILLION, 20 * BILLION, 4, Mirroring::None), Err(TooLarge::Terminals(_))));
+}
+
+/// The unit tests cover the same code with 16-bit offsets. This is the real size.
+#[test]
+#[ignore = "needs 25 GB and some minutes of processor time; run it with --release"]
+fn a_node_lays_out_more_than_2_to_the_32_edges() {
+    // Each vertex of rank 0 points at every vertex of every peer.
+    const SOURCES: u32 = 1 << 15;
+    const PEERS: u32 = 256;
+    const TARGETS_A_PEER: u32 = 520;
+    const TARGETS: usize = (PEERS * TARGETS_A_PEER) as usize;
+    let links =
+        (0..SOURCES).flat_map(|row| (0..TARGETS_A_PEER).map(move |column| Link::new(row, column, Way::Out)));
+    let block = pack_block(&Vec::from_iter(links));
+    let blocks = Vec::from_iter((0..=PEERS).map(|shard| if shard == 0 { &[] } else { &block[..] }));
+    let topology = Topology::decode(Topology::encode(ShardId(0), SOURCES, &blocks).into()).unwrap();
+    let sizes = (0..=PEERS).map(|shard| if shard == 0 { SOURCES } else { TARGETS_A_PEER }).collect();
+    let assignment = Assignment { ranks: (0..=PEERS).collect(), sizes, nodes: PEERS as usize + 1 };
+    let shards = vec![((0..SOURCES.into()).collect(), topology)];
+    let workers = Workers::new(8);
+    let layout = Layout::build(&assignment, 0, shards, Mirroring::Partial, &workers).unwrap();
+
+    let side = &layout.sides[0];
+    assert!(side.neighbours.len() > 1 << 32);
+    assert_eq!(layout.census().edges, u64::from(SOURCES) * TARGETS as u64);
+    assert_eq!(side.members.rows(), TARGETS);
+    workers.for_each(TARGETS, |mirror| {
+        assert!(side.members.row(mirror).map(Entry::number).eq(0..SOURCES as usize))
+    });
+    workers.for_each(SOURCES as usize, |master| {
+        assert!(side.neighbours.row(master).map(Entry::number).eq(side.mirror_proxies()));
+    });
 }
