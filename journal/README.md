@@ -17,11 +17,13 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [One search on one large node](lone-search.md)
 - [Barriers](barriers.md), [flow control](flow-control.md), [routing](routing.md) and [combining on the way](combining.md)
 - [A thousand nodes on a network that drops packets](congestion.md)
+- [One superstep loop for the engine and the loader](one-superstep-loop.md)
 - [Scheduling](scheduling.md), and [predicting a node's peak](estimate.md)
 
 **Data**
 - [Reading input, and filters](input.md)
 - [Loading](load.md), and [a load's memory](load-memory.md)
+- [More than 2³² edges on a node](many-edges.md)
 - [Blocks and outputs on disk](stored-formats.md), and [blobs in packs](storage.md)
 
 **Failures**

@@ -43,7 +43,8 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let start = Instant::now();
     let loads = exchanges.iter().cloned().map(|exchange| {
         let owners = (0..shards).map(|shard| (shard % nodes) as u32).collect();
-        let (workers, scratch) = (Workers::new(threads), Scratch::new(Arc::new(MemoryDisk::default())));
+        let workers = Workers::new(threads);
+        let scratch = Scratch::new(Arc::new(MemoryDisk::default()));
         load(Load { source: source.clone(), owners, exchange, workers, memory: None, scratch }, Count)
     });
     let summary = futures::future::try_join_all(loads).await?.remove(0);

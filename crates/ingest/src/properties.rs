@@ -15,7 +15,7 @@ use phantom_io::tables::{Chunk, Ids};
 use crate::budget::Portion;
 use crate::columns::{ReadColumns, WriteColumns};
 use crate::loader::{Loader, Rounds};
-use crate::placement::Directory;
+use crate::placement::directory::Directory;
 use crate::reader::ChunkReader;
 use crate::source::Table;
 use crate::string_ids::StringIds;

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::layout::Layout;
-use crate::limits::MAX_IDS;
+use crate::limits::{Limits, MAX_IDS, TooLarge};
 use crate::packed::Packed;
 use crate::rule::Mirroring;
 
@@ -90,6 +90,21 @@ pub struct Estimate {
     pub census: Census,
     /// The most memory that building it takes, the shards that it reads included.
     pub build_peak: u64,
+}
+
+impl Estimate {
+    /// Whether the predicted node can number its proxies and terminals. It speaks of an average node, so a layout
+    /// that passes narrowly may still be refused.
+    pub fn check(&self) -> Result<(), TooLarge> {
+        let census = &self.census;
+        let limits = Limits::REAL;
+        limits.check(census.vertices as usize, TooLarge::Masters)?;
+        limits.check_proxies(census.vertices as usize, census.mirrors as usize)?;
+        // A read copy has its terminal on the leaving side of a peer, a merging mirror on the arriving side, and a
+        // phantom on both.
+        let most_mirrored = census.read_copies.max(census.mirrors - census.read_copies);
+        limits.check_terminals(most_mirrored.saturating_add(census.phantoms) as usize)
+    }
 }
 
 /// Predicts one node's layout of a power-law graph from its counts alone.

@@ -2,9 +2,8 @@
 //!
 //! Edges are limited only by memory. What an edge points at is numbered in 31 bits, because that keeps an entry to at
 //! most four bytes. A layout that would need more is refused before anything is numbered wrongly. A scheduler can
-//! avoid the refusal by asking [`Assignment::check`] and [`Estimate::check`] first.
+//! avoid the refusal by asking [`Assignment::check`] and [`Estimate::check`](crate::Estimate::check) first.
 
-use crate::census::Estimate;
 use crate::degrees::Degree;
 use crate::numbering::{Assignment, Numbering};
 
@@ -72,7 +71,7 @@ impl Limits {
         }
     }
 
-    fn check(self, count: usize, refusal: fn(usize) -> TooLarge) -> Result<(), TooLarge> {
+    pub fn check(self, count: usize, refusal: fn(usize) -> TooLarge) -> Result<(), TooLarge> {
         if count <= self.ids { Ok(()) } else { Err(refusal(count)) }
     }
 }
@@ -81,20 +80,5 @@ impl Assignment {
     /// Whether every node can number its masters. This is exact, and needs none of the shards.
     pub fn check(&self) -> Result<(), TooLarge> {
         Limits::REAL.check_masters(&Numbering::new(self, 0))
-    }
-}
-
-impl Estimate {
-    /// Whether the predicted node can number its proxies and terminals. It speaks of an average node, so a layout
-    /// that passes narrowly may still be refused.
-    pub fn check(&self) -> Result<(), TooLarge> {
-        let census = &self.census;
-        let limits = Limits::REAL;
-        limits.check(census.vertices as usize, TooLarge::Masters)?;
-        limits.check_proxies(census.vertices as usize, census.mirrors as usize)?;
-        // A read copy has its terminal on the leaving side of a peer, a merging mirror on the arriving side, and a
-        // phantom on both.
-        let most_mirrored = census.read_copies.max(census.mirrors - census.read_copies);
-        limits.check_terminals(most_mirrored.saturating_add(census.phantoms) as usize)
     }
 }

@@ -4,12 +4,11 @@
 //! returns a [`Placement`], or nothing if vertices are as well off in their hash shards. It must return the same
 //! choice on every node. `communities::place` is the one in use.
 //!
-//! `migrate` then moves vertices and edges to their shards, and leaves a [`Directory`] of where the vertices went.
+//! `migrate` then moves vertices and edges to their shards, and leaves a `directory` of where the vertices went.
 
-mod directory;
+pub mod directory;
 pub mod migrate;
 
-pub use self::directory::Directory;
 use crate::edges::EdgeStore;
 use crate::ghosts::Ghosts;
 use crate::vertices::Vertices;

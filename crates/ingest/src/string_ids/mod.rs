@@ -19,7 +19,7 @@ use crate::budget::Portion;
 use crate::columns::{ReadColumns, WriteColumns, text_column};
 use crate::key_table::KeyTable;
 use crate::loader::{Loader, Rounds};
-use crate::placement::Directory;
+use crate::placement::directory::Directory;
 use crate::reader::ChunkId;
 
 /// The keys of the ids that this node read, and the ids of the vertices in its shards.

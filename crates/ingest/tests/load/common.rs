@@ -53,7 +53,8 @@ pub struct Snapshot {
 impl Cluster {
     /// Also checks that all nodes report the same.
     pub async fn load(self, source: &Source) -> Result<Snapshot, Error> {
-        let (folder, pieces) = (tempfile::tempdir().unwrap(), Arc::default());
+        let folder = tempfile::tempdir().unwrap();
+        let pieces = Arc::default();
         let scratch = Scratch::new(Arc::new(Folder::open(folder.path()).unwrap()));
         let nodes = phantom_transport::loopback(self.nodes).await.into_iter().map(|exchange| {
             let refuses = self.full_disk.filter(|&(rank, _)| rank == exchange.rank()).map(|(_, piece)| piece);
@@ -95,16 +96,16 @@ impl Snapshot {
     }
 
     /// Whether every vertex is in the shard that its key hashes to, in order of degree.
-    pub fn is_at_home(&self, vertices: &[i64], edges: &[(i64, i64)]) -> bool {
-        let at_home = build_shards(vertices, edges, self.summary.shards.len() as u32);
-        at_home.into_iter().map(|(keys, _)| keys).eq(self.placement())
+    pub fn is_placed_by_hash(&self, vertices: &[i64], edges: &[(i64, i64)]) -> bool {
+        let by_hash = build_shards(vertices, edges, self.summary.shards.len() as u32);
+        by_hash.into_iter().map(|(keys, _)| keys).eq(self.placement())
     }
 
     /// Compares, byte for byte, with the shards that one machine builds for the same placement.
     pub fn assert_is(&self, vertices: &[i64], edges: &[(i64, i64)]) {
         let ends = edges.iter().flat_map(|&(source, target)| [source, target]);
-        let (all, mut placed) =
-            (BTreeSet::from_iter(ends.chain(vertices.iter().copied())), self.placement().concat());
+        let all = BTreeSet::from_iter(ends.chain(vertices.iter().copied()));
+        let mut placed = self.placement().concat();
         placed.sort_unstable();
         assert!(all.into_iter().eq(placed), "each vertex is in one shard");
         for (shard, (keys, topology)) in self.shards().zip(link_shards(self.placement(), edges)) {

@@ -67,7 +67,8 @@ async fn a_mesh_is_cut_into_patches() {
 
 #[tokio::test]
 async fn the_placement_depends_neither_on_threads_nor_on_the_order_of_the_input() {
-    let (mut edges, mut placements) = (towns(), Vec::new());
+    let mut edges = towns();
+    let mut placements = Vec::new();
     for threads in [0, 4] {
         let (_folder, source) = edge_files(&edges);
         placements.push(Cluster { threads, ..SMALL }.load(&source).await.unwrap().placement());
@@ -83,23 +84,24 @@ async fn any_cluster_can_move_vertices() {
     for (nodes, shards, threads) in [(1, 1, 1), (1, 5, 4), (7, 3, 1), (40, 160, 1)] {
         let snapshot = Cluster { nodes, shards, threads, ..SMALL }.load(&source).await.unwrap();
         snapshot.assert_is(&[], &edges);
-        assert!(snapshot.summary.by_community && !snapshot.is_at_home(&[], &edges));
+        assert!(snapshot.summary.by_community && !snapshot.is_placed_by_hash(&[], &edges));
     }
 }
 
 #[tokio::test]
-async fn vertices_stay_at_home_without_communities_or_without_room_to_look() {
+async fn vertices_stay_in_their_hash_shards_without_communities_or_without_room_to_look() {
     for (edges, memory) in [(graph(|_, luck| luck % VERTICES), None), (towns(), Some(4 << 20))] {
         let (_folder, source) = edge_files(&edges);
         let snapshot = Cluster { memory, ..SMALL }.load(&source).await.unwrap();
         snapshot.assert_is(&[], &edges);
-        assert!(!snapshot.summary.by_community && snapshot.is_at_home(&[], &edges));
+        assert!(!snapshot.summary.by_community && snapshot.is_placed_by_hash(&[], &edges));
     }
 }
 
 #[tokio::test]
 async fn string_ids_and_properties_move_with_their_vertices() {
-    let (folder, edges) = (tempdir().unwrap(), towns());
+    let folder = tempdir().unwrap();
+    let edges = towns();
     // Some vertices have no row, and some rows no edge. They are too wide for one window.
     let described = Vec::from_iter((5000..VERTICES + 5000).map(|vertex| random(!vertex) as i64));
     let name = |key: &i64| format!("v{key:020}");
@@ -116,8 +118,8 @@ async fn string_ids_and_properties_move_with_their_vertices() {
     snapshot.assert_is(&Vec::from_iter(described.iter().copied()), &edges);
     assert!(locality(&snapshot, SMALL.nodes, &edges).0 > 0.7);
     for shard in snapshot.shards() {
-        let (ids, again) =
-            (decode_column(&snapshot.pieces[&(shard, Piece::IDS)]).unwrap(), snapshot.column(shard, 0));
+        let ids = decode_column(&snapshot.pieces[&(shard, Piece::IDS)]).unwrap();
+        let again = snapshot.column(shard, 0);
         for (index, key) in snapshot.keys(shard).into_iter().enumerate() {
             let id = name(&sorted[key as usize]);
             let row = id.repeat(20);
@@ -129,7 +131,8 @@ async fn string_ids_and_properties_move_with_their_vertices() {
 
 #[tokio::test]
 async fn a_repeated_vertex_id_is_found_after_a_move() {
-    let (folder, edges) = (tempdir().unwrap(), towns());
+    let folder = tempdir().unwrap();
+    let edges = towns();
     let rows = vec![format!("{},1", edges[0].0); 2];
     let error = SMALL.load(&csv(folder.path(), &lines(&edges), Some(("id,x", &rows)))).await.unwrap_err();
     assert!(error.to_string().contains(&format!("id {} is repeated", edges[0].0)), "{error}");

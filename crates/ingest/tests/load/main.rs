@@ -82,7 +82,8 @@ async fn vertices_beyond_the_memory_limit_are_refused() {
 
 #[tokio::test]
 async fn properties_follow_their_vertices_and_are_null_for_the_rest() {
-    let (folder, edges) = (tempdir().unwrap(), skewed(5000, 3000));
+    let folder = tempdir().unwrap();
+    let edges = skewed(5000, 3000);
     let vertices: Vec<i64> = (0..2000).map(|i| i * 2).collect();
     let note = |id: i64| format!("n{id}").repeat(if id == 8 { 200_000 } else { 100 });
     let rows: Vec<_> = vertices.iter().map(|&id| format!("{id},{},{}", id * 3, note(id))).collect();
@@ -92,7 +93,8 @@ async fn properties_follow_their_vertices_and_are_null_for_the_rest() {
     snapshot.assert_is(&vertices, &edges);
     for shard in snapshot.shards() {
         assert!(snapshot.pieces.contains_key(&(shard, Piece::chunk(1, 0, 2))), "columns come in chunks");
-        let (triples, notes) = (snapshot.column(shard, 0), snapshot.column(shard, 1));
+        let triples = snapshot.column(shard, 0);
+        let notes = snapshot.column(shard, 1);
         for (index, key) in snapshot.keys(shard).into_iter().enumerate() {
             let note = note(key);
             let expected = match vertices.binary_search(&key) {
@@ -107,8 +109,9 @@ async fn properties_follow_their_vertices_and_are_null_for_the_rest() {
 #[tokio::test]
 async fn string_ids_get_their_rank_in_byte_order_as_key() {
     let name = |key: i64| format!("{}{key}", ["é", "Z", "a", &"long".repeat(40)][key.rem_euclid(4) as usize]);
-    let (folder, edges, vertices) =
-        (tempdir().unwrap(), skewed(200_000, 30_000), Vec::from_iter(25_000..35_000));
+    let folder = tempdir().unwrap();
+    let edges = skewed(200_000, 30_000);
+    let vertices = Vec::from_iter(25_000..35_000);
     let edge_rows: Vec<_> = edges.iter().map(|&(a, b)| format!("{},{}", name(a), name(b))).collect();
     let vertex_rows: Vec<_> = vertices.iter().map(|&key| format!("{},{}", name(key), name(key))).collect();
     let source = csv(folder.path(), &edge_rows, Some(("id,again", &vertex_rows)));
@@ -146,7 +149,8 @@ async fn a_repeated_vertex_id_is_named_on_every_node() {
 
 #[tokio::test]
 async fn a_malformed_line_on_one_node_ends_the_load_on_all() {
-    let (folder, mut rows) = (tempdir().unwrap(), lines(&skewed(1_000_000, 1000)));
+    let folder = tempdir().unwrap();
+    let mut rows = lines(&skewed(1_000_000, 1000));
     rows[399_998] = "3".into();
     let outcome = SMALL.load(&csv(folder.path(), &rows, None)).await;
     let Err(Error::Input(message)) = outcome else { panic!("the load must fail") };
