@@ -19,9 +19,12 @@ def outage_under_a_wide_job(target: Target):
 def outage_under_a_shared_pass(target: Target):
     """As long as a supervisor and a reboot might take."""
     (large,) = [dataset for dataset in target.workload.datasets if dataset.name == "large"]
-    # The night's own have different filters and sources, which makes a pass as large as it gets.
-    pageranks = [job for job in large.night if job["algorithm"] == "pagerank"]
-    jobs = [job | {"iterations": 5000} for job in pageranks[:16]]
+    # Different sources and filters make a pass as large as it gets.
+    sources = sorted({job["sources"][0] for job in large.night if "sources" in job})[:16]
+    jobs = [
+        {"algorithm": "pagerank", "iterations": 5000, "sources": [source], "where": f"id <> {source + 1}"}
+        for source in sources
+    ]
     return _outage(target, jobs, extra_seconds=12)
 
 
