@@ -65,3 +65,32 @@ panic in any log is a breach even if the process lives. A misused key is sent un
 Two first attempts were wrong. The check of the endless load passed 32c87b2, because the load had filled the disk and died before it was
 cancelled; it now also demands that a running load is listed. And a run with 68 MiB reported 14 failed jobs that
 needed 71 MiB and said so, which is the promised behaviour: tight memory must still be what `phantom estimate` asks for.
+
+`no-fsync`, planted in a debug build of about 93795e7, was found by the first power loss of all machines: all 56 parts of the
+job that had just been acknowledged were on fewer than two machines.
+
+## What it found in the mends
+
+Debug builds, with `--large-edges 100000` unless a size is given. Each run was made once.
+
+| commit | run | verdict |
+|---|---|---|
+| 532ee95 | `hostile`, 9 faults, 128 MiB | **three promises broken**, below |
+| 532ee95 | `power,machines`, 14 faults, 96 MiB, string ids | kept |
+| 532ee95 | the outage under a wide job, twice, 77 MiB, 5e6 edges | kept |
+| 2f05472 | `stranger`, 4 faults, 96 MiB | kept; nodes peaked at 43 MiB |
+| 029d5c0 | huge requests and long `IN` lists, twice each, 128 MiB | kept; nodes peaked at 106 MiB, a coordinator at 757 |
+| 029d5c0 | `machines`, 12 faults; requests at the limits | kept |
+| 585a844 | the attacks and the power losses of `scripts/test` | kept |
+
+**Broken at 532ee95.** A batch of 900,000 jobs deposed the leader, while the audit itself woke only 0.03 s late. `IN` lists of a
+megabyte took every node past its limit, to 364 MiB of 128. Both attacks were withstood at 029d5c0, which bounds bodies and parses filters in
+linear memory. And while the lists held the nodes over the limit, five small jobs and a load of honest users were failed
+as too large. That went with its cause, but nothing yet shows that work is never blamed for another's memory.
+
+**No promise broken, but wrong.** At 532ee95 one user's three endless PageRanks, of 24 kB each, left all others one pass every 3 s, and
+a small job took over a minute. The verdict now lists the slowest honest jobs beside faults. At 029d5c0 `cancel --batch` of 10,000 jobs took 111 s and
+`rm --batch` 121 s. For their length, those two attacks are not in `scripts/test`.
+
+**Not shown.** In three forms, the outage under a shared pass never left the pass without room, so it has not yet tested what
+[recovery.md](../docs/recovery.md#when-too-much-is-lost) says of that case.
