@@ -24,13 +24,26 @@ MIB = 1 << 20
 MOST_THREADS = 128
 MOST_DESCRIPTORS = 128
 VERIFY_EVERY = 10
+TURNS = 11
 COSTS = ["seconds", "nodes core-s", "leader core-s"]
 
 
 class Cluster:
-    def __init__(self, binary, folder):
-        self.binary = binary
-        self.dir = folder / "cluster"
+    def __init__(self, options, folder):
+        self.binary = options.binary
+        self.memory = f"{options.memory_mib}MiB"
+        self.dir = folder
+
+    def up(self):
+        self.run("up", "--dir", self.dir, "--nodes", 3, "--threads", 2, "--memory", self.memory)
+
+    def start(self, graph):
+        self.up()
+        self.run("load", "g", "--edges", graph / "edges", "--vertices", graph / "vertices")
+
+    def down(self):
+        if self.dir.exists():
+            self.run("down", "--dir", self.dir)
 
     def run(self, *words):
         command = [self.binary, *map(str, words), "--cluster", self.dir, "--json"]
@@ -82,21 +95,50 @@ def measure(cluster):
     }
 
 
-def soak(cluster, jobs, options):
-    """Yields a row for every `--every` nights: the median night among them, and the state after the last."""
+def run_night(cluster, jobs, options, remove):
+    """Returns what one night cost, in the order of COSTS."""
     status = cluster.run("status")
+
+    def clocks():
+        return time.monotonic(), core_seconds(status["nodes"]), core_seconds(status["coordinators"])
+
+    start = clocks()
+    batch = cluster.run("submit", "g", jobs, "--wait", *(["--no-sharing"] if options.no_sharing else []))
+    if remove:
+        cluster.run("rm", "--batch", batch["id"])
+    return [after - before for before, after in zip(start, clocks(), strict=True)]
+
+
+def summary(label, nights, cluster):
+    """The median of some nights' costs, and the state of the cluster after them."""
+    costs = {name: median(night[i] for night in nights) for i, name in enumerate(COSTS)}
+    return {"night": label, **costs, **measure(cluster)}
+
+
+def soak(cluster, control, graph, options):
+    """Yields the rows of the table."""
+    jobs = graph / "jobs.jsonl"
     nights = []
     for night in range(1, options.nights + 1):
-        start = time.monotonic(), core_seconds(status["nodes"]), core_seconds(status["coordinators"])
-        batch = cluster.run("submit", "g", jobs, "--wait", *(["--no-sharing"] if options.no_sharing else []))
-        if options.remove and night < options.nights:
-            cluster.run("rm", "--batch", batch["id"])
-        end = time.monotonic(), core_seconds(status["nodes"]), core_seconds(status["coordinators"])
-        nights.append([after - before for before, after in zip(start, end, strict=True)])
+        nights.append(run_night(cluster, jobs, options, options.remove))
         if night % options.every == 0 or night in (5, options.nights):
-            costs = {name: median(night[i] for night in nights) for i, name in enumerate(COSTS)}
-            yield {"night": night, **costs, **measure(cluster)}
+            yield summary(night, nights, cluster)
             nights = []
+
+    # The host's speed drifts during a soak, so the old cluster takes turns with a new one.
+    control.start(graph)
+    turns = [
+        [run_night(it, jobs, options, options.remove) for it in (cluster, control)] for _ in range(TURNS)
+    ]
+    old, new = zip(*turns, strict=True)
+    yield summary("old, in turns", old, cluster)
+    yield summary("new, in turns", new, control)
+
+    run_night(cluster, jobs, options, remove=False)
+    cluster.down()
+    cluster.up()
+    verify_earliest(cluster, graph, graph.parent)
+    yield {"night": "restarted", **dict.fromkeys(COSTS, ""), **measure(cluster)}
 
 
 def verify_earliest(cluster, graph, folder):
@@ -146,26 +188,18 @@ def main():
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
         graph = folder / "graph"
-        cluster = Cluster(options.binary, folder)
+        cluster = Cluster(options, folder / "cluster")
+        control = Cluster(options, folder / "control")
         cluster.run("generate", "--model", "payments", "--edges", options.edges, "--out", graph)
-        size = ["--nodes", 3, "--threads", 2, "--memory", f"{options.memory_mib}MiB"]
-        up = ["up", "--dir", cluster.dir, *size]
-        cluster.run(*up)
+        rows = []
         try:
-            cluster.run("load", "g", "--edges", graph / "edges", "--vertices", graph / "vertices")
-            rows = []
-            for row in soak(cluster, graph / "jobs.jsonl", options):
+            cluster.start(graph)
+            for row in soak(cluster, control, graph, options):
                 show(row, is_first=not rows)
                 rows.append(row)
-            cluster.run("down", "--dir", cluster.dir)
-            start = time.monotonic()
-            cluster.run(*up)
-            restart = {"night": "restart", "seconds": time.monotonic() - start}
-            verify_earliest(cluster, graph, folder)
-            rows.append({**dict.fromkeys(rows[0], ""), **restart, **measure(cluster)})
-            show(rows[-1], is_first=False)
         finally:
-            cluster.run("down", "--dir", cluster.dir)
+            cluster.down()
+            control.down()
     sys.exit("\n".join(complaint for row in rows for complaint in complaints(row, options)) or None)
 
 
