@@ -171,3 +171,10 @@ async fn the_top_keeps_the_sign_of_a_real() {
     let table = top(&manifest, &with(), &blobs, 3).await.unwrap();
     assert_eq!(table.columns[1], Column::floats(vec![0.5, -0.5, -1.5]));
 }
+
+#[tokio::test]
+async fn a_property_with_the_name_of_another_column_is_refused() {
+    let (manifest, blobs) = result(Some("double"), false, |_| true, counts);
+    let error = top(&manifest, &with(), &blobs, 3).await.unwrap_err();
+    assert!(error.to_string().contains("two columns called `double`"), "{error}");
+}

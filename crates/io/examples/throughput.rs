@@ -19,7 +19,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     }
 
     let spec = Spec { pad_bytes: 256, ..Spec::new(Model::Payments, EDGES) };
-    let (plan, folder) = (spec.plan()?, tempfile::tempdir()?);
+    let plan = spec.plan()?;
+    let folder = tempfile::tempdir()?;
     let path = |name: &str| folder.path().join(name).display().to_string();
     spec.write(folder.path(), |_, _| {})?;
     let mut csv = std::io::BufWriter::new(std::fs::File::create(path("edges.csv"))?);

@@ -200,7 +200,8 @@ proptest! {
 
     #[test]
     fn a_scan_agrees_with_plain_comparison(values in prop::collection::vec(-9i64..9, 0..200), halves in -20..20) {
-        let (column, bound) = (Column::ints(values.clone()), f64::from(halves) / 2.0);
+        let column = Column::ints(values.clone());
+let bound = f64::from(halves) / 2.0;
         type Holds = fn(&f64, &f64) -> bool;
         let operators: [(_, Holds); 6] =
             [("<", f64::lt), ("<=", f64::le), ("=", f64::eq), ("<>", f64::ne), (">=", f64::ge), (">", f64::gt)];

@@ -1,95 +1,138 @@
 //! The leading rows of a result.
+//!
+//! Each shard's rows pass through a heap that keeps the best so far. Ids and properties are fetched only for the rows
+//! that are left at the end.
 
 use std::collections::{BTreeMap, BinaryHeap};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use phantom_api::{Manifest, Result};
-use phantom_format::columns::{Column, ColumnBuilder};
-use phantom_format::graph::Values;
+use phantom_format::columns::{Column, ColumnBuilder, Value};
 
-use crate::results::names::Names;
-use crate::results::rows::{self, Rows};
-use crate::results::{Fetch, SHARDS_AHEAD, Table, damaged};
+use super::ids::IdLookup;
+use super::shard::{self, ShardRows, ValueColumn};
+use super::source::{Fetch, SHARDS_AHEAD, damaged};
+use super::table::Table;
 
-/// A row that may be among the leaders. The least comes first.
+/// A row that is among the best so far. The least is the best.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Candidate {
-    standing: i64,
+    rank: i128,
     key: i64,
-    /// The row's value, whatever its kind.
-    bits: i64,
     shard: usize,
     index: u32,
+    /// Its value in each of the job's columns.
+    numbers: Vec<Number>,
 }
 
-/// The first `count` rows of a result: the highest ranks, scores and cores, the shortest distances, or the
-/// first components. Ties go to the smaller id.
+/// A job's value, in a form that outlives its shard's column and that can be ordered.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Number {
+    Null,
+    Int(i64),
+    FloatBits(u64),
+}
+
+impl Number {
+    fn of(value: Value) -> Self {
+        match value {
+            Value::Int(value) => Self::Int(value),
+            Value::Float(value) => Self::FloatBits(value.to_bits()),
+            Value::Null => Self::Null,
+            Value::String(_) => unreachable!("jobs compute numbers, times and keys"),
+        }
+    }
+
+    fn value(self) -> Value<'static> {
+        match self {
+            Self::Null => Value::Null,
+            Self::Int(value) => Value::Int(value),
+            Self::FloatBits(bits) => Value::Float(f64::from_bits(bits)),
+        }
+    }
+}
+
+/// Where a row with this value stands, as a number that is least for the best. NULLs come last.
+fn rank(value: Value, is_ascending: bool) -> i128 {
+    let ascending = match value {
+        Value::Int(value) => i128::from(value),
+        Value::Float(value) => {
+            // The bits of a magnitude sort as it does.
+            let magnitude = i128::from(value.abs().to_bits());
+            if value < 0.0 { -magnitude } else { magnitude }
+        }
+        Value::Null | Value::String(_) => return i128::MAX,
+    };
+    if is_ascending { ascending } else { -ascending }
+}
+
+/// The first `count` rows of a result, by the job's first column: the highest ranks, scores and cores, the shortest
+/// distances, or the first components. Ties go to the smaller id.
 ///
 /// `with` names the property columns that `manifest` was asked for. Only the chunks of them that hold a
 /// leading row are fetched.
 pub async fn top(manifest: &Manifest, with: &[String], fetch: &impl Fetch, count: usize) -> Result<Table> {
-    let sign = if manifest.column.as_deref() == Some("distance") { 1 } else { -1 };
+    let is_distance = manifest.column.as_deref() == Some("distance");
     let mut shards = stream::iter(0..manifest.parts.len())
-        .map(
-            |shard| async move { Rows::fetch(&manifest.parts[shard], fetch).await.map(|rows| (shard, rows)) },
-        )
+        .map(|shard| async move {
+            ShardRows::fetch(&manifest.parts[shard], fetch).await.map(|rows| (shard, rows))
+        })
         .buffered(SHARDS_AHEAD);
-    let (mut leaders, mut kind) = (BinaryHeap::new(), Values::None);
+    let mut best: BinaryHeap<Candidate> = BinaryHeap::new();
+    let mut schema = None;
     while let Some((shard, rows)) = shards.try_next().await? {
-        for (row, (&key, &index)) in rows.keys.iter().zip(&rows.indices).enumerate() {
-            let (standing, bits) = match &rows.values {
-                Values::None => (0, 0),
-                Values::Counts(counts) => (sign * i64::from(counts[row]), counts[row].into()),
-                Values::Keys(keys) => (keys[row], keys[row]),
-                Values::Reals(reals) => {
-                    // The bits of a magnitude sort as it does.
-                    let magnitude = i64::from(reals[row].abs().to_bits());
-                    (if reals[row] < 0.0 { magnitude } else { -magnitude }, reals[row].to_bits().into())
-                }
-            };
-            let candidate = Candidate { standing, key, bits, shard, index };
-            if leaders.len() < count {
-                leaders.push(candidate);
-            } else if let Some(mut last) = leaders.peek_mut().filter(|last| candidate < **last) {
-                *last = candidate;
-            }
+        let found: Vec<_> = rows.values.iter().map(|value| (value.column.kind(), value.holds_keys)).collect();
+        if *schema.get_or_insert_with(|| found.clone()) != found {
+            return Err(damaged("its shards have different columns"));
         }
-        kind = rows.values;
+        for (row, (&key, &index)) in rows.keys.iter().zip(&rows.indices).enumerate() {
+            let rank = rows
+                .values
+                .first()
+                .map_or(0, |first| rank(first.column.get(row), is_distance || first.holds_keys));
+            if best.len() == count {
+                if best.peek().is_none_or(|worst| (worst.rank, worst.key) < (rank, key)) {
+                    continue;
+                }
+                best.pop();
+            }
+            let numbers = rows.values.iter().map(|value| Number::of(value.column.get(row))).collect();
+            best.push(Candidate { rank, key, shard, index, numbers });
+        }
     }
 
-    let leaders = leaders.into_sorted_vec();
-    let bits = leaders.iter().map(|leader| leader.bits);
-    let values = match kind {
-        Values::None => Values::None,
-        Values::Counts(_) => Values::Counts(bits.map(|bits| bits as u32).collect()),
-        Values::Keys(_) => Values::Keys(bits.collect()),
-        Values::Reals(_) => Values::Reals(bits.map(|bits| f32::from_bits(bits as u32)).collect()),
-    };
-    let mut names = Names::new(manifest, fetch);
-    let mut columns = vec![names.ids(leaders.iter().map(|leader| leader.key).collect()).await?];
-    columns.extend(names.show(values).await?);
-    columns.extend(properties(manifest, fetch, &leaders).await?);
+    let best = best.into_sorted_vec();
+    let values = schema.unwrap_or_default().into_iter().enumerate().map(|(number, (kind, holds_keys))| {
+        let column = Column::from_values(kind, best.iter().map(|row| row.numbers[number].value()));
+        ValueColumn { column, holds_keys }
+    });
+    let values = values.collect();
+    let mut lookup = IdLookup::new(manifest, fetch);
+    let mut columns = vec![lookup.ids(Column::ints(best.iter().map(|row| row.key).collect())).await?];
+    columns.extend(lookup.show(values).await?);
+    columns.extend(properties(manifest, fetch, &best).await?);
     Table::new(manifest, with, columns)
 }
 
-/// Fetches the leaders' properties shard by shard, and puts them back in the leaders' order.
-async fn properties(manifest: &Manifest, fetch: &impl Fetch, leaders: &[Candidate]) -> Result<Vec<Column>> {
-    let mut by_shard = BTreeMap::<_, Vec<_>>::new();
-    leaders
-        .iter()
-        .enumerate()
-        .for_each(|(place, leader)| by_shard.entry(leader.shard).or_default().push(place));
-    if leaders.is_empty() && !manifest.parts.is_empty() {
-        // An empty table still has typed columns.
-        by_shard.insert(0, Vec::new());
+/// Fetches the properties of the `best` rows shard by shard, and puts them back in those rows' order.
+async fn properties(manifest: &Manifest, fetch: &impl Fetch, best: &[Candidate]) -> Result<Vec<Column>> {
+    let mut positions_by_shard = BTreeMap::<_, Vec<_>>::new();
+    for (position, row) in best.iter().enumerate() {
+        positions_by_shard.entry(row.shard).or_default().push(position);
     }
-    let mut rows = vec![None; leaders.len()];
-    by_shard.values().flatten().zip(0..).for_each(|(&place, row)| rows[place] = Some(row));
+    if best.is_empty() && !manifest.parts.is_empty() {
+        // An empty table still has typed columns.
+        positions_by_shard.insert(0, Vec::new());
+    }
+    let mut gathered_rows = vec![0; best.len()];
+    for (&position, gathered_row) in positions_by_shard.values().flatten().zip(0..) {
+        gathered_rows[position] = gathered_row;
+    }
 
-    let mut shards = stream::iter(by_shard)
-        .map(|(shard, places)| async move {
-            let indices: Vec<_> = places.into_iter().map(|place| leaders[place].index).collect();
-            rows::properties(&manifest.parts[shard], &indices, fetch).await
+    let mut shards = stream::iter(positions_by_shard)
+        .map(|(shard, positions)| async move {
+            let indices: Vec<_> = positions.into_iter().map(|position| best[position].index).collect();
+            shard::properties(&manifest.parts[shard], &indices, fetch).await
         })
         .buffered(SHARDS_AHEAD);
     let mut gathered = Vec::new();
@@ -102,5 +145,6 @@ async fn properties(manifest: &Manifest, fetch: &impl Fetch, leaders: &[Candidat
         }
         gathered.iter_mut().zip(&columns).for_each(|(all, more)| all.append(more));
     }
-    Ok(gathered.iter_mut().map(|column| column.finish().take(rows.iter().copied())).collect())
+    let gathered_rows = gathered_rows.into();
+    Ok(gathered.iter_mut().map(|column| column.finish().take_rows(&gathered_rows)).collect())
 }

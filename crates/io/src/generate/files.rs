@@ -4,11 +4,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::{fs, io};
 
-use crate::tables::{Chunk, Error, ParquetWriter};
 use phantom_format::columns::{Field, Kind};
 use rayon::prelude::*;
 
 use crate::generate::{Night, Spec, Split};
+use crate::tables::{Chunk, Error, ParquetWriter};
 
 /// A file holds at least this many splits, so that its row groups are of a usual size.
 const SPLITS_A_FILE: usize = 4;
@@ -32,7 +32,8 @@ impl Spec {
             let parts = splits.chunks(splits.len().div_ceil(MOST_FILES).max(SPLITS_A_FILE)).enumerate();
             files.extend(parts.map(|(i, splits)| (draft(table).join(part_name(i)), fields, splits)));
         }
-        let (done, total) = (Mutex::new(0), (plan.edges.len() + plan.vertices.len()) as u64);
+        let done = Mutex::new(0);
+        let total = (plan.edges.len() + plan.vertices.len()) as u64;
         let count_one = || {
             let mut done = done.lock().expect("reporting progress does not panic");
             *done += 1;
@@ -51,8 +52,8 @@ impl Spec {
     /// Writes only the two nights into `folder`, for a graph that is generated inside a cluster.
     pub fn write_nights(&self, folder: &Path) -> Result<(), Error> {
         [Night::Standard, Night::Distinct].into_iter().try_for_each(|night| {
-            let (text, path) =
-                (phantom_format::jobs::format_batch(&self.night(night)?), folder.join(night.file_name()));
+            let text = phantom_format::jobs::format_batch(&self.night(night)?);
+            let path = folder.join(night.file_name());
             let written = fs::create_dir_all(folder).and_then(|()| fs::write(&path, text));
             written.map_err(|error| Error::at(path.display(), error))
         })

@@ -5,11 +5,10 @@
 
 use std::ops::Range;
 
-use crate::tables::{Chunk, Ids};
-
 use crate::generate::payments::Payments;
 use crate::generate::random::{Permutation, PowerLaw, Random, Stream};
 use crate::generate::{Model, Spec};
+use crate::tables::{Chunk, Ids};
 
 const FEWEST_VERTICES: u64 = 256;
 
@@ -73,13 +72,15 @@ fn rmat_edge(scale: u32, random: &mut Random) -> (u64, u64) {
     const fn share(percent: u32) -> u16 {
         (percent * (1 << 16) / 100) as u16
     }
-    let (mut src, mut dst) = (0, 0);
+    let mut src = 0;
+    let mut dst = 0;
     for _ in 0..scale.div_ceil(4) {
         let bits = random.bits();
         for draw in [0, 16, 32, 48].map(|shift| (bits >> shift) as u16) {
             let lower_half = draw >= share(57 + 19);
             let right_half = (draw >= share(57)) ^ lower_half ^ (draw >= share(57 + 19 + 19));
-            (src, dst) = (src << 1 | u64::from(lower_half), dst << 1 | u64::from(right_half));
+            src = src << 1 | u64::from(lower_half);
+            dst = dst << 1 | u64::from(right_half);
         }
     }
     let kept = (1 << scale) - 1;

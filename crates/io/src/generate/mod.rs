@@ -5,6 +5,9 @@
 //! graph of a billion edges without making it.
 //!
 //! Benchmarks compare commits on these graphs and nights, so they are frozen: a test pins their checksums.
+//!
+//! `graph` maps a row's number to its edge, for R-MAT, Chung-Lu and `payments`, and `properties` does the same for a
+//! vertex. `night` writes the jobs, and `files` writes everything to a folder. All draw from `random`.
 
 mod files;
 mod graph;
@@ -17,9 +20,10 @@ use std::fmt;
 use std::ops::Range;
 use std::str::FromStr;
 
-use crate::tables::{CHUNK_BYTES, CHUNK_ROWS, Chunk, Chunks, Error, IdKind, Ids, Plan};
 use phantom_format::jobs::Job;
 use serde::{Deserialize, Serialize};
+
+use crate::tables::{CHUNK_BYTES, CHUNK_ROWS, Chunk, Chunks, Error, IdKind, Ids, Plan};
 
 use graph::Graph;
 pub use night::Night;
@@ -104,22 +108,26 @@ impl Spec {
 
     fn check(&self) -> Result<(), Error> {
         const MOST_ROWS: u64 = 1 << 40;
-        Err(Error::Options(if !(1..=MOST_ROWS).contains(&self.edges) {
-            format!("--edges must be from 1 to {MOST_ROWS}")
-        } else if self.vertices.is_some_and(|vertices| !(1..=MOST_ROWS).contains(&vertices)) {
-            format!("--vertex-count must be from 1 to {MOST_ROWS}")
-        } else if self.pad_bytes as usize > CHUNK_BYTES {
-            format!("--pad-bytes must be at most {CHUNK_BYTES}")
-        } else if self.exponent.is_some() && self.model != Model::ChungLu {
-            "--exponent is only for --model chung-lu".to_owned()
-        } else if self.exponent.is_some_and(|exponent| !(2.01..=10.0).contains(&exponent)) {
-            "--exponent must be from 2.01 to 10".to_owned()
-        } else {
-            return Ok(());
-        }))
+        let refuse = |reason: String| Err(Error::Options(reason));
+        if !(1..=MOST_ROWS).contains(&self.edges) {
+            return refuse(format!("--edges must be from 1 to {MOST_ROWS}"));
+        }
+        if self.vertices.is_some_and(|vertices| !(1..=MOST_ROWS).contains(&vertices)) {
+            return refuse(format!("--vertex-count must be from 1 to {MOST_ROWS}"));
+        }
+        if self.pad_bytes as usize > CHUNK_BYTES {
+            return refuse(format!("--pad-bytes must be at most {CHUNK_BYTES}"));
+        }
+        if self.exponent.is_some() && self.model != Model::ChungLu {
+            return refuse("--exponent is only for --model chung-lu".to_owned());
+        }
+        if self.exponent.is_some_and(|exponent| !(2.01..=10.0).contains(&exponent)) {
+            return refuse("--exponent must be from 2.01 to 10".to_owned());
+        }
+        Ok(())
     }
 
-    /// Enough splits to keep a thousand nodes evenly busy, and few enough that a plan stays small.
+    /// Cuts a table into enough splits to keep a thousand nodes evenly busy, and few enough that a plan stays small.
     fn splits(&self, table: Table, rows: u64) -> Vec<Split> {
         const MOST_SPLITS: u64 = 1 << 14;
         let step = (4 * self.chunk_rows(table)).max(rows.div_ceil(MOST_SPLITS));
@@ -161,7 +169,9 @@ impl Split {
 
     /// Streams the rows. It never fails.
     pub fn read(&self) -> Chunks {
-        let (graph, table, end) = (Graph::new(&self.spec), self.table, self.rows.end);
+        let graph = Graph::new(&self.spec);
+        let table = self.table;
+        let end = self.rows.end;
         let step = self.spec.chunk_rows(table);
         Box::new(self.rows.clone().step_by(step as usize).map(move |start| {
             let rows = start..end.min(start + step);

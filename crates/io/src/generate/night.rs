@@ -1,16 +1,16 @@
 //! A night's batch: 200 jobs from 40 analysts.
 //!
 //! The mix is a guess at a fraud team's work, fixed before any engine was timed on it. Where a choice
-//! could flatter an engine, it goes the other way: a source always has an edge inside its job's subgraph,
+//! could make an engine look fast, the harder option is taken: a source always has an edge inside its job's subgraph,
 //! many searches have no depth limit, and the median filter keeps over a third of the vertices.
 
 use std::collections::BTreeSet;
 
-use crate::filter::Filter;
 use phantom_format::columns::{Column, Field};
 use phantom_format::jobs::{Id, Job};
 use serde_json::json;
 
+use crate::filter::Filter;
 use crate::generate::graph::Graph;
 use crate::generate::properties::{self, COUNTRIES};
 use crate::generate::random::{Random, Stream};
@@ -18,7 +18,7 @@ use crate::generate::random::{Random, Stream};
 /// Which of the two nights.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Night {
-    /// A tenth of the jobs repeat another exactly, a fifth have no filter, and many share a house filter.
+    /// A tenth of the jobs repeat another exactly, a fifth have no filter, and many share a common filter.
     Standard,
     /// The same algorithms, but every job has its own filter and sources: nothing can be reused.
     Distinct,
@@ -34,6 +34,7 @@ impl Night {
     }
 }
 
+/// How many jobs of each algorithm a night has.
 const MIX: [(&str, usize); 5] =
     [("bfs", 90), ("pagerank", 40), ("cc", 28), ("kcore", 26), ("betweenness", 16)];
 const USERS: u64 = 40;
@@ -42,7 +43,7 @@ const REPEAT_ONE_IN: usize = 10;
 const SAMPLED_EDGES: u64 = 1 << 14;
 
 /// The filters that the whole team uses, and how often.
-const HOUSE_FILTERS: [(&str, u64); 10] = [
+const COMMON_FILTERS: [(&str, u64); 10] = [
     ("risk >= 0.5", 20),
     ("kind <> 'merchant'", 14),
     ("risk >= 0.25", 12),
@@ -57,7 +58,7 @@ const HOUSE_FILTERS: [(&str, u64); 10] = [
 
 pub fn jobs(graph: &Graph, night: Night) -> Vec<Job> {
     let random = &mut Random::new(graph.spec.seed, Stream::Night, 0);
-    let mut author = Author::new(graph, night);
+    let mut writer = JobWriter::new(graph, night);
     let mut jobs: Vec<Job> = Vec::new();
     for (algorithm, count) in MIX {
         let first = jobs.len();
@@ -67,7 +68,7 @@ pub fn jobs(graph: &Graph, night: Night) -> Vec<Job> {
             let is_repeat =
                 night == Night::Standard && made > 0 && number % REPEAT_ONE_IN == REPEAT_ONE_IN - 1;
             // Jobs without sources often coincide by chance, which would add to the planned repeats.
-            let mut drafts = (0..).map(|attempt| author.job(algorithm, (attempt << 32) + number as u64));
+            let mut drafts = (0..).map(|attempt| writer.job(algorithm, (attempt << 32) + number as u64));
             let job =
                 if is_repeat { jobs.get(repeated).cloned() } else { drafts.find(|job| !jobs.contains(job)) };
             jobs.extend(job);
@@ -87,7 +88,7 @@ pub fn jobs(graph: &Graph, night: Night) -> Vec<Job> {
 }
 
 /// Writes jobs that suit one graph, which it knows by a sample of its edges.
-struct Author<'a> {
+struct JobWriter<'a> {
     graph: &'a Graph,
     night: Night,
     edges: Vec<(u64, u64)>,
@@ -97,7 +98,7 @@ struct Author<'a> {
     filters_used: BTreeSet<String>,
 }
 
-impl<'a> Author<'a> {
+impl<'a> JobWriter<'a> {
     fn new(graph: &'a Graph, night: Night) -> Self {
         let mut random = Random::new(graph.spec.seed, Stream::Night, 1);
         let edges: Vec<_> = (0..SAMPLED_EDGES).map(|_| graph.edge(random.below(graph.spec.edges))).collect();
@@ -132,7 +133,7 @@ impl<'a> Author<'a> {
         let attempts = if standard && random.percent(20) { 0 } else { 100 };
         for _ in 0..attempts {
             let text = match standard && random.percent(50) {
-                true => random.weighted(&HOUSE_FILTERS).to_owned(),
+                true => random.weighted(&COMMON_FILTERS).to_owned(),
                 false => personal_filter(random),
             };
             let inside = self.edges_inside(&text);
@@ -199,7 +200,8 @@ fn parameters(algorithm: &str, random: &mut Random) -> (serde_json::Map<String, 
 
 /// A filter with an analyst's own thresholds, which keeps from a few percent of the vertices to nearly all.
 fn personal_filter(random: &mut Random) -> String {
-    let (risk, days) = (random.between(1, 70) as f64 / 100.0, random.between(365, 3400));
+    let risk = random.between(1, 70) as f64 / 100.0;
+    let days = random.between(365, 3400);
     let balance = 5 * (1 + random.low(1000));
     let countries: BTreeSet<_> = (0..random.between(2, 6)).map(|_| random.weighted(&COUNTRIES)).collect();
     let countries = countries.iter().map(|country| format!("'{country}'")).collect::<Vec<_>>().join(", ");

@@ -10,8 +10,8 @@ use crate::generate::random::{PowerLaw, Random, Stream};
 pub const MERCHANT_ONE_IN: u64 = 16;
 const REGION_SIZE: u64 = 8192;
 const TOWNS_A_REGION: u64 = 8;
-/// Friends are this many doors away at most.
-const CIRCLE: u64 = 24;
+/// Friends are at most this far apart in the numbering of their town's residents.
+const FRIEND_DISTANCE: u64 = 24;
 const VERTICES_A_RING: u64 = 5000;
 const SMALLEST_RING: u64 = 8;
 const LARGEST_RING: u64 = 12;
@@ -47,32 +47,35 @@ impl Payments {
         }
     }
 
+    /// The ends of edge number `row`. The rings' edges come first.
     #[inline]
     pub fn edge(&self, row: u64, random: &mut Random) -> (u64, u64) {
         if row < self.rings * EDGES_A_RING {
             return self.ring_edge(row / EDGES_A_RING, row % EDGES_A_RING);
         }
         let account = self.activity.draw(random);
-        let (door, town) = (account / self.towns, account % self.towns);
-        let at = |door, town| door * self.towns + town;
+        let resident = account / self.towns;
+        let town = account % self.towns;
+        let vertex = |resident, town| resident * self.towns + town;
         let nearby = town % self.regions + self.regions * random.below(TOWNS_A_REGION);
         match random.below(100) {
-            // Purchases: in town, in the region, and from national names.
-            0..20 => (account, at(random.low(self.merchants), town)),
-            20..35 => (account, at(random.low(self.merchants), nearby)),
+            // Purchases: in town, in the region, and from national merchants.
+            0..20 => (account, vertex(random.low(self.merchants), town)),
+            20..35 => (account, vertex(random.low(self.merchants), nearby)),
             35..62 => (account, self.popularity.draw(random)),
             // Transfers: to friends, to others in the region, and to anyone.
             62..74 => {
-                let step = random.between(1, CIRCLE);
-                let friend = if random.percent(50) { door + step } else { door + self.residents - step };
-                (account, at(friend % self.residents, town))
+                let step = random.between(1, FRIEND_DISTANCE);
+                let friend =
+                    if random.percent(50) { resident + step } else { resident + self.residents - step };
+                (account, vertex(friend % self.residents, town))
             }
-            74..82 => (account, at(random.below(self.residents), nearby)),
+            74..82 => (account, vertex(random.below(self.residents), nearby)),
             82..87 => (account, random.below(self.vertices)),
             // Wages and refunds, and then merchants paying their suppliers.
-            87..93 => (at(random.low(self.merchants), nearby), account),
+            87..93 => (vertex(random.low(self.merchants), nearby), account),
             93..97 => (self.popularity.draw(random), account),
-            _ => (at(random.below(self.merchants), town), self.popularity.draw(random)),
+            _ => (vertex(random.below(self.merchants), town), self.popularity.draw(random)),
         }
     }
 
@@ -83,11 +86,12 @@ impl Payments {
     /// The vertex's place in its fraud ring, if it is in one.
     pub fn place_in_ring(&self, vertex: u64) -> Option<u64> {
         let from_end = self.vertices - 1 - vertex;
-        let (ring, place) = (from_end / LARGEST_RING, from_end % LARGEST_RING);
+        let ring = from_end / LARGEST_RING;
+        let place = from_end % LARGEST_RING;
         (ring < self.rings && place < self.ring_size(ring)).then_some(place)
     }
 
-    /// Money goes round: each member pays the next three or more.
+    /// Edge `number` of a ring, in which each member pays the next three or more members.
     fn ring_edge(&self, ring: u64, number: u64) -> (u64, u64) {
         let size = self.ring_size(ring);
         let member = |place: u64| self.vertices - 1 - (ring * LARGEST_RING + place % size);

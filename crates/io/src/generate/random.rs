@@ -96,7 +96,8 @@ impl Permutation {
         Self { bits, keys: [random.bits(), random.bits(), random.bits()] }
     }
 
-    /// Adding, multiplying by an odd number and folding high bits onto low can each be undone.
+    /// Where `number` goes. Each step can be undone, so no two numbers collide: adding, multiplying by an odd
+    /// number, and folding high bits onto low.
     #[inline]
     pub fn apply(&self, number: u64) -> u64 {
         self.keys.iter().fold(number, |number, key| {
@@ -119,13 +120,15 @@ impl PowerLaw {
 
     /// The shift is the least that keeps the share of number 0 near `top_share`.
     pub fn new(count: u64, exponent: f64, top_share: f64) -> Self {
-        let (n, power) = (count as f64, 1.0 - 1.0 / (exponent - 1.0));
+        let n = count as f64;
+        let power = 1.0 - 1.0 / (exponent - 1.0);
         let mass = |shift: f64| libm::pow(n + shift, power) - libm::pow(shift, power);
         let mut shift = 1.0;
         while power * libm::pow(shift, power - 1.0) / mass(shift) > top_share.max(10.0 / n) {
             shift *= 1.1;
         }
-        let (base, step) = (libm::pow(shift, power), mass(shift) / Self::STEPS as f64);
+        let base = libm::pow(shift, power);
+        let step = mass(shift) / Self::STEPS as f64;
         let quantile = |i| libm::pow(base + i as f64 * step, 1.0 / power) - shift;
         Self { quantiles: (0..=Self::STEPS).map(quantile).collect(), last: count - 1 }
     }
@@ -133,7 +136,8 @@ impl PowerLaw {
     #[inline]
     pub fn draw(&self, random: &mut Random) -> u64 {
         let position = random.unit() * Self::STEPS as f64;
-        let (low, high) = (self.quantiles[position as usize], self.quantiles[position as usize + 1]);
+        let low = self.quantiles[position as usize];
+        let high = self.quantiles[position as usize + 1];
         ((low + position.fract() * (high - low)) as u64).min(self.last)
     }
 }

@@ -51,6 +51,7 @@ impl fmt::Display for File {
     }
 }
 
+/// An open file, which any number of threads may read at once.
 #[derive(Clone)]
 pub enum Handle {
     Disk(Arc<fs::File>),

@@ -1,8 +1,14 @@
 //! Edge and vertex tables in Parquet and CSV, on disk or in S3.
 //!
-//! Reading has two steps. [`Input::plan`] looks at footers and samples, settles one schema, and cuts the
-//! files into [`Split`]s. Any process can then stream any split, with the same result every time. Every
-//! call blocks. Nothing here knows of shards or nodes, and no Arrow type leaves the crate.
+//! Reading has two steps, and every call blocks.
+//!
+//! 1. [`Input::plan`] runs once. `listing` finds the files, and `lake` refuses folders that need a log to be read.
+//!    Each file's footer or samples make a `survey`. `plan` settles one schema from the surveys and cuts the files
+//!    into [`Split`]s, and `warnings` says which of its guesses may be wrong.
+//! 2. Any process then streams any split as [`Chunk`]s, with the same rows every time. `parquet` and `csv` decode,
+//!    `file` and `s3` fetch the bytes, and `memory` refuses what cannot fit.
+//!
+//! [`output`] looks after the folder that a result is written to.
 
 mod csv;
 mod error;

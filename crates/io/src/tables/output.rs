@@ -9,10 +9,10 @@ use std::{fs, io};
 use crate::tables::file::File;
 use crate::tables::{Error, parquet, s3};
 
+pub use s3::SUCCESS_FILE;
+
 /// The file that holds the rows.
 pub const RESULT_FILE: &str = "result.parquet";
-/// The empty file that is written last. Schedulers and Spark take it to mean that a folder is complete.
-pub const SUCCESS_FILE: &str = "_SUCCESS";
 /// How the name of a result file begins until the file is whole.
 pub const DRAFT_PREFIX: &str = ".draft-";
 /// How many random characters follow [`DRAFT_PREFIX`].

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use crate::filter::Filter;
 use phantom_format::columns::{Field, Kind};
 
+use crate::filter::Filter;
 use crate::tables::csv::value::{Sample, wider};
 use crate::tables::file::File;
 use crate::tables::split::Table;
@@ -14,7 +14,8 @@ use crate::tables::{Error, IdKind, Input, Plan, Split, csv, listing, parquet, wa
 
 /// How many bytes of a CSV table are read to infer its types. A smaller table is read whole.
 const SAMPLE_BYTES: u64 = 32 << 20;
-const SURVEYORS: usize = 16;
+/// How many files are surveyed at once. Most of the time goes to waiting for a disk or for S3.
+const SURVEY_THREADS: usize = 16;
 
 impl Input {
     /// Finds the files, settles their schema, and cuts them into splits. It reads little of a large file.
@@ -62,9 +63,11 @@ impl Input {
         })
     }
 
-    /// Parquet files decide, if there are any. Otherwise the sampled values do.
+    /// Whether ids are integers or strings. Parquet files decide if there are any, and sampled values otherwise.
     fn id_kind<'a>(&self, columns: impl Iterator<Item = (&'a File, &'a Found)>) -> Result<IdKind, Error> {
-        let (mut int_file, mut text_file, mut sampled) = (None, None, Sample::default());
+        let mut int_file = None;
+        let mut text_file = None;
+        let mut sampled = Sample::default();
         for (file, Found { name, kind }) in columns {
             match kind {
                 Evidence::Declared(Kind::Int) => int_file = Some(file),
@@ -112,7 +115,8 @@ impl Input {
 
     /// The narrowest kind that holds the column's values in every file.
     fn kind(&self, surveys: &[Survey], name: &str) -> Result<Option<Kind>, Error> {
-        let (mut kinds, sampled) = (Vec::new(), sampled(surveys, name));
+        let mut kinds = Vec::new();
+        let sampled = sampled(surveys, name);
         for (file, found) in found(surveys, name) {
             match &found.kind {
                 Evidence::Declared(kind) => kinds.push((file, *kind)),
@@ -145,7 +149,7 @@ fn survey_table(files: &[File], ids: &[IdColumn]) -> Result<Vec<Survey>, Error> 
         }
     };
     let surveys = std::thread::scope(|scope| {
-        let shares = files.chunks(files.len().div_ceil(SURVEYORS).max(1));
+        let shares = files.chunks(files.len().div_ceil(SURVEY_THREADS).max(1));
         let threads: Vec<_> =
             shares.map(|share| scope.spawn(|| share.iter().map(survey).collect::<Vec<_>>())).collect();
         let outcomes = threads.into_iter().flat_map(|thread| thread.join().expect("a survey does not panic"));

@@ -19,9 +19,10 @@ use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, ObjectStoreExt, 
 use tokio::io::AsyncWriteExt;
 
 use crate::tables::Error;
-use crate::tables::output::SUCCESS_FILE;
 
 const SCHEME: &str = "s3://";
+/// The empty file that is written last. Schedulers and Spark take it to mean that a folder is complete.
+pub const SUCCESS_FILE: &str = "_SUCCESS";
 
 /// Whether `path` names something in S3.
 pub fn is_s3(path: &str) -> bool {

@@ -4,10 +4,10 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::filter::{Filter, Predicate};
 use phantom_format::columns::{Column, Field};
 use serde::{Deserialize, Serialize};
 
+use crate::filter::{Filter, Predicate};
 use crate::tables::file::File;
 use crate::tables::{Chunk, Chunks, Error, Ids, Plan, csv, parquet};
 
@@ -60,7 +60,8 @@ impl Split {
             Ok(reading) => Some(reading),
             Err(error) => return Box::new(std::iter::once(Err(error))),
         };
-        let (table, file) = (self.table.clone(), self.file.clone());
+        let table = self.table.clone();
+        let file = self.file.clone();
         Box::new(std::iter::from_fn(move || {
             let (batches, filter) = reading.as_mut()?;
             let keep = |columns| table.chunk(columns, filter.as_ref()).map_err(|why| Error::at(&file, why));
@@ -72,7 +73,7 @@ impl Split {
         }))
     }
 
-    /// Something that is equal for the splits of one file.
+    /// The split's file, as a value that can only be compared with that of another split.
     pub fn file(&self) -> &impl PartialEq {
         &self.file
     }
@@ -94,7 +95,7 @@ impl fmt::Display for Split {
 }
 
 impl Table {
-    /// What to add to the complaint about a row with no id in the column `name`.
+    /// The advice that ends the error for a row with no id in the column `name`.
     pub fn advice_on_missing(&self, name: &str) -> String {
         match self.ids {
             1 => String::new(),
@@ -102,6 +103,7 @@ impl Table {
         }
     }
 
+    /// Applies the filter to a batch, and separates its ids from its properties.
     fn chunk(&self, mut columns: Vec<Column>, filter: Option<&Predicate>) -> Result<Chunk, String> {
         if let Some(filter) = filter {
             let position = |name: &str| self.fields.iter().position(|field| field.name == name);

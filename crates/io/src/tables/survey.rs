@@ -47,7 +47,7 @@ pub enum Evidence {
 
 /// A column of ids, which every file of its table must have.
 pub struct IdColumn<'a> {
-    /// Its usual name, and the flag that gives it another.
+    /// The flag that names the column, which is also its name if that flag is not given.
     pub flag: &'static str,
     pub name: &'a str,
 }

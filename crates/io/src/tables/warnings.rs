@@ -6,7 +6,7 @@ use crate::tables::csv::value::Sample;
 use crate::tables::survey::{self, IdColumn, Survey};
 use crate::tables::{IdKind, Input};
 
-/// A column is meant to hold numbers if it has this many for each thing that is not one.
+/// A column of text with at least this many numbers for each other value was probably meant to hold numbers.
 const NUMBERS_FOR_A_STRAY: u64 = 9;
 
 /// What a table's user should know of how it is read. Each doubt is given once, however many files raise it.

@@ -31,8 +31,9 @@ fn ints(values: impl IntoIterator<Item = i64>) -> ArrayRef {
 #[test]
 fn every_codec_and_row_group_is_read() {
     use Compression::*;
-    let (gzip, brotli, zstd) =
-        (GZIP(Default::default()), BROTLI(Default::default()), ZSTD(Default::default()));
+    let gzip = GZIP(Default::default());
+    let brotli = BROTLI(Default::default());
+    let zstd = ZSTD(Default::default());
     for codec in [UNCOMPRESSED, SNAPPY, gzip, brotli, LZ4, LZ4_RAW, zstd] {
         let properties =
             WriterProperties::builder().set_compression(codec).set_max_row_group_row_count(Some(7));
@@ -90,7 +91,8 @@ fn a_bad_id_is_named_by_its_row() {
 #[test]
 fn files_that_disagree_are_widened_or_refused() {
     let table = |x: ArrayRef| write(vec![("id", ints([1])), ("x", x)]);
-    let (int, float) = (table(ints([2])), table(Arc::new(Float64Array::from(vec![0.5]))));
+    let int = table(ints([2]));
+    let float = table(Arc::new(Float64Array::from(vec![0.5])));
     assert_eq!(
         rows(&Files::new(&[("e", b""), ("v/a", &int), ("v/b", &float)]).input()).unwrap(),
         ["1 2.0", "1 0.5"]
@@ -150,7 +152,9 @@ fn a_torn_file_is_an_error_that_names_it() {
 #[test]
 fn no_damaged_byte_panics() {
     let files = Files::new(&[("e", b""), ("v", b"")]);
-    let (mut tried, mut refused, mut contained) = (0, 0, 0);
+    let mut tried = 0;
+    let mut refused = 0;
+    let mut contained = 0;
     for file in small_vertex_files() {
         for (at, flip) in (0..file.len()).flat_map(|at| [0x01, 0x10, 0x7f, 0x80, 0xff].map(|flip| (at, flip)))
         {

@@ -1,4 +1,8 @@
 //! Cuts text into records and fields.
+//!
+//! The `csv` crate is not used because it never reports malformed text: after a quote that is not closed it takes all
+//! later rows for one field. It also cannot tell `""` from an empty field, or split at runs of spaces.
+//! `journal/arrow-columns.md` has the comparison.
 
 use std::io::{self, BufRead, BufReader, Read};
 use std::ops::Range;
@@ -45,12 +49,11 @@ pub struct Records {
 impl Records {
     pub fn open(file: &File, gzip: bool, delimiter: u8, offset: u64) -> Result<Self, Error> {
         let input = stream(file, gzip, offset)?;
-        let (start, last_line, end) = (offset, offset, offset);
         Ok(Self {
             delimiter,
-            start,
-            last_line,
-            end,
+            start: offset,
+            last_line: offset,
+            end: offset,
             possible_row: None,
             file: file.clone(),
             gzip,
@@ -151,7 +154,8 @@ impl Records {
 
     /// Unescapes in place the field whose opening quote is just before `from`, and returns where it ends.
     fn quoted(&mut self, from: usize) -> Result<usize, Error> {
-        let (mut read, mut written) = (from, from);
+        let mut read = from;
+        let mut written = from;
         loop {
             if read == self.text.len() && !self.read_line()? {
                 return Err(self.error("a quote is never closed"));
@@ -164,7 +168,8 @@ impl Records {
                 }
             }
             self.text[written] = self.text[read];
-            (read, written) = (read + 1, written + 1);
+            read += 1;
+            written += 1;
         }
     }
 

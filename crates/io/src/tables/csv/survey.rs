@@ -12,12 +12,12 @@ use crate::tables::survey::{Doubts, Evidence, Found, IdColumn, Survey};
 use crate::tables::{Error, IdKind};
 
 const SPLIT_BYTES: u64 = 8 << 20;
-/// Files are often sorted by time, and their ends differ from their starts.
+/// A large file is sampled in this many places, because files are often sorted by time and change along their length.
 const PLACES_SAMPLED: u64 = 16;
 /// Names that are a header's, not a vertex's, even above a column of string ids.
 const USUAL_NAMES: [&str; 9] = ["src", "dst", "id", "source", "target", "from", "to", "sender", "receiver"];
 
-/// Surveys `file` from about `sample_bytes` of it. It has no survey if it has not even a header.
+/// Surveys `file` from about `sample_bytes` of it. A file with no header and no rows has no survey.
 pub fn survey(file: &File, ids: &[IdColumn], sample_bytes: u64) -> Result<Option<Survey>, Error> {
     let gzip = file.head(2)?[..] == [0x1f, 0x8b];
     let mut records = Records::open(file, gzip, b',', byte_order_mark(file, gzip)?)?;
@@ -32,7 +32,9 @@ pub fn survey(file: &File, ids: &[IdColumn], sample_bytes: u64) -> Result<Option
     sampler.add(&records);
     let first_samples = std::mem::replace(&mut sampler.columns, vec![Sample::default(); records.width()]);
     let first: Vec<_> = records.cells().map(|cell| String::from_utf8_lossy(cell.text).into_owned()).collect();
-    let (first_start, first_end, delimiter) = (records.start, records.end, records.delimiter);
+    let first_start = records.start;
+    let first_end = records.end;
+    let delimiter = records.delimiter;
     if first.len() < ids.len() {
         return Err(records.error("an edge needs two fields, and there is only one"));
     }
@@ -84,13 +86,14 @@ struct Sampler {
     columns: Vec<Sample>,
     rows: u64,
     bytes: u64,
-    /// A line break may then be inside a field, so the file cannot be cut at line breaks.
+    /// Whether a quote was open at the end of a line. If so, the file cannot be cut into splits at line breaks.
     saw_open_quote: bool,
     doubts: Doubts,
 }
 
 impl Sampler {
-    /// Malformed rows are left for the reader, which knows that it started at a record and can blame a line.
+    /// Samples about `bytes` of records. A malformed row is not reported here, because a sample may have started inside
+    /// a quoted field. The reader will report it, with its line.
     fn read(&mut self, records: &mut Records, bytes: u64) {
         let limit = records.end + bytes;
         loop {

@@ -43,7 +43,7 @@ fn guess_kind(cell: Cell) -> Kind {
     }
 }
 
-/// These are NULL in any column but one of text, where `NA` may well be Namibia.
+/// Whether `text` stands for NULL. In a column of text it does not, since `NA` may well be Namibia.
 fn spells_null(text: &[u8]) -> bool {
     matches!(text, b"" | b"NULL" | b"null" | b"NA" | b"N/A" | b"\\N")
 }
@@ -75,9 +75,11 @@ pub fn is_zero_padded(text: &[u8]) -> bool {
 pub struct Sample {
     /// The narrowest kind that holds them all, unless all were NULL.
     pub kind: Option<Kind>,
+    /// How many were numbers.
     pub numbers: u64,
+    /// How many were neither numbers nor NULL.
     pub others: u64,
-    /// The first of the others.
+    /// The first that was not a number.
     pub stray: Option<String>,
     /// The first word that would be NULL outside a column of text.
     pub spelled_null: Option<String>,
@@ -99,7 +101,8 @@ impl Sample {
             zero_padded || (kind == Kind::Float && unsigned(cell.text).iter().all(u8::is_ascii_digit));
         let kind = Some(if is_code { Kind::Text } else { kind });
         let stray = (!is_number && self.stray.is_none()).then(|| excerpt(cell.text));
-        let (numbers, others) = (is_number.into(), (!is_number).into());
+        let numbers = is_number.into();
+        let others = (!is_number).into();
         self.merge(&Self { kind, numbers, others, stray, spelled_null: None, zero_padded });
     }
 

@@ -14,7 +14,7 @@ use phantom_format::columns::{Column, Field, Kind};
 
 use super::convert;
 
-/// A row group is the least that a reader can take for itself, and what a writer holds in memory.
+/// Row groups are kept small, because readers divide a file by them and the writer holds one in memory.
 const GROUP_ROWS: usize = 1 << 19;
 const GROUP_BYTES: usize = 16 << 20;
 

@@ -1,4 +1,6 @@
-//! Some of a shard's rows, and their ids and properties.
+//! One shard's rows of a result, and their ids and properties.
+//!
+//! This is the only module that knows how a part stores its values. The rest sees a list of typed, nullable columns.
 
 use std::collections::BTreeMap;
 
@@ -7,19 +9,27 @@ use phantom_api::{Blob, ManifestPart, Result};
 use phantom_format::columns::{Column, Value};
 use phantom_format::graph::{Order, Part, Values, decode_column, decode_keys};
 
-use crate::results::{Fetch, damaged};
+use super::source::{Fetch, damaged};
 
-pub struct Rows {
+/// One of the columns that a job computed.
+pub struct ValueColumn {
+    pub column: Column,
+    /// Whether it names vertices by their keys, which the user must see as ids.
+    pub holds_keys: bool,
+}
+
+/// The rows that a result has in one shard.
+pub struct ShardRows {
     /// The rows' vertices, by their index in the shard.
     pub indices: Vec<u32>,
     pub keys: Vec<i64>,
-    pub values: Values,
+    pub values: Vec<ValueColumn>,
 }
 
-impl Rows {
-    /// All the rows of one shard.
+impl ShardRows {
     pub async fn fetch(part: &ManifestPart, fetch: &impl Fetch) -> Result<Self> {
         let Part { rows, values } = Part::decode(&fetch.fetch(&part.output).await?).map_err(damaged)?;
+        let values = value_columns(values);
         let indices: Vec<u32> = rows.iter().map(|index| index as u32).collect();
         if indices.is_empty() {
             return Ok(Self { indices, keys: Vec::new(), values });
@@ -38,8 +48,20 @@ impl Rows {
         if self.indices.last().is_some_and(|&last| last as usize >= ids.len()) {
             return Err(damaged("a part does not match its ids"));
         }
-        Ok(ids.take(self.indices.iter().copied().map(Some)))
+        Ok(ids.take_rows(&self.indices.clone().into()))
     }
+}
+
+/// Widens a part's stored values to the types that users see.
+fn value_columns(values: Values) -> Vec<ValueColumn> {
+    let holds_keys = matches!(values, Values::Keys(_));
+    let column = match values {
+        Values::None => return Vec::new(),
+        Values::Counts(counts) => Column::ints(counts.into_iter().map(i64::from).collect()),
+        Values::Reals(reals) => Column::floats(reals.into_iter().map(f64::from).collect()),
+        Values::Keys(keys) => Column::ints(keys),
+    };
+    vec![ValueColumn { column, holds_keys }]
 }
 
 /// A shard's string ids, in index order.
@@ -53,15 +75,15 @@ pub async fn properties(part: &ManifestPart, indices: &[u32], fetch: &impl Fetch
     try_join_all(part.with.iter().map(|blobs| property(blobs, indices, fetch))).await
 }
 
-/// Fetches only the chunks that hold one of the vertices.
+/// One property of the vertices at `indices`. Only the chunks that hold one of them are fetched.
 async fn property(blobs: &[Blob], indices: &[u32], fetch: &impl Fetch) -> Result<Column> {
     let mismatch = || damaged("a column does not match its order");
     let (order, blobs) = blobs.split_first().ok_or_else(mismatch)?;
     let order = Order::decode(&fetch.fetch(order).await?).map_err(damaged)?;
-    let places: Vec<_> = indices.iter().map(|&index| order.locate(index as usize)).collect();
+    let locations: Vec<_> = indices.iter().map(|&index| order.locate(index as usize)).collect();
 
     let mut last_rows = BTreeMap::new();
-    for &(chunk, row) in places.iter().flatten() {
+    for &(chunk, row) in locations.iter().flatten() {
         last_rows.entry(chunk).and_modify(|last| *last = row.max(*last)).or_insert(row);
     }
     // Even a column of NULLs has a kind, which any chunk can tell.
@@ -71,13 +93,13 @@ async fn property(blobs: &[Blob], indices: &[u32], fetch: &impl Fetch) -> Result
         let chunk = decode_column(&fetch.fetch(blobs.get(number).ok_or_else(mismatch)?).await?);
         chunks.insert(number, chunk.map_err(damaged)?);
     }
+
     let kind = chunks.values().next().ok_or_else(mismatch)?.kind();
-    if last_rows
-        .iter()
-        .any(|(chunk, &row)| chunks[chunk].kind() != kind || chunks[chunk].len() <= row as usize)
-    {
+    let holds = |chunk: &Column, row: u32| chunk.kind() == kind && (row as usize) < chunk.len();
+    if !last_rows.iter().all(|(number, &row)| holds(&chunks[number], row)) {
         return Err(mismatch());
     }
-    let value = |place: Option<_>| place.map_or(Value::Null, |(chunk, row)| chunks[&chunk].get(row as usize));
-    Ok(Column::from_values(kind, places.into_iter().map(value)))
+    let value =
+        |location: Option<_>| location.map_or(Value::Null, |(chunk, row)| chunks[&chunk].get(row as usize));
+    Ok(Column::from_values(kind, locations.into_iter().map(value)))
 }

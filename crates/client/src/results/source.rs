@@ -1,0 +1,17 @@
+//! Where a result's blobs come from, and the error for blobs that make no sense.
+
+use bytes::Bytes;
+use phantom_api::{Blob, Error, ErrorKind, Result};
+
+/// How many shards are being fetched while one is being used.
+pub const SHARDS_AHEAD: usize = 8;
+
+/// Where blobs come from.
+pub trait Fetch: Sync {
+    /// The bytes of `blob`, from any of its holders.
+    fn fetch(&self, blob: &Blob) -> impl Future<Output = Result<Bytes>> + Send;
+}
+
+pub fn damaged(reason: impl std::fmt::Display) -> Error {
+    ErrorKind::Lost.because(format!("the result cannot be read: {reason}; run the job again"))
+}

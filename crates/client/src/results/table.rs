@@ -1,0 +1,41 @@
+//! Some rows of a result in memory, under their columns' names.
+
+use std::collections::BTreeSet;
+
+use phantom_api::{ErrorKind, Manifest, Result};
+use phantom_format::columns::{Column, Field};
+
+use super::file::{Destination, ResultFile};
+use super::source::damaged;
+
+/// Rows in memory.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Table {
+    /// `id`, the job's own columns, and then the properties that were asked for.
+    pub fields: Vec<Field>,
+    /// One for each field.
+    pub columns: Vec<Column>,
+}
+
+impl Table {
+    /// Writes `result.parquet`, whole or not at all, and then `_SUCCESS`.
+    pub async fn save(self, destination: Destination<'_>) -> Result<()> {
+        ResultFile::create(destination, &self.fields)?.append(self.columns).await?.commit().await
+    }
+
+    pub(super) fn new(manifest: &Manifest, with: &[String], columns: Vec<Column>) -> Result<Self> {
+        let names =
+            ["id"].into_iter().chain(manifest.column.as_deref()).chain(with.iter().map(String::as_str));
+        if names.clone().count() != columns.len() {
+            return Err(damaged("its columns are not those of its manifest"));
+        }
+        // Of two columns with one name, JSON and most readers of Parquet would keep only one.
+        let mut seen = BTreeSet::new();
+        if let Some(name) = names.clone().find(|name| !seen.insert(*name)) {
+            return Err(ErrorKind::Invalid
+                .because(format!("--with: the result would have two columns called `{name}`")));
+        }
+        let fields = names.zip(&columns).map(|(name, column)| Field::new(name, column.kind())).collect();
+        Ok(Self { fields, columns })
+    }
+}
