@@ -33,6 +33,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [The catalogue](catalogue.md)
 - [Reading the recovery code against its promises](review-of-recovery.md)
 - [A catalogue that has gone back, or was never written](old-catalogue.md)
+- [Versions, a catalogue that heals, and backups](versions-and-backups.md)
 - [A job that crashes its nodes](crashes.md)
 - [Keys, names, unreadable records, and work that waits for memory](hostile-users-and-the-scheduler.md)
 - [Slow or dead, and what a lost machine costs](slow-or-dead.md)

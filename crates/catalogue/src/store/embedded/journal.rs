@@ -1,7 +1,7 @@
 //! The embedded store's state in memory, and the two journal files that make it durable. All calls block.
 
+use std::io;
 use std::sync::Arc;
-use std::{io, thread};
 
 use phantom_storage::Disk;
 use phantom_storage::disk::File;
@@ -78,7 +78,7 @@ impl Journal {
         let entry = Entry { head: Some(swap.head.clone()), records: Vec::from_iter(swap.record.clone()) };
         let bytes = entry.encode(self.serial);
         files.copies.iter().try_for_each(|copy| copy.write_at(files.size, &bytes))?;
-        sync_together(&files.copies)?;
+        files.copies.iter().try_for_each(|copy| copy.sync())?;
         files.size += bytes.len() as u64;
         Ok(files)
     }
@@ -99,15 +99,6 @@ impl Journal {
         }
         Ok(OpenFiles { copies, size: bytes.len() as u64 })
     }
-}
-
-/// Syncs the files at the same time, so that the file system can commit them together.
-fn sync_together(files: &[Box<dyn File>]) -> io::Result<()> {
-    thread::scope(|scope| {
-        let start = |file| thread::Builder::new().spawn_scoped(scope, move || File::sync(file));
-        let syncs = files.iter().map(|file| start(&**file)).collect::<io::Result<Vec<_>>>()?;
-        syncs.into_iter().try_for_each(|sync| sync.join().expect("a sync does not panic"))
-    })
 }
 
 /// The bytes of each copy that can be read. Fails if there are copies, but none can be.
