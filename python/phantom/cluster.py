@@ -115,6 +115,10 @@ class Cluster:
         settings = [f"{name}={'default' if limit is None else limit}" for name, limit in limits.items()]
         return dict(self._command("quota set", *settings, user=user))
 
+    def back_up_catalogue(self, file: StrPath) -> None:
+        """Saves the catalogue to a file, for `phantom catalogue restore`. Only the operator may."""
+        self._command("catalogue backup", file)
+
     def close(self) -> None:
         """Stops the cluster if this object started it."""
 

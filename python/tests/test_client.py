@@ -169,3 +169,9 @@ def test_a_quota_refuses_its_user_until_it_is_lifted(cluster, name):
     cluster.set_quota("thrifty", queued_jobs=None)
     graph.submit([job]).wait()
     assert [quota["used"]["kept_jobs"] for quota in cluster.quotas() if quota["user"] == "thrifty"] == [1]
+
+
+def test_the_catalogue_is_backed_up_to_a_private_file(cluster, tmp_path):
+    cluster.back_up_catalogue(tmp_path / "backup")
+    assert (tmp_path / "backup").read_bytes().startswith(b"phantom catalogue")
+    assert (tmp_path / "backup").stat().st_mode & 0o077 == 0
