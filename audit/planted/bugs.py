@@ -30,15 +30,26 @@ RESEND = Edit(
 APPLY_REPEATS = [
     Edit(
         "crates/transport",
-        "if $header.number < $inflow.next {",
-        """let repeated = $header.number < $inflow.next;
-        if repeated && $header.superstep < self.hops.superstep {""",
+        "if header.number < $inflow.$next {",
+        """let repeated = header.number < $inflow.$next;
+        if repeated && header.superstep < self.hops.superstep {""",
     ),
-    Edit("crates/transport", "inflow.next += 1;", "inflow.next += u64::from(!repeated);"),
     Edit(
         "crates/transport",
-        "let $parcels = wire::parcels(&bundle, $REST; let $state = self.$STATE;",
-        "$0 if repeated { $state.handed_out = $state.handed_out.wrapping_sub($parcels.len()); }",
+        "$inflow.$next += 1; let $batches = wire::$PARSE;",
+        """$inflow.$next += u64::from(!repeated);
+        let $batches = wire::$PARSE;
+        if repeated {
+            let state = self.state_of(header.superstep)?;
+            state.handed_out = state.handed_out.wrapping_sub($batches.len());
+        }""",
+    ),
+    # That count can dip below zero for a moment, which a debug build would take for an overflow.
+    Edit("crates/transport", "handed_out + $inbox.len()", "handed_out.wrapping_add($inbox.len())"),
+    Edit(
+        "crates/transport",
+        "self.current.handed_out += $COUNT;",
+        "self.current.handed_out = self.current.handed_out.wrapping_add($COUNT);",
     ),
 ]
 
