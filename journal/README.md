@@ -36,6 +36,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Versions, a catalogue that heals, and backups](versions-and-backups.md)
 - [A job that crashes its nodes](crashes.md)
 - [Keys, names, unreadable records, and work that waits for memory](hostile-users-and-the-scheduler.md)
+- [The coordinator as parts that own their state](parts-of-the-coordinator.md)
 - [Slow or dead, and what a lost machine costs](slow-or-dead.md)
 - [Simulation and fuzzing](simulation.md)
 - [The audit](audit.md)

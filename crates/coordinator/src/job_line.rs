@@ -4,6 +4,7 @@
 //! it is removed. So a job is kept as text, beside the few fields that scheduling and listing need. Writing it
 //! to the catalogue is then a copy of bytes.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
 use phantom_format::jobs::{Id, Job, parse_job};
@@ -22,6 +23,8 @@ pub struct JobLine {
     pub algorithm: String,
     /// What the job counts against its user's quota of `job_bytes`.
     pub bytes: u64,
+    /// A hash of all but its name and user, which is equal for jobs that ask the same.
+    pub question: u64,
     json: Arc<RawValue>,
 }
 
@@ -30,12 +33,19 @@ impl JobLine {
     pub fn new(line: &Value) -> serde_json::Result<Self> {
         let text = |field: &str| line[field].as_str();
         let json = serde_json::value::to_raw_value(line)?;
+        let mut question = DefaultHasher::new();
+        for (field, value) in line.as_object().into_iter().flatten() {
+            if !matches!(field.as_str(), "name" | "user") && !value.is_null() {
+                (field, value).hash(&mut question);
+            }
+        }
         let sources = line["sources"].as_array().map_or(0, Vec::len);
         Ok(Self {
             name: text("name").unwrap_or_default().to_owned(),
             user: text("user").map(str::to_owned),
             algorithm: text("algorithm").unwrap_or_default().chars().take(LONGEST_ALGORITHM).collect(),
             bytes: (json.get().len() + sources * size_of::<Id>()) as u64,
+            question: question.finish(),
             json: json.into(),
         })
     }

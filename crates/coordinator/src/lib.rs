@@ -1,22 +1,44 @@
-//! The coordinator: membership, placement, the queue and commits.
+//! The coordinator: decides what the nodes do, and commits what they have done.
 //!
-//! It is outside every superstep, and no bulk data passes through it. All its decisions are made by
-//! `cluster`, a state machine with no I/O, on top of the pure functions in `placement`. Around that,
-//! `office` carries out the effects, `sessions` listens to the nodes and `service` answers clients.
+//! It is outside every superstep, and no bulk data passes through it. All its decisions are made by a state machine
+//! with no I/O and no clock, which is made of parts that each own their state. Imports run down this table.
+//!
+//! | module | is |
+//! |---|---|
+//! | `service`, `sessions`, `leader` | the I/O: clients' calls, nodes' connections, and one term as leader |
+//! | `cluster` | the state machine, which passes each event to the parts that it concerns |
+//! | `queries` | the state as clients see it |
+//! | `scheduler` | the queue, and the policies that decide what runs next from a read-only `view` |
+//! | `runs` | attempts, with one life cycle for every kind; the layouts on the nodes; each node's memory |
+//! | `work` | the loads and passes that have not ended |
+//! | `replication` | where copies are, where they belong, and repair |
+//! | `membership` | which nodes are up and take work: the failure detector, epochs and crash attribution |
+//! | `tables` | the catalogue's snapshots, jobs, tokens and quotas |
+//! | `placement`, `context` | pure functions from nodes to shards; the time, and the effects of an event |
 //!
 //! This crate must not know how a pass computes, how blobs are laid out on a disk, or what HTTP is.
 
 mod admission;
 mod cluster;
-mod errands;
+mod context;
 mod fingerprint;
+mod ids;
 mod job_line;
-mod office;
+mod leader;
+mod membership;
 mod placement;
+mod queries;
+mod replication;
+mod runs;
+mod scheduler;
 mod service;
 mod sessions;
+mod single_flight;
 mod sizing;
 mod source;
+mod tables;
+mod view;
+mod work;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,8 +51,8 @@ use phantom_runtime::Workers;
 use phantom_transport::{Address, Listener, Network, Server};
 use tokio::time::Instant;
 
-use crate::errands::Errands;
-use crate::office::Office;
+use crate::leader::Leadership;
+use crate::single_flight::SingleFlight;
 pub use crate::sizing::estimate;
 pub use crate::source::{input, spec};
 
@@ -59,18 +81,18 @@ pub struct Config {
 #[derive(Clone)]
 pub struct Coordinator {
     /// Held while it leads.
-    office: Arc<Mutex<Option<Arc<Office>>>>,
+    leadership: Arc<Mutex<Option<Arc<Leadership>>>>,
     /// Where a standby sends clients.
     leader_url: Arc<Mutex<Option<String>>>,
     /// The loads whose input is being surveyed.
-    plans: Arc<Errands<Result<source::Planned, String>>>,
+    plans: Arc<SingleFlight<Result<source::Planned, String>>>,
     algorithms: Registry,
     workers: Workers,
 }
 
 impl Coordinator {
-    fn office(&self) -> Result<Arc<Office>> {
-        self.office.lock().clone().ok_or_else(|| Error {
+    fn leadership(&self) -> Result<Arc<Leadership>> {
+        self.leadership.lock().clone().ok_or_else(|| Error {
             leader: self.leader_url.lock().clone(),
             ..ErrorKind::NotLeader.because("this coordinator is standing by")
         })
@@ -88,19 +110,21 @@ pub fn start(
 ) -> (Coordinator, impl Future<Output = Result<()>> + Send) {
     assert!((1..=2).contains(&config.copies), "there are one or two copies");
     let coordinator = Coordinator {
-        office: Arc::default(),
+        leadership: Arc::default(),
         leader_url: Arc::default(),
-        plans: Errands::new().into(),
+        plans: SingleFlight::new().into(),
         algorithms: config.algorithms,
         workers,
     };
-    let (answering, leading, started) = (coordinator.clone(), coordinator.clone(), Instant::now());
+    let answering = coordinator.clone();
+    let leading = coordinator.clone();
+    let started = Instant::now();
     let failure_timeout = config.failure_timeout;
     let server = Server::new().sessions(move |orders, reports| {
-        sessions::serve(answering.office().ok(), orders, reports, failure_timeout)
+        sessions::serve(answering.leadership().ok(), orders, reports, failure_timeout)
     });
     let catalogue = catalogue.with_terms_after(config.abandoned_term);
-    let career = async move {
+    let campaign = async move {
         let candidate = format!("{} {}", config.address, config.process.url);
         loop {
             let (leader, contents) = tokio::select! {
@@ -108,15 +132,15 @@ pub fn start(
                 won = catalogue.campaign(&candidate, failure_timeout / 2) => won,
                 never = sessions::stand_by(&config, &catalogue, &network, &leading.leader_url) => match never {},
             };
-            let (office, term) =
-                Office::take(config.clone(), leader, contents, started, &leading.workers).await?;
-            *leading.office.lock() = Some(office);
+            let (leadership, term) =
+                Leadership::take(config.clone(), leader, contents, started, &leading.workers).await?;
+            *leading.leadership.lock() = Some(leadership);
             term.await?;
-            *leading.office.lock() = None;
+            *leading.leadership.lock() = None;
         }
     };
     let run = async move {
-        tokio::select! { biased; () = server.serve(listener) => Ok(()), ended = career => ended }
+        tokio::select! { biased; () = server.serve(listener) => Ok(()), ended = campaign => ended }
     };
     (coordinator, run)
 }

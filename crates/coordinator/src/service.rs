@@ -12,6 +12,8 @@ use phantom_api::{
 };
 
 use crate::cluster::Cluster;
+use crate::queries::{jobs, reports, results, snapshots, users};
+use crate::view::View;
 use crate::{Coordinator, admission, sizing, source};
 
 /// How long one request waits for a load's plan, which finds most mistakes in the input. Clients wait longer.
@@ -20,162 +22,164 @@ const PLANNING: Duration = Duration::from_secs(5);
 #[async_trait]
 impl Service for Coordinator {
     async fn status(&self) -> Result<Status> {
-        self.office()?.ask(|cluster| Ok(cluster.status())).await
+        self.leadership()?.ask(|cluster| Ok(cluster.status())).await
     }
 
     async fn drain(&self, node: &str) -> Result<()> {
-        self.office()?.ask(|cluster| cluster.drain(node)).await
+        self.leadership()?.ask(|cluster| cluster.drain(node)).await
     }
 
     async fn backup(&self) -> Result<bytes::Bytes> {
-        let backup = self.office()?.backup().await?;
+        let backup = self.leadership()?.backup().await?;
         Ok(self.workers.blocking(move || backup.encode()).await)
     }
 
     async fn load(&self, request: LoadRequest, patience: Duration) -> Result<Load> {
-        let office = self.office()?;
+        let leadership = self.leadership()?;
         let request = source::Request::new(request);
-        if office.ask(|cluster| cluster.load_status(&request)).await?.is_none() {
+        if leadership.query(|view, _| snapshots::load_status(view, &request)).await?.is_none() {
             let invalid = |reason| ErrorKind::Invalid.because(reason);
-            let mirroring = request.load.mirroring.as_deref().map(str::parse).transpose().map_err(invalid)?;
-            let (asked, workers) = (request.load.source.clone(), self.workers.clone());
-            let plan = async move { workers.blocking(|| source::plan(asked)).await };
-            let Some(source) = self
-                .plans
-                .join(request.fingerprint.as_str(), request.load.user.as_deref(), PLANNING, plan)
-                .await
-            else {
-                return Ok(Load::Loading { progress: 0.0 });
-            };
-            let source = source.map_err(invalid)?;
-            office.act(|cluster| cluster.begin_load(&request, source, mirroring.unwrap_or_default()))?;
+            let LoadRequest { source, mirroring, user, .. } = request.load.clone();
+            let mirroring = mirroring.as_deref().map(str::parse).transpose().map_err(invalid)?;
+            let workers = self.workers.clone();
+            let plan = async move { workers.blocking(|| source::plan(source)).await };
+            let planning = self.plans.join(request.fingerprint.as_str(), user.as_deref(), PLANNING, plan);
+            let Some(planned) = planning.await else { return Ok(Load::Loading { progress: 0.0 }) };
+            let planned = planned.map_err(invalid)?;
+            leadership.act(|cluster| cluster.begin_load(&request, planned, mirroring.unwrap_or_default()))?;
         }
-        office
-            .wait(patience, |cluster| {
-                !matches!(cluster.load_status(&request), Ok(Some(Load::Loading { .. })))
-            })
-            .await;
+        let is_loading =
+            |view: View| matches!(snapshots::load_status(view, &request), Ok(Some(Load::Loading { .. })));
+        leadership.wait(patience, |view| !is_loading(view)).await;
         let removed =
             || ErrorKind::NotFound.because(format!("snapshot {} has been removed again", request.load.name));
-        office.ask(|cluster| cluster.load_status(&request)?.ok_or_else(removed)).await
+        leadership.query(|view, _| snapshots::load_status(view, &request)?.ok_or_else(removed)).await
     }
 
     async fn loads(&self) -> Result<Vec<LoadStatus>> {
-        self.office()?.ask(|cluster| Ok(cluster.load_statuses())).await
+        self.leadership()?.query(|view, scheduler| Ok(snapshots::loads(view, scheduler))).await
     }
 
     async fn cancel_load(&self, name: &str, user: Option<&str>) -> Result<()> {
-        self.office()?.ask(|cluster| cluster.cancel_load(name, user)).await
+        self.leadership()?.ask(|cluster| cluster.cancel_load(name, user)).await
     }
 
     async fn graphs(&self) -> Result<Vec<Graph>> {
-        self.office()?.ask(|cluster| Ok(cluster.graphs())).await
+        self.leadership()?.query(|view, _| Ok(snapshots::graphs(view))).await
     }
 
     async fn remove_graph(&self, name: &str, user: Option<&str>) -> Result<()> {
-        self.office()?.ask(|cluster| cluster.remove_graph(name, user)).await
+        self.leadership()?.ask(|cluster| cluster.remove_graph(name, user)).await
     }
 
     async fn estimate(&self, request: EstimateRequest) -> Result<Estimate> {
         let (nodes, graph) =
-            self.office()?.ask(|cluster| cluster.sizing_of(request.graph.as_deref())).await?;
+            self.leadership()?.query(|view, _| snapshots::sizing_of(view, request.graph.as_deref())).await?;
         let algorithms = self.algorithms;
         self.workers.blocking(move || sizing::estimate_on(request, graph, nodes, algorithms)).await
     }
 
     async fn submit(&self, request: Submission) -> Result<Batch> {
-        let office = self.office()?;
-        let snapshot = office.peek(|cluster| cluster.snapshot_for(&request));
+        let leadership = self.leadership()?;
+        let snapshot = leadership.peek(|view| jobs::snapshot_for(view, &request));
         let algorithms = self.algorithms;
         let check = move || admission::check_batch(request, snapshot.as_deref(), algorithms);
         let checked = self.workers.blocking(check).await?;
-        office.ask(|cluster| cluster.accept(checked).and_then(|id| cluster.batch_status(id))).await
+        let accept = |cluster: &mut Cluster| {
+            let id = cluster.accept(checked)?;
+            jobs::batch_status(cluster.view(), cluster.scheduler(), id)
+        };
+        leadership.ask(accept).await
     }
 
     async fn batch(&self, id: BatchId, ended: usize, patience: Duration) -> Result<Batch> {
         self.wait_for_batch(id, ended, patience).await?;
-        self.office()?.ask(|cluster| cluster.batch_status(id)).await
+        self.leadership()?.query(|view, scheduler| jobs::batch_status(view, scheduler, id)).await
     }
 
     async fn wait_for_batch(&self, id: BatchId, ended: usize, patience: Duration) -> Result<()> {
-        self.office()?.wait(patience, |cluster| cluster.has_ended(id, ended).unwrap_or(true)).await;
+        self.leadership()?.wait(patience, |view| jobs::has_ended(view, id, ended).unwrap_or(true)).await;
         Ok(())
     }
 
     async fn job_page(&self, user: Option<&str>, after: JobId) -> Result<JobPage> {
-        self.office()?.ask(|cluster| Ok(cluster.job_page(user, after))).await
+        self.leadership()?.query(|view, scheduler| Ok(jobs::page(view, scheduler, user, after))).await
     }
 
     async fn job(&self, id: JobId) -> Result<JobStatus> {
-        self.office()?.ask(|cluster| cluster.job_status(id)).await
+        self.leadership()?.query(|view, scheduler| jobs::status(view, scheduler, id)).await
     }
 
     async fn cancel(&self, id: JobId) -> Result<JobStatus> {
-        self.office()?.ask(|cluster| cluster.cancel(id).and_then(|()| cluster.job_status(id))).await
+        let cancel = |cluster: &mut Cluster| {
+            cluster.cancel(id)?;
+            jobs::status(cluster.view(), cluster.scheduler(), id)
+        };
+        self.leadership()?.ask(cancel).await
     }
 
     async fn rerun(&self, id: JobId) -> Result<JobStatus> {
-        let office = self.office()?;
-        if let Some((line, snapshot)) = office.ask(|cluster| cluster.prepare_rerun(id)).await? {
+        let leadership = self.leadership()?;
+        if let Some((line, snapshot)) = leadership.query(|view, _| jobs::prepare_rerun(view, id)).await? {
             let checked_on = snapshot.id;
             let algorithms = self.algorithms;
             let verdict =
                 self.workers.blocking(move || admission::check_job(&line, &snapshot, algorithms)).await;
-            office.ask(|cluster| cluster.accept_rerun(id, checked_on, verdict)).await?;
+            leadership.ask(|cluster| cluster.accept_rerun(id, checked_on, verdict)).await?;
         }
-        office.ask(|cluster| cluster.job_status(id)).await
+        self.job(id).await
     }
 
     async fn remove_job(&self, id: JobId) -> Result<()> {
-        self.office()?.ask(|cluster| cluster.remove_job(id)).await
+        self.leadership()?.ask(|cluster| cluster.remove_job(id)).await
     }
 
     async fn manifest(&self, id: JobId, with: &[String]) -> Result<Manifest> {
-        let office = self.office()?;
-        let line = office.peek(|cluster| cluster.job_line(id));
+        let leadership = self.leadership()?;
+        let line = leadership.peek(|view| view.tables.jobs.job(id).map(|job| job.line.clone()));
         let algorithms = self.algorithms;
         let column = self.workers.blocking(move || algorithms.column(&line.ok()?.parse().ok()?)).await;
-        office.ask(|cluster| cluster.manifest(id, column, with)).await
+        leadership.query(|view, _| results::manifest(view, id, column, with)).await
     }
 
     async fn job_report(&self, id: JobId) -> Result<JobReport> {
-        self.office()?.ask(|cluster| cluster.job_report(id)).await
+        self.leadership()?.query(|view, _| reports::of_job(view, id)).await
     }
 
     async fn batch_report(&self, id: BatchId) -> Result<BatchReport> {
-        self.office()?.ask(|cluster| cluster.batch_report(id)).await
+        self.leadership()?.query(|view, _| reports::of_batch(view, id)).await
     }
 
     async fn quota(&self, user: &str) -> Result<Quota> {
-        Ok(self.office()?.peek(|cluster| cluster.quota(Some(user))))
+        Ok(self.leadership()?.peek(|view| users::quota(view, Some(user))))
     }
 
     async fn quotas(&self) -> Result<Vec<Quota>> {
-        self.office()?.ask(|cluster| Ok(cluster.quotas())).await
+        self.leadership()?.query(|view, _| Ok(users::quotas(view))).await
     }
 
     async fn set_quota(&self, change: QuotaChange) -> Result<Quota> {
-        let office = self.office()?;
-        let quota = office.act(|cluster| {
+        let leadership = self.leadership()?;
+        let quota = leadership.act(|cluster| {
             cluster.set_quota(&change);
-            cluster.quota(change.user.as_deref())
+            users::quota(cluster.view(), change.user.as_deref())
         });
-        office.confirm().await?;
+        leadership.confirm().await?;
         Ok(quota)
     }
 
     async fn tokens(&self) -> Result<Vec<Token>> {
         // Anyone can cause this call, so it must not cost a write.
-        Ok(self.office()?.peek(Cluster::tokens))
+        Ok(self.leadership()?.peek(|view| view.tables.tokens.iter().cloned().collect()))
     }
 
     async fn put_token(&self, token: Token) -> Result<()> {
-        let office = self.office()?;
-        office.act(|cluster| cluster.put_token(token));
-        office.confirm().await
+        let leadership = self.leadership()?;
+        leadership.act(|cluster| cluster.put_token(token));
+        leadership.confirm().await
     }
 
     async fn revoke_token(&self, user: &str) -> Result<()> {
-        self.office()?.ask(|cluster| cluster.revoke_token(user)).await
+        self.leadership()?.ask(|cluster| cluster.revoke_token(user)).await
     }
 }

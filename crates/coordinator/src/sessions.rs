@@ -11,39 +11,39 @@ use phantom_transport::{Network, Receiver, Sender};
 use tokio::time::sleep;
 
 use crate::Config;
-use crate::office::Office;
+use crate::leader::Leadership;
 
 /// Serves one session until it breaks, falls silent or is ended. A standby hangs up at once.
 pub async fn serve(
-    office: Option<Arc<Office>>,
+    leadership: Option<Arc<Leadership>>,
     orders: Sender<Order>,
     mut reports: Receiver<Report>,
     timeout: Duration,
 ) {
-    let Some(office) = office else { return };
+    let Some(leadership) = leadership else { return };
     let silence = Silence(timeout);
     // A node that is welcomed writes down the cluster's id, which must therefore be durable here first.
     let (Some(Ok(Report::Hello(hello))), Ok(())) =
-        (silence.bear(reports.receive()).await, office.confirm().await)
+        (silence.bear(reports.receive()).await, leadership.confirm().await)
     else {
         return;
     };
-    let (session, send) = office.open(orders, heartbeat(timeout));
+    let (session, send) = leadership.open(orders, heartbeat(timeout));
     // The cluster judges a node's silence. This limit only frees a connection that is too full to be ended.
     let silence = if matches!(*hello, Hello::Node(_)) { Silence(timeout * (STRETCH + 1)) } else { silence };
-    office.act(|cluster| cluster.hello(session, *hello));
+    leadership.act(|cluster| cluster.hello(session, *hello));
     let listen = async {
         while let Some(Ok(report)) = silence.bear(reports.receive()).await {
-            office.act(|cluster| cluster.hear(session, report));
+            leadership.act(|cluster| cluster.hear(session, report));
         }
     };
     tokio::select! {
         biased;
-        () = office.closed() => return,
+        () = leadership.closed() => return,
         () = send => {}
         () = listen => {}
     }
-    office.act(|cluster| cluster.goodbye(session));
+    leadership.act(|cluster| cluster.goodbye(session));
 }
 
 /// Keeps a session with whoever leads, only so that the cluster's status shows this standby as up, and notes
@@ -54,7 +54,8 @@ pub async fn stand_by(
     network: &Network,
     leader_url: &Mutex<Option<String>>,
 ) -> Infallible {
-    let (silence, pause) = (Silence(config.failure_timeout), heartbeat(config.failure_timeout));
+    let silence = Silence(config.failure_timeout);
+    let pause = heartbeat(config.failure_timeout);
     let attend = || async {
         let leader = catalogue.leader().await.ok()??;
         let (address, url) = leader.split_once(' ')?;

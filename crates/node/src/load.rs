@@ -13,7 +13,7 @@ use phantom_format::graph::{Piece, ShardId};
 use phantom_ingest::{Error, Sink, Summary};
 use phantom_layout::Mirroring;
 use phantom_protocol::memory::{self, Shares, mebibytes};
-use phantom_protocol::{Build, Crew, Event, Fault, Load, Route, Snapshot};
+use phantom_protocol::{Build, Event, Fault, Load, Peers, Route, Snapshot};
 use phantom_storage::Upload;
 use tokio::sync::mpsc;
 
@@ -22,7 +22,7 @@ use crate::run::{Channel, Run};
 
 /// Returns the layout and, on rank 0, the summary.
 pub async fn load(run: &Run, order: Load) -> Result<(LocalGraph, Option<Summary>), Fault> {
-    let Load { source, mirroring, crew, routes, memory } = order;
+    let Load { source, mirroring, peers, routes, memory } = order;
     let (faults, mut fault) = mpsc::channel(1);
     let writer = Arc::new(ShardWriter {
         run: run.clone(),
@@ -30,13 +30,13 @@ pub async fn load(run: &Run, order: Load) -> Result<(LocalGraph, Option<Summary>
         upload: run.upload(),
         kept: Mutex::default(),
         room: Shares::of(run.node.config.memory).work / 2,
-        percent: (crew.rank == 0).then(AtomicU32::default),
+        percent: (peers.rank == 0).then(AtomicU32::default),
         faults,
     });
     let load = phantom_ingest::Load {
         source: (*source).clone(),
-        owners: crew.owners.to_vec(),
-        exchange: run.exchange(&crew, Channel::Work),
+        owners: peers.ranks.to_vec(),
+        exchange: run.exchange(&peers, Channel::Work),
         workers: run.node.workers.clone(),
         memory,
         scratch: run.node.store.scratch(),
@@ -50,12 +50,12 @@ pub async fn load(run: &Run, order: Load) -> Result<(LocalGraph, Option<Summary>
             Error::Broken(broken) => broken.into(),
         }),
     }?;
-    let spare = check_room(run, &summary, &crew, mirroring)?;
+    let spare = check_room(run, &summary, &peers, mirroring)?;
 
     let snapshot = Arc::new(Snapshot::loaded(run.id, &source, mirroring, &summary));
-    let summary = (crew.rank == 0).then_some(summary);
+    let summary = (peers.rank == 0).then_some(summary);
     let kept = std::mem::take(&mut *writer.kept.lock());
-    let order = Build { snapshot, crew, routes };
+    let order = Build { snapshot, peers, routes };
     let piece = |route: &Route, piece| kept.get(&(route.shard, piece)).cloned();
     let shard = |route| Some([piece(route, Piece::KEYS)?, piece(route, Piece::TOPOLOGY)?]);
     // Storing and laying out overlap only if there is room for the pieces beside the layout, because a slow disk may
@@ -82,10 +82,10 @@ pub async fn load(run: &Run, order: Load) -> Result<(LocalGraph, Option<Summary>
 
 /// Refuses a graph whose layout would not fit, now that its size is known. Nodes with equal limits all agree.
 /// Returns the memory that building the layout leaves to spare.
-fn check_room(run: &Run, summary: &Summary, crew: &Crew, mirroring: Mirroring) -> Result<u64, Fault> {
-    let nodes = crew.members.len();
+fn check_room(run: &Run, summary: &Summary, peers: &Peers, mirroring: Mirroring) -> Result<u64, Fault> {
+    let nodes = peers.members.len();
     let mut links = vec![0; nodes];
-    for (shard, &rank) in summary.shards.iter().zip(&*crew.owners) {
+    for (shard, &rank) in summary.shards.iter().zip(&*peers.ranks) {
         links[rank as usize] += shard.links;
     }
     // A hub may give its node far more than an even share.
@@ -126,7 +126,7 @@ fn size(kept: &Kept) -> u64 {
 impl ShardWriter {
     async fn send(&self, shard: u32, piece: Piece, bytes: Bytes) -> Result<(), Fault> {
         let route = self.routes.iter().find(|route| route.shard == shard);
-        let replicas = &route.expect("a node builds only its own shards").homes;
+        let replicas = &route.expect("a node builds only its own shards").replicas;
         Ok(self.upload.add(Snapshot::blob(self.run.id, shard, piece), bytes, replicas).await?)
     }
 }

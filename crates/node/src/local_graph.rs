@@ -11,7 +11,7 @@ use phantom_engine::{Records, replicate_records};
 use phantom_format::columns::{Column, Value};
 use phantom_format::graph::{Malformed, Piece, Topology, decode_keys, read_column};
 use phantom_layout::{Assignment, Census, Layout, Mirroring};
-use phantom_protocol::{Build, Crew, Fault, Route, ShardSize, Snapshot};
+use phantom_protocol::{Build, Fault, Peers, Route, ShardSize, Snapshot};
 use phantom_transport::Routing;
 
 use crate::run::{Channel, Run};
@@ -19,7 +19,7 @@ use crate::run::{Channel, Run};
 /// A layout, with what a pass needs to know about where it came from.
 pub struct LocalGraph {
     pub snapshot: Arc<Snapshot>,
-    pub crew: Crew,
+    pub peers: Peers,
     pub layout: Arc<Layout>,
     pub census: Census,
     /// Nothing reads them: under `full-records` they only take their memory.
@@ -39,14 +39,14 @@ pub async fn build(run: &Run, order: Build) -> Result<LocalGraph, Fault> {
 
 /// Derives the layout from each owned shard's stored keys and topology. Blocks until it is built.
 pub fn lay_out(run: &Run, order: &Build, shards: Vec<[Bytes; 2]>) -> Result<LocalGraph, Fault> {
-    let Build { snapshot, crew, .. } = order;
+    let Build { snapshot, peers, .. } = order;
     let workers = &run.node.workers;
     let shards =
         workers.map(shards, |[keys, topology]| Ok((decode_keys(&keys)?, Topology::decode(topology)?)));
     let shards = shards.into_iter().collect::<Result<_, Malformed>>()?;
     let sizes = snapshot.shards.iter().map(|&ShardSize(vertices, _)| vertices).collect();
-    let assignment = Assignment { ranks: crew.owners.to_vec(), sizes, nodes: crew.members.len() };
-    let layout = Layout::build(&assignment, crew.rank, shards, snapshot.mirroring, workers);
+    let assignment = Assignment { ranks: peers.ranks.to_vec(), sizes, nodes: peers.members.len() };
+    let layout = Layout::build(&assignment, peers.rank, shards, snapshot.mirroring, workers);
     let layout = Arc::new(layout.map_err(|too_large| Fault::NoRoom(too_large.to_string()))?);
     workers.release_memory();
     let mut census = layout.census();
@@ -54,7 +54,7 @@ pub fn lay_out(run: &Run, order: &Build, shards: Vec<[Bytes; 2]>) -> Result<Loca
         // A row's lines are spread evenly over its relays, but in a short row one has two columns.
         census.relayed = 2 * (census.mirrors + census.phantoms);
     }
-    Ok(LocalGraph { snapshot: snapshot.clone(), crew: crew.clone(), census, layout, records: None })
+    Ok(LocalGraph { snapshot: snapshot.clone(), peers: peers.clone(), census, layout, records: None })
 }
 
 /// Copies every mirrored vertex's properties to its mirrors, if the snapshot asks for that.
@@ -73,7 +73,7 @@ pub async fn add_records(run: &Run, mut graph: LocalGraph, routes: &[Route]) -> 
     let record = |position: usize, index: u32, out: &mut Vec<u8>| {
         shards[position].iter().for_each(|column| append(column.get(index as usize), out));
     };
-    let exchange = run.exchange(&graph.crew, Channel::Records);
+    let exchange = run.exchange(&graph.peers, Channel::Records);
     let records = replicate_records(&graph.layout, &exchange, &run.node.workers, record).await?;
     graph.census.bytes += graph.records.insert(records).bytes();
     Ok(graph)

@@ -28,9 +28,9 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(20);
 pub async fn run(run: &Run, graph: &LocalGraph, order: Pass) -> Result<Event, Fault> {
     let Pass { jobs, copies, checkpoint_every, sharing, resume, routes, .. } = order;
     // All members are at the same superstep, so only one reports progress.
-    let reports_progress = graph.crew.rank == 0;
+    let reports_progress = graph.peers.rank == 0;
     // Opened first: a member whose inputs are slow to read must not look absent to the others.
-    let exchange = run.exchange(&graph.crew, Channel::Work);
+    let exchange = run.exchange(&graph.peers, Channel::Work);
     let reader = InputReader { node: &run.node, graph, routes: &routes, sharing };
     let (inputs, failures) = reader.inputs(&jobs).await?;
     let resume = match resume {

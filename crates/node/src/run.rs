@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use phantom_protocol::{Crew, Event, Fault, Report, Route, RunId};
+use phantom_protocol::{Event, Fault, Peers, Report, Route, RunId};
 use phantom_storage::{BlobId, Object, Upload};
 use phantom_transport::{Epoch, Exchange};
 use tokio::sync::watch;
@@ -44,9 +44,9 @@ impl Run {
         self.reports.send(Report::Run(self.id, event));
     }
 
-    /// Joins the exchange that the members of `crew` open for the same run and channel.
-    pub fn exchange(&self, crew: &Crew, channel: Channel) -> Exchange {
-        self.node.mesh.exchange(self.epoch, self.id.0 * 2 + channel as u64, crew.members.clone(), crew.rank)
+    /// Joins the exchange that the members of `peers` open for the same run and channel.
+    pub fn exchange(&self, peers: &Peers, channel: Channel) -> Exchange {
+        self.node.mesh.exchange(self.epoch, self.id.0 * 2 + channel as u64, peers.members.clone(), peers.rank)
     }
 
     pub fn upload(&self) -> Upload {
@@ -79,7 +79,7 @@ impl Run {
         for (object, parts) in objects {
             assert_eq!(parts.len(), routes.len(), "there is a part for each owned shard");
             for (part, route) in parts.into_iter().zip(routes) {
-                upload.add(object.blob(route.shard, 0), part, &route.homes).await?;
+                upload.add(object.blob(route.shard, 0), part, &route.replicas).await?;
             }
         }
         Ok(upload.finish().await?)

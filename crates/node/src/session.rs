@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use phantom_protocol::{Chore, Event, Fault, Order, Report, RunId, STRETCH, Silence, heartbeat};
+use phantom_protocol::{Event, Fault, Order, RepairTask, Report, RunId, STRETCH, Silence, heartbeat};
 use phantom_storage::{Kind, Object};
 use phantom_transport::{Address, Epoch, Ping};
 use tokio::sync::mpsc;
@@ -148,8 +148,8 @@ impl Session {
                 self.runs.remove(&id);
                 self.graphs.remove(&id);
             }
-            Order::Chore(chore) => {
-                self.tasks.spawn(repair(self.node.clone(), self.reports.clone(), chore));
+            Order::Repair(task) => {
+                self.tasks.spawn(repair(self.node.clone(), self.reports.clone(), task));
             }
             Order::Delete(objects) => {
                 for snapshot in objects.iter().filter(|object| object.kind == Kind::Snapshot) {
@@ -213,12 +213,12 @@ impl Session {
 }
 
 /// Drops spare replicas and fetches missing ones, then reports all that is on the disk.
-async fn repair(node: Arc<Context>, reports: ReportQueue, chore: Chore) {
-    let dropped = node.replicas.release(&chore.drop).await;
-    let fetched = if chore.fetch.is_empty() {
+async fn repair(node: Arc<Context>, reports: ReportQueue, task: RepairTask) {
+    let dropped = node.replicas.release(&task.drop).await;
+    let fetched = if task.fetch.is_empty() {
         Ok(())
     } else {
-        node.replicas.repair(node.store.epoch(), &chore.fetch).await
+        node.replicas.repair(node.store.epoch(), &task.fetch).await
     };
     let fault = fetched.and(dropped).err().map(Fault::from);
     reports.send(Report::Stock(upkeep::stock(&node).await, fault.clone()));

@@ -21,7 +21,7 @@ pub enum Order {
     Refuse(String),
     /// A sign of life.
     Heartbeat,
-    /// Whether many nodes have been late of late, so that a peer's silence says less than it would.
+    /// Whether many nodes have recently been late, so that a peer's silence says less than it would.
     Strained(bool),
     /// The last epoch is over, and every run with it. Layouts that were built stay.
     Epoch(Epoch),
@@ -33,8 +33,8 @@ pub enum Order {
     Pass(RunId, Pass),
     /// Abandon a run, and drop its layout if it built one.
     Stop(RunId),
-    /// Tend the disk, then report the [stock](crate::Report::Stock).
-    Chore(Chore),
+    /// Repair the disk, then report the [stock](crate::Report::Stock).
+    Repair(RepairTask),
     /// Delete objects that nothing refers to.
     Delete(Vec<Object>),
     /// Remember that the catalogue has come this far, and tell any later leader.
@@ -45,18 +45,18 @@ pub enum Order {
     Retire,
 }
 
-/// The nodes that share a load or a layout.
+/// The group of nodes that shares a load or a layout, as one of them is told of it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Crew {
-    /// By rank. Each owns at least one shard.
+pub struct Peers {
+    /// By rank. Each has at least one shard.
     pub members: Arc<[Address]>,
-    /// The rank of each shard's owner.
-    pub owners: Arc<[u32]>,
+    /// For each shard, the rank that computes on it.
+    pub ranks: Arc<[u32]>,
     /// The receiver's rank.
     pub rank: usize,
 }
 
-/// Where a shard's owner reads and writes.
+/// Where the node that computes on a shard reads and writes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Route {
     /// The shard.
@@ -64,7 +64,7 @@ pub struct Route {
     /// The nodes to ask for the snapshot's pieces, or a checkpoint's.
     pub sources: Vec<Address>,
     /// The nodes that must all have what the run stores.
-    pub homes: Vec<Address>,
+    pub replicas: Vec<Address>,
 }
 
 /// One node's part in a load.
@@ -75,7 +75,7 @@ pub struct Load {
     /// Which remote copies the layout keeps.
     pub mirroring: Mirroring,
     /// Who takes part.
-    pub crew: Crew,
+    pub peers: Peers,
     /// For each shard that the node owns, in order.
     pub routes: Vec<Route>,
     /// The most memory that the load may take, if that is limited.
@@ -88,7 +88,7 @@ pub struct Build {
     /// What to lay out.
     pub snapshot: Arc<Snapshot>,
     /// Who takes part.
-    pub crew: Crew,
+    pub peers: Peers,
     /// For each shard that the node owns, in order.
     pub routes: Vec<Route>,
 }
@@ -114,8 +114,8 @@ pub struct Pass {
 
 /// Work that brings one node's disk closer to what it should hold.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Chore {
-    /// Shards of objects whose homes have them whole, and which this node need not keep.
+pub struct RepairTask {
+    /// Shards of objects whose replicas have them whole, and which this node need not keep.
     pub drop: Vec<Want>,
     /// What the node lacks.
     pub fetch: Vec<Want>,

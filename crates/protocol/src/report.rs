@@ -52,7 +52,7 @@ pub enum Report {
     Heartbeat(Usage),
     /// News of a run.
     Run(RunId, Event),
-    /// Ends a [chore](crate::Chore): all that is on the disk now, and what went wrong, if anything did.
+    /// Ends a [repair task](crate::RepairTask): all that is on the disk now, and what went wrong, if anything did.
     Stock(Stock, Option<Fault>),
     /// Something on the disk failed its checksum, so the last stock is out of date.
     Damage,
@@ -65,17 +65,17 @@ pub enum Report {
 pub enum Event {
     /// How far a load has come, from 0 to 1. Only rank 0 says.
     Loading(f64),
-    /// The node's shards are fsynced at all their homes, and its layout is built. Rank 0 adds the summary.
+    /// The node's shards are fsynced at all their replicas, and its layout is built. Rank 0 adds the summary.
     Loaded(Census, Option<Summary>),
     /// The node's layout is built.
     Built(Census),
     /// The superstep that a pass has reached. Only rank 0 says.
     Reached(u64),
-    /// The node's parts of this superstep's checkpoint are fsynced at all their homes.
+    /// The node's parts of this superstep's checkpoint are fsynced at all their replicas.
     Checkpointed(u64),
     /// The last superstep is over, and only the outputs remain to be stored. Only rank 0 says.
     Computed,
-    /// The node's parts of every lane's output are fsynced at all their homes.
+    /// The node's parts of every lane's output are fsynced at all their replicas.
     Finished(Vec<Result<Answer, String>>, PassReport),
     /// The node has given up its part.
     Failed(Fault),

@@ -1,248 +1,215 @@
-//! All that a leading coordinator knows and decides, with no I/O and no clock of its own.
+//! The leader's state machine: holds the parts, and passes each event to those that it concerns.
 //!
-//! Events change the state and nothing else. [`Cluster::reconcile`] then compares the state with what should
-//! be, starts whatever is missing, and returns the [`Effects`]. Recovery is thus no separate path: a failure
-//! only takes runs away, and the ordinary scheduler finds their jobs waiting.
+//! The parts keep their own state and rules, and none calls another's mutators except to send orders. What is here
+//! is only the order in which they hear of things:
+//!
+//! - [`requests`]: what clients ask for;
+//! - [`nodes`]: what nodes say, and their failures;
+//! - [`attempts`]: the scheduler's decisions, and how the attempts that they start come out.
+//!
+//! Events change the state and nothing else. [`Cluster::reconcile`] then starts whatever can start, and returns the
+//! [`Effects`]. Recovery is thus no separate path: a failure only takes attempts away, and the scheduler finds their
+//! work waiting.
 
-mod backfill;
-mod budget;
-mod crashes;
-mod cuts;
-mod epochs;
-mod hedge;
-mod history;
-mod inventory;
-mod layouts;
-mod loads;
-mod members;
-mod passes;
-mod queue;
-mod quotas;
-mod records;
-mod repair;
-mod reports;
-mod runs;
-mod schedule;
-mod set_aside;
-mod silence;
-mod snapshots;
-mod stamps;
+mod attempts;
+mod nodes;
+mod requests;
 #[cfg(test)]
 mod tests;
-mod views;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use phantom_api::{BatchId, JobId, Process, Token};
-use phantom_catalogue::{Change, Contents};
+use phantom_algorithms::Registry;
+use phantom_api::{Result, Status};
+use phantom_catalogue::Contents;
 use phantom_protocol::{ClusterId, Order, RunId, Term};
-use phantom_transport::Epoch;
 
-use self::inventory::Inventory;
-use self::members::Node;
-use self::records::{
-    BatchRecord, JobRecord, NodeRecord, PassRecord, Record, ReportRecord, Root, SnapshotRecord,
-};
 use crate::Config;
-use crate::placement::{NodeId, Ring};
+use crate::context::{Context, Effects};
+use crate::membership::{Coordinators, Membership};
+use crate::replication::Replication;
+use crate::runs::Runs;
+use crate::scheduler::Scheduler;
+use crate::tables::Tables;
+use crate::tables::records::{End, PassRecord, Record};
+use crate::view::View;
+use crate::work::{Loads, Passes};
 
-/// One connection from a node or a standby.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct SessionId(pub u64);
-
-/// What the outside world must do to catch up with the state.
-#[derive(Default)]
-pub struct Effects {
-    /// To be written to the catalogue, atomically.
-    pub changes: Vec<Change>,
-    /// To be sent at once. They start and stop runs, which nobody can observe until a commit.
-    pub orders: Vec<(SessionId, Order)>,
-    /// To be sent once the changes are durable and this is known still to be the leader. They destroy data.
-    pub after_commit: Vec<(SessionId, Order)>,
-    /// Sessions that are over.
-    pub hang_ups: Vec<SessionId>,
-    /// Whether a job or a load ended, which a client may be waiting for.
-    pub ended: bool,
-}
+/// How often to look again at what only time can change.
+const REVIEW: Duration = Duration::from_secs(1);
 
 pub struct Cluster {
-    config: Config,
-    root: Root,
-    epoch: Epoch,
-    next_run: RunId,
-    /// Why the catalogue cannot be trusted, once that is known.
-    gone_back: Option<String>,
-    /// The term in which the catalogue was restored from a backup, until the operator abandons that term.
-    restored_in: Option<Term>,
-    /// Since this coordinator started.
-    now: Duration,
-    effects: Effects,
-    /// Whether anything has happened that might let more work start.
-    stirred: bool,
-
-    nodes: BTreeMap<NodeId, Node>,
-    sessions: BTreeMap<SessionId, NodeId>,
-    coordinators: BTreeMap<String, Process>,
-    standbys: BTreeMap<SessionId, String>,
-    /// Pairs of nodes that are both up, of which the first cannot reach the second.
-    cuts: BTreeSet<(NodeId, NodeId)>,
-    /// The nodes that are given work and new copies.
-    ring: Ring,
-    clocks: epochs::Clocks,
-    vigil: silence::Vigil,
-    hedge: Option<hedge::Hedge>,
-    inventory: Inventory,
-    /// The latest.
-    scene: Option<Arc<crashes::Scene>>,
-    charges: BTreeMap<crashes::Suspect, crashes::Charges>,
-    /// Jobs whose pass reached the memory limit, and which run alone until they end.
-    narrowed: BTreeSet<JobId>,
-
-    snapshots: BTreeMap<RunId, snapshots::Stored>,
-    loads: BTreeMap<String, loads::Load>,
-    batches: BTreeMap<BatchId, BatchRecord>,
-    jobs: BTreeMap<JobId, JobRecord>,
-    queue: queue::Queue,
-    reservation: Option<backfill::Reservation>,
-    /// Why the jobs that the scheduler last passed over cannot start.
-    waits: BTreeMap<JobId, String>,
-    passes: BTreeMap<RunId, passes::Pass>,
-    reports: BTreeMap<RunId, ReportRecord>,
-    tokens: BTreeMap<String, Token>,
-    quotas: quotas::Quotas,
-    set_aside: set_aside::SetAside,
+    algorithms: Registry,
+    cx: Context,
+    tables: Tables,
+    coordinators: Coordinators,
+    members: Membership,
+    replication: Replication,
+    loads: Loads,
+    passes: Passes,
+    runs: Runs,
+    scheduler: Scheduler,
+    reviewed_at: Duration,
 }
 
 impl Cluster {
     /// Takes over from what earlier leaders committed. Every node is down until it says hello.
     pub fn restore(config: Config, term: Term, contents: &Contents, now: Duration) -> Result<Self, String> {
-        let blank =
-            || Root { cluster: ClusterId(config.seed), batches: 0, jobs: 0, history: Default::default() };
-        // Without its root nothing shows that the catalogue is this cluster's, or that it is up to date.
-        let root = Root::rows(contents).next().map(|(name, root)| {
-            root.map_err(|error| {
-                format!("the catalogue's record {name} cannot be read, so restore a backup: {error}")
-            })
-        });
-        let mut root = root.transpose()?.unwrap_or_else(blank);
-        root.history.close(Term(config.abandoned_term));
-        let restored_in = history::resume_after_restore(&mut root, contents, Term(config.abandoned_term));
-        let mut reader = set_aside::Reader::new(contents, term, Term(config.abandoned_term));
-        let nodes = reader.table::<NodeRecord>().into_values().map(Node::absent);
-        let snapshots = reader.table::<SnapshotRecord>();
-        let batches = reader.table::<BatchRecord>();
-        let jobs = reader.table_where(|job: &JobRecord| {
-            let needs_snapshot = job.end.is_none() || job.output().is_some();
-            if !batches.contains_key(&job.batch) {
-                Some(format!("batch {}", job.batch))
-            } else {
-                (needs_snapshot && !snapshots.contains_key(&job.snapshot))
-                    .then(|| format!("snapshot {}", job.snapshot))
-            }
-        });
-        let passes = reader.table_where(|pass: &PassRecord| {
-            (!snapshots.contains_key(&pass.snapshot)).then(|| format!("snapshot {}", pass.snapshot))
-        });
+        // A catalogue that was restored from an old disk hands out its terms a second time, so runs are counted
+        // from a random start.
+        let last_run = RunId(term.first_run().0 + config.seed % (1 << 31));
+        let mut cx = Context::new(now, config.started_at, last_run);
+        let abandoned = Term(config.abandoned_term);
+        let (tables, rows) = Tables::read(contents, term, abandoned, ClusterId(config.seed), &mut cx)?;
         let mut cluster = Self {
-            root,
-            gone_back: None,
-            restored_in,
-            // A catalogue that was restored from an old disk hands out its terms a second time.
-            next_run: RunId(term.first_run().0 + config.seed % (1 << 31)),
-            clocks: epochs::Clocks::starting_at(now, config.failure_timeout),
-            config,
-            epoch: term.first_epoch(),
-            now,
-            effects: Effects::default(),
-            stirred: true,
-            nodes: (0..).map(NodeId).zip(nodes).collect(),
-            sessions: BTreeMap::new(),
-            coordinators: reader.table(),
-            standbys: BTreeMap::new(),
-            cuts: BTreeSet::new(),
-            ring: Ring::default(),
-            inventory: Inventory::default(),
-            vigil: silence::Vigil::default(),
-            hedge: None,
-            scene: None,
-            charges: BTreeMap::new(),
-            narrowed: BTreeSet::new(),
-            snapshots: BTreeMap::new(),
-            loads: BTreeMap::new(),
-            batches,
-            jobs,
-            queue: queue::Queue::default(),
-            reservation: None,
-            waits: BTreeMap::new(),
-            passes: BTreeMap::new(),
-            reports: reader.table(),
-            tokens: reader.table(),
-            quotas: quotas::Quotas::new(reader.table()),
-            set_aside: Default::default(),
+            algorithms: config.algorithms,
+            tables,
+            coordinators: Coordinators::new(config.process, rows.coordinators, &mut cx),
+            cx,
+            members: Membership::new(
+                rows.nodes,
+                term.first_epoch(),
+                config.copies,
+                config.failure_timeout,
+                now,
+            ),
+            replication: Replication::default(),
+            loads: Loads::default(),
+            passes: Passes::default(),
+            runs: Runs::default(),
+            scheduler: Scheduler::default(),
+            reviewed_at: now,
         };
-        cluster.jobs.values().for_each(|job| cluster.quotas.charge(job));
-        (cluster.set_aside, cluster.effects.changes) = reader.finish();
-        snapshots.into_values().for_each(|record| cluster.adopt_snapshot(record, &[]));
-        passes.into_values().rev().for_each(|record| cluster.adopt_stored_pass(record));
-        cluster.adopt_jobs();
-        cluster.effects.changes.push(cluster.root.put());
-        cluster.enrol_coordinator(cluster.config.process.clone());
+        cluster.list_stored_objects();
+        cluster.reopen_work(rows.passes);
         Ok(cluster)
+    }
+
+    pub fn view(&self) -> View<'_> {
+        let Self { algorithms, cx, tables, members, replication, loads, passes, runs, .. } = self;
+        View { algorithms: *algorithms, cx, tables, members, replication, loads, passes, runs }
+    }
+
+    /// For the queries that say why work waits.
+    pub fn scheduler(&self) -> &Scheduler {
+        &self.scheduler
+    }
+
+    pub fn status(&self) -> Status {
+        Status {
+            nodes: self.members.roster().statuses(),
+            coordinators: self.coordinators.statuses(),
+            under_replicated: self.replication.under_replicated(&self.members),
+            epoch: self.members.epoch().0,
+            set_aside: self.tables.set_aside.report(),
+        }
+    }
+
+    /// Whether clients can be answered. Before the nodes are back, every output would look lost.
+    pub fn is_assembled(&self) -> bool {
+        self.members.is_assembled() || self.members.roster().count() == 0
+    }
+
+    /// Fails for good once a node has shown that the catalogue has gone back.
+    pub fn check_history(&self) -> Result<()> {
+        self.tables.root.check_history()
     }
 
     /// Sets the time for the events that follow.
     pub fn advance(&mut self, now: Duration) {
-        self.now = now;
+        self.cx.advance(now);
+        self.members.advance(now);
+    }
+
+    /// Does what is due. Called a few times a second.
+    pub fn tick(&mut self) {
+        let now = self.cx.now();
+        self.cx.wake_scheduler();
+        for node in self.members.tick(&mut self.cx) {
+            self.fail_node(node);
+        }
+        self.consider_hedging();
+        if now >= self.reviewed_at + REVIEW {
+            self.reviewed_at = now;
+            self.members.probe_cuts(&mut self.cx);
+            self.update_ring();
+            self.loads.forget_old_failures(now);
+            if !self.members.is_in_flux() {
+                self.replication.forget_departures();
+            }
+        }
+        // Copies are not moved for a machine that may yet speak.
+        if self.members.is_steady()
+            && self.members.bypassed().is_empty()
+            && self.replication.is_repair_due(now)
+        {
+            self.repair();
+        }
     }
 
     /// Starts whatever can start, and says what must be done about everything since the last call.
     pub fn reconcile(&mut self) -> Effects {
-        if self.is_steady() && std::mem::take(&mut self.stirred) {
-            self.forget_failed_loads();
-            self.schedule();
+        if self.members.is_steady() && self.cx.take_wakeup() {
+            let mut round = self.scheduler.begin_round();
+            loop {
+                let Self { algorithms, cx, tables, members, replication, loads, passes, runs, .. } = self;
+                let view =
+                    View { algorithms: *algorithms, cx, tables, members, replication, loads, passes, runs };
+                let Some(decision) = self.scheduler.decide(view, &mut round) else { break };
+                self.carry_out(decision);
+            }
         }
-        let effects = std::mem::take(&mut self.effects);
-        if self.gone_back.is_some() { Effects::default() } else { effects }
+        let effects = self.cx.take_effects();
+        if self.check_history().is_ok() { effects } else { Effects::default() }
     }
 
-    pub fn tokens(&self) -> Vec<Token> {
-        self.tokens.values().cloned().collect()
+    /// Has the nodes remember the write that is being put together, so that they can tell if it is ever forgotten.
+    fn stamp(&mut self) {
+        let stamp = self.tables.root.draw_stamp(&mut self.cx);
+        for session in self.members.roster().sessions() {
+            self.cx.send_after_commit(session, Order::Stamp(stamp));
+        }
     }
 
-    pub fn put_token(&mut self, token: Token) {
-        self.effects.changes.push(token.put());
-        self.tokens.insert(token.user.clone(), token);
+    /// Lists the catalogue's snapshots and outputs, with no copy yet.
+    fn list_stored_objects(&mut self) {
+        self.tables.snapshots.iter().for_each(|snapshot| self.replication.add_snapshot(snapshot, &[]));
+        for job in self.tables.jobs.all() {
+            if let Some((output, _)) = job.output() {
+                self.replication.add(output, job.snapshot, &[]);
+            }
+        }
     }
 
-    pub fn revoke_token(&mut self, user: &str) -> phantom_api::Result<()> {
-        let unknown = || phantom_api::ErrorKind::NotFound.because(format!("{user} has no token"));
-        self.effects.changes.push(self.tokens.remove(user).ok_or_else(unknown)?.delete());
-        self.cancel_loads_of(user);
-        Ok(())
-    }
-
-    fn fresh_run(&mut self) -> RunId {
-        self.next_run.0 += 1;
-        self.next_run
-    }
-
-    /// Milliseconds since 1970.
-    fn timestamp(&self) -> u64 {
-        self.config.started_at + self.now.as_millis() as u64
-    }
-
-    fn session_of(&self, node: NodeId) -> Option<SessionId> {
-        Some(self.nodes.get(&node)?.presence.as_ref()?.session)
-    }
-
-    /// Sends an order to a node, if it is up.
-    fn order(&mut self, node: NodeId, order: Order) {
-        self.effects.orders.extend(self.session_of(node).map(|session| (session, order)));
-    }
-
-    fn order_after_commit(&mut self, node: NodeId, order: Order) {
-        self.effects.after_commit.extend(self.session_of(node).map(|session| (session, order)));
+    /// Puts each job that has not ended back in its stored pass, or else in the queue.
+    fn reopen_work(&mut self, stored_passes: Vec<PassRecord>) {
+        let mut unplaced: BTreeSet<_> = self.tables.jobs.open().map(|job| job.id).collect();
+        for mut record in stored_passes {
+            // While the pass or its jobs were set aside, they may have gone on without each other.
+            for jobs in &mut record.jobs_by_lane {
+                jobs.retain(|&id| {
+                    let is_on_its_snapshot =
+                        self.tables.jobs.job(id).is_ok_and(|job| job.snapshot == record.snapshot);
+                    is_on_its_snapshot && unplaced.remove(&id)
+                });
+            }
+            let jobs: Vec<_> = record.jobs_by_lane.concat();
+            let Some(checkpoint) = record.checkpoint.filter(|_| !jobs.is_empty()) else {
+                self.cx.write(record.delete());
+                unplaced.extend(jobs);
+                continue;
+            };
+            self.replication.add(checkpoint, record.snapshot, &[]);
+            jobs.into_iter().for_each(|job| self.tables.jobs.note_checkpoint(job, checkpoint.number));
+            self.passes.insert(record);
+        }
+        for id in unplaced {
+            self.enqueue(id, self.tables.jobs[id].line.parse());
+        }
+        let orphans = self.tables.jobs.open().filter(|job| self.tables.snapshots[job.snapshot].removed);
+        for id in orphans.map(|job| job.id).collect::<Vec<_>>() {
+            self.withdraw(id, End::Failed("its snapshot was removed while its record was set aside".into()));
+        }
     }
 }

@@ -1,23 +1,21 @@
 //! Which nodes keep each shard, and which node computes on it.
 //!
-//! A shard's *homes* are the nodes that should keep its copies, and with them the shard's part of every
-//! checkpoint and output. Its *owner* computes on it, and is one of its homes whenever balance allows. Both
-//! are pure functions of who is up and who holds what, so the catalogue stores neither.
+//! A shard's *replicas* are the nodes that should keep its copies, and with them the shard's part of every
+//! checkpoint and output. An *assignment* gives each shard a node to compute on it, which is one of its replicas
+//! whenever balance allows. Both are pure functions of who is up and who holds what, so the catalogue stores neither.
 
-mod homes;
-mod owners;
+mod assignment;
+mod replicas;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-pub use homes::homes;
-pub use owners::owners;
+pub use assignment::assign;
+pub use replicas::replicas;
 
-/// A node, for as long as one coordinator leads.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct NodeId(pub usize);
+use crate::ids::NodeId;
 
 /// For each shard, some nodes.
 pub type ByShard = Vec<Vec<NodeId>>;
@@ -36,15 +34,15 @@ pub fn shard_count(nodes: usize) -> usize {
 /// its neighbours, so that most pairs of machines can fail together and lose nothing.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Ring {
-    /// A node's index here is its *seat*. The seats of one machine are consecutive.
+    /// A node's index here is its *position*. The positions of one machine are consecutive.
     nodes: Vec<NodeId>,
-    seats: BTreeMap<NodeId, usize>,
+    positions: BTreeMap<NodeId, usize>,
     machine_of: Vec<usize>,
     machines: Vec<Range<usize>>,
 }
 
 impl Ring {
-    /// Seats nodes, each given with its machine's name and its own.
+    /// Arranges nodes, each given with its machine's name and its own.
     pub fn new<'a>(nodes: impl IntoIterator<Item = (&'a str, &'a str, NodeId)>) -> Self {
         let mut nodes: Vec<_> = nodes.into_iter().collect();
         nodes.sort_by_key(|&(machine, name, _)| (machine.len(), machine, name.len(), name));
@@ -52,7 +50,7 @@ impl Ring {
         for machine in nodes.chunk_by(|a, b| a.0 == b.0) {
             let first = ring.nodes.len();
             for &(_, _, node) in machine {
-                ring.seats.insert(node, ring.nodes.len());
+                ring.positions.insert(node, ring.nodes.len());
                 ring.nodes.push(node);
                 ring.machine_of.push(ring.machines.len());
             }
@@ -66,9 +64,9 @@ impl Ring {
         &self.nodes
     }
 
-    /// Whether a node has a seat.
+    /// Whether a node is in the ring.
     pub fn contains(&self, node: NodeId) -> bool {
-        self.seats.contains_key(&node)
+        self.positions.contains_key(&node)
     }
 
     /// How many machines they are on.
@@ -76,18 +74,18 @@ impl Ring {
         self.machines.len()
     }
 
-    /// The seats of those of `nodes` that have one.
-    fn seats_of(&self, nodes: &[NodeId]) -> Vec<usize> {
-        nodes.iter().filter_map(|node| self.seats.get(node).copied()).collect()
+    /// The positions of those of `nodes` that have one.
+    fn positions_of(&self, nodes: &[NodeId]) -> Vec<usize> {
+        nodes.iter().filter_map(|node| self.positions.get(node).copied()).collect()
     }
 
-    /// The seats that may keep the other copy of a shard that is kept at `seat`, those ahead of it first.
-    fn partners(&self, seat: usize) -> impl Iterator<Item = usize> {
+    /// The positions that may keep the other copy of a shard that is kept at `position`, those ahead of it first.
+    fn partners(&self, position: usize) -> impl Iterator<Item = usize> {
         let count = self.machines();
         let ahead = REACH.min(count - 1);
         let behind = REACH.min(count - 1 - ahead);
         let steps = (1..=ahead).chain(count - behind..count);
-        steps.flat_map(move |step| self.machines[(self.machine_of[seat] + step) % count].clone())
+        steps.flat_map(move |step| self.machines[(self.machine_of[position] + step) % count].clone())
     }
 
     fn are_partners(&self, a: usize, b: usize) -> bool {

@@ -10,7 +10,7 @@ fn ring(nodes: impl IntoIterator<Item = usize>, machines: usize) -> Ring {
 }
 
 fn fresh(nodes: usize, machines: usize) -> ByShard {
-    homes(&vec![Vec::new(); shard_count(nodes)], &ring(0..nodes, machines), 2)
+    replicas(&vec![Vec::new(); shard_count(nodes)], &ring(0..nodes, machines), 2)
 }
 
 fn counts<'a>(nodes: impl IntoIterator<Item = &'a NodeId>) -> BTreeMap<NodeId, usize> {
@@ -28,18 +28,22 @@ const SHAPES: [(usize, usize); 7] = [(2, 2), (3, 3), (8, 8), (8, 2), (16, 16), (
 #[test]
 fn copies_are_on_different_machines_and_evenly_spread() {
     for (nodes, machines) in SHAPES {
-        let homes = fresh(nodes, machines);
-        assert!(homes.iter().all(|homes| homes.len() == 2 && homes[0].0 % machines != homes[1].0 % machines));
-        let fullest = *counts(homes.iter().flatten()).values().max().unwrap();
-        assert!(fullest <= 2 * homes.len() / nodes + 1, "{nodes} nodes: one holds {fullest}");
+        let replicas = fresh(nodes, machines);
+        assert!(
+            replicas
+                .iter()
+                .all(|replicas| replicas.len() == 2 && replicas[0].0 % machines != replicas[1].0 % machines)
+        );
+        let fullest = *counts(replicas.iter().flatten()).values().max().unwrap();
+        assert!(fullest <= 2 * replicas.len() / nodes + 1, "{nodes} nodes: one holds {fullest}");
     }
 }
 
 #[test]
 fn a_machine_shares_copies_with_at_most_four_others() {
-    let homes = fresh(256, 64);
+    let replicas = fresh(256, 64);
     for machine in 0..64 {
-        let shared = homes.iter().filter(|homes| homes.iter().any(|node| node.0 % 64 == machine));
+        let shared = replicas.iter().filter(|replicas| replicas.iter().any(|node| node.0 % 64 == machine));
         assert!(shared.flatten().map(|node| node.0 % 64).collect::<BTreeSet<_>>().len() <= 1 + 4);
     }
 }
@@ -49,11 +53,11 @@ fn a_dead_machines_work_spreads_evenly_over_nodes_that_hold_it() {
     for (nodes, machines) in SHAPES {
         let held = fresh(nodes, machines);
         let survivors = ring((0..nodes).filter(|i| i % machines != 1), machines);
-        let owners = owners(&held, &survivors);
-        let busiest = *counts(&owners).values().max().unwrap();
+        let assignment = assign(&held, &survivors);
+        let busiest = *counts(&assignment).values().max().unwrap();
         assert_eq!(busiest, held.len().div_ceil(survivors.nodes().len()), "{nodes} nodes");
         assert!(
-            owners.iter().zip(&held).all(|(owner, held)| held.contains(owner) && owner.0 % machines != 1)
+            assignment.iter().zip(&held).all(|(owner, held)| held.contains(owner) && owner.0 % machines != 1)
         );
     }
 }
@@ -61,15 +65,15 @@ fn a_dead_machines_work_spreads_evenly_over_nodes_that_hold_it() {
 #[test]
 fn only_a_dead_nodes_copies_move() {
     let before = fresh(16, 16);
-    let after = homes(&before, &ring((0..16).filter(|&i| i != 5), 16), 2);
+    let after = replicas(&before, &ring((0..16).filter(|&i| i != 5), 16), 2);
     assert_eq!(moved(&before, &after), counts(before.iter().flatten())[&NodeId(5)]);
-    assert!(after.iter().all(|homes| homes.len() == 2 && !homes.contains(&NodeId(5))));
+    assert!(after.iter().all(|replicas| replicas.len() == 2 && !replicas.contains(&NodeId(5))));
 }
 
 #[test]
 fn a_new_node_takes_its_share_and_nothing_else_moves() {
     let before = fresh(8, 9);
-    let after = homes(&before, &ring(0..9, 9), 2);
+    let after = replicas(&before, &ring(0..9, 9), 2);
     let taken = counts(after.iter().flatten())[&NodeId(8)];
     assert!(taken >= 13, "it took {taken} of 128 copies");
     assert_eq!(moved(&before, &after), taken);
@@ -77,8 +81,8 @@ fn a_new_node_takes_its_share_and_nothing_else_moves() {
 
 #[test]
 fn a_node_that_holds_nothing_still_owns_shards_when_the_others_are_full() {
-    let owners = owners(&fresh(4, 8), &ring(0..8, 8));
-    assert!(counts(&owners).values().all(|&owned| owned == 4));
+    let assignment = assign(&fresh(4, 8), &ring(0..8, 8));
+    assert!(counts(&assignment).values().all(|&assigned| assigned == 4));
 }
 
 #[test]
@@ -96,7 +100,8 @@ fn placement_figures() {
             .collect();
 
         let survivors = ring((0..nodes).filter(|i| i % machines != 1), machines);
-        let promoted = held.iter().map(|homes| homes.iter().find(|node| survivors.contains(**node)).unwrap());
+        let promoted =
+            held.iter().map(|replicas| replicas.iter().find(|node| survivors.contains(**node)).unwrap());
         let busiest = |counts: BTreeMap<NodeId, usize>| counts.into_values().max().unwrap();
         println!(
             "{nodes} nodes, {machines} machines, {} shards: of {} pairs {} are fatal on the ring and {} if scattered; \
@@ -106,7 +111,7 @@ fn placement_figures() {
             on_ring.len(),
             scattered.len(),
             busiest(counts(promoted)),
-            busiest(counts(&owners(&held, &survivors))),
+            busiest(counts(&assign(&held, &survivors))),
         );
     }
 }

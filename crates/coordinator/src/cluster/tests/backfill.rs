@@ -145,3 +145,27 @@ fn a_job_that_fits_once_a_node_has_returned_waits_for_the_next_layout() {
     rig.finish();
     assert_eq!(rig.running(), [2]);
 }
+
+#[test]
+fn jobs_that_share_a_checkpoint_wait_for_a_node_as_long_as_one_job_does() {
+    let search = |source| json!({"name": format!("j{source}"), "algorithm": "bfs", "sources": [source]});
+    let mut rig = tight(3);
+    rig.submit(vec![search(1), search(2)]);
+    rig.checkpoint(5, 0..3);
+    rig.census.vertices = 1 << 30;
+    rig.kill(2);
+    rig.wait(60);
+    rig.grow();
+    assert_eq!([rig.job(1).resumed_from, rig.job(2).resumed_from], [[5], [5]]);
+}
+
+#[test]
+fn an_idle_layout_is_not_dropped_for_a_job_that_would_not_fit_even_then() {
+    let mut rig =
+        Rig::new(2, Some(Shares::limit_for(2 * census().bytes + 2 * need(&large("a")) - (70 << 20))));
+    rig.begin(&load_request("k", "h", 1000, None)).unwrap();
+    rig.submit(vec![large("ann")]);
+    rig.submit(vec![large("bob")]);
+    rig.wait(60);
+    assert_eq!((rig.running(), rig.cluster.runs.layouts().count()), (vec![1], 2));
+}

@@ -134,8 +134,9 @@ fn a_full_disk_is_avoided_and_only_full_disks_everywhere_fail_a_job() {
     let mut rig = one_job_running();
     rig.fail(0, Fault::Disk(address(1), "the disk is full".into()));
     rig.wait(1);
-    let homes =
-        |rig: &Rig| rig.pass().1.into_values().flat_map(|order| order.routes).flat_map(|route| route.homes);
+    let homes = |rig: &Rig| {
+        rig.pass().1.into_values().flat_map(|order| order.routes).flat_map(|route| route.replicas)
+    };
     assert!(homes(&rig).all(|home| home != address(1)));
     for _ in 0..7 {
         let (node, home) = (*rig.pass().1.keys().next().unwrap(), homes(&rig).next().unwrap());

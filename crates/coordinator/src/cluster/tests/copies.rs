@@ -45,8 +45,8 @@ fn a_missing_copy_does_not_wait_behind_hundreds_of_spare_ones() {
     rig.start(5);
     rig.kill(2);
     rig.wait(10);
-    assert!(rig.chores.iter().all(|chore| chore.fetch.is_empty() || chore.drop.len() < 100));
-    assert!(rig.chores.iter().any(|chore| !chore.fetch.is_empty() && !chore.drop.is_empty()));
+    assert!(rig.tasks.iter().all(|task| task.fetch.is_empty() || task.drop.len() < 100));
+    assert!(rig.tasks.iter().any(|task| !task.fetch.is_empty() && !task.drop.is_empty()));
     assert_eq!(rig.cluster.status().under_replicated, 0);
 }
 

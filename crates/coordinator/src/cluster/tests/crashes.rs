@@ -171,3 +171,20 @@ fn a_job_that_reached_the_memory_limit_beside_others_runs_again_from_its_checkpo
     assert_eq!(rig.states(), [JobState::Done, JobState::Done]);
     assert_eq!(rig.job(1).resumed_from, [5]);
 }
+
+#[test]
+fn a_load_that_reaches_the_memory_limit_is_refused_only_if_it_ran_alone() {
+    let mut rig = Rig::new(2, None);
+    rig.submit(vec![bfs(1)]);
+    rig.loads_hang = true;
+    let request = load_request("k", "h", 1000, None);
+    rig.begin(&request).unwrap();
+    let overrun = |rig: &mut Rig| {
+        let run = rig.cluster.runs.attempts().last().unwrap().run;
+        rig.tell(0, Report::Run(run, Event::Failed(Fault::OutOfMemory("it needs more".into()))));
+        rig.cluster.load_status(&request).is_ok()
+    };
+    assert!(overrun(&mut rig));
+    rig.finish();
+    assert_eq!([overrun(&mut rig), overrun(&mut rig)], [true, false]);
+}

@@ -19,7 +19,7 @@ impl Rig {
 
     /// Starts nodes that remember which cluster they belong to.
     fn rejoin(&mut self, nodes: Range<usize>) {
-        let cluster = Some(self.cluster.root.cluster);
+        let cluster = Some(self.cluster.tables.root.cluster());
         nodes.for_each(|node| self.greet(node, NodeHello { cluster, ..self.hello(node) }));
     }
 }

@@ -2,6 +2,7 @@
 //! test tells it to.
 
 mod backfill;
+mod calls;
 mod commits;
 mod copies;
 mod crashes;
@@ -9,6 +10,7 @@ mod hedge;
 mod history;
 mod identity;
 mod quotas;
+mod runs;
 mod set_aside;
 mod silence;
 mod turns;
@@ -22,15 +24,16 @@ use phantom_catalogue::{Change, Contents};
 use phantom_ingest::{ShardSummary, Summary};
 use phantom_layout::{Census, Mirroring};
 use phantom_protocol::{
-    Answer, Chore, Event, Fault, Hello, NodeHello, Order, Pass, Report, Route, RunId, Term,
+    Answer, Event, Fault, Hello, NodeHello, Order, Pass, RepairTask, Report, Route, RunId, Term,
 };
 use phantom_storage::{Holding, Kind, Object, Stock};
 use phantom_transport::{Address, Epoch};
 use serde_json::{Value, json};
 
-use super::{Cluster, SessionId};
+use super::Cluster;
+use crate::Config;
+use crate::ids::SessionId;
 use crate::source::Request;
-use crate::{Config, admission};
 
 /// For each shard of each object, a bit for each piece.
 type Disk = BTreeMap<(Object, u32), u32>;
@@ -69,23 +72,6 @@ fn lone(number: usize, user: &str) -> Value {
     json!({"name": format!("{user}{number}"), "user": user, "algorithm": "communities", "iterations": number + 1})
 }
 
-/// The calls that the service makes in several steps, each made in one.
-impl Cluster {
-    fn submit(&mut self, submission: Submission) -> api::Result<api::BatchId> {
-        let snapshot = self.snapshot_for(&submission);
-        self.accept(admission::check_batch(submission, snapshot.as_deref(), self.config.algorithms)?)
-    }
-
-    fn rerun(&mut self, id: JobId) -> api::Result<()> {
-        let Some((line, snapshot)) = self.prepare_rerun(id)? else { return Ok(()) };
-        self.accept_rerun(id, snapshot.id, admission::check_job(&line, &snapshot, self.config.algorithms))
-    }
-
-    fn job_statuses(&self) -> Vec<JobStatus> {
-        self.job_page(None, JobId(0)).jobs
-    }
-}
-
 struct Rig {
     cluster: Cluster,
     catalogue: Contents,
@@ -95,8 +81,8 @@ struct Rig {
     sessions: Vec<SessionId>,
     disks: Vec<Disk>,
     stamps: Vec<Option<RunId>>,
-    /// Every chore that was ordered.
-    chores: Vec<Chore>,
+    /// Every task that was ordered.
+    tasks: Vec<RepairTask>,
     /// What nodes say of the layouts that they build from now on.
     census: Census,
     loads_hang: bool,
@@ -122,7 +108,7 @@ impl Rig {
             sessions,
             disks,
             stamps,
-            chores: Vec::new(),
+            tasks: Vec::new(),
             census: census(),
             loads_hang: false,
             silent: 0..0,
@@ -181,9 +167,9 @@ impl Rig {
                 self.store(run.body(), 0b11, &load.routes);
                 let shards = vec![
                     ShardSummary { vertices: 1, pieces: 4, ..Default::default() };
-                    load.crew.owners.len()
+                    load.peers.ranks.len()
                 ];
-                let summary = (load.crew.rank == 0).then(|| Summary { shards, ..Summary::default() });
+                let summary = (load.peers.rank == 0).then(|| Summary { shards, ..Summary::default() });
                 return Some(Report::Run(run, Event::Loaded(census(), summary)));
             }
             Order::Build(run, _) => return Some(Report::Run(run, Event::Built(self.census))),
@@ -192,11 +178,11 @@ impl Rig {
             Order::Epoch(_) => self.passes.clear(),
             Order::Stop(run) => drop(self.passes.remove(&run)),
             Order::Delete(objects) => self.disks[node].retain(|(object, _), _| !objects.contains(object)),
-            Order::Chore(chore) => {
-                self.chores.push(chore.clone());
-                self.disks[node].retain(|copy, _| chore.drop.iter().all(|it| (it.object, it.shard) != *copy));
+            Order::Repair(task) => {
+                self.tasks.push(task.clone());
+                self.disks[node].retain(|copy, _| task.drop.iter().all(|it| (it.object, it.shard) != *copy));
                 let mut fault = None;
-                for want in chore.fetch {
+                for want in task.fetch {
                     let copy = (want.object, want.shard);
                     let sources =
                         (0..self.disks.len()).filter(|&other| want.holders.contains(&address(other)));
@@ -216,7 +202,7 @@ impl Rig {
 
     fn store(&mut self, object: Object, pieces: u32, routes: &[Route]) {
         for (node, disk) in self.disks.iter_mut().enumerate() {
-            let here = routes.iter().filter(|route| route.homes.contains(&address(node)));
+            let here = routes.iter().filter(|route| route.replicas.contains(&address(node)));
             disk.extend(here.map(|route| ((object, route.shard), pieces)));
         }
     }
@@ -280,8 +266,13 @@ impl Rig {
         self.act(|cluster| cluster.hear(session, report));
     }
 
+    fn root(&self) -> Value {
+        let (_, root) = self.catalogue.iter().find(|(name, _)| name.starts_with("cluster/")).unwrap();
+        serde_json::from_slice(root).unwrap()
+    }
+
     fn submission(&self, jobs: Vec<Value>) -> Submission {
-        let key = self.cluster.root.batches.to_string();
+        let key = self.root()["batches"].to_string();
         Submission { key, graph: "g".into(), jobs, checkpoint_every: None, no_sharing: false }
     }
 

@@ -3,6 +3,8 @@
 use phantom_api::{ErrorKind, QuotaChange, Resource};
 
 use super::*;
+use crate::admission;
+use crate::queries::jobs;
 
 impl Rig {
     fn limit(&mut self, user: Option<&str>, resource: Resource, limit: Option<u64>) {
@@ -95,7 +97,7 @@ fn loads_are_limited_in_size_and_in_number_and_only_their_own_user_makes_room() 
 fn jobs_that_were_checked_against_a_replaced_snapshot_are_not_queued() {
     let mut rig = Rig::new(2, None);
     let submission = rig.submission(vec![lone(0, "ann")]);
-    let snapshot = rig.cluster.snapshot_for(&submission);
+    let snapshot = jobs::snapshot_for(rig.cluster.view(), &submission);
     let checked = admission::check_batch(submission, snapshot.as_deref(), config().algorithms).unwrap();
     rig.act(|cluster| cluster.remove_graph("g", None)).unwrap();
     rig.load("second");

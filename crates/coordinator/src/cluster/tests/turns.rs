@@ -119,3 +119,16 @@ fn a_job_whose_sources_alone_would_overfill_the_nodes_is_refused() {
     assert_eq!([rig.job(1).state, rig.job(2).state], [JobState::Done, JobState::Failed]);
     assert!(rig.job(2).error.unwrap().contains("does not fit"));
 }
+
+#[test]
+fn one_users_endless_passes_do_not_slow_the_others_to_a_trickle() {
+    let mut rig = Rig::new(2, None);
+    rig.submit((0..3).map(|number| lone(number, "greedy")).collect());
+    rig.wait(4);
+    for job in 4..10 {
+        rig.submit(vec![lone(job as usize, "modest")]);
+        assert_eq!(rig.running(), [1, 2, 3, job]);
+        let (run, orders) = rig.passes.pop_last().unwrap();
+        orders.iter().for_each(|(&node, order)| rig.finish_on(node, run, order));
+    }
+}

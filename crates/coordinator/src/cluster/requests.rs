@@ -1,0 +1,223 @@
+//! The requests of clients that change something. Their checks are in [`queries`](crate::queries).
+
+use phantom_api::{BatchId, ErrorKind, JobId, QuotaChange, Result, Token};
+use phantom_layout::Mirroring;
+use phantom_protocol::RunId;
+
+use super::Cluster;
+use crate::admission::{CheckedBatch, Verdict, outdated};
+use crate::queries::{jobs, snapshots, users};
+use crate::source::{Planned, Request};
+use crate::tables::records::{BatchRecord, End, JobRecord, Options};
+use crate::work::Load;
+
+/// Jobs.
+impl Cluster {
+    /// Queues a batch, or finds the one that was submitted with its key.
+    pub fn accept(&mut self, checked: CheckedBatch) -> Result<BatchId> {
+        if let Some(batch) = jobs::repeated_batch(self.view(), &checked)? {
+            return Ok(batch);
+        }
+        let CheckedBatch { key, graph, checkpoint_every, no_sharing, jobs: lines, verdicts, .. } = checked;
+        let snapshot = self.tables.snapshots.named(&graph)?;
+        let input = snapshot.input.clone();
+        let snapshot = snapshot.id();
+        if checked.snapshot != Some(snapshot) {
+            return Err(outdated(&graph));
+        }
+        self.tables.jobs.quotas().allow_jobs(&lines)?;
+
+        let (batch, ids) = self.tables.root.draw_ids(lines.len(), &mut self.cx);
+        let options = Options { checkpoint_every, sharing: !no_sharing };
+        let submitted_at = self.cx.timestamp();
+        let record = BatchRecord { id: batch, key, graph, input, jobs: ids.clone(), options, submitted_at };
+        self.tables.jobs.insert_batch(record, &mut self.cx);
+        self.stamp();
+        for ((id, line), verdict) in (ids.start.0..).map(JobId).zip(lines).zip(verdicts) {
+            self.tables.jobs.insert(JobRecord::new(id, batch, snapshot, line), &mut self.cx);
+            self.enqueue(id, verdict);
+        }
+        Ok(batch)
+    }
+
+    pub fn cancel(&mut self, id: JobId) -> Result<()> {
+        if self.tables.jobs.job(id)?.end.is_none() {
+            self.withdraw(id, End::Cancelled);
+        }
+        Ok(())
+    }
+
+    /// Queues a job afresh, with the verdict of checking it against the snapshot `checked_on`.
+    pub fn accept_rerun(&mut self, id: JobId, checked_on: RunId, verdict: Verdict) -> Result<()> {
+        let Some((line, snapshot)) = jobs::prepare_rerun(self.view(), id)? else { return Ok(()) };
+        if snapshot.id != checked_on {
+            return Err(outdated(&self.tables.snapshots[snapshot.id].graph.name));
+        }
+        let batch = self.delete_job(id);
+        self.tables.jobs.insert(JobRecord::new(id, batch, snapshot.id, line), &mut self.cx);
+        self.enqueue(id, verdict);
+        Ok(())
+    }
+
+    pub fn remove_job(&mut self, id: JobId) -> Result<()> {
+        if self.tables.jobs.job(id)?.end.is_none() {
+            return Err(ErrorKind::Conflict.because(format!("job {id} has not ended; cancel it first")));
+        }
+        let batch = self.delete_job(id);
+        self.tables.jobs.remove_batch_if_empty(batch, &self.tables.set_aside, &mut self.cx);
+        Ok(())
+    }
+
+    /// Queues a job that is in no pass, or fails it if it cannot run.
+    pub(super) fn enqueue(&mut self, id: JobId, verdict: Verdict) {
+        let record = &self.tables.jobs[id];
+        match verdict {
+            Ok(job) => self.scheduler.enqueue(record, self.tables.jobs.batch_of(record).options, job),
+            Err(reason) => self.end_job(id, End::Failed(reason)),
+        }
+        self.cx.wake_scheduler();
+    }
+
+    /// Ends a job that is queued or in a pass. The pass goes on for as long as anyone wants one of its answers.
+    pub(super) fn withdraw(&mut self, id: JobId, end: End) {
+        if !self.scheduler.dequeue(&self.tables.jobs[id])
+            && let Some(pass) = self.passes.of_job(id)
+            && !self.passes.remove_job(pass, id, &mut self.cx)
+        {
+            self.close_pass(pass);
+        }
+        self.end_job(id, end);
+    }
+
+    /// Ends a job that is neither queued nor in a pass any more.
+    pub(super) fn end_job(&mut self, id: JobId, end: End) {
+        self.tables.jobs.end(id, end, &mut self.cx);
+        self.members.crashes_mut().forget_job(id);
+    }
+
+    /// Deletes a job that has ended, and whatever only it needed. Returns its batch.
+    fn delete_job(&mut self, id: JobId) -> BatchId {
+        let job = self.tables.jobs.remove(id, &self.tables.set_aside, &mut self.cx);
+        if let Some((output, _)) = job.output().filter(|(output, _)| !self.tables.jobs.refers_to(*output)) {
+            if self.tables.set_aside.may_refer_to(RunId(output.run)) {
+                // Identical jobs share an output, and one of them may be set aside.
+                self.replication.unlist(output);
+            } else {
+                self.replication.discard(output, self.members.roster(), &mut self.cx);
+            }
+            self.release_ids(job.snapshot);
+        }
+        job.batch
+    }
+}
+
+/// Snapshots.
+impl Cluster {
+    pub fn begin_load(&mut self, request: &Request, planned: Planned, mirroring: Mirroring) -> Result<()> {
+        if snapshots::load_status(self.view(), request)?.is_some() {
+            return Ok(());
+        }
+        if let Some(user) = &request.load.user {
+            users::allow_load(self.view(), user, planned.source.bytes())?;
+            snapshots::check_may_fit(self.view(), &planned.source, mirroring)?;
+        }
+        self.loads.insert(Load::new(request, planned, mirroring, self.cx.now()));
+        self.cx.wake_scheduler();
+        Ok(())
+    }
+
+    pub fn cancel_load(&mut self, name: &str, user: Option<&str>) -> Result<()> {
+        let load = self.loads.named(name).filter(|load| user.is_none() || load.user.as_deref() == user);
+        let key = load.map(|load| load.key.clone()).ok_or_else(|| {
+            let kind = if user.is_some() { ErrorKind::Forbidden } else { ErrorKind::NotFound };
+            kind.because(format!("no load of {name} is yours to cancel; `phantom loads` lists them"))
+        })?;
+        self.fail_load(&key, ErrorKind::Conflict.because(format!("the load of {name} was cancelled")));
+        Ok(())
+    }
+
+    /// Removes a snapshot, or cancels its load if that has not ended.
+    pub fn remove_graph(&mut self, name: &str, user: Option<&str>) -> Result<()> {
+        let snapshot = match self.tables.snapshots.named(name) {
+            Err(_) if self.loads.named(name).is_some() => return self.cancel_load(name, user),
+            found => found?,
+        };
+        if !snapshot.may_be_removed_by(user) {
+            let reason = format!("only the operator, or the user who loaded it, may remove snapshot {name}");
+            return Err(ErrorKind::Forbidden.because(reason));
+        }
+        let id = snapshot.id();
+        if !self.view().is_lost(id) && self.tables.jobs.open().any(|job| job.snapshot == id) {
+            let reason =
+                format!("snapshot {name} has jobs that have not ended; wait for them or cancel them");
+            return Err(ErrorKind::Conflict.because(reason));
+        }
+        self.remove_snapshot(id);
+        Ok(())
+    }
+
+    /// Only a snapshot that is lost may still have jobs.
+    pub(super) fn remove_snapshot(&mut self, id: RunId) {
+        self.fail_build(id, &self.view().describe_loss(id));
+        self.runs.drop_layouts_where(|layout| layout.snapshot == id, self.members.roster(), &mut self.cx);
+        self.replication.discard(id.body(), self.members.roster(), &mut self.cx);
+        self.tables.snapshots.mark_removed(id, &mut self.cx);
+        self.release_ids(id);
+    }
+
+    /// Deletes what is left of a removed snapshot, if no result needs it.
+    fn release_ids(&mut self, id: RunId) {
+        let is_needed = self.tables.jobs.has_results_on(id) || self.tables.set_aside.may_refer_to(id);
+        if self.tables.snapshots[id].removed && !is_needed {
+            self.tables.snapshots.delete(id, &mut self.cx);
+            self.replication.discard(id.ids(), self.members.roster(), &mut self.cx);
+        }
+    }
+}
+
+/// Administration.
+impl Cluster {
+    /// Moves a node's copies elsewhere and then retires it. One that is down is retired at once.
+    pub fn drain(&mut self, name: &str) -> Result<()> {
+        let roster = self.members.roster();
+        let unknown =
+            || ErrorKind::NotFound.because(format!("there is no node {name}; `phantom status` lists them"));
+        let node = roster.named(name).ok_or_else(unknown)?;
+        if roster.session_of(node).is_some() {
+            let others = self.members.ring().nodes().iter().filter(|&&other| other != node);
+            if roster.count_machines(others) < self.members.copies() {
+                let reason =
+                    format!("without {name} too few machines are left to hold its copies; add one first");
+                return Err(ErrorKind::Refused.because(reason));
+            }
+            self.members.start_draining(node, &mut self.cx);
+        } else if self.replication.under_replicated(&self.members) > 0 {
+            // Until its copies have been rebuilt from the others, nobody knows that those are sound.
+            return Err(ErrorKind::Refused.because(format!(
+                "{name} is down and may hold the only sound copy of something; try again when `phantom status` shows \
+                 nothing under-replicated, or first remove what is lost"
+            )));
+        } else {
+            self.members.retire(node, &mut self.cx);
+        }
+        self.update_ring();
+        Ok(())
+    }
+
+    pub fn put_token(&mut self, token: Token) {
+        self.tables.tokens.put(token, &mut self.cx);
+    }
+
+    /// Revokes a user's token, and cancels their loads.
+    pub fn revoke_token(&mut self, user: &str) -> Result<()> {
+        self.tables.tokens.revoke(user, &mut self.cx)?;
+        for key in self.loads.of_user(user).map(|load| load.key.clone()).collect::<Vec<_>>() {
+            self.fail_load(&key, ErrorKind::Conflict.because("the load was cancelled with its user's token"));
+        }
+        Ok(())
+    }
+
+    pub fn set_quota(&mut self, change: &QuotaChange) {
+        self.tables.jobs.set_quota(change, &mut self.cx);
+    }
+}

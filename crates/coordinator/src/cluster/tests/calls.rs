@@ -1,0 +1,63 @@
+//! The calls of the service, each made in one step and without its lock.
+
+use phantom_api::{
+    BatchId, BatchReport, Graph, JobId, JobPage, JobReport, JobStatus, Load, LoadStatus, Manifest, Quota,
+    Result, Submission,
+};
+
+use crate::admission;
+use crate::cluster::Cluster;
+use crate::queries::{jobs, reports, results, snapshots, users};
+use crate::source::Request;
+
+impl Cluster {
+    pub fn submit(&mut self, submission: Submission) -> Result<BatchId> {
+        let snapshot = jobs::snapshot_for(self.view(), &submission);
+        self.accept(admission::check_batch(submission, snapshot.as_deref(), self.algorithms)?)
+    }
+
+    pub fn rerun(&mut self, id: JobId) -> Result<()> {
+        let Some((line, snapshot)) = jobs::prepare_rerun(self.view(), id)? else { return Ok(()) };
+        self.accept_rerun(id, snapshot.id, admission::check_job(&line, &snapshot, self.algorithms))
+    }
+
+    pub fn job_page(&self, user: Option<&str>, after: JobId) -> JobPage {
+        jobs::page(self.view(), &self.scheduler, user, after)
+    }
+
+    pub fn job_statuses(&self) -> Vec<JobStatus> {
+        self.job_page(None, JobId(0)).jobs
+    }
+
+    pub fn job_status(&self, id: JobId) -> Result<JobStatus> {
+        jobs::status(self.view(), &self.scheduler, id)
+    }
+
+    pub fn manifest(&self, id: JobId, column: Option<&str>, with: &[String]) -> Result<Manifest> {
+        results::manifest(self.view(), id, column, with)
+    }
+
+    pub fn job_report(&self, id: JobId) -> Result<JobReport> {
+        reports::of_job(self.view(), id)
+    }
+
+    pub fn batch_report(&self, id: BatchId) -> Result<BatchReport> {
+        reports::of_batch(self.view(), id)
+    }
+
+    pub fn graphs(&self) -> Vec<Graph> {
+        snapshots::graphs(self.view())
+    }
+
+    pub fn load_status(&self, request: &Request) -> Result<Option<Load>> {
+        snapshots::load_status(self.view(), request)
+    }
+
+    pub fn load_statuses(&self) -> Vec<LoadStatus> {
+        snapshots::loads(self.view(), &self.scheduler)
+    }
+
+    pub fn quota(&self, user: Option<&str>) -> Quota {
+        users::quota(self.view(), user)
+    }
+}

@@ -1,0 +1,41 @@
+//! The names by which the coordinator's parts refer to each other's things.
+//!
+//! A snapshot is named by the [`RunId`] of the load that made it, as it is on the nodes' disks.
+
+use std::fmt;
+use std::sync::Arc;
+
+use phantom_protocol::RunId;
+use serde::{Deserialize, Serialize};
+
+/// A node, for as long as one coordinator leads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct NodeId(pub usize);
+
+/// One connection from a node or a standby.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SessionId(pub u64);
+
+/// A layout, named by the run that built it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LayoutId(pub RunId);
+
+/// A pass, through all its attempts. The number is drawn like a run's, so no later leader draws it again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PassId(pub RunId);
+
+impl fmt::Display for PassId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// A load, through all its attempts: the idempotency key of its request.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LoadKey(pub Arc<str>);
+
+impl From<&str> for LoadKey {
+    fn from(key: &str) -> Self {
+        Self(key.into())
+    }
+}

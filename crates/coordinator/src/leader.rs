@@ -1,0 +1,197 @@
+//! One term as leader: the state machine, and the carrying out of its effects.
+//!
+//! The state runs ahead of the catalogue, so that the next pass never waits for the last one's commit to be
+//! fsynced. What cannot be taken back, an answer to a client or a deletion, waits until the catalogue has
+//! caught up and has thereby proved that this coordinator still leads.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use phantom_api::{ErrorKind, Result};
+use phantom_catalogue::{Backup, Contents, Deposed, Leader};
+use phantom_protocol::{Order, Term};
+use phantom_runtime::Workers;
+use phantom_transport::Sender;
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, sleep, timeout_at};
+use tracing::warn;
+
+use crate::Config;
+use crate::cluster::Cluster;
+use crate::context::Effects;
+use crate::ids::SessionId;
+use crate::scheduler::Scheduler;
+use crate::view::View;
+
+const TICK: Duration = Duration::from_millis(100);
+
+/// Orders, and the write that must succeed before they are sent.
+type Deferred = (BoxFuture<'static, Result<(), Deposed>>, Vec<(SessionId, Order)>);
+
+pub struct Leadership {
+    state: Mutex<State>,
+    leader: Leader,
+    started: Instant,
+    deferred: mpsc::UnboundedSender<Deferred>,
+    /// Touched when a job or a load ends.
+    news: watch::Sender<()>,
+}
+
+struct State {
+    cluster: Cluster,
+    /// Bounded by the protocol: a node is sent a few orders for each run, and is dropped if it falls silent.
+    outboxes: BTreeMap<SessionId, mpsc::UnboundedSender<Order>>,
+    sessions_opened: u64,
+}
+
+impl State {
+    fn send(&self, orders: Vec<(SessionId, Order)>) {
+        for (session, order) in orders {
+            // A session that has just ended is about to say so.
+            let _ = self.outboxes.get(&session).map(|outbox| outbox.send(order));
+        }
+    }
+}
+
+impl Leadership {
+    /// Takes over. The future is the term: it ends when this coordinator is deposed, and fails if the
+    /// catalogue has gone back.
+    pub async fn take(
+        config: Config,
+        leader: Leader,
+        contents: Contents,
+        started: Instant,
+        workers: &Workers,
+    ) -> Result<(Arc<Self>, impl Future<Output = Result<()>> + use<>)> {
+        // Reading every job takes a while, and the catalogue's heartbeats must go on meanwhile.
+        let term = Term(leader.term());
+        let now = started.elapsed();
+        let cluster = workers.blocking(move || Cluster::restore(config, term, &contents, now)).await;
+        let cluster = cluster.map_err(|reason| ErrorKind::Invalid.because(reason))?;
+        let state = Mutex::new(State { cluster, outboxes: BTreeMap::new(), sessions_opened: 0 });
+        let (deferred, pending) = mpsc::unbounded_channel();
+        let leadership = Arc::new(Self { state, leader, started, deferred, news: watch::Sender::default() });
+        leadership.act(|_| {});
+        Ok((leadership.clone(), leadership.serve(pending)))
+    }
+
+    /// Applies an event to the state, and sets its effects in motion.
+    pub fn act<T>(&self, event: impl FnOnce(&mut Cluster) -> T) -> T {
+        let mut state = self.state.lock();
+        state.cluster.advance(self.started.elapsed());
+        let outcome = event(&mut state.cluster);
+        let Effects { changes, orders, after_commit, hang_ups, ended } = state.cluster.reconcile();
+        state.send(orders);
+        hang_ups.iter().for_each(|session| drop(state.outboxes.remove(session)));
+        if !changes.is_empty() || !after_commit.is_empty() {
+            // The receiver is gone only once the term is over.
+            let _ = self.deferred.send((self.leader.write(changes).boxed(), after_commit));
+        }
+        if ended {
+            self.news.send_replace(());
+        }
+        outcome
+    }
+
+    /// Reads the state as it is, which may not be durable yet.
+    pub fn peek<T>(&self, read: impl FnOnce(View) -> T) -> T {
+        read(self.state.lock().cluster.view())
+    }
+
+    /// As [`Self::act`], for a client: what it is told is durable.
+    pub async fn ask<T>(&self, request: impl FnOnce(&mut Cluster) -> Result<T>) -> Result<T> {
+        // Before the nodes are back, every output would look lost.
+        while !self.act(|cluster| cluster.is_assembled()) {
+            self.confirm().await?;
+            sleep(TICK / 10).await;
+        }
+        let outcome = self.act(request);
+        self.confirm().await?;
+        outcome
+    }
+
+    /// As [`Self::ask`], for a request that changes nothing.
+    pub async fn query<T>(&self, read: impl FnOnce(View, &Scheduler) -> Result<T>) -> Result<T> {
+        self.ask(|cluster| read(cluster.view(), cluster.scheduler())).await
+    }
+
+    /// Waits until `is_over` holds, as jobs and loads end, or for `patience`.
+    pub async fn wait(&self, patience: Duration, is_over: impl Fn(View) -> bool) {
+        let mut news = self.news.subscribe();
+        let over = async {
+            while !self.act(|cluster| is_over(cluster.view())) {
+                tokio::select! { biased; _ = news.changed() => {}, _ = self.leader.deposed() => return }
+            }
+        };
+        let _ = timeout_at(Instant::now() + patience, over).await;
+    }
+
+    /// Succeeds if all that has happened so far is durable, and this coordinator still leads.
+    pub async fn confirm(&self) -> Result<()> {
+        let confirmed = self.leader.write(Vec::new()).await;
+        confirmed.map_err(|_| ErrorKind::NotLeader.because("this coordinator no longer leads"))?;
+        self.state.lock().cluster.check_history()
+    }
+
+    /// The committed catalogue. It waits for the nodes, which may show that the catalogue has gone back.
+    pub async fn backup(&self) -> Result<Backup> {
+        self.ask(|_| Ok(())).await?;
+        let backup = self.leader.backup().await;
+        backup.map_err(|_| ErrorKind::NotLeader.because("this coordinator no longer leads"))
+    }
+
+    /// Opens a session. The future sends its orders, and a heartbeat whenever there are none, until it ends.
+    pub fn open(
+        &self,
+        mut wire: Sender<Order>,
+        heartbeat: Duration,
+    ) -> (SessionId, impl Future<Output = ()>) {
+        let (outbox, mut orders) = mpsc::unbounded_channel();
+        let mut state = self.state.lock();
+        state.sessions_opened += 1;
+        let session = SessionId(state.sessions_opened);
+        state.outboxes.insert(session, outbox);
+        let send = async move {
+            while let Some(order) =
+                tokio::time::timeout(heartbeat, orders.recv()).await.unwrap_or(Some(Order::Heartbeat))
+            {
+                if wire.send(&order).await.is_err() {
+                    return;
+                }
+            }
+        };
+        (session, send)
+    }
+
+    /// Returns when the term is over.
+    pub async fn closed(&self) {
+        self.leader.deposed().await;
+    }
+
+    async fn serve(self: Arc<Self>, mut pending: mpsc::UnboundedReceiver<Deferred>) -> Result<()> {
+        let release = async {
+            while let Some((write, orders)) = pending.recv().await {
+                if write.await.is_ok() {
+                    self.state.lock().send(orders);
+                }
+            }
+        };
+        let tick = async {
+            while self.state.lock().cluster.check_history().is_ok() {
+                sleep(TICK).await;
+                self.act(Cluster::tick);
+            }
+        };
+        tokio::select! {
+            biased;
+            reason = self.leader.deposed() => warn!(%reason, "no longer leading"),
+            () = release => {}
+            () = tick => {}
+        }
+        self.state.lock().cluster.check_history()
+    }
+}

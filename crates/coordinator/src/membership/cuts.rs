@@ -1,0 +1,63 @@
+//! Nodes that cannot reach each other, although both reach the coordinator.
+//!
+//! A pass needs every pair of its members connected, so one end of each cut is left out of the ring. Its copies
+//! still count, and clients still read from it. It returns when a probe gets through.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::ids::NodeId;
+
+/// Pairs of nodes that are both up, of which the first cannot reach the second.
+#[derive(Default)]
+pub struct Cuts(BTreeSet<(NodeId, NodeId)>);
+
+impl Cuts {
+    /// Records the outcome of a probe, and says whether it was news.
+    pub fn record(&mut self, from: NodeId, to: NodeId, reached: bool) -> bool {
+        if reached { self.0.remove(&(from, to)) } else { self.0.insert((from, to)) }
+    }
+
+    pub fn remove_node(&mut self, node: NodeId) {
+        self.0.retain(|&(from, to)| from != node && to != node);
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (NodeId, NodeId)> + Clone {
+        self.0.iter().copied()
+    }
+
+    /// Chooses nodes to leave out until no cut joins two of the rest: a greedy vertex cover. `machines` has the
+    /// machine of every node that is up, and the cluster needs `copies` machines.
+    pub fn cover(&self, machines: &BTreeMap<NodeId, &str>, copies: usize) -> BTreeSet<NodeId> {
+        let mut left_out = BTreeSet::new();
+        while let Some(node) = self.likeliest_cause(machines, &left_out) {
+            // Cables and firewalls belong to machines, and finding each node's cut in turn would take a timeout
+            // apiece. So the whole machine is left out, if the cluster can spare it.
+            let machine = machines[&node];
+            let others =
+                machines.iter().filter(|(other, name)| **name != machine && !left_out.contains(*other));
+            let other_machines: BTreeSet<_> = others.map(|(_, name)| name).collect();
+            if other_machines.len() >= copies {
+                left_out.extend(machines.keys().filter(|other| machines[other] == machine));
+            } else {
+                left_out.insert(node);
+            }
+        }
+        left_out
+    }
+
+    /// The end of an uncovered cut whose machine is in the most cuts. Not being reached weighs more than not
+    /// reaching, which breaks the tie between the two ends of a single cut.
+    fn likeliest_cause(
+        &self,
+        machines: &BTreeMap<NodeId, &str>,
+        left_out: &BTreeSet<NodeId>,
+    ) -> Option<NodeId> {
+        let uncovered = self.iter().filter(|(from, to)| !left_out.contains(from) && !left_out.contains(to));
+        let mut weights = BTreeMap::<&str, usize>::new();
+        for (from, to) in uncovered.clone() {
+            *weights.entry(machines[&from]).or_default() += 2;
+            *weights.entry(machines[&to]).or_default() += 3;
+        }
+        uncovered.flat_map(|(from, to)| [from, to]).max_by_key(|node| weights[machines[node]])
+    }
+}

@@ -1,0 +1,105 @@
+//! The failure detector: when a silent node counts as failed.
+//!
+//! One node that falls silent among punctual ones has most likely failed. But on a starved host or a choked
+//! network many are late and some very late, and evicting those only adds to the load. So the cluster is
+//! *strained* for a while after signs of that, and then the timeout is longer.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use phantom_protocol::{STRETCH, heartbeat};
+
+use crate::ids::NodeId;
+
+/// After this many heartbeats' time a node is late.
+const LATE: u32 = 3;
+/// For how many failure timeouts a sign of strain is remembered.
+const MEMORY: u32 = 8;
+
+pub struct FailureDetector {
+    timeout: Duration,
+    /// For each node that is up, how long the leader has listened without hearing it.
+    silence: BTreeMap<NodeId, Duration>,
+    checked_at: Option<Duration>,
+    /// The last node to be heard late, and when. One alone may only have been paused.
+    last_late: Option<(NodeId, Duration)>,
+    strained_until: Duration,
+    /// Until then an overdue heartbeat is nothing unusual.
+    unpunctual_until: Duration,
+    is_strained: bool,
+}
+
+impl FailureDetector {
+    pub fn new(timeout: Duration) -> Self {
+        Self {
+            timeout,
+            silence: BTreeMap::new(),
+            checked_at: None,
+            last_late: None,
+            strained_until: Duration::ZERO,
+            unpunctual_until: Duration::ZERO,
+            is_strained: false,
+        }
+    }
+
+    pub fn watch(&mut self, node: NodeId) {
+        self.silence.insert(node, Duration::ZERO);
+    }
+
+    pub fn unwatch(&mut self, node: NodeId) {
+        self.silence.remove(&node);
+    }
+
+    /// Notes a sign of life.
+    pub fn hear(&mut self, node: NodeId, now: Duration) {
+        let silence = self.silence.insert(node, Duration::ZERO).unwrap_or_default();
+        let memory = self.timeout * MEMORY;
+        if silence >= self.overdue() {
+            self.unpunctual_until = now + memory;
+        }
+        if silence >= heartbeat(self.timeout) * LATE
+            && let Some((other, then)) = self.last_late.replace((node, now))
+            && other != node
+            && now < then + memory
+        {
+            self.strained_until = now + memory;
+        }
+    }
+
+    /// Lets the time up to `now` pass, and returns the nodes that have been silent for too long.
+    pub fn check(&mut self, now: Duration) -> Vec<NodeId> {
+        let beat = heartbeat(self.timeout);
+        let elapsed = now - self.checked_at.replace(now).unwrap_or(now);
+        let mut late = 0;
+        for silence in self.silence.values_mut() {
+            // A leader that was itself paused or starved blames nobody for the time in which it did not listen.
+            *silence += elapsed.min(beat);
+            late += usize::from(*silence >= beat * LATE);
+        }
+        // When most are silent the fault is likely to be here, and evicting them would leave nobody to work.
+        self.is_strained = now < self.strained_until || late * 2 > self.silence.len();
+        let limit = if self.is_strained { self.timeout * STRETCH } else { self.timeout };
+        self.silent_for(limit).collect()
+    }
+
+    /// As of the last check.
+    pub fn is_strained(&self) -> bool {
+        self.is_strained
+    }
+
+    /// The nodes whose heartbeat is overdue, and that have been silent for `least` or more. There are none while
+    /// overdue heartbeats are common, because then they say little.
+    pub fn overdue_nodes(&self, least: Duration, now: Duration) -> impl Iterator<Item = NodeId> {
+        let is_telling = now >= self.unpunctual_until;
+        self.silent_for(least.max(self.overdue())).filter(move |_| is_telling)
+    }
+
+    fn silent_for(&self, least: Duration) -> impl Iterator<Item = NodeId> {
+        self.silence.iter().filter(move |(_, silence)| **silence >= least).map(|(&node, _)| node)
+    }
+
+    /// The silence after which a heartbeat is overdue.
+    fn overdue(&self) -> Duration {
+        heartbeat(self.timeout) * 3 / 2
+    }
+}

@@ -1,0 +1,389 @@
+//! Membership: which nodes exist, which are up, and which of those are given work.
+//!
+//! The [`Roster`] lists the nodes. The *ring* is those that take work and new copies, and [`Membership::update_ring`]
+//! is the one place that decides it, from the [failure detector](detector), the [cuts](cuts) between nodes, drains
+//! and quarantines. [`crashes`] finds out when it is the work that makes nodes fail.
+//!
+//! The *epoch* fences runs. It ends when a node that a run depends on leaves the ring, or when a run meets a
+//! fault. Nodes and their disks then refuse anything from the old epoch, so no straggler can add to a commit.
+
+mod coordinators;
+mod crashes;
+mod cuts;
+mod detector;
+mod node;
+mod roster;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use phantom_protocol::memory::Usage;
+use phantom_protocol::{ClusterId, NodeHello, Order};
+use phantom_transport::{Address, Epoch};
+use tracing::{info, warn};
+
+pub use self::coordinators::Coordinators;
+pub use self::crashes::{CrashLog, Overlap, Suspect, Workload};
+use self::cuts::Cuts;
+use self::detector::FailureDetector;
+pub use self::roster::Roster;
+use crate::context::Context;
+use crate::ids::{NodeId, SessionId};
+use crate::placement::Ring;
+use crate::tables::records::{NodeRecord, Record};
+
+/// A new leader stops waiting for one machine once no node has arrived for this long. For several it waits a
+/// failure timeout, because they may still be listening to the last leader.
+const ASSEMBLY: Duration = Duration::from_secs(2);
+/// For how many failure timeouts a node that is down is expected back.
+const PATIENCE: u32 = 8;
+
+pub struct Membership {
+    /// On how many machines everything is stored.
+    copies: usize,
+    failure_timeout: Duration,
+    now: Duration,
+    epoch: Epoch,
+    roster: Roster,
+    detector: FailureDetector,
+    cuts: Cuts,
+    crashes: CrashLog,
+    ring: Ring,
+    ring_changed_at: Duration,
+    /// The nodes of a machine that is silent but has not failed, while the others work on without it.
+    bypassed: BTreeSet<NodeId>,
+    /// Whether the nodes have had their chance to find this leader. Until then nothing counts as lost.
+    is_assembled: bool,
+    /// Nothing starts before this.
+    paused_until: Duration,
+}
+
+/// How [`Membership::update_ring`] left the ring.
+#[derive(PartialEq)]
+pub enum RingChange {
+    None,
+    /// No run depends on a node that has left it.
+    Harmless,
+    /// The epoch must end.
+    LostEngagedNode,
+}
+
+/// Questions.
+impl Membership {
+    pub fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    pub fn ring(&self) -> &Ring {
+        &self.ring
+    }
+
+    pub fn crashes(&self) -> &CrashLog {
+        &self.crashes
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    pub fn copies(&self) -> usize {
+        self.copies
+    }
+
+    /// Whether a run of this epoch depends on the node.
+    pub fn is_engaged(&self, node: NodeId) -> bool {
+        self.roster.get(node).is_some_and(|node| node.is_engaged())
+    }
+
+    pub fn bypassed(&self) -> &BTreeSet<NodeId> {
+        &self.bypassed
+    }
+
+    pub fn is_assembled(&self) -> bool {
+        self.is_assembled
+    }
+
+    /// Whether work and repairs may start.
+    pub fn is_steady(&self) -> bool {
+        self.is_assembled && self.now >= self.paused_until
+    }
+
+    /// Whether waiting might bring more nodes, and with them their memory and their copies.
+    pub fn expects_nodes(&self) -> bool {
+        let mut nodes = self.roster.iter();
+        self.now < self.ring_changed_at + self.failure_timeout * PATIENCE
+            && nodes.any(|(id, node)| {
+                node.address().is_none() || !(node.record.draining || self.ring.contains(id))
+            })
+    }
+
+    /// Whether the ring changed so lately that nodes which have never been seen may still be starting.
+    pub fn is_forming(&self) -> bool {
+        self.now < self.ring_changed_at + self.failure_timeout
+    }
+
+    /// Whether nodes left so lately that they may only be reconnecting or restarting.
+    pub fn is_in_flux(&self) -> bool {
+        self.is_forming() && self.expects_nodes()
+    }
+
+    /// Why nothing can be stored, if that is so.
+    pub fn too_few_machines(&self) -> Option<String> {
+        let up = self.ring.machines();
+        let needed = self.copies;
+        (up < needed)
+            .then(|| format!("too few machines are up: {up} of the {needed} that storing anything needs"))
+    }
+
+    /// Why a node may not join the cluster `id`, if it may not.
+    pub fn objection_to(&self, hello: &NodeHello, id: ClusterId) -> Option<String> {
+        let NodeHello { process, address, cluster, epoch, .. } = hello;
+        if cluster.is_some_and(|cluster| cluster != id) {
+            let dir = &process.dir;
+            return Some(format!(
+                "{dir} belongs to another cluster: restore that one's catalogue, or empty the folder"
+            ));
+        }
+        if *epoch > self.epoch {
+            return Some(
+                "the node has followed a later leader: this one is deposed, or its catalogue is old".into(),
+            );
+        }
+        let namesake = self.roster.get(self.roster.named(&process.id)?)?.session.as_ref()?;
+        (namesake.address != *address)
+            .then(|| format!("a node named {} is already up at {}", process.id, namesake.address))
+    }
+
+    /// The nodes of the ring that have been silent for `least` or more, if they are exactly one machine and the
+    /// others could work without it.
+    pub fn silent_machine(&self, least: Duration) -> Option<BTreeSet<NodeId>> {
+        let overdue = self.detector.overdue_nodes(least, self.now);
+        let silent: BTreeSet<_> = overdue.filter(|&node| self.ring.contains(node)).collect();
+        if silent.is_empty() {
+            return None;
+        }
+        let left = self.roster.count_machines(self.ring.nodes().iter().filter(|node| !silent.contains(node)));
+        (left + 1 == self.ring.machines() && left >= self.copies).then_some(silent)
+    }
+}
+
+/// Changes. After one that can affect who takes work, the caller [updates the ring](Self::update_ring).
+impl Membership {
+    pub fn new(
+        nodes: Vec<NodeRecord>,
+        epoch: Epoch,
+        copies: usize,
+        failure_timeout: Duration,
+        now: Duration,
+    ) -> Self {
+        Self {
+            copies,
+            failure_timeout,
+            now,
+            epoch,
+            roster: Roster::new(nodes),
+            detector: FailureDetector::new(failure_timeout),
+            cuts: Cuts::default(),
+            crashes: CrashLog::default(),
+            ring: Ring::default(),
+            ring_changed_at: now,
+            bypassed: BTreeSet::new(),
+            is_assembled: false,
+            paused_until: now + failure_timeout.max(ASSEMBLY * 2),
+        }
+    }
+
+    pub fn advance(&mut self, now: Duration) {
+        self.now = now;
+    }
+
+    pub fn crashes_mut(&mut self) -> &mut CrashLog {
+        &mut self.crashes
+    }
+
+    /// Does what is due, and returns the nodes that have been silent for so long that they count as failed.
+    pub fn tick(&mut self, cx: &mut Context) -> Vec<NodeId> {
+        self.is_assembled |= self.now >= self.paused_until;
+        let was_strained = self.detector.is_strained();
+        let silent = self.detector.check(self.now);
+        let is_strained = self.detector.is_strained();
+        if is_strained != was_strained {
+            info!(is_strained, "the cluster's punctuality has changed");
+            self.roster.sessions().for_each(|session| cx.send(session, Order::Strained(is_strained)));
+        }
+        for &node in &silent {
+            warn!(node = self.roster.process(node).id, is_strained, "a node has fallen silent");
+        }
+        silent
+    }
+
+    /// Welcomes a node to the cluster `id`.
+    pub fn join(&mut self, session: SessionId, hello: &NodeHello, id: ClusterId, cx: &mut Context) -> NodeId {
+        info!(node = hello.process.id, machine = hello.process.machine, "a node has joined");
+        let node = self.roster.connect(session, hello, self.now, cx);
+        self.detector.watch(node);
+        cx.send(session, Order::Welcome(id, self.epoch));
+        cx.send(session, Order::Strained(self.detector.is_strained()));
+        if !self.is_assembled {
+            let down = self.roster.iter().filter(|(_, node)| node.session.is_none());
+            let missing_machines: BTreeSet<_> = down.map(|(_, node)| node.machine()).collect();
+            self.is_assembled = missing_machines.is_empty();
+            self.paused_until = match missing_machines.len() {
+                0 => self.now,
+                1 => self.now + ASSEMBLY,
+                _ => self.paused_until.max(self.now + ASSEMBLY),
+            };
+        }
+        node
+    }
+
+    /// Takes a returning node's word on whether it had crashed, and how. Returns the work that is to blame, among
+    /// that which `is_open`, each with what to tell its user.
+    pub fn attribute_crash(
+        &mut self,
+        node: NodeId,
+        cause: Option<&str>,
+        is_open: impl Fn(&Suspect) -> bool,
+    ) -> Vec<(Suspect, String)> {
+        let Some((incident, cause)) = self.crashes.take_incident(node).zip(cause) else { return Vec::new() };
+        let process = self.roster.process(node);
+        let name = &process.id;
+        warn!(node = name, cause, suspects = ?incident.suspects(), "a node had crashed");
+        let explain =
+            |times| format!("crashed nodes {times} times with no other job running, last {name}: {cause}");
+        let blamed = self.crashes.attribute(&incident, &process.machine, is_open);
+        blamed.into_iter().map(|(suspect, times)| (suspect, explain(times))).collect()
+    }
+
+    /// Remembers what is about to be interrupted, in case a node turns out to have crashed under it.
+    pub fn note_incident(&mut self, workload: Workload) {
+        let engaged = self.roster.iter().filter(|(_, node)| node.is_engaged());
+        let nodes: BTreeSet<_> = engaged.map(|(id, _)| id).collect();
+        let needed_every_machine = self.roster.count_machines(&nodes) <= self.copies;
+        self.crashes.note_incident(workload, nodes, needed_every_machine, self.now);
+    }
+
+    pub fn note_sign_of_life(&mut self, node: NodeId) {
+        self.detector.hear(node, self.now);
+    }
+
+    pub fn note_memory(&mut self, node: NodeId, memory: Usage) {
+        self.roster.node_mut(node).memory = memory;
+    }
+
+    /// Records that a node's session has ended, and whether that interrupted any work.
+    pub fn note_failure(&mut self, id: NodeId, interrupted_work: bool) {
+        let node = self.roster.node_mut(id);
+        warn!(node = node.name(), "a node has failed");
+        node.failures += 1;
+        node.interruptions += u32::from(interrupted_work);
+        self.roster.disconnect(id);
+        self.detector.unwatch(id);
+        self.cuts.remove_node(id);
+        self.crashes.note_failure(id, self.now.saturating_sub(self.failure_timeout));
+    }
+
+    /// Forgives nodes their failures, because they have stayed up for long enough to commit something.
+    pub fn note_commit(&mut self, nodes: &[NodeId]) {
+        nodes.iter().for_each(|&node| self.roster.node_mut(node).interruptions = 0);
+    }
+
+    /// Quarantines a node, so that what it would have stored goes elsewhere.
+    pub fn note_disk_fault(&mut self, node: NodeId) {
+        self.roster.node_mut(node).note_disk_fault(self.now);
+    }
+
+    /// Records whether one node reached another, and says whether that was news.
+    pub fn note_probe(&mut self, from: NodeId, peer: &Address, reached: bool) -> bool {
+        let Some(to) = self.roster.at(peer).filter(|&to| to != from) else { return false };
+        let is_news = self.cuts.record(from, to, reached);
+        if is_news {
+            let name = |node| self.roster.process(node).id.as_str();
+            warn!(from = name(from), to = name(to), reached, "a link has changed");
+        }
+        is_news
+    }
+
+    /// Has every cut tried again.
+    pub fn probe_cuts(&self, cx: &mut Context) {
+        for (from, to) in self.cuts.iter() {
+            let peer =
+                self.roster.get(to).and_then(|node| node.session.as_ref()).expect("a cut's ends are up");
+            self.roster.send(from, Order::Probe(peer.address.clone()), cx);
+        }
+    }
+
+    pub fn start_draining(&mut self, node: NodeId, cx: &mut Context) {
+        let record = &mut self.roster.node_mut(node).record;
+        record.draining = true;
+        cx.write(record.put());
+    }
+
+    /// Forgets a node that holds nothing that is needed, and tells it to exit.
+    pub fn retire(&mut self, node: NodeId, cx: &mut Context) {
+        info!(node = self.roster.process(node).id, "a node has left the cluster");
+        if let Some(session) = self.roster.session_of(node) {
+            cx.send_after_commit(session, Order::Retire);
+        }
+        self.roster.remove(node, cx);
+        self.detector.unwatch(node);
+        self.cuts.remove_node(node);
+        self.crashes.take_incident(node);
+    }
+
+    /// Notes that a run of this epoch depends on these nodes.
+    pub fn engage(&mut self, nodes: &BTreeSet<NodeId>) {
+        nodes.iter().for_each(|&node| self.roster.node_mut(node).set_engaged(true));
+    }
+
+    /// Keeps a silent machine out of the ring without ending the epoch.
+    pub fn bypass(&mut self, nodes: BTreeSet<NodeId>) {
+        let machine = nodes.first().map(|&node| self.roster.process(node).machine.as_str());
+        info!(machine, "working on without a silent machine");
+        nodes.iter().for_each(|&node| self.roster.node_mut(node).set_engaged(false));
+        self.bypassed = nodes;
+    }
+
+    /// Returns the nodes that were bypassed.
+    pub fn end_bypass(&mut self) -> BTreeSet<NodeId> {
+        std::mem::take(&mut self.bypassed)
+    }
+
+    /// Lets nothing start for a while.
+    pub fn pause(&mut self, time: Duration) {
+        self.paused_until = self.paused_until.max(self.now + time);
+    }
+
+    /// Begins the next epoch. Every node drops all its runs when it hears of it.
+    pub fn next_epoch(&mut self, cx: &mut Context) {
+        self.epoch.0 += 1;
+        info!(epoch = %self.epoch, "a new epoch begins");
+        self.roster.iter_mut().for_each(|(_, node)| node.set_engaged(false));
+        self.roster.sessions().for_each(|session| cx.send(session, Order::Epoch(self.epoch)));
+    }
+
+    /// Works out anew which nodes take work and new copies.
+    pub fn update_ring(&mut self) -> RingChange {
+        let up = self.roster.iter().filter(|(_, node)| node.session.is_some());
+        let cut_off = self.cuts.cover(&up.map(|(id, node)| (id, node.machine())).collect(), self.copies);
+        for (id, node) in self.roster.iter_mut() {
+            node.session.iter_mut().for_each(|session| session.is_cut_off = cut_off.contains(&id));
+        }
+        let able = self.roster.iter().filter(|(id, node)| {
+            node.address().is_some() && !node.record.draining && !self.bypassed.contains(id)
+        });
+        let sound = able.clone().filter(|(_, node)| !node.is_quarantined(self.now));
+        let mut ring = self.roster.ring_of(sound.map(|(id, _)| id));
+        if ring.machines() < self.copies {
+            // Trying the bad disks again ends in success or in their error; waiting would end in neither.
+            ring = self.roster.ring_of(able.map(|(id, _)| id));
+        }
+        if ring == self.ring {
+            return RingChange::None;
+        }
+        let earlier = std::mem::replace(&mut self.ring, ring);
+        self.ring_changed_at = self.now;
+        let is_missed = |&node: &NodeId| !self.ring.contains(node) && self.is_engaged(node);
+        if earlier.nodes().iter().any(is_missed) { RingChange::LostEngagedNode } else { RingChange::Harmless }
+    }
+}

@@ -1,0 +1,152 @@
+//! Every node that has joined and not been drained, and the session of each that is up.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use phantom_api::{NodeStatus, Process};
+use phantom_protocol::{NodeHello, Order};
+use phantom_transport::Address;
+
+use super::node::Node;
+use crate::context::Context;
+use crate::ids::{NodeId, SessionId};
+use crate::placement::Ring;
+use crate::tables::records::{NodeRecord, Record};
+
+pub struct Roster {
+    nodes: BTreeMap<NodeId, Node>,
+    sessions: BTreeMap<SessionId, NodeId>,
+}
+
+/// What all parts may ask.
+impl Roster {
+    /// How many nodes there are, up or down.
+    pub fn count(&self) -> usize {
+        self.nodes.len()
+    }
+
+    pub fn contains(&self, node: NodeId) -> bool {
+        self.nodes.contains_key(&node)
+    }
+
+    pub fn process(&self, node: NodeId) -> &Process {
+        &self.nodes[&node].record.process
+    }
+
+    pub fn memory_limit(&self, node: NodeId) -> Option<u64> {
+        self.nodes[&node].record.memory
+    }
+
+    pub fn is_draining(&self, node: NodeId) -> bool {
+        self.nodes[&node].record.draining
+    }
+
+    pub fn named(&self, name: &str) -> Option<NodeId> {
+        self.iter().find(|(_, node)| node.name() == name).map(|(id, _)| id)
+    }
+
+    /// The node that is up at this address.
+    pub fn at(&self, address: &Address) -> Option<NodeId> {
+        let is_there = |node: &Node| node.session.as_ref().is_some_and(|session| session.address == *address);
+        self.iter().find(|(_, node)| is_there(node)).map(|(id, _)| id)
+    }
+
+    pub fn node_of(&self, session: SessionId) -> Option<NodeId> {
+        self.sessions.get(&session).copied()
+    }
+
+    pub fn session_of(&self, node: NodeId) -> Option<SessionId> {
+        Some(self.nodes.get(&node)?.session.as_ref()?.id)
+    }
+
+    /// The sessions of the nodes that are up.
+    pub fn sessions(&self) -> impl Iterator<Item = SessionId> {
+        self.sessions.keys().copied()
+    }
+
+    /// The addresses of those of `nodes` that other nodes can reach.
+    pub fn addresses(&self, nodes: &[NodeId]) -> Vec<Address> {
+        nodes.iter().filter_map(|node| self.nodes.get(node)?.address().cloned()).collect()
+    }
+
+    /// On how many machines these nodes are.
+    pub fn count_machines<'a>(&self, nodes: impl IntoIterator<Item = &'a NodeId>) -> usize {
+        nodes.into_iter().map(|node| self.nodes[node].machine()).collect::<BTreeSet<_>>().len()
+    }
+
+    /// Sends an order to a node, if it is up.
+    pub fn send(&self, node: NodeId, order: Order, cx: &mut Context) {
+        if let Some(session) = self.session_of(node) {
+            cx.send(session, order);
+        }
+    }
+
+    /// In order of name, with shorter names first so that numbers sort as numbers.
+    pub fn statuses(&self) -> Vec<NodeStatus> {
+        let mut nodes: Vec<_> = self.nodes.values().collect();
+        nodes.sort_by_key(|node| (node.name().len(), node.name()));
+        nodes.into_iter().map(Node::status).collect()
+    }
+}
+
+/// What only membership may do.
+impl Roster {
+    /// Every node is down until it says hello.
+    pub(super) fn new(records: Vec<NodeRecord>) -> Self {
+        let nodes = (0..).map(NodeId).zip(records.into_iter().map(Node::new)).collect();
+        Self { nodes, sessions: BTreeMap::new() }
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = (NodeId, &Node)> + Clone {
+        self.nodes.iter().map(|(&id, node)| (id, node))
+    }
+
+    pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = (NodeId, &mut Node)> {
+        self.nodes.iter_mut().map(|(&id, node)| (id, node))
+    }
+
+    pub(super) fn get(&self, node: NodeId) -> Option<&Node> {
+        self.nodes.get(&node)
+    }
+
+    pub(super) fn node_mut(&mut self, node: NodeId) -> &mut Node {
+        self.nodes.get_mut(&node).expect("the node is known")
+    }
+
+    pub(super) fn ring_of(&self, nodes: impl Iterator<Item = NodeId>) -> Ring {
+        Ring::new(nodes.map(|id| (self.nodes[&id].machine(), self.nodes[&id].name(), id)))
+    }
+
+    /// Opens a node's session. A node keeps its id and its history for as long as it keeps its name.
+    pub(super) fn connect(
+        &mut self,
+        session: SessionId,
+        hello: &NodeHello,
+        now: Duration,
+        cx: &mut Context,
+    ) -> NodeId {
+        let known = self.named(&hello.process.id);
+        let id = known.unwrap_or_else(|| NodeId(self.nodes.last_key_value().map_or(0, |(id, _)| id.0 + 1)));
+        let draining = known.is_some_and(|id| self.is_draining(id));
+        let record = NodeRecord { process: hello.process.clone(), memory: hello.memory, draining };
+        if known.is_none_or(|id| self.nodes[&id].record != record) {
+            cx.write(record.put());
+        }
+        let node = self.nodes.entry(id).or_insert_with(|| Node::new(record.clone()));
+        node.record = record;
+        node.connect(session, hello.address.clone(), now);
+        self.sessions.insert(session, id);
+        id
+    }
+
+    pub(super) fn disconnect(&mut self, node: NodeId) {
+        if let Some(session) = self.node_mut(node).session.take() {
+            self.sessions.remove(&session.id);
+        }
+    }
+
+    pub(super) fn remove(&mut self, node: NodeId, cx: &mut Context) {
+        self.disconnect(node);
+        cx.write(self.nodes.remove(&node).expect("the node is known").record.delete());
+    }
+}

@@ -1,0 +1,77 @@
+//! Chooses who computes on each shard.
+//!
+//! The slowest node sets the pace of every superstep, so balance comes first: no node gets more than
+//! ⌈shards / nodes⌉. A dead node's shards have copies on only a few partners, which could not take them all.
+//! Each partner therefore passes one of its own shards to *that* shard's other holder, and so on along the
+//! ring: an augmenting path, as in bipartite matching. The work spreads and no shard crosses the network.
+
+use std::collections::VecDeque;
+
+use super::{ByShard, NodeId, Ring};
+
+/// Gives each shard a node to compute on it, which holds it unless balance forbids that.
+pub fn assign(held: &ByShard, ring: &Ring) -> Vec<NodeId> {
+    let shards = held.len();
+    let nodes = ring.nodes.len();
+    let holders = held.iter().map(|nodes| ring.positions_of(nodes)).collect();
+    let mut matching = Matching { holders, assigned: vec![Vec::new(); nodes] };
+    let mut unplaced: Vec<_> = (0..shards).collect();
+    for quota in [shards / nodes, shards.div_ceil(nodes)] {
+        unplaced.retain(|&shard| !matching.place(shard, quota));
+    }
+    for shard in unplaced {
+        matching
+            .assigned
+            .iter_mut()
+            .min_by_key(|assigned| assigned.len())
+            .expect("there is a node")
+            .push(shard);
+    }
+    let mut assignment = vec![NodeId(0); shards];
+    for (assigned, &node) in matching.assigned.iter().zip(&ring.nodes) {
+        assigned.iter().for_each(|&shard| assignment[shard] = node);
+    }
+    assignment
+}
+
+struct Matching {
+    /// Positions by shard.
+    holders: Vec<Vec<usize>>,
+    /// Shards by position.
+    assigned: Vec<Vec<usize>>,
+}
+
+impl Matching {
+    /// Searches breadth first for a chain of hand-overs that ends at a position under its quota.
+    fn place(&mut self, shard: usize, quota: usize) -> bool {
+        // For each position reached: the shard that it would take, and the position that would give it up.
+        let mut offers = vec![None; self.assigned.len()];
+        let mut queue = VecDeque::from([(shard, None)]);
+        while let Some((offered, giver)) = queue.pop_front() {
+            for &position in &self.holders[offered] {
+                if offers[position].is_some() {
+                    continue;
+                }
+                offers[position] = Some((offered, giver));
+                if self.assigned[position].len() < quota {
+                    self.hand_over(position, &offers);
+                    return true;
+                }
+                queue.extend(self.assigned[position].iter().map(|&next| (next, Some(position))));
+            }
+        }
+        false
+    }
+
+    fn hand_over(&mut self, last: usize, offers: &[Option<(usize, Option<usize>)>]) {
+        let mut taker = Some(last);
+        while let Some(position) = taker {
+            let (shard, giver) = offers[position].expect("the search reached every position of the chain");
+            self.assigned[position].push(shard);
+            if let Some(giver) = giver {
+                self.assigned[giver].retain(|&assigned| assigned != shard);
+            }
+            taker = giver;
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! Chooses where each shard's copies belong, moving as few as it can.
+
+use super::{ByShard, Ring};
+
+/// Gives each shard `copies` replicas on different machines, given the nodes that hold it now.
+///
+/// The ring has at least `copies` machines, and `copies` is 1 or 2.
+pub fn replicas(held: &ByShard, ring: &Ring, copies: usize) -> ByShard {
+    let mut replicas =
+        Replicas { ring, positions: vec![Vec::new(); held.len()], load: vec![0; ring.nodes.len()] };
+    replicas.keep(held, copies);
+    replicas.fill(copies);
+    replicas.rebalance();
+    replicas
+        .positions
+        .iter()
+        .map(|positions| positions.iter().map(|&position| ring.nodes[position]).collect())
+        .collect()
+}
+
+struct Replicas<'a> {
+    ring: &'a Ring,
+    /// By shard.
+    positions: Vec<Vec<usize>>,
+    /// Copies by position.
+    load: Vec<usize>,
+}
+
+impl Replicas<'_> {
+    fn add(&mut self, shard: usize, position: usize) {
+        self.positions[shard].push(position);
+        self.load[position] += 1;
+    }
+
+    /// Leaves copies where they are. Shards with copies to spare choose last, and relieve the fullest nodes.
+    fn keep(&mut self, held: &ByShard, copies: usize) {
+        let mut shards: Vec<_> = held.iter().map(|nodes| self.ring.positions_of(nodes)).enumerate().collect();
+        shards.sort_by_key(|(_, positions)| positions.len());
+        for (shard, mut positions) in shards {
+            positions.sort_by_key(|&position| self.load[position]);
+            for position in positions {
+                let machine = |position: usize| self.ring.machine_of[position];
+                let kept = &self.positions[shard];
+                if kept.len() < copies && kept.iter().all(|&other| machine(other) != machine(position)) {
+                    self.add(shard, position);
+                }
+            }
+        }
+    }
+
+    /// Deals out first copies, then gives each shard that lacks a second one to an idle partner.
+    fn fill(&mut self, copies: usize) {
+        for shard in 0..self.positions.len() {
+            if self.positions[shard].is_empty() {
+                self.add(shard, shard % self.load.len());
+            }
+        }
+        for shard in 0..self.positions.len() {
+            if self.positions[shard].len() < copies {
+                let idlest =
+                    self.ring.partners(self.positions[shard][0]).min_by_key(|&position| self.load[position]);
+                self.add(shard, idlest.expect("there are two machines"));
+            }
+        }
+    }
+
+    /// Brings each node with under half its share, a new or a wiped one, level with its neighbours.
+    fn rebalance(&mut self) {
+        let share = self.load.iter().sum::<usize>() / self.load.len();
+        let newcomers: Vec<_> =
+            (0..self.load.len()).filter(|&position| self.load[position] * 2 < share).collect();
+        for _ in 0..share {
+            for &position in &newcomers {
+                if let Some((shard, copy)) = self.copy_to_take(position) {
+                    self.load[std::mem::replace(&mut self.positions[shard][copy], position)] -= 1;
+                    self.load[position] += 1;
+                }
+            }
+        }
+    }
+
+    /// Of the copies that could move to `position`, one on the fullest node, if moving it evens the load.
+    fn copy_to_take(&self, position: usize) -> Option<(usize, usize)> {
+        let copies = self.positions.iter().enumerate();
+        copies
+            .flat_map(|(shard, positions)| (0..positions.len()).map(move |copy| (shard, copy)))
+            .filter(|&(shard, copy)| self.load[self.positions[shard][copy]] > self.load[position] + 1)
+            .filter(|&(shard, copy)| {
+                self.positions[shard]
+                    .get(1 - copy)
+                    .is_none_or(|&other| self.ring.are_partners(position, other))
+            })
+            .max_by_key(|&(shard, copy)| self.load[self.positions[shard][copy]])
+    }
+}

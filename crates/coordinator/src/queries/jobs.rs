@@ -1,0 +1,147 @@
+//! How jobs and batches stand, and whether a submission or a rerun may go ahead.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use phantom_api::{Batch, BatchId, ErrorKind, JobId, JobPage, JobState, JobStatus, Result, Submission};
+use phantom_protocol::Snapshot;
+
+use super::results;
+use crate::admission::CheckedBatch;
+use crate::job_line::JobLine;
+use crate::runs::Work;
+use crate::scheduler::Scheduler;
+use crate::tables::records::{End, JobRecord};
+use crate::view::View;
+
+/// How many jobs a listing looks at each time that it holds the leader's lock.
+const JOBS_PER_PAGE: usize = 2000;
+
+/// Those of the next [`JOBS_PER_PAGE`] jobs after `after` that are `user`'s, or all of them.
+pub fn page(view: View, scheduler: &Scheduler, user: Option<&str>, after: JobId) -> JobPage {
+    let mut rest = view.tables.jobs.after(after);
+    let page: Vec<_> = rest.by_ref().take(JOBS_PER_PAGE).collect();
+    let next = rest.next().and(page.last()).map(|job| job.id);
+    let listed = page.into_iter().filter(|job| user.is_none() || job.line.user.as_deref() == user);
+    JobPage { jobs: statuses(view, scheduler, listed), next }
+}
+
+pub fn status(view: View, scheduler: &Scheduler, id: JobId) -> Result<JobStatus> {
+    Ok(statuses(view, scheduler, [view.tables.jobs.job(id)?].into_iter()).remove(0))
+}
+
+pub fn batch_status(view: View, scheduler: &Scheduler, id: BatchId) -> Result<Batch> {
+    let batch = view.tables.jobs.batch(id)?;
+    Ok(Batch {
+        id,
+        graph: batch.graph.clone(),
+        jobs: statuses(view, scheduler, view.tables.jobs.of_batch(batch)),
+    })
+}
+
+/// Whether at least `count` of a batch's jobs have ended, or all have.
+pub fn has_ended(view: View, id: BatchId, count: usize) -> Result<bool> {
+    let jobs = view.tables.jobs.of_batch(view.tables.jobs.batch(id)?);
+    Ok(jobs.clone().filter(|job| job.end.is_some()).count() >= count.min(jobs.count()))
+}
+
+/// The snapshot to check a submission against. There is none if its key is known, or its snapshot is not.
+pub fn snapshot_for(view: View, submission: &Submission) -> Option<Arc<Snapshot>> {
+    let is_new = view.tables.jobs.batch_with_key(&submission.key).is_none();
+    let snapshot = view.tables.snapshots.named(&submission.graph).ok().filter(|_| is_new)?;
+    Some(snapshot.shape.clone())
+}
+
+/// The batch of which a submission is a repeat. A key that was used for other jobs, or on another snapshot, is
+/// refused: joining that batch would hand out answers to other questions under these jobs' names.
+pub fn repeated_batch(view: View, submitted: &CheckedBatch) -> Result<Option<BatchId>> {
+    let Some(batch) = view.tables.jobs.batch_with_key(&submitted.key) else { return Ok(None) };
+    let first = batch.jobs.start.0;
+    let snapshot = view.tables.snapshots.named(&submitted.graph).ok().map(|snapshot| snapshot.id());
+    let is_same = |job: &JobRecord| {
+        Some(job.snapshot) == snapshot && job.line == submitted.jobs[(job.id.0 - first) as usize]
+    };
+    let is_repeat = batch.graph == submitted.graph
+        && batch.jobs.end.0 - first == submitted.jobs.len() as u64
+        && view.tables.jobs.of_batch(batch).all(is_same);
+    if !is_repeat {
+        return Err(ErrorKind::Conflict.because(format!(
+            "the key is that of batch {}, which has other jobs or another snapshot; choose a new key",
+            batch.id
+        )));
+    }
+    Ok(Some(batch.id))
+}
+
+/// The job to check and the snapshot to check it against, if it has ended and may run again. That is its own
+/// snapshot, or a later one with the same name and the same input.
+pub fn prepare_rerun(view: View, id: JobId) -> Result<Option<(JobLine, Arc<Snapshot>)>> {
+    let job = view.tables.jobs.job(id)?;
+    if job.end.is_none() {
+        return Ok(None);
+    }
+    if job.output().is_some() && !results::is_missing(view, job) {
+        return Err(ErrorKind::Conflict.because(format!("job {id} is done, and its output is intact")));
+    }
+    let batch = view.tables.jobs.batch_of(job);
+    let snapshot = view.tables.snapshots.named(&batch.graph)?;
+    let has_same_input = batch.input.is_some() && batch.input == snapshot.input;
+    if snapshot.id() != job.snapshot && !has_same_input {
+        return Err(ErrorKind::Conflict.because(format!(
+            "job {id} belongs to an earlier snapshot named {}, whose input was different; \
+             submit it again to run it on this one",
+            batch.graph
+        )));
+    }
+    // A job with no output to give up can wait for a holder to return, as a new one would.
+    let may_wait = job.output().is_none()
+        && (view.members.expects_nodes() || view.replication.is_mending(snapshot.id()));
+    if view.replication.lacks_shards(snapshot.id()) && !may_wait {
+        return Err(ErrorKind::Lost.because(view.describe_loss(snapshot.id())));
+    }
+    view.tables.jobs.quotas().allow_rerun(&job.line)?;
+    Ok(Some((job.line.clone(), snapshot.shape.clone())))
+}
+
+fn statuses<'a>(
+    view: View,
+    scheduler: &Scheduler,
+    jobs: impl Iterator<Item = &'a JobRecord>,
+) -> Vec<JobStatus> {
+    let has_attempt = |work: Work| view.runs.attempt_at(&work).is_some() || view.runs.is_stalled(&work);
+    let attempted = view.passes.iter().filter(|pass| has_attempt(Work::Pass(pass.record.id)));
+    let running: BTreeSet<_> = attempted.flat_map(|pass| pass.jobs()).collect();
+    let status = |job: &JobRecord| {
+        let (state, error) = match &job.end {
+            None if running.contains(&job.id) => (JobState::Running, None),
+            None => (JobState::Queued, scheduler.obstacle_to(view, job).cloned()),
+            Some((_, End::Done(..))) => {
+                (JobState::Done, results::is_lost(view, job).then(|| results::LOST.into()))
+            }
+            Some((_, End::Failed(reason))) => (JobState::Failed, Some(reason.clone())),
+            Some((_, End::Cancelled)) => (JobState::Cancelled, None),
+        };
+        let batch = view.tables.jobs.batch_of(job);
+        let stored_on = job.output().map(|(output, _)| view.replication.machines_with(output, view.members));
+        JobStatus {
+            id: job.id,
+            name: job.line.name.clone(),
+            state,
+            superstep: job.superstep,
+            checkpointed_superstep: job.checkpointed_superstep,
+            resumed_from: job.resumed_from.clone(),
+            stored_on: stored_on.unwrap_or_default(),
+            error,
+            waiting: (state == JobState::Queued).then(|| scheduler.why_job_waits(view, job)),
+            batch: batch.id,
+            graph: batch.graph.clone(),
+            user: job.line.user.clone(),
+            algorithm: job.line.algorithm.clone(),
+            rows: job.output().map(|(_, answer)| answer.rows),
+            submitted_at: batch.submitted_at,
+            started_at: job.started_at,
+            ended_at: job.end.as_ref().map(|&(at, _)| at),
+        }
+    };
+    jobs.map(status).collect()
+}

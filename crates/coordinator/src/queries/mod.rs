@@ -1,0 +1,9 @@
+//! The state as clients see it, and the checks that decide whether a request may go ahead. Nothing here changes it.
+//!
+//! Every function takes a [`View`](crate::view::View). Those that say why work waits also take the scheduler.
+
+pub mod jobs;
+pub mod reports;
+pub mod results;
+pub mod snapshots;
+pub mod users;

@@ -1,0 +1,115 @@
+//! What passes cost, by job and by batch.
+
+use std::collections::BTreeMap;
+
+use phantom_api::{BatchId, BatchReport, Cost, ErrorKind, JobId, JobReport, Result, Superstep};
+use phantom_protocol::{RunId, Step};
+
+use super::results;
+use crate::runs::{Attempt, PassProgress};
+use crate::tables::records::{JobRecord, ReportRecord};
+use crate::view::View;
+
+pub fn of_job(view: View, id: JobId) -> Result<JobReport> {
+    let job = view.tables.jobs.job(id)?;
+    let (output, answer) = results::output_of(job)?;
+    let report = view.tables.jobs.report(RunId(output.run)).ok_or_else(|| {
+        ErrorKind::NotFound.because(format!("the report of job {id} cannot be read; see `phantom status`"))
+    })?;
+    Ok(JobReport {
+        id,
+        name: job.line.name.clone(),
+        wait_seconds: wait_of(view, job).unwrap_or_default(),
+        cost: report.cost.clone(),
+        compute_seconds: report.compute_seconds,
+        checkpoints: report.checkpoints,
+        jobs_in_pass: report.jobs,
+        sources: answer.sampled.iter().map(|id| serde_json::json!(id)).collect(),
+        timeline: report.timeline.clone(),
+    })
+}
+
+pub fn of_batch(view: View, id: BatchId) -> Result<BatchReport> {
+    let batch = view.tables.jobs.batch(id)?;
+    let jobs = view.tables.jobs.of_batch(batch);
+    let runs = jobs.clone().filter_map(|job| Some(RunId(job.output()?.0.run)));
+    let passes: BTreeMap<_, _> =
+        runs.clone().filter_map(|run| Some((run, view.tables.jobs.report(run)?))).collect();
+    let costs = || passes.values().map(|pass| &pass.cost);
+    let most = |of: fn(&Cost) -> u64| costs().map(of).max().unwrap_or(0);
+
+    // Passes overlap, so the peak of state is that of the fullest moment, which is some pass's start.
+    let state_at = |moment: u64| {
+        let running = passes.values().filter(|pass| (pass.started_at..=pass.ended_at).contains(&moment));
+        running.map(|pass| pass.cost.state_bytes).sum::<u64>()
+    };
+    let ended_at = jobs.clone().map(|job| job.end.as_ref().map_or(view.cx.timestamp(), |&(at, _)| at)).max();
+    let mut waits: Vec<_> = jobs.clone().filter_map(|job| wait_of(view, job)).collect();
+    waits.sort_by(f64::total_cmp);
+    let percentile = |rank: usize| waits.get((waits.len() * rank).div_ceil(100).saturating_sub(1)).copied();
+    Ok(BatchReport {
+        id,
+        jobs: jobs.count() as u32,
+        done: runs.count() as u32,
+        passes: passes.len() as u32,
+        cost: Cost {
+            seconds: ended_at.unwrap_or(0).saturating_sub(batch.submitted_at) as f64 / 1e3,
+            supersteps: costs().map(|cost| cost.supersteps).sum(),
+            bytes_sent: costs().map(|cost| cost.bytes_sent).sum(),
+            mirrors: most(|cost| cost.mirrors),
+            phantoms: most(|cost| cost.phantoms),
+            graph_bytes: most(|cost| cost.graph_bytes),
+            state_bytes: passes.values().map(|pass| state_at(pass.started_at)).max().unwrap_or(0),
+            buffer_bytes: most(|cost| cost.buffer_bytes),
+        },
+        median_wait_seconds: percentile(50).unwrap_or_default(),
+        p99_wait_seconds: percentile(99).unwrap_or_default(),
+    })
+}
+
+/// Sums up an attempt at a pass of so many `jobs`, which has just become complete.
+pub fn of_attempt(view: View, attempt: &Attempt, progress: &PassProgress, jobs: usize) -> ReportRecord {
+    let report = &progress.report;
+    let census = progress.censuses.total;
+    let superstep = |step: &Step| {
+        let last_node = attempt.group.nodes().get(step.last_node as usize);
+        Superstep {
+            supersteps: step.supersteps,
+            compute: seconds(step.compute_micros),
+            transfer: seconds(step.transfer_micros),
+            barrier: seconds(step.barrier_micros),
+            received_bytes: step.received_bytes,
+            spilled_bytes: step.spilled_bytes,
+            last_node: last_node
+                .map(|&node| view.members.roster().process(node).id.clone())
+                .unwrap_or_default(),
+        }
+    };
+    ReportRecord {
+        run: attempt.run,
+        cost: Cost {
+            seconds: (view.cx.now() - attempt.started_at).as_secs_f64(),
+            supersteps: report.supersteps,
+            mirrors: census.mirrors,
+            phantoms: census.phantoms,
+            bytes_sent: report.bytes_sent,
+            graph_bytes: census.bytes,
+            state_bytes: report.state_bytes,
+            buffer_bytes: report.buffer_bytes,
+        },
+        compute_seconds: seconds(report.compute_micros),
+        checkpoints: report.checkpoints,
+        jobs: jobs as u32,
+        started_at: view.cx.timestamp_of(attempt.started_at),
+        ended_at: view.cx.timestamp(),
+        timeline: report.timeline.iter().map(superstep).collect(),
+    }
+}
+
+fn wait_of(view: View, job: &JobRecord) -> Option<f64> {
+    Some(job.started_at?.saturating_sub(view.tables.jobs.batch_of(job).submitted_at) as f64 / 1e3)
+}
+
+fn seconds(micros: u64) -> f64 {
+    micros as f64 / 1e6
+}

@@ -1,0 +1,100 @@
+//! Where a job's result is, and whether it still exists. A result is the job's output and its snapshot's ids.
+
+use std::collections::BTreeSet;
+
+use phantom_api::{Blob, ErrorKind, JobId, Manifest, ManifestPart, Result};
+use phantom_format::graph::Piece;
+use phantom_protocol::{Answer, Snapshot, blob_name};
+use phantom_storage::{BlobId, Object};
+
+use crate::placement::ByShard;
+use crate::tables::records::{End, JobRecord, SnapshotRecord};
+use crate::view::View;
+
+pub const LOST: &str =
+    "both copies of a part of its output are lost or down; unless one returns, rerun the job";
+
+/// Whether a job is done, but some part of its result has no whole copy on a node that is up.
+pub fn is_missing(view: View, job: &JobRecord) -> bool {
+    objects(job).any(|object| view.replication.is_missing(object))
+}
+
+/// Whether it has been missing for long enough to say so.
+pub fn is_lost(view: View, job: &JobRecord) -> bool {
+    objects(job).any(|object| view.replication.is_lost(object, view.members))
+}
+
+/// A job's output, or why it has none.
+pub fn output_of(job: &JobRecord) -> Result<(Object, &Answer)> {
+    let state = match &job.end {
+        Some((_, End::Done(output, answer))) => return Ok((*output, answer)),
+        Some((_, End::Failed(reason))) => format!("failed: {reason}"),
+        Some((_, End::Cancelled)) => "was cancelled".to_owned(),
+        None => "has not ended; wait for it".to_owned(),
+    };
+    Err(ErrorKind::Conflict.because(format!("job {} {state}", job.id)))
+}
+
+/// The blobs of a job's result, and of the properties named in `with`. Its algorithm calls its output `column`.
+pub fn manifest(view: View, id: JobId, column: Option<&str>, with: &[String]) -> Result<Manifest> {
+    let job = view.tables.jobs.job(id)?;
+    let (output, answer) = output_of(job)?;
+    if is_missing(view, job) {
+        return Err(absence(is_lost(view, job)).because(format!("job {id}: {LOST}")));
+    }
+    let mut names = BTreeSet::from_iter(["id"].into_iter().chain(column));
+    if let Some(name) = with.iter().find(|name| !names.insert(name.as_str())) {
+        return Err(
+            ErrorKind::Invalid.because(format!("the result already has a column {name}; leave it out"))
+        );
+    }
+    let record = &view.tables.snapshots[job.snapshot];
+    let properties = with.iter().map(|name| property(view, record, name)).collect::<Result<Vec<_>>>()?;
+
+    let snapshot = &record.shape;
+    let holders = |object| view.replication.holders(object).unwrap_or_default();
+    let of_output = holders(output);
+    let of_ids = holders(snapshot.id.ids());
+    let of_body = holders(snapshot.id.body());
+    let blob = |id: BlobId, holders: &ByShard| {
+        let urls =
+            holders[id.shard as usize].iter().map(|&node| view.members.roster().process(node).url.clone());
+        Blob { name: blob_name(id), holders: urls.collect() }
+    };
+    let part = |shard| {
+        let id_piece = |piece| blob(Snapshot::blob(snapshot.id, shard, piece), &of_ids);
+        let chunks = |&property| snapshot.column(shard, property).map(|id| blob(id, &of_body)).collect();
+        ManifestPart {
+            output: blob(output.blob(shard, 0), &of_output),
+            keys: id_piece(Piece::KEYS),
+            ids: snapshot.text_ids.then(|| vec![id_piece(Piece::IDS)]),
+            with: properties.iter().map(chunks).collect(),
+        }
+    };
+    let parts = (0..snapshot.shards.len() as u32).map(part).collect();
+    Ok(Manifest { column: column.map(String::from), rows: answer.rows, parts })
+}
+
+fn objects(job: &JobRecord) -> impl Iterator<Item = Object> {
+    job.output().into_iter().flat_map(|(output, _)| [output, job.snapshot.ids()])
+}
+
+/// How to tell a client that something has no whole copy. It tries again after `Unavailable`.
+fn absence(is_lost: bool) -> ErrorKind {
+    if is_lost { ErrorKind::Lost } else { ErrorKind::Unavailable }
+}
+
+/// The position of a property that can be read.
+fn property(view: View, snapshot: &SnapshotRecord, name: &str) -> Result<usize> {
+    let id = snapshot.id();
+    if snapshot.removed {
+        return Err(ErrorKind::Conflict.because("the job's snapshot was removed, and its columns with it"));
+    }
+    if view.replication.lacks_shards(id) {
+        return Err(absence(view.is_lost(id)).because(view.describe_loss(id)));
+    }
+    snapshot.shape.fields.iter().position(|field| field.name == name).ok_or_else(|| {
+        ErrorKind::Invalid
+            .because(format!("the snapshot has no column `{name}`; `phantom graphs` lists them"))
+    })
+}

@@ -1,0 +1,106 @@
+//! How snapshots and loads stand, and whether a load may go ahead.
+
+use phantom_api::{self as api, ErrorKind, Graph, LoadRequest, LoadStatus, Result};
+use phantom_ingest::Source;
+use phantom_layout::Mirroring;
+
+use crate::ids::LoadKey;
+use crate::runs::{Progress, memory};
+use crate::scheduler::Scheduler;
+use crate::source::Request;
+use crate::tables::records::SnapshotRecord;
+use crate::view::View;
+use crate::work::Load;
+
+pub fn graphs(view: View) -> Vec<Graph> {
+    view.tables.snapshots.listed().map(|snapshot| graph(view, snapshot)).collect()
+}
+
+/// How many nodes would share a graph, and the snapshot with this name.
+pub fn sizing_of(view: View, name: Option<&str>) -> Result<(usize, Option<Graph>)> {
+    let snapshot = name.map(|name| view.tables.snapshots.named(name)).transpose()?;
+    Ok((view.members.ring().nodes().len(), snapshot.map(|snapshot| snapshot.graph.clone())))
+}
+
+/// The loads that have not ended, oldest first.
+pub fn loads(view: View, scheduler: &Scheduler) -> Vec<LoadStatus> {
+    let status = |load: &Load| LoadStatus {
+        name: load.name.clone(),
+        user: load.user.clone(),
+        progress: progress(view, load),
+        waiting: view.attempt_at_load(load).is_none().then(|| scheduler.why_load_waits(view, load)),
+        submitted_at: view.cx.timestamp_of(load.asked_at),
+    };
+    let mut statuses: Vec<_> = view.loads.iter().map(status).collect();
+    statuses.sort_by_key(|load| load.submitted_at);
+    statuses
+}
+
+/// How the load with this request's key stands, or `None` if it is new and may begin.
+pub fn load_status(view: View, request: &Request) -> Result<Option<api::Load>> {
+    let LoadRequest { key, name, user, .. } = &request.load;
+    let check_is_repeat = |earlier: Option<_>, name: &str| {
+        let reason = || format!("the key is that of another request, for snapshot {name}; choose a new key");
+        if earlier == Some(&request.fingerprint) {
+            Ok(())
+        } else {
+            Err(ErrorKind::Conflict.because(reason()))
+        }
+    };
+    if let Some(snapshot) = view.tables.snapshots.listed().find(|snapshot| snapshot.key == *key) {
+        check_is_repeat(snapshot.request.as_ref(), &snapshot.graph.name)?;
+        return Ok(Some(api::Load::Done { graph: graph(view, snapshot) }));
+    }
+    let key = LoadKey::from(key.as_str());
+    if let Some(load) = view.loads.get(&key) {
+        check_is_repeat(Some(&load.request), &load.name)?;
+        return Ok(Some(api::Load::Loading { progress: progress(view, load) }));
+    }
+    if let Some(failure) = view.loads.failure(&key) {
+        check_is_repeat(Some(&failure.request), &failure.name)?;
+        return Err(failure.error.clone());
+    }
+    if view.loads.named(name).is_some() {
+        return Err(ErrorKind::Conflict.because(format!("snapshot {name} is already being loaded")));
+    }
+    check_name_is_free(view, name, user.as_deref()).map(|()| None)
+}
+
+/// A name is free if no snapshot has it, or if that one is lost and the user could remove it.
+pub fn check_name_is_free(view: View, name: &str, user: Option<&str>) -> Result<()> {
+    let Ok(snapshot) = view.tables.snapshots.named(name) else { return Ok(()) };
+    if !snapshot.may_be_removed_by(user) || !view.replication.lacks_shards(snapshot.id()) {
+        Err(ErrorKind::Conflict.because(format!("snapshot {name} exists; remove it or choose another name")))
+    } else if !view.is_lost(snapshot.id()) {
+        Err(ErrorKind::Unavailable.because(view.describe_loss(snapshot.id())))
+    } else {
+        Ok(())
+    }
+}
+
+/// Refuses a generated graph that could never fit. It costs its user nothing, and would fill the disks long before
+/// its nodes refused it.
+pub fn check_may_fit(view: View, source: &Source, mirroring: Mirroring) -> Result<()> {
+    let Source::Generated(plan) = source else { return Ok(()) };
+    let roster = view.members.roster();
+    let ring = view.members.ring().nodes();
+    // Repeated edges collapse, so only a graph that is many times too large is refused unseen.
+    let fewest_edges = plan.edge_rows / 8;
+    let layout = phantom_layout::estimate(plan.vertex_rows, fewest_edges, roster.count().max(1), mirroring);
+    if layout.build_peak > memory::budget(ring, roster) {
+        let shortfall = memory::shortfall(layout.build_peak, ring, roster);
+        return Err(ErrorKind::Refused.because(format!("the graph does not fit: {shortfall}")));
+    }
+    Ok(())
+}
+
+fn graph(view: View, snapshot: &SnapshotRecord) -> Graph {
+    Graph { lost: view.is_lost(snapshot.id()), ..snapshot.graph.clone() }
+}
+
+fn progress(view: View, load: &Load) -> f64 {
+    match view.attempt_at_load(load).map(|attempt| &attempt.progress) {
+        Some(Progress::Load(progress)) => progress.fraction,
+        _ => 0.0,
+    }
+}

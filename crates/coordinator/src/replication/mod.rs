@@ -1,0 +1,297 @@
+//! Replication: where the copies of committed objects are, where they belong, and closing the gap.
+//!
+//! The [inventory] caches what the nodes say is on their disks. [`placement`] says which nodes are each shard's
+//! *replicas*, which also store that shard's part of every checkpoint and output. [Repair](repair) compares the two.
+//! Each node has at most one repair task at a time, and answers it with a listing of its whole disk. That one loop
+//! serves failure, bit rot, an old or empty disk, a new node and a drain alike.
+
+mod inventory;
+mod repair;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use phantom_protocol::{Fault, Order, RunId, ShardSize, Snapshot};
+use phantom_storage::{Kind, Object, Stock};
+
+use self::inventory::{CommitCount, Entry, Inventory};
+use self::repair::{PlannedTask, RepairPlan, is_body};
+use crate::context::Context;
+use crate::ids::NodeId;
+use crate::membership::{Membership, Roster};
+use crate::placement::{self, ByShard};
+use crate::tables::records::SnapshotRecord;
+
+/// How often a node lists its disk when nothing prompts it. That is what finds garbage.
+const LISTING_INTERVAL: Duration = Duration::from_secs(20);
+/// How long a node is left alone after a task that failed.
+const BACKOFF: Duration = Duration::from_secs(1);
+/// A round over a million shards is followed by a pause of seconds, so that repair cannot take over the leader.
+const PAUSE_PER_SHARD: Duration = Duration::from_micros(2);
+
+#[derive(Default)]
+pub struct Replication {
+    inventory: Inventory,
+    snapshots: BTreeMap<RunId, Sharding>,
+    /// For each node that is up.
+    workers: BTreeMap<NodeId, RepairWorker>,
+    next_round_at: Duration,
+}
+
+/// What the objects that are stored beside one snapshot have in common.
+struct Sharding {
+    /// One piece for each shard, which is what an output or a checkpoint has.
+    single_pieces: Arc<[u32]>,
+    /// Where the shards belong on the present ring, once someone has asked.
+    replicas: Option<Arc<ByShard>>,
+}
+
+/// One node's part in repair.
+struct RepairWorker {
+    /// When the task that it is doing was ordered.
+    busy_since: Option<CommitCount>,
+    /// The objects of which that task seeks a shard that is whole nowhere.
+    joining: BTreeSet<Object>,
+    backoff_until: Duration,
+    next_listing_at: Duration,
+}
+
+/// Questions.
+impl Replication {
+    /// Whether an object has been committed, and not discarded since.
+    pub fn lists(&self, object: Object) -> bool {
+        self.inventory.get(object).is_some()
+    }
+
+    /// The nodes with a whole copy of each shard of an object, if it is listed.
+    pub fn holders(&self, object: Object) -> Option<ByShard> {
+        self.inventory.get(object).map(Entry::whole)
+    }
+
+    /// The nodes with a whole copy of each shard of a snapshot: of its body or, once that is removed, of its ids.
+    pub fn snapshot_holders(&self, snapshot: RunId) -> ByShard {
+        self.holders(snapshot.body()).or_else(|| self.holders(snapshot.ids())).expect("a snapshot has ids")
+    }
+
+    /// Whether other nodes can get at every shard of an object.
+    pub fn is_reachable(&self, object: Object, roster: &Roster) -> bool {
+        self.holders(object)
+            .is_some_and(|holders| holders.iter().all(|nodes| !roster.addresses(nodes).is_empty()))
+    }
+
+    /// Whether some shard of an object has no whole copy on a node that is up.
+    pub fn is_missing(&self, object: Object) -> bool {
+        self.inventory.is_missing(object)
+    }
+
+    /// Whether an object is missing, and neither repair nor a node that is reconnecting is about to change that.
+    pub fn is_lost(&self, object: Object, members: &Membership) -> bool {
+        self.is_missing(object) && !self.inventory.may_be_joined(object) && !members.is_in_flux()
+    }
+
+    pub fn lacks_shards(&self, snapshot: RunId) -> bool {
+        self.is_missing(snapshot.ids()) || self.is_missing(snapshot.body())
+    }
+
+    /// Whether a snapshot lacks shards, all of which repair may yet join from damaged copies.
+    pub fn is_mending(&self, snapshot: RunId) -> bool {
+        let mut missing =
+            [snapshot.ids(), snapshot.body()].into_iter().filter(|&object| self.is_missing(object));
+        self.lacks_shards(snapshot) && missing.all(|object| self.inventory.may_be_joined(object))
+    }
+
+    /// How many shards of snapshots and outputs are on too few machines.
+    pub fn under_replicated(&self, members: &Membership) -> u64 {
+        let durable = self.inventory.unsettled().filter(|(object, _)| object.kind != Kind::Checkpoint);
+        durable.map(|(_, entry)| short_shards(entry, members) as u64).sum()
+    }
+
+    /// The machines that have an output. One that may only be reconnecting is among them until its copies have been
+    /// rebuilt elsewhere.
+    pub fn machines_with(&self, output: Object, members: &Membership) -> Vec<String> {
+        let Some(entry) = self.inventory.get(output) else { return Vec::new() };
+        let mut departed = self.inventory.departed_holders(output).peekable();
+        let still_count = departed.peek().is_some() && short_shards(entry, members) > 0;
+        let holders = entry.holders().chain(departed.filter(|_| still_count));
+        let roster = members.roster();
+        let machines: BTreeSet<_> =
+            holders.filter(|&node| roster.contains(node)).map(|node| &roster.process(node).machine).collect();
+        machines.into_iter().cloned().collect()
+    }
+
+    pub fn is_repair_due(&self, now: Duration) -> bool {
+        now >= self.next_round_at
+    }
+}
+
+/// How many of an object's shards are on too few machines.
+fn short_shards(entry: &Entry, members: &Membership) -> usize {
+    entry.whole().iter().filter(|nodes| members.roster().count_machines(*nodes) < members.copies()).count()
+}
+
+/// Changes.
+impl Replication {
+    /// Lists a snapshot, which is known to be whole at `holders`.
+    pub fn add_snapshot(&mut self, record: &SnapshotRecord, holders: &[Vec<NodeId>]) {
+        let id = record.id();
+        let shards = &record.shape.shards;
+        self.inventory.insert(id.ids(), id, vec![Snapshot::ID_PIECES; shards.len()].into(), holders);
+        if !record.removed {
+            let pieces = shards.iter().map(|ShardSize(_, pieces)| pieces - Snapshot::ID_PIECES).collect();
+            self.inventory.insert(id.body(), id, pieces, holders);
+        }
+        self.snapshots.insert(id, Sharding { single_pieces: vec![1; shards.len()].into(), replicas: None });
+    }
+
+    /// Lists an output or a checkpoint on a snapshot, which is known to be whole at `holders`.
+    pub fn add(&mut self, object: Object, snapshot: RunId, holders: &[Vec<NodeId>]) {
+        self.inventory.insert(object, snapshot, self.snapshots[&snapshot].single_pieces.clone(), holders);
+    }
+
+    /// Stops listing an object, and has its holders delete it once the catalogue no longer refers to it.
+    pub fn discard(&mut self, object: Object, roster: &Roster, cx: &mut Context) {
+        let Some(entry) = self.inventory.remove(object) else { return };
+        for session in entry.holders().filter_map(|node| roster.session_of(node)) {
+            cx.delete_after_commit(session, object);
+        }
+        if object == entry.snapshot.ids() {
+            self.snapshots.remove(&entry.snapshot);
+        }
+    }
+
+    /// Stops listing an object, but leaves it on the disks.
+    pub fn unlist(&mut self, object: Object) {
+        self.inventory.remove(object);
+    }
+
+    /// Where a snapshot's shards belong. The ring must have enough machines.
+    pub fn replicas(&mut self, snapshot: RunId, members: &Membership) -> Arc<ByShard> {
+        if let Some(known) = &self.snapshots[&snapshot].replicas {
+            return known.clone();
+        }
+        let replicas =
+            placement::replicas(&self.snapshot_holders(snapshot), members.ring(), members.copies());
+        let sharding = self.snapshots.get_mut(&snapshot).expect("the snapshot is listed");
+        sharding.replicas.insert(Arc::new(replicas)).clone()
+    }
+
+    pub fn note_ring_change(&mut self) {
+        self.snapshots.values_mut().for_each(|sharding| sharding.replicas = None);
+        self.inventory.unsettle_all();
+    }
+
+    /// Credits a node that has just joined with what is on its disk.
+    pub fn add_node(&mut self, node: NodeId, stock: &Stock, now: Duration) {
+        let worker = RepairWorker {
+            busy_since: None,
+            joining: BTreeSet::new(),
+            backoff_until: now,
+            next_listing_at: now + LISTING_INTERVAL,
+        };
+        self.workers.insert(node, worker);
+        self.inventory.update(node, stock, self.inventory.commits());
+    }
+
+    pub fn remove_node(&mut self, node: NodeId) {
+        self.workers.remove(&node);
+        self.inventory.remove_node(node);
+    }
+
+    /// Stops showing clients the copies of nodes that are down.
+    pub fn forget_departures(&mut self) {
+        self.inventory.forget_departures();
+    }
+
+    /// Has a node list its disk as soon as it is idle.
+    pub fn request_listing(&mut self, node: NodeId) {
+        self.workers.entry(node).and_modify(|worker| worker.next_listing_at = Duration::ZERO);
+    }
+
+    pub fn request_all_listings(&mut self) {
+        self.workers.values_mut().for_each(|worker| worker.next_listing_at = Duration::ZERO);
+    }
+
+    /// Gives each idle node whatever there is for it to do. Returns the draining nodes that now hold nothing.
+    pub fn repair(&mut self, members: &Membership, cx: &mut Context) -> Vec<NodeId> {
+        let now = cx.now();
+        let roster = members.roster();
+        let idle = self
+            .workers
+            .iter()
+            .filter(|(_, worker)| worker.busy_since.is_none() && now >= worker.backoff_until);
+        let mut plan = RepairPlan::new(idle.map(|(&node, _)| node));
+        if members.too_few_machines().is_none() {
+            self.plan_repairs(&mut plan, members, now);
+        }
+        let mut drained = Vec::new();
+        for (node, planned) in plan.into_tasks() {
+            if roster.is_draining(node) && !self.inventory.holds_anything(node) {
+                self.workers.remove(&node);
+                drained.push(node);
+            } else {
+                self.assign(node, planned, roster, cx);
+            }
+        }
+        drained
+    }
+
+    /// Takes in the listing with which a node ends its task. Returns the task's fault, if it is one that counts.
+    pub fn finish_task(
+        &mut self,
+        node: NodeId,
+        stock: &Stock,
+        fault: Option<Fault>,
+        cx: &mut Context,
+    ) -> Option<Fault> {
+        let worker = self.workers.get_mut(&node)?;
+        let asked = worker.busy_since.take()?;
+        let joining = std::mem::take(&mut worker.joining);
+        let made_progress = self.inventory.update(node, stock, asked);
+        if made_progress {
+            cx.wake_scheduler();
+        } else if matches!(fault, Some(Fault::Unreadable(_))) {
+            joining.into_iter().for_each(|object| self.inventory.give_up_joining(object));
+        }
+        // A task also fails because one of its objects was deleted meanwhile, which is no reason to pause.
+        let fault = fault.filter(|fault| !made_progress || matches!(fault, Fault::Disk(..)))?;
+        worker.backoff_until = cx.now() + BACKOFF;
+        Some(fault)
+    }
+
+    fn plan_repairs(&mut self, plan: &mut RepairPlan, members: &Membership, now: Duration) {
+        let shards: usize = self.inventory.unsettled().map(|(_, entry)| entry.pieces.len()).sum();
+        self.next_round_at = now + PAUSE_PER_SHARD * shards as u32;
+        let mut unsettled: Vec<_> =
+            self.inventory.unsettled().map(|(object, entry)| (object, entry.snapshot)).collect();
+        // Outputs and their ids have been acknowledged and are small, so they go before the bodies.
+        unsettled.sort_by_key(|&(object, _)| is_body(object));
+        let mut settled = Vec::new();
+        for (object, snapshot) in unsettled {
+            let replicas = self.replicas(snapshot, members);
+            let entry = self.inventory.get(object).expect("it is unsettled");
+            if plan.add(object, entry, &replicas, members.roster()) {
+                settled.push(object);
+            }
+        }
+        self.inventory.settle(&settled);
+    }
+
+    fn assign(&mut self, node: NodeId, planned: PlannedTask, roster: &Roster, cx: &mut Context) {
+        let PlannedTask { task, joining } = planned;
+        let worker = self.workers.get_mut(&node).expect("the node is up");
+        if task.drop.is_empty() && task.fetch.is_empty() && cx.now() < worker.next_listing_at {
+            return;
+        }
+        worker.busy_since = Some(self.inventory.commits());
+        worker.joining = joining;
+        worker.next_listing_at = cx.now() + LISTING_INTERVAL;
+        task.drop.iter().for_each(|spare| self.inventory.remove_copy(node, spare.object, spare.shard));
+        let session = roster.session_of(node).expect("the node is up");
+        if task.drop.is_empty() {
+            cx.send(session, Order::Repair(task));
+        } else {
+            cx.send_after_commit(session, Order::Repair(task));
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! The nodes that compute together on one snapshot, and which of them has each shard.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use phantom_protocol::{Peers, Route};
+use phantom_transport::Address;
+
+use crate::ids::NodeId;
+use crate::membership::{Membership, Roster};
+use crate::placement::ByShard;
+
+pub struct Group {
+    /// By rank.
+    nodes: Vec<NodeId>,
+    rank_of: BTreeMap<NodeId, u32>,
+    addresses: Arc<[Address]>,
+    /// For each shard, the rank that computes on it.
+    ranks: Arc<[u32]>,
+    /// For each rank, its shards in order.
+    shards: Vec<Vec<u32>>,
+    /// How many nodes the ring had when the group was chosen from it.
+    ring_size: usize,
+}
+
+impl Group {
+    /// The group in which `assignment[shard]` computes on each shard. All of those nodes must be in the ring. Ranks
+    /// follow the ring, so that those of one machine are adjacent.
+    pub fn new(assignment: &[NodeId], members: &Membership) -> Self {
+        let assigned: BTreeSet<_> = assignment.iter().collect();
+        let ring = members.ring().nodes();
+        let nodes: Vec<_> = ring.iter().copied().filter(|node| assigned.contains(node)).collect();
+        let rank_of: BTreeMap<_, _> = nodes.iter().copied().zip(0u32..).collect();
+        let ranks: Arc<[u32]> = assignment.iter().map(|node| rank_of[node]).collect();
+        let mut shards = vec![Vec::new(); nodes.len()];
+        for (shard, &rank) in (0..).zip(&*ranks) {
+            shards[rank as usize].push(shard);
+        }
+        Self {
+            addresses: members.roster().addresses(&nodes).into(),
+            nodes,
+            rank_of,
+            ranks,
+            shards,
+            ring_size: ring.len(),
+        }
+    }
+
+    /// By rank.
+    pub fn nodes(&self) -> &[NodeId] {
+        &self.nodes
+    }
+
+    /// Whether any of these nodes is a member.
+    pub fn overlaps(&self, nodes: &[NodeId]) -> bool {
+        nodes.iter().any(|node| self.rank_of.contains_key(node))
+    }
+
+    pub fn ring_size(&self) -> usize {
+        self.ring_size
+    }
+
+    /// The group as one of its members is told of it.
+    pub(super) fn peers(&self, rank: usize) -> Peers {
+        Peers { members: self.addresses.clone(), ranks: self.ranks.clone(), rank }
+    }
+
+    /// Where one member reads and writes each of its shards. `inputs` has the holders of each object that it reads.
+    pub(super) fn routes(
+        &self,
+        rank: usize,
+        inputs: &[ByShard],
+        replicas: &ByShard,
+        roster: &Roster,
+    ) -> Vec<Route> {
+        let route = |&shard: &u32| {
+            // The replicas are sources too: once they have a shard, the nodes that hold it now may drop it.
+            let mut sources = Vec::new();
+            for &node in inputs.iter().chain([replicas]).flat_map(|holders| &holders[shard as usize]) {
+                if !sources.contains(&node) {
+                    sources.push(node);
+                }
+            }
+            let replicas = roster.addresses(&replicas[shard as usize]);
+            Route { shard, sources: roster.addresses(&sources), replicas }
+        };
+        self.shards[rank].iter().map(route).collect()
+    }
+}

@@ -1,0 +1,283 @@
+//! Runs: what the nodes are doing now, which layouts they keep, and how much of their memory that takes.
+//!
+//! Loads, layouts and passes share one life cycle. An [`Attempt`] is [started](Runs::start) on a [`Group`] under a
+//! run number that is never used again. It [hears](Runs::hear) its members' reports until it is complete and
+//! [finished](Runs::finish), or until it is [stopped](Runs::stop). A stopped attempt is forgotten, so its late
+//! reports commit nothing. An attempt at a load or a layout leaves a [`Layout`] behind, which passes then run on.
+//!
+//! While a machine is silent but has not failed, the attempts and layouts that depend on it can be
+//! [stalled](Runs::stall). They keep their memory, but the scheduler no longer sees them, and so starts the same work
+//! again on the other nodes. This is a *hedge*: whichever attempt commits first counts.
+
+mod attempt;
+mod group;
+mod layout;
+pub mod memory;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use phantom_protocol::{Event, Fault, Order, Peers, Route, RunId};
+
+pub use self::attempt::{Attempt, LoadProgress, Milestone, PassProgress, Progress, Work};
+pub use self::group::Group;
+pub use self::layout::{Censuses, Layout};
+use self::memory::Ledger;
+use crate::context::Context;
+use crate::ids::{LayoutId, NodeId};
+use crate::membership::{Membership, Roster};
+use crate::placement::ByShard;
+
+/// After so many faults that may pass, with no progress between them, work is given up.
+const FAULT_LIMIT: u32 = 8;
+
+/// All that is needed to start an attempt, except its orders.
+pub struct Launch {
+    pub work: Work,
+    pub group: Arc<Group>,
+    /// The holders of each object that it reads.
+    pub inputs: Vec<ByShard>,
+    pub replicas: Arc<ByShard>,
+    /// On each member.
+    pub memory: u64,
+    pub progress: Progress,
+}
+
+#[derive(Default)]
+pub struct Runs {
+    attempts: BTreeMap<RunId, Attempt>,
+    layouts: BTreeMap<LayoutId, Layout>,
+    ledger: Ledger,
+    /// The faults that each piece of work has met since it last made progress.
+    faults: BTreeMap<Work, u32>,
+}
+
+/// Questions. Unless they say otherwise, they leave out what is stalled.
+impl Runs {
+    /// The oldest first.
+    pub fn attempts(&self) -> impl Iterator<Item = &Attempt> + Clone {
+        self.attempts.values().filter(|attempt| !attempt.is_stalled())
+    }
+
+    /// The attempt with this number, stalled or not.
+    pub fn get(&self, run: RunId) -> Option<&Attempt> {
+        self.attempts.get(&run)
+    }
+
+    pub fn attempt_at(&self, work: &Work) -> Option<&Attempt> {
+        self.attempts().find(|attempt| attempt.work == *work)
+    }
+
+    /// Whether the work has a stalled attempt, which may yet go on.
+    pub fn is_stalled(&self, work: &Work) -> bool {
+        self.attempts.values().any(|attempt| attempt.is_stalled() && attempt.work == *work)
+    }
+
+    pub fn layouts(&self) -> impl Iterator<Item = &Layout> {
+        self.layouts.values().filter(|layout| !layout.is_stalled)
+    }
+
+    pub fn layouts_of(&self, snapshot: RunId) -> impl Iterator<Item = &Layout> {
+        self.layouts().filter(move |layout| layout.snapshot == snapshot)
+    }
+
+    pub fn layout(&self, id: LayoutId) -> &Layout {
+        &self.layouts[&id]
+    }
+
+    pub fn is_in_use(&self, layout: LayoutId) -> bool {
+        self.attempts().any(|attempt| attempt.layout() == Some(layout))
+    }
+
+    /// What each node has been promised, including for what is stalled.
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+}
+
+/// The life cycle.
+impl Runs {
+    /// Sends each member the order that `order` makes of the run, the member's place in the group, and its routes.
+    pub fn start(
+        &mut self,
+        launch: Launch,
+        order: impl Fn(RunId, Peers, Vec<Route>) -> Order,
+        members: &mut Membership,
+        cx: &mut Context,
+    ) -> RunId {
+        let Launch { work, group, inputs, replicas, memory, progress } = launch;
+        let run = cx.fresh_run();
+        for (rank, &node) in group.nodes().iter().enumerate() {
+            let routes = group.routes(rank, &inputs, &replicas, members.roster());
+            members.roster().send(node, order(run, group.peers(rank), routes), cx);
+        }
+        let mut has_run_alone = true;
+        for other in self.attempts.values_mut().filter(|other| other.group.overlaps(group.nodes())) {
+            other.has_run_alone = false;
+            has_run_alone = false;
+        }
+        let attempt = Attempt {
+            run,
+            work,
+            depends_on: group.nodes().iter().chain(replicas.iter().flatten()).copied().collect(),
+            unfinished: group.nodes().iter().copied().collect(),
+            group,
+            replicas,
+            memory,
+            started_at: cx.now(),
+            progress,
+            has_run_alone,
+            deferred: None,
+        };
+        members.engage(&attempt.depends_on);
+        self.ledger.promise(&attempt.group, memory);
+        if let Some(layout) = attempt.layout() {
+            self.layouts.get_mut(&layout).expect("the layout is built").used_at = cx.now();
+        }
+        self.attempts.insert(run, attempt);
+        run
+    }
+
+    /// Takes in a member's report. That of a stalled attempt is kept until the attempt goes on.
+    pub fn hear(&mut self, run: RunId, node: NodeId, event: Event) -> Option<(Work, Milestone)> {
+        let attempt = self.attempts.get_mut(&run)?;
+        if let Some(deferred) = &mut attempt.deferred {
+            deferred.push((node, event));
+            return None;
+        }
+        let milestone = attempt.hear(node, event)?;
+        Some((attempt.work.clone(), milestone))
+    }
+
+    /// Takes out an attempt that is complete, and keeps the layout that it built.
+    pub fn finish(&mut self, run: RunId, cx: &mut Context) -> Attempt {
+        let attempt = self.remove(run, cx);
+        self.faults.remove(&attempt.work);
+        if let Some(layout) = attempt.built_layout(cx.now()) {
+            self.ledger.promise(&layout.group, layout.memory());
+            self.layouts.insert(layout.id, layout);
+        }
+        attempt
+    }
+
+    /// Stops one attempt, and no other.
+    pub fn stop(&mut self, run: RunId, roster: &Roster, cx: &mut Context) {
+        let attempt = self.remove(run, cx);
+        for &node in attempt.group.nodes() {
+            roster.send(node, Order::Stop(run), cx);
+            // What a load has stored is too large to wait for the next sweep of garbage.
+            if let Work::Load(_) = attempt.work {
+                roster.send(node, Order::Delete(vec![run.ids(), run.body()]), cx);
+            }
+        }
+    }
+
+    /// Stops the attempts, stalled or not, for which `is_doomed` holds.
+    pub fn stop_where(&mut self, is_doomed: impl Fn(&Attempt) -> bool, roster: &Roster, cx: &mut Context) {
+        let doomed = self.attempts.values().filter(|attempt| is_doomed(attempt));
+        for run in doomed.map(|attempt| attempt.run).collect::<Vec<_>>() {
+            self.stop(run, roster, cx);
+        }
+    }
+
+    /// Stops every attempt at work that has ended, and forgets its faults.
+    pub fn abandon(&mut self, work: &Work, roster: &Roster, cx: &mut Context) {
+        self.stop_where(|attempt| attempt.work == *work, roster, cx);
+        self.faults.remove(work);
+    }
+
+    /// Drops the layouts, stalled or not, for which `is_doomed` holds, and stops the passes that run on them.
+    pub fn drop_layouts_where(
+        &mut self,
+        is_doomed: impl Fn(&Layout) -> bool,
+        roster: &Roster,
+        cx: &mut Context,
+    ) {
+        let doomed: Vec<_> = self.layouts.extract_if(.., |_, layout| is_doomed(layout)).collect();
+        for (id, layout) in doomed {
+            self.stop_where(|attempt| attempt.layout() == Some(id), roster, cx);
+            layout.group.nodes().iter().for_each(|&node| roster.send(node, Order::Stop(id.0), cx));
+            self.ledger.release(&layout.group, layout.memory());
+            cx.wake_scheduler();
+        }
+    }
+
+    /// Drops the layouts that have lost a member from the ring, except those that are stalled because of it.
+    pub fn drop_broken_layouts(&mut self, members: &Membership, cx: &mut Context) {
+        let is_whole = |group: &Group| group.nodes().iter().all(|&node| members.ring().contains(node));
+        self.drop_layouts_where(
+            |layout| !layout.is_stalled && !is_whole(&layout.group),
+            members.roster(),
+            cx,
+        );
+    }
+
+    /// Counts an attempt's fault against its work, and says whether to give the work up. The network is never a
+    /// reason to: it heals, or the ring closes around the break.
+    pub fn count_fault(&mut self, run: RunId, fault: &Fault) -> bool {
+        let attempt = &self.attempts[&run];
+        match fault {
+            Fault::Network(..) | Fault::ForeignCheckpoint => false,
+            Fault::Input(_) | Fault::NoRoom(_) => true,
+            Fault::OutOfMemory(_) if attempt.has_run_alone => true,
+            Fault::OutOfMemory(_) | Fault::Disk(..) | Fault::Unreadable(_) => {
+                let count = self.faults.entry(attempt.work.clone()).or_default();
+                *count += 1;
+                *count >= FAULT_LIMIT
+            }
+        }
+    }
+
+    /// Forgets the faults of work that has made durable progress.
+    pub fn forgive_faults(&mut self, work: &Work) {
+        self.faults.remove(work);
+    }
+
+    fn remove(&mut self, run: RunId, cx: &mut Context) -> Attempt {
+        let attempt = self.attempts.remove(&run).expect("the attempt is running");
+        self.ledger.release(&attempt.group, attempt.memory);
+        cx.wake_scheduler();
+        attempt
+    }
+}
+
+/// Hedging.
+impl Runs {
+    /// Stalls the attempts that depend on any of these nodes, and the layouts that any of them is a member of.
+    pub fn stall(&mut self, silent: &BTreeSet<NodeId>) {
+        for attempt in self.attempts.values_mut().filter(|attempt| !attempt.depends_on.is_disjoint(silent)) {
+            attempt.deferred = Some(Vec::new());
+        }
+        for layout in self.layouts.values_mut() {
+            layout.is_stalled = layout.group.nodes().iter().any(|node| silent.contains(node));
+        }
+    }
+
+    /// Lets what was stalled go on, and stops what was started in its place. Returns the reports that were kept.
+    pub fn resume_stalled(&mut self, roster: &Roster, cx: &mut Context) -> Vec<(RunId, NodeId, Event)> {
+        let stalled_attempts = self.attempts.values().filter(|attempt| attempt.is_stalled());
+        let stalled_layouts = self.layouts.values().filter(|layout| layout.is_stalled);
+        let stalled: BTreeSet<_> = stalled_attempts
+            .map(|attempt| attempt.work.clone())
+            .chain(stalled_layouts.map(|layout| Work::Layout(layout.snapshot)))
+            .collect();
+        self.stop_where(|attempt| !attempt.is_stalled() && stalled.contains(&attempt.work), roster, cx);
+        let is_stand_in =
+            |layout: &Layout| !layout.is_stalled && stalled.contains(&Work::Layout(layout.snapshot));
+        self.drop_layouts_where(is_stand_in, roster, cx);
+
+        self.layouts.values_mut().for_each(|layout| layout.is_stalled = false);
+        let mut reports = Vec::new();
+        for (&run, attempt) in &mut self.attempts {
+            let deferred = attempt.deferred.take().unwrap_or_default();
+            reports.extend(deferred.into_iter().map(|(node, event)| (run, node, event)));
+        }
+        reports
+    }
+
+    /// Gives up what was stalled.
+    pub fn drop_stalled(&mut self, roster: &Roster, cx: &mut Context) {
+        self.stop_where(Attempt::is_stalled, roster, cx);
+        self.drop_layouts_where(|layout| layout.is_stalled, roster, cx);
+    }
+}

@@ -1,0 +1,134 @@
+//! What the scheduler decides, and what its policies conclude about one piece of waiting work.
+
+use std::fmt;
+
+use phantom_algorithms::Copies;
+use phantom_api::{Error, JobId};
+use phantom_format::jobs::Job;
+use phantom_protocol::RunId;
+
+use crate::ids::{LayoutId, LoadKey, NodeId, PassId};
+use crate::placement::ByShard;
+use crate::tables::records::Options;
+
+/// One step that the cluster must take before it asks the scheduler for the next.
+pub enum Decision {
+    StartLoad {
+        load: LoadKey,
+        /// Where each shard is to be stored. Its first replica builds it.
+        replicas: ByShard,
+        /// The most that it may take on each node, if their memory is limited.
+        memory: Option<u64>,
+    },
+    BuildLayout {
+        snapshot: RunId,
+        /// The node that is to compute on each shard.
+        assignment: Vec<NodeId>,
+        /// On each of them, at the peak.
+        memory: u64,
+    },
+    DropLayout(LayoutId),
+    /// Starts a new pass, whose jobs have been taken from the queue.
+    StartPass(NewPass, Grant),
+    /// Starts another attempt at a pass, from its checkpoint if it has one.
+    ResumePass(PassId, Grant),
+    /// Stops this attempt at a pass to make room. The pass resumes later.
+    Suspend(PassId, RunId),
+    DropCheckpoint(PassId),
+    /// Gives a pass's jobs back to the queue, to start afresh.
+    SplitPass(PassId),
+    FailJob(JobId, String),
+    /// Fails every job on this snapshot that has not ended.
+    FailJobsOn(RunId, String),
+    FailLoad(LoadKey, Error),
+}
+
+pub struct NewPass {
+    pub snapshot: RunId,
+    pub options: Options,
+    pub lanes: Vec<Job>,
+    pub jobs_by_lane: Vec<Vec<JobId>>,
+}
+
+/// Where a pass runs, and what it is promised on each node there.
+#[derive(Clone, Copy)]
+pub struct Grant {
+    pub layout: LayoutId,
+    pub copies: Copies,
+    pub bytes: u64,
+}
+
+/// A piece of work that is waiting to start.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Candidate {
+    Load(LoadKey),
+    /// A pass that was interrupted.
+    Pass(PassId),
+    /// A queued job, which would be the first of a new pass.
+    Job(JobId),
+}
+
+impl fmt::Display for Candidate {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Load(_) => f.write_str("a load"),
+            Self::Pass(_) => f.write_str("an interrupted pass"),
+            Self::Job(id) => write!(f, "job {id}"),
+        }
+    }
+}
+
+/// Why a candidate cannot start yet.
+pub enum Obstacle {
+    /// Its snapshot's layout is being built.
+    Building,
+    /// Nothing can start on its snapshot.
+    Snapshot(Wait),
+    /// It cannot start, but other work on its snapshot may.
+    Own(Wait),
+    /// There is no slot for a pass of its width. That goes for the same users' other jobs of the same algorithms.
+    Width(Vec<JobId>),
+    /// It can soon start on better terms, which anything that started now would spoil.
+    Imminent,
+}
+
+/// A reason to wait, for the user.
+pub struct Wait {
+    pub reason: String,
+    /// What running work would have to give up, unless only time can help.
+    pub need: Option<Need>,
+}
+
+impl Wait {
+    pub fn for_time(reason: impl Into<String>) -> Self {
+        Self { reason: reason.into(), need: None }
+    }
+}
+
+/// What a candidate lacks because of running work.
+pub struct Need {
+    pub nodes: Vec<NodeId>,
+    /// The bytes that it needs free on each, or `None` if it needs them to be running no pass at all.
+    pub bytes: Option<u64>,
+    /// The layout that it will run on, which cannot be dropped to make room.
+    pub layout: Option<LayoutId>,
+}
+
+/// What a policy says instead of giving what it was asked for.
+pub enum Verdict {
+    /// This comes first, and then the candidate is considered again.
+    Do(Decision),
+    Wait(Obstacle),
+}
+
+impl From<Decision> for Verdict {
+    fn from(decision: Decision) -> Self {
+        Self::Do(decision)
+    }
+}
+
+impl From<Obstacle> for Verdict {
+    fn from(obstacle: Obstacle) -> Self {
+        Self::Wait(obstacle)
+    }
+}

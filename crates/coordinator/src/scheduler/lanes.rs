@@ -1,0 +1,106 @@
+//! How much memory a pass needs on a layout, and filling a new pass with the jobs that can share it.
+
+use phantom_algorithms::{Copies, Registry};
+use phantom_api::JobId;
+use phantom_format::jobs::Job;
+use phantom_layout::{Census, Mirroring};
+
+use super::decision::{Grant, NewPass};
+use super::queue::Queued;
+use crate::ids::LayoutId;
+use crate::runs::{Layout, memory};
+use crate::view::View;
+
+/// What a layout leaves for passes when nothing else is on its nodes.
+#[derive(Clone, Copy)]
+pub struct Room {
+    /// On each member.
+    pub bytes: u64,
+    layout: LayoutId,
+    /// Of the fullest member.
+    census: Census,
+    algorithms: Registry,
+    /// The other mirroring modes are baselines, and must keep the copies that they are named for.
+    may_stream: bool,
+}
+
+impl Room {
+    pub fn beside(view: View, layout: &Layout) -> Self {
+        let budget = memory::budget(layout.group.nodes(), view.members.roster());
+        Self {
+            bytes: budget.saturating_sub(layout.memory()),
+            layout: layout.id,
+            census: layout.censuses.most,
+            algorithms: view.algorithms,
+            may_stream: view.tables.snapshots[layout.snapshot].shape.mirroring == Mirroring::Partial,
+        }
+    }
+
+    /// What a pass with these lanes needs. If it cannot fit otherwise, its mirrors hold no values.
+    pub fn grant(&self, lanes: &[&Job]) -> Grant {
+        let stored = self.grant_with(lanes, Copies::Stored);
+        if stored.bytes > self.bytes && self.may_stream {
+            self.grant_with(lanes, Copies::Streamed)
+        } else {
+            stored
+        }
+    }
+
+    fn grant_with(&self, lanes: &[&Job], copies: Copies) -> Grant {
+        Grant { layout: self.layout, copies, bytes: self.algorithms.memory(lanes, &self.census, copies) }
+    }
+}
+
+/// A pass while it fills. Identical jobs share a lane.
+pub struct Lanes<'a> {
+    /// The first job of each lane.
+    firsts: Vec<&'a Queued>,
+    jobs_by_lane: Vec<Vec<JobId>>,
+    grant: Grant,
+}
+
+impl<'a> Lanes<'a> {
+    /// The pass of `first` and as many of `companions`, in order, as can share it within `bytes`.
+    pub fn fill(first: &'a Queued, companions: &[&'a Queued], room: &Room, bytes: u64) -> Self {
+        let mut lanes = vec![&first.job];
+        let mut pass =
+            Self { firsts: vec![first], jobs_by_lane: vec![vec![first.id]], grant: room.grant(&lanes) };
+        for &queued in companions {
+            let is_same = |other: &&Queued| {
+                other.question == queued.question && phantom_algorithms::same(&other.job, &queued.job)
+            };
+            if let Some(lane) = pass.firsts.iter().position(is_same) {
+                pass.jobs_by_lane[lane].push(queued.id);
+            } else if room.algorithms.can_share(&lanes, &queued.job) {
+                lanes.push(&queued.job);
+                let grant = room.grant_with(&lanes, pass.grant.copies);
+                if grant.bytes > bytes {
+                    lanes.pop();
+                    continue;
+                }
+                pass.grant = grant;
+                pass.firsts.push(queued);
+                pass.jobs_by_lane.push(vec![queued.id]);
+            }
+        }
+        pass
+    }
+
+    pub fn grant(&self) -> Grant {
+        self.grant
+    }
+
+    /// The first job of each lane.
+    pub fn firsts(&self) -> Vec<JobId> {
+        self.firsts.iter().map(|queued| queued.id).collect()
+    }
+
+    pub fn into_pass(self) -> NewPass {
+        NewPass {
+            snapshot: self.firsts[0].snapshot,
+            options: self.firsts[0].options,
+            lanes: self.firsts.iter().map(|queued| queued.job.clone()).collect(),
+            jobs_by_lane: self.jobs_by_lane,
+        }
+    }
+}

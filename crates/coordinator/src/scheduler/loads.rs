@@ -1,0 +1,51 @@
+//! Policy for loads: when one starts, where its shards go, and how much memory it gets.
+//!
+//! A load spills what does not fit, so it waits for at most half of the memory. Users' loads take no more than
+//! that, and run one at a time, so that they cannot shut jobs out.
+
+use phantom_api::ErrorKind;
+
+use super::decision::{Decision, Need, Obstacle, Verdict, Wait};
+use super::layouts;
+use crate::runs::memory;
+use crate::view::View;
+use crate::work::Load;
+use crate::{placement, sizing};
+
+/// The loads that are not running: the operator's first, and then the oldest.
+pub fn waiting(view: View<'_>) -> Vec<&Load> {
+    let mut loads: Vec<_> = view.loads.iter().filter(|load| view.attempt_at_load(load).is_none()).collect();
+    loads.sort_by_key(|load| (load.user.is_some(), load.asked_at));
+    loads
+}
+
+pub fn start(view: View, load: &Load) -> Result<Decision, Verdict> {
+    let members = view.members;
+    if let Some(reason) = members.too_few_machines() {
+        if members.expects_nodes() || members.is_forming() {
+            return Err(Obstacle::Own(Wait::for_time(reason)).into());
+        }
+        return Ok(Decision::FailLoad(load.key.clone(), ErrorKind::Refused.because(reason)));
+    }
+    let is_running_for_a_user = |other: &Load| other.user.is_some() && view.attempt_at_load(other).is_some();
+    if load.user.is_some() && view.loads.iter().any(is_running_for_a_user) {
+        return Err(Obstacle::Own(Wait::for_time("users' loads run one at a time")).into());
+    }
+
+    let nodes = members.ring().nodes();
+    let ample = sizing::ample_for_load(&load.source, nodes.len());
+    let least = ample.min(memory::budget(nodes, members.roster()) / 2);
+    let most = if load.user.is_some() { least } else { ample };
+    let bytes = layouts::reclaimable(view, nodes, None).clamp(least, most);
+    if !layouts::make_room(view, nodes, bytes, None)? {
+        let reason = "it waits for memory that running work holds".into();
+        let need = Need { nodes: nodes.to_vec(), bytes: Some(least), layout: None };
+        return Err(Obstacle::Own(Wait { reason, need: Some(need) }).into());
+    }
+    let unplaced = vec![Vec::new(); placement::shard_count(nodes.len())];
+    Ok(Decision::StartLoad {
+        load: load.key.clone(),
+        replicas: placement::replicas(&unplaced, members.ring(), members.copies()),
+        memory: memory::limit(nodes, members.roster()).map(|_| bytes),
+    })
+}

@@ -1,0 +1,300 @@
+//! The scheduler: decides what runs next. It changes nothing but its own queue.
+//!
+//! In each [`Round`] the cluster asks for one [`Decision`], carries it out, and asks again until there is none. The
+//! scheduler reads the other parts through a [`View`], and goes through the waiting *candidates* in this order: the
+//! holder of the [reservation], loads, interrupted passes, and then each user's oldest job, with users taking turns.
+//! For each it consults a policy, which is a pure function that gives a decision or an obstacle:
+//!
+//! - [`loads`]: when a load starts, and with how much memory;
+//! - [`passes`]: whether a pass resumes, and which jobs form a new one, using [`lanes`] and [`slots`];
+//! - [`layouts`]: which layout a pass runs on, and which are built and dropped.
+//!
+//! Obstacles are kept until the next round, so that clients can be told why their work waits.
+
+mod decision;
+mod lanes;
+mod layouts;
+mod loads;
+mod passes;
+mod queue;
+mod reservation;
+mod slots;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use phantom_api::{BatchId, JobId};
+use phantom_format::jobs::Job;
+use phantom_protocol::RunId;
+
+use self::decision::{Candidate, Obstacle, Verdict, Wait};
+pub use self::decision::{Decision, Grant, NewPass};
+use self::passes::Priority;
+use self::queue::{Queue, Queued, User};
+use self::reservation::{Reservation, Ruling};
+use crate::runs::Work;
+use crate::tables::records::{JobRecord, Options};
+use crate::view::View;
+use crate::work::Load;
+
+/// Once a round has passed over so many candidates, each further job stands for all its user's jobs of its algorithm.
+const PASSED_OVER: usize = 32;
+
+#[derive(Default)]
+pub struct Scheduler {
+    queue: Queue,
+    reservation: Option<Reservation>,
+    /// Why the latest round passed over these candidates.
+    reasons: BTreeMap<Candidate, String>,
+    /// Why it started nothing on these snapshots.
+    snapshot_reasons: BTreeMap<RunId, String>,
+}
+
+/// What has been found unable to start so far.
+pub struct Round {
+    priority: Priority,
+    passed_over: BTreeSet<Candidate>,
+    snapshots: BTreeSet<RunId>,
+    /// A user's jobs of one algorithm.
+    kinds: BTreeSet<(User, String)>,
+}
+
+/// How a round goes on after an obstacle.
+enum Next {
+    Candidate,
+    End(Option<Decision>),
+}
+
+impl Scheduler {
+    pub fn enqueue(&mut self, record: &JobRecord, options: Options, job: Job) {
+        self.queue.push(record, options, job);
+    }
+
+    /// Takes a job out of the queue, and says whether it was there.
+    pub fn dequeue(&mut self, record: &JobRecord) -> bool {
+        self.queue.remove(record).is_some()
+    }
+
+    pub fn begin_round(&mut self) -> Round {
+        self.reasons.clear();
+        self.snapshot_reasons.clear();
+        Round {
+            priority: Priority::WideFirst,
+            passed_over: BTreeSet::new(),
+            snapshots: BTreeSet::new(),
+            kinds: BTreeSet::new(),
+        }
+    }
+
+    /// The next thing to do, or `None` when the round is over.
+    pub fn decide(&mut self, view: View, round: &mut Round) -> Option<Decision> {
+        if self.reservation.as_ref().is_some_and(|reservation| !self.is_waiting(view, &reservation.holder)) {
+            self.reservation = None;
+        }
+        loop {
+            let candidate = self.next_candidate(view, round)?;
+            match self.consider(view, round, &candidate) {
+                Ok(decision) | Err(Verdict::Do(decision)) => {
+                    if let Decision::StartPass(pass, _) = &decision {
+                        self.take_jobs(view, pass);
+                    }
+                    return Some(decision);
+                }
+                Err(Verdict::Wait(obstacle)) => match self.pass_over(view, round, candidate, obstacle) {
+                    Next::Candidate => {}
+                    Next::End(decision) => return decision,
+                },
+            }
+        }
+    }
+
+    /// What keeps a job from starting, if that is more than its turn.
+    pub fn obstacle_to(&self, view: View, job: &JobRecord) -> Option<&String> {
+        let of_its_pass = self.reasons.iter().find(|(candidate, _)| match candidate {
+            Candidate::Pass(id) => {
+                view.passes.get(*id).is_some_and(|pass| pass.jobs().any(|other| other == job.id))
+            }
+            _ => false,
+        });
+        let own = self.reasons.get(&Candidate::Job(job.id)).or(of_its_pass.map(|(_, reason)| reason));
+        own.or_else(|| self.snapshot_reasons.get(&job.snapshot))
+    }
+
+    /// Why a job that is not running has not started.
+    pub fn why_job_waits(&self, view: View, job: &JobRecord) -> String {
+        if let Some(reason) = self.obstacle_to(view, job) {
+            reason.clone()
+        } else if view.runs.attempt_at(&Work::Layout(job.snapshot)).is_some() {
+            "its snapshot is being laid out".into()
+        } else if view.members.is_steady() && !view.tables.jobs.batch_of(job).options.sharing {
+            "its batch runs one job at a time".into()
+        } else {
+            self.why_nothing_starts(view)
+        }
+    }
+
+    pub fn why_load_waits(&self, view: View, load: &Load) -> String {
+        let reason = self.reasons.get(&Candidate::Load(load.key.clone()));
+        reason.cloned().unwrap_or_else(|| self.why_nothing_starts(view))
+    }
+
+    fn why_nothing_starts(&self, view: View) -> String {
+        match &self.reservation {
+            _ if !view.members.is_steady() => "the cluster is recovering from a failure".into(),
+            Some(reservation) => {
+                format!("it waits for its turn, and {} is first in line for memory", reservation.holder)
+            }
+            None => format!("it waits for its turn, with {} passes running", view.computing_passes().count()),
+        }
+    }
+
+    fn is_waiting(&self, view: View, candidate: &Candidate) -> bool {
+        match candidate {
+            Candidate::Load(key) => {
+                view.loads.get(key).is_some_and(|load| view.attempt_at_load(load).is_none())
+            }
+            Candidate::Pass(id) => {
+                view.passes.get(*id).is_some() && view.runs.attempt_at(&Work::Pass(*id)).is_none()
+            }
+            Candidate::Job(id) => self.queued(view, *id).is_some(),
+        }
+    }
+
+    fn queued(&self, view: View, id: JobId) -> Option<&Queued> {
+        self.queue.get(view.tables.jobs.job(id).ok()?)
+    }
+
+    fn next_candidate(&self, view: View, round: &mut Round) -> Option<Candidate> {
+        let holder = self.reservation.iter().map(|reservation| reservation.holder.clone());
+        let loads = loads::waiting(view).into_iter().map(|load| Candidate::Load(load.key.clone()));
+        let passes = view.passes.iter().filter(|pass| !round.snapshots.contains(&pass.record.snapshot));
+        let passes =
+            passes.map(|pass| Candidate::Pass(pass.record.id)).filter(|pass| self.is_waiting(view, pass));
+        let candidate =
+            holder.chain(loads).chain(passes).find(|candidate| !round.passed_over.contains(candidate));
+        let candidate = candidate.or_else(|| self.next_job(view, round));
+        if candidate.is_none()
+            && round.priority == Priority::WideFirst
+            && slots::is_last_slot_fit_for_a_wide_pass(view)
+        {
+            // No wide pass wants the last slot, so a narrow one may have it.
+            round.priority = Priority::Normal;
+            round.kinds.clear();
+            return self.next_job(view, round);
+        }
+        candidate
+    }
+
+    /// The oldest job that may be able to start, of the first user in turn who has one and for whom there is a slot.
+    fn next_job(&self, view: View, round: &Round) -> Option<Candidate> {
+        let taken = self.batches_in_progress(view);
+        let is_eligible = |queued: &&Queued| {
+            !round.snapshots.contains(&queued.snapshot)
+                && !taken.contains(&queued.batch)
+                && !round.passed_over.contains(&Candidate::Job(queued.id))
+                && !round.kinds.contains(&kind(&queued.job))
+        };
+        let busy = slots::busy_users(view);
+        let users = self.queue.in_turn(&busy).into_iter();
+        let users = users.take_while(|(user, _)| slots::has_slot(view, busy.contains(user)));
+        users.flat_map(|(_, jobs)| jobs.front()).find(is_eligible).map(|queued| Candidate::Job(queued.id))
+    }
+
+    /// The batches that run one job at a time, and have one in a pass or holding the reservation.
+    fn batches_in_progress(&self, view: View) -> BTreeSet<BatchId> {
+        let passes = view.passes.iter().filter(|pass| !pass.record.options.sharing);
+        let mut batches: BTreeSet<_> =
+            passes.flat_map(|pass| pass.jobs()).map(|job| view.tables.jobs[job].batch).collect();
+        if let Some(Reservation { holder: Candidate::Job(id), .. }) = &self.reservation {
+            batches.extend(
+                self.queued(view, *id).filter(|queued| !queued.options.sharing).map(|queued| queued.batch),
+            );
+        }
+        batches
+    }
+
+    fn consider(&self, view: View, round: &Round, candidate: &Candidate) -> Result<Decision, Verdict> {
+        match candidate {
+            Candidate::Load(key) => loads::start(view, &view.loads[key]),
+            Candidate::Pass(id) => passes::resume(view, &view.passes[*id]),
+            Candidate::Job(id) => {
+                let is_overdue =
+                    |held: &Reservation| held.holder == *candidate && held.is_overdue(view.cx.now());
+                let is_overdue = self.reservation.as_ref().is_some_and(is_overdue);
+                let priority = if is_overdue { Priority::Overdue } else { round.priority };
+                passes::form(
+                    view,
+                    &self.queue,
+                    self.queued(view, *id).expect("a candidate is queued"),
+                    priority,
+                )
+            }
+        }
+    }
+
+    fn take_jobs(&mut self, view: View, pass: &NewPass) {
+        self.queue.take_turn(&pass.lanes[0].user);
+        for &job in pass.jobs_by_lane.iter().flatten() {
+            self.queue.remove(&view.tables.jobs[job]);
+        }
+    }
+
+    /// Notes an obstacle, and gives or takes the reservation as that calls for.
+    fn pass_over(&mut self, view: View, round: &mut Round, candidate: Candidate, obstacle: Obstacle) -> Next {
+        let held = self.reservation.take_if(|reservation| reservation.holder == candidate);
+        let need = match obstacle {
+            // The memory that was freed for the holder must still be free when its layout is ready.
+            Obstacle::Building if held.is_some() => {
+                self.reservation = held;
+                return Next::End(None);
+            }
+            Obstacle::Imminent => return Next::End(None),
+            Obstacle::Building => {
+                round.snapshots.insert(snapshot_of(view, &candidate));
+                None
+            }
+            Obstacle::Width(jobs) => {
+                round.kinds.extend(jobs.into_iter().filter_map(|id| Some(kind(&self.queued(view, id)?.job))));
+                None
+            }
+            Obstacle::Snapshot(Wait { reason, need }) => {
+                round.snapshots.insert(snapshot_of(view, &candidate));
+                self.snapshot_reasons.insert(snapshot_of(view, &candidate), reason);
+                need
+            }
+            Obstacle::Own(Wait { reason, need }) => {
+                if let (Candidate::Job(id), true) = (&candidate, round.passed_over.len() >= PASSED_OVER) {
+                    round.kinds.extend(self.queued(view, *id).map(|queued| kind(&queued.job)));
+                }
+                self.reasons.insert(candidate.clone(), reason);
+                round.passed_over.insert(candidate.clone());
+                need
+            }
+        };
+        let Some(need) = need.filter(|_| self.reservation.is_none()) else { return Next::Candidate };
+        let reservation = held.unwrap_or_else(|| Reservation::new(candidate.clone(), view.cx.now()));
+        match self.reservation.insert(reservation).rule(view, &need) {
+            Ruling::Backfill => {
+                round.passed_over.insert(candidate);
+                Next::Candidate
+            }
+            Ruling::StartNothing => Next::End(None),
+            Ruling::Preempt(decision) => {
+                // The holder is considered again before anything else can take what is freed.
+                *round = self.begin_round();
+                Next::End(Some(decision))
+            }
+        }
+    }
+}
+
+fn kind(job: &Job) -> (User, String) {
+    (job.user.clone(), job.algorithm.clone())
+}
+
+fn snapshot_of(view: View, candidate: &Candidate) -> RunId {
+    match candidate {
+        Candidate::Job(id) => view.tables.jobs[*id].snapshot,
+        Candidate::Pass(id) => view.passes[*id].record.snapshot,
+        Candidate::Load(_) => unreachable!("a load needs no layout"),
+    }
+}

@@ -1,0 +1,178 @@
+//! Policy for passes: whether an interrupted one resumes as it is, and which jobs form a new one.
+
+use phantom_api::JobId;
+use phantom_protocol::memory::mebibytes;
+
+use super::decision::{Decision, Grant, Need, Obstacle, Verdict, Wait};
+use super::lanes::{Lanes, Room};
+use super::queue::{Queue, Queued};
+use super::{layouts, slots};
+use crate::runs::{Layout, Work, memory};
+use crate::view::View;
+use crate::work::Pass;
+
+/// Which free slots a new pass may take.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Priority {
+    /// It leaves the last slot to a wide pass. Those run one after another, so they decide when a batch ends.
+    WideFirst,
+    Normal,
+    /// Later work has been let past it, so it starts as soon as it fits.
+    Overdue,
+}
+
+/// Starts the next attempt at a pass.
+pub fn resume(view: View, pass: &Pass) -> Result<Decision, Verdict> {
+    let record = &pass.record;
+    let layout = layouts::choose(view, record.snapshot)?;
+    let room = Room::beside(view, layout);
+    let grant = room.grant(&record.lanes.iter().collect::<Vec<_>>());
+    let fits = grant.bytes <= room.bytes;
+    wait_for_running_passes(view, layout, pass.jobs(), fits)?;
+
+    let is_reachable = |checkpoint| view.replication.is_reachable(checkpoint, view.members.roster());
+    let is_stranded = record.checkpoint.is_some_and(|checkpoint| !is_reachable(checkpoint));
+    let must_split = !fits || hides_a_suspect(view, pass);
+    if (is_stranded || must_split) && view.runs.is_stalled(&Work::Pass(record.id)) {
+        // The silent machine will soon have spoken or failed, and only then is the checkpoint worth giving up.
+        return Err(Obstacle::Imminent.into());
+    }
+    if !fits && record.checkpoint.is_some() && view.members.expects_nodes() {
+        return Err(wait_for_nodes(view, layout, grant));
+    }
+    if must_split {
+        return Ok(Decision::SplitPass(record.id));
+    }
+    if is_stranded {
+        // Progress can be made again, so it is not worth waiting for a checkpoint's holders.
+        return Ok(Decision::DropCheckpoint(record.id));
+    }
+    wait_for_memory(view, layout, grant)?;
+    Ok(Decision::ResumePass(record.id, grant))
+}
+
+/// Forms a pass around its first job.
+pub fn form(view: View, queue: &Queue, first: &Queued, priority: Priority) -> Result<Decision, Verdict> {
+    let layout = layouts::choose(view, first.snapshot)?;
+    let room = Room::beside(view, layout);
+    let alone = room.grant(&[&first.job]);
+    let fits = alone.bytes <= room.bytes;
+    wait_for_running_passes(view, layout, [first.id].into_iter(), fits)?;
+    if !fits && view.members.expects_nodes() {
+        return Err(wait_for_nodes(view, layout, alone));
+    }
+    if !fits {
+        return Ok(Decision::FailJob(
+            first.id,
+            format!("the job does not fit: {}", shortfall(view, layout, alone)),
+        ));
+    }
+    wait_for_memory(view, layout, alone)?;
+
+    let companions = companions(view, queue, first);
+    let mut lanes = Lanes::fill(first, &companions, &room, room.bytes);
+    let has_no_slot = match priority {
+        Priority::Overdue => false,
+        _ if slots::is_wide(lanes.grant().bytes, &layout.censuses) => {
+            slots::is_wide_slot_taken(view, &first.job.user)
+        }
+        Priority::WideFirst => slots::is_last_slot_fit_for_a_wide_pass(view),
+        Priority::Normal => false,
+    };
+    if has_no_slot {
+        return Err(Obstacle::Width(lanes.firsts()).into());
+    }
+    let free = free_memory(view, layout);
+    if lanes.grant().bytes > free {
+        // Each pass reads all the edges, so a full one a little later beats a thin one now.
+        if free < room.bytes / 2 && slots::has_short_pass(view) && priority != Priority::Overdue {
+            return Err(Obstacle::Imminent.into());
+        }
+        lanes = Lanes::fill(first, &companions, &room, free);
+    }
+    let grant = lanes.grant();
+    Ok(Decision::StartPass(lanes.into_pass(), grant))
+}
+
+/// The queued jobs that may join `first` in a pass: everyone's first, then everyone's second, and so on. Those with
+/// its own parameters go before the rest, because their lanes will end together.
+fn companions<'a>(view: View, queue: &'a Queue, first: &Queued) -> Vec<&'a Queued> {
+    let crashes = view.members.crashes();
+    if !first.options.sharing || crashes.is_isolated(first.id) {
+        return Vec::new();
+    }
+    let may_join = |other: &&Queued| {
+        other.id != first.id
+            && other.snapshot == first.snapshot
+            && other.options == first.options
+            && !crashes.is_isolated(other.id)
+    };
+    let users = queue.in_turn(&slots::busy_users(view)).into_iter();
+    let mut ranked: Vec<_> = users.flat_map(|(_, jobs)| jobs.front().filter(may_join).enumerate()).collect();
+    ranked.sort_by_cached_key(|&(position, other)| (other.job.params != first.job.params, position));
+    ranked.into_iter().map(|(_, queued)| queued).collect()
+}
+
+/// Whether a pass's jobs must run apart, to show which is at fault. That costs them their checkpoint, so a pass that
+/// has one first runs alone as it is.
+fn hides_a_suspect(view: View, pass: &Pass) -> bool {
+    let crashes = view.members.crashes();
+    let is_worth_it =
+        |job| crashes.is_isolated(job) && (pass.record.checkpoint.is_none() || crashes.blames_pass_of(job));
+    pass.record.lanes.len() > 1 && pass.jobs().any(is_worth_it)
+}
+
+/// Fails if these jobs cannot start beside the running passes, however much memory those leave.
+fn wait_for_running_passes(
+    view: View,
+    layout: &Layout,
+    mut jobs: impl Iterator<Item = JobId>,
+    fits: bool,
+) -> Result<(), Obstacle> {
+    let is_isolated = |job| view.members.crashes().is_isolated(job);
+    let until_idle = |reason: &str| {
+        let need = Need { nodes: layout.group.nodes().to_vec(), bytes: None, layout: None };
+        Err(Obstacle::Own(Wait { reason: reason.into(), need: Some(need) }))
+    };
+    let mut beside =
+        view.running_passes().filter(|(_, attempt)| attempt.group.overlaps(layout.group.nodes()));
+    if beside.clone().next().is_some() && jobs.any(is_isolated) {
+        return until_idle("nodes crashed or ran out of memory under it, so it waits to run alone");
+    }
+    if beside.any(|(pass, _)| pass.jobs().any(is_isolated)) {
+        let reason = "a job under which nodes crashed or ran out of memory is running alone";
+        return Err(Obstacle::Own(Wait::for_time(reason)));
+    }
+    if !fits && layouts::is_outgrown(view, layout) {
+        return until_idle("it needs the nodes that have joined, which the running passes do not use");
+    }
+    Ok(())
+}
+
+/// Fails unless the memory of a grant is free.
+fn wait_for_memory(view: View, layout: &Layout, grant: Grant) -> Result<(), Verdict> {
+    let nodes = layout.group.nodes();
+    if layouts::make_room(view, nodes, grant.bytes, Some(layout.id))? {
+        return Ok(());
+    }
+    let reason = format!(
+        "it waits for {} of memory on each node, and running work leaves {}",
+        mebibytes(grant.bytes),
+        mebibytes(free_memory(view, layout))
+    );
+    let need = Need { nodes: nodes.to_vec(), bytes: Some(grant.bytes), layout: Some(layout.id) };
+    Err(Obstacle::Own(Wait { reason, need: Some(need) }).into())
+}
+
+fn wait_for_nodes(view: View, layout: &Layout, grant: Grant) -> Verdict {
+    Obstacle::Own(Wait::for_time(format!("it waits for more nodes: {}", shortfall(view, layout, grant))))
+        .into()
+}
+
+fn free_memory(view: View, layout: &Layout) -> u64 {
+    view.runs.ledger().free(layout.group.nodes(), view.members.roster())
+}
+
+fn shortfall(view: View, layout: &Layout, grant: Grant) -> String {
+    memory::shortfall(layout.memory() + grant.bytes, layout.group.nodes(), view.members.roster())
+}

@@ -1,0 +1,91 @@
+//! The catalogue's tables, as the leader keeps them in memory.
+//!
+//! Each table records a write in the [`Context`] whenever it changes, so memory and the catalogue cannot drift
+//! apart. [`records`] has the stored form of every row, and [`set_aside`] deals with rows that cannot be read.
+
+mod jobs;
+mod quotas;
+pub mod records;
+mod root;
+mod set_aside;
+mod snapshots;
+mod tokens;
+
+use std::collections::BTreeMap;
+
+use phantom_api::Process;
+use phantom_catalogue::Contents;
+use phantom_protocol::{ClusterId, RunId, Term};
+use phantom_storage::Object;
+
+pub use self::jobs::Jobs;
+pub use self::quotas::Quotas;
+use self::records::{BatchRecord, JobRecord, NodeRecord, PassRecord, SnapshotRecord};
+pub use self::root::Root;
+use self::set_aside::Reader;
+pub use self::set_aside::SetAside;
+pub use self::snapshots::Snapshots;
+pub use self::tokens::Tokens;
+use crate::context::Context;
+
+/// What clients have asked for and been promised.
+pub struct Tables {
+    pub root: Root,
+    pub snapshots: Snapshots,
+    pub jobs: Jobs,
+    pub tokens: Tokens,
+    pub set_aside: SetAside,
+}
+
+/// The rows of the tables that other parts own.
+pub struct OtherRows {
+    pub nodes: Vec<NodeRecord>,
+    pub coordinators: BTreeMap<String, Process>,
+    /// The newest first.
+    pub passes: Vec<PassRecord>,
+}
+
+impl Tables {
+    /// Reads a catalogue for the leader of `term`. A blank one becomes that of the cluster `new_id`. The operator
+    /// has given up whatever the catalogue has forgotten of the terms up to `abandoned`.
+    pub fn read(
+        contents: &Contents,
+        term: Term,
+        abandoned: Term,
+        new_id: ClusterId,
+        cx: &mut Context,
+    ) -> Result<(Self, OtherRows), String> {
+        let root = Root::read(contents, abandoned, new_id, cx)?;
+        let mut reader = Reader::new(contents, term, abandoned);
+        let snapshots = reader.table::<SnapshotRecord>();
+        let batches = reader.table::<BatchRecord>();
+        let missing_snapshot = |id: RunId| (!snapshots.contains_key(&id)).then(|| format!("snapshot {id}"));
+        let jobs = reader.table_where(|job: &JobRecord| {
+            if !batches.contains_key(&job.batch) {
+                return Some(format!("batch {}", job.batch));
+            }
+            // A job that failed or was cancelled outlives its snapshot.
+            missing_snapshot(job.snapshot).filter(|_| job.end.is_none() || job.output().is_some())
+        });
+        let passes = reader.table_where(|pass: &PassRecord| missing_snapshot(pass.snapshot));
+        let others = OtherRows {
+            nodes: reader.table::<NodeRecord>().into_values().collect(),
+            coordinators: reader.table(),
+            passes: passes.into_values().rev().collect(),
+        };
+        let tables = Self {
+            root,
+            snapshots: Snapshots::new(snapshots),
+            jobs: Jobs::new(batches, jobs, reader.table(), Quotas::new(reader.table())),
+            tokens: Tokens::new(reader.table()),
+            set_aside: reader.finish(cx),
+        };
+        Ok((tables, others))
+    }
+
+    /// Whether an object that no table lists must be kept all the same, because a record that was lost with a
+    /// restore or cannot be read may refer to it.
+    pub fn may_be_unlisted(&self, object: Object) -> bool {
+        self.root.may_have_forgotten(object) || self.set_aside.may_refer_to(RunId(object.run))
+    }
+}

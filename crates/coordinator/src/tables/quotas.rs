@@ -1,0 +1,143 @@
+//! Users' quotas: the limits that the operator has set, and a running count of what each user's jobs take.
+//!
+//! A job counts against the user whom it names, whoever submitted it. A job that names no user and a snapshot
+//! that the operator loaded count against nobody.
+
+use std::collections::BTreeMap;
+
+use phantom_api::{Quota, QuotaChange, Resource, Result};
+
+use super::records::{JobRecord, QuotaRecord, Record};
+use crate::context::Context;
+use crate::job_line::JobLine;
+
+/// The key of the limits for all users. No user can have this name.
+const ALL_USERS: &str = "*";
+
+/// How much of each resource some jobs take.
+type Usage = BTreeMap<Resource, u64>;
+
+pub struct Quotas {
+    records: BTreeMap<String, QuotaRecord>,
+    /// By user. It is kept up to date job by job, so that a submission does not have to count all jobs.
+    usage: BTreeMap<String, Usage>,
+}
+
+/// What a job takes while it is queued or running.
+fn cost_when_queued(line: &JobLine) -> [(Resource, u64); 4] {
+    [
+        (Resource::QueuedJobs, 1),
+        (Resource::KeptJobs, 1),
+        (Resource::JobBytes, line.bytes),
+        (Resource::ResultRows, 0),
+    ]
+}
+
+/// What a job takes in its present state.
+fn cost(job: &JobRecord) -> [(Resource, u64); 4] {
+    [
+        (Resource::QueuedJobs, job.end.is_none().into()),
+        (Resource::KeptJobs, 1),
+        (Resource::JobBytes, job.line.bytes),
+        (Resource::ResultRows, job.output().map_or(0, |(_, answer)| answer.rows)),
+    ]
+}
+
+impl Quotas {
+    /// The stored limits, with no job counted yet.
+    pub(super) fn new(records: BTreeMap<String, QuotaRecord>) -> Self {
+        Self { records, usage: BTreeMap::new() }
+    }
+
+    /// Counts a job. Before it changes or is removed, it must be [released](Self::release).
+    pub(super) fn charge(&mut self, job: &JobRecord) {
+        let Some(user) = &job.line.user else { return };
+        let usage = self.usage.entry(user.clone()).or_default();
+        for (resource, amount) in cost(job) {
+            *usage.entry(resource).or_default() += amount;
+        }
+    }
+
+    /// Stops counting a job.
+    pub(super) fn release(&mut self, job: &JobRecord) {
+        let Some(user) = &job.line.user else { return };
+        let Some(usage) = self.usage.get_mut(user) else { return };
+        for (resource, amount) in cost(job) {
+            usage.entry(resource).and_modify(|used| *used = used.saturating_sub(amount));
+        }
+        if usage[&Resource::KeptJobs] == 0 {
+            self.usage.remove(user);
+        }
+    }
+
+    pub fn limit(&self, user: &str, resource: Resource) -> u64 {
+        let set_for = |user| self.records.get(user)?.limits.get(&resource).copied();
+        set_for(user).or_else(|| set_for(ALL_USERS)).unwrap_or(resource.default_limit())
+    }
+
+    /// Refuses to let a user have `wanted` of a resource in all, if that is over their limit.
+    pub fn allow(&self, user: &str, resource: Resource, wanted: u64) -> Result<()> {
+        let limit = self.limit(user, resource);
+        if wanted > limit { Err(resource.refusal(user, wanted, limit)) } else { Ok(()) }
+    }
+
+    /// Refuses new jobs that would take any of their users over a limit.
+    pub fn allow_jobs<'a>(&self, lines: impl IntoIterator<Item = &'a JobLine>) -> Result<()> {
+        let mut added = BTreeMap::<(&str, Resource), u64>::new();
+        for line in lines {
+            let Some(user) = &line.user else { continue };
+            for (resource, amount) in cost_when_queued(line) {
+                *added.entry((user, resource)).or_default() += amount;
+            }
+        }
+        for ((user, resource), amount) in added {
+            self.allow(user, resource, self.used(user, resource) + amount)?;
+        }
+        Ok(())
+    }
+
+    /// Refuses to queue a kept job again if its user's queue is full.
+    pub fn allow_rerun(&self, line: &JobLine) -> Result<()> {
+        let Some(user) = &line.user else { return Ok(()) };
+        self.allow(user, Resource::QueuedJobs, self.used(user, Resource::QueuedJobs) + 1)
+    }
+
+    /// One user's limits and what their jobs use, or with `None` the limits of every user who has none of their own.
+    pub fn of(&self, user: Option<&str>) -> Quota {
+        let limit = |resource| (resource, self.limit(user.unwrap_or(ALL_USERS), resource));
+        let mut used = BTreeMap::new();
+        if let Some(user) = user {
+            let of_jobs =
+                [Resource::QueuedJobs, Resource::KeptJobs, Resource::JobBytes, Resource::ResultRows];
+            used.extend(of_jobs.map(|resource| (resource, self.used(user, resource))));
+        }
+        Quota { user: user.map(str::to_owned), limits: Resource::ALL.map(limit).into(), used }
+    }
+
+    /// The users who have a limit of their own or a job. One may come twice.
+    pub fn users(&self) -> impl Iterator<Item = &str> {
+        self.records.keys().chain(self.usage.keys()).map(String::as_str).filter(|&user| user != ALL_USERS)
+    }
+
+    pub(super) fn set(&mut self, change: &QuotaChange, cx: &mut Context) {
+        let user = change.user.as_deref().unwrap_or(ALL_USERS);
+        let blank = || QuotaRecord { user: user.to_owned(), limits: BTreeMap::new() };
+        let mut record = self.records.remove(user).unwrap_or_else(blank);
+        for (&resource, &limit) in &change.limits {
+            match limit {
+                Some(limit) => record.limits.insert(resource, limit),
+                None => record.limits.remove(&resource),
+            };
+        }
+        if record.limits.is_empty() {
+            cx.write(record.delete());
+        } else {
+            cx.write(record.put());
+            self.records.insert(user.to_owned(), record);
+        }
+    }
+
+    fn used(&self, user: &str, resource: Resource) -> u64 {
+        self.usage.get(user).and_then(|usage| usage.get(&resource)).copied().unwrap_or(0)
+    }
+}

@@ -1,0 +1,240 @@
+//! What the catalogue keeps, as JSON: little, and nothing that grows with both jobs and shards.
+//!
+//! Later builds must read what this one writes, so a field is never renamed on disk, and a new one has a default.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fmt::Display;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+
+use phantom_api::{BatchId, Cost, Graph, JobId, Process, Resource, Superstep, Token};
+use phantom_catalogue::{Change, Contents};
+use phantom_format::jobs::Job;
+use phantom_protocol::{Answer, ClusterId, RunId, Snapshot, Term};
+use phantom_storage::Object;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::fingerprint::Fingerprint;
+use crate::ids::PassId;
+use crate::job_line::JobLine;
+
+/// A value that is stored under `{TABLE}/{key}`.
+pub trait Record: Serialize + DeserializeOwned {
+    const TABLE: &str;
+    type Key: Display + Ord;
+
+    fn key(&self) -> Self::Key;
+
+    /// Whether the nodes may hold data that only a record of this table accounts for.
+    const REFERS_TO_DATA: bool = matches!(Self::TABLE.as_bytes(), b"snapshot" | b"batch" | b"job" | b"pass");
+
+    /// Its name in the catalogue.
+    fn name(&self) -> String {
+        format!("{}/{}", Self::TABLE, self.key())
+    }
+
+    fn put(&self) -> Change {
+        let value = serde_json::to_vec(self).expect("a record is JSON");
+        Change::Put(self.name(), value.into())
+    }
+
+    fn delete(&self) -> Change {
+        Change::Delete(self.name())
+    }
+
+    /// Every name in this table, with its record or the reason that it cannot be read.
+    fn rows(contents: &Contents) -> impl Iterator<Item = (&String, Result<Self, String>)> {
+        let prefix = format!("{}/", Self::TABLE);
+        let rows = contents.range(prefix.clone()..).take_while(move |(name, _)| name.starts_with(&prefix));
+        rows.map(|(name, value)| match serde_json::from_slice::<Self>(value) {
+            Ok(record) if record.name() == *name => (name, Ok(record)),
+            Ok(record) => (name, Err(format!("it calls itself {}", record.name()))),
+            Err(error) => (name, Err(error.to_string())),
+        })
+    }
+}
+
+macro_rules! tables {
+    ($($record:ty => $table:literal, $key:ty, |$this:ident| $find:expr;)*) => {$(
+        impl Record for $record {
+            const TABLE: &str = $table;
+            type Key = $key;
+
+            fn key(&self) -> $key {
+                let $this = self;
+                $find
+            }
+        }
+    )*};
+}
+
+tables! {
+    RootRecord => "cluster", u64, |root| root.cluster.0;
+    NodeRecord => "node", String, |node| node.process.id.clone();
+    Process => "coordinator", String, |process| process.id.clone();
+    Token => "token", String, |token| token.user.clone();
+    QuotaRecord => "quota", String, |quota| quota.user.clone();
+    SnapshotRecord => "snapshot", RunId, |snapshot| snapshot.shape.id;
+    BatchRecord => "batch", BatchId, |batch| batch.id;
+    JobRecord => "job", JobId, |job| job.id;
+    PassRecord => "pass", PassId, |pass| pass.id;
+    ReportRecord => "report", RunId, |report| report.run;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct RootRecord {
+    pub cluster: ClusterId,
+    pub batches: u64,
+    pub jobs: u64,
+    #[serde(default)]
+    pub history: History,
+}
+
+/// The stamps that this catalogue has drawn. See [`Root`](super::Root).
+#[derive(Default, Serialize, Deserialize)]
+pub struct History {
+    /// Stamps of this term and earlier ones are not questioned.
+    pub closed: Term,
+    /// The first and the last of each later term.
+    pub stamps: VecDeque<RangeInclusive<RunId>>,
+}
+
+/// The limits that the operator has set for one user, or for all.
+#[derive(Serialize, Deserialize)]
+pub struct QuotaRecord {
+    pub user: String,
+    pub limits: BTreeMap<Resource, u64>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct NodeRecord {
+    pub process: Process,
+    pub memory: Option<u64>,
+    pub draining: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct SnapshotRecord {
+    pub shape: Arc<Snapshot>,
+    /// The idempotency key of its load.
+    pub key: String,
+    /// Of the request that loaded it.
+    #[serde(default)]
+    pub request: Option<Fingerprint>,
+    /// Of what was read: the generator's settings, or the files with their sizes and versions.
+    #[serde(default)]
+    pub input: Option<Fingerprint>,
+    pub graph: Graph,
+    /// Only its ids are left, for the results that need them.
+    pub removed: bool,
+}
+
+impl SnapshotRecord {
+    pub fn id(&self) -> RunId {
+        self.shape.id
+    }
+
+    /// Whether it is this user's own. With no user it is the operator who asks.
+    pub fn may_be_removed_by(&self, user: Option<&str>) -> bool {
+        user.is_none() || self.graph.user.as_deref() == user
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct BatchRecord {
+    pub id: BatchId,
+    /// The idempotency key of its submission.
+    pub key: String,
+    pub graph: String,
+    /// Of the input of the snapshot that it was submitted to. Its jobs run only on that data.
+    #[serde(default)]
+    pub input: Option<Fingerprint>,
+    /// Its jobs were given these ids, though some may have been removed since.
+    pub jobs: Range<JobId>,
+    pub options: Options,
+    pub submitted_at: u64,
+}
+
+/// How a batch asked for its jobs to be run.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Options {
+    pub checkpoint_every: Option<u64>,
+    pub sharing: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct JobRecord {
+    pub id: JobId,
+    pub batch: BatchId,
+    pub snapshot: RunId,
+    /// As it was submitted, so that even a bad job has a name and a user.
+    pub line: JobLine,
+    pub started_at: Option<u64>,
+    pub superstep: u64,
+    pub checkpointed_superstep: Option<u64>,
+    pub resumed_from: Vec<u64>,
+    /// When and how it ended.
+    pub end: Option<(u64, End)>,
+}
+
+impl JobRecord {
+    /// A job that has not started.
+    pub fn new(id: JobId, batch: BatchId, snapshot: RunId, line: JobLine) -> Self {
+        Self {
+            id,
+            batch,
+            snapshot,
+            line,
+            started_at: None,
+            superstep: 0,
+            checkpointed_superstep: None,
+            resumed_from: Vec::new(),
+            end: None,
+        }
+    }
+
+    /// Its output, if it is done.
+    pub fn output(&self) -> Option<(Object, &Answer)> {
+        match &self.end {
+            Some((_, End::Done(object, answer))) => Some((*object, answer)),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum End {
+    Done(Object, Answer),
+    Failed(String),
+    Cancelled,
+}
+
+/// Jobs that run together. It is stored only once it has a checkpoint, which fits exactly these lanes.
+#[derive(Serialize, Deserialize)]
+pub struct PassRecord {
+    pub id: PassId,
+    pub snapshot: RunId,
+    pub options: Options,
+    /// What each lane computes.
+    #[serde(rename = "work")]
+    pub lanes: Arc<[Job]>,
+    /// The jobs that want each lane's answer. Identical jobs share a lane, and a lane whose jobs were cancelled is
+    /// still computed.
+    #[serde(rename = "riders")]
+    pub jobs_by_lane: Vec<Vec<JobId>>,
+    pub checkpoint: Option<Object>,
+}
+
+/// What a finished pass cost.
+#[derive(Serialize, Deserialize)]
+pub struct ReportRecord {
+    pub run: RunId,
+    pub cost: Cost,
+    pub compute_seconds: f64,
+    pub checkpoints: u64,
+    pub jobs: u32,
+    pub started_at: u64,
+    pub ended_at: u64,
+    pub timeline: Vec<Superstep>,
+}

@@ -1,0 +1,138 @@
+//! The catalogue's root: the cluster's id, the counters of ids, and proof that the catalogue has not gone back.
+//!
+//! A leader deletes whatever the catalogue does not list, which is right only if the catalogue has forgotten
+//! nothing. So each write that saves a client's work draws a *stamp*, and the nodes keep the latest on their
+//! disks. A stamp that the catalogue never drew proves it older than the nodes, and the coordinator stops.
+//!
+//! A catalogue that was restored from a backup is known to be old. The coordinator leads on it, but keeps the
+//! snapshots and outputs that it does not list until the operator gives them up.
+
+use std::ops::Range;
+
+use phantom_api::{BatchId, ErrorKind, JobId, Result};
+use phantom_catalogue::{Contents, restored_in_term};
+use phantom_protocol::{ClusterId, NodeHello, RunId, Term};
+use phantom_storage::{Kind, Object};
+use tracing::warn;
+
+use super::records::{History, Record, RootRecord};
+use crate::context::Context;
+
+/// The term of a restore counts seconds, and ids of jobs and batches go on from this many for each second. No
+/// cluster gives out ids that fast, so an id that the backup has forgotten never names another job.
+const IDS_PER_TERM: u64 = 10_000;
+
+/// A node that slept through this many leaders is no longer checked against the history.
+const TERMS_REMEMBERED: usize = 32;
+
+pub struct Root {
+    record: RootRecord,
+    /// The term in which the catalogue was restored from a backup, until the operator abandons that term.
+    restored_in: Option<Term>,
+    /// Why the catalogue cannot be trusted, once that is known.
+    gone_back: Option<String>,
+}
+
+impl Root {
+    /// The root cannot be set aside like other records: without it nothing shows that the catalogue is this
+    /// cluster's, or that it is up to date.
+    pub(super) fn read(
+        contents: &Contents,
+        abandoned: Term,
+        new_id: ClusterId,
+        cx: &mut Context,
+    ) -> Result<Self, String> {
+        let mut record = match RootRecord::rows(contents).next() {
+            None => RootRecord { cluster: new_id, batches: 0, jobs: 0, history: History::default() },
+            Some((_, Ok(record))) => record,
+            Some((name, Err(error))) => {
+                return Err(format!(
+                    "the catalogue's record {name} cannot be read, so restore a backup: {error}"
+                ));
+            }
+        };
+        record.history.closed = record.history.closed.max(abandoned);
+        let restored_in = restored_in_term(contents).map(Term);
+        if let Some(restored) = restored_in {
+            record.history.closed = record.history.closed.max(restored);
+            record.jobs = record.jobs.max(restored.0 * IDS_PER_TERM);
+            record.batches = record.batches.max(restored.0 * IDS_PER_TERM);
+        }
+        cx.write(record.put());
+        Ok(Self { record, restored_in: restored_in.filter(|&term| term > abandoned), gone_back: None })
+    }
+
+    pub fn cluster(&self) -> ClusterId {
+        self.record.cluster
+    }
+
+    /// Draws the ids of a new batch and of its jobs.
+    pub fn draw_ids(&mut self, jobs: usize, cx: &mut Context) -> (BatchId, Range<JobId>) {
+        let first = JobId(self.record.jobs + 1);
+        self.record.jobs += jobs as u64;
+        self.record.batches += 1;
+        cx.write(self.record.put());
+        (BatchId(self.record.batches), first..JobId(self.record.jobs + 1))
+    }
+
+    /// Draws a stamp for the write that is being put together. Stamps are runs, which a term counts from a random
+    /// start, so a term that is lived a second time does not draw the same ones.
+    pub fn draw_stamp(&mut self, cx: &mut Context) -> RunId {
+        let stamp = cx.fresh_run();
+        let History { closed, stamps } = &mut self.record.history;
+        let this_term = stamps.pop_back_if(|drawn| drawn.end().term() == stamp.term());
+        stamps.push_back(this_term.map_or(stamp, |drawn| *drawn.start())..=stamp);
+        if stamps.len() > TERMS_REMEMBERED {
+            *closed = stamps[0].end().term().max(*closed);
+            stamps.pop_front();
+        }
+        cx.write(self.record.put());
+        stamp
+    }
+
+    pub fn latest_stamp(&self) -> Option<RunId> {
+        self.record.history.stamps.back().map(|drawn| *drawn.end())
+    }
+
+    /// Checks that the stamp which a joining node remembers is one that this catalogue drew.
+    pub fn check_stamp_of(&mut self, hello: &NodeHello) {
+        let History { closed, stamps } = &self.record.history;
+        let is_known =
+            |stamp: &RunId| stamp.term() <= *closed || stamps.iter().any(|drawn| drawn.contains(stamp));
+        if hello.cluster == Some(self.record.cluster)
+            && let Some(stamp) = hello.stamp.filter(|stamp| !is_known(stamp))
+        {
+            let node = &hello.process.id;
+            let Term(term) = stamp.term().max(Term::of(hello.epoch));
+            self.gone_back.get_or_insert(format!(
+                "the catalogue has gone back: {node} saw a write that it lacks, and nothing has been deleted; \
+                 restore a backup (docs/backup.md), or give up all that it has forgotten with --abandon-term {term}"
+            ));
+        }
+    }
+
+    /// Fails for good once a node has shown that the catalogue has gone back.
+    pub fn check_history(&self) -> Result<()> {
+        self.gone_back.as_ref().map_or(Ok(()), |reason| Err(ErrorKind::Unavailable.because(reason)))
+    }
+
+    /// Whether an object that the catalogue does not list may have been acknowledged after the backup from
+    /// which the catalogue was restored. Such an object is not garbage: a newer backup may yet turn up.
+    pub fn may_have_forgotten(&self, object: Object) -> bool {
+        let is_from_before = self.restored_in.is_some_and(|term| RunId(object.run).term() <= term);
+        is_from_before && object.kind != Kind::Checkpoint
+    }
+
+    /// Tells the operator how many of a node's `unlisted` objects are kept only because of a restore.
+    pub fn report_forgotten(&self, node: &str, unlisted: impl Iterator<Item = Object>) {
+        let Some(Term(term)) = self.restored_in else { return };
+        let count = unlisted.filter(|&object| self.may_have_forgotten(object)).count();
+        if count > 0 {
+            warn!(
+                node,
+                "keeping {count} outputs or parts of snapshots that the restored catalogue does not list; \
+                 restore a newer backup to get them back, or delete them with --abandon-term {term}"
+            );
+        }
+    }
+}

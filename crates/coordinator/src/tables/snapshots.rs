@@ -1,0 +1,66 @@
+//! Snapshots that have been loaded. One that is removed stays here until no result needs its ids.
+
+use std::collections::BTreeMap;
+use std::ops::Index;
+
+use phantom_api::{ErrorKind, Result};
+use phantom_protocol::RunId;
+
+use super::records::{Record, SnapshotRecord};
+use crate::context::Context;
+
+pub struct Snapshots {
+    records: BTreeMap<RunId, SnapshotRecord>,
+}
+
+impl Snapshots {
+    pub(super) fn new(records: BTreeMap<RunId, SnapshotRecord>) -> Self {
+        Self { records }
+    }
+
+    pub fn get(&self, id: RunId) -> Option<&SnapshotRecord> {
+        self.records.get(&id)
+    }
+
+    /// All of them, including those of which only the ids are left.
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &SnapshotRecord> {
+        self.records.values()
+    }
+
+    /// Those that have not been removed, oldest first.
+    pub fn listed(&self) -> impl DoubleEndedIterator<Item = &SnapshotRecord> {
+        self.iter().filter(|snapshot| !snapshot.removed)
+    }
+
+    /// The snapshot that has this name now. Two can have it if one was set aside for a while; the newer counts.
+    pub fn named(&self, name: &str) -> Result<&SnapshotRecord> {
+        self.listed().rfind(|snapshot| snapshot.graph.name == name).ok_or_else(|| {
+            ErrorKind::NotFound.because(format!("there is no snapshot {name}; `phantom graphs` lists them"))
+        })
+    }
+
+    pub fn insert(&mut self, record: SnapshotRecord, cx: &mut Context) {
+        cx.write(record.put());
+        self.records.insert(record.id(), record);
+    }
+
+    /// Frees a snapshot's name, and notes that only its ids are left.
+    pub fn mark_removed(&mut self, id: RunId, cx: &mut Context) {
+        let record = self.records.get_mut(&id).expect("the snapshot exists");
+        record.removed = true;
+        cx.write(record.put());
+    }
+
+    pub fn delete(&mut self, id: RunId, cx: &mut Context) {
+        cx.write(self.records.remove(&id).expect("the snapshot exists").delete());
+    }
+}
+
+/// A snapshot outlives every open job, pass and output that refers to it, so those may index by its id.
+impl Index<RunId> for Snapshots {
+    type Output = SnapshotRecord;
+
+    fn index(&self, id: RunId) -> &SnapshotRecord {
+        &self.records[&id]
+    }
+}

@@ -1,0 +1,58 @@
+//! A read-only view of all the state, for the scheduler and for answering clients.
+
+use phantom_algorithms::Registry;
+use phantom_protocol::RunId;
+
+use crate::context::Context;
+use crate::membership::Membership;
+use crate::replication::Replication;
+use crate::runs::{Attempt, Runs, Work};
+use crate::tables::Tables;
+use crate::work::{Load, Loads, Pass, Passes};
+
+#[derive(Clone, Copy)]
+pub struct View<'a> {
+    pub algorithms: Registry,
+    pub cx: &'a Context,
+    pub tables: &'a Tables,
+    pub members: &'a Membership,
+    pub replication: &'a Replication,
+    pub loads: &'a Loads,
+    pub passes: &'a Passes,
+    pub runs: &'a Runs,
+}
+
+/// Questions that span several parts.
+impl<'a> View<'a> {
+    /// The passes that have an attempt which is not stalled, each with that attempt.
+    pub fn running_passes(self) -> impl Iterator<Item = (&'a Pass, &'a Attempt)> + Clone {
+        self.runs.attempts().filter_map(move |attempt| Some((&self.passes[attempt.pass()?.0], attempt)))
+    }
+
+    /// Those of them that are not just storing their outputs.
+    pub fn computing_passes(self) -> impl Iterator<Item = (&'a Pass, &'a Attempt)> + Clone {
+        self.running_passes().filter(|(_, attempt)| attempt.is_computing())
+    }
+
+    pub fn attempt_at_load(self, load: &Load) -> Option<&'a Attempt> {
+        self.runs.attempt_at(&Work::Load(load.key.clone()))
+    }
+
+    /// Whether both copies of some shard of a snapshot are gone, so that it may be replaced.
+    pub fn is_lost(self, snapshot: RunId) -> bool {
+        [snapshot.ids(), snapshot.body()]
+            .into_iter()
+            .any(|object| self.replication.is_lost(object, self.members))
+    }
+
+    /// What to tell the user of a snapshot that lacks a shard.
+    pub fn describe_loss(self, snapshot: RunId) -> String {
+        let name = &self.tables.snapshots[snapshot].graph.name;
+        if self.replication.is_mending(snapshot) {
+            return format!("both copies of a shard of snapshot {name} are damaged, and are being joined");
+        }
+        format!(
+            "both copies of a shard of snapshot {name} are lost or down; unless one returns, load {name} again"
+        )
+    }
+}

@@ -1,0 +1,151 @@
+//! Loads that are under way, or have just failed.
+//!
+//! Nothing of a load is in the catalogue until all of it is on disk. An interrupted load starts again, and one
+//! whose leader died is started again by its client's next request.
+
+use std::collections::BTreeMap;
+use std::ops::Index;
+use std::sync::Arc;
+use std::time::Duration;
+
+use phantom_api::{Error, Graph, Property};
+use phantom_format::columns::Field;
+use phantom_ingest::{Source, Summary};
+use phantom_layout::Mirroring;
+use phantom_protocol::{RunId, Snapshot};
+
+use crate::fingerprint::Fingerprint;
+use crate::ids::LoadKey;
+use crate::source::{Planned, Request};
+use crate::tables::records::SnapshotRecord;
+
+/// How long a failure is remembered, for a client that is still asking.
+const REMEMBER_FAILURE: Duration = Duration::from_secs(600);
+/// How many failures are remembered for one user.
+const REMEMBERED_FAILURES: usize = 32;
+
+pub struct Load {
+    pub key: LoadKey,
+    pub name: String,
+    pub user: Option<String>,
+    pub request: Fingerprint,
+    pub source: Arc<Source>,
+    pub mirroring: Mirroring,
+    pub asked_at: Duration,
+    input: Fingerprint,
+}
+
+/// A load that failed or was cancelled.
+pub struct FailedLoad {
+    pub name: String,
+    pub request: Fingerprint,
+    pub error: Error,
+    user: Option<String>,
+    at: Duration,
+}
+
+impl Load {
+    pub fn new(request: &Request, planned: Planned, mirroring: Mirroring, now: Duration) -> Self {
+        Self {
+            key: request.load.key.as_str().into(),
+            name: request.load.name.clone(),
+            user: request.load.user.clone(),
+            request: request.fingerprint.clone(),
+            source: planned.source,
+            mirroring,
+            asked_at: now,
+            input: planned.fingerprint,
+        }
+    }
+
+    /// The snapshot that the attempt `run` has made.
+    pub fn into_snapshot(self, run: RunId, summary: &Summary, now: Duration) -> SnapshotRecord {
+        let shape = Snapshot::loaded(run, &self.source, self.mirroring, summary);
+        let property = |field: &Field| Property { name: field.name.clone(), kind: field.kind.to_string() };
+        let graph = Graph {
+            name: self.name,
+            user: self.user,
+            vertices: summary.vertices,
+            edges: summary.edges,
+            repeated_edges: summary.repeated_edges,
+            self_loops: summary.self_loops,
+            columns: shape.fields.iter().map(property).collect(),
+            warnings: self.source.warnings().to_vec(),
+            mirroring: self.mirroring.to_string(),
+            shards: summary.shards.len() as u32,
+            by_community: summary.by_community,
+            bytes: summary.shards.iter().map(|shard| shard.bytes).sum(),
+            load_seconds: (now - self.asked_at).as_secs_f64(),
+            lost: false,
+        };
+        SnapshotRecord {
+            shape: Arc::new(shape),
+            key: self.key.0.to_string(),
+            request: Some(self.request),
+            input: Some(self.input),
+            graph,
+            removed: false,
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Loads {
+    open: BTreeMap<LoadKey, Load>,
+    failed: BTreeMap<LoadKey, FailedLoad>,
+}
+
+impl Loads {
+    pub fn get(&self, key: &LoadKey) -> Option<&Load> {
+        self.open.get(key)
+    }
+
+    pub fn failure(&self, key: &LoadKey) -> Option<&FailedLoad> {
+        self.failed.get(key)
+    }
+
+    /// The loads that are waiting or running.
+    pub fn iter(&self) -> impl Iterator<Item = &Load> {
+        self.open.values()
+    }
+
+    pub fn of_user(&self, user: &str) -> impl Iterator<Item = &Load> {
+        self.iter().filter(move |load| load.user.as_deref() == Some(user))
+    }
+
+    /// The load that is making a snapshot of this name.
+    pub fn named(&self, name: &str) -> Option<&Load> {
+        self.iter().find(|load| load.name == name)
+    }
+
+    pub fn insert(&mut self, load: Load) {
+        self.open.insert(load.key.clone(), load);
+    }
+
+    pub fn remove(&mut self, key: &LoadKey) -> Load {
+        self.open.remove(key).expect("the load is open")
+    }
+
+    pub fn fail(&mut self, key: &LoadKey, error: Error, at: Duration) {
+        let Load { key, name, user, request, .. } = self.remove(key);
+        let earlier = self.failed.iter().filter(|(_, failure)| failure.user == user);
+        if earlier.clone().count() >= REMEMBERED_FAILURES
+            && let Some(oldest) = earlier.min_by_key(|(_, failure)| failure.at).map(|(key, _)| key.clone())
+        {
+            self.failed.remove(&oldest);
+        }
+        self.failed.insert(key, FailedLoad { name, request, error, user, at });
+    }
+
+    pub fn forget_old_failures(&mut self, now: Duration) {
+        self.failed.retain(|_, failure| now <= failure.at + REMEMBER_FAILURE);
+    }
+}
+
+impl Index<&LoadKey> for Loads {
+    type Output = Load;
+
+    fn index(&self, key: &LoadKey) -> &Load {
+        &self.open[key]
+    }
+}

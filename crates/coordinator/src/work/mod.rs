@@ -1,0 +1,11 @@
+//! Work that has been accepted and has not ended: loads, and passes of jobs.
+//!
+//! These outlive any one attempt. Whether one is running is not recorded here: it is running exactly when
+//! [`Runs`](crate::runs::Runs) has an attempt at it. So a failure only takes attempts away, and the scheduler then
+//! finds the work waiting.
+
+mod loads;
+mod passes;
+
+pub use self::loads::{Load, Loads};
+pub use self::passes::{Pass, Passes};

@@ -1,0 +1,101 @@
+//! Passes: jobs that run together, from their first attempt until their outputs are committed.
+//!
+//! A pass is in the catalogue only while it has a checkpoint. Without one, a new leader loses nothing by finding
+//! its jobs in the queue.
+
+use std::collections::BTreeMap;
+use std::ops::Index;
+
+use phantom_api::JobId;
+use phantom_storage::Object;
+
+use crate::context::Context;
+use crate::ids::PassId;
+use crate::tables::records::{PassRecord, Record};
+
+pub struct Pass {
+    pub record: PassRecord,
+    /// How often it has been suspended to make room for other work.
+    pub suspensions: u32,
+}
+
+impl Pass {
+    pub fn jobs(&self) -> impl Iterator<Item = JobId> + Clone {
+        self.record.jobs_by_lane.iter().flatten().copied()
+    }
+}
+
+#[derive(Default)]
+pub struct Passes {
+    open: BTreeMap<PassId, Pass>,
+}
+
+impl Passes {
+    pub fn get(&self, id: PassId) -> Option<&Pass> {
+        self.open.get(&id)
+    }
+
+    /// The oldest first.
+    pub fn iter(&self) -> impl Iterator<Item = &Pass> {
+        self.open.values()
+    }
+
+    pub fn of_job(&self, job: JobId) -> Option<PassId> {
+        self.iter().find(|pass| pass.jobs().any(|other| other == job)).map(|pass| pass.record.id)
+    }
+
+    pub fn insert(&mut self, record: PassRecord) {
+        self.open.insert(record.id, Pass { record, suspensions: 0 });
+    }
+
+    /// The pass must have no checkpoint, or it would stay in the catalogue.
+    pub fn remove(&mut self, id: PassId) -> PassRecord {
+        let Pass { record, .. } = self.open.remove(&id).expect("the pass is open");
+        assert!(record.checkpoint.is_none(), "a pass's checkpoint is discarded before it is closed");
+        record
+    }
+
+    /// Takes a job out of a pass, and says whether any is left. Its lane stays, because checkpoints include it.
+    pub fn remove_job(&mut self, id: PassId, job: JobId, cx: &mut Context) -> bool {
+        let pass = self.pass_mut(id);
+        pass.record.jobs_by_lane.iter_mut().for_each(|jobs| jobs.retain(|&other| other != job));
+        let is_wanted = pass.jobs().next().is_some();
+        if is_wanted && pass.record.checkpoint.is_some() {
+            cx.write(pass.record.put());
+        }
+        is_wanted
+    }
+
+    /// Commits a checkpoint, or with `None` gives it up. Returns the one that the pass had.
+    pub fn replace_checkpoint(
+        &mut self,
+        id: PassId,
+        checkpoint: Option<Object>,
+        cx: &mut Context,
+    ) -> Option<Object> {
+        let record = &mut self.pass_mut(id).record;
+        let earlier = std::mem::replace(&mut record.checkpoint, checkpoint);
+        if checkpoint.is_some() {
+            cx.write(record.put());
+        } else if earlier.is_some() {
+            cx.write(record.delete());
+        }
+        earlier
+    }
+
+    pub fn note_suspension(&mut self, id: PassId) {
+        self.pass_mut(id).suspensions += 1;
+    }
+
+    fn pass_mut(&mut self, id: PassId) -> &mut Pass {
+        self.open.get_mut(&id).expect("the pass is open")
+    }
+}
+
+impl Index<PassId> for Passes {
+    type Output = Pass;
+
+    fn index(&self, id: PassId) -> &Pass {
+        &self.open[&id]
+    }
+}
