@@ -3,6 +3,7 @@
 //! Files and filters use ISO 8601, and leave out parts that RFC 3339 requires. Those parts are filled in here, and
 //! chrono's RFC 3339 parser, which is several times as fast as its general one, does the rest.
 
+use arrayvec::ArrayString;
 use chrono::{DateTime, NaiveDate};
 
 /// Microseconds in a day.
@@ -12,6 +13,8 @@ pub const DAY: i64 = 86_400_000_000;
 const DATE_LENGTH: usize = 10;
 /// The length of `hh:mm`.
 const MINUTES_LENGTH: usize = 5;
+/// This leaves room for a fraction of 38 digits.
+const LONGEST_TIMESTAMP: usize = 64;
 
 /// Days since 1970-01-01 of `YYYY-MM-DD`.
 pub fn parse_date(text: &str) -> Option<i64> {
@@ -36,7 +39,10 @@ pub fn parse_timestamp(text: &str) -> Option<i64> {
         5 => [zone.get(..3)?, ":", zone.get(3..)?],
         _ => [zone, "", ""],
     };
-    let complete = [date, "T", clock, seconds, zone[0], zone[1], zone[2]].concat();
+    let mut complete = ArrayString::<LONGEST_TIMESTAMP>::new();
+    for part in [date, "T", clock, seconds, zone[0], zone[1], zone[2]] {
+        complete.try_push_str(part).ok()?;
+    }
     Some(DateTime::parse_from_rfc3339(&complete).ok()?.timestamp_micros())
 }
 

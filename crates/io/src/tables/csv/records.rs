@@ -100,6 +100,9 @@ impl Records {
         self.cells.clear();
         let delimiter = self.delimiter;
         let spaced = delimiter == b' ';
+        if !spaced && self.split_unquoted() {
+            return Ok(());
+        }
         let is_padding = |byte: u8| byte.is_ascii_whitespace() && (spaced || byte != delimiter);
         let mut at = self.skip(0, is_padding);
         loop {
@@ -122,6 +125,28 @@ impl Records {
                 Some(_) => return Err(self.error("there is text after a closing quote")),
             };
         }
+    }
+
+    /// Cuts the usual line, which has no quote, by searching for delimiters. Returns false for any other line.
+    #[inline]
+    fn split_unquoted(&mut self) -> bool {
+        let text = &self.text[..];
+        let trimmed = |start: usize, end: usize| {
+            let field = text[start..end].trim_ascii_start();
+            let start = end - field.len();
+            (start..start + field.trim_ascii_end().len(), false)
+        };
+        let mut start = 0;
+        for at in memchr::memchr2_iter(self.delimiter, b'"', text) {
+            if text[at] == b'"' || self.cells.len() + 1 == MOST_FIELDS {
+                self.cells.clear();
+                return false;
+            }
+            self.cells.push(trimmed(start, at));
+            start = at + 1;
+        }
+        self.cells.push(trimmed(start, text.len()));
+        true
     }
 
     /// The number of fields in the current record.
@@ -160,22 +185,42 @@ impl Records {
             if read == self.text.len() && !self.read_line()? {
                 return Err(self.error("a quote is never closed"));
             }
-            if self.text[read] == b'"' {
-                read += 1;
-                if self.text.get(read) != Some(&b'"') {
-                    self.cells.push((from..written, true));
-                    return Ok(read);
-                }
+            let quote = memchr::memchr(b'"', &self.text[read..]).map(|count| read + count);
+            let end = quote.unwrap_or(self.text.len());
+            if written < read {
+                self.text.copy_within(read..end, written);
             }
-            self.text[written] = self.text[read];
-            read += 1;
-            written += 1;
+            written += end - read;
+            read = end;
+            if quote.is_some() {
+                if self.text.get(end + 1) != Some(&b'"') {
+                    self.cells.push((from..written, true));
+                    return Ok(end + 1);
+                }
+                // Two quotes stand for one.
+                self.text[written] = b'"';
+                written += 1;
+                read += 2;
+            }
         }
     }
 
     /// Adds a line to the current record. Returns false at the end of the file.
     fn read_line(&mut self) -> Result<bool, Error> {
         self.last_line = self.end;
+        let block = match self.input.fill_buf() {
+            Ok(block) => block,
+            Err(error) => return Err(self.error(error)),
+        };
+        // Nearly every line lies within the block that has been read.
+        if let Some(last) = memchr::memchr(b'\n', block)
+            && ((self.text.len() + last) as u64) < RECORD_PIECE
+        {
+            self.text.extend_from_slice(&block[..=last]);
+            self.input.consume(last + 1);
+            self.end += last as u64 + 1;
+            return Ok(true);
+        }
         loop {
             let mut piece = (&mut self.input).take(RECORD_PIECE);
             let count = piece.read_until(b'\n', &mut self.text).map_err(|error| self.error(error))? as u64;
