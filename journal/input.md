@@ -1,6 +1,6 @@
 # Reading input, and filters
 
-Times are from `cargo run --release -p phantom-generate --example throughput`: one thread, best of three, files in
+Times are from `cargo run --release -p phantom-io --example throughput`: one thread, best of three, files in
 the page cache, on a 32-core AMD EPYC that was busy with other work. They are good to about a factor of two: the
 two runs below differ that much on code that had not changed.
 
@@ -52,6 +52,8 @@ split. If it misses one that straddles a boundary, the split before it sees its 
 so the rows that the next split invented are never committed.
 
 ## Filters: `sqlparser`, behind a screen
+
+(`sqlparser` was [later replaced](arrow-columns.md#the-parser-went-the-other-way).)
 
 The parser has a recursion limit, but `a = 1 = 1 = …` parses in a loop to a tree as deep as it is long, and dropping that
 tree recurses. So tokens are screened first: only the filter language passes, with at most 2,000 operators. The same
