@@ -94,3 +94,9 @@ a small job took over a minute. The verdict now lists the slowest honest jobs be
 
 **Not shown.** In three forms, the outage under a shared pass never left the pass without room, so it has not yet tested what
 [recovery.md](../docs/recovery.md#when-too-much-is-lost) says of that case.
+
+## The planted bugs, as patterns
+
+With `scripts/plant-bugs --profile dev -- --large-edges 100000`, the control passed, early acknowledgement gave 18 breaches of the rule of two
+machines, and no deduplication 27 wrong answers. The last needed two mends first. A renaming in the transport had outdated it, so patterns are not
+proof against that; the other four bugs survived it. And in a debug build its own arithmetic overflowed, so the audit reported panics and no wrong answer.
