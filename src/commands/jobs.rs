@@ -1,12 +1,19 @@
 //! `jobs`, `cancel`, `rerun` and `rm`: list jobs, and act on those that are named or on a whole batch.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
+use futures::{StreamExt, TryStreamExt, stream};
 use phantom_api::{BatchId, JobId, JobStatus};
 use phantom_client::Client;
 use serde_json::json;
 
 use crate::console::{Console, table};
 use crate::units::{count, time};
+
+/// Each call waits for the catalogue, and calls that wait together share one write. This is half of a user's
+/// default quota of requests.
+const CALLS_AT_ONCE: usize = 32;
 
 #[derive(clap::Args)]
 pub struct List {
@@ -77,10 +84,11 @@ pub struct Cancel {
 
 impl Cancel {
     pub async fn run(self, client: &Client, console: &Console) -> Result<()> {
-        let mut jobs = Vec::new();
-        for id in self.jobs.resolve(client, |job| !job.state.has_ended()).await? {
-            jobs.push(client.cancel(id).await?);
-        }
+        let mut ids = self.jobs.resolve(client, |job| !job.state.has_ended()).await?;
+        // The last in the queue go first, or each cancellation would start a job that is about to be cancelled.
+        ids.reverse();
+        let mut jobs = for_each_job(&ids, |id| client.cancel(id)).await?;
+        jobs.reverse();
         let mut text = describe(&jobs);
         if let Some(name) = &self.load {
             client.cancel_load(name).await?;
@@ -93,12 +101,10 @@ impl Cancel {
 
 impl Selection {
     pub async fn rerun(self, client: &Client, console: &Console) -> Result<()> {
-        let mut jobs = Vec::new();
         let lacks_result =
             |job: &JobStatus| job.state.has_ended() && (job.rows.is_none() || job.error.is_some());
-        for id in self.resolve(client, lacks_result).await? {
-            jobs.push(client.rerun(id).await?);
-        }
+        let ids = self.resolve(client, lacks_result).await?;
+        let jobs = for_each_job(&ids, |id| client.rerun(id)).await?;
         console.answer(&jobs, describe(&jobs));
         Ok(())
     }
@@ -109,8 +115,19 @@ impl Selection {
             self.ids
                 .extend(client.batch(batch).await?.jobs.iter().filter(|job| applies(job)).map(|job| job.id));
         }
+        // A job that is named twice is acted on once.
+        let mut seen = BTreeSet::new();
+        self.ids.retain(|&id| seen.insert(id));
         Ok(self.ids)
     }
+}
+
+/// Makes one call for each job, several at once, and returns their answers in order. It stops at a failure.
+async fn for_each_job<T, F>(ids: &[JobId], call: impl Fn(JobId) -> F) -> Result<Vec<T>>
+where
+    F: Future<Output = phantom_api::Result<T>>,
+{
+    Ok(stream::iter(ids).map(|&id| call(id)).buffered(CALLS_AT_ONCE).try_collect().await?)
 }
 
 #[derive(clap::Args)]
@@ -125,11 +142,8 @@ pub struct Remove {
 impl Remove {
     pub async fn run(self, client: &Client, console: &Console) -> Result<()> {
         let ids = self.jobs.resolve(client, |_| true).await?;
-        let mut text = String::new();
-        for &id in &ids {
-            client.remove_job(id).await?;
-            text += &format!("Removed job {id}.\n");
-        }
+        for_each_job(&ids, |id| client.remove_job(id)).await?;
+        let mut text: String = ids.iter().map(|id| format!("Removed job {id}.\n")).collect();
         if let Some(graph) = &self.graph {
             client.remove_graph(graph).await?;
             text += &format!("Removed the snapshot {graph}.\n");
