@@ -57,6 +57,18 @@ impl Site {
         self.cluster.command("status").json()
     }
 
+    /// Announces the largest body, and returns once the server has counted the request and asks for that body.
+    fn begin_upload(&self, token: &str) -> Result<TcpStream> {
+        let mut socket = TcpStream::connect(address(&json!(self.url))?)?;
+        let headers = format!("authorization: Bearer {token}\r\ncontent-type: application/json");
+        let length = format!("expect: 100-continue\r\ncontent-length: {}", phantom_api::MAX_BATCH_BYTES);
+        write!(socket, "POST /v1/estimate HTTP/1.1\r\n{headers}\r\n{length}\r\n\r\n")?;
+        let mut answer = [0; 12];
+        socket.read_exact(&mut answer)?;
+        ensure!(&answer == b"HTTP/1.1 100");
+        Ok(socket)
+    }
+
     /// The status with which Bob's batch of these jobs is answered.
     fn submit_as_bob(&self, key: usize, jobs: &str) -> Result<u16> {
         let body = format!(r#"{{"key": "{key}", "graph": "g", "jobs": [{jobs}]}}"#);
@@ -133,6 +145,24 @@ fn many_huge_requests_at_once_take_bounded_memory_and_others_are_served_meanwhil
 }
 
 #[test]
+fn a_small_batch_does_not_wait_behind_large_uploads_that_fill_the_budget() -> Result<()> {
+    let site = Site::start("")?;
+    let mut uploads = Vec::new();
+    for user in ["a", "b", "c", "d"] {
+        let token = site.cluster.command("token issue").arg(user).succeed()?.stdout;
+        uploads.push(site.begin_upload(token.trim())?);
+    }
+    site.do_ordinary_work()?;
+    // None of them was cut off to make room.
+    for mut upload in uploads {
+        upload.set_nonblocking(true)?;
+        let mut rest = Vec::new();
+        assert!(upload.read_to_end(&mut rest).is_err() && !String::from_utf8(rest)?.contains("HTTP"));
+    }
+    Ok(())
+}
+
+#[test]
 fn thousands_of_jobs_with_long_lists_are_accepted_and_listed() -> Result<()> {
     let site = Site::start("")?;
     let ids: Vec<_> = (1..=50_000).map(|id| id.to_string()).collect();
@@ -172,19 +202,7 @@ fn a_user_at_their_limit_of_requests_is_told_to_wait_until_one_ends() -> Result<
     site.cluster.command("quota set requests=1").succeed()?;
     let status_for = |token: &str| anyhow::Ok(site.send(Some(token), "GET", "/v1/graphs", "")?.status);
 
-    let headers = format!("authorization: Bearer {}\r\ncontent-type: application/json", site.bob);
-    // The server asks for the body once it has counted the request.
-    let unfinished = {
-        let mut socket = TcpStream::connect(address(&json!(site.url))?)?;
-        write!(
-            socket,
-            "POST /v1/estimate HTTP/1.1\r\n{headers}\r\nexpect: 100-continue\r\ncontent-length: 30000000\r\n\r\n"
-        )?;
-        let mut answer = [0; 12];
-        socket.read_exact(&mut answer)?;
-        ensure!(&answer == b"HTTP/1.1 100");
-        socket
-    };
+    let unfinished = site.begin_upload(&site.bob)?;
     assert_eq!(status_for(&site.bob)?, 429);
     assert_eq!(status_for(&site.ann)?, 200);
     drop(unfinished);

@@ -29,11 +29,15 @@ const UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 const SLOWEST_UPLOAD: usize = 256 << 10;
 
 /// Checking a filter takes up to this many times its length, and filters are checked one at a time.
-const FILTER_EXPANSION: usize = 64;
+const FILTER_EXPANSION: usize = 8;
 const LONGEST_FILTER: usize = 1 << 20;
 
 /// Every request takes this much at least, which bounds how many a user can start and then hang up on.
-const SMALLEST_GRANT: usize = 2 << 20;
+const SMALLEST_GRANT: usize = 512 << 10;
+
+/// A body up to this size, such as a night of 200 jobs, never waits behind larger ones. It needs no budget to be
+/// received, because the quota of requests bounds that well enough.
+const SMALL_BODY_BYTES: usize = 128 << 10;
 
 /// A request's JSON body of at most `MAX_BYTES`, with the memory that it was granted.
 pub(crate) struct Parsed<T, const MAX_BYTES: usize> {
@@ -74,8 +78,13 @@ where
         let announced = request.body().size_hint().exact().map_or(MAX_BYTES, |bytes| bytes as usize);
         let expected = announced.min(MAX_BYTES);
 
-        let upload = server.limits.uploads.take(caller.name(), expected).await;
-        let text = upload.attach(receive(request, expected, MAX_BYTES).await?.into());
+        let is_small = expected <= SMALL_BODY_BYTES;
+        let text = if is_small {
+            receive(request, expected, MAX_BYTES).await?.into()
+        } else {
+            let upload = server.limits.uploads.take(caller.name(), expected).await;
+            upload.attach(receive(request, expected, MAX_BYTES).await?.into())
+        };
         let scan = spawn_blocking(move || (parsed_bytes(&text), text));
         let (needed, text) = scan.await.expect("scanning does not panic");
         if needed > MAX_PARSED_BYTES as usize {
@@ -86,7 +95,8 @@ where
 
         let checking = FILTER_EXPANSION * text.len().min(LONGEST_FILTER);
         let granted = (needed + checking).max(SMALLEST_GRANT);
-        let memory = Grant(server.limits.parsing.take(caller.name(), granted).await);
+        let budget = if is_small { &server.limits.small_parsing } else { &server.limits.parsing };
+        let memory = Grant(budget.take(caller.name(), granted).await);
         let parse =
             spawn_blocking(move || serde_json::from_slice(&text).map(|Strict(value)| Self { value, memory }));
         let parsed = parse.await.expect("parsing does not panic");

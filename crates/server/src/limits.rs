@@ -40,6 +40,8 @@ pub struct Limits {
     pub(crate) uploads: Budget,
     /// In bytes.
     pub(crate) parsing: Budget,
+    /// In bytes, for small bodies.
+    pub(crate) small_parsing: Budget,
     /// In lists, each of which is up to about 20 MB.
     listings: Budget,
     /// In bytes.
@@ -52,6 +54,7 @@ impl Default for Limits {
             requests: Mutex::default(),
             uploads: Budget::new(4, MAX_BATCH_BYTES as u32),
             parsing: Budget::new(3, MAX_PARSED_BYTES),
+            small_parsing: Budget::new(8, 16 << 20),
             listings: Budget::new(4, 2),
             answers: Budget::new(4, 32 << 20),
         }
