@@ -47,6 +47,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [The client, and a cluster on one host](clients.md)
 - [The Python client and deployment](python.md)
 - [Who may do what, and what TLS costs](security.md)
+- [Bounding requests and connections](limits.md)
 - [Reading it all again, and trying it as a stranger](second-reading.md)
 
 **Measuring**

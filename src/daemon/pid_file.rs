@@ -31,3 +31,29 @@ pub fn holder(path: &Path) -> Option<Pid> {
     File::open(path).ok()?.try_lock_shared().err()?;
     Pid::from_raw(fs::read_to_string(path).ok()?.trim().parse().ok().filter(|&pid| pid > 1)?)
 }
+
+/// Whether a process has been sent `SIGKILL`. It keeps its lock and its sockets until it has freed its memory, so for
+/// a while it looks alive in every other way. Only Linux can tell.
+pub fn is_being_killed(pid: Pid) -> bool {
+    let status = fs::read_to_string(format!("/proc/{}/status", pid.as_raw_pid())).unwrap_or_default();
+    let pending = status.lines().find_map(|line| line.strip_prefix("ShdPnd:"));
+    let pending = pending.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok()).unwrap_or(0);
+    pending & (1 << (libc::SIGKILL - 1)) != 0
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_process_is_known_to_be_dying_from_the_moment_that_it_is_killed() -> Result<()> {
+        let mut child = std::process::Command::new("sleep").arg("60").spawn()?;
+        let pid = Pid::from_child(&child);
+        let before = is_being_killed(pid);
+        child.kill()?;
+        let after = is_being_killed(pid);
+        child.wait()?;
+        assert!(!before && after);
+        Ok(())
+    }
+}

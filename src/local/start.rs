@@ -188,9 +188,8 @@ impl Cluster {
             .map(|(process, _)| (&process.id, process.pid))
             .collect();
         let is_serving = |id: &String| {
-            serving.get(id).is_some_and(|&pid| {
-                pid_file::holder(&self.pid_file(id)).is_some_and(|holder| holder.as_raw_pid() as u32 == pid)
-            })
+            let holder = pid_file::holder(&self.pid_file(id)).filter(|&pid| !pid_file::is_being_killed(pid));
+            holder.is_some_and(|holder| serving.get(id) == Some(&(holder.as_raw_pid() as u32)))
         };
         self.plan.ids().filter(|id| !is_serving(id)).collect()
     }
