@@ -100,3 +100,10 @@ a small job took over a minute. The verdict now lists the slowest honest jobs be
 With `scripts/plant-bugs --profile dev -- --large-edges 100000`, the control passed, early acknowledgement gave 18 breaches of the rule of two
 machines, and no deduplication 27 wrong answers. The last needed two mends first. A renaming in the transport had outdated it, so patterns are not
 proof against that; the other four bugs survived it. And in a debug build its own arithmetic overflowed, so the audit reported panics and no wrong answer.
+Without fencing, nine of the 21 rules broke.
+
+## After the coordinator was split into parts
+
+At 0a87f9f every promise was kept through the 12 faults of `machines`; through one each of `poison_catalogue`, `replace_snapshot`,
+`long_in_lists`, `endless_load`, `reuse_keys` and `lose_all_power`, at 128 MiB with string ids; and through `endless_jobs`, beside
+which an honest job took 1.0 s in that one run.
