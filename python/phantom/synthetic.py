@@ -19,7 +19,7 @@ def generate(
     out: StrPath,
     *,
     edges: int,
-    model: Literal["payments", "rmat", "chung-lu"] = "payments",
+    model: Literal["payments", "rmat", "chung-lu", "geometric", "hyperbolic", "chains"] = "payments",
     pad_bytes: int = 0,
     seed: int = 0,
 ) -> Generated:

@@ -8,8 +8,6 @@ use phantom_io::filter::Filter;
 use phantom_io::generate::{Model, Night, Spec};
 use phantom_io::tables::{Chunk, Chunks, Ids, Input};
 
-const MODELS: [Model; 3] = [Model::Rmat, Model::ChungLu, Model::Payments];
-
 #[derive(Default, PartialEq)]
 struct Whole {
     edges: Vec<(i64, i64)>,
@@ -74,16 +72,18 @@ fn standard_graph() -> Spec {
 #[test]
 fn the_graphs_and_nights_are_frozen() {
     let graphs =
-        MODELS.map(|model| Whole::of(&Spec { pad_bytes: 20, ..Spec::new(model, 400_000) }).checksum());
+        Model::ALL.map(|model| Whole::of(&Spec { pad_bytes: 20, ..Spec::new(model, 400_000) }).checksum());
     let nights = [Night::Standard, Night::Distinct].map(|night| {
         phantom_runtime::checksum(format_batch(&standard_graph().night(night).unwrap()).as_bytes())
     });
-    assert_eq!((graphs, nights), ([3954679, 634443875, 132785179], [3993139903, 3067547693]));
+    assert_eq!(graphs, [3954679, 634443875, 132785179, 876465929, 3529969335, 3497354082]);
+    assert_eq!(nights, [3993139903, 3067547693]);
 }
 
 #[test]
 fn ids_are_distinct_and_cover_every_endpoint() {
-    for (model, edges) in MODELS.into_iter().flat_map(|model| [(model, 1), (model, 9_999), (model, 400_001)])
+    for (model, edges) in
+        Model::ALL.into_iter().flat_map(|model| [(model, 1), (model, 9_999), (model, 400_001)])
     {
         let graph = Whole::of(&Spec { seed: edges, ..Spec::new(model, edges) });
         let ids: BTreeSet<_> = graph.ids.iter().collect();
@@ -106,9 +106,39 @@ fn the_busiest_vertex_has_the_share_that_its_model_predicts() {
     }
 }
 
+/// How many hops a search along edges in both directions takes to reach all that it can.
+fn depth(edges: &[(i64, i64)]) -> usize {
+    let mut neighbours: BTreeMap<i64, Vec<i64>> = BTreeMap::new();
+    for &(src, dst) in edges {
+        neighbours.entry(src).or_default().push(dst);
+        neighbours.entry(dst).or_default().push(src);
+    }
+    let mut seen = BTreeSet::from([edges[0].0]);
+    let mut frontier = vec![edges[0].0];
+    let mut hops = 0;
+    while !frontier.is_empty() {
+        let reached = frontier.iter().flat_map(|vertex| &neighbours[vertex]);
+        frontier = reached.copied().filter(|&vertex| seen.insert(vertex)).collect();
+        hops += 1;
+    }
+    hops
+}
+
+#[test]
+fn chains_are_deep_and_the_spatial_graphs_have_hubs_and_few_repeats() {
+    assert!(depth(&Whole::of(&Spec::new(Model::Chains, 200_000)).edges) > 150);
+    for model in [Model::Geometric, Model::Hyperbolic] {
+        let graph = Whole::of(&Spec::new(model, 400_000));
+        let distinct: BTreeSet<_> = graph.edges.iter().filter(|(src, dst)| src != dst).collect();
+        let busiest = tally(distinct.iter().map(|edge| edge.1)).into_values().max().unwrap();
+        assert!(distinct.len() > 340_000, "{model}: {} distinct edges", distinct.len());
+        assert!(busiest > 50 * 20, "{model}: the busiest vertex has {busiest} edges");
+    }
+}
+
 #[test]
 fn every_source_exists_and_passes_its_filter() {
-    for (model, edges) in MODELS.into_iter().flat_map(|model| [(model, 1), (model, 200_000)]) {
+    for (model, edges) in Model::ALL.into_iter().flat_map(|model| [(model, 1), (model, 200_000)]) {
         let spec = Spec { seed: 7, ..Spec::new(model, edges) };
         let graph = Whole::of(&spec);
         for job in [Night::Standard, Night::Distinct].into_iter().flat_map(|night| spec.night(night).unwrap())

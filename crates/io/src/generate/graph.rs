@@ -5,8 +5,10 @@
 
 use std::ops::Range;
 
+use crate::generate::chains::Chains;
 use crate::generate::payments::Payments;
 use crate::generate::random::{Permutation, PowerLaw, Random, Stream};
+use crate::generate::spatial::Spatial;
 use crate::generate::{Model, Spec};
 use crate::tables::{Chunk, Ids};
 
@@ -23,11 +25,17 @@ pub enum Shape {
     Rmat { scale: u32 },
     ChungLu(PowerLaw),
     Payments(Payments),
+    Spatial(Spatial),
+    Chains(Chains),
 }
 
 impl Graph {
     pub fn new(spec: &Spec) -> Self {
-        let edge_factor = if spec.model == Model::Rmat { 16 } else { 20 };
+        let edge_factor = match spec.model {
+            Model::Rmat => 16,
+            Model::Chains => 8,
+            _ => 20,
+        };
         let wanted = spec.vertices.unwrap_or(spec.edges / edge_factor).max(FEWEST_VERTICES);
         let (vertices, id_bits, shape) = match spec.model {
             Model::Rmat => {
@@ -39,6 +47,13 @@ impl Graph {
                 (wanted, wanted.next_power_of_two().ilog2(), Shape::ChungLu(weights))
             }
             Model::Payments => (wanted, 63, Shape::Payments(Payments::new(spec.seed, wanted))),
+            Model::Geometric => {
+                (wanted, 63, Shape::Spatial(Spatial::geometric(spec.seed, wanted, spec.edges)))
+            }
+            Model::Hyperbolic => {
+                (wanted, 63, Shape::Spatial(Spatial::hyperbolic(spec.seed, wanted, spec.edges)))
+            }
+            Model::Chains => (wanted, 63, Shape::Chains(Chains::new(wanted))),
         };
         Self { spec: spec.clone(), vertices, shape, ids: Permutation::new(spec.seed, id_bits) }
     }
@@ -56,6 +71,8 @@ impl Graph {
             Shape::Rmat { scale } => rmat_edge(*scale, random),
             Shape::ChungLu(weights) => (weights.draw(random), weights.draw(random)),
             Shape::Payments(payments) => payments.edge(row, random),
+            Shape::Spatial(spatial) => spatial.edge(random),
+            Shape::Chains(chains) => chains.edge(random),
         }
     }
 

@@ -6,15 +6,18 @@
 //!
 //! Benchmarks compare commits on these graphs and nights, so they are frozen: a test pins their checksums.
 //!
-//! `graph` maps a row's number to its edge, for R-MAT, Chung-Lu and `payments`, and `properties` does the same for a
-//! vertex. `night` writes the jobs, and `files` writes everything to a folder. All draw from `random`.
+//! `graph` maps a row's number to its edge, with the larger models in `payments`, `spatial` and `chains`, and
+//! `properties` does the same for a vertex. `night` writes the jobs, and `files` writes everything to a folder. All
+//! draw from `random`.
 
+mod chains;
 mod files;
 mod graph;
 mod night;
 mod payments;
 mod properties;
 mod random;
+mod spatial;
 
 use std::fmt;
 use std::ops::Range;
@@ -38,6 +41,19 @@ pub enum Model {
     ChungLu,
     /// People and merchants in towns, with planted fraud rings, 20 edges a vertex and sparse 63-bit ids.
     Payments,
+    /// Vertices on a plane that pay near neighbours and, mostly, hubs whose area grows with their size. It has
+    /// no blocks, and 20 edges a vertex.
+    Geometric,
+    /// A hyperbolic random graph with exponent 2.4 and 20 edges a vertex. It has hubs, and no blocks.
+    Hyperbolic,
+    /// Chains of 4,096 vertices with a few links between them, and 8 edges a vertex.
+    Chains,
+}
+
+impl Model {
+    /// Every model.
+    pub const ALL: [Self; 6] =
+        [Self::Rmat, Self::ChungLu, Self::Payments, Self::Geometric, Self::Hyperbolic, Self::Chains];
 }
 
 impl fmt::Display for Model {
@@ -46,6 +62,9 @@ impl fmt::Display for Model {
             Self::Rmat => "rmat",
             Self::ChungLu => "chung-lu",
             Self::Payments => "payments",
+            Self::Geometric => "geometric",
+            Self::Hyperbolic => "hyperbolic",
+            Self::Chains => "chains",
         })
     }
 }
@@ -54,9 +73,12 @@ impl FromStr for Model {
     type Err = String;
 
     fn from_str(name: &str) -> Result<Self, String> {
-        let known =
-            [Self::Rmat, Self::ChungLu, Self::Payments].into_iter().find(|model| model.to_string() == name);
-        known.ok_or_else(|| format!("unknown model {name:?}; choose rmat, chung-lu or payments"))
+        let known = Self::ALL.into_iter().find(|model| model.to_string() == name);
+        known.ok_or_else(|| {
+            format!(
+                "unknown model {name:?}; choose rmat, chung-lu, payments, geometric, hyperbolic or chains"
+            )
+        })
     }
 }
 

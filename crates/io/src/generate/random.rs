@@ -15,6 +15,7 @@ pub enum Stream {
     Job,
     Filter,
     Source,
+    Layer,
 }
 
 /// SplitMix64 (Steele, Lea and Flood, 2014).
