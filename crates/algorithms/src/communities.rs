@@ -1,15 +1,16 @@
-//! Communities by label propagation, as LDBC Graphalytics defines it (CDLP).
+//! Communities by label propagation (Raghavan et al., 2007), as LDBC Graphalytics defines it.
 //!
 //! Every vertex starts with its own id as its label. In each iteration all take, at once, the label that is
 //! commonest among their in- and out-neighbours, and the smallest of those if several tie. A neighbour on both
-//! sides counts twice, and a vertex with no neighbour keeps its label (Raghavan et al., 2007).
+//! sides counts twice, and a vertex with no neighbour keeps its label.
 
 use std::cmp::Reverse;
 
-use phantom_engine::{Broken, Direction, Graph, Key, Least, Output};
+use bytemuck::{Pod, Zeroable};
+use phantom_engine::{Direction, Edges, Graph, Key, List, Output, Protocol, Result, Row};
 use serde::Deserialize;
 
-use crate::algorithm::{Algorithm, Ask, Footprint, Task};
+use crate::algorithm::Algorithm;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -17,31 +18,69 @@ pub struct Communities {
     iterations: Option<u64>,
 }
 
-type Label = Least<i64>;
-
 impl Algorithm for Communities {
-    fn column(&self) -> Option<&'static str> {
-        Some("community")
+    fn columns(&self) -> &'static [&'static str] {
+        &["community"]
     }
 
-    fn footprint(_: &[Ask<Self>]) -> Footprint {
-        Footprint::new::<Label>(8, 8).gathering::<Label>()
-    }
+    async fn run(&self, graph: &mut Graph) -> Result<Output> {
+        let vertices = graph.vertices();
+        let out_degree = graph.degrees(Direction::Out).await?;
+        let in_degree = graph.degrees(Direction::In).await?;
+        let voters = graph.table(|v| out_degree.get(v) + in_degree.get(v));
+        drop((out_degree, in_degree));
 
-    async fn run(graph: &mut Graph, jobs: &[Task<Self>]) -> Result<Vec<Output>, Broken> {
-        let Task { params, subgraph, .. } = &jobs[0];
-        let (label, wave) = (graph.field::<Label>(), graph.wave());
-        graph.vertex_map(subgraph, |v| label.set(v, Least(v.key())));
-        for _ in 0..params.iterations.unwrap_or(10) {
-            graph.vertex_map(subgraph, |v| wave.send(v, label.get(v)));
-            let adopt = graph.gather(Direction::Both, &wave, subgraph, |v, labels| {
-                labels.sort_unstable();
-                if let Some(commonest) = labels.chunk_by(|a, b| a == b).min_by_key(|run| Reverse(run.len())) {
-                    label.set(v, commonest[0]);
-                }
+        graph.vertex_map(&vertices, |v| voters.set(v, Voter { label: v.key(), votes: 0 }));
+        for _ in 0..self.iterations.unwrap_or(10) {
+            let everyone = graph.copy(&vertices);
+            graph.sparse_push(&Vote, &voters, &everyone, &vertices, u64::MAX).await?;
+            graph.vertex_map(&vertices, |v| {
+                let label = commonest(voters.row(v)).unwrap_or(voters.get(v).label);
+                voters.set(v, Voter { label, votes: 0 });
             });
-            adopt.await?;
         }
-        Ok(vec![graph.output(subgraph, |v| Some(Key(label.get(v).0)))])
+        Ok(graph.output(&vertices, |v| Key(voters.get(v).label)))
+    }
+
+    fn sweeps(&self, _: usize) -> f64 {
+        2.0 * self.iterations.unwrap_or(10) as f64
+    }
+}
+
+fn commonest(votes: Row<List<i64>>) -> Option<i64> {
+    let mut labels: Vec<i64> = (0..votes.columns()).map(|column| votes.get(column)).collect();
+    labels.sort_unstable();
+    labels.chunk_by(|a, b| a == b).min_by_key(|same| Reverse(same.len())).map(|same| same[0])
+}
+
+/// A vertex's label, and how many of its neighbours' labels its row holds so far.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed)]
+struct Voter {
+    label: i64,
+    votes: u32,
+}
+
+/// Every vertex sends its label, and lists those that it receives.
+struct Vote;
+
+impl Protocol for Vote {
+    type State = Voter;
+    type Items = List<i64>;
+    type Message = i64;
+    const EDGES: Edges = Edges::EachBothWays;
+
+    fn send(&self, voter: &mut Voter, _: Row<List<i64>>) -> i64 {
+        voter.label
+    }
+
+    fn receive(&self, voter: &mut Voter, votes: Row<List<i64>>, label: i64, copies: u32) -> bool {
+        (voter.votes..voter.votes + copies).for_each(|column| votes.set(column, label));
+        voter.votes += copies;
+        false
+    }
+
+    fn column(&self, voter: Voter, _: i64) -> u32 {
+        voter.votes
     }
 }

@@ -1,47 +1,54 @@
-//! An algorithm with its type erased, so that jobs can name it.
+//! An algorithm with its type hidden, so that jobs can name it.
 
-use futures::future::BoxFuture;
-use phantom_engine::{Address, Broken, Graph, Output, VertexSet};
+use std::any::TypeId;
+use std::sync::Arc;
+
+use phantom_engine::Program;
 use phantom_format::jobs::Job;
 
-use crate::algorithm::{Algorithm, Ask, Footprint, Sources, Task};
+use crate::algorithm::{Algorithm, Sources};
 
-/// An algorithm under its name, with its type erased.
+/// The methods of an [`Algorithm`], on jobs as users write them. All but `check` need jobs that have passed it.
 #[derive(Clone, Copy)]
 pub struct Entry {
     /// What jobs call it.
     pub name: &'static str,
-    pub check: fn(&Job) -> Result<Option<&'static str>, String>,
-    pub can_share: fn(&[&Job], &Job) -> bool,
-    pub footprint: fn(&[&Job]) -> Footprint,
-    pub run: for<'a> fn(&'a mut Graph, Vec<Located<'a>>) -> Running<'a>,
+    pub algorithm: TypeId,
+    /// Gives the output's columns.
+    pub check: fn(&Job) -> Result<&'static [&'static str], String>,
+    pub sweeps: fn(&Job) -> f64,
+    pub is_alike: fn(&Job, &Job) -> bool,
+    pub is_family: fn(&[&Job]) -> bool,
+    /// The program that answers one job, or a family.
+    pub program: fn(&[&Job]) -> Program,
 }
-
-pub type Running<'a> = BoxFuture<'a, Result<Vec<Output>, Broken>>;
-
-/// A job with its subgraph and sources.
-pub type Located<'a> = (&'a Job, VertexSet, Vec<Address>);
 
 impl Entry {
     pub const fn of<A: Algorithm>(name: &'static str) -> Self {
         Self {
             name,
-            check: |job| ask::<A>(job).map(|ask| ask.params.column()),
-            can_share: |pass, job| ask::<A>(job).is_ok_and(|job| A::can_share(&asks(pass), &job)),
-            footprint: |pass| A::footprint(&asks(pass)),
-            run: |graph, jobs| Box::pin(async move { A::run(graph, &tasks(jobs)).await }),
+            algorithm: TypeId::of::<A>(),
+            check: check::<A>,
+            sweeps: |job| parameters::<A>(job).sweeps(job.sources.as_ref().map_or(0, Vec::len)),
+            is_alike: |job, other| parameters::<A>(job).is_alike(&parameters(other)),
+            is_family: |jobs| A::is_family(&Vec::from_iter(jobs.iter().copied().map(parameters))),
+            program: program::<A>,
         }
     }
 }
 
-fn ask<A: Algorithm>(job: &Job) -> Result<Ask<'_, A>, String> {
-    let params = serde_path_to_error::deserialize(&job.params).map_err(plainly)?;
-    let ask = Ask { params, filter: job.filter.as_deref(), sources: job.sources.as_deref() };
-    match (A::SOURCES, ask.sources) {
-        (Sources::Never, Some(_)) => Err(format!("unknown field `sources`: {} takes none", job.algorithm)),
-        (Sources::Required, None) => Err(format!("{} needs `sources`, a list of vertex ids", job.algorithm)),
-        (_, Some([])) => Err("`sources` is empty: name at least one vertex".into()),
-        _ => A::check(&ask).map(|()| ask),
+fn check<A: Algorithm>(job: &Job) -> Result<&'static [&'static str], String> {
+    let algorithm: A = serde_path_to_error::deserialize(&job.params).map_err(plainly)?;
+    let name = &job.algorithm;
+    match (A::SOURCES, job.sources.as_deref()) {
+        (Sources::Never, Some(_)) => return Err(format!("unknown field `sources`: {name} takes none")),
+        (Sources::Required, None) => return Err(format!("{name} needs `sources`, a list of vertex ids")),
+        (_, Some([])) => return Err("`sources` is empty: name at least one vertex".into()),
+        _ => algorithm.check(job.sources.is_some())?,
+    }
+    match algorithm.columns() {
+        columns @ ([] | [_]) => Ok(columns),
+        _ => Err(format!("{name} has several columns, and a stored result holds only one")),
     }
 }
 
@@ -51,31 +58,19 @@ fn plainly(error: impl ToString) -> String {
     text.replace("expected i128", "expected a whole number").replace("expected f64", "expected a number")
 }
 
-fn asks<'a, A: Algorithm>(jobs: &[&'a Job]) -> Vec<Ask<'a, A>> {
-    distinct(jobs).into_iter().filter_map(|job| ask(job).ok()).collect()
+fn parameters<A: Algorithm>(job: &Job) -> A {
+    A::deserialize(&job.params).expect("a job is checked before it is planned or run")
 }
 
-fn tasks<A: Algorithm>(jobs: Vec<Located>) -> Vec<Task<A>> {
-    let asks: Vec<_> =
-        jobs.iter().map(|(job, ..)| ask(job).expect("a job is checked before it runs")).collect();
-    let kin: Vec<_> = asks.iter().filter_map(|ask| asks.iter().position(|other| other.is_kin(ask))).collect();
-    let task = |((ask, kin), (_, subgraph, sources)): ((Ask<A>, _), Located)| Task {
-        params: ask.params,
-        subgraph,
-        filtered: ask.filter.is_some(),
-        sources,
-        kin,
-    };
-    asks.into_iter().zip(kin).zip(jobs).map(task).collect()
-}
-
-/// Whether two jobs are sure to have the same answer.
-pub fn same(a: &Job, b: &Job) -> bool {
-    (&a.algorithm, &a.filter, &a.sources, &a.params) == (&b.algorithm, &b.filter, &b.sources, &b.params)
-}
-
-pub fn distinct<'a>(jobs: &[&'a Job]) -> Vec<&'a Job> {
-    let firsts =
-        jobs.iter().enumerate().filter(|&(i, job)| !jobs[..i].iter().any(|earlier| same(earlier, job)));
-    firsts.map(|(_, &job)| job).collect()
+fn program<A: Algorithm>(jobs: &[&Job]) -> Program {
+    let jobs: Arc<[A]> = jobs.iter().copied().map(parameters).collect();
+    Arc::new(move |mut graph| {
+        let jobs = jobs.clone();
+        Box::pin(async move {
+            match &jobs[..] {
+                [job] => Ok(vec![job.run(&mut graph).await?]),
+                family => A::run_family(family, &mut graph).await,
+            }
+        })
+    })
 }

@@ -1,24 +1,25 @@
-//! The algorithms that jobs name, as vertex programs.
+//! The algorithms that jobs name, and the registry in which a binary lists them.
 //!
-//! Each is one file that implements [`Algorithm`], and one line in `registry.rs`. None of them knows of
-//! nodes, mirrors, threads or checkpoints. `docs/writing-an-algorithm.md` walks through one.
+//! Each algorithm implements [`Algorithm`] for one job, as its paper has it, and is one line in `registry.rs`. Another
+//! crate can add its own with [`Registry::with`]. `docs/writing-an-algorithm.md` walks through one.
+//!
+//! The rest of this crate leads from jobs to the engine: `entry` reads a job's parameters and hides the algorithm's
+//! type, `plan` says which jobs can share a pass and what that needs, and `pass` runs one on a node.
 
 mod algorithm;
 mod betweenness;
 mod bfs;
 mod cc;
 mod communities;
-mod core_numbers;
 mod entry;
 mod kcore;
-mod lanes;
-mod numbers;
 mod pagerank;
 mod pass;
+mod plan;
 mod registry;
 
-pub use algorithm::{Algorithm, Ask, Footprint, Sources, Task};
-pub use entry::same;
+pub use algorithm::{Algorithm, Sources};
 pub use pass::{Answer, Input, Outcome};
-pub use phantom_engine::{Cadence, Copies, Keeper, Pass, PassReport, Step};
+pub use phantom_engine::{Cadence, Copies, Footprint, Keeper, Pass, PassReport, Step};
+pub use plan::same;
 pub use registry::Registry;

@@ -1,26 +1,25 @@
-//! From jobs as users write them to one run of one algorithm.
+//! Running a pass of jobs on one node.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use phantom_engine::{Address, Broken, Copies, Graph, Output, Pass, PassReport, VertexSet};
+use phantom_engine::{Address, Broken, Found, Output, Pass, PassReport, Runner, Selection, Work};
 use phantom_format::columns::Bitmap;
-use phantom_format::jobs::{Id, Job};
-use phantom_layout::Census;
+use phantom_format::jobs::Job;
 
-use crate::algorithm::Footprint;
-use crate::entry::{Located, distinct, same};
+use crate::entry::Entry;
+use crate::plan::{families, pick, same};
 use crate::registry::Registry;
 
 /// A job, with what this node has looked up for it.
 pub struct Input {
     /// The job, which has passed [`Registry::check`].
     pub job: Job,
-    /// The vertices that pass its filter, for each owned shard.
+    /// The vertices that pass its filter, for each of the node's shards.
     pub selection: Option<Arc<Vec<Bitmap>>>,
     /// For each of its sources that lives on this node, its shard's position and its index there.
-    pub sources: Vec<Option<(usize, u32)>>,
+    pub sources: Vec<Found>,
 }
 
 /// What a pass made on one node.
@@ -34,7 +33,7 @@ pub struct Outcome {
 /// One job's output on one node.
 #[derive(Clone, Debug)]
 pub struct Answer {
-    /// An encoded part for each owned shard.
+    /// An encoded part for each of the node's shards.
     pub parts: Vec<Bytes>,
     /// The rows in those parts.
     pub rows: u64,
@@ -42,112 +41,105 @@ pub struct Answer {
     pub sampled: Vec<i64>,
 }
 
-impl From<Output> for Answer {
-    fn from(output: Output) -> Self {
+impl From<&Output> for Answer {
+    fn from(output: &Output) -> Self {
         let (rows, parts): (Vec<u64>, _) = output.parts().into_iter().unzip();
-        Self { parts, rows: rows.iter().sum(), sampled: output.sampled }
+        Self { parts, rows: rows.iter().sum(), sampled: output.sampled.clone() }
     }
-}
-
-/// The most that the wording of a shared pass's jobs may take, which also travels to each node as one message.
-const MOST_WORDING: u64 = 64 << 20;
-
-/// About what a job's own filter and sources take on every node, in all the forms that a pass keeps of them.
-fn wording(job: &Job) -> u64 {
-    let source = |id: &Id| 160 + if let Id::Text(text) = id { 3 * text.len() } else { 0 };
-    (job.sources.iter().flatten().map(source).sum::<usize>() + job.filter.as_ref().map_or(0, String::len))
-        as u64
 }
 
 impl Registry {
-    /// Refuses a job whose algorithm, fields or parameters are wrong, with a message for its user.
-    pub fn check(self, job: &Job) -> Result<(), String> {
-        (self.find(job)?.check)(job).map(|_| ())
-    }
-
-    /// The name of a job's output column beside `id`, if it has one.
-    pub fn column(self, job: &Job) -> Option<&'static str> {
-        (self.find(job).ok()?.check)(job).ok()?
-    }
-
-    /// Whether `job` can join a pass. A repeat of one of its jobs always can, and costs nothing.
-    pub fn can_share(self, pass: &[&Job], job: &Job) -> bool {
-        let is_brief = || pass.iter().chain([&job]).map(|job| wording(job)).sum::<u64>() <= MOST_WORDING;
-        pass.first().is_none_or(|first| {
-            first.algorithm == job.algorithm
-                && (pass.iter().any(|other| same(other, job))
-                    || self.find(job).is_ok_and(|entry| (entry.can_share)(pass, job) && is_brief()))
-        })
-    }
-
-    /// The most memory that a pass takes on a node, with a checkpoint or its outputs on their way to disk.
-    pub fn memory(self, pass: &[&Job], census: &Census, copies: Copies) -> u64 {
-        let Some(Ok(entry)) = pass.first().map(|job| self.find(job)) else { return 0 };
-        let (Footprint { vertex, mirror, line, relayed, edge, tables, output }, jobs) =
-            ((entry.footprint)(pass), distinct(pass).len());
-        let leaving = vertex.max(output * jobs);
-        let mirrors = if copies == Copies::Stored { census.mirrors * mirror as u64 } else { 0 };
-        let marks = (census.mirrors * 3 + census.phantoms * 2 + census.vertices * jobs as u64) / 8;
-        let lines = 2 * (census.mirrors + census.phantoms) * line as u64;
-        let wording: u64 = distinct(pass).into_iter().map(wording).sum();
-        let state = census.vertices * (vertex + leaving) as u64 + census.edges * edge as u64;
-        let relaying = if relayed > 0 { phantom_engine::relay_bytes(census.relayed, relayed) } else { 0 };
-        state + 2 * census.counter_bytes * tables as u64 + mirrors + relaying + lines + marks + wording
-    }
-
     /// Runs a pass of jobs that [can share](Self::can_share) one, on this node.
     pub async fn run(self, pass: Pass, inputs: Vec<Input>) -> Result<Outcome, Broken> {
-        let mut graph = Graph::new(pass);
-        let first_like =
-            |input: &Input| inputs.iter().position(|other| same(&other.job, &input.job)).unwrap_or_default();
-        let firsts: Vec<usize> = inputs.iter().map(first_like).collect();
-        let distinct: Vec<&Input> =
-            (0..inputs.len()).filter(|&i| firsts[i] == i).map(|i| &inputs[i]).collect();
-
-        let located = locate(&mut graph, &distinct).await?;
-        let sound: Vec<Located> = located.iter().flatten().cloned().collect();
-        let outputs = match sound.first() {
-            Some((job, ..)) => {
-                (self.find(job).expect("a job is checked before it runs").run)(&mut graph, sound).await?
-            }
-            None => Vec::new(),
-        };
-
-        let mut outputs = outputs.into_iter().map(Answer::from);
-        let mut fresh =
-            located.into_iter().map(|job| job.map(|_| outputs.next().expect("each job has an output")));
-        let mut answers: Vec<Result<Answer, String>> = Vec::new();
-        for first in firsts {
-            let answer = answers.get(first).cloned().or_else(|| fresh.next());
-            answers.push(answer.expect("each job is new or a repeat"));
+        let mut runner = Runner::new(pass);
+        let mut distinct: Vec<&Input> = Vec::new();
+        let mut positions = Vec::new();
+        for input in &inputs {
+            let earlier = distinct.iter().position(|other| same(&other.job, &input.job));
+            positions.push(earlier.unwrap_or(distinct.len()));
+            distinct.extend(earlier.is_none().then_some(input));
         }
-        Ok(Outcome { answers, report: graph.finish() })
+        let answers = match self.checked_all(&Vec::from_iter(distinct.iter().map(|input| &input.job))) {
+            Ok(entry) => run_distinct(&mut runner, entry, &distinct).await?,
+            Err(reason) => vec![Err(reason); distinct.len()],
+        };
+        let answers = positions.into_iter().map(|position| answers[position].clone()).collect();
+        Ok(Outcome { answers, report: runner.finish() })
     }
 }
 
-/// Finds each job's subgraph and sources, or the source that fails it.
-async fn locate<'a>(
-    graph: &mut Graph,
-    inputs: &[&'a Input],
-) -> Result<Vec<Result<Located<'a>, String>>, Broken> {
-    let subgraph =
-        |input: &&Input| input.selection.as_ref().map_or_else(|| graph.vertices(), |s| graph.selection(s));
-    let subgraphs: Vec<VertexSet> = inputs.iter().map(subgraph).collect();
-    let mut places = Vec::new();
-    for (input, subgraph) in inputs.iter().zip(&subgraphs) {
-        places.extend(input.sources.iter().map(|&place| (place, subgraph)));
-    }
-    let mut found = graph.locate(&places).await?.into_iter();
+async fn run_distinct(
+    runner: &mut Runner,
+    entry: &Entry,
+    inputs: &[&Input],
+) -> Result<Vec<Result<Answer, String>>, Broken> {
+    let jobs: Vec<&Job> = inputs.iter().map(|input| &input.job).collect();
+    let families = families(entry, &jobs);
+    // The jobs of a family have the same filter and sources, so the first speaks for all.
+    let firsts: Vec<&Input> = families.iter().map(|family| inputs[family[0]]).collect();
+    let selections = select(runner, &firsts);
+    let sources = locate(runner, &firsts, &selections).await?;
 
-    let located = inputs.iter().zip(subgraphs).map(|(input, subgraph)| {
-        let mine: Vec<_> = found.by_ref().take(input.sources.len()).collect();
-        let sources = input.job.sources.iter().flatten().zip(mine).map(|(id, found)| match found {
+    let mut answers = vec![Err(format!("{} gave the job no output", entry.name)); jobs.len()];
+    let mut running = Vec::new();
+    let mut work = Vec::new();
+    for ((family, selection), sources) in families.iter().zip(selections).zip(sources) {
+        match sources {
+            Ok(sources) => {
+                work.push(Work { program: (entry.program)(&pick(&jobs, family)), selection, sources });
+                running.push(family);
+            }
+            Err(reason) => family.iter().for_each(|&job| answers[job] = Err(reason.clone())),
+        }
+    }
+    for (family, result) in running.into_iter().zip(runner.run(&work).await?) {
+        match result {
+            Ok(outputs) => {
+                family.iter().zip(&outputs).for_each(|(&job, output)| answers[job] = Ok(output.into()))
+            }
+            Err(reason) => family.iter().for_each(|&job| answers[job] = Err(reason.clone())),
+        }
+    }
+    Ok(answers)
+}
+
+/// Each job's graph. Jobs with the same filter get the same one, which the engine notices.
+fn select(runner: &mut Runner, inputs: &[&Input]) -> Vec<Selection> {
+    let mut selections: Vec<Selection> = Vec::new();
+    for (position, input) in inputs.iter().enumerate() {
+        let earlier = inputs[..position].iter().position(|other| other.job.filter == input.job.filter);
+        selections.push(match earlier {
+            Some(earlier) => selections[earlier].clone(),
+            None => runner.select(input.selection.as_deref().map(Vec::as_slice)),
+        });
+    }
+    selections
+}
+
+/// A job's distinct sources if it names any, or the message about the source that fails it.
+type Located = Result<Option<Vec<Address>>, String>;
+
+async fn locate(
+    runner: &mut Runner,
+    inputs: &[&Input],
+    selections: &[Selection],
+) -> Result<Vec<Located>, Broken> {
+    let mut places = Vec::new();
+    for (input, selection) in inputs.iter().zip(selections) {
+        places.extend(input.sources.iter().map(|&place| (place, selection)));
+    }
+    let mut found = runner.locate(&places).await?.into_iter();
+
+    let check = |input: &&Input| {
+        let Some(ids) = &input.job.sources else { return Ok(None) };
+        let of_job: Vec<_> = found.by_ref().take(input.sources.len()).collect();
+        let sources = ids.iter().zip(of_job).map(|(id, found)| match found {
             Some((address, true)) => Ok(address),
             Some((_, false)) => Err(format!("source {id} is filtered out by the job's `where`")),
             None => Err(format!("source {id} is not a vertex of the snapshot")),
         });
         let sources: BTreeSet<Address> = sources.collect::<Result<_, _>>()?;
-        Ok((&input.job, subgraph, sources.into_iter().collect()))
-    });
-    Ok(located.collect())
+        Ok(Some(sources.into_iter().collect()))
+    };
+    Ok(inputs.iter().map(check).collect())
 }

@@ -38,7 +38,36 @@ impl Registry {
         self.0.iter().map(|entry| entry.name)
     }
 
-    pub(crate) fn find(self, job: &Job) -> Result<&'static Entry, String> {
+    /// Refuses a job whose algorithm, fields or parameters are wrong, with a message for its user.
+    pub fn check(self, job: &Job) -> Result<(), String> {
+        (self.find(job)?.check)(job).map(|_| ())
+    }
+
+    /// The name of a job's output column beside `id`, if it has one.
+    pub fn column(self, job: &Job) -> Option<&'static str> {
+        (self.find(job).ok()?.check)(job).ok()?.first().copied()
+    }
+
+    /// About how many times a job visits every edge of its graph, if it runs alone. It is 0 for a job that is wrong.
+    pub fn sweeps(self, job: &Job) -> f64 {
+        self.checked(job).map_or(0.0, |entry| (entry.sweeps)(job))
+    }
+
+    /// A job's algorithm, if the job is right. A stored job may have been checked by another build.
+    fn checked(self, job: &Job) -> Result<&'static Entry, String> {
+        self.check(job).and_then(|()| self.find(job))
+    }
+
+    /// The algorithm of a pass, if all its jobs are right.
+    pub(crate) fn checked_all(self, pass: &[&Job]) -> Result<&'static Entry, String> {
+        let entries: Vec<_> = pass.iter().map(|job| self.checked(job)).collect::<Result<_, _>>()?;
+        match entries[..] {
+            [first, ..] if entries.iter().all(|entry| entry.name == first.name) => Ok(first),
+            _ => Err("the jobs of a pass must have one algorithm".into()),
+        }
+    }
+
+    fn find(self, job: &Job) -> Result<&'static Entry, String> {
         self.0.iter().find(|entry| entry.name == job.algorithm).ok_or_else(|| {
             let names: Vec<_> = self.names().collect();
             format!("unknown algorithm {:?}: use one of {}", job.algorithm, names.join(", "))

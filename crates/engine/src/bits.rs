@@ -5,6 +5,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use crate::cells::Words;
 
+/// The bits that one word of the summary stands for.
+pub(crate) const BLOCK: usize = 64 * 64;
+
 /// Bits, and above them one bit for each word that may hold any, so that a scan skips 4,096 at a time.
 pub(crate) struct Bits {
     words: Words,
@@ -13,7 +16,7 @@ pub(crate) struct Bits {
 
 impl Bits {
     pub fn new(len: usize) -> Self {
-        Self { words: Words::zeroed(len.div_ceil(64)), summary: Words::zeroed(len.div_ceil(64 * 64)) }
+        Self { words: Words::zeroed(len.div_ceil(64)), summary: Words::zeroed(len.div_ceil(BLOCK)) }
     }
 
     pub fn size(&self) -> usize {
@@ -53,7 +56,8 @@ impl Bits {
     pub fn inserter(&self) -> impl Fn(usize) -> bool + '_ {
         let words = &*self.words;
         move |bit| {
-            let (word, mask) = (&words[bit / 64], 1 << (bit % 64));
+            let word = &words[bit / 64];
+            let mask = 1 << (bit % 64);
             let old = word.load(Relaxed);
             word.store(old | mask, Relaxed);
             if old == 0 {
@@ -79,13 +83,30 @@ impl Bits {
         }
     }
 
-    /// Gives an empty set the members of another in a range of whole words. No other thread may change it meanwhile.
-    pub fn copy(&self, other: &Self, range: Range<usize>) {
-        for (first, bits) in other.words(range) {
-            let summary = &self.summary[first / 64 / 64];
-            self.words[first / 64].store(bits, Relaxed);
-            summary.store(summary.load(Relaxed) | 1 << (first / 64 % 64), Relaxed);
+    /// Adds bits to the word that starts at bit `first`, with the same care as [`insert`](Self::insert).
+    #[inline]
+    pub fn insert_word(&self, first: usize, bits: u64) {
+        if bits != 0 {
+            self.words[first / 64].store(self.word(first) | bits, Relaxed);
+            self.note(first / 64);
         }
+    }
+
+    /// Removes bits from the word that starts at bit `first`, with the same care as [`insert`](Self::insert).
+    #[inline]
+    pub fn remove_word(&self, first: usize, bits: u64) {
+        self.words[first / 64].store(self.word(first) & !bits, Relaxed);
+    }
+
+    /// Adds the members that another set has in a range of whole words, which no other thread may change meanwhile.
+    pub fn insert_all(&self, other: &Self, range: Range<usize>) {
+        other.words(range).for_each(|(first, bits)| self.insert_word(first, bits));
+    }
+
+    /// Which words of a [`BLOCK`] may hold members.
+    #[inline]
+    pub fn summary(&self, block: usize) -> u64 {
+        self.summary[block].load(Relaxed)
     }
 
     /// Adds mostly ascending bits, whatever other threads do.
@@ -95,7 +116,8 @@ impl Bits {
 
     #[inline]
     fn note(&self, word: usize) {
-        let (summary, mask) = (&self.summary[word / 64], 1 << (word % 64));
+        let summary = &self.summary[word / 64];
+        let mask = 1 << (word % 64);
         if summary.load(Relaxed) & mask == 0 {
             summary.fetch_or(mask, Relaxed);
         }
@@ -121,8 +143,25 @@ impl Bits {
         }
     }
 
+    /// The members in `range`, in order.
+    pub fn iter(&self, range: Range<usize>) -> impl Iterator<Item = usize> + '_ {
+        self.words(range).flat_map(|(first, bits)| ones(first, bits))
+    }
+
     pub fn any(&self, range: Range<usize>) -> bool {
         self.words(range).next().is_some()
+    }
+
+    /// How many members there are in `range`, or some number that is at least `enough` if there are more.
+    pub fn count_up_to(&self, range: Range<usize>, enough: usize) -> usize {
+        let mut count = 0;
+        for (_, bits) in self.words(range) {
+            count += bits.count_ones() as usize;
+            if count >= enough {
+                break;
+            }
+        }
+        count
     }
 
     pub fn count(&self, range: Range<usize>) -> usize {
@@ -155,7 +194,8 @@ impl Appender<'_> {
     pub fn insert(&mut self, bit: usize) {
         if bit / 64 != self.word {
             self.set.merge_word(self.word, self.bits);
-            (self.word, self.bits) = (bit / 64, 0);
+            self.word = bit / 64;
+            self.bits = 0;
         }
         self.bits |= 1 << (bit % 64);
     }
@@ -169,7 +209,7 @@ impl Drop for Appender<'_> {
 
 /// The set bits of a word whose first bit has the number `first`.
 #[inline]
-pub fn ones(first: usize, mut bits: u64) -> impl Iterator<Item = usize> {
+pub(crate) fn ones(first: usize, mut bits: u64) -> impl Iterator<Item = usize> {
     std::iter::from_fn(move || {
         let lowest = (bits != 0).then(|| first + bits.trailing_zeros() as usize);
         bits &= bits.wrapping_sub(1);
@@ -177,7 +217,24 @@ pub fn ones(first: usize, mut bits: u64) -> impl Iterator<Item = usize> {
     })
 }
 
-/// The bits of such a word that lie in `range`.
+/// Transposes a square of bits, by swapping ever smaller blocks across its diagonal.
+#[inline]
+pub(crate) fn transpose(rows: &mut [u64; 64]) {
+    let mut low_halves = u64::from(u32::MAX);
+    for size in [32, 16, 8, 4, 2, 1] {
+        for pair in rows.chunks_exact_mut(2 * size) {
+            let (upper, lower) = pair.split_at_mut(size);
+            for (upper, lower) in upper.iter_mut().zip(lower) {
+                let difference = (*upper >> size ^ *lower) & low_halves;
+                *upper ^= difference << size;
+                *lower ^= difference;
+            }
+        }
+        low_halves ^= low_halves << (size / 2);
+    }
+}
+
+/// The bits of a word whose first bit has the number `first` that lie in `range`.
 #[inline]
 fn clip(first: usize, range: &Range<usize>) -> u64 {
     let from = |bit: usize| u64::MAX.unbounded_shl(bit.saturating_sub(first).min(64) as u32);
@@ -191,6 +248,13 @@ mod tests {
     use super::*;
 
     proptest! {
+        #[test]
+        fn transposing_swaps_rows_with_columns(rows in prop::collection::vec(any::<u64>(), 64)) {
+            let mut columns: [u64; 64] = rows[..].try_into().unwrap();
+            transpose(&mut columns);
+            prop_assert!((0..64 * 64).all(|i| rows[i / 64] >> (i % 64) & 1 == columns[i % 64] >> (i / 64) & 1));
+        }
+
         #[test]
         fn a_range_yields_exactly_the_members_that_survive_a_clear(
             members in prop::collection::btree_set(0..20_000usize, 0..300),

@@ -1,4 +1,4 @@
-//! An array that threads write at once, each in its own places.
+//! Arrays that several threads write at once, each in its own places.
 
 use std::cell::Cell;
 use std::ptr::NonNull;
@@ -7,10 +7,21 @@ use std::sync::atomic::AtomicU64;
 use bytemuck::Pod;
 use phantom_runtime::{Pages, Workers};
 
+/// How many random reads are started before the first is used: about what hides the wait for memory.
+pub(crate) const AHEAD: usize = 48;
+
+/// Arrays below this many bytes come from the heap. A pass has hundreds of them, and a mapping costs whole pages.
+const SMALLEST_MAPPING: usize = 64 << 10;
+
 /// A zeroed array shared between threads. The engine, not a lock on each item, keeps their writes apart.
 pub(crate) struct Cells<T> {
     items: NonNull<[T]>,
-    _memory: Pages<T>,
+    _memory: Memory<T>,
+}
+
+enum Memory<T> {
+    Heap { _items: Vec<T> },
+    Mapped { _items: Pages<T> },
 }
 
 // SAFETY: the array owns its memory, and `share` passes the duty of avoiding races to its caller.
@@ -19,12 +30,25 @@ unsafe impl<T: Send> Send for Cells<T> {}
 unsafe impl<T: Send> Sync for Cells<T> {}
 
 impl<T: Pod> Cells<T> {
-    pub fn new(mut memory: Pages<T>) -> Self {
-        Self { items: NonNull::from(&mut *memory), _memory: memory }
+    /// An array of `len` items. The first `resident` take memory at once, and the others when they are touched.
+    pub fn new(len: usize, resident: usize, workers: &Workers) -> Self {
+        if len.saturating_mul(size_of::<T>()) < SMALLEST_MAPPING {
+            let mut heap = bytemuck::zeroed_vec(len);
+            Self { items: NonNull::from(&mut *heap), _memory: Memory::Heap { _items: heap } }
+        } else {
+            let mut pages = Pages::resident(len, resident, workers);
+            Self { items: NonNull::from(&mut *pages), _memory: Memory::Mapped { _items: pages } }
+        }
     }
 
     pub fn len(&self) -> usize {
         self.items.len()
+    }
+
+    /// The address of the first item, which may be written through under the rule of [`share`](Self::share).
+    #[inline]
+    pub fn start(&self) -> NonNull<T> {
+        self.items.cast()
     }
 
     /// This thread's view of the array.
@@ -43,7 +67,7 @@ pub(crate) struct Words(Cells<u64>);
 
 impl Words {
     pub fn zeroed(len: usize) -> Self {
-        Self(Cells::new(Pages::resident(len, len, &Workers::inline())))
+        Self(Cells::new(len, len, &Workers::inline()))
     }
 }
 
@@ -52,10 +76,8 @@ impl std::ops::Deref for Words {
 
     #[inline]
     fn deref(&self) -> &[AtomicU64] {
-        // SAFETY: the memory is page-aligned, and this type offers no other way to reach it.
+        const { assert!(align_of::<u64>() == align_of::<AtomicU64>()) };
+        // SAFETY: the two types are laid out alike, and this type offers no other way to reach the memory.
         unsafe { &*(self.0.items.as_ptr() as *const [AtomicU64]) }
     }
 }
-
-/// How many reads at random are started before the first is used: about what hides the wait for memory.
-pub(crate) const AHEAD: usize = 48;

@@ -1,74 +1,105 @@
 //! Bulk-synchronous vertex programs over a layout.
 //!
-//! A vertex program is ordinary straight-line code that runs on every node at once, against a [`Graph`]:
+//! A program is ordinary straight-line code for one job. It runs on every node at once, against a [`Graph`]:
 //!
 //! ```no_run
 //! # use phantom_engine::*;
-//! /// Counts the vertices that can be reached from `source`.
-//! async fn reach(graph: &mut Graph, source: Address) -> Result<u64, Broken> {
-//!     let (all, unseen, wave) = (graph.vertices(), graph.set(), graph.wave());
-//!     graph.vertex_map(&all, |v| unseen.insert(v));
-//!     graph.at(source, |v| {
-//!         unseen.remove(v);
-//!         wave.send(v, Signal);
-//!     });
-//!     let mut reached = 0;
-//!     while let frontier @ 1.. = graph.edge_map(Direction::Out, &wave, &unseen).await? {
-//!         reached += frontier;
-//!         graph.vertex_map(wave.reached(), |v| {
-//!             unseen.remove(v);
-//!             wave.send(v, Signal);
+//! /// Gives each vertex the smallest key from which it can be reached.
+//! async fn smallest_ancestor(graph: &mut Graph) -> Result<Output> {
+//!     let vertices = graph.vertices();
+//!     let label = graph.field();
+//!     let mailbox = graph.mailbox();
+//!     let adopt = |v: Vertex, key: Min<i64>| {
+//!         label.set(v, key);
+//!         mailbox.send(v, key);
+//!     };
+//!     graph.vertex_map(&vertices, |v| adopt(v, Min(v.key())));
+//!     while graph.edge_map(Direction::Out, &mailbox, &vertices).await? {
+//!         graph.for_each_received(&mailbox, |v, key| {
+//!             if key < label.get(v) {
+//!                 adopt(v, key);
+//!             }
 //!         });
 //!     }
-//!     Ok(reached)
+//!     Ok(graph.output(&vertices, |v| Key(label.get(v).0)))
 //! }
 //! ```
 //!
-//! The program keeps two rules, and in return knows nothing of placement, threads or failures:
+//! It can communicate in these ways:
 //!
-//! 1. What it knows of a vertex lives in a [`Field`], [`VertexSet`], [`Stack`], [`Table`] or [`Wave`] made by the graph.
-//! 2. It decides what to do next only from its parameters and from what the graph's `async` methods return,
-//!    which is the same on every node.
+//! | | |
+//! |---|---|
+//! | along edges, merged on the way | [`edge_map`](Graph::edge_map), and [`Search`] on top of it |
+//! | along edges, one message at a time | [`sparse_push`](Graph::sparse_push) |
+//! | with the vertex at any address | [`send_to`](Graph::send_to), [`read`](Graph::read) |
+//! | with all vertices | [`reduce`](Graph::reduce), [`aggregate`](Graph::aggregate) |
 //!
-//! A checkpoint is then those containers plus the values returned so far. To resume, the engine runs the
-//! program from the top with all per-vertex work skipped and the same values returned, and refills the
-//! containers when it reaches the checkpoint.
+//! A program keeps three rules:
+//!
+//! 1. What it knows of a vertex lives in a container that the graph made, such as a [`Field`] or a [`VertexSet`].
+//! 2. It decides what to do next only from its parameters and from what the graph's `async` methods return, which is
+//!    the same on every node.
+//! 3. On the empty graph it makes all the containers that it ever holds together.
+//!
+//! In return it knows nothing of placement, threads, other jobs, number formats, memory or failures.
+//!
+//! # How the parts fit
+//!
+//! - `run` starts a pass's programs, and `graph` is what they call.
+//! - `tasks` runs them in lockstep, and serves their like requests with one barrier.
+//! - `state` and `mailbox` are the containers. `numbers` chooses how real numbers are stored, `meter` and `footprint`
+//!   derive the memory that a pass needs, and `checkpoint` saves and replays it.
+//! - `edge_map`, `sparse_push` and `addressed` are the supersteps, over `scatter`, `wire` and `channel`.
+//! - `sweep` and `vertex` lend vertices to threads, under the lock that guards `engine`.
 
+mod addressed;
 mod bits;
+mod buffers;
 mod cells;
+mod channel;
 mod checkpoint;
 mod confinement;
+mod direction;
 mod edge_map;
-mod gather;
+mod engine;
+mod error;
+mod footprint;
 mod graph;
-mod messages;
-mod output;
+mod mailbox;
+mod merge;
+mod meter;
+mod numbers;
 mod pass;
 mod plan;
 mod records;
-mod relays;
 mod report;
+mod run;
 mod scatter;
+mod sparse_push;
 mod state;
-mod superstep;
-mod table;
-mod tell;
+mod sweep;
+mod tasks;
+#[cfg(test)]
+mod tests;
 mod update;
 mod vertex;
 mod wire;
 
-pub use bits::ones;
-pub use checkpoint::{Cadence, Keeper};
-pub use edge_map::{Direction, relay_bytes};
-pub use graph::Graph;
-pub use output::{Key, Output, Value};
-pub use pass::{Copies, Pass};
+pub use direction::Direction;
+pub use error::{Error, Result};
+pub use footprint::{Demand, Footprint, Needs};
+pub use graph::{Graph, Key, Output, OutputRow, Search};
+pub use mailbox::{Mailbox, Message};
+pub use merge::{Max, Merge, Min, Sum};
+pub use numbers::{Probability, Real};
+pub use pass::{Cadence, Copies, Keeper, Pass};
 pub use phantom_layout::{Address, Degree};
 pub use phantom_transport::Broken;
 pub use records::{Records, replicate_records};
 pub use report::{PassReport, Step};
-pub use state::{Field, Stack, VertexSet, Wave};
-pub use table::{Row, Table};
-pub use tell::{Talk, Told};
-pub use update::{Greatest, Least, Mask, Signal, Sums, Update};
+pub use run::{Found, Program, Runner, Selection, Work, rehearse};
+pub use sparse_push::{Edges, Protocol, Pushed};
+pub use state::{
+    Aggregator, Counters, Field, Items, Levels, List, Row, Stack, Table, Value, VertexSet, Vertices,
+};
 pub use vertex::Vertex;

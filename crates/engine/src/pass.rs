@@ -3,11 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use phantom_layout::Layout;
 use phantom_runtime::Workers;
 use phantom_transport::Exchange;
-
-use crate::checkpoint::{Cadence, Keeper};
 
 /// What one node needs to take part in a pass.
 pub struct Pass {
@@ -21,7 +20,7 @@ pub struct Pass {
     pub copies: Copies,
     /// How often to save.
     pub cadence: Cadence,
-    /// A checkpoint of the same jobs to start from, one part for each owned shard.
+    /// A checkpoint of the same jobs to start from, one part for each of its shards.
     pub resume: Option<Vec<Bytes>>,
     /// Who is told of progress and given checkpoints.
     pub keeper: Arc<dyn Keeper>,
@@ -36,4 +35,24 @@ pub enum Copies {
     Stored,
     /// They do not: updates are merged straight into the batch, and pushed to members as they arrive.
     Streamed,
+}
+
+/// How often a pass saves its state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum Cadence {
+    /// As often as keeps the cost near a fiftieth of the time.
+    #[default]
+    Adaptive,
+    /// After this many supersteps, however slow that is.
+    Every(u64),
+}
+
+/// Whoever runs a pass, as the engine sees them.
+pub trait Keeper: Send + Sync {
+    /// Tells how many supersteps have ended.
+    fn progress(&self, superstep: u64);
+
+    /// Starts storing the state after a superstep, one part for each of the node's shards, in the background. The
+    /// future ends when the parts are on two machines or that has failed; the engine may drop it sooner.
+    fn checkpoint(&self, superstep: u64, parts: Vec<Bytes>) -> BoxFuture<'static, ()>;
 }

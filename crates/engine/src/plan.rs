@@ -1,33 +1,34 @@
-//! A layout cut into tasks.
+//! A layout cut into pieces of work that threads take one at a time.
 
 use std::ops::Range;
 
 use phantom_layout::{Layout, PeerSlots, Piece, Side};
 
-/// Rows and entries in one task: enough to bury the cost of handing it out, and few enough to balance.
+/// Rows and entries in one piece: enough to bury the cost of handing it out, and few enough to balance.
 const WEIGHT: usize = 1 << 16;
 
-/// The most owners in one task. A search leaves most rows at their first entry, so its time goes by rows.
+/// The most masters in one piece. A search leaves most rows at their first entry, so its time goes by rows.
 const ROWS: usize = 1 << 15;
 
-/// Terminals in one task.
+/// Terminals in one piece.
 const TERMINALS: usize = 1 << 14;
 
-/// A pass's tasks, for each side.
+/// The pieces of each of a side's lists, for both sides.
 pub(crate) struct Plan {
-    pub near: [Vec<Piece>; 2],
-    pub far: [Vec<Piece>; 2],
+    pub neighbours: [Vec<Piece>; 2],
+    pub terminals_of: [Vec<Piece>; 2],
     pub members: [Vec<Piece>; 2],
     /// Peers take turns, starting after this node, so that no peer hears from everyone at once.
     pub spans: [Vec<Span>; 2],
-    /// Every line has a *mark*, a bit in a set: its mirror's slot, or its terminal's place after all slots. This is
-    /// the mark of each side's first terminal.
+    /// Sets of message slots have a bit for each, called its *mark*. A slot that ends at a mirror here has that
+    /// mirror's proxy number, and those that end at terminals come after all proxies. This is the mark of each side's
+    /// first terminal.
     pub first_terminal: [usize; 2],
     /// The number of marks.
     pub marks: usize,
 }
 
-/// Some of a side's lines to one peer: a run of mirrors, then a run of terminals.
+/// Some of a side's message slots to one peer: a run of mirrors, then a run of terminals.
 pub(crate) struct Span {
     pub peer: usize,
     pub mirrors: Piece,
@@ -36,18 +37,19 @@ pub(crate) struct Span {
 
 impl Plan {
     pub fn new(layout: &Layout, threads: usize) -> Self {
-        let (sides, owners) = (layout.sides.each_ref(), layout.numbering.masters());
+        let sides = layout.sides.each_ref();
+        let masters = layout.numbering.masters();
         let [leaving, arriving] = sides.map(Side::terminal_count);
         // The longer a thread stays in one community, the more of its reads hit in the cache.
-        let near = |side: &Side| (side.neighbours.len() / threads / 12).clamp(WEIGHT, 8 * WEIGHT);
+        let weight = |side: &Side| (side.neighbours.len() / threads / 12).clamp(WEIGHT, 8 * WEIGHT);
         Self {
             first_terminal: [layout.proxies(), layout.proxies() + leaving],
             marks: layout.proxies() + leaving + arriving,
-            near: sides.map(|side| {
-                let blocks = (0..owners).step_by(ROWS).map(|first| first..owners.min(first + ROWS));
-                blocks.flat_map(|rows| side.neighbours.pieces(rows, near(side))).collect()
+            neighbours: sides.map(|side| {
+                let blocks = (0..masters).step_by(ROWS).map(|first| first..masters.min(first + ROWS));
+                blocks.flat_map(|rows| side.neighbours.pieces(rows, weight(side))).collect()
             }),
-            far: sides.map(|side| side.terminals_of.pieces(0..owners, WEIGHT)),
+            terminals_of: sides.map(|side| side.terminals_of.pieces(0..masters, WEIGHT)),
             members: sides.map(|side| side.members.pieces(0..side.members.rows(), WEIGHT)),
             spans: sides.map(|side| spans(side, layout.numbering.rank())),
         }
@@ -57,10 +59,10 @@ impl Plan {
 fn spans(side: &Side, rank: usize) -> Vec<Span> {
     let mut spans = Vec::new();
     for peer in (rank + 1..side.peers.len()).chain(0..rank) {
-        let link = &side.peers[peer];
-        let terminals = link.mirrored.start..link.phantoms.end;
-        let mut mirrors = side.members.pieces(link.mirrors.clone(), WEIGHT);
-        // The last mirrors share a task with the first terminals, so that a small link is a single batch.
+        let peer_slots = &side.peers[peer];
+        let terminals = peer_slots.mirrored.start..peer_slots.phantoms.end;
+        let mut mirrors = side.members.pieces(peer_slots.mirrors.clone(), WEIGHT);
+        // The last mirrors share a span with the first terminals, so that a few slots are a single batch.
         let mut last = mirrors.pop();
         let mut of_peer: Vec<_> =
             mirrors.into_iter().map(|mirrors| Span { peer, mirrors, terminals: 0..0 }).collect();
@@ -75,34 +77,41 @@ fn spans(side: &Side, rank: usize) -> Vec<Span> {
     spans.into_iter().map(|(_, span)| span).collect()
 }
 
-/// A run of a batch's lines that all end the same way at the receiver.
+/// A run of a batch's message slots that all end the same way at the receiver.
 pub(crate) struct Stretch {
     /// Their positions in the batch.
     pub positions: Range<usize>,
     /// Whether they end at mirrors rather than terminals.
     pub mirrors: bool,
+    /// What to add, wrapping, to a slot to get its end.
     offset: usize,
 }
 
 impl Stretch {
-    /// Splits a batch's lines. The sender numbered its mirrors first, then its terminals.
-    pub fn split(lines: &[u32], link: &PeerSlots) -> [Self; 3] {
-        let (merged, copied) = (link.mirrored.len(), link.mirrored.len() + link.mirrors.len());
-        let [a, b] = [merged, copied].map(|bound| lines.partition_point(|&line| (line as usize) < bound));
+    /// Splits a batch's message slots. The sender numbered its mirrors first, then its terminals.
+    pub fn split(slots: &[u32], peer_slots: &PeerSlots) -> [Self; 3] {
+        let merged = peer_slots.mirrored.len();
+        let copied = peer_slots.mirrored.len() + peer_slots.mirrors.len();
+        let [first_copy, first_phantom] =
+            [merged, copied].map(|bound| slots.partition_point(|&slot| (slot as usize) < bound));
         [
-            Self { positions: 0..a, mirrors: false, offset: link.mirrored.start },
-            Self { positions: a..b, mirrors: true, offset: link.mirrors.start.wrapping_sub(merged) },
+            Self { positions: 0..first_copy, mirrors: false, offset: peer_slots.mirrored.start },
             Self {
-                positions: b..lines.len(),
+                positions: first_copy..first_phantom,
+                mirrors: true,
+                offset: peer_slots.mirrors.start.wrapping_sub(merged),
+            },
+            Self {
+                positions: first_phantom..slots.len(),
                 mirrors: false,
-                offset: link.phantoms.start.wrapping_sub(copied),
+                offset: peer_slots.phantoms.start.wrapping_sub(copied),
             },
         ]
     }
 
-    /// The mirror or terminal at which one of its lines ends.
+    /// The mirror or terminal at which one of its slots ends.
     #[inline]
-    pub fn end(&self, line: u32) -> usize {
-        self.offset.wrapping_add(line as usize)
+    pub fn end(&self, slot: u32) -> usize {
+        self.offset.wrapping_add(slot as usize)
     }
 }

@@ -21,7 +21,7 @@ impl Records {
     }
 }
 
-/// Sends each owner's record to every node that mirrors it, and returns those that this node gets.
+/// Sends each master's record to every node that mirrors it, and returns those that this node gets.
 /// `record` appends the record of the vertex at a shard's position and an index in it.
 pub async fn replicate_records(
     layout: &Layout,
@@ -30,9 +30,10 @@ pub async fn replicate_records(
     record: impl Fn(usize, u32, &mut Vec<u8>) + Sync,
 ) -> Result<Records, Broken> {
     let mut tasks = Vec::new();
-    for (side, links) in layout.sides.iter().map(|side| &side.peers).enumerate() {
-        for (peer, link) in links.iter().enumerate() {
-            tasks.extend(link.mirrored.clone().step_by(RECORDS_A_TASK).map(|first| (side, peer, first)));
+    for (side, peers) in layout.sides.iter().map(|side| &side.peers).enumerate() {
+        for (peer, peer_slots) in peers.iter().enumerate() {
+            tasks
+                .extend(peer_slots.mirrored.clone().step_by(RECORDS_A_TASK).map(|first| (side, peer, first)));
         }
     }
     let copying = Copying { layout, tasks, record, received: Mutex::default() };
@@ -63,8 +64,8 @@ impl<F: Fn(usize, u32, &mut Vec<u8>) + Sync> Traffic for Copying<'_, F> {
         let (side, peer, first) = self.tasks[task];
         let side = &self.layout.sides[side];
         records.clear();
-        for owner in side.terminals.range(first..side.peers[peer].mirrored.end.min(first + RECORDS_A_TASK)) {
-            let (position, index) = self.layout.numbering.split(owner.number());
+        for master in side.terminals.range(first..side.peers[peer].mirrored.end.min(first + RECORDS_A_TASK)) {
+            let (position, index) = self.layout.numbering.split(master.number());
             (self.record)(position, index as u32, records);
         }
         for chunk in records.chunks(BATCH_BYTES) {

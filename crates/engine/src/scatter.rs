@@ -10,11 +10,11 @@ use parking_lot::Mutex;
 use phantom_runtime::prefetch;
 
 use crate::bits::Bits;
+use crate::buffers::Buffers;
 use crate::cells::AHEAD;
-use crate::state::Boxes;
 use crate::update::Update;
 
-/// Slots go to the stripes in runs of this many: one cache line of their bits.
+/// Proxies go to the stripes in runs of this many: one cache line of their bits.
 const RUN: usize = 512;
 
 /// Updates that a thread stages for a stripe before it takes the lock.
@@ -42,13 +42,13 @@ thread_local! {
 #[derive(Clone)]
 struct Staged {
     len: usize,
-    /// A slot, and the position of the value for it.
+    /// A proxy, and the position of the value for it.
     updates: [(u32, u32); STAGED],
 }
 
 /// Where staged updates end up.
 pub(crate) trait Sink {
-    /// Applies updates, each a slot and a number, to one stripe. It calls `lock` before it touches any slot.
+    /// Applies updates, each a proxy and a number, to one stripe. It calls `lock` before it touches any proxy.
     fn apply<Guard>(&self, updates: &[(u32, u32)], lock: impl FnOnce() -> Guard);
 }
 
@@ -65,17 +65,18 @@ pub(crate) struct Staging<'a, S: Sink> {
 impl<'a, S: Sink> Staging<'a, S> {
     pub fn to(sink: S, stripes: Option<&'a Stripes>) -> Self {
         let stripes = stripes.map_or(&[][..], |stripes| &stripes.0);
-        let (mut staged, count) = (STAGING.take(), stripes.len().max(1));
+        let mut staged = STAGING.take();
+        let count = stripes.len().max(1);
         staged.resize_with(count.max(staged.len()), || Staged { len: 0, updates: [(0, 0); _] });
         Self { sink, stripes, staged, mask: count - 1 }
     }
 
-    /// Gives the sink a value for a slot, if `wanted`. Takes no branch on it.
+    /// Gives the sink a value for a proxy, if `wanted`. Takes no branch on it.
     #[inline]
-    pub fn add(&mut self, wanted: bool, slot: usize, value: usize) {
-        let stripe = (slot / RUN) & self.mask;
+    pub fn add(&mut self, wanted: bool, proxy: usize, value: usize) {
+        let stripe = (proxy / RUN) & self.mask;
         let staged = &mut self.staged[stripe];
-        staged.updates[staged.len % STAGED] = (slot as u32, value as u32);
+        staged.updates[staged.len % STAGED] = (proxy as u32, value as u32);
         staged.len += usize::from(wanted);
         if staged.len == STAGED {
             self.flush(stripe);
@@ -101,53 +102,55 @@ impl<S: Sink> Drop for Staging<'_, S> {
     }
 }
 
-/// Merges `values[value]` into a slot's inbox, and marks the slot as reached.
+/// Merges `values[value]` into a proxy's inbox, and marks the proxy as reached.
 pub(crate) type Scatter<'a, U> = Staging<'a, Inboxes<'a, U>>;
 
 pub(crate) struct Inboxes<'a, U: Update> {
     inbox: &'a [Cell<U>],
     reached: &'a Bits,
-    /// Empty if the scatter only marks slots as reached.
+    /// Empty if the scatter only marks proxies as reached.
     values: &'a [Cell<U::Wire>],
 }
 
 impl<'a, U: Update> Scatter<'a, U> {
-    /// Scatters from `values`. With none, it only marks slots as reached, and those may lie beyond the inboxes.
+    /// Scatters from `values`. With none, it only marks proxies as reached, and those may lie beyond the inboxes.
     ///
     /// # Safety
     /// While it lives, other threads may touch the inboxes that it fills only through scatters with the same
     /// `stripes`, and not at all if that is `None`.
     pub unsafe fn new(
-        boxes: &'a Boxes<U>,
+        buffers: &'a Buffers<U>,
         values: &'a [Cell<U::Wire>],
         stripes: Option<&'a Stripes>,
     ) -> Self {
         // SAFETY: an inbox is touched only with its stripe's lock held, or by the only thread at work.
-        let inbox = unsafe { boxes.inbox.share() };
-        Self::to(Inboxes { inbox, reached: &boxes.reached.0, values }, stripes)
+        let inbox = unsafe { buffers.inbox.share() };
+        Self::to(Inboxes { inbox, reached: &buffers.reached, values }, stripes)
     }
 }
 
 impl<U: Update> Sink for Inboxes<'_, U> {
     #[inline]
     fn apply<Guard>(&self, updates: &[(u32, u32)], lock: impl FnOnce() -> Guard) {
-        let (inbox, values) = (self.inbox, self.values);
+        let inbox = self.inbox;
+        let values = self.values;
         let insert = self.reached.inserter();
         if size_of::<U>() == 0 || values.is_empty() {
             let _lock = lock();
-            return updates.iter().for_each(|&(slot, _)| _ = insert(slot as usize));
+            return updates.iter().for_each(|&(proxy, _)| _ = insert(proxy as usize));
         }
-        let load = |&(slot, value): &(u32, u32)| {
-            prefetch(inbox, slot as usize);
+        let load = |&(proxy, value): &(u32, u32)| {
+            prefetch(inbox, proxy as usize);
             prefetch(values, value as usize);
         };
         updates.iter().take(AHEAD / 2).for_each(load);
         let _lock = lock();
-        for (i, &(slot, value)) in updates.iter().enumerate() {
+        for (i, &(proxy, value)) in updates.iter().enumerate() {
             updates.get(i + AHEAD / 2).into_iter().for_each(load);
-            let (inbox, update) = (&inbox[slot as usize], U::unpack(values[value as usize].get()));
+            let inbox = &inbox[proxy as usize];
+            let update = U::unpack(values[value as usize].get());
             let nothing = Cell::new(U::NOTHING);
-            inbox.set(select_unpredictable(insert(slot as usize), &nothing, inbox).get().merge(update));
+            inbox.set(select_unpredictable(insert(proxy as usize), &nothing, inbox).get().merge(update));
         }
     }
 }

@@ -1,105 +1,136 @@
 //! Lending vertices to threads, which is what lets programs change state without locks.
+//!
+//! Safe code cannot race, for three reasons. A program reaches a vertex's state only through a [`Vertex`]. The
+//! engine lends each vertex of a pass to one thread at a time, and only while it holds that pass's lock. And every
+//! container remembers its pass, and refuses the vertices of any other.
 
-use std::cell::Cell;
 use std::marker::PhantomData;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use bytemuck::Pod;
 use phantom_layout::{Address, Degree, Layout};
 use phantom_runtime::Workers;
 
 use crate::bits::{Bits, ones};
-use crate::cells::Cells;
+use crate::numbers::Accuracy;
+
+/// Tells one pass's containers from those of every other pass in this process.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct PassId(u64);
+
+/// What every thread that works on a pass may look at.
+pub(crate) struct Context {
+    pub pass: PassId,
+    pub layout: Arc<Layout>,
+    pub workers: Workers,
+    pub accuracy: Arc<Accuracy>,
+}
+
+impl Context {
+    pub fn new(layout: Arc<Layout>, workers: Workers) -> Self {
+        static PASSES: AtomicU64 = AtomicU64::new(0);
+        Self { pass: PassId(PASSES.fetch_add(1, Relaxed)), layout, workers, accuracy: Arc::default() }
+    }
+
+    /// One more than the largest number that a master on this node could have.
+    #[inline]
+    pub fn masters(&self) -> usize {
+        self.layout.numbering.masters()
+    }
+}
 
 /// A vertex, lent to one call of a closure. While it is lent, no other thread touches that vertex's state.
 #[derive(Clone, Copy)]
 pub struct Vertex<'a> {
-    pub(crate) owner: usize,
-    pub(crate) layout: &'a Layout,
+    pub(crate) master: usize,
+    pub(crate) context: &'a Context,
     this_thread_only: PhantomData<*const ()>,
 }
 
 impl<'a> Vertex<'a> {
     /// # Safety
-    /// While the result lives, no other thread may touch the owner's state in any container.
+    /// `master` must be below [`Context::masters`]. While the result lives, no other thread may touch that master's
+    /// state in any container of the pass.
     #[inline]
-    pub(crate) unsafe fn lend(layout: &'a Layout, owner: usize) -> Self {
-        Self { owner, layout, this_thread_only: PhantomData }
+    pub(crate) unsafe fn lend(context: &'a Context, master: usize) -> Self {
+        Self { master, context, this_thread_only: PhantomData }
     }
 
     /// Its id, or a number that sorts as its id does.
     #[inline]
     pub fn key(self) -> i64 {
-        self.layout.key(self.owner)
+        self.context.layout.key(self.master)
     }
 
     /// Where messages for it go.
     #[inline]
     pub fn address(self) -> Address {
-        self.layout.numbering.address(self.owner)
+        self.context.layout.numbering.address(self.master)
     }
 
-    /// Its degrees in the whole snapshot, whatever the job's filter.
+    /// Its degrees in the whole snapshot. [`Graph::degrees`](crate::Graph::degrees) counts those in the job's graph.
     #[inline]
-    pub fn degree(self) -> Degree {
-        self.layout.degrees[self.owner]
+    pub fn degree_in_snapshot(self) -> Degree {
+        self.context.layout.degrees[self.master]
     }
 
+    /// Its place in a container of the given pass.
     #[inline]
-    pub(crate) fn cell<T: Pod>(self, cells: &'a Cells<T>) -> &'a Cell<T> {
-        // SAFETY: only this owner's item is used, and the owner is lent to this thread.
-        unsafe { &cells.share()[self.owner] }
+    pub(crate) fn place_in(self, pass: PassId) -> usize {
+        assert!(self.context.pass == pass, "a container is used only in the pass that made it");
+        self.master
     }
 }
 
 /// One of this node's shards, lent to one thread.
 #[derive(Clone, Copy)]
 pub(crate) struct Shard<'a> {
-    layout: &'a Layout,
-    /// Among the node's shards.
+    pub context: &'a Context,
+    /// Its position among the node's shards.
     pub position: usize,
     pub len: usize,
 }
 
 impl<'a> Shard<'a> {
-    /// Runs `work` on each shard in parallel. The caller must hold the pass's graph exclusively.
-    pub fn map<R: Send>(layout: &'a Layout, workers: &Workers, work: impl Fn(Self) -> R + Sync) -> Vec<R> {
-        workers
-            .map(layout.numbering.sizes().enumerate(), |(position, len)| work(Self { layout, position, len }))
+    /// Runs `work` on each shard in parallel.
+    ///
+    /// # Safety
+    /// The caller must hold the pass's lock.
+    pub unsafe fn map<R: Send>(context: &'a Context, work: impl Fn(Self) -> R + Sync) -> Vec<R> {
+        let sizes = context.layout.numbering.sizes().enumerate();
+        context.workers.map(sizes, |(position, len)| work(Self { context, position, len }))
     }
 
-    /// Visits its vertices in index order.
+    /// Its vertices in index order.
     #[inline]
-    pub fn for_each(self, mut visit: impl FnMut(Vertex<'a>)) {
-        for index in 0..self.len {
-            // SAFETY: `map` gives each shard to one thread, and nothing else runs on the graph meanwhile.
-            visit(unsafe { Vertex::lend(self.layout, self.owner_at(index as u32)) });
-        }
+    pub fn vertices(self) -> impl Iterator<Item = Vertex<'a>> {
+        // SAFETY: `map` gives each shard to one thread, and nothing else runs in the pass meanwhile.
+        (0..self.len).map(move |index| unsafe { Vertex::lend(self.context, self.master_at(index)) })
     }
 
-    /// As [`for_each`](Self::for_each), up to the first vertex for which `visit` fails.
+    /// For each 64 of its vertices, the number of the first and a mask of those that exist.
     #[inline]
-    pub fn try_for_each(self, visit: impl FnMut(Vertex<'a>) -> Option<()>) -> Option<()> {
-        // SAFETY: as in `for_each`.
-        (0..self.len as u32)
-            .map(|index| unsafe { Vertex::lend(self.layout, self.owner_at(index)) })
-            .try_for_each(visit)
+    pub fn words(self) -> impl Iterator<Item = (usize, u64)> {
+        let existing = move |index: usize| !u64::MAX.unbounded_shl((self.len - index).min(64) as u32);
+        (0..self.len).step_by(64).map(move |index| (self.master_at(index), existing(index)))
     }
 
-    /// The members of `set` among its `word`th 64 vertices, each with its place among those.
+    /// Those of its vertices that are in `set`, in index order.
     #[inline]
-    pub fn members(self, set: &Bits, word: usize) -> impl Iterator<Item = (usize, Vertex<'a>)> {
-        let first = self.owner_at(word as u32 * 64);
-        // SAFETY: as in `for_each`.
-        ones(0, set.word(first)).map(move |bit| (bit, unsafe { Vertex::lend(self.layout, first + bit) }))
+    pub fn members(self, set: &Bits) -> impl Iterator<Item = Vertex<'a>> {
+        let masters = self.words().flat_map(|(first, existing)| ones(first, set.word(first) & existing));
+        // SAFETY: as in `vertices`.
+        masters.map(move |master| unsafe { Vertex::lend(self.context, master) })
     }
 
     #[inline]
-    pub fn owner_at(self, index: u32) -> usize {
-        self.layout.numbering.master(self.position, index as usize)
+    pub fn master_at(self, index: usize) -> usize {
+        self.context.layout.numbering.master(self.position, index)
     }
 
-    pub fn index_of(self, owner: usize) -> Option<u32> {
-        let (position, index) = self.layout.numbering.split(owner);
-        (position == self.position).then_some(index as u32)
+    /// The index of a master, if it is in this shard.
+    pub fn index_of(self, master: usize) -> Option<usize> {
+        let (position, index) = self.context.layout.numbering.split(master);
+        (position == self.position).then_some(index)
     }
 }

@@ -22,8 +22,6 @@ pub struct Census {
     pub read_copies: u64,
     /// Edges that leave with no mirror at either end.
     pub phantoms: u64,
-    /// About how many of its row's message slots the node merges as a relay, if it does.
-    pub relayed: u64,
     /// The layout's memory.
     pub bytes: u64,
     /// The part of `bytes` that exists only because of mirrors, at both of their ends.
@@ -46,7 +44,6 @@ impl Census {
             mirrors: both(self.mirrors, other.mirrors),
             read_copies: both(self.read_copies, other.read_copies),
             phantoms: both(self.phantoms, other.phantoms),
-            relayed: both(self.relayed, other.relayed),
             bytes: both(self.bytes, other.bytes),
             mirror_bytes: both(self.mirror_bytes, other.mirror_bytes),
         }
@@ -76,7 +73,6 @@ impl Layout {
             mirrors: (self.proxies() - self.numbering.masters()) as u64,
             read_copies: self.sides[1].members.rows() as u64,
             phantoms: self.sides[0].peers.iter().map(|slots| slots.phantoms.len() as u64).sum(),
-            relayed: 0,
             bytes: bytes as u64,
             mirror_bytes: mirror_bytes as u64,
         }
@@ -142,7 +138,6 @@ pub fn estimate(vertices: u64, edges: u64, nodes: usize, mode: Mirroring) -> Est
         mirrors: mirrors as u64,
         read_copies: if mode == Mirroring::Partial { (mirrors / 2.0) as u64 } else { 0 },
         phantoms: phantoms as u64,
-        relayed: 0,
         bytes: bytes as u64,
         mirror_bytes: mirror_bytes as u64,
     };

@@ -145,6 +145,11 @@ impl Numbering {
         Address((index as u64) << 32 | u64::from(self.shards[self.rank][local_shard]))
     }
 
+    /// Whether an address is that of a vertex.
+    pub fn is_valid(&self, address: Address) -> bool {
+        self.sizes.get(address.0 as u32 as usize).is_some_and(|&size| address.0 >> 32 < u64::from(size))
+    }
+
     /// The rank of the node that has a vertex's master, and the master's number there.
     #[inline]
     pub fn locate(&self, address: Address) -> (usize, usize) {

@@ -12,7 +12,6 @@ use phantom_format::columns::{Column, Value};
 use phantom_format::graph::{Malformed, Piece, Topology, decode_keys, read_column};
 use phantom_layout::{Assignment, Census, Layout, Mirroring};
 use phantom_protocol::{Build, Fault, Peers, Route, ShardSize, Snapshot};
-use phantom_transport::Routing;
 
 use crate::run::{Channel, Run};
 
@@ -49,11 +48,7 @@ pub fn lay_out(run: &Run, order: &Build, shards: Vec<[Bytes; 2]>) -> Result<Loca
     let layout = Layout::build(&assignment, peers.rank, shards, snapshot.mirroring, workers);
     let layout = Arc::new(layout.map_err(|too_large| Fault::NoRoom(too_large.to_string()))?);
     workers.release_memory();
-    let mut census = layout.census();
-    if run.node.config.routing == Routing::Combining {
-        // A row's lines are spread evenly over its relays, but in a short row one has two columns.
-        census.relayed = 2 * (census.mirrors + census.phantoms);
-    }
+    let census = layout.census();
     Ok(LocalGraph { snapshot: snapshot.clone(), peers: peers.clone(), census, layout, records: None })
 }
 

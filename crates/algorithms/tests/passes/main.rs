@@ -19,7 +19,7 @@ const fn shape(nodes: usize, threads: usize, mirroring: Mirroring, copies: Copie
 const USUAL: Shape = shape(4, 2, Mirroring::Partial, Copies::Stored);
 
 /// Its rows are of unequal lengths.
-const COMBINING: Shape = Shape { nodes: 7, routing: Routing::Combining, ..USUAL };
+const GRID: Shape = Shape { nodes: 7, routing: Routing::Grid, ..USUAL };
 
 const SHAPES: [Shape; 7] = [
     shape(1, 4, Mirroring::Partial, Copies::Stored),
@@ -28,7 +28,7 @@ const SHAPES: [Shape; 7] = [
     shape(3, 2, Mirroring::Partial, Copies::Streamed),
     shape(3, 2, Mirroring::Full, Copies::Stored),
     shape(3, 2, Mirroring::None, Copies::Stored),
-    COMBINING,
+    GRID,
 ];
 
 /// A power-law graph with many pairs of opposite edges.
@@ -330,12 +330,31 @@ async fn partial_mirroring_keeps_fewer_copies_and_sends_fewer_bytes_than_full() 
 }
 
 #[tokio::test]
-async fn relays_that_combine_send_fewer_bytes_and_resume_to_the_right_answer() {
-    let (edges, pass) = (skewed(5000, 200_000), pass([json!({"algorithm": "pagerank"})]));
-    let [bundling, combining] = [Routing::Grid, Routing::Combining]
-        .map(|routing| Rig::new(&edges, Shape { nodes: 12, routing, ..USUAL }));
-    let (bundled, saved) = bundling.check(&pass, Cadence::Every(9), None).await;
-    let (combined, _) = combining.check(&pass, Cadence::Adaptive, None).await;
-    assert!(combined.bytes_sent < bundled.bytes_sent, "{} of {}", combined.bytes_sent, bundled.bytes_sent);
-    combining.check(&pass, Cadence::Adaptive, Some(&saved[&9])).await;
+async fn the_footprint_is_within_a_fifth_of_what_a_pass_holds() {
+    // Every run checks that the footprint is not too low. This shows that the check would notice if it were a fifth
+    // lower. It leaves out mirrors and messages to addresses, for which only the worst case can be reserved.
+    let rig = Rig::new(&skewed(60_000, 400_000), SHAPES[0]);
+    let census = rig.census()[0];
+    let filter = |i: usize| format!("bucket < {}10", "0".repeat(i));
+    let lanes = |count: usize, job: Value| {
+        pass((0..count).map(|i| {
+            let mut job = job.clone();
+            job["where"] = json!(filter(i));
+            job
+        }))
+    };
+    for pass in [
+        lanes(16, json!({"algorithm": "pagerank", "iterations": 2})),
+        lanes(1, json!({"algorithm": "pagerank", "iterations": 40})),
+        lanes(2, json!({"algorithm": "betweenness", "samples": 8})),
+        lanes(8, json!({"algorithm": "kcore", "k": 5})),
+        lanes(1, json!({"algorithm": "kcore"})),
+        lanes(1, json!({"algorithm": "cc"})),
+        lanes(1, json!({"algorithm": "communities", "iterations": 1})),
+    ] {
+        let reserved = Registry::standard().footprint(&Vec::from_iter(&pass), &census, Copies::Stored).state;
+        let used = rig.check(&pass, Cadence::Adaptive, None).await.0.state_bytes;
+        eprintln!("{used} {reserved} {:?}", pass[0]);
+        assert!(used > reserved / 5 * 4, "{used} bytes of {reserved} for {:?}", pass[0]);
+    }
 }

@@ -135,7 +135,10 @@ impl Rig {
         }
         for (Node { layout, .. }, outcome) in self.nodes.iter().zip(&outcomes) {
             let census = Census { vertices: layout.numbering.masters() as u64, ..layout.census() };
-            let reserved = Registry::standard().memory(&Vec::from_iter(jobs), &census, self.shape.copies);
+            let footprint = Registry::standard().footprint(&Vec::from_iter(jobs), &census, self.shape.copies);
+            // Outputs that are made before the last superstep are counted as state, but reserved apart.
+            let outputs = outcome.answers.iter().flatten().flat_map(|answer| &answer.parts);
+            let reserved = footprint.state + outputs.map(|part| part.len() as u64).sum::<u64>();
             let used = outcome.report.state_bytes;
             // Containers take a few bytes even on a node with no vertex.
             assert!(

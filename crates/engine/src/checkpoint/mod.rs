@@ -1,53 +1,29 @@
-//! Saving a program's state between supersteps, and replaying the program up to a saved state.
+//! Saving a pass between supersteps, and resuming it by replay.
+//!
+//! A program is ordinary code, so its program counter cannot be saved. But its control flow depends only on what
+//! barriers return. A checkpoint is therefore that [`history`], and the containers that the programs hold
+//! ([`persist`]). To resume, the engine runs the programs from the top with all per-vertex work skipped and the
+//! barriers answered from the history, and refills the containers when the history runs out.
 
-use std::sync::{Arc, Weak};
+mod history;
+mod persist;
+
+use std::sync::Arc;
 use std::time::Duration;
 
-use bytemuck::Pod;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use phantom_layout::Layout;
-use phantom_runtime::Workers;
-use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::vertex::Shard;
+use self::history::{Cursor, History};
+pub(crate) use self::persist::{Containers, Persist, refill, take};
+use self::persist::{read_section, write_section};
+use crate::pass::{Cadence, Keeper};
+use crate::vertex::{Context, Shard};
 
-/// How often a pass saves its state.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Cadence {
-    /// As often as keeps the cost near a fiftieth of the time.
-    #[default]
-    Adaptive,
-    /// After this many supersteps, however slow that is.
-    Every(u64),
-}
-
-/// Whoever runs a pass, as the engine sees them.
-pub trait Keeper: Send + Sync {
-    /// Tells how many supersteps have ended.
-    fn progress(&self, superstep: u64);
-
-    /// Starts storing the state after a superstep, one part for each owned shard, in the background. The future
-    /// ends when the parts are on two machines or that has failed; the engine may drop it sooner.
-    fn checkpoint(&self, superstep: u64, parts: Vec<Bytes>) -> BoxFuture<'static, ()>;
-}
-
-/// A container that checkpoints hold, shard by shard so that any later layout can restore it.
-pub(crate) trait Persist: Send + Sync {
-    /// The memory that it has used.
-    fn size(&self) -> usize;
-    fn save(&self, shard: Shard, out: &mut Vec<u8>);
-    /// Refills a container that is still as it was made, unless the bytes are not what it would have saved.
-    fn restore(&self, shard: Shard, saved: &mut &[u8]) -> Option<()>;
-}
-
-/// Reads the next value of a checkpoint.
-#[inline]
-pub(crate) fn take<T: Pod>(saved: &mut &[u8]) -> Option<T> {
-    saved.split_off(..size_of::<T>()).map(bytemuck::pod_read_unaligned)
-}
+/// The memory that is reserved for a pass's history, and for its compressed copies in a checkpoint's parts.
+pub(crate) const HISTORY_BYTES: u64 = 2 * history::LIMIT as u64;
 
 /// Storage has checked a checkpoint's checksum, so one that cannot be read is a bug.
 const MATCHES: &str = "a checkpoint matches its program";
@@ -61,14 +37,13 @@ const INTERVAL_PER_STALL: u32 = 50;
 /// The interval as a multiple of the time that writing takes, which outputs need the same disks for.
 const INTERVAL_PER_WRITE: u32 = 20;
 
-/// A pass's checkpoints: what goes into them, when the next is due, and the one being replayed.
+/// A pass's checkpoints: when the next is due, and the one that is being replayed.
 pub(crate) struct Checkpoints {
-    keeper: Arc<dyn Keeper>,
+    /// Absent in a rehearsal.
+    keeper: Option<Arc<dyn Keeper>>,
     cadence: Cadence,
-    containers: Vec<Weak<dyn Persist>>,
-    /// What every barrier so far returned, end to end.
-    history: Vec<u8>,
-    replay: Option<Replay>,
+    history: History,
+    mode: Mode,
     last_superstep: u64,
     began: Instant,
     /// Known once a save has been timed.
@@ -79,22 +54,35 @@ pub(crate) struct Checkpoints {
     pub agreed: bool,
 }
 
-struct Replay {
-    parts: Vec<Bytes>,
-    /// How much of the history the program has been given.
-    given: usize,
+enum Mode {
+    Live,
+    Replaying {
+        parts: Vec<Bytes>,
+        cursor: Cursor,
+    },
+    /// A replay that never ends, in which every barrier answers as it would on the empty graph.
+    Rehearsing,
 }
 
 impl Checkpoints {
     pub fn new(keeper: Arc<dyn Keeper>, cadence: Cadence, resume: Option<Vec<Bytes>>) -> Self {
-        let history =
-            resume.as_ref().map(|parts| read_section(&mut &parts[0][..]).expect(MATCHES)).unwrap_or_default();
+        let read =
+            |parts: &Vec<Bytes>| read_section(&mut &parts[0][..]).and_then(History::read).expect(MATCHES);
         Self {
-            keeper,
+            keeper: Some(keeper),
             cadence,
-            containers: Vec::new(),
-            history,
-            replay: resume.map(|parts| Replay { parts, given: 0 }),
+            history: resume.as_ref().map(read).unwrap_or_default(),
+            mode: resume.map_or(Mode::Live, |parts| Mode::Replaying { parts, cursor: Cursor::default() }),
+            ..Self::rehearsal()
+        }
+    }
+
+    pub fn rehearsal() -> Self {
+        Self {
+            keeper: None,
+            cadence: Cadence::Adaptive,
+            history: History::default(),
+            mode: Mode::Rehearsing,
             last_superstep: 0,
             began: Instant::now(),
             due_at: None,
@@ -103,46 +91,32 @@ impl Checkpoints {
         }
     }
 
-    /// Includes a container in every checkpoint for as long as the program holds it.
-    pub fn track<P: Persist + 'static>(&mut self, container: P) -> Arc<P> {
-        let container = Arc::new(container);
-        self.containers.retain(|old| old.strong_count() > 0);
-        self.containers.push(Arc::downgrade(&container) as _);
-        container
+    /// Whether per-vertex work and barriers are being skipped.
+    pub fn is_replaying(&self) -> bool {
+        !matches!(self.mode, Mode::Live)
     }
 
-    fn live(&self) -> Vec<Arc<dyn Persist>> {
-        self.containers.iter().filter_map(Weak::upgrade).collect()
+    /// While replaying, what the next barrier returned the first time. `empty` is what it returns on the empty graph.
+    pub fn recall<'a>(&'a mut self, empty: &'a [u8]) -> Option<&'a [u8]> {
+        match &mut self.mode {
+            Mode::Live => None,
+            Mode::Replaying { cursor, .. } => {
+                Some(self.history.next(cursor).filter(|entry| entry.len() == empty.len()).expect(MATCHES))
+            }
+            Mode::Rehearsing => Some(empty),
+        }
     }
 
-    /// The memory of the program's containers.
-    pub fn state_bytes(&self) -> u64 {
-        self.live().iter().map(|container| container.size() as u64).sum()
+    pub fn record(&mut self, entry: &[u8]) {
+        self.history.record(entry);
     }
 
-    pub fn replaying(&self) -> bool {
-        self.replay.is_some()
-    }
-
-    /// While replaying, what the next barrier returned the first time.
-    pub fn recall<T: Pod>(&mut self) -> Option<T> {
-        let replay = self.replay.as_mut()?;
-        let value = take(&mut &self.history[replay.given..]).expect(MATCHES);
-        replay.given += size_of::<T>();
-        Some(value)
-    }
-
-    pub fn record<T: Pod>(&mut self, value: T) -> T {
-        self.history.extend_from_slice(bytemuck::bytes_of(&value));
-        value
-    }
-
-    pub fn progress(&self, superstep: u64) {
-        self.keeper.progress(superstep);
+    pub fn report_progress(&self, superstep: u64) {
+        self.keeper.iter().for_each(|keeper| keeper.progress(superstep));
     }
 
     /// Whether this node would like to save soon.
-    pub fn ready(&mut self, state_bytes: u64) -> bool {
+    pub fn is_ready(&mut self, state_bytes: u64) -> bool {
         if let Some((write, began)) = &mut self.writing
             && write.now_or_never().is_some()
         {
@@ -154,34 +128,41 @@ impl Checkpoints {
         self.writing.is_none() && Instant::now() >= self.due_at.unwrap_or_else(first)
     }
 
-    /// Called before a superstep: ends a replay that has arrived, or saves if it is time. Says if it saved.
-    pub async fn boundary(&mut self, superstep: u64, layout: &Layout, workers: &Workers) -> bool {
-        if let Some(replay) = self.replay.take_if(|replay| replay.given == self.history.len()) {
-            self.restore(&replay.parts, layout, workers);
+    /// Called before a superstep: ends a replay that has arrived, or saves if it is time. Says whether it saved.
+    ///
+    /// The checkpoints are behind the pass's lock, so whoever can call this holds it.
+    pub async fn boundary(&mut self, superstep: u64, context: &Context, containers: &Containers) -> bool {
+        if let Mode::Replaying { parts, cursor } = &self.mode
+            && self.history.ends_at(cursor)
+        {
+            self.restore(parts, context, containers);
+            self.mode = Mode::Live;
             self.last_superstep = superstep;
         }
-        let due = match self.cadence {
+        let is_due = match self.cadence {
             Cadence::Adaptive => std::mem::take(&mut self.agreed),
             Cadence::Every(steps) => superstep - self.last_superstep >= steps.max(1),
         };
-        if !due || self.replaying() {
+        if !is_due || self.is_replaying() {
             return false;
         }
         if let Some((write, _)) = self.writing.take() {
             write.await;
         }
+        let (Some(keeper), Some(history)) = (&self.keeper, self.history.bytes()) else { return false };
         let began = Instant::now();
-        let parts = self.save(layout, workers);
+        let parts = self.save(history, context, containers);
         self.due_at = Some(Instant::now() + SHORTEST_INTERVAL.max(began.elapsed() * INTERVAL_PER_STALL));
-        self.writing = Some((self.keeper.checkpoint(superstep, parts), Instant::now()));
+        self.writing = Some((keeper.checkpoint(superstep, parts), Instant::now()));
         self.last_superstep = superstep;
         true
     }
 
-    fn save(&self, layout: &Layout, workers: &Workers) -> Vec<Bytes> {
-        let (containers, history) = (self.live(), &self.history);
-        Shard::map(layout, workers, |shard| {
-            let (mut part, mut plain) = (Vec::new(), Vec::new());
+    fn save(&self, history: &[u8], context: &Context, containers: &Containers) -> Vec<Bytes> {
+        let containers = containers.live();
+        let save_shard = |shard: Shard| {
+            let mut part = Vec::new();
+            let mut plain = Vec::new();
             write_section(&mut part, history);
             for container in &containers {
                 plain.clear();
@@ -189,46 +170,28 @@ impl Checkpoints {
                 write_section(&mut part, &plain);
             }
             part.into_boxed_slice().into()
-        })
+        };
+        // SAFETY: see `boundary`.
+        unsafe { Shard::map(context, save_shard) }
     }
 
-    fn restore(&self, parts: &[Bytes], layout: &Layout, workers: &Workers) {
-        let (containers, history) = (self.live(), &self.history);
-        assert_eq!(
-            parts.len(),
-            layout.numbering.sizes().len(),
-            "a checkpoint has a part for each owned shard"
-        );
-        Shard::map(layout, workers, |shard| {
+    fn restore(&self, parts: &[Bytes], context: &Context, containers: &Containers) {
+        let containers = containers.live();
+        let history = self.history.bytes();
+        let shards = context.layout.numbering.sizes().len();
+        assert_eq!(parts.len(), shards, "a checkpoint has a part for each of the node's shards");
+        let restore_shard = |shard: Shard| {
             let mut part = &parts[shard.position][..];
             assert!(
-                read_section(&mut part).as_ref() == Some(history),
+                read_section(&mut part).as_deref() == history,
                 "a checkpoint's parts are of one superstep"
             );
             for container in &containers {
                 read_section(&mut part).and_then(|saved| refill(&**container, shard, &saved)).expect(MATCHES);
             }
             assert!(part.is_empty(), "{MATCHES}");
-        });
+        };
+        // SAFETY: see `boundary`.
+        unsafe { Shard::map(context, restore_shard) };
     }
 }
-
-fn refill(container: &dyn Persist, shard: Shard, mut saved: &[u8]) -> Option<()> {
-    container.restore(shard, &mut saved).filter(|()| saved.is_empty())
-}
-
-fn write_section(part: &mut Vec<u8>, plain: &[u8]) {
-    let packed = lz4_flex::compress(plain);
-    part.extend_from_slice(bytemuck::bytes_of(&[plain.len() as u64, packed.len() as u64]));
-    part.extend(packed);
-}
-
-fn read_section(part: &mut &[u8]) -> Option<Vec<u8>> {
-    const LZ4_BEST_RATIO: usize = 255;
-    let [plain, packed] = take::<[u64; 2]>(part)?.map(|len| len as usize);
-    let packed = part.split_off(..packed).filter(|packed| plain / LZ4_BEST_RATIO <= packed.len())?;
-    lz4_flex::decompress(packed, plain).ok().filter(|section| section.len() == plain)
-}
-
-#[cfg(test)]
-mod tests;

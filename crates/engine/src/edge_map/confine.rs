@@ -1,84 +1,96 @@
-//! Finding out which lines, and which lanes of them, are worth sending down.
+//! Finding out which message slots, and which lanes of them, are worth sending down.
 //!
-//! Each possible target signals along all its edges. A line on which nothing comes has no target at its far end.
+//! Every vertex of the tasks' subgraphs signals along all its edges. A slot on which nothing comes has no such vertex
+//! at its far end. This costs about as much as one superstep of signals, and is repeated only when the subgraphs change.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use phantom_transport::Broken;
 
-use super::lines::Lines;
-use super::step::{Flow, Listener};
+use super::lanes::gather;
+use super::remote::RemoteHalf;
+use super::step::{Listener, Superstep};
 use crate::bits::Bits;
+use crate::buffers::Buffers;
 use crate::cells::Words;
-use crate::confinement::Confinement;
-use crate::graph::{Graph, Tally};
-use crate::state::{Boxes, VertexSet, Wave};
+use crate::confinement::{Confinement, Subgraph};
+use crate::direction::EVERY_EDGE;
+use crate::engine::{Engine, Tally};
 use crate::update::{Mask, Signal, Update};
-use crate::vertex::Vertex;
 
-const EVERY_EDGE: &[Flow] = &[Flow { side: 0, skip_mutual: false }, Flow { side: 1, skip_mutual: false }];
+/// How much a superstep is expected to gain from knowing where its subgraphs end.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Confine {
+    /// Too little to find out. What is already known is still used.
+    Not,
+    /// Enough to find the slots that lead into no subgraph.
+    Slots,
+    /// Enough to find that out for each lane.
+    Lanes,
+}
 
-impl Graph {
-    /// Promises that every target is a member of `set`, until the next promise or [`release`](Self::release).
-    ///
-    /// It changes no answer. It saves sending to other vertices, for about the cost of a superstep of [`Signal`]s.
-    pub async fn confine(&mut self, set: &VertexSet) -> Result<(), Broken> {
-        let boxes = Boxes::<Signal>::new(&self.layout, &self.workers);
-        boxes.sending.copy(&set.0, 0..self.owners());
-        self.listen(&boxes, |_, Signal| ()).await
-    }
-
-    /// As [`confine`](Self::confine), and promises too that a vertex ignores what it receives outside its `lanes`.
-    pub async fn confine_lanes(
-        &mut self,
-        set: &VertexSet,
-        lanes: impl Fn(Vertex) -> u16 + Sync,
-    ) -> Result<(), Broken> {
-        let wave = Wave(Boxes::new(&self.layout, &self.workers).into());
-        self.vertex_map(set, |v| wave.send(v, Mask(lanes(v))));
-        let wanted = Words::zeroed(self.plan.marks.div_ceil(4));
-        let note = |mark: usize, Mask(lanes): Mask<u16>| {
-            _ = wanted[mark / 4].fetch_or(u64::from(lanes) << (mark % 4 * 16), Relaxed)
-        };
-        self.listen(&wave.0, note).await?;
-        self.confinement.lanes = self.listens().then_some(wanted);
-        Ok(())
-    }
-
-    /// Takes back the last promise.
-    pub fn release(&mut self) {
-        self.confinement = Confinement::default();
-    }
-
-    /// A pass that resumes does without, until it next promises.
-    fn listens(&self) -> bool {
-        !self.checkpoints.replaying() && self.layout.numbering.nodes() > 1
-    }
-
-    /// Sends a wave down the lines only, and notes on which of them it arrives.
-    async fn listen<U: Update>(
-        &mut self,
-        boxes: &Boxes<U>,
-        note: impl Fn(usize, U::Wire) + Sync,
-    ) -> Result<(), Broken> {
-        self.release();
-        if !self.listens() {
+impl Engine {
+    /// Makes the confinement right for a superstep of these lanes and subgraphs.
+    pub async fn confine(&mut self, subgraphs: &[(usize, &Subgraph)], wish: Confine) -> Result<(), Broken> {
+        let is_same =
+            |(_, subgraph): &(usize, &Subgraph)| Arc::ptr_eq(&subgraph.vertices, &subgraphs[0].1.vertices);
+        let by_lane = wish == Confine::Lanes
+            && !subgraphs.iter().all(is_same)
+            && subgraphs.iter().all(|&(lane, _)| lane < Mask::<u16>::LANES);
+        let is_covered = subgraphs.iter().all(|(lane, subgraph)| self.confinement.covers(*lane, subgraph));
+        if is_covered && (!by_lane || self.confinement.lanes.is_some()) {
             return Ok(());
         }
-        let (heard, nobody) = (Bits::new(self.plan.marks), Bits::new(0));
-        let listener: &Listener<U> = &|offset, lines, values| {
+
+        self.confinement = Confinement::default();
+        let is_whole = |(_, subgraph): &(usize, &Subgraph)| subgraph.is_whole;
+        let can_save =
+            if by_lane { !subgraphs.iter().all(is_whole) } else { !subgraphs.iter().any(is_whole) };
+        if wish == Confine::Not || !can_save || self.context.layout.numbering.nodes() == 1 {
+            return Ok(());
+        }
+        let sets: Vec<_> = subgraphs.iter().map(|(lane, subgraph)| (*lane, &*subgraph.vertices)).collect();
+        let lanes = by_lane.then(|| Words::zeroed(self.plan.marks.div_ceil(4)));
+        let heard = match &lanes {
+            Some(lanes) => {
+                let note = |mark: usize, wanted: u16| {
+                    lanes[mark / 4].fetch_or(u64::from(wanted) << (mark % 4 * 16), Relaxed);
+                };
+                self.listen::<Mask<u16>>(&sets, note).await?
+            }
+            None => self.listen::<Signal>(&sets, |_, Signal| ()).await?,
+        };
+        let slots = self.plan.marks - self.context.masters();
+        self.confinement = Confinement {
+            subgraphs: subgraphs.iter().map(|(lane, it)| (*lane, Arc::downgrade(&it.vertices))).collect(),
+            slots: (heard.count(0..self.plan.marks) < slots - slots / 8).then_some(heard),
+            lanes,
+        };
+        Ok(())
+    }
+
+    /// Has the sets' members signal down their message slots only, and returns the slots on which a signal came.
+    async fn listen<U: Update>(
+        &mut self,
+        sets: &[(usize, &Bits)],
+        note: impl Fn(usize, U::Wire) + Sync,
+    ) -> Result<Bits, Broken> {
+        let buffers = Buffers::<U>::new(&self.context);
+        gather(&buffers, self, sets);
+        let heard = Bits::new(self.plan.marks);
+        let listener: &Listener<U> = &|marks, values| {
             let mut heard = heard.appender();
-            for (&line, &value) in lines.iter().zip(values) {
-                heard.insert(offset.wrapping_add(line as usize));
-                note(offset.wrapping_add(line as usize), value);
+            for (&mark, &value) in marks.iter().zip(values) {
+                heard.insert(mark);
+                note(mark, value);
             }
         };
-        let (mut step, channel) =
-            self.superstep(boxes, &nobody, EVERY_EDGE, boxes.sending.count(0..self.owners()));
+        let no_targets = Bits::new(0);
+        let senders = buffers.sending.count(0..self.context.masters());
+        let (mut step, channel) = Superstep::new(self, &buffers, &no_targets, EVERY_EDGE, senders);
         step.listener = Some(listener);
-        channel.exchange::<Tally>(&Lines::prepare(&step), &[]).await?;
-        let lines = self.plan.marks - self.owners();
-        self.confinement.lines = (heard.count(0..self.plan.marks) < lines - lines / 8).then_some(heard);
-        Ok(())
+        channel.exchange::<Tally>(&RemoteHalf::prepare(&step), &[]).await?;
+        Ok(heard)
     }
 }

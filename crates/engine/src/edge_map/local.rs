@@ -1,4 +1,4 @@
-//! The second half of a superstep: from owners and read copies to the owners attached to them.
+//! The second half of a superstep: from masters and read copies to the masters attached to them.
 
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -11,49 +11,56 @@ use super::step::{Flow, Superstep};
 use crate::update::Update;
 
 impl<U: Update> Superstep<'_, U> {
+    /// Pushes from the senders or pulls into the targets, whichever reads fewer entries (Beamer et al., SC 2012).
     pub(super) fn deliver(&self, flow: Flow) {
         let (leaving, entering) = self.sides(flow);
-        let (sending, owners, copies) = (&self.boxes.sending, self.owners(), entering.mirror_proxies());
+        let sending = &self.buffers.sending;
+        let masters = self.masters();
+        let copies = entering.mirror_proxies();
         if sending.any(copies.clone()) {
-            self.boxes.copied[1 - flow.side][0].store(copies.len() * size_of::<U::Wire>(), Relaxed);
+            self.buffers.mirrors_copying[1 - flow.side].store(copies.len(), Relaxed);
         }
 
-        // Only the start of an owner's list is on this node; the rest are mirrors, which have been served.
-        let (listed, enough) = (leaving.neighbours.len(), entering.neighbours.len() / push_cost::<U>());
+        // Only the start of a master's list is on this node; the rest are mirrors, which have been served.
+        let listed = leaving.neighbours.len();
+        let enough = entering.neighbours.len() / push_cost::<U>();
         let local = listed - leaving.members.len();
         let surely_too_many = (enough + 2) * listed / local.max(1);
-        let from_owners = weigh(sending, &leaving.neighbours, 0, surely_too_many) * local / listed.max(1);
+        let from_masters = weigh(sending, &leaving.neighbours, 0, surely_too_many) * local / listed.max(1);
         let from_copies = weigh(sending, &entering.members, copies.start, enough);
-        let cost = (from_owners + from_copies) * push_cost::<U>();
+        let cost = (from_masters + from_copies) * push_cost::<U>();
 
         if cost <= entering.neighbours.len() && cost <= weigh(self.targets, &entering.neighbours, 0, cost) {
             let wanted = self.targets.test();
             let counts = |entry: Entry| wanted(entry.number()) & !(flow.skip_mutual & entry.mutual());
             let senders = Senders {
                 lists: &leaving.neighbours,
-                pieces: &self.plan.near[flow.side],
+                pieces: &self.plan.neighbours[flow.side],
                 first: 0,
-                weight: from_owners,
+                weight: from_masters,
             };
-            self.push(senders, true, |scatter, sender, slots| {
-                let local = slots.take_while(|slot| slot.number() < owners);
-                local.for_each(|owner| scatter.add(counts(owner), owner.number(), sender));
+            self.push(senders, true, |scatter, sender, proxies| {
+                let local = proxies.take_while(|proxy| proxy.number() < masters);
+                local.for_each(|master| scatter.add(counts(master), master.number(), sender));
             });
             let pieces = &self.plan.members[1 - flow.side];
             let senders =
                 Senders { lists: &entering.members, pieces, first: copies.start, weight: from_copies };
             self.push(senders, true, |scatter, copy, members| {
-                members.for_each(|owner| scatter.add(counts(owner), owner.number(), copy));
+                members.for_each(|master| scatter.add(counts(master), master.number(), copy));
             });
         } else {
             let all = self.everyone && sending.count(copies.clone()) == copies.len();
-            let (pieces, hubs) = (&self.plan.near[1 - flow.side], Mutex::new(()));
-            self.workers.for_each(pieces.len(), |i| self.pull_owners(&pieces[i], flow, all, &hubs));
+            let pieces = &self.plan.neighbours[1 - flow.side];
+            let hubs = Mutex::new(());
+            self.workers.for_each(pieces.len(), |i| self.pull_masters(&pieces[i], flow, all, &hubs));
         }
     }
 
-    fn pull_owners(&self, piece: &Piece, flow: Flow, all: bool, hubs: &Mutex<()>) {
-        let (near, reached) = (&self.sides(flow).1.neighbours, &self.boxes.reached.0);
+    /// Pulls into the targets of one piece. A hub's row spans several pieces, which take turns by locking `hubs`.
+    fn pull_masters(&self, piece: &Piece, flow: Flow, all: bool, hubs: &Mutex<()>) {
+        let neighbours = &self.sides(flow).1.neighbours;
+        let reached = &self.buffers.reached;
         // Sweeping every row is cheaper than picking rows out, as long as few are thrown away.
         let rows = match self.targets.count(piece.rows.clone()) {
             0 => return,
@@ -62,15 +69,17 @@ impl<U: Update> Superstep<'_, U> {
             _ => Rows::In(self.targets, 0),
         };
         // SAFETY: a row is in one piece only, or else its inbox is touched with `hubs` locked.
-        let (inbox, mut marks) = (unsafe { self.boxes.inbox.share() }, reached.appender());
-        let (wanted, was_reached) = (self.targets.test(), reached.test());
-        self.pull(near, piece, rows, flow, all, |owner, total| {
-            if wanted(owner) {
+        let inbox = unsafe { self.buffers.inbox.share() };
+        let mut marks = reached.appender();
+        let wanted = self.targets.test();
+        let was_reached = reached.test();
+        self.pull(neighbours, piece, rows, flow, all, |master, total| {
+            if wanted(master) {
                 let lock = piece.partial.then(|| hubs.lock());
-                inbox[owner].set(if was_reached(owner) { inbox[owner].get().merge(total) } else { total });
+                inbox[master].set(if was_reached(master) { inbox[master].get().merge(total) } else { total });
                 match lock {
-                    Some(_held) => reached.appender().insert(owner),
-                    None => marks.insert(owner),
+                    Some(_held) => reached.appender().insert(master),
+                    None => marks.insert(master),
                 }
             }
         });

@@ -1,114 +1,101 @@
-//! One superstep along the edges.
+//! One superstep along the edges, for all the tasks that share it.
 //!
-//! It has two halves, and each node chooses for each half whether to push from the vertices that send or to
-//! pull into those that might receive, so no barrier is spent on agreeing:
+//! [`lanes`] first gathers what the tasks send into one update for each vertex. The superstep then has two halves:
 //!
-//! 1. [`lines`]: a value is sent down each line that has one. On arrival it is merged into its owner's inbox,
-//!    or stored in its read copy.
-//! 2. [`local`]: after the barrier, owners' and read copies' values reach the owners attached to them.
+//! 1. [`remote`]: a value is sent down each message slot that has one. On arrival it is merged into its master's
+//!    inbox, or stored in its read copy.
+//! 2. [`local`]: after the barrier, the values of masters and read copies reach the masters next to them.
+//!
+//! For each half, each node chooses for itself whether to [`push`] from the vertices that send or to [`pull`] into
+//! those that might receive, so no barrier is spent on agreeing. Last, [`lanes`] tells each task which of its targets
+//! were reached. Beforehand, [`confine`] may have found message slots that no task needs.
 
-mod combine;
 mod confine;
-mod lines;
+mod lanes;
 mod local;
 mod pull;
 mod push;
+mod remote;
 pub(crate) mod sieve;
 mod step;
 
+use std::ptr::NonNull;
+
+use futures::future::BoxFuture;
 use phantom_transport::Broken;
 
-pub use self::combine::relay_bytes;
-pub(crate) use self::step::Flow;
+pub(crate) use self::confine::Confine;
+pub(crate) use self::lanes::Participant;
+use self::remote::RemoteHalf;
 use self::step::Superstep;
-use crate::bits::Bits;
-use crate::graph::Graph;
-use crate::relays::Relays;
-use crate::state::{Boxes, VertexSet, Wave};
-use crate::superstep::Channel;
+use crate::buffers::Buffers;
+use crate::direction::Direction;
+use crate::engine::{Engine, Tally};
 use crate::update::Update;
 
-/// Which way updates travel.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Direction {
-    /// From an edge's source to its destination.
-    #[default]
-    Out,
-    /// From an edge's destination to its source.
-    In,
-    /// To every neighbour, once, whichever way its edges point.
-    Both,
-}
+/// If fewer than one in this many masters send, uniting the lanes' targets would cost more than it could save.
+const TOO_FEW_TO_AIM: usize = 512;
 
-impl Direction {
-    pub(crate) fn flows(self) -> &'static [Flow] {
-        match self {
-            Self::Out => &[Flow { side: 0, skip_mutual: false }],
-            Self::In => &[Flow { side: 1, skip_mutual: false }],
-            Self::Both => &[Flow { side: 0, skip_mutual: false }, Flow { side: 1, skip_mutual: true }],
-        }
-    }
-}
+/// Buffers of any type of update, with the superstep that was compiled for that type.
+pub(crate) trait Kernel: Send + Sync {
+    /// Where the outboxes and the inboxes begin. Each holds a row of lanes for every master.
+    fn rows(&self) -> [NonNull<u8>; 2];
 
-impl Graph {
-    /// Runs a superstep: what each vertex [sent](Wave::send) goes along its edges, and each of the `targets`
-    /// that gets any has it merged as [received](Wave::received). Returns how many vertices sent, on all nodes.
-    pub async fn edge_map<U: Update>(
-        &mut self,
+    /// The memory that it has used.
+    fn size(&self) -> usize;
+
+    /// Carries what the participants send to their targets, and gives the barrier's tally.
+    fn superstep<'a>(
+        &'a self,
+        engine: &'a mut Engine,
         direction: Direction,
-        wave: &Wave<U>,
-        targets: &VertexSet,
-    ) -> Result<u64, Broken> {
-        let boxes = &*wave.0;
-        boxes.reached.0.clear_from(0);
-        if let Some(senders) = self.begin().await {
-            return Ok(senders);
-        }
-        let senders = boxes.sending.count(0..self.owners());
-        let tally = self.tally(senders);
-        let combines = self.combines && direction == Direction::Out;
-        if combines && self.relays.is_none() {
-            self.relays = Relays::agree(&self.layout, &mut self.channel).await?.map(Into::into);
-        }
-        let relays = self.relays.clone().filter(|_| combines);
-        let (step, channel) = self.superstep(boxes, &targets.0, direction.flows(), senders);
-        let lines = lines::Lines::prepare(&step);
-        let tally = match relays {
-            Some(relays) => relays.carry(&lines, channel, &tally).await?,
-            None => channel.exchange(&lines, &tally).await?,
-        };
-        boxes.reached.0.clear_from(step.owners());
-        step.flows.iter().for_each(|&flow| step.deliver(flow));
-        boxes.sending.clear_from(0);
-        Ok(self.end(tally[0]))
+        participants: &'a [Participant<'a>],
+    ) -> BoxFuture<'a, Result<Tally, Broken>>;
+}
+
+impl<U: Update> Kernel for Buffers<U> {
+    fn rows(&self) -> [NonNull<u8>; 2] {
+        [self.outbox.start().cast(), self.inbox.start().cast()]
     }
 
-    /// Says that many dense supersteps along out-edges follow, whose updates may be packed once more on their way.
-    pub fn combine(&mut self) {
-        self.combines = true;
+    fn size(&self) -> usize {
+        Buffers::size(self)
     }
 
-    fn superstep<'a, U: Update>(
-        &'a mut self,
-        boxes: &'a Boxes<U>,
-        targets: &'a Bits,
-        flows: &'static [Flow],
-        senders: usize,
-    ) -> (Superstep<'a, U>, &'a mut Channel) {
-        let step = Superstep {
-            layout: &self.layout,
-            plan: &self.plan,
-            workers: &self.workers,
-            stripes: &self.stripes,
-            copies: self.copies,
-            boxes,
-            targets,
-            flows,
-            everyone: senders == self.layout.numbering.sizes().sum::<usize>(),
-            confinement: &self.confinement,
-            listener: None,
-        };
-        (step, &mut self.channel)
+    fn superstep<'a>(
+        &'a self,
+        engine: &'a mut Engine,
+        direction: Direction,
+        participants: &'a [Participant<'a>],
+    ) -> BoxFuture<'a, Result<Tally, Broken>> {
+        Box::pin(async move {
+            let context = engine.context.clone();
+            let masters = context.masters();
+            let sending: Vec<_> = participants.iter().map(|it| (it.lane, it.sending)).collect();
+            let tally = Tally { lanes: lanes::gather(self, engine, &sending), ..engine.tally() };
+            participants.iter().for_each(|participant| participant.sending.clear_from(0));
+
+            let senders = self.sending.count(0..masters);
+            let everyone = engine.vertices.clone();
+            let united;
+            let targets = match participants {
+                [only] => only.targets,
+                _ if senders * TOO_FEW_TO_AIM < masters => &everyone,
+                _ => {
+                    united = lanes::unite_targets(&context, participants);
+                    &united
+                }
+            };
+
+            let (step, channel) = Superstep::new(engine, self, targets, direction.flows(), senders);
+            let total = channel.exchange(&RemoteHalf::prepare(&step), &[tally]).await?;
+            self.reached.clear_from(masters);
+            step.flows.iter().for_each(|&flow| step.deliver(flow));
+            self.sending.clear_from(0);
+
+            lanes::distribute(self, engine, participants);
+            self.reached.clear_from(0);
+            Ok(total[0])
+        })
     }
 }

@@ -1,7 +1,7 @@
-//! Pulling: for each row of a list, merge what the slots in it are sending.
+//! Pulling: for each row of a list, merge what the proxies in it are sending.
 //!
 //! A read at random takes as long as a hundred additions, and which neighbours send is too random for a branch.
-//! So a pull first collects the slots that count, without branching, and then reads them with the loads started
+//! So a pull first collects the proxies that count, without branching, and then reads them with the loads started
 //! well ahead.
 
 use std::cell::Cell;
@@ -27,7 +27,7 @@ pub(super) enum Rows<'a> {
 }
 
 impl<U: Update> Superstep<'_, U> {
-    /// Calls `emit`, in order, with each row in which any slot is sending. `all` promises that every slot is.
+    /// Calls `emit`, in order, with each row in which any proxy is sending. `all` promises that every proxy is.
     #[inline]
     pub(super) fn pull(
         &self,
@@ -39,21 +39,22 @@ impl<U: Update> Superstep<'_, U> {
         mut emit: impl FnMut(usize, U),
     ) {
         if size_of::<U>() == 0 {
-            let sending = self.boxes.sending.test();
-            // One signal says all that there is to say, so a row is left at its first.
+            let sending = self.buffers.sending.test();
+            // A second signal would add nothing, so a row is left at its first sender.
             let mut visit = |rows: &[u32]| {
                 lists.for_rows(
                     rows,
                     |&row| row as usize,
                     |i, span| {
                         let span = span.start.max(piece.entries.start)..span.end.min(piece.entries.end);
-                        if lists.entries.range(span).any(|slot| sending(slot.number())) {
+                        if lists.entries.range(span).any(|proxy| sending(proxy.number())) {
                             emit(rows[i] as usize, U::NOTHING);
                         }
                     },
                 )
             };
-            let (mut waiting, mut len) = ([0; 1024], 0);
+            let mut waiting = [0; 1024];
+            let mut len = 0;
             rows.for_each(piece, |row| {
                 waiting[len] = row as u32;
                 len = (len + 1) % waiting.len();
@@ -63,9 +64,9 @@ impl<U: Update> Superstep<'_, U> {
             });
             return visit(&waiting[..len]);
         }
-        let filter = (!all || flow.skip_mutual).then_some((&self.boxes.sending, flow.skip_mutual));
-        // SAFETY: a list holds only slots that nothing writes during this half of the superstep.
-        let mut chunk = Chunk::new(unsafe { self.boxes.outbox.share() }, filter, emit);
+        let filter = (!all || flow.skip_mutual).then_some((&self.buffers.sending, flow.skip_mutual));
+        // SAFETY: a list holds only proxies that nothing writes during this half of the superstep.
+        let mut chunk = Chunk::new(unsafe { self.buffers.outbox.share() }, filter, emit);
         match rows {
             Rows::Every => chunk.add_piece(lists, piece),
             _ => rows.for_each(piece, |row| chunk.add_row(lists, row, lists.span_in(row, piece))),
@@ -94,7 +95,7 @@ impl Rows<'_> {
 /// Entries that are waiting to be read, and the rows that they belong to.
 struct Chunk<'a, U: Update, F> {
     outbox: &'a [Cell<U::Wire>],
-    /// The slots that count, and whether edges with a twin do not. Absent if all do.
+    /// The proxies that count, and whether edges with a twin do not. Absent if all do.
     filter: Option<(&'a Bits, bool)>,
     sieve: Sieve,
     emit: F,
@@ -110,7 +111,8 @@ struct Chunk<'a, U: Update, F> {
 impl<'a, U: Update, F: FnMut(usize, U)> Chunk<'a, U, F> {
     #[inline]
     fn new(outbox: &'a [Cell<U::Wire>], filter: Option<(&'a Bits, bool)>, emit: F) -> Self {
-        let (sieve, entries) = (Sieve::new(), [Entry::default(); _]);
+        let sieve = Sieve::new();
+        let entries = [Entry::default(); _];
         Self { outbox, filter, sieve, emit, entries, len: 0, ends: [(0, 0); _], rows: 0, open: None }
     }
 
@@ -132,9 +134,10 @@ impl<'a, U: Update, F: FnMut(usize, U)> Chunk<'a, U, F> {
         for start in piece.entries.clone().step_by(CHUNK) {
             let len = self.unpack(lists, start..piece.entries.end);
             let sifted = self.sift();
-            let (mut rows, mut last) = (0, 0);
-            for end in lists.ends(row..piece.rows.end) {
-                let count = len.min(end - start);
+let mut rows = 0;
+let mut last = 0;
+for end in lists.ends(row..piece.rows.end) {
+let count = len.min(end - start);
                 let kept = if sifted { self.sieve.among(count) } else { count };
                 self.ends[rows] = (row as u32, kept as u32);
                 rows += usize::from(kept > last);
@@ -171,9 +174,11 @@ impl<'a, U: Update, F: FnMut(usize, U)> Chunk<'a, U, F> {
 
     fn read_rows(&mut self) {
         if self.rows > 0 && self.sift() {
-            let (mut rows, mut last) = (0, 0);
+            let mut rows = 0;
+            let mut last = 0;
             for i in 0..self.rows {
-                let (row, kept) = (self.ends[i].0, self.sieve.among(self.ends[i].1 as usize));
+                let row = self.ends[i].0;
+                let kept = self.sieve.among(self.ends[i].1 as usize);
                 self.ends[rows] = (row, kept as u32);
                 rows += usize::from(kept > last);
                 last = kept;
@@ -185,9 +190,11 @@ impl<'a, U: Update, F: FnMut(usize, U)> Chunk<'a, U, F> {
 
     #[inline(never)]
     fn read(&mut self) {
-        let (outbox, slots) = (self.outbox, &self.entries);
-        slots[..AHEAD].iter().for_each(|slot| prefetch(outbox, slot.number()));
-        let (mut next, mut open) = (0, self.open.take());
+        let outbox = self.outbox;
+        let proxies = &self.entries;
+        proxies[..AHEAD].iter().for_each(|proxy| prefetch(outbox, proxy.number()));
+        let mut next = 0;
+        let mut open = self.open.take();
         for (i, &(row, end)) in self.ends[..self.rows].iter().enumerate() {
             let mut total = U::NOTHING;
             if i == 0
@@ -196,15 +203,16 @@ impl<'a, U: Update, F: FnMut(usize, U)> Chunk<'a, U, F> {
                 if earlier == row { total = sum } else { (self.emit)(earlier as usize, sum) }
             }
             let end = end as usize;
-            for (&slot, &later) in slots[next..end].iter().zip(&slots[next + AHEAD..end + AHEAD]) {
+            for (&proxy, &later) in proxies[next..end].iter().zip(&proxies[next + AHEAD..end + AHEAD]) {
                 prefetch(outbox, later.number());
-                total = total.merge(U::unpack(outbox[slot.number()].get()));
+                total = total.merge(U::unpack(outbox[proxy.number()].get()));
             }
             next = end;
             if i + 1 < self.rows { (self.emit)(row as usize, total) } else { open = Some((row, total)) }
         }
         self.open = open;
-        (self.len, self.rows) = (0, 0);
+        self.len = 0;
+        self.rows = 0;
     }
 
     fn finish(&mut self) {

@@ -1,4 +1,5 @@
-//! Pushing: each slot that is sending merges its value into the slots of its row. And when that beats pulling.
+//! Pushing: each proxy that is sending merges its value into the proxies of its row. Also the estimate of what
+//! that would cost, by which a node chooses between pushing and pulling.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -6,14 +7,15 @@ use phantom_layout::{Entries, Lists, Piece};
 
 use super::step::Superstep;
 use crate::bits::{Bits, ones};
+use crate::channel::WORTH_FORKING;
 use crate::scatter::Scatter;
-use crate::superstep::WORTH_FORKING;
 use crate::update::Update;
 
 /// About how many entries the rows of a set's members hold, or some number above `enough` if they hold more.
 /// Row 0 is the set's bit `first`.
 pub(super) fn weigh(set: &Bits, lists: &Lists, first: usize, enough: usize) -> usize {
-    let (rows, mut weight) = (first..first + lists.rows(), 0);
+    let rows = first..first + lists.rows();
+    let mut weight = 0;
     for (seen, (start, bits)) in set.words(rows.clone()).enumerate() {
         // Past the first words, which hold the hubs, a sample will do. Its stride is odd, because rows are in order of
         // degree within windows whose size is a power of two.
@@ -44,18 +46,18 @@ pub(super) const fn push_cost<U: Update>() -> usize {
     if size_of::<U>() == 0 { 10 } else { 4 }
 }
 
-/// Sending slots, and a list that has a row for each.
+/// Sending proxies, and a list that has a row for each.
 pub(super) struct Senders<'a> {
     pub lists: &'a Lists,
     pub pieces: &'a [Piece],
-    /// The slot of row 0.
+    /// The proxy of row 0.
     pub first: usize,
     /// About how many entries will be pushed.
     pub weight: usize,
 }
 
 impl<U: Update> Superstep<'_, U> {
-    /// Calls `visit` with each sender and its row. Unless `merging`, the scatter only marks slots as reached.
+    /// Calls `visit` with each sender and its row. Unless `merging`, the scatter only marks proxies as reached.
     #[inline]
     pub(super) fn push(
         &self,
@@ -64,19 +66,20 @@ impl<U: Update> Superstep<'_, U> {
         visit: impl Fn(&mut Scatter<U>, usize, Entries) + Sync,
     ) {
         let Senders { lists, pieces, first, weight } = senders;
-        if lists.len() == 0 || !self.boxes.sending.any(first..first + lists.rows()) {
+        if lists.len() == 0 || !self.buffers.sending.any(first..first + lists.rows()) {
             return;
         }
         let whole = [lists.piece(0..lists.rows())];
         let alone = weight < WORTH_FORKING * 2 || self.workers.threads() == 1;
-        let (pieces, next) = (if alone { &whole } else { pieces }, AtomicUsize::new(0));
+        let pieces = if alone { &whole } else { pieces };
+        let next = AtomicUsize::new(0);
         self.workers.fork(pieces.len(), || {
             // SAFETY: nothing writes an outbox during a push, and only these scatters touch an inbox.
             let mut scatter = unsafe {
-                let values = if merging { self.boxes.outbox.share() } else { &[] };
-                Scatter::new(self.boxes, values, (!alone).then_some(self.stripes))
+                let values = if merging { self.buffers.outbox.share() } else { &[] };
+                Scatter::new(self.buffers, values, (!alone).then_some(self.stripes))
             };
-            // Rows are mostly short and far apart, so they are loaded a few at a time before they are used.
+            // Rows are mostly short and terminals_of apart, so they are loaded a few at a time before they are used.
             let mut waiting = Vec::with_capacity(ROWS_AHEAD);
             while let Some(piece) = pieces.get(next.fetch_add(1, Relaxed)) {
                 let mut drain = |waiting: &mut Vec<usize>| {
@@ -85,8 +88,8 @@ impl<U: Update> Superstep<'_, U> {
                         .drain(..)
                         .for_each(|row| visit(&mut scatter, first + row, lists.row_in(row, piece)));
                 };
-                self.boxes.sending.for_each(first + piece.rows.start..first + piece.rows.end, |slot| {
-                    waiting.push(slot - first);
+                self.buffers.sending.for_each(first + piece.rows.start..first + piece.rows.end, |proxy| {
+                    waiting.push(proxy - first);
                     if waiting.len() == ROWS_AHEAD {
                         drain(&mut waiting);
                     }

@@ -1,4 +1,4 @@
-//! Picking out the entries whose slot is sending, eight at a time and with no branch on any of them.
+//! Picking out the entries whose proxy is sending, eight at a time and with no branch on any of them.
 
 use phantom_layout::Entry;
 
@@ -51,7 +51,8 @@ pub(crate) mod plain {
     use super::*;
 
     pub fn test(set: &Bits, skip_mutual: bool) -> impl Fn(&[Entry; GROUP]) -> u8 {
-        let (contains, last) = (set.test(), set.as_words().len() * 64 - 1);
+        let contains = set.test();
+        let last = set.as_words().len() * 64 - 1;
         let counts =
             move |entry: &Entry| contains(entry.number().min(last)) & !(skip_mutual & entry.mutual());
         move |group| group.iter().rfold(0, |kept, entry| kept << 1 | u8::from(counts(entry)))
@@ -115,16 +116,17 @@ mod tests {
     use super::*;
 
     proptest! {
-        #[test]
-        fn processors_with_and_without_vector_instructions_keep_the_same_entries(
-            members in prop::collection::vec(0..192usize, 0..200), raw in prop::array::uniform8(0..384u32), skip_mutual: bool,
-        ) {
-            let (set, entries) = (Bits::new(192), bytemuck::cast(raw));
-            members.iter().for_each(|&member| _ = set.insert(member));
-            let kept = plain::test(&set, skip_mutual)(&entries);
-            prop_assert_eq!(group::test(&set, skip_mutual)(&entries), kept);
-            let count = kept.count_ones() as usize;
-            prop_assert_eq!(&group::keep(entries, kept)[..count], &plain::keep(entries, kept)[..count]);
+            #[test]
+            fn processors_with_and_without_vector_instructions_keep_the_same_entries(
+                members in prop::collection::vec(0..192usize, 0..200), raw in prop::array::uniform8(0..384u32), skip_mutual: bool,
+            ) {
+                let set = Bits::new(192);
+    let entries = bytemuck::cast(raw);
+                members.iter().for_each(|&member| _ = set.insert(member));
+                let kept = plain::test(&set, skip_mutual)(&entries);
+                prop_assert_eq!(group::test(&set, skip_mutual)(&entries), kept);
+                let count = kept.count_ones() as usize;
+                prop_assert_eq!(&group::keep(entries, kept)[..count], &plain::keep(entries, kept)[..count]);
+            }
         }
-    }
 }

@@ -4,44 +4,63 @@ use phantom_layout::{Layout, Side};
 use phantom_runtime::Workers;
 
 use crate::bits::Bits;
+use crate::buffers::Buffers;
+use crate::channel::Channel;
 use crate::confinement::Confinement;
+pub(super) use crate::direction::Flow;
+use crate::engine::Engine;
 use crate::pass::Copies;
 use crate::plan::Plan;
 use crate::scatter::Stripes;
-use crate::state::Boxes;
 use crate::update::Update;
 
-/// Updates moving one way along the edges.
-#[derive(Clone, Copy)]
-pub(crate) struct Flow {
-    /// The side by which they leave a vertex. They enter by the other.
-    pub side: usize,
-    /// Whether to skip edges with a twin, because the opposite flow serves those.
-    pub skip_mutual: bool,
-}
+/// Is told the marks of the message slots on which values arrived, and those values.
+pub(super) type Listener<'a, U> = dyn Fn(&[usize], &[<U as Update>::Wire]) + Sync + 'a;
 
-/// Is given what to add to some lines to get their marks, those lines, and their values.
-pub(super) type Listener<'a, U> = dyn Fn(usize, &[u32], &[<U as Update>::Wire]) + Sync + 'a;
-
-/// What both halves of a superstep work with. The graph is borrowed exclusively while it lives.
+/// What both halves of a superstep work with. The pass's lock is held while it lives.
 pub(super) struct Superstep<'a, U: Update> {
     pub layout: &'a Layout,
     pub plan: &'a Plan,
     pub workers: &'a Workers,
     pub stripes: &'a Stripes,
     pub copies: Copies,
-    pub boxes: &'a Boxes<U>,
+    pub buffers: &'a Buffers<U>,
     pub targets: &'a Bits,
     pub flows: &'static [Flow],
-    /// Whether every owner sends.
+    /// Whether every master sends.
     pub everyone: bool,
     pub confinement: &'a Confinement,
     /// Who gets what arrives, in place of the vertices.
     pub listener: Option<&'a Listener<'a, U>>,
 }
 
-impl<U: Update> Superstep<'_, U> {
-    pub fn owners(&self) -> usize {
+impl<'a, U: Update> Superstep<'a, U> {
+    /// Splits the engine into what the superstep's threads share, and the channel that drives them.
+    pub fn new(
+        engine: &'a mut Engine,
+        buffers: &'a Buffers<U>,
+        targets: &'a Bits,
+        flows: &'static [Flow],
+        senders: usize,
+    ) -> (Self, &'a mut Channel) {
+        let layout = &*engine.context.layout;
+        let step = Self {
+            layout,
+            plan: &engine.plan,
+            workers: &engine.context.workers,
+            stripes: &engine.stripes,
+            copies: engine.copies,
+            buffers,
+            targets,
+            flows,
+            everyone: senders == layout.numbering.sizes().sum::<usize>(),
+            confinement: &engine.confinement,
+            listener: None,
+        };
+        (step, &mut engine.channel)
+    }
+
+    pub fn masters(&self) -> usize {
         self.layout.numbering.masters()
     }
 

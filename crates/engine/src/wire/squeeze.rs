@@ -51,7 +51,8 @@ impl<const W: usize> Squeeze<W> {
 mod plain {
     #[cfg(any(test, not(all(target_feature = "avx2", target_feature = "bmi2"))))]
     pub fn pack<const W: usize>(group: &[u8], kept: &mut [u8]) -> u8 {
-        let (mut mask, mut end) = (0, 0);
+        let mut mask = 0;
+        let mut end = 0;
         for (bit, word) in group.as_chunks::<W>().0.iter().enumerate() {
             kept[end..][..W].copy_from_slice(word);
             end += usize::from(*word != [0; W]) * W;
@@ -133,7 +134,9 @@ mod tests {
     fn both_versions_agree<const W: usize>() {
         for mask in 0..=255u8 {
             let group: Vec<u8> = (0..8 * W).map(|i| (mask >> (i / W) & 1) * (i as u8 + 1)).collect();
-            let (mut fast, mut slow, mut back) = (vec![9; 8 * W], vec![9; 8 * W], vec![9; 8 * W]);
+            let mut fast = vec![9; 8 * W];
+            let mut slow = vec![9; 8 * W];
+            let mut back = vec![9; 8 * W];
             assert_eq!(
                 (group::pack::<W>(&group, &mut fast), plain::pack::<W>(&group, &mut slow)),
                 (mask, mask)

@@ -1,0 +1,59 @@
+//! The memory that a superstep along the edges works in.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use crate::bits::Bits;
+use crate::cells::Cells;
+use crate::update::Update;
+use crate::vertex::Context;
+
+/// A push merges into mirrors' inboxes only updates smaller than this. Wider ones would take more memory than
+/// the edges do.
+pub(crate) const TOO_WIDE_TO_MERGE: usize = 64;
+
+/// An outbox and an inbox for every proxy. Those of mirrors cost nothing until a superstep uses them.
+pub(crate) struct Buffers<U: Update> {
+    /// By proxy: what a master sends, or a read copy of what a remote vertex sends.
+    pub outbox: Cells<U::Wire>,
+    /// The proxies whose outbox counts.
+    pub sending: Bits,
+    /// By proxy: the merged updates for a master, or for the remote vertex behind a merging mirror.
+    pub inbox: Cells<U>,
+    /// The proxies whose inbox counts. After those, each side's terminals that have something to send.
+    pub reached: Bits,
+    /// For each side, how many mirrors have used their outbox.
+    pub mirrors_copying: [AtomicUsize; 2],
+    /// For each side, how many mirrors have used their inbox.
+    pub mirrors_merging: [AtomicUsize; 2],
+    masters: usize,
+}
+
+impl<U: Update> Buffers<U> {
+    /// Whether merging mirrors hold updates of this type.
+    pub const MERGED_IN_PLACE: bool = size_of::<U>() < TOO_WIDE_TO_MERGE;
+
+    pub fn new(context: &Context) -> Self {
+        let proxies = context.layout.proxies();
+        let masters = context.masters();
+        let terminals = context.layout.sides.iter().map(|side| side.terminal_count()).sum::<usize>();
+        Self {
+            outbox: Cells::new(proxies, masters, &context.workers),
+            sending: Bits::new(proxies),
+            inbox: Cells::new(proxies, masters, &context.workers),
+            reached: Bits::new(proxies + terminals),
+            mirrors_copying: Default::default(),
+            mirrors_merging: Default::default(),
+            masters,
+        }
+    }
+
+    /// The memory that has been used.
+    pub fn size(&self) -> usize {
+        let with =
+            |mirrors: &[AtomicUsize; 2]| self.masters + mirrors[0].load(Relaxed) + mirrors[1].load(Relaxed);
+        with(&self.mirrors_copying) * size_of::<U::Wire>()
+            + with(&self.mirrors_merging) * size_of::<U>()
+            + self.sending.size()
+            + self.reached.size()
+    }
+}

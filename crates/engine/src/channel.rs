@@ -1,0 +1,117 @@
+//! A pass's connection to the other nodes: typed barriers on the superstep loop, and an account of their time.
+
+use std::time::Duration;
+
+use phantom_bsp::Driver;
+pub(crate) use phantom_bsp::Traffic;
+use phantom_transport::{Broken, Exchange, Merge as MergeBytes};
+use tokio::time::Instant;
+
+use crate::merge::{Merge, merge_bytes};
+use crate::report::{PassReport, Step};
+
+struct Silence;
+
+impl Traffic for Silence {
+    type Scratch = ();
+
+    fn tasks(&self) -> usize {
+        0
+    }
+
+    fn heavy(&self) -> bool {
+        false
+    }
+
+    fn produce(&self, _: usize, (): &mut (), _: &Exchange) {}
+
+    fn consume(&self, _: usize, _: &[u8], (): &mut (), _: bool) {
+        unreachable!("no node sends during a reduction");
+    }
+}
+
+/// Work on fewer vertices or edges than this is done before other threads could wake.
+pub(crate) const WORTH_FORKING: usize = 8192;
+
+/// A pass's exchange, and the account of where its time went.
+pub(crate) struct Channel {
+    /// Absent in a rehearsal.
+    driver: Option<Driver>,
+    pub report: PassReport,
+    began: Instant,
+    step_began: Instant,
+}
+
+impl Channel {
+    pub fn new(driver: Option<Driver>) -> Self {
+        let now = Instant::now();
+        Self { driver, report: PassReport::default(), began: now, step_began: now }
+    }
+
+    /// Merges values, item by item, across the cluster.
+    pub async fn reduce<M: Merge>(&mut self, values: &[M]) -> Result<Vec<M>, Broken> {
+        self.exchange(&Silence, values).await
+    }
+
+    /// As [`reduce`](Self::reduce), for values of a type that only `merge` knows.
+    pub async fn reduce_bytes(&mut self, values: Vec<u8>, merge: MergeBytes) -> Result<Vec<u8>, Broken> {
+        self.run(&Silence, values, merge).await
+    }
+
+    /// Sends and receives all of the traffic, and merges `values` across the cluster at its barrier.
+    pub async fn exchange<M: Merge>(
+        &mut self,
+        traffic: &impl Traffic,
+        values: &[M],
+    ) -> Result<Vec<M>, Broken> {
+        let total = self.run(traffic, bytemuck::cast_slice(values).to_vec(), merge_bytes::<M>).await?;
+        Ok(bytemuck::pod_collect_to_vec(&total))
+    }
+
+    async fn run(
+        &mut self,
+        traffic: &impl Traffic,
+        values: Vec<u8>,
+        merge: MergeBytes,
+    ) -> Result<Vec<u8>, Broken> {
+        // A pass is stopped at an await, and one with no peer to wait for would never reach any.
+        tokio::task::yield_now().await;
+        self.driver().superstep(traffic, values, merge).await
+    }
+
+    fn driver(&mut self) -> &mut Driver {
+        self.driver.as_mut().expect("a rehearsal never reaches the network")
+    }
+
+    pub fn end_superstep(&mut self) {
+        let now = Instant::now();
+        let costs = self.driver().take_costs();
+        let mut step = Step {
+            transfer_micros: micros(costs.send_wait),
+            barrier_micros: micros(costs.barrier_wait),
+            received_bytes: costs.received_bytes,
+            spilled_bytes: costs.late_bytes,
+            ..Step::default()
+        };
+        step.compute_micros =
+            micros(now - self.step_began).saturating_sub(step.transfer_micros + step.barrier_micros);
+        step.last_node = self.driver().exchange().stats().last_to_arrive as u32;
+        self.report.add(step);
+        self.step_began = now;
+    }
+
+    pub fn finish(&mut self) -> PassReport {
+        let stats = self.driver().exchange().stats();
+        PassReport {
+            bytes_sent: stats.bytes_sent,
+            buffer_bytes: stats.peak_buffer_bytes,
+            run_micros: micros(self.began.elapsed()),
+            compute_micros: micros(self.step_began - self.began),
+            ..std::mem::take(&mut self.report)
+        }
+    }
+}
+
+fn micros(time: Duration) -> u64 {
+    time.as_micros() as u64
+}

@@ -1,0 +1,125 @@
+//! The containers that checkpoints hold, and their stored form.
+
+use std::sync::{Arc, Weak};
+
+use bytemuck::Pod;
+use parking_lot::Mutex;
+
+use crate::bits::Bits;
+use crate::numbers::Accuracy;
+use crate::vertex::Shard;
+
+/// A container that checkpoints hold, shard by shard, so that any later layout can restore it.
+pub(crate) trait Persist: Send + Sync {
+    /// The memory that it has used.
+    fn size(&self) -> usize;
+
+    fn save(&self, shard: Shard, out: &mut Vec<u8>);
+
+    /// Refills a container that is still as it was made, unless the bytes are not what it would have saved.
+    fn restore(&self, shard: Shard, saved: &mut &[u8]) -> Option<()>;
+}
+
+/// The containers of a pass, in the order in which they were made. A replay makes the same ones in the same order.
+#[derive(Default)]
+pub(crate) struct Containers(Mutex<Vec<Weak<dyn Persist>>>);
+
+impl Containers {
+    /// Includes a container in every checkpoint for as long as anything holds it.
+    pub fn track<P: Persist + 'static>(&self, container: impl Into<Arc<P>>) -> Arc<P> {
+        let container = container.into();
+        let mut containers = self.0.lock();
+        // Sweeping only when the list is full keeps the cost for each container constant.
+        if containers.len() == containers.capacity() {
+            containers.retain(|old| old.strong_count() > 0);
+        }
+        containers.push(Arc::downgrade(&container) as _);
+        container
+    }
+
+    pub fn live(&self) -> Vec<Arc<dyn Persist>> {
+        self.0.lock().iter().filter_map(Weak::upgrade).collect()
+    }
+
+    /// The memory of all of them.
+    pub fn size(&self) -> usize {
+        self.live().iter().map(|container| container.size()).sum()
+    }
+}
+
+/// Reads the next value of a checkpoint.
+#[inline]
+pub(crate) fn take<T: Pod>(saved: &mut &[u8]) -> Option<T> {
+    saved.split_off(..size_of::<T>()).map(bytemuck::pod_read_unaligned)
+}
+
+impl Persist for Bits {
+    fn size(&self) -> usize {
+        Bits::size(self)
+    }
+
+    fn save(&self, shard: Shard, out: &mut Vec<u8>) {
+        shard.words().for_each(|(first, _)| out.extend(self.word(first).to_ne_bytes()));
+    }
+
+    fn restore(&self, shard: Shard, saved: &mut &[u8]) -> Option<()> {
+        shard.words().try_for_each(|(first, existing)| {
+            let bits = take::<u64>(saved).filter(|bits| bits & !existing == 0)?;
+            self.merge_word(first / 64, bits);
+            Some(())
+        })
+    }
+}
+
+/// Flags that were raised since the last barrier must not be lost with the node that raised them.
+impl Persist for Accuracy {
+    fn size(&self) -> usize {
+        0
+    }
+
+    fn save(&self, _: Shard, out: &mut Vec<u8>) {
+        out.push(self.flags());
+    }
+
+    fn restore(&self, _: Shard, saved: &mut &[u8]) -> Option<()> {
+        take(saved).map(|flags| self.raise(flags))
+    }
+}
+
+/// Refills a container from a section that holds nothing else.
+pub(crate) fn refill(container: &dyn Persist, shard: Shard, mut saved: &[u8]) -> Option<()> {
+    container.restore(shard, &mut saved).filter(|()| saved.is_empty())
+}
+
+/// Appends one compressed section to a checkpoint's part.
+pub(super) fn write_section(part: &mut Vec<u8>, plain: &[u8]) {
+    let packed = lz4_flex::compress(plain);
+    part.extend_from_slice(bytemuck::bytes_of(&[plain.len() as u64, packed.len() as u64]));
+    part.extend(packed);
+}
+
+pub(super) fn read_section(part: &mut &[u8]) -> Option<Vec<u8>> {
+    const LZ4_BEST_RATIO: usize = 255;
+    let [plain, packed] = take::<[u64; 2]>(part)?.map(|len| len as usize);
+    let packed = part.split_off(..packed).filter(|packed| plain / LZ4_BEST_RATIO <= packed.len())?;
+    lz4_flex::decompress(packed, plain).ok().filter(|section| section.len() == plain)
+}
+
+#[cfg(test)]
+mod tests {
+    use phantom_harness::fuzz::fuzz;
+
+    use super::*;
+
+    #[test]
+    fn fuzzed_sections() {
+        let example = |plain: &[u8]| {
+            let mut part = Vec::new();
+            write_section(&mut part, plain);
+            part
+        };
+        fuzz([example(b""), example(&[0; 100_000]), example(b"to and fro and to and fro")], |mut bytes| {
+            read_section(&mut bytes).is_some()
+        });
+    }
+}

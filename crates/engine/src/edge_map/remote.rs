@@ -1,0 +1,292 @@
+//! The first half of a superstep: one value goes down each message slot that has any.
+//!
+//! If few vertices send, they push to their slots and mark them, and only marked slots are looked at. Otherwise every
+//! slot pulls from the masters behind it.
+
+use std::cell::Cell;
+use std::sync::atomic::Ordering::Relaxed;
+
+use phantom_layout::Entry;
+use phantom_runtime::prefetch;
+use phantom_transport::Exchange;
+
+use super::pull::Rows;
+use super::push::{Senders, push_cost, weigh};
+use super::step::{Flow, Listener, Superstep};
+use crate::buffers::Buffers;
+use crate::cells::AHEAD;
+use crate::channel::{Traffic, WORTH_FORKING};
+use crate::pass::Copies;
+use crate::plan::{Span, Stretch};
+use crate::scatter::Scatter;
+use crate::update::Update;
+use crate::wire::Batch;
+
+/// A superstep's traffic.
+pub(super) struct RemoteHalf<'a, U: Update> {
+    step: &'a Superstep<'a, U>,
+    tasks: Vec<Task<'a>>,
+    /// Whether the work is worth sharing among threads.
+    heavy: bool,
+}
+
+/// The work of filling about one batch.
+struct Task<'a> {
+    flow: Flow,
+    span: &'a Span,
+    /// Whether a push has marked the slots that have a value. Otherwise every slot is looked at.
+    marked: bool,
+}
+
+/// What a thread reuses from batch to batch.
+pub(super) struct Scratch<U: Update> {
+    batch: Batch<U::Wire>,
+    /// Terminals that have a value, with their masters.
+    live: Vec<(u32, u32)>,
+}
+
+impl<U: Update> Default for Scratch<U> {
+    fn default() -> Self {
+        Self { batch: Batch::default(), live: Vec::new() }
+    }
+}
+
+impl<'a, U: Update> RemoteHalf<'a, U> {
+    /// Chooses between pushing and pulling for each flow, and does the pushing.
+    pub fn prepare(step: &'a Superstep<'a, U>) -> Self {
+        let mut tasks = Vec::new();
+        let mut work = 0;
+        let sending = &step.buffers.sending;
+        let reached = &step.buffers.reached;
+        for &flow in step.flows.iter().filter(|flow| !step.plan.spans[flow.side].is_empty()) {
+            let (side, _) = step.sides(flow);
+            let spans = step.plan.spans[flow.side].iter();
+            let scanned = side.members.len() + side.terminal_count();
+            // A push that only marks must be followed by a pull of each marked mirror, so it pays less often.
+            let enough = scanned / push_cost::<U>() / if step.merges_in_place() { 1 } else { 8 };
+            let sent = [&side.neighbours, &side.terminals_of].map(|lists| weigh(sending, lists, 0, enough));
+            if sent[0] + sent[1] <= enough {
+                step.mark(flow, sent);
+                let proxies = side.mirror_proxies().start;
+                let terminals = step.plan.first_terminal[flow.side];
+                let marked = spans.filter(|Span { mirrors, terminals: span, .. }| {
+                    reached.any(proxies + mirrors.rows.start..proxies + mirrors.rows.end)
+                        || reached.any(terminals + span.start..terminals + span.end)
+                });
+                tasks.extend(marked.map(|span| Task { flow, span, marked: true }));
+                work += (sent[0] + sent[1]) * if step.merges_in_place() { 1 } else { 16 };
+            } else {
+                tasks.extend(spans.map(|span| Task { flow, span, marked: false }));
+                work += scanned;
+            }
+        }
+        Self { step, tasks, heavy: work >= WORTH_FORKING * 2 }
+    }
+
+    /// Calls `send` with each mirror of a task that has a value.
+    #[inline]
+    fn produce_mirrors(&self, Task { flow, span, marked }: &Task, mut send: impl FnMut(usize, U::Wire)) {
+        let step = self.step;
+        let piece = &span.mirrors;
+        let reached = &step.buffers.reached;
+        let (side, _) = step.sides(*flow);
+        let first = side.mirror_proxies().start;
+        if piece.rows.is_empty() {
+            return;
+        }
+        if !marked || !step.merges_in_place() {
+            let rows = if *marked { Some(reached) } else { step.confinement.slots.as_ref() }
+                .map_or(Rows::Every, |marks| Rows::In(marks, first));
+            step.pull(&side.members, piece, rows, *flow, step.everyone, |mirror, total| {
+                send(mirror, total.pack())
+            });
+        } else if piece.entries.start == side.members.span(piece.rows.clone()).start {
+            // A hub's row is several pieces but has one inbox, which goes with the first of them.
+            // SAFETY: the push has ended, and arrivals write only masters' inboxes.
+            let inbox = unsafe { step.buffers.inbox.share() };
+            let proxies = first + piece.rows.start..first + piece.rows.end;
+            reached.for_each(proxies, |proxy| send(proxy - first, inbox[proxy].get().pack()));
+        }
+    }
+
+    /// Calls `send` with each terminal of a task whose master sends.
+    #[inline]
+    fn produce_terminals(
+        &self,
+        task: &Task,
+        live: &mut Vec<(u32, u32)>,
+        mut send: impl FnMut(usize, U::Wire),
+    ) {
+        let step = self.step;
+        let flow = task.flow;
+        let terminals = task.span.terminals.clone();
+        let (side, _) = step.sides(flow);
+        let first = step.plan.first_terminal[flow.side];
+        if task.marked {
+            live.clear();
+            step.buffers.reached.for_each(first + terminals.start..first + terminals.end, |bit| {
+                let master = if size_of::<U>() == 0 { 0 } else { side.terminals.get(bit - first).number() };
+                live.push(((bit - first) as u32, master as u32));
+            });
+        } else {
+            let sending = step.buffers.sending.test();
+            let is_live = step.confinement.is_live();
+            let mut len = 0;
+            live.resize(terminals.len(), (0, 0));
+            for (terminal, master) in terminals.clone().zip(side.terminals.range(terminals)) {
+                live[len] = (terminal as u32, master.number() as u32);
+                len += usize::from(
+                    sending(master.number())
+                        & is_live(first + terminal)
+                        & !(flow.skip_mutual & master.mutual()),
+                );
+            }
+            live.truncate(len);
+        }
+        // SAFETY: arrivals write only mirrors' outboxes, and these are masters'.
+        let outbox = unsafe { step.buffers.outbox.share() };
+        for (i, &(terminal, master)) in live.iter().enumerate() {
+            live.get(i + AHEAD).into_iter().for_each(|&(_, later)| prefetch(outbox, later as usize));
+            send(terminal as usize, outbox[master as usize].get());
+        }
+    }
+}
+
+impl<U: Update> Traffic for RemoteHalf<'_, U> {
+    type Scratch = Scratch<U>;
+
+    fn tasks(&self) -> usize {
+        self.tasks.len()
+    }
+
+    fn heavy(&self) -> bool {
+        self.heavy
+    }
+
+    fn produce(&self, task: usize, Scratch { batch, live }: &mut Scratch<U>, exchange: &Exchange) {
+        let task = &self.tasks[task];
+        let step = self.step;
+        let peer = task.span.peer;
+        let (side, _) = step.sides(task.flow);
+        let peer_slots = &side.peers[peer];
+        let trim = step.confinement.trim::<U>();
+        batch.clear(step.flows.iter().position(|flow| flow.side == task.flow.side).unwrap_or_default());
+
+        // The slots to one peer are numbered from its first mirror, and its terminals follow.
+        let first_mirror = side.mirror_proxies().start;
+        self.produce_mirrors(task, |mirror, value| {
+            batch.add(mirror - peer_slots.mirrors.start, trim(first_mirror + mirror, value), peer, exchange);
+        });
+        let first_terminal = step.plan.first_terminal[task.flow.side];
+        let terminal_to_slot = peer_slots.mirrors.len().wrapping_sub(peer_slots.mirrored.start);
+        self.produce_terminals(task, live, |terminal, value| {
+            let slot = terminal.wrapping_add(terminal_to_slot);
+            batch.add(slot, trim(first_terminal + terminal, value), peer, exchange);
+        });
+        batch.send(peer, exchange);
+    }
+
+    fn consume(&self, from: usize, bytes: &[u8], Scratch { batch, .. }: &mut Scratch<U>, alone: bool) {
+        batch.decode(bytes);
+        match self.step.listener {
+            Some(listener) => self.report(from, batch, listener),
+            None => self.absorb(from, batch, alone),
+        }
+    }
+}
+
+impl<U: Update> RemoteHalf<'_, U> {
+    /// Shows a batch to the listener, and to no vertex.
+    fn report(&self, from: usize, batch: &Batch<U::Wire>, listener: &Listener<U>) {
+        let flow = self.step.flows[batch.tag];
+        let (_, side) = self.step.sides(flow);
+        for stretch in Stretch::split(&batch.slots, &side.peers[from]) {
+            let first_mark = match stretch.mirrors {
+                true => side.mirror_proxies().start,
+                false => self.step.plan.first_terminal[1 - flow.side],
+            };
+            let slots = batch.slots[stretch.positions.clone()].iter();
+            let marks: Vec<usize> = slots.map(|&slot| first_mark + stretch.end(slot)).collect();
+            listener(&marks, &batch.values[stretch.positions]);
+        }
+    }
+
+    /// Merges a batch's values into their masters' inboxes, or stores them in their read copies.
+    fn absorb(&self, from: usize, batch: &mut Batch<U::Wire>, alone: bool) {
+        let step = self.step;
+        let flow = self.step.flows[batch.tag];
+        let side = step.sides(flow).1;
+        let stretches = Stretch::split(&batch.slots, &side.peers[from]);
+        let values = Cell::from_mut(&mut batch.values[..]).as_slice_of_cells();
+        let wanted = step.targets.test();
+        let counts = |master: Entry| wanted(master.number()) & !(flow.skip_mutual & master.mutual());
+        // SAFETY: only scatters like this one touch masters' inboxes before the barrier.
+        let mut scatter = unsafe { Scatter::new(step.buffers, values, (!alone).then_some(step.stripes)) };
+        for stretch in stretches {
+            let slots = &batch.slots[stretch.positions.clone()];
+            let ends = stretch.positions.clone().zip(slots.iter().map(|&slot| stretch.end(slot)));
+            if !stretch.mirrors {
+                for (position, terminal) in ends {
+                    let master = side.terminals.get(terminal).number();
+                    scatter.add(wanted(master), master, position);
+                }
+            } else if step.copies == Copies::Streamed {
+                for (position, mirror) in ends {
+                    side.members
+                        .row(mirror)
+                        .for_each(|member| scatter.add(counts(member), member.number(), position));
+                }
+            } else {
+                // SAFETY: a read copy gets at most one value a superstep, and is read only after the barrier.
+                let outbox = unsafe { step.buffers.outbox.share() };
+                let mut sending = step.buffers.sending.appender();
+                let first = side.mirror_proxies().start;
+                for (position, mirror) in ends {
+                    outbox[first + mirror].set(values[position].get());
+                    sending.insert(first + mirror);
+                }
+            }
+        }
+    }
+}
+
+impl<U: Update> Superstep<'_, U> {
+    /// Whether a push merges into the mirrors' inboxes. If not, it marks them, and each pulls from its members.
+    fn merges_in_place(&self) -> bool {
+        size_of::<U>() == 0 || (self.copies == Copies::Stored && Buffers::<U>::MERGED_IN_PLACE)
+    }
+
+    /// Pushes from the senders to their merging mirrors, and marks every slot that has a value.
+    fn mark(&self, flow: Flow, [to_proxies, to_terminals]: [usize; 2]) {
+        let (side, _) = self.sides(flow);
+        let masters = self.masters();
+        let first = self.plan.first_terminal[flow.side];
+        let is_live = self.confinement.is_live();
+        let counts = |first: usize, entry: Entry| {
+            is_live(first + entry.number()) & !(flow.skip_mutual & entry.mutual())
+        };
+        let senders = Senders {
+            lists: &side.neighbours,
+            pieces: &self.plan.neighbours[flow.side],
+            first: 0,
+            weight: to_proxies,
+        };
+        self.push(senders, self.merges_in_place(), |scatter, sender, proxies| {
+            proxies.for_each(|proxy| {
+                scatter.add((proxy.number() >= masters) & counts(0, proxy), proxy.number(), sender)
+            });
+        });
+        let senders = Senders {
+            lists: &side.terminals_of,
+            pieces: &self.plan.terminals_of[flow.side],
+            first: 0,
+            weight: to_terminals,
+        };
+        self.push(senders, false, |scatter, _, terminals| {
+            terminals.for_each(|terminal| scatter.add(counts(first, terminal), first + terminal.number(), 0));
+        });
+        if self.merges_in_place() {
+            self.buffers.mirrors_merging[flow.side].store(side.mirror_proxies().len(), Relaxed);
+        }
+    }
+}

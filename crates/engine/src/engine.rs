@@ -1,0 +1,156 @@
+//! The part of a pass that only one operation may use at a time, and how every superstep begins and ends.
+
+use std::sync::Arc;
+
+use bytemuck::{Pod, Zeroable};
+use phantom_bsp::Driver;
+use phantom_format::columns::Bitmap;
+use phantom_transport::{Broken, Merge as MergeBytes};
+
+use crate::bits::Bits;
+use crate::channel::Channel;
+use crate::checkpoint::{Checkpoints, Containers};
+use crate::confinement::Confinement;
+use crate::merge::Merge;
+use crate::numbers::Accuracy;
+use crate::pass::Copies;
+use crate::plan::Plan;
+use crate::scatter::Stripes;
+use crate::vertex::{Context, Shard};
+
+/// It lies behind the pass's lock, so `&mut Engine` is the right to lend vertices and to use the network.
+pub(crate) struct Engine {
+    pub context: Arc<Context>,
+    pub containers: Arc<Containers>,
+    pub copies: Copies,
+    pub channel: Channel,
+    pub checkpoints: Checkpoints,
+    pub plan: Plan,
+    pub stripes: Stripes,
+    pub confinement: Confinement,
+    /// Every vertex of the snapshot that is on this node.
+    pub vertices: Arc<Bits>,
+    /// How many mailbox stores the pass has made.
+    pub stores_made: u64,
+}
+
+/// What the barrier of a superstep merges.
+#[derive(Clone, Copy, Default, PartialEq, Pod, Zeroable)]
+#[repr(C)]
+pub(crate) struct Tally {
+    /// The lanes in which any vertex sent.
+    pub lanes: u64,
+    /// The size of a sparse push's frontier. It saturates.
+    pub frontier: u32,
+    /// The urgency of a sparse push's most urgent message.
+    pub urgency: u16,
+    /// The flags of [`Accuracy`].
+    pub accuracy: u8,
+    /// 1 if some node does not want a checkpoint yet.
+    pub is_unready: u8,
+}
+
+impl Merge for Tally {
+    const NOTHING: Self = Self { lanes: 0, frontier: 0, urgency: 0, accuracy: 0, is_unready: 0 };
+
+    fn merge(self, other: Self) -> Self {
+        Self {
+            lanes: self.lanes | other.lanes,
+            frontier: self.frontier.saturating_add(other.frontier),
+            urgency: self.urgency.max(other.urgency),
+            accuracy: self.accuracy | other.accuracy,
+            is_unready: self.is_unready | other.is_unready,
+        }
+    }
+}
+
+impl Engine {
+    pub fn new(context: Context, driver: Option<Driver>, checkpoints: Checkpoints, copies: Copies) -> Self {
+        let threads = context.workers.threads();
+        let containers = Arc::new(Containers::default());
+        containers.track::<Accuracy>(context.accuracy.clone());
+        let mut engine = Self {
+            plan: Plan::new(&context.layout, threads),
+            context: Arc::new(context),
+            containers,
+            copies,
+            channel: Channel::new(driver),
+            checkpoints,
+            stripes: Stripes::new(threads),
+            confinement: Confinement::default(),
+            vertices: Arc::new(Bits::new(0)),
+            stores_made: 0,
+        };
+        engine.vertices = engine.select(None);
+        engine
+    }
+
+    /// Gathers one bitmap for each shard into a set of masters. With no bitmaps, every vertex is chosen.
+    pub fn select(&mut self, chosen: Option<&[Bitmap]>) -> Arc<Bits> {
+        let set = Bits::new(self.context.masters());
+        self.for_each_shard(|shard| {
+            for (word, (first, existing)) in shard.words().enumerate() {
+                let bits = chosen.map_or(existing, |chosen| chosen[shard.position].words()[word] & existing);
+                set.merge_word(first / 64, bits);
+            }
+        });
+        Arc::new(set)
+    }
+
+    /// Runs `work` on each of the node's shards, in parallel.
+    pub fn for_each_shard<R: Send>(&mut self, work: impl Fn(Shard) -> R + Sync) -> Vec<R> {
+        // SAFETY: `&mut self` shows that the pass's lock is held.
+        unsafe { Shard::map(&self.context, work) }
+    }
+
+    pub fn is_replaying(&self) -> bool {
+        self.checkpoints.is_replaying()
+    }
+
+    /// Merges `values` across the cluster, or recalls the result. `nothing` is as many values that change nothing.
+    pub async fn reduce(
+        &mut self,
+        values: Vec<u8>,
+        nothing: &[u8],
+        merge: MergeBytes,
+    ) -> Result<Vec<u8>, Broken> {
+        if let Some(total) = self.checkpoints.recall(nothing) {
+            return Ok(total.to_vec());
+        }
+        let total = self.channel.reduce_bytes(values, merge).await?;
+        self.checkpoints.record(&total);
+        Ok(total)
+    }
+
+    /// Begins a superstep, before which the pass may save or resume. Gives its old result if it is only replayed.
+    pub async fn begin(&mut self) -> Option<Tally> {
+        let report = &mut self.channel.report;
+        let has_saved = self.checkpoints.boundary(report.supersteps, &self.context, &self.containers).await;
+        report.checkpoints += u64::from(has_saved);
+        let recalled = self.checkpoints.recall(bytemuck::bytes_of(&Tally::NOTHING))?;
+        report.supersteps += 1;
+        Some(bytemuck::pod_read_unaligned(recalled))
+    }
+
+    /// What this node adds to the tally of any superstep.
+    pub fn tally(&mut self) -> Tally {
+        let is_ready = self.checkpoints.is_ready(self.channel.report.state_bytes);
+        Tally { accuracy: self.context.accuracy.flags(), is_unready: u8::from(!is_ready), ..Tally::NOTHING }
+    }
+
+    /// Ends a superstep that was not replayed.
+    pub fn end(&mut self, total: Tally) -> Tally {
+        self.checkpoints.agreed = total.is_unready == 0;
+        self.channel.end_superstep();
+        let report = &mut self.channel.report;
+        // Measuring visits every container, which would take longer than the supersteps of a deep search.
+        if report.supersteps < 64 || report.supersteps.is_multiple_of(64) {
+            let state_bytes = self.containers.size() + self.confinement.size();
+            report.state_bytes = report.state_bytes.max(state_bytes as u64);
+        }
+        self.checkpoints.report_progress(report.supersteps);
+        let result = Tally { is_unready: 0, ..total };
+        self.checkpoints.record(bytemuck::bytes_of(&result));
+        result
+    }
+}

@@ -1,0 +1,155 @@
+//! The memory that a pass needs, derived from what its programs were seen to hold in a rehearsal.
+
+use phantom_layout::Census;
+
+use crate::checkpoint::HISTORY_BYTES;
+use crate::meter::{Cost, Reading, Usage, WIDTHS};
+use crate::numbers::Format;
+use crate::pass::Copies;
+
+/// How many tasks run together if no mailbox of theirs says otherwise.
+const DEFAULT_LANES: usize = 16;
+
+/// The bytes that a row of output is taken to need if the rehearsal ended before the program did.
+const WIDEST_ROW: usize = 8;
+
+/// What one program needs in order to run. [`rehearse`](crate::rehearse) finds it out.
+#[derive(Clone, Debug)]
+pub struct Needs {
+    /// One for each format in which it may come to run, the first to try first.
+    pub(crate) attempts: Vec<Attempt>,
+}
+
+/// What a program did in a rehearsal in one format.
+#[derive(Clone, Debug)]
+pub(crate) struct Attempt {
+    pub format: Format,
+    /// The job's own task.
+    pub job: Reading,
+    /// The task for one source, if it has such tasks.
+    pub source: Reading,
+}
+
+impl Attempt {
+    pub fn lanes(&self) -> usize {
+        self.job.lanes.into_iter().chain(self.source.lanes).min().unwrap_or(DEFAULT_LANES)
+    }
+}
+
+impl Needs {
+    /// How many tasks like the program's can share a superstep.
+    pub fn lanes(&self) -> usize {
+        self.attempts[0].lanes()
+    }
+
+    /// Whether two programs store numbers alike, so that neither makes the other's messages larger.
+    pub fn has_format_of(&self, other: &Self) -> bool {
+        self.attempts[0].format == other.attempts[0].format
+    }
+
+    /// If the program runs a task for each source, how many those are, given how many sources its job names.
+    pub fn tasks_for_sources(&self, named: usize) -> Option<usize> {
+        let job = &self.attempts[0].job;
+        job.has_forked.then(|| job.samples.map_or(named, |samples| samples.try_into().unwrap_or(usize::MAX)))
+    }
+
+    /// What it needs in a format, or else in the nearest in which it was rehearsed.
+    pub(crate) fn attempt(&self, format: Format) -> &Attempt {
+        let last = &self.attempts[self.attempts.len() - 1];
+        self.attempts.iter().find(|attempt| attempt.format >= format).unwrap_or(last)
+    }
+}
+
+/// One program of a pass, as far as memory goes.
+pub struct Demand<'a> {
+    /// What its rehearsal found.
+    pub needs: &'a Needs,
+    /// How many sources its job names.
+    pub sources: usize,
+    /// How many outputs it makes.
+    pub outputs: usize,
+}
+
+/// The most memory that a pass takes on a node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Footprint {
+    /// The programs' containers, with mirrors' values.
+    pub state: u64,
+    /// The lists that one operation holds until it ends.
+    pub scratch: u64,
+    /// A checkpoint or the outputs, on their way to disk.
+    pub leaving: u64,
+    /// The jobs' subgraphs, and the history that checkpoints replay.
+    pub fixed: u64,
+}
+
+impl Footprint {
+    /// The footprint of a pass on a node with the given layout.
+    pub fn of(pass: &[Demand], census: &Census, copies: Copies) -> Self {
+        let attempts = || pass.iter().flat_map(|demand| &demand.needs.attempts);
+        let is_possible = |format: &Format| attempts().any(|attempt| attempt.format == *format);
+        let costs = Format::ALL.into_iter().filter(is_possible).map(|format| cost_in(pass, format));
+        let cost = costs.fold(Cost::default(), |most, cost| most.combine(cost, u64::max));
+        let readings = || attempts().flat_map(|attempt| [&attempt.job, &attempt.source]);
+
+        let of_masters = census.vertices * cost.vertex_bits / 8
+            + 2 * census.edges * cost.edge_end_bytes
+            + census.counter_bytes * cost.counter_tables;
+        let of_mirrors = if copies == Copies::Stored { census.mirrors * cost.mirror_bits / 8 } else { 0 };
+        // A node has about as many ends of other nodes' message slots as of its own. Each end has a bit in the
+        // mailbox and one in the confinement, which may also know its lanes, and a mirror has one more.
+        let slot_ends = 2 * (census.mirrors + census.phantoms);
+        let confines_lanes = pass.len() > 1 && readings().any(|reading| reading.confines_lanes);
+        let of_slots = (slot_ends * if confines_lanes { 18 } else { 2 } + census.mirrors) / 8;
+
+        let scratch_bytes = readings().map(|reading| reading.scratch_bytes).max().unwrap_or(0);
+        let scratch = census.vertices * scratch_bytes as u64;
+        Self {
+            state: of_masters + of_mirrors + of_slots,
+            scratch,
+            leaving: (of_masters + scratch).max(census.vertices * output_bytes(pass)),
+            fixed: census.vertices * (pass.len() as u64 + 1) / 8 + HISTORY_BYTES,
+        }
+    }
+
+    /// All of it.
+    pub fn total(self) -> u64 {
+        self.state + self.scratch + self.leaving + self.fixed
+    }
+}
+
+/// How many tasks of a pass run at once in a format.
+pub(crate) fn lanes_in<'a>(pass: impl Iterator<Item = &'a Needs>, format: Format) -> usize {
+    pass.map(|needs| needs.attempt(format).lanes()).min().unwrap_or(1)
+}
+
+/// The most that a pass's tasks hold together in a format.
+fn cost_in(pass: &[Demand], format: Format) -> Cost {
+    let add = |total: Cost, more: Cost| total.combine(more, |total, more| total + more);
+    let lanes = lanes_in(pass.iter().map(|demand| demand.needs), format);
+    let mut jobs = Cost::default();
+    let mut most_for_a_job = Usage::default();
+    let mut most_for_a_source = Usage::default();
+    let mut sources = 0usize;
+    for demand in pass {
+        let attempt = demand.needs.attempt(format);
+        jobs = add(jobs, attempt.job.peak.own);
+        most_for_a_job = most_for_a_job.combine(attempt.job.peak, u64::max);
+        most_for_a_source = most_for_a_source.combine(attempt.source.peak, u64::max);
+        sources = sources.saturating_add(demand.needs.tasks_for_sources(demand.sources).unwrap_or(0));
+    }
+    let shared =
+        |usage: Usage, tasks: usize| usage.shared[WIDTHS.partition_point(|&width| width < tasks.min(lanes))];
+    let for_sources =
+        most_for_a_source.own.combine(Cost::default(), |own, _| own * sources.min(lanes) as u64);
+    [shared(most_for_a_job, pass.len()), for_sources, shared(most_for_a_source, sources)]
+        .into_iter()
+        .fold(jobs, add)
+}
+
+/// The bytes of all outputs for each vertex. A row takes its full size until its output is packed.
+fn output_bytes(pass: &[Demand]) -> u64 {
+    let bytes =
+        |demand: &Demand| demand.outputs * demand.needs.attempts[0].job.row_bytes.unwrap_or(WIDEST_ROW);
+    (pass.iter().map(bytes).sum::<usize>() + WIDEST_ROW) as u64
+}

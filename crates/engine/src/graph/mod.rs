@@ -1,0 +1,19 @@
+//! The graph as a program sees it.
+//!
+//! [`handle`] defines [`Graph`] and makes containers. The other files each add one family of methods: work on this
+//! node's vertices ([`vertex_map`]), the ways to communicate ([`edges`], [`addresses`], [`reduce`]), what is built
+//! on those ([`search`], [`sources`]), and the [`output`].
+
+mod addresses;
+mod edges;
+mod handle;
+mod output;
+mod reduce;
+mod search;
+mod sources;
+mod vertex_map;
+
+pub use self::handle::Graph;
+pub(crate) use self::handle::{Allowance, JobSetup};
+pub use self::output::{Key, Output, OutputRow};
+pub use self::search::Search;

@@ -1,0 +1,117 @@
+//! Turning a program's state into a job's stored output.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use phantom_format::columns::Bitmap;
+use phantom_format::graph::{Part, Values};
+
+use super::handle::Graph;
+use crate::bits::Bits;
+use crate::checkpoint::{Persist, take};
+use crate::state::Vertices;
+use crate::vertex::{Shard, Vertex};
+
+/// One job's output on one node. Checkpoints hold it, so a pass may go on after making it.
+pub struct Output {
+    parts: Arc<Parts>,
+    /// The keys of the sources that the job sampled.
+    pub sampled: Vec<i64>,
+}
+
+impl Output {
+    /// For each of the node's shards, its number of rows and its encoded [`Part`].
+    pub fn parts(&self) -> Vec<(u64, Bytes)> {
+        self.parts.0.lock().clone()
+    }
+}
+
+struct Parts(Mutex<Vec<(u64, Bytes)>>);
+
+impl Persist for Parts {
+    fn size(&self) -> usize {
+        self.0.lock().iter().map(|(_, part)| part.len()).sum()
+    }
+
+    fn save(&self, shard: Shard, out: &mut Vec<u8>) {
+        let (rows, part) = self.0.lock()[shard.position].clone();
+        out.extend(rows.to_ne_bytes());
+        out.extend_from_slice(&part);
+    }
+
+    fn restore(&self, shard: Shard, saved: &mut &[u8]) -> Option<()> {
+        self.0.lock()[shard.position] = (take(saved)?, Bytes::copy_from_slice(std::mem::take(saved)));
+        Some(())
+    }
+}
+
+/// A value that names a vertex by its [key](Vertex::key). Users see its id.
+#[derive(Clone, Copy, Debug)]
+pub struct Key(pub i64);
+
+/// What a row of output holds beside its vertex's id.
+pub trait OutputRow: Copy + Send {
+    /// About the most bytes that one takes once its output is packed.
+    const PACKED_BYTES: usize;
+
+    /// Turns one shard's rows into its stored values.
+    fn values(rows: Vec<Self>) -> Values;
+}
+
+impl OutputRow for () {
+    const PACKED_BYTES: usize = 1;
+
+    fn values(_: Vec<()>) -> Values {
+        Values::None
+    }
+}
+
+impl OutputRow for u32 {
+    // Counts are packed into as few bits as the largest needs.
+    const PACKED_BYTES: usize = 2;
+
+    fn values(rows: Vec<u32>) -> Values {
+        Values::Counts(rows)
+    }
+}
+
+/// Stored as an `f32`, which the bound of 1e-6 allows for.
+impl OutputRow for f64 {
+    const PACKED_BYTES: usize = size_of::<f32>();
+
+    fn values(rows: Vec<f64>) -> Values {
+        Values::Reals(rows.into_iter().map(|row| row as f32).collect())
+    }
+}
+
+impl OutputRow for Key {
+    const PACKED_BYTES: usize = size_of::<i64>();
+
+    fn values(rows: Vec<Key>) -> Values {
+        Values::Keys(rows.into_iter().map(|Key(key)| key).collect())
+    }
+}
+
+impl Graph {
+    /// Makes an output with a row for each member of a set.
+    pub fn output<R: OutputRow>(&mut self, set: &Vertices, row: impl Fn(Vertex) -> R + Sync) -> Output {
+        self.meter.note(|reading| reading.row_bytes = reading.row_bytes.max(Some(R::PACKED_BYTES)));
+        let mut engine = self.job.session.lock();
+        let is_replaying = engine.is_replaying();
+        let parts = engine.for_each_shard(|shard| match is_replaying {
+            true => Default::default(),
+            false => encode(shard, &set.bits, &row),
+        });
+        Output { parts: engine.containers.track(Parts(Mutex::new(parts))), sampled: self.sampled.clone() }
+    }
+}
+
+/// One shard's part of an output, with its number of rows.
+fn encode<R: OutputRow>(shard: Shard, set: &Bits, row: impl Fn(Vertex) -> R) -> (u64, Bytes) {
+    let words = shard.words().map(|(first, existing)| set.word(first) & existing).collect();
+    let members = Bitmap::from_words(words, shard.len);
+    let mut rows = Vec::with_capacity(members.count());
+    shard.members(set).for_each(|v| rows.push(row(v)));
+    (rows.len() as u64, Part { rows: members, values: R::values(rows) }.encode().into())
+}

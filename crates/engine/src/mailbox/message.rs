@@ -1,0 +1,253 @@
+//! The types of message, and how each is kept in a lane.
+
+use std::any::TypeId;
+
+use super::store::{Lane, Rounding, Shape, Side};
+use crate::buffers::Buffers;
+use crate::edge_map::Kernel;
+use crate::merge::{Merge, Sum};
+use crate::numbers::{Format, Narrow, Probability, Real, Wide};
+use crate::update::{Exact, Lanes, Mask, Signal, Update};
+use crate::vertex::{Context, Vertex};
+
+/// What a [`Mailbox`](crate::Mailbox) can carry:
+///
+/// - `bool`, merged by OR. It takes one bit, and is the cheapest by far.
+/// - [`Probability`] and [`Real`], which are added, in a format that the engine chooses.
+/// - Anything that implements [`Merge`], which travels as it is.
+pub trait Message: Carried {}
+
+impl<M: Carried> Message for M {}
+
+/// The engine's side of [`Message`]. It cannot be named outside this crate.
+pub trait Carried: Copy + Send + Sync + 'static {
+    /// The message that changes nothing when it is merged.
+    const NOTHING: Self;
+    /// Whether the sets of senders and receivers say everything, so that no value need be touched.
+    const IS_BIT: bool = false;
+    /// The widest format that it may come to need, if it depends on the format.
+    const WIDEST_FORMAT: Option<Format> = None;
+
+    fn shape(format: Format) -> Shape;
+
+    fn is_nothing(self) -> bool;
+
+    /// Writes it into the vertex's outbox.
+    ///
+    /// # Safety
+    /// The lane must have been made with this type's [`shape`](Self::shape).
+    unsafe fn write(self, lane: &Lane, v: Vertex);
+
+    /// Reads the vertex's inbox, or gives [`NOTHING`](Self::NOTHING) unless it `has_come`.
+    ///
+    /// # Safety
+    /// As for [`write`](Self::write).
+    unsafe fn read(lane: &Lane, v: Vertex, has_come: bool) -> Self;
+}
+
+/// The most bytes of one vertex's outbox: a cache line.
+const WIDEST_ROW: usize = 64;
+
+/// The shape of a message `M` of which one lane is a `U`.
+fn shape_of<M: 'static, U: Update>(format: Format, rounding: Rounding) -> Shape {
+    let widths: &[usize] = match size_of::<U::Wire>() {
+        ..=4 => &[1, 4, 8, 16],
+        5..=8 => &[1, 4, 8],
+        _ => &[1],
+    };
+    Shape {
+        message: TypeId::of::<M>(),
+        format,
+        widths,
+        best_width: widths[widths.len() - 1],
+        sizes: [size_of::<U::Wire>(), size_of::<U>()],
+        rounding,
+        kernel: kernel_of::<U>,
+    }
+}
+
+fn kernel_of<U: Update>(width: usize, context: &Context) -> Box<dyn Kernel> {
+    // The conditions are constant, so that no kernel is compiled for a width that the shape does not offer.
+    if const { size_of::<U::Wire>() * 16 <= WIDEST_ROW } && width == 16 {
+        Box::new(Buffers::<Lanes<U, 16>>::new(context))
+    } else if const { size_of::<U::Wire>() * 8 <= WIDEST_ROW } && width == 8 {
+        Box::new(Buffers::<Lanes<U, 8>>::new(context))
+    } else if const { size_of::<U::Wire>() * 8 <= WIDEST_ROW } && width == 4 {
+        Box::new(Buffers::<Lanes<U, 4>>::new(context))
+    } else {
+        assert_eq!(width, 1, "there is a kernel for each of a shape's widths");
+        Box::new(Buffers::<Lanes<U, 1>>::new(context))
+    }
+}
+
+/// # Safety
+/// One lane of the store must be a `U`.
+#[inline]
+unsafe fn write<U: Update>(lane: &Lane, v: Vertex, update: U) {
+    // SAFETY: the type is right by the caller's promise, and the vertex is lent to this thread.
+    unsafe { lane.message(Side::Outbox, v).write(update.pack()) }
+}
+
+/// # Safety
+/// One lane of the store must be a `U`.
+#[inline]
+unsafe fn read<U: Update>(lane: &Lane, v: Vertex, has_come: bool) -> U {
+    // SAFETY: as in `write`. An inbox that nothing has come to holds some older bytes, and any are a valid `U`.
+    let stored = unsafe { lane.message(Side::Inbox, v).read() };
+    std::hint::select_unpredictable(has_come, stored, U::NOTHING)
+}
+
+impl Carried for bool {
+    const NOTHING: Self = false;
+    const IS_BIT: bool = true;
+
+    fn shape(format: Format) -> Shape {
+        let kernel = |width, context: &Context| -> Box<dyn Kernel> {
+            match width {
+                1 => Box::new(Buffers::<Signal>::new(context)),
+                16 => Box::new(Buffers::<Mask<u16>>::new(context)),
+                _ => Box::new(Buffers::<Mask<u64>>::new(context)),
+            }
+        };
+        Shape {
+            message: TypeId::of::<Self>(),
+            format,
+            widths: &[1, 16, 64],
+            best_width: 64,
+            sizes: [0, 0],
+            rounding: Rounding::Never,
+            kernel,
+        }
+    }
+
+    #[inline]
+    fn is_nothing(self) -> bool {
+        !self
+    }
+
+    #[inline]
+    unsafe fn write(self, _: &Lane, _: Vertex) {}
+
+    #[inline]
+    unsafe fn read(_: &Lane, _: Vertex, has_come: bool) -> Self {
+        has_come
+    }
+}
+
+impl<M: Merge> Carried for M {
+    const NOTHING: Self = <M as Merge>::NOTHING;
+
+    fn shape(format: Format) -> Shape {
+        let shape = shape_of::<M, Exact<M>>(format, Rounding::Never);
+        // Such messages are mostly sparse, and a sparse push is much quicker when mirrors can merge in place.
+        Shape { best_width: shape.best_width.div_ceil(2), ..shape }
+    }
+
+    #[inline]
+    fn is_nothing(self) -> bool {
+        self == <M as Merge>::NOTHING
+    }
+
+    #[inline]
+    unsafe fn write(self, lane: &Lane, v: Vertex) {
+        // SAFETY: the type is the shape's.
+        unsafe { write(lane, v, Exact(self)) }
+    }
+
+    #[inline]
+    unsafe fn read(lane: &Lane, v: Vertex, has_come: bool) -> Self {
+        // SAFETY: the type is the shape's.
+        unsafe { read::<Exact<M>>(lane, v, has_come).0 }
+    }
+}
+
+type Double = Exact<Sum<f64>>;
+
+impl Carried for Probability {
+    const NOTHING: Self = Self(0.0);
+    const WIDEST_FORMAT: Option<Format> = Some(Format::Double);
+
+    fn shape(format: Format) -> Shape {
+        match format {
+            Format::Narrow => shape_of::<Self, Narrow>(format, Rounding::Always),
+            Format::Double | Format::Wide => shape_of::<Self, Double>(format, Rounding::Never),
+        }
+    }
+
+    #[inline]
+    fn is_nothing(self) -> bool {
+        self.0 == 0.0
+    }
+
+    #[inline]
+    unsafe fn write(self, lane: &Lane, v: Vertex) {
+        // SAFETY: each format has the type that the shape gives it.
+        unsafe {
+            match lane.shape.format {
+                Format::Narrow => write(lane, v, Narrow::new(self.0, Self::BIAS)),
+                Format::Double | Format::Wide => write(lane, v, Exact(Sum(self.0))),
+            }
+        }
+    }
+
+    #[inline]
+    unsafe fn read(lane: &Lane, v: Vertex, has_come: bool) -> Self {
+        // SAFETY: as in `write`.
+        Self(unsafe {
+            match lane.shape.format {
+                Format::Narrow => read::<Narrow>(lane, v, has_come).to_f64(Self::BIAS),
+                Format::Double | Format::Wide => read::<Double>(lane, v, has_come).0.0,
+            }
+        })
+    }
+}
+
+impl Carried for Real {
+    const NOTHING: Self = Self::ZERO;
+    const WIDEST_FORMAT: Option<Format> = Some(Format::Wide);
+
+    fn shape(format: Format) -> Shape {
+        match format {
+            Format::Narrow => shape_of::<Self, Narrow>(format, Rounding::IfInexact),
+            Format::Double => shape_of::<Self, Double>(format, Rounding::Never),
+            Format::Wide => shape_of::<Self, Wide>(format, Rounding::Never),
+        }
+    }
+
+    #[inline]
+    fn is_nothing(self) -> bool {
+        self.is_zero()
+    }
+
+    #[inline]
+    unsafe fn write(self, lane: &Lane, v: Vertex) {
+        let accuracy = &v.context.accuracy;
+        // SAFETY: each format has the type that the shape gives it.
+        unsafe {
+            match lane.shape.format {
+                Format::Narrow => write(lane, v, Narrow::new(accuracy.narrow(self), Self::BIAS)),
+                Format::Double => write(lane, v, Exact(Sum(accuracy.double(self)))),
+                Format::Wide => write(lane, v, self.to_wide()),
+            }
+        }
+    }
+
+    #[inline]
+    unsafe fn read(lane: &Lane, v: Vertex, has_come: bool) -> Self {
+        // Mirrors have stored parts of the sum on its way. No part is larger than the whole, so checking that will do.
+        let accuracy = &v.context.accuracy;
+        // SAFETY: as in `write`.
+        unsafe {
+            match lane.shape.format {
+                Format::Narrow => {
+                    let sum = read::<Narrow>(lane, v, has_come).to_f64(Self::BIAS);
+                    Self::new(accuracy.narrow(Self::new(sum)))
+                }
+                Format::Double => {
+                    Self::new(accuracy.double(Self::new(read::<Double>(lane, v, has_come).0.0)))
+                }
+                Format::Wide => Self::from_wide(read(lane, v, has_come)),
+            }
+        }
+    }
+}

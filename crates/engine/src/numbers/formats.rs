@@ -1,0 +1,126 @@
+//! Two formats for numbers that are not negative: a narrow one that saves bytes, and a wide one that never overflows.
+
+use bytemuck::{Pod, Zeroable};
+
+use crate::update::Update;
+
+/// A number that is added as an `f64` and stored in 32 bits: no sign, 7 of exponent and 25 of fraction.
+///
+/// Storing rounds by at most 2^-26 of the value. An `f32` rounds four times as coarsely, which is too much to
+/// promise 1e-6 after 20 supersteps. Given a bias, values below `2^(1 - bias)` become zero, and those near
+/// `2^(128 - bias)` stop growing. Values are held scaled down to the bottom of `f64`'s range, so that loading one
+/// is a single shift and the kernels need not know the bias.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(transparent)]
+pub(crate) struct Narrow(f64);
+
+const DROPPED_BITS: u32 = 27;
+
+impl Narrow {
+    #[inline]
+    pub fn new(value: f64, bias: u64) -> Self {
+        Self(value * f64::from_bits(bias << 52))
+    }
+
+    #[inline]
+    pub fn to_f64(self, bias: u64) -> f64 {
+        self.0 * f64::from_bits(bias << 52).recip()
+    }
+}
+
+impl Update for Narrow {
+    type Wire = u32;
+    const NOTHING: Self = Self(0.0);
+
+    #[inline]
+    fn merge(self, other: Self) -> Self {
+        Self(self.0 + other.0)
+    }
+
+    #[inline]
+    fn pack(self) -> u32 {
+        let most = Self::unpack(u32::MAX).0;
+        let scaled = if self.0 < f64::MIN_POSITIVE { 0.0 } else { self.0 };
+        let scaled = if scaled < most { scaled } else { most };
+        ((scaled.to_bits() + (1 << (DROPPED_BITS - 1))) >> DROPPED_BITS) as u32
+    }
+
+    #[inline]
+    fn unpack(wire: u32) -> Self {
+        Self(f64::from_bits(u64::from(wire) << DROPPED_BITS))
+    }
+}
+
+/// `fraction × 2^exponent`, for the path counts of grid-like graphs. The fraction is 0, or from 1 to 2.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub(crate) struct Wide {
+    pub fraction: f64,
+    pub exponent: i64,
+}
+
+impl Wide {
+    /// `value × 2^exponent`.
+    pub fn new(value: f64, exponent: i64) -> Self {
+        if value < f64::MIN_POSITIVE {
+            return Self::NOTHING;
+        }
+        let fraction_bits = value.to_bits() & ((1 << 52) - 1);
+        let shift = (value.to_bits() >> 52) as i64 - 1023;
+        Self { fraction: f64::from_bits(fraction_bits | 1f64.to_bits()), exponent: exponent + shift }
+    }
+
+    pub fn to_f64(self) -> f64 {
+        self.fraction * two_to(self.exponent)
+    }
+
+    pub fn plus(self, other: Self) -> Self {
+        if self.fraction == 0.0 {
+            return other;
+        }
+        if other.fraction == 0.0 {
+            return self;
+        }
+        let exponent = self.exponent.max(other.exponent);
+        let aligned = |number: Self| number.fraction * two_to(number.exponent - exponent);
+        Self::new(aligned(self) + aligned(other), exponent)
+    }
+}
+
+impl Update for Wide {
+    type Wire = Self;
+    const NOTHING: Self = Self { fraction: 0.0, exponent: 0 };
+
+    fn merge(self, other: Self) -> Self {
+        self.plus(other)
+    }
+
+    fn pack(self) -> Self {
+        self
+    }
+
+    fn unpack(wire: Self) -> Self {
+        wire
+    }
+}
+
+/// Zero if the power is too small for an `f64`, and infinite if it is too large.
+fn two_to(power: i64) -> f64 {
+    f64::from_bits(((power.clamp(-1023, 1024) + 1023) as u64) << 52)
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn a_narrow_share_keeps_the_precision_that_the_error_bound_assumes(fraction in 0.5..=1.0001, power in -120..=0i64) {
+            let share = fraction * two_to(power);
+            let back = Narrow::unpack(Narrow::new(share, 126).pack()).to_f64(126);
+            prop_assert!((back - share).abs() <= share * two_to(-26));
+        }
+    }
+}

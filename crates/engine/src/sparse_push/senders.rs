@@ -1,0 +1,102 @@
+//! The vertices that send in a sparse push, and how their rows are shared out among threads.
+
+use phantom_layout::Lists;
+
+use crate::vertex::Vertex;
+
+/// Entries in one task. More would let more equal messages meet, but sorting them would not stay in a core's own cache.
+const WEIGHT: usize = 1 << 16;
+
+#[derive(Clone, Copy)]
+pub(super) struct Sender<M> {
+    pub master: u32,
+    /// About the entries in its rows, and no fewer than those on either side.
+    weight: u32,
+    pub message: M,
+}
+
+impl<M> Sender<M> {
+    #[inline]
+    pub fn new(Vertex { master, context, .. }: Vertex, message: M) -> Self {
+        // A hub's edges are mostly listed on other nodes. For the rest, one read will do in place of four.
+        let lists = context.layout.sides.iter().flat_map(|side| [&side.neighbours, &side.terminals_of]);
+        let weight = match context.layout.degrees[master].undirected as usize {
+            degree @ ..1024 => degree,
+            _ => lists.map(|lists: &Lists| lists.span(master..master + 1).len()).sum(),
+        };
+        Self { master: master as u32, weight: weight.try_into().unwrap_or(u32::MAX), message }
+    }
+
+    /// Its time, counted in entries. Finding a row takes as long as reading a few dozen.
+    pub fn cost(&self) -> usize {
+        self.weight as usize + 32
+    }
+}
+
+/// The least urgency that lets at most `budget` vertices send, or else only the most urgent. Each thread has counted
+/// its vertices by urgency.
+pub(super) fn least_urgency_to_send(urgencies: &[[u64; 256]], budget: u64) -> u8 {
+    let mut senders = 0;
+    for urgency in (0..=u8::MAX).rev() {
+        let more: u64 = urgencies.iter().map(|counts| counts[usize::from(urgency)]).sum();
+        if senders > 0 && senders + more > budget {
+            return urgency + 1;
+        }
+        senders += more;
+    }
+    0
+}
+
+/// Some senders, or one of several equal parts of a hub's rows.
+pub(super) struct Task<'a, M> {
+    pub senders: &'a [Sender<M>],
+    pub part: usize,
+    pub parts: usize,
+    pub weight: usize,
+    /// Whether the masters on this node have yet to get the messages.
+    pub is_new_here: bool,
+}
+
+/// Cuts the senders into tasks. The messages of those that `cascaded` have been delivered on this node.
+pub(super) fn tasks<'a, M>(lists: &'a [Vec<Sender<M>>], cascaded: &'a [Sender<M>]) -> Vec<Task<'a, M>> {
+    let mut tasks = Vec::new();
+    for (mut rest, is_new_here) in lists.iter().map(|list| (&list[..], true)).chain([(cascaded, false)]) {
+        while let Some(first) = rest.first() {
+            let mut weight = first.weight as usize;
+            let mut count = 1;
+            while let Some(next) = rest.get(count)
+                && weight + next.weight as usize <= WEIGHT
+            {
+                weight += next.weight as usize;
+                count += 1;
+            }
+            let (senders, later) = rest.split_at(count);
+            let parts = weight.div_ceil(WEIGHT);
+            tasks.extend((0..parts).map(|part| Task {
+                senders,
+                part,
+                parts,
+                weight: weight / parts,
+                is_new_here,
+            }));
+            rest = later;
+        }
+    }
+    tasks
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_most_urgent_always_send_and_others_while_there_is_room() {
+        let mut counts = [0; 256];
+        counts[255] = 5;
+        counts[7] = 2;
+        counts[0] = 1;
+        let senders =
+            |budget| 2 * counts[least_urgency_to_send(&[counts; 2], budget).into()..].iter().sum::<u64>();
+        assert_eq!([0, 13, 14, 15, 16].map(senders), [10, 10, 14, 14, 16]);
+    }
+}

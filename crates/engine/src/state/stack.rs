@@ -1,0 +1,99 @@
+//! A stack of vertex sets.
+
+use std::sync::Arc;
+
+use bytemuck::{Pod, Zeroable};
+use parking_lot::Mutex;
+
+use crate::bits::Bits;
+use crate::checkpoint::{Persist, take};
+use crate::engine::Engine;
+use crate::meter::Charge;
+use crate::vertex::Shard;
+
+/// A stack of vertex sets, such as the levels of a search. Pushing and popping cost in proportion to the members.
+pub struct Stack {
+    words: Arc<Words>,
+    /// How many sets it holds. That follows from the program's calls alone, so a replay finds it again.
+    len: u32,
+    _charge: Charge,
+}
+
+/// The members of all its sets on this node, those of the top set last.
+#[derive(Default)]
+struct Words(Mutex<Vec<Word>>);
+
+/// The members of one set among 32 masters.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Word {
+    /// The set's place in the stack, from the bottom.
+    level: u32,
+    /// The first of the masters. In a checkpoint, its index in its shard.
+    first: u32,
+    members: u32,
+}
+
+impl Stack {
+    /// What is reserved for each vertex: enough if neighbouring vertices are spread over eight sets.
+    pub(crate) const VERTEX_BYTES: usize = 8 * size_of::<Word>() / 32;
+
+    pub(crate) fn new(engine: &Engine, charge: Charge) -> Self {
+        Self { words: engine.containers.track(Words::default()), len: 0, _charge: charge }
+    }
+
+    pub(crate) fn len(&self) -> u32 {
+        self.len
+    }
+
+    pub(crate) fn push(&mut self, engine: &Engine, set: &Bits) {
+        let level = self.len;
+        self.len += 1;
+        if engine.is_replaying() {
+            return;
+        }
+        let halves = set.words(0..engine.context.masters()).flat_map(|(first, bits)| {
+            [0, 32].map(|half| Word { level, first: (first + half) as u32, members: (bits >> half) as u32 })
+        });
+        self.words.0.lock().extend(halves.filter(|word| word.members != 0));
+    }
+
+    /// Replaces the members of `set` with those of the top set, unless the stack is empty.
+    pub(crate) fn pop(&mut self, set: &Bits) -> Option<()> {
+        self.len = self.len.checked_sub(1)?;
+        set.clear_from(0);
+        let mut words = self.words.0.lock();
+        while let Some(Word { first, members, .. }) = words.pop_if(|word| word.level == self.len) {
+            set.insert_word(first as usize / 64 * 64, u64::from(members) << (first % 64));
+        }
+        Some(())
+    }
+}
+
+impl Persist for Words {
+    fn size(&self) -> usize {
+        size_of_val(&self.0.lock()[..])
+    }
+
+    fn save(&self, shard: Shard, out: &mut Vec<u8>) {
+        for &word in self.0.lock().iter() {
+            if let Some(index) = shard.index_of(word.first as usize) {
+                out.extend_from_slice(bytemuck::bytes_of(&Word { first: index as u32, ..word }));
+            }
+        }
+    }
+
+    fn restore(&self, shard: Shard, saved: &mut &[u8]) -> Option<()> {
+        let mut words = self.0.lock();
+        while let Some(word) = take::<Word>(saved) {
+            let index = word.first as usize;
+            let end = index + (u32::BITS - word.members.leading_zeros()) as usize;
+            if !index.is_multiple_of(32) || word.members == 0 || end > shard.len {
+                return None;
+            }
+            words.push(Word { first: shard.master_at(index) as u32, ..word });
+        }
+        words.sort_by_key(|word| word.level);
+        Some(())
+    }
+}

@@ -1,0 +1,363 @@
+//! A container whose vertices each have a row as long as they need.
+
+use std::cell::Cell;
+use std::marker::PhantomData;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use bytemuck::{Pod, Zeroable};
+use phantom_layout::count_width;
+use phantom_runtime::prefetch;
+
+use crate::bits::Bits;
+use crate::cells::Cells;
+use crate::checkpoint::{Persist, take};
+use crate::engine::Engine;
+use crate::meter::{Charge, Cost};
+use crate::sweep::{Run, Visitor};
+use crate::vertex::{Context, PassId, Shard, Vertex};
+
+/// For each vertex, a value `T` and a [`Row`] of [`Counters`] or a [`List`]. All are zero at first.
+pub struct Table<T, I>(pub(crate) Arc<Rows<T, I>>);
+
+/// What the rows of a table hold.
+pub trait Items: Sized + Send + Sync + 'static + sealed::Layout {}
+
+impl Items for Counters {}
+impl<T: Pod + Send + Sync> Items for List<T> {}
+
+/// Up to one counter for each neighbour. Counters wrap, and are only wide enough to count to their own number, so
+/// most take one byte.
+pub enum Counters {}
+
+/// Up to one `T` for each edge, in or out.
+pub struct List<T>(PhantomData<T>);
+
+mod sealed {
+    use super::*;
+
+    pub trait Layout {
+        /// The most items that a row may have for each neighbour.
+        const PER_NEIGHBOUR: u32;
+
+        /// The bytes of one item in a row of `len`.
+        fn width(len: u32) -> usize;
+
+        /// What all rows cost at their longest.
+        fn cost() -> Cost;
+    }
+
+    impl Layout for Counters {
+        const PER_NEIGHBOUR: u32 = 1;
+
+        #[inline]
+        fn width(len: u32) -> usize {
+            count_width(len)
+        }
+
+        fn cost() -> Cost {
+            Cost { counter_tables: 1, ..Cost::default() }
+        }
+    }
+
+    impl<T> Layout for List<T> {
+        const PER_NEIGHBOUR: u32 = 2;
+
+        #[inline]
+        fn width(_: u32) -> usize {
+            size_of::<T>()
+        }
+
+        fn cost() -> Cost {
+            Cost { edge_end_bytes: size_of::<T>() as u64, ..Cost::default() }
+        }
+    }
+}
+
+pub(crate) struct Rows<T, I> {
+    heads: Cells<Head<T>>,
+    /// For a checkpoint to refill, this has room for the longest rows. It takes memory only as far as it is used.
+    bytes: Cells<u8>,
+    used_units: AtomicUsize,
+    pass: PassId,
+    items: PhantomData<I>,
+    _charge: Charge,
+}
+
+/// A vertex's value, beside the place of its row so that one read finds both.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed)]
+struct Head<T> {
+    value: T,
+    first_unit: u32,
+    len: u32,
+}
+
+/// Rows take whole units of this many bytes, so that 32 bits reach far.
+const UNIT: usize = 16;
+
+/// Every counter is read as four bytes, so a row has this many more at its end.
+const SPARE: usize = 3;
+
+#[inline]
+fn row_bytes<I: Items>(len: u32) -> usize {
+    if len == 0 { 0 } else { len as usize * I::width(len) + SPARE }
+}
+
+fn units<I: Items>(len: u32) -> usize {
+    row_bytes::<I>(len).div_ceil(UNIT)
+}
+
+fn longest<I: Items>(neighbours: u32) -> u32 {
+    neighbours.saturating_mul(I::PER_NEIGHBOUR)
+}
+
+/// One vertex's row of a table.
+pub struct Row<'a, I> {
+    bytes: &'a [Cell<u8>],
+    len: u32,
+    items: PhantomData<I>,
+}
+
+impl<I: Items> Row<'_, I> {
+    /// The number of items.
+    #[inline]
+    pub fn columns(&self) -> u32 {
+        self.len
+    }
+
+    /// The bytes from the start of an item, as a `T`.
+    #[inline]
+    fn cell<T: Pod>(&self, column: u32) -> &Cell<Unaligned<T>> {
+        let bytes = &self.bytes[column as usize * I::width(self.len)..][..size_of::<T>()];
+        // SAFETY: so many cells of a byte are laid out as one cell of them all, and any bytes are a valid `T`.
+        unsafe { &*bytes.as_ptr().cast() }
+    }
+}
+
+#[derive(Clone, Copy)]
+#[repr(C, packed)]
+struct Unaligned<T>(T);
+
+impl Row<'_, Counters> {
+    /// One counter.
+    #[inline]
+    pub fn get(&self, column: u32) -> u32 {
+        u32::from_le(self.cell(column).get().0) & self.mask()
+    }
+
+    /// Adds to one counter.
+    #[inline]
+    pub fn add(&self, column: u32, amount: i32) {
+        let word = u32::from_le(self.cell(column).get().0);
+        let sum = word & !self.mask() | word.wrapping_add_signed(amount) & self.mask();
+        self.cell(column).set(Unaligned(sum.to_le()));
+    }
+
+    #[inline]
+    fn mask(&self) -> u32 {
+        u32::MAX >> (32 - 8 * count_width(self.len))
+    }
+}
+
+impl<T: Pod + Send + Sync> Row<'_, List<T>> {
+    /// One item.
+    #[inline]
+    pub fn get(&self, column: u32) -> T {
+        self.cell(column).get().0
+    }
+
+    /// Replaces one item.
+    #[inline]
+    pub fn set(&self, column: u32, item: T) {
+        self.cell(column).set(Unaligned(item));
+    }
+}
+
+impl<T: Pod + Send, I: Items> Table<T, I> {
+    /// The most that it costs.
+    pub(crate) fn cost() -> Cost {
+        Cost { vertex_bits: 8 * (size_of::<Head<T>>() + SPARE + UNIT) as u64, ..I::cost() }
+    }
+
+    pub(crate) fn new(
+        engine: &mut Engine,
+        set: &Bits,
+        len: impl Fn(Vertex) -> u32 + Sync,
+        charge: Charge,
+    ) -> Self {
+        let context = engine.context.clone();
+        let mut rows = Rows::<T, I> {
+            heads: Cells::new(context.masters(), context.masters(), &context.workers),
+            bytes: Cells::new(0, 0, &context.workers),
+            used_units: AtomicUsize::new(0),
+            pass: context.pass,
+            items: PhantomData,
+            _charge: charge,
+        };
+        // `len` may change the set, and rows must never overlap, so the sweep goes over a copy.
+        let copy = Bits::new(context.masters());
+        copy.insert_all(set, 0..context.masters());
+        let set = &copy;
+        let lay_out = |run: Run| {
+            let mut size = 0;
+            run.for_each(set, |v| {
+                let len = len(v).min(longest::<I>(v.degree_in_snapshot().undirected));
+                rows.head(v).set(Head { len, ..Zeroable::zeroed() });
+                size += units::<I>(len);
+            });
+            let mut next = rows.claim(size);
+            run.for_each(set, |v| rows.place(v, &mut next));
+        };
+        engine.sweep(&[Visitor { set, visit: &lay_out }]);
+
+        let used = rows.used_units.load(Relaxed);
+        let longest_rows =
+            context.layout.degrees.iter().map(|degree| units::<I>(longest::<I>(degree.undirected)));
+        let room = if engine.is_replaying() { longest_rows.sum() } else { used };
+        rows.bytes = Cells::new(room * UNIT, used * UNIT, &context.workers);
+        Self(engine.containers.track(rows))
+    }
+
+    /// The vertex's value.
+    #[inline]
+    pub fn get(&self, v: Vertex) -> T {
+        self.0.head(v).get().value
+    }
+
+    /// Replaces the vertex's value.
+    #[inline]
+    pub fn set(&self, v: Vertex, value: T) {
+        self.0.head(v).update(|head| Head { value, ..head });
+    }
+
+    /// The vertex's row.
+    #[inline]
+    pub fn row<'a>(&'a self, v: Vertex<'a>) -> Row<'a, I> {
+        self.0.row(v)
+    }
+}
+
+/// One thread's view of a table.
+pub(crate) struct View<'a, T, I> {
+    heads: &'a [Cell<Head<T>>],
+    bytes: &'a [Cell<u8>],
+    items: PhantomData<I>,
+}
+
+impl<'a, T: Pod, I: Items> View<'a, T, I> {
+    #[inline]
+    fn row(&self, Head { first_unit, len, .. }: Head<T>) -> Row<'a, I> {
+        Row {
+            bytes: &self.bytes[first_unit as usize * UNIT..][..row_bytes::<I>(len)],
+            len,
+            items: PhantomData,
+        }
+    }
+
+    /// Calls `change` with a master's value and row.
+    #[inline]
+    pub fn change<R>(&self, master: usize, change: impl FnOnce(&mut T, Row<I>) -> R) -> R {
+        let head = self.heads[master].get();
+        let mut value = head.value;
+        let result = change(&mut value, self.row(head));
+        self.heads[master].update(|head| Head { value, ..head });
+        result
+    }
+
+    #[inline]
+    pub fn prefetch_head(&self, master: usize) {
+        prefetch(self.heads, master);
+    }
+
+    /// Starts loading a master's row at the column that its value points to, or at its end if it is shorter.
+    #[inline]
+    pub fn prefetch_item(&self, master: usize, column: impl FnOnce(T) -> u32) {
+        let Head { value, first_unit, len } = self.heads[master].get();
+        prefetch(self.bytes, first_unit as usize * UNIT + column(value).min(len) as usize * I::width(len));
+    }
+}
+
+impl<T: Pod, I: Items> Rows<T, I> {
+    /// # Safety
+    /// The caller must hold the lock of the context's pass, or use only lent vertices. No master may be changed
+    /// through one thread's view while another thread reads or changes it.
+    #[inline]
+    pub unsafe fn share(&self, context: &Context) -> View<'_, T, I> {
+        assert!(context.pass == self.pass, "a container is used only in the pass that made it");
+        // SAFETY: rows do not overlap, so the caller's promise covers both arrays.
+        unsafe { View { heads: self.heads.share(), bytes: self.bytes.share(), items: PhantomData } }
+    }
+
+    #[inline]
+    fn head<'a>(&'a self, v: Vertex<'a>) -> &'a Cell<Head<T>> {
+        // SAFETY: only this master is used, and it is lent to this thread.
+        &unsafe { self.share(v.context) }.heads[v.master]
+    }
+
+    #[inline]
+    fn row<'a>(&'a self, v: Vertex<'a>) -> Row<'a, I> {
+        // SAFETY: as in `head`.
+        unsafe { self.share(v.context) }.row(self.head(v).get())
+    }
+
+    /// Takes room for rows that fill `units` together, and returns where it starts.
+    fn claim(&self, units: usize) -> usize {
+        let start = self.used_units.fetch_add(units, Relaxed);
+        assert!(start + units <= u32::MAX as usize, "a node's rows take less than 64 GiB");
+        start
+    }
+
+    /// Puts a vertex's row at `next`, and moves that past it.
+    fn place(&self, v: Vertex, next: &mut usize) {
+        let head = self.head(v).get();
+        self.head(v).set(Head { first_unit: *next as u32, ..head });
+        *next += units::<I>(head.len);
+    }
+}
+
+impl<T: Pod + Send, I: Items> Persist for Rows<T, I> {
+    fn size(&self) -> usize {
+        self.heads.len() * size_of::<Head<T>>() + self.used_units.load(Relaxed) * UNIT
+    }
+
+    fn save(&self, shard: Shard, out: &mut Vec<u8>) {
+        for v in shard.vertices() {
+            out.extend_from_slice(bytemuck::bytes_of(&Head { first_unit: 0, ..self.head(v).get() }));
+        }
+        shard.vertices().for_each(|v| out.extend(self.row(v).bytes.iter().map(Cell::get)));
+    }
+
+    fn restore(&self, shard: Shard, saved: &mut &[u8]) -> Option<()> {
+        let mut size = 0;
+        for v in shard.vertices() {
+            let most = longest::<I>(v.degree_in_snapshot().undirected);
+            let head = take(saved).filter(|head: &Head<T>| head.len <= most)?;
+            self.head(v).set(head);
+            size += units::<I>(head.len);
+        }
+        let mut next = self.claim(size);
+        shard.vertices().try_for_each(|v| {
+            self.place(v, &mut next);
+            self.row(v).bytes.iter().try_for_each(|byte| take(saved).map(|saved| byte.set(saved)))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_counter_of_any_width_may_dip_below_zero_without_harm_to_the_next() {
+        for len in [3, 255, 256, 70_000] {
+            let bytes = vec![Cell::new(0); units::<Counters>(len) * UNIT];
+            let row = Row::<Counters> { bytes: &bytes, len, items: PhantomData };
+            row.add(len - 2, -1);
+            row.add(len - 1, len as i32);
+            assert_eq!(row.get(len - 1), len);
+            row.add(len - 2, 3);
+            assert_eq!([3, 2, 1].map(|back| row.get(len - back)), [0, 2, len]);
+        }
+    }
+}
