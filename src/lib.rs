@@ -18,7 +18,8 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
-pub use phantom_algorithms::Registry;
+pub use phantom_algorithms::{Algorithm, Registry, Sources};
+pub use phantom_engine as engine;
 use tokio::runtime::Builder;
 
 use crate::commands::*;

@@ -96,11 +96,12 @@ impl Footprint {
             + 2 * census.edges * cost.edge_end_bytes
             + census.counter_bytes * cost.counter_tables;
         let of_mirrors = if copies == Copies::Stored { census.mirrors * cost.mirror_bits / 8 } else { 0 };
-        // A node has about as many ends of other nodes' message slots as of its own. Each end has a bit in the
-        // mailbox and one in the confinement, which may also know its lanes, and a mirror has one more.
-        let slot_ends = 2 * (census.mirrors + census.phantoms);
+        // The census does not count the terminals of other nodes' mirrors, so they are taken to be up to twice as
+        // many as this node's own. Sets of message slots also have a place for each master.
+        let marks = census.vertices + 3 * (census.mirrors + census.phantoms);
+        // A mark has a bit in the mailbox and one in the confinement, which may also know its lanes.
         let confines_lanes = pass.len() > 1 && readings().any(|reading| reading.confines_lanes);
-        let of_slots = (slot_ends * if confines_lanes { 18 } else { 2 } + census.mirrors) / 8;
+        let of_slots = (marks * if confines_lanes { 18 } else { 2 } + census.mirrors) / 8;
 
         let scratch_bytes = readings().map(|reading| reading.scratch_bytes).max().unwrap_or(0);
         let scratch = census.vertices * scratch_bytes as u64;

@@ -54,6 +54,7 @@ merge!(Max<u64>, 0, Ord::max);
 merge!(Max<i64>, i64::MIN, Ord::max);
 
 /// Merges two lists of values item by item, in the form in which a barrier carries them.
+#[expect(clippy::ptr_arg, reason = "the transport lets a merge change the length")]
 pub(crate) fn merge_bytes<M: Merge>(total: &mut Vec<u8>, other: &[u8]) {
     const { assert!(size_of::<M>() > 0, "a reduction carries a value") };
     for (total, other) in total.chunks_exact_mut(size_of::<M>()).zip(other.chunks_exact(size_of::<M>())) {

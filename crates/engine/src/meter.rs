@@ -102,8 +102,8 @@ impl Meter {
     }
 
     /// Whether the task has ever held more than `allowed`.
-    pub fn has_passed(&self, allowed: Usage) -> bool {
-        self.0.lock().peak.combine(allowed, u64::max) != allowed
+    pub fn has_passed(&self, allowed: &Usage) -> bool {
+        self.0.lock().peak.combine(*allowed, u64::max) != *allowed
     }
 
     /// Counts a container for as long as the result lives.

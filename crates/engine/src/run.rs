@@ -100,7 +100,7 @@ impl Runner {
                     format,
                     subgraph: work.selection.0.clone(),
                     sources: work.sources.as_deref().map(Arc::from),
-                    allowance: Allowance::Limited { job: job.peak, source: source.peak },
+                    allowance: Allowance::Limited { job: Arc::new(job.peak), source: Arc::new(source.peak) },
                     is_forked: false,
                 };
                 starter(work.program.clone(), setup, result.clone())
@@ -184,7 +184,7 @@ fn empty_engine() -> Engine {
     static EMPTY: LazyLock<Arc<Layout>> = LazyLock::new(|| {
         let assignment = Assignment { ranks: Vec::new(), sizes: Vec::new(), nodes: 1 };
         let layout = Layout::build(&assignment, 0, Vec::new(), Mirroring::None, &Workers::inline());
-Arc::new(layout.expect("the empty graph is not too large"))
+        Arc::new(layout.expect("the empty graph is not too large"))
     });
     let context = Context::new(EMPTY.clone(), Workers::inline());
     Engine::new(context, None, Checkpoints::rehearsal(), Copies::Stored)

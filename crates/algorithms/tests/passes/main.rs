@@ -150,7 +150,8 @@ async fn a_hub_too_large_for_one_thread_is_split_without_changing_answers() {
 #[tokio::test]
 async fn every_checkpoint_resumes_to_the_right_answer_on_another_layout() {
     let edges: Vec<_> = skewed(1500, 6000).into_iter().chain(path(1600).into_iter().skip(1560)).collect();
-    let (before, after) = (Rig::new(&edges, USUAL), Rig::new(&edges, SHAPES[4]));
+    let before = Rig::new(&edges, USUAL);
+    let after = Rig::new(&edges, SHAPES[4]);
     let mut resumed = 0;
     for pass in passes() {
         let (whole, saved) = before.check(&pass, Cadence::Every(1), None).await;
@@ -188,7 +189,8 @@ async fn betweenness_is_right_at_every_size_of_path_count() {
 #[tokio::test]
 async fn a_deep_search_resumes_across_its_changes_of_number_format() {
     let edges = layers(4, 40);
-    let (before, after) = (Rig::new(&edges, SHAPES[1]), Rig::new(&edges, SHAPES[3]));
+    let before = Rig::new(&edges, SHAPES[1]);
+    let after = Rig::new(&edges, SHAPES[3]);
     let betweenness = json!({"algorithm": "betweenness", "sources": Vec::from_iter(0..10)});
     for pass in [pass([betweenness]), pass([json!({"algorithm": "bfs", "sources": [0]})])] {
         for parts in before.check(&pass, Cadence::Every(11), None).await.1.values() {
@@ -241,7 +243,8 @@ async fn a_long_cascade_at_a_low_level_leaves_high_core_numbers_right() {
     let edges: Vec<_> =
         path(600).into_iter().chain(clique).chain(grid).chain([(-1, 0), (-2, 1000)]).collect();
     let pass = pass([json!({"algorithm": "kcore"})]);
-    let (before, after) = (Rig::new(&edges, USUAL), Rig::new(&edges, SHAPES[0]));
+    let before = Rig::new(&edges, USUAL);
+    let after = Rig::new(&edges, SHAPES[0]);
     for parts in before.check(&pass, Cadence::Every(97), None).await.1.values() {
         after.check(&pass, Cadence::Adaptive, Some(parts)).await;
     }
@@ -286,7 +289,8 @@ async fn a_sweep_over_damping_sends_no_more_than_one_of_its_jobs() {
 
 #[tokio::test]
 async fn a_pass_that_never_waits_for_a_peer_can_still_be_stopped() {
-    let (rig, saved) = (Rig::new(&path(10), SHAPES[0]), Arc::default());
+    let rig = Rig::new(&path(10), SHAPES[0]);
+    let saved = Arc::default();
     let endless = pass([json!({"algorithm": "pagerank", "iterations": u64::MAX})]);
     let has_begun = async {
         while Mutex::<Saved>::lock(&saved).is_empty() {
@@ -317,7 +321,8 @@ async fn betweenness_survives_more_paths_than_f64_can_count() {
 
 #[tokio::test]
 async fn partial_mirroring_keeps_fewer_copies_and_sends_fewer_bytes_than_full() {
-    let (edges, pass) = (skewed(50_000, 500_000), pass([json!({"algorithm": "pagerank"})]));
+    let edges = skewed(50_000, 500_000);
+    let pass = pass([json!({"algorithm": "pagerank"})]);
     let mut costs = Vec::new();
     for mirroring in [Mirroring::Partial, Mirroring::Full, Mirroring::None] {
         let rig = Rig::new(&edges, shape(6, 1, mirroring, Copies::Stored));
@@ -332,9 +337,8 @@ async fn partial_mirroring_keeps_fewer_copies_and_sends_fewer_bytes_than_full() 
 #[tokio::test]
 async fn the_footprint_is_within_a_fifth_of_what_a_pass_holds() {
     // Every run checks that the footprint is not too low. This shows that the check would notice if it were a fifth
-    // lower. It leaves out mirrors and messages to addresses, for which only the worst case can be reserved.
-    let rig = Rig::new(&skewed(60_000, 400_000), SHAPES[0]);
-    let census = rig.census()[0];
+    // lower. One node has no mirrors, for which only the worst case can be reserved.
+    let rig = Rig::new(&skewed(5000, 400_000), SHAPES[0]);
     let filter = |i: usize| format!("bucket < {}10", "0".repeat(i));
     let lanes = |count: usize, job: Value| {
         pass((0..count).map(|i| {
@@ -352,7 +356,7 @@ async fn the_footprint_is_within_a_fifth_of_what_a_pass_holds() {
         lanes(1, json!({"algorithm": "cc"})),
         lanes(1, json!({"algorithm": "communities", "iterations": 1})),
     ] {
-        let reserved = Registry::standard().footprint(&Vec::from_iter(&pass), &census, Copies::Stored).state;
+        let reserved = rig.reserved_state(&pass);
         let used = rig.check(&pass, Cadence::Adaptive, None).await.0.state_bytes;
         eprintln!("{used} {reserved} {:?}", pass[0]);
         assert!(used > reserved / 5 * 4, "{used} bytes of {reserved} for {:?}", pass[0]);

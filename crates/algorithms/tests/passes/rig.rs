@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
-use phantom_algorithms::{Cadence, Copies, Input, Keeper, Outcome, Pass, PassReport, Registry};
+use phantom_algorithms::{Cadence, Copies, Footprint, Input, Keeper, Outcome, Pass, PassReport, Registry};
 use phantom_format::columns::Bitmap;
 use phantom_format::graph::{Part, Values, build_shards};
 use phantom_format::jobs::{Id, Job};
@@ -34,12 +34,12 @@ pub struct Shape {
 /// Each checkpoint's parts, by superstep and then by shard.
 pub type Saved = BTreeMap<u64, BTreeMap<usize, Bytes>>;
 
-struct Shelf {
+struct Recorder {
     shards: Vec<usize>,
     saved: Arc<Mutex<Saved>>,
 }
 
-impl Keeper for Shelf {
+impl Keeper for Recorder {
     fn progress(&self, _: u64) {}
 
     fn checkpoint(&self, superstep: u64, parts: Vec<Bytes>) -> BoxFuture<'static, ()> {
@@ -67,12 +67,12 @@ impl Rig {
         let keys: Vec<_> = shards.iter().flatten().map(|(keys, _)| keys.clone()).collect();
         let owners = (0..SHARDS).map(|shard| shard % shape.nodes as u32).collect();
         let sizes = keys.iter().map(|keys| keys.len() as u32).collect();
-        let ownership = Assignment { ranks: owners, sizes, nodes: shape.nodes };
+        let assignment = Assignment { ranks: owners, sizes, nodes: shape.nodes };
         let node = |rank| {
             let mine: Vec<usize> = (rank..SHARDS as usize).step_by(shape.nodes).collect();
-            let (held, workers) =
-                (mine.iter().flat_map(|&s| shards[s].take()).collect(), Workers::new(shape.threads));
-            let layout = Arc::new(Layout::build(&ownership, rank, held, shape.mirroring, &workers).unwrap());
+            let held = mine.iter().flat_map(|&s| shards[s].take()).collect();
+            let workers = Workers::new(shape.threads);
+            let layout = Arc::new(Layout::build(&assignment, rank, held, shape.mirroring, &workers).unwrap());
             Node { shards: mine, layout, workers }
         };
         let reference = Graph::from_edges(&[], edges).with_column("bucket", |id| Value::Int(bucket(int(id))));
@@ -101,7 +101,7 @@ impl Rig {
                 copies: self.shape.copies,
                 cadence,
                 resume: resume.map(|parts| node.shards.iter().map(|shard| parts[shard].clone()).collect()),
-                keeper: Arc::new(Shelf { shards: node.shards.clone(), saved: saved.clone() }),
+                keeper: Arc::new(Recorder { shards: node.shards.clone(), saved: saved.clone() }),
             };
             node.workers
                 .drive(Registry::standard().run(pass, jobs.iter().map(|job| self.input(node, job)).collect()))
@@ -134,11 +134,13 @@ impl Rig {
             }
         }
         for (Node { layout, .. }, outcome) in self.nodes.iter().zip(&outcomes) {
-            let census = Census { vertices: layout.numbering.masters() as u64, ..layout.census() };
-            let footprint = Registry::standard().footprint(&Vec::from_iter(jobs), &census, self.shape.copies);
+            let footprint = self.footprint(layout, jobs);
             // Outputs that are made before the last superstep are counted as state, but reserved apart.
             let outputs = outcome.answers.iter().flatten().flat_map(|answer| &answer.parts);
-            let reserved = footprint.state + outputs.map(|part| part.len() as u64).sum::<u64>();
+            let output_bytes = outputs.map(|part| part.len() as u64).sum::<u64>();
+            // The levels of a deep search may also use the room that is kept for checkpoints.
+            let is_deep = outcome.report.supersteps > 100;
+            let reserved = footprint.state + output_bytes + if is_deep { footprint.leaving } else { 0 };
             let used = outcome.report.state_bytes;
             // Containers take a few bytes even on a node with no vertex.
             assert!(
@@ -150,6 +152,16 @@ impl Rig {
         let mut report = PassReport::default();
         outcomes.iter().for_each(|outcome| report.merge(&outcome.report));
         (report, std::mem::take(&mut saved.lock()))
+    }
+
+    /// What would be reserved for the jobs' state on all nodes together.
+    pub fn reserved_state(&self, jobs: &[Job]) -> u64 {
+        self.nodes.iter().map(|node| self.footprint(&node.layout, jobs).state).sum()
+    }
+
+    fn footprint(&self, layout: &Layout, jobs: &[Job]) -> Footprint {
+        let census = Census { vertices: layout.numbering.masters() as u64, ..layout.census() };
+        Registry::standard().footprint(&Vec::from_iter(jobs), &census, self.shape.copies)
     }
 
     fn input(&self, node: &Node, job: &Job) -> Input {

@@ -134,10 +134,10 @@ impl<'a, U: Update, F: FnMut(usize, U)> Chunk<'a, U, F> {
         for start in piece.entries.clone().step_by(CHUNK) {
             let len = self.unpack(lists, start..piece.entries.end);
             let sifted = self.sift();
-let mut rows = 0;
-let mut last = 0;
-for end in lists.ends(row..piece.rows.end) {
-let count = len.min(end - start);
+            let mut rows = 0;
+            let mut last = 0;
+            for end in lists.ends(row..piece.rows.end) {
+                let count = len.min(end - start);
                 let kept = if sifted { self.sieve.among(count) } else { count };
                 self.ends[rows] = (row as u32, kept as u32);
                 rows += usize::from(kept > last);

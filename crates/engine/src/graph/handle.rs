@@ -58,7 +58,7 @@ pub(crate) enum Allowance {
     /// Anything, since this is the rehearsal that finds it out.
     Measured { job: Meter, source: Meter },
     /// What the rehearsal found.
-    Limited { job: Usage, source: Usage },
+    Limited { job: Arc<Usage>, source: Arc<Usage> },
 }
 
 impl Graph {
@@ -184,7 +184,7 @@ impl Graph {
 
     /// Waits for the scheduler. A task that holds more than was reserved for it fails here, on every node alike.
     pub(super) async fn ask(&mut self, request: Request) -> Result<Answer> {
-        if let Allowance::Limited { job, source } = self.job.allowance
+        if let Allowance::Limited { job, source } = &self.job.allowance
             && self.meter.has_passed(if self.job.is_forked { source } else { job })
         {
             return Err(Error::Failed(

@@ -82,7 +82,7 @@ impl Store {
             shape,
             width,
             kernel,
-            lanes: Mutex::new(vec![Weak::new(); width]),
+            lanes: Mutex::new((0..width).map(|_| Weak::new()).collect()),
         })
     }
 

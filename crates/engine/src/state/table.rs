@@ -78,6 +78,7 @@ pub(crate) struct Rows<T, I> {
     heads: Cells<Head<T>>,
     /// For a checkpoint to refill, this has room for the longest rows. It takes memory only as far as it is used.
     bytes: Cells<u8>,
+    unit: usize,
     used_units: AtomicUsize,
     pass: PassId,
     items: PhantomData<I>,
@@ -93,8 +94,13 @@ struct Head<T> {
     len: u32,
 }
 
-/// Rows take whole units of this many bytes, so that 32 bits reach far.
-const UNIT: usize = 16;
+/// Rows take whole units, so that 32 bits can say where one starts. A unit is at least this many bytes.
+const SMALLEST_UNIT: usize = 16;
+
+/// The unit for rows of so many bytes. A node has at most 2^31 rows, and each wastes less than a unit.
+fn unit_for(bytes: usize) -> usize {
+    bytes.div_ceil(1 << 31).next_multiple_of(SMALLEST_UNIT).max(SMALLEST_UNIT)
+}
 
 /// Every counter is read as four bytes, so a row has this many more at its end.
 const SPARE: usize = 3;
@@ -102,10 +108,6 @@ const SPARE: usize = 3;
 #[inline]
 fn row_bytes<I: Items>(len: u32) -> usize {
     if len == 0 { 0 } else { len as usize * I::width(len) + SPARE }
-}
-
-fn units<I: Items>(len: u32) -> usize {
-    row_bytes::<I>(len).div_ceil(UNIT)
 }
 
 fn longest<I: Items>(neighbours: u32) -> u32 {
@@ -177,7 +179,7 @@ impl<T: Pod + Send + Sync> Row<'_, List<T>> {
 impl<T: Pod + Send, I: Items> Table<T, I> {
     /// The most that it costs.
     pub(crate) fn cost() -> Cost {
-        Cost { vertex_bits: 8 * (size_of::<Head<T>>() + SPARE + UNIT) as u64, ..I::cost() }
+        Cost { vertex_bits: 8 * (size_of::<Head<T>>() + SPARE + SMALLEST_UNIT) as u64, ..I::cost() }
     }
 
     pub(crate) fn new(
@@ -187,9 +189,13 @@ impl<T: Pod + Send, I: Items> Table<T, I> {
         charge: Charge,
     ) -> Self {
         let context = engine.context.clone();
+        let longest_rows =
+            context.layout.degrees.iter().map(|degree| row_bytes::<I>(longest::<I>(degree.undirected)));
+        let unit = unit_for(longest_rows.clone().sum());
         let mut rows = Rows::<T, I> {
             heads: Cells::new(context.masters(), context.masters(), &context.workers),
             bytes: Cells::new(0, 0, &context.workers),
+            unit,
             used_units: AtomicUsize::new(0),
             pass: context.pass,
             items: PhantomData,
@@ -204,7 +210,7 @@ impl<T: Pod + Send, I: Items> Table<T, I> {
             run.for_each(set, |v| {
                 let len = len(v).min(longest::<I>(v.degree_in_snapshot().undirected));
                 rows.head(v).set(Head { len, ..Zeroable::zeroed() });
-                size += units::<I>(len);
+                size += rows.units(len);
             });
             let mut next = rows.claim(size);
             run.for_each(set, |v| rows.place(v, &mut next));
@@ -212,10 +218,9 @@ impl<T: Pod + Send, I: Items> Table<T, I> {
         engine.sweep(&[Visitor { set, visit: &lay_out }]);
 
         let used = rows.used_units.load(Relaxed);
-        let longest_rows =
-            context.layout.degrees.iter().map(|degree| units::<I>(longest::<I>(degree.undirected)));
-        let room = if engine.is_replaying() { longest_rows.sum() } else { used };
-        rows.bytes = Cells::new(room * UNIT, used * UNIT, &context.workers);
+        let room =
+            if engine.is_replaying() { longest_rows.map(|bytes| bytes.div_ceil(unit)).sum() } else { used };
+        rows.bytes = Cells::new(room * unit, used * unit, &context.workers);
         Self(engine.containers.track(rows))
     }
 
@@ -242,6 +247,7 @@ impl<T: Pod + Send, I: Items> Table<T, I> {
 pub(crate) struct View<'a, T, I> {
     heads: &'a [Cell<Head<T>>],
     bytes: &'a [Cell<u8>],
+    unit: usize,
     items: PhantomData<I>,
 }
 
@@ -249,7 +255,7 @@ impl<'a, T: Pod, I: Items> View<'a, T, I> {
     #[inline]
     fn row(&self, Head { first_unit, len, .. }: Head<T>) -> Row<'a, I> {
         Row {
-            bytes: &self.bytes[first_unit as usize * UNIT..][..row_bytes::<I>(len)],
+            bytes: &self.bytes[first_unit as usize * self.unit..][..row_bytes::<I>(len)],
             len,
             items: PhantomData,
         }
@@ -274,7 +280,10 @@ impl<'a, T: Pod, I: Items> View<'a, T, I> {
     #[inline]
     pub fn prefetch_item(&self, master: usize, column: impl FnOnce(T) -> u32) {
         let Head { value, first_unit, len } = self.heads[master].get();
-        prefetch(self.bytes, first_unit as usize * UNIT + column(value).min(len) as usize * I::width(len));
+        prefetch(
+            self.bytes,
+            first_unit as usize * self.unit + column(value).min(len) as usize * I::width(len),
+        );
     }
 }
 
@@ -286,7 +295,9 @@ impl<T: Pod, I: Items> Rows<T, I> {
     pub unsafe fn share(&self, context: &Context) -> View<'_, T, I> {
         assert!(context.pass == self.pass, "a container is used only in the pass that made it");
         // SAFETY: rows do not overlap, so the caller's promise covers both arrays.
-        unsafe { View { heads: self.heads.share(), bytes: self.bytes.share(), items: PhantomData } }
+        unsafe {
+            View { heads: self.heads.share(), bytes: self.bytes.share(), unit: self.unit, items: PhantomData }
+        }
     }
 
     #[inline]
@@ -301,10 +312,14 @@ impl<T: Pod, I: Items> Rows<T, I> {
         unsafe { self.share(v.context) }.row(self.head(v).get())
     }
 
+    fn units(&self, len: u32) -> usize {
+        row_bytes::<I>(len).div_ceil(self.unit)
+    }
+
     /// Takes room for rows that fill `units` together, and returns where it starts.
     fn claim(&self, units: usize) -> usize {
         let start = self.used_units.fetch_add(units, Relaxed);
-        assert!(start + units <= u32::MAX as usize, "a node's rows take less than 64 GiB");
+        assert!(start + units <= u32::MAX as usize, "the unit is large enough for all rows");
         start
     }
 
@@ -312,13 +327,13 @@ impl<T: Pod, I: Items> Rows<T, I> {
     fn place(&self, v: Vertex, next: &mut usize) {
         let head = self.head(v).get();
         self.head(v).set(Head { first_unit: *next as u32, ..head });
-        *next += units::<I>(head.len);
+        *next += self.units(head.len);
     }
 }
 
 impl<T: Pod + Send, I: Items> Persist for Rows<T, I> {
     fn size(&self) -> usize {
-        self.heads.len() * size_of::<Head<T>>() + self.used_units.load(Relaxed) * UNIT
+        self.heads.len() * size_of::<Head<T>>() + self.used_units.load(Relaxed) * self.unit
     }
 
     fn save(&self, shard: Shard, out: &mut Vec<u8>) {
@@ -334,7 +349,7 @@ impl<T: Pod + Send, I: Items> Persist for Rows<T, I> {
             let most = longest::<I>(v.degree_in_snapshot().undirected);
             let head = take(saved).filter(|head: &Head<T>| head.len <= most)?;
             self.head(v).set(head);
-            size += units::<I>(head.len);
+            size += self.units(head.len);
         }
         let mut next = self.claim(size);
         shard.vertices().try_for_each(|v| {
@@ -349,9 +364,16 @@ mod tests {
     use super::*;
 
     #[test]
+    fn rows_of_any_size_can_be_found_with_32_bits() {
+        for bytes in [0, 1 << 35, (1 << 35) + 1, 1 << 36, 5 << 40] {
+            assert!(bytes / unit_for(bytes) <= 1 << 31);
+        }
+    }
+
+    #[test]
     fn a_counter_of_any_width_may_dip_below_zero_without_harm_to_the_next() {
         for len in [3, 255, 256, 70_000] {
-            let bytes = vec![Cell::new(0); units::<Counters>(len) * UNIT];
+            let bytes = vec![Cell::new(0); row_bytes::<Counters>(len)];
             let row = Row::<Counters> { bytes: &bytes, len, items: PhantomData };
             row.add(len - 2, -1);
             row.add(len - 1, len as i32);

@@ -13,7 +13,7 @@ use crate::mailbox::EdgeMap;
 pub(crate) struct TaskId(pub u64);
 
 /// Makes a task's future, once it is that task's turn to start.
-pub(crate) type Starter = Box<dyn FnOnce(TaskId) -> BoxFuture<'static, Result<()>> + Send>;
+pub(crate) type Starter = Box<dyn FnOnce(TaskId) -> BoxFuture<'static, Result<()>> + Send + Sync>;
 
 /// What a task waits for. The scheduler serves them in this order, so that tasks gather at the costly ones.
 pub(crate) enum Request {
