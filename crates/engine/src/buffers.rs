@@ -37,9 +37,9 @@ impl<U: Update> Buffers<U> {
         let masters = context.masters();
         let terminals = context.layout.sides.iter().map(|side| side.terminal_count()).sum::<usize>();
         Self {
-            outbox: Cells::new(proxies, masters, &context.workers),
+            outbox: Cells::pooled(proxies, masters, &context.workers, &context.pool),
             sending: Bits::new(proxies),
-            inbox: Cells::new(proxies, masters, &context.workers),
+            inbox: Cells::pooled(proxies, masters, &context.workers, &context.pool),
             reached: Bits::new(proxies + terminals),
             mirrors_copying: Default::default(),
             mirrors_merging: Default::default(),

@@ -2,26 +2,64 @@
 
 use std::cell::Cell;
 use std::ptr::NonNull;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use bytemuck::Pod;
+use parking_lot::Mutex;
 use phantom_runtime::{Pages, Workers};
 
 /// How many random reads are started before the first is used: about what hides the wait for memory.
 pub(crate) const AHEAD: usize = 48;
 
+/// The masters that one task of a sweep visits before the next has its turn. Their mailbox rows fit in a core's cache.
+pub(crate) const RUN: usize = 128;
+
+/// Starts loading what a sweep will want in its next run, given what it wants now and the bytes for each master.
+///
+/// The processor would not foresee it: a sweep for many tasks reads a little of each of very many arrays.
+#[inline(always)]
+pub(crate) fn prefetch_next_run<T>(item: NonNull<T>, stride: usize) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch is only a hint, and may name any address.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T1>(item.as_ptr().wrapping_byte_add(RUN * stride).cast());
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = (item, stride);
+}
+
 /// Arrays below this many bytes come from the heap. A pass has hundreds of them, and a mapping costs whole pages.
 const SMALLEST_MAPPING: usize = 64 << 10;
 
-/// A zeroed array shared between threads. The engine, not a lock on each item, keeps their writes apart.
-pub(crate) struct Cells<T> {
-    items: NonNull<[T]>,
-    _memory: Memory<T>,
+/// The bytes that one thread zeroes at a time.
+const ZEROED_TOGETHER: usize = 1 << 20;
+
+/// The mappings that a pass has freed, kept for its next containers of the same size.
+///
+/// Tasks that follow one another make the same containers, and zeroing a mapping costs a fraction of faulting a new
+/// one in. The pool is emptied whenever it has no match, so it never raises the peak of the pass's arrays.
+#[derive(Clone, Default)]
+pub(crate) struct Pool(Arc<Mutex<Vec<Pages<u8>>>>);
+
+impl Pool {
+    fn take(&self, bytes: usize) -> Option<Pages<u8>> {
+        let mut free = self.0.lock();
+        let position = free.iter().position(|pages| pages.len() == bytes);
+        if position.is_none() {
+            free.clear();
+        }
+        position.map(|position| free.swap_remove(position))
+    }
 }
 
-enum Memory<T> {
-    Heap { _items: Vec<T> },
-    Mapped { _items: Pages<T> },
+/// An array shared between threads. The engine, not a lock on each item, keeps their writes apart.
+pub(crate) struct Cells<T> {
+    items: NonNull<[T]>,
+    /// One of these two holds the items.
+    _heap: Vec<T>,
+    mapped: Option<(Pages<u8>, Pool)>,
 }
 
 // SAFETY: the array owns its memory, and `share` passes the duty of avoiding races to its caller.
@@ -29,16 +67,39 @@ unsafe impl<T: Send> Send for Cells<T> {}
 // SAFETY: as above.
 unsafe impl<T: Send> Sync for Cells<T> {}
 
-impl<T: Pod> Cells<T> {
-    /// An array of `len` items. The first `resident` take memory at once, and the others when they are touched.
-    pub fn new(len: usize, resident: usize, workers: &Workers) -> Self {
-        if len.saturating_mul(size_of::<T>()) < SMALLEST_MAPPING {
-            let mut heap = bytemuck::zeroed_vec(len);
-            Self { items: NonNull::from(&mut *heap), _memory: Memory::Heap { _items: heap } }
-        } else {
-            let mut pages = Pages::resident(len, resident, workers);
-            Self { items: NonNull::from(&mut *pages), _memory: Memory::Mapped { _items: pages } }
+impl<T> Drop for Cells<T> {
+    fn drop(&mut self) {
+        if let Some((pages, pool)) = self.mapped.take() {
+            pool.0.lock().push(pages);
         }
+    }
+}
+
+impl<T: Pod> Cells<T> {
+    /// An array of `len` zeroed items. The first `resident` take memory at once, and the others when they are touched.
+    pub fn new(len: usize, resident: usize, workers: &Workers) -> Self {
+        Self::pooled(len, resident, workers, &Pool::default())
+    }
+
+    /// As [`new`](Self::new), but it may reuse memory, and then only the first `resident` items are zero.
+    pub fn pooled(len: usize, resident: usize, workers: &Workers, pool: &Pool) -> Self {
+        const { assert!(align_of::<T>() <= 4096, "a mapping is aligned only to a page") };
+        assert!(resident <= len, "only items of the array can be resident");
+        let bytes = len.checked_mul(size_of::<T>()).expect("the size of an array fits in the address space");
+        if bytes < SMALLEST_MAPPING {
+            let mut heap = bytemuck::zeroed_vec(len);
+            return Self { items: NonNull::from(&mut *heap), _heap: heap, mapped: None };
+        }
+        let resident_bytes = resident * size_of::<T>();
+        let mut pages = match pool.take(bytes) {
+            Some(mut pages) => {
+                workers.map(pages[..resident_bytes].chunks_mut(ZEROED_TOGETHER), |chunk| chunk.fill(0));
+                pages
+            }
+            None => Pages::resident(bytes, resident_bytes, workers),
+        };
+        let items = NonNull::slice_from_raw_parts(NonNull::from(&mut *pages).cast(), len);
+        Self { items, _heap: Vec::new(), mapped: Some((pages, pool.clone())) }
     }
 
     pub fn len(&self) -> usize {

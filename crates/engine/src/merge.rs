@@ -10,6 +10,12 @@ pub trait Merge: Pod + PartialEq + Send + Sync {
 
     /// Merges two values. It must be commutative and associative.
     fn merge(self, other: Self) -> Self;
+
+    /// This value if the condition holds, and else [`NOTHING`](Self::NOTHING). Unlike an `if`, it takes no branch.
+    #[inline(always)]
+    fn only_if(self, condition: bool) -> Self {
+        [Self::NOTHING, self][usize::from(condition)]
+    }
 }
 
 /// Merged by adding. To send real numbers along edges, see [`Probability`](crate::Probability) and

@@ -9,12 +9,10 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::bits::{BLOCK, Bits, ones};
+use crate::cells::RUN;
 use crate::channel::WORTH_FORKING;
 use crate::engine::Engine;
 use crate::vertex::{Context, Vertex};
-
-/// The masters that one task visits before the next has its turn. Their mailbox rows fit in a core's first cache.
-const RUN: usize = 128;
 
 /// One task's part in a sweep.
 #[derive(Clone, Copy)]
@@ -28,14 +26,18 @@ pub(crate) struct Visitor<'a> {
 pub(crate) struct Run<'a> {
     context: &'a Context,
     masters: Range<usize>,
+    /// Which words of their block they are.
+    words: u64,
     thread: usize,
 }
 
 impl<'a> Run<'a> {
-    /// Each word of `set` that has members in the run: the number of its first bit, and those members.
+    /// Each word of `set` that may have members in the run: the number of its first bit, and those members.
     #[inline]
     pub fn words<'s>(&self, set: &'s Bits) -> impl Iterator<Item = (usize, u64)> + 's {
-        set.words(self.masters.clone())
+        let block = self.masters.start / BLOCK;
+        let words = ones(block * BLOCK / 64, set.summary(block) & self.words);
+        words.map(|word| (word * 64, set.word(word * 64)))
     }
 
     /// The vertices of one such word.
@@ -93,9 +95,10 @@ impl Engine {
             // Cutting a block into runs costs calls, and gains nothing unless several tasks read many of its rows.
             let step = if visitors.len() > 1 && occupied.count_ones() > 8 { RUN } else { BLOCK };
             for first in (block * BLOCK..end).step_by(step) {
-                let words = (u64::MAX >> (64 - step / 64)) << (first / 64 % 64);
+                let masters = first..end.min(first + step);
+                let words = (u64::MAX >> (64 - masters.len() / 64)) << (first / 64 % 64);
                 for visitor in visitors.iter().filter(|visitor| visitor.set.summary(block) & words != 0) {
-                    (visitor.visit)(Run { context, masters: first..end.min(first + step), thread });
+                    (visitor.visit)(Run { context, masters: masters.clone(), words, thread });
                 }
             }
         });

@@ -12,6 +12,7 @@ use phantom_layout::{Address, Degree, Layout};
 use phantom_runtime::Workers;
 
 use crate::bits::{Bits, ones};
+use crate::cells::Pool;
 use crate::numbers::Accuracy;
 
 /// Tells one pass's containers from those of every other pass in this process.
@@ -24,12 +25,19 @@ pub(crate) struct Context {
     pub layout: Arc<Layout>,
     pub workers: Workers,
     pub accuracy: Arc<Accuracy>,
+    pub pool: Pool,
 }
 
 impl Context {
     pub fn new(layout: Arc<Layout>, workers: Workers) -> Self {
         static PASSES: AtomicU64 = AtomicU64::new(0);
-        Self { pass: PassId(PASSES.fetch_add(1, Relaxed)), layout, workers, accuracy: Arc::default() }
+        Self {
+            pass: PassId(PASSES.fetch_add(1, Relaxed)),
+            layout,
+            workers,
+            accuracy: Arc::default(),
+            pool: Pool::default(),
+        }
     }
 
     /// One more than the largest number that a master on this node could have.

@@ -8,7 +8,7 @@
 //! where `dangling` is the total rank of the vertices with no out-edge.
 
 use phantom_engine::{
-    Aggregator, Direction, Field, Graph, Mailbox, Probability, Result, Sum, Vertex, VertexSet,
+    Aggregator, Direction, Field, Graph, Mailbox, Merge, Probability, Result, Sum, Vertex, VertexSet,
 };
 
 pub struct PowerIteration {
@@ -36,7 +36,7 @@ impl PowerIteration {
     }
 
     /// A vertex's rank after the iterations so far.
-    #[inline]
+    #[inline(always)]
     pub fn rank(&self, v: Vertex) -> f64 {
         let d = self.damping;
         let Probability(received) = self.shares.received(v);
@@ -53,7 +53,7 @@ impl PowerIteration {
             observe(v, rank);
             let out_degree = self.out_degree.get(v);
             self.shares.send(v, Probability(rank / f64::from(out_degree.max(1))));
-            Sum(rank * f64::from(out_degree == 0))
+            Sum(rank).only_if(out_degree == 0)
         };
         graph.aggregate(&self.dangling, &vertices, share_out).await?;
         graph.edge_map(Direction::Out, &self.shares, &vertices).await?;

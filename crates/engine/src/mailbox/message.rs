@@ -30,7 +30,17 @@ pub trait Carried: Copy + Send + Sync + 'static {
 
     fn shape(format: Format) -> Shape;
 
-    fn is_nothing(self) -> bool;
+    /// Whether sending it marks the vertex as a sender.
+    #[inline(always)]
+    fn is_sent(self) -> bool {
+        true
+    }
+
+    /// Whether the inbox of a vertex that was reached holds more than [`NOTHING`](Self::NOTHING).
+    ///
+    /// # Safety
+    /// As for [`write`](Self::write).
+    unsafe fn holds_message(lane: &Lane, v: Vertex) -> bool;
 
     /// Writes it into the vertex's outbox.
     ///
@@ -82,7 +92,7 @@ fn kernel_of<U: Update>(width: usize, context: &Context) -> Box<dyn Kernel> {
 
 /// # Safety
 /// One lane of the store must be a `U`.
-#[inline]
+#[inline(always)]
 unsafe fn write<U: Update>(lane: &Lane, v: Vertex, update: U) {
     // SAFETY: the type is right by the caller's promise, and the vertex is lent to this thread.
     unsafe { lane.message(Side::Outbox, v).write(update.pack()) }
@@ -90,11 +100,12 @@ unsafe fn write<U: Update>(lane: &Lane, v: Vertex, update: U) {
 
 /// # Safety
 /// One lane of the store must be a `U`.
-#[inline]
+#[inline(always)]
 unsafe fn read<U: Update>(lane: &Lane, v: Vertex, has_come: bool) -> U {
     // SAFETY: as in `write`. An inbox that nothing has come to holds some older bytes, and any are a valid `U`.
-    let stored = unsafe { lane.message(Side::Inbox, v).read() };
-    std::hint::select_unpredictable(has_come, stored, U::NOTHING)
+    let stored = unsafe { lane.message::<U>(Side::Inbox, v).as_ref() };
+    // Choosing between addresses takes no branch, as choosing between floats would.
+    *std::hint::select_unpredictable(has_come, stored, &U::NOTHING)
 }
 
 impl Carried for bool {
@@ -120,15 +131,20 @@ impl Carried for bool {
         }
     }
 
-    #[inline]
-    fn is_nothing(self) -> bool {
-        !self
+    #[inline(always)]
+    unsafe fn holds_message(_: &Lane, _: Vertex) -> bool {
+        true
     }
 
-    #[inline]
+    #[inline(always)]
+    fn is_sent(self) -> bool {
+        self
+    }
+
+    #[inline(always)]
     unsafe fn write(self, _: &Lane, _: Vertex) {}
 
-    #[inline]
+    #[inline(always)]
     unsafe fn read(_: &Lane, _: Vertex, has_come: bool) -> Self {
         has_come
     }
@@ -143,18 +159,19 @@ impl<M: Merge> Carried for M {
         Shape { best_width: shape.best_width.div_ceil(2), ..shape }
     }
 
-    #[inline]
-    fn is_nothing(self) -> bool {
-        self == <M as Merge>::NOTHING
+    #[inline(always)]
+    unsafe fn holds_message(lane: &Lane, v: Vertex) -> bool {
+        // SAFETY: the type is the shape's.
+        unsafe { Self::read(lane, v, true) != <M as Merge>::NOTHING }
     }
 
-    #[inline]
+    #[inline(always)]
     unsafe fn write(self, lane: &Lane, v: Vertex) {
         // SAFETY: the type is the shape's.
         unsafe { write(lane, v, Exact(self)) }
     }
 
-    #[inline]
+    #[inline(always)]
     unsafe fn read(lane: &Lane, v: Vertex, has_come: bool) -> Self {
         // SAFETY: the type is the shape's.
         unsafe { read::<Exact<M>>(lane, v, has_come).0 }
@@ -174,12 +191,13 @@ impl Carried for Probability {
         }
     }
 
-    #[inline]
-    fn is_nothing(self) -> bool {
-        self.0 == 0.0
+    #[inline(always)]
+    unsafe fn holds_message(lane: &Lane, v: Vertex) -> bool {
+        // SAFETY: by the caller's promise.
+        unsafe { Self::read(lane, v, true).0 != 0.0 }
     }
 
-    #[inline]
+    #[inline(always)]
     unsafe fn write(self, lane: &Lane, v: Vertex) {
         // SAFETY: each format has the type that the shape gives it.
         unsafe {
@@ -190,7 +208,7 @@ impl Carried for Probability {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     unsafe fn read(lane: &Lane, v: Vertex, has_come: bool) -> Self {
         // SAFETY: as in `write`.
         Self(unsafe {
@@ -214,12 +232,18 @@ impl Carried for Real {
         }
     }
 
-    #[inline]
-    fn is_nothing(self) -> bool {
-        self.is_zero()
+    #[inline(always)]
+    unsafe fn holds_message(lane: &Lane, v: Vertex) -> bool {
+        // SAFETY: each format has the type that the shape gives it, and the first two are laid out as an `f64`.
+        unsafe {
+            match lane.shape.format {
+                Format::Narrow | Format::Double => read::<Double>(lane, v, true).0.0 != 0.0,
+                Format::Wide => read::<Wide>(lane, v, true).fraction != 0.0,
+            }
+        }
     }
 
-    #[inline]
+    #[inline(always)]
     unsafe fn write(self, lane: &Lane, v: Vertex) {
         let accuracy = &v.context.accuracy;
         // SAFETY: each format has the type that the shape gives it.
@@ -232,7 +256,7 @@ impl Carried for Real {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     unsafe fn read(lane: &Lane, v: Vertex, has_come: bool) -> Self {
         // Mirrors have stored parts of the sum on its way. No part is larger than the whole, so checking that will do.
         let accuracy = &v.context.accuracy;

@@ -32,42 +32,43 @@ pub struct Mailbox<M> {
 
 impl<M: Message> Mailbox<M> {
     /// Has the vertex send a message in the next [`edge_map`](crate::Graph::edge_map), in place of any earlier one.
-    #[inline]
+    #[inline(always)]
     pub fn send(&self, v: Vertex, message: M) {
         self.write(v, message);
-        if M::IS_BIT && message.is_nothing() {
-            self.lane.sending.remove(v.master);
-        } else {
+        if message.is_sent() {
             self.lane.sending.insert(v.master);
+        } else {
+            self.lane.sending.remove(v.master);
         }
     }
 
     /// All that the vertex received in the last edge map, merged. If nothing came, that is zero, `false`, or the
     /// message that changes nothing.
-    #[inline]
+    #[inline(always)]
     pub fn received(&self, v: Vertex) -> M {
         self.read(v, self.lane.reached.contains(v.master))
     }
 
     /// Those of a word's `candidates` whose inbox holds more than the message that changes nothing.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn receivers(&self, run: &Run, first: usize, candidates: u64) -> u64 {
         if M::IS_BIT {
             return candidates;
         }
-        let bit = |v: Vertex| u64::from(!self.read(v, true).is_nothing()) << (v.master % 64);
+        // SAFETY: as in `read`.
+        let bit = |v: Vertex| u64::from(unsafe { M::holds_message(&self.lane, v) }) << (v.master % 64);
         run.vertices(first, candidates).map(bit).sum()
     }
 
     /// Reads the vertex's inbox, if a message `has_come` to it.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn read(&self, v: Vertex, has_come: bool) -> M {
         // SAFETY: `Stores::open` made the lane with this type's shape.
         unsafe { M::read(&self.lane, v, has_come) }
     }
 
     /// Writes the vertex's outbox, and leaves it to the caller to mark the vertex as sending.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn write(&self, v: Vertex, message: M) {
         // SAFETY: as in `read`.
         unsafe { message.write(&self.lane, v) }

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 
 use crate::bits::Bits;
 use crate::buffers::TOO_WIDE_TO_MERGE;
+use crate::cells::prefetch_next_run;
 use crate::checkpoint::Persist;
 use crate::edge_map::Kernel;
 use crate::engine::Engine;
@@ -195,7 +196,9 @@ impl Lane {
         // SAFETY: the store has a row of `width` messages for every master.
         unsafe {
             let place = &*self.place.get();
-            place.rows[side as usize].add((master * place.width + place.position) * size)
+            let message = place.rows[side as usize].add((master * place.width + place.position) * size);
+            prefetch_next_run(message, place.width * size);
+            message
         }
     }
 

@@ -10,6 +10,7 @@
 
 mod formats;
 
+use std::hint::select_unpredictable;
 use std::ops::{Add, Div, Mul};
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
@@ -68,18 +69,18 @@ impl Real {
     pub(crate) const BIAS: u64 = 64;
 
     /// The number with this value, which must be finite and not negative.
-    #[inline]
+    #[inline(always)]
     pub const fn new(value: f64) -> Self {
         Self { fraction: value, exponent: 0 }
     }
 
     /// Its value. That is infinite or zero if `f64` cannot hold it.
-    #[inline]
+    #[inline(always)]
     pub fn to_f64(self) -> f64 {
         if self.exponent == 0 { self.fraction } else { self.to_wide().to_f64() }
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn is_zero(self) -> bool {
         self.fraction == 0.0
     }
@@ -93,10 +94,12 @@ impl Real {
     }
 
     /// Multiplies or divides. Only a result that leaves the range of `f64` takes the slow way.
-    #[inline]
+    #[inline(always)]
     fn scale(self, other: Self, operation: impl Fn(f64, f64) -> f64, sign: i64) -> Self {
         let fraction = operation(self.fraction, other.fraction);
-        if fraction.is_normal() || self.is_zero() || other.is_zero() {
+        // Zeros are too common and too random for a branch of their own.
+        let has_zero = self.is_zero() | other.is_zero();
+        if f64::from_bits(select_unpredictable(has_zero, 1f64.to_bits(), fraction.to_bits())).is_normal() {
             return Self { fraction, exponent: self.exponent + sign * other.exponent };
         }
         let [left, right] = [self, other].map(Self::to_wide);
@@ -118,7 +121,7 @@ impl Add for Real {
 impl Mul for Real {
     type Output = Self;
 
-    #[inline]
+    #[inline(always)]
     fn mul(self, other: Self) -> Self {
         self.scale(other, Mul::mul, 1)
     }
@@ -127,7 +130,7 @@ impl Mul for Real {
 impl Div for Real {
     type Output = Self;
 
-    #[inline]
+    #[inline(always)]
     fn div(self, other: Self) -> Self {
         self.scale(other, Div::div, -1)
     }
@@ -143,6 +146,7 @@ impl Accuracy {
     /// Some number was too large or too small for the format.
     pub const OUT_OF_RANGE: u8 = 2;
 
+    #[inline(always)]
     pub fn flags(&self) -> u8 {
         self.0.load(Relaxed)
     }
@@ -151,26 +155,30 @@ impl Accuracy {
         self.0.store(0, Relaxed);
     }
 
-    #[inline]
+    #[cold]
     pub fn raise(&self, flags: u8) {
-        // Threads share the flags, so they are written only when they change.
-        if self.flags() & flags != flags {
-            self.0.fetch_or(flags, Relaxed);
-        }
+        self.0.fetch_or(flags, Relaxed);
     }
 
     /// Gives the value of a number that passes through the narrow format, and notes what that may do to it.
-    #[inline]
+    #[inline(always)]
     pub fn narrow(&self, real: Real) -> f64 {
         let value = real.to_f64();
-        let is_exact = (value < f64::from(1 << 26)) & (value == value.trunc());
-        let fits = (1e-18..1e18).contains(&value) | real.is_zero();
-        self.raise((u8::from(!is_exact) * Self::INEXACT) | (u8::from(!fits) * Self::OUT_OF_RANGE));
+        // Positive floats are ordered as their bits are, so one comparison tests both ends of the range.
+        let [least, most] = [1e-18, 1e18].map(f64::to_bits);
+        let bits = value.to_bits();
+        let fits = select_unpredictable(real.is_zero(), 0, bits.wrapping_sub(least)) < most - least;
+        if !fits {
+            self.raise(Self::INEXACT | Self::OUT_OF_RANGE);
+        }
+        if self.flags() & Self::INEXACT == 0 && !(value < f64::from(1 << 26) && value == value.trunc()) {
+            self.raise(Self::INEXACT);
+        }
         value
     }
 
     /// As [`narrow`](Self::narrow), for a number that passes through an `f64`.
-    #[inline]
+    #[inline(always)]
     pub fn double(&self, real: Real) -> f64 {
         let value = real.to_f64();
         if !(1e-290..1e290).contains(&value) && !real.is_zero() {

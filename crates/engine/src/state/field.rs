@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytemuck::Pod;
 
-use crate::cells::Cells;
+use crate::cells::{Cells, prefetch_next_run};
 use crate::checkpoint::Persist;
 use crate::engine::Engine;
 use crate::meter::Charge;
@@ -26,7 +26,7 @@ impl<T: Value> Field<T> {
         let context = &engine.context;
         let size = T::size(format);
         let units = (context.masters() * size).div_ceil(size_of::<Unit>());
-        let units = Cells::new(units, units, &context.workers);
+        let units = Cells::pooled(units, units, &context.workers, &context.pool);
         let column = Column { units, size, format, pass: context.pass, _charge: charge };
         Self { column: engine.containers.track(column), value: PhantomData }
     }
@@ -94,13 +94,13 @@ impl<T: Pod + Send + Sync> Stored for T {
         size_of::<T>()
     }
 
-    #[inline]
+    #[inline(always)]
     unsafe fn load(column: &Column, v: Vertex) -> Self {
         // SAFETY: by the caller's promise.
         unsafe { column.cell(v) }.get()
     }
 
-    #[inline]
+    #[inline(always)]
     unsafe fn store(self, column: &Column, v: Vertex) {
         // SAFETY: by the caller's promise.
         unsafe { column.cell(v) }.set(self);
@@ -118,7 +118,7 @@ impl Stored for Real {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     unsafe fn load(column: &Column, v: Vertex) -> Self {
         // SAFETY: each format has the type whose size `size` gives.
         unsafe {
@@ -130,7 +130,7 @@ impl Stored for Real {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     unsafe fn store(self, column: &Column, v: Vertex) {
         let accuracy = &v.context.accuracy;
         // SAFETY: as in `load`.
@@ -159,11 +159,15 @@ pub struct Column {
 impl Column {
     /// # Safety
     /// `T` must have the column's size.
-    #[inline]
+    #[inline(always)]
     unsafe fn cell<'a, T: Pod>(&'a self, v: Vertex<'a>) -> &'a Cell<T> {
         const { assert!(align_of::<T>() <= align_of::<Unit>(), "a field's values are aligned to 16 at most") };
         // SAFETY: the column has a value for every master of its pass, and this one is lent to this thread.
-        unsafe { self.units.start().cast::<Cell<T>>().add(v.place_in(self.pass)).as_ref() }
+        unsafe {
+            let cell = self.units.start().cast::<Cell<T>>().add(v.place_in(self.pass));
+            prefetch_next_run(cell, size_of::<T>());
+            cell.as_ref()
+        }
     }
 
     fn bytes<'a>(&'a self, v: Vertex<'a>) -> &'a [Cell<u8>] {

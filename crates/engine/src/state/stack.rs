@@ -52,10 +52,13 @@ impl Stack {
         if engine.is_replaying() {
             return;
         }
-        let halves = set.words(0..engine.context.masters()).flat_map(|(first, bits)| {
-            [0, 32].map(|half| Word { level, first: (first + half) as u32, members: (bits >> half) as u32 })
+        let mut words = self.words.0.lock();
+        set.words(0..engine.context.masters()).for_each(|(first, bits)| {
+            for half in [0, 32] {
+                let word = Word { level, first: (first + half) as u32, members: (bits >> half) as u32 };
+                words.extend((word.members != 0).then_some(word));
+            }
         });
-        self.words.0.lock().extend(halves.filter(|word| word.members != 0));
     }
 
     /// Replaces the members of `set` with those of the top set, unless the stack is empty.

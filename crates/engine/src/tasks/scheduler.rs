@@ -17,6 +17,9 @@ use crate::mailbox::{EdgeMap, Rounding};
 use crate::merge::{Merge, merge_bytes};
 use crate::numbers::{Accuracy, MOST_ROUNDINGS};
 
+/// A pass is stopped at an await, and a long replay would reach no other. No rehearsal lasts this long.
+const TURNS_BETWEEN_YIELDS: u64 = 4096;
+
 /// Runs a pass's programs once, in one number format.
 pub(crate) struct Scheduler {
     session: Arc<Session>,
@@ -50,7 +53,10 @@ impl Scheduler {
     /// Serves the tasks' requests until all have ended, or for so many turns.
     pub async fn run(mut self, turns: u64) -> Result<Ending, Broken> {
         self.start_wave();
-        for _ in 0..turns {
+        for turn in 1..=turns {
+            if turn.is_multiple_of(TURNS_BETWEEN_YIELDS) {
+                tokio::task::yield_now().await;
+            }
             self.session.tasks.run_until_all_wait().await?;
             if let Some((ids, reductions)) = self.take_reductions() {
                 self.reduce(ids, reductions).await?;
