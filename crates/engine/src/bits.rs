@@ -83,12 +83,13 @@ impl Bits {
         }
     }
 
-    /// Adds bits to the word that starts at bit `first`, with the same care as [`insert`](Self::insert).
+    /// Adds bits to the word that starts at bit `first`. A second thread in the same [`BLOCK`] at once would lose bits.
     #[inline]
     pub fn insert_word(&self, first: usize, bits: u64) {
         if bits != 0 {
             self.words[first / 64].store(self.word(first) | bits, Relaxed);
-            self.note(first / 64);
+            let summary = &self.summary[first / BLOCK];
+            summary.store(summary.load(Relaxed) | 1 << (first / 64 % 64), Relaxed);
         }
     }
 
@@ -98,7 +99,7 @@ impl Bits {
         self.words[first / 64].store(self.word(first) & !bits, Relaxed);
     }
 
-    /// Adds the members that another set has in a range of whole words, which no other thread may change meanwhile.
+    /// Adds the members that another set has in a range of whole blocks, which no other thread may change meanwhile.
     pub fn insert_all(&self, other: &Self, range: Range<usize>) {
         other.words(range).for_each(|(first, bits)| self.insert_word(first, bits));
     }

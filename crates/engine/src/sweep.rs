@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::bits::{BLOCK, Bits, ones};
+
 use crate::cells::RUN;
 use crate::channel::WORTH_FORKING;
 use crate::engine::Engine;

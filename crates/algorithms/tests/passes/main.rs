@@ -358,7 +358,6 @@ async fn the_footprint_is_within_a_fifth_of_what_a_pass_holds() {
     ] {
         let reserved = rig.reserved_state(&pass);
         let used = rig.check(&pass, Cadence::Adaptive, None).await.0.state_bytes;
-        eprintln!("{used} {reserved} {:?}", pass[0]);
         assert!(used > reserved / 5 * 4, "{used} bytes of {reserved} for {:?}", pass[0]);
     }
 }

@@ -12,7 +12,7 @@ impl Graph {
     /// Calls `visit` on each member of a set, in parallel. It may take the vertex that it is given out of the set.
     pub fn vertex_map(&mut self, set: &Vertices, visit: impl Fn(Vertex) + Sync) {
         let set = &*set.bits;
-        self.sweep(set, |run| run.for_each(set, &visit));
+        self.sweep(set, |run| run.for_each(set, |v| visit(v)));
     }
 
     /// A new set, of those members of another that pass a test.

@@ -93,9 +93,9 @@ fn kernel_of<U: Update>(width: usize, context: &Context) -> Box<dyn Kernel> {
 /// # Safety
 /// One lane of the store must be a `U`.
 #[inline(always)]
-unsafe fn write<U: Update>(lane: &Lane, v: Vertex, update: U) {
+unsafe fn write<U: Update>(lane: &Lane, v: Vertex, wire: U::Wire) {
     // SAFETY: the type is right by the caller's promise, and the vertex is lent to this thread.
-    unsafe { lane.message(Side::Outbox, v).write(update.pack()) }
+    unsafe { lane.message(Side::Outbox, v).write(wire) }
 }
 
 /// # Safety
@@ -168,7 +168,7 @@ impl<M: Merge> Carried for M {
     #[inline(always)]
     unsafe fn write(self, lane: &Lane, v: Vertex) {
         // SAFETY: the type is the shape's.
-        unsafe { write(lane, v, Exact(self)) }
+        unsafe { write::<Exact<M>>(lane, v, self) }
     }
 
     #[inline(always)]
@@ -202,8 +202,8 @@ impl Carried for Probability {
         // SAFETY: each format has the type that the shape gives it.
         unsafe {
             match lane.shape.format {
-                Format::Narrow => write(lane, v, Narrow::new(self.0, Self::BIAS)),
-                Format::Double | Format::Wide => write(lane, v, Exact(Sum(self.0))),
+                Format::Narrow => write::<Narrow>(lane, v, Narrow::store(self.0, Self::BIAS)),
+                Format::Double | Format::Wide => write::<Double>(lane, v, Sum(self.0)),
             }
         }
     }
@@ -249,9 +249,9 @@ impl Carried for Real {
         // SAFETY: each format has the type that the shape gives it.
         unsafe {
             match lane.shape.format {
-                Format::Narrow => write(lane, v, Narrow::new(accuracy.narrow(self), Self::BIAS)),
-                Format::Double => write(lane, v, Exact(Sum(accuracy.double(self)))),
-                Format::Wide => write(lane, v, self.to_wide()),
+                Format::Narrow => write::<Narrow>(lane, v, Narrow::store(accuracy.narrow(self), Self::BIAS)),
+                Format::Double => write::<Double>(lane, v, Sum(accuracy.double(self))),
+                Format::Wide => write::<Wide>(lane, v, self.to_wide()),
             }
         }
     }

@@ -1,5 +1,7 @@
 //! Two formats for numbers that are not negative: a narrow one that saves bytes, and a wide one that never overflows.
 
+use std::hint::select_unpredictable;
+
 use bytemuck::{Pod, Zeroable};
 
 use crate::update::Update;
@@ -14,12 +16,17 @@ use crate::update::Update;
 #[repr(transparent)]
 pub(crate) struct Narrow(f64);
 
-const DROPPED_BITS: u32 = 27;
+const FRACTION_BITS: u32 = 25;
+const DROPPED_BITS: u32 = 52 - FRACTION_BITS;
 
 impl Narrow {
-    #[inline]
-    pub fn new(value: f64, bias: u64) -> Self {
-        Self(value * f64::from_bits(bias << 52))
+    /// The stored form of one value. It gives what [`pack`](Update::pack) would, in integer instructions, which are
+    /// quicker for a single number.
+    #[inline(always)]
+    pub fn store(value: f64, bias: u64) -> u32 {
+        let rounded = (value.to_bits() + (1 << (DROPPED_BITS - 1))) >> DROPPED_BITS;
+        let rebiased = rounded as i64 - ((1023 - bias as i64) << FRACTION_BITS);
+        select_unpredictable(rebiased < 1 << FRACTION_BITS, 0, rebiased.min(u32::MAX.into())) as u32
     }
 
     #[inline]
@@ -119,7 +126,9 @@ mod tests {
         #[test]
         fn a_narrow_share_keeps_the_precision_that_the_error_bound_assumes(fraction in 0.5..=1.0001, power in -120..=0i64) {
             let share = fraction * two_to(power);
-            let back = Narrow::unpack(Narrow::new(share, 126).pack()).to_f64(126);
+            let back = Narrow::unpack(Narrow::store(share, 126)).to_f64(126);
+            let merged = Narrow(share * two_to(126 - 1023));
+            prop_assert_eq!(merged.pack(), Narrow::store(share, 126));
             prop_assert!((back - share).abs() <= share * two_to(-26));
         }
     }

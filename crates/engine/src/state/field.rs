@@ -136,7 +136,7 @@ impl Stored for Real {
         // SAFETY: as in `load`.
         unsafe {
             match column.format {
-                Format::Narrow => column.cell(v).set(Narrow::new(accuracy.narrow(self), Self::BIAS).pack()),
+                Format::Narrow => column.cell(v).set(Narrow::store(accuracy.narrow(self), Self::BIAS)),
                 Format::Double => column.cell(v).set(accuracy.double(self)),
                 Format::Wide => column.cell(v).set(self.to_wide()),
             }
