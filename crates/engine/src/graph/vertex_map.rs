@@ -10,6 +10,7 @@ use crate::vertex::Vertex;
 
 impl Graph {
     /// Calls `visit` on each member of a set, in parallel. It may take the vertex that it is given out of the set.
+    #[expect(clippy::redundant_closure, reason = "a reference to the closure is not inlined")]
     pub fn vertex_map(&mut self, set: &Vertices, visit: impl Fn(Vertex) + Sync) {
         let set = &*set.bits;
         self.sweep(set, |run| run.for_each(set, |v| visit(v)));
