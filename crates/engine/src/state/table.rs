@@ -193,7 +193,7 @@ impl<T: Pod + Send, I: Items> Table<T, I> {
             context.layout.degrees.iter().map(|degree| row_bytes::<I>(longest::<I>(degree.undirected)));
         let unit = unit_for(longest_rows.clone().sum());
         let mut rows = Rows::<T, I> {
-            heads: Cells::new(context.masters(), context.masters(), &context.workers),
+            heads: Cells::pooled(context.masters(), context.masters(), &context.workers, &context.pool),
             bytes: Cells::new(0, 0, &context.workers),
             unit,
             used_units: AtomicUsize::new(0),
