@@ -44,3 +44,7 @@ Only PageRank asks for it, since telling the relays costs about one dense supers
 [proof for 32-bit shares](narrow-numbers.md) then covers 20 iterations. Jobs of 21 to 31 go uncombined.
 
 One node on each machine gets more than this saving for nothing, and remains the advice.
+
+**Removed.** It paid in one corner: PageRank, many nodes on each machine, and a wire capped at 500 Mbit/s. There, one node on
+each machine saves more. It was off by default, the simulation never ran it, and it reached into the transport, the layout's
+census, the engine and PageRank's error bound. 32c87b2 still has all of it.

@@ -34,7 +34,7 @@ pub struct Args {
     /// The limit on resident memory, such as 200GiB [default: 80% of the host's]
     #[arg(long, value_name = "SIZE", value_parser = parse_limit)]
     memory: Option<u64>,
-    /// How work messages travel, the same on all nodes: direct, grid, combining, or auto to choose by the cluster's size
+    /// How work messages travel, the same on all nodes: direct, grid, or auto to choose by the cluster's size
     #[arg(long, default_value = "auto")]
     routing: Routing,
     /// How long another process may be silent before it counts as failed [default: 8s]

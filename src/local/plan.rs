@@ -40,7 +40,7 @@ pub struct Shape {
     #[arg(long, value_name = "C", value_parser = value_parser!(u32).range(1..=9))]
     pub coordinators: Option<u32>,
     /// How work messages travel [default: auto, which chooses by the cluster's size]
-    #[arg(long, value_parser = ["auto", "direct", "grid", "combining"])]
+    #[arg(long, value_parser = ["auto", "direct", "grid"])]
     pub routing: Option<String>,
     /// Use TLS, although the cluster listens on loopback only
     #[arg(long)]
@@ -139,7 +139,9 @@ impl Plan {
         plan.nodes.extend(added.map(|node| shape.machines.map_or(node, |machines| node % machines)));
         plan.threads = shape.threads.or(plan.threads);
         plan.memory = shape.memory.or(plan.memory);
-        plan.routing = shape.routing.or(plan.routing);
+        // Earlier builds also had `combining`, which took the same routes as `grid`.
+        let stored = plan.routing.map(|routing| if routing == "combining" { "grid".into() } else { routing });
+        plan.routing = shape.routing.or(stored);
         plan.policy = shape.policy.or(plan.policy);
         Ok(plan)
     }

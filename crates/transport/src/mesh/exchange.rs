@@ -3,14 +3,13 @@
 //! This is a thin handle on a channel, whose protocol does the work.
 
 use std::fmt;
-use std::ops::{Deref, Range};
+use std::ops::Deref;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use super::channel::Channel;
 use super::protocol::{Delivery, Protocol};
-use super::route::Leg;
 use crate::Address;
 
 /// The most bytes that one batch may have.
@@ -62,7 +61,6 @@ pub struct ExchangeStats {
 #[derive(Clone)]
 pub struct Exchange {
     end: Arc<End>,
-    direct: bool,
 }
 
 /// Tells the channel when the last clone of its exchange has been dropped.
@@ -76,7 +74,7 @@ impl Drop for End {
 
 impl Exchange {
     pub(super) fn new(channel: Arc<Channel>) -> Self {
-        Self { end: Arc::new(End(channel)), direct: false }
+        Self { end: Arc::new(End(channel)) }
     }
 
     fn channel(&self) -> &Arc<Channel> {
@@ -93,21 +91,6 @@ impl Exchange {
         self.channel().members.len()
     }
 
-    /// The same end, for a user that does its own relaying: batches take one hop, and may be for this member.
-    pub fn direct(&self) -> Self {
-        Self { end: self.end.clone(), direct: true }
-    }
-
-    /// The ranks of each row, under [`Routing::Combining`](crate::Routing::Combining).
-    pub fn combining_rows(&self) -> Option<Vec<Range<usize>>> {
-        self.channel().step(|protocol| protocol.router().combining_rows())
-    }
-
-    /// The member of `from`'s row that relays to `to`.
-    pub fn relay(&self, from: usize, to: usize) -> usize {
-        self.channel().step(|protocol| protocol.router().first_hop(from, to, Leg::ToRelay).neighbour)
-    }
-
     /// Whether to produce more batches. If not, receive, and wait for [`changed`](Self::changed).
     pub fn has_room(&self) -> bool {
         self.channel().has_room()
@@ -121,8 +104,7 @@ impl Exchange {
     /// Sends at most [`MAX_BATCH`] bytes to another member. A large batch leaves as soon as there is credit
     /// for it, uncopied. Small ones leave together, at the latest on arrival.
     pub fn send(&self, to: usize, batch: Vec<u8>) {
-        let send = if self.direct { Protocol::send_directly } else { Protocol::send };
-        self.channel().step(|protocol| send(protocol, to, batch));
+        self.channel().step(|protocol| protocol.send(to, batch));
     }
 
     /// A batch of the current superstep, if one has come. Call it until it returns `None` before waiting.

@@ -154,22 +154,6 @@ impl Protocol {
         self.handle_own_frames();
     }
 
-    // COMBINING{
-    /// Sends in one hop, to any member. A member does not mix this with [`send`](Self::send) in one superstep.
-    pub fn send_directly(&mut self, to: usize, mut batch: Vec<u8>) {
-        wire::append_trailer(&mut batch, self.hops.rank, to);
-        let hop = self.count_route(to, Leg::ToDestination);
-        let bundle = self.hops.pool.adopt(batch);
-        self.current.direct = true;
-        self.hops.send(hop, bundle, self.shares());
-        self.handle_own_frames();
-    }
-
-    pub fn router(&self) -> &Router {
-        &self.router
-    }
-    // }COMBINING
-
     /// Hands out the next batch of the current superstep, if one has come.
     pub fn receive(&mut self) -> Option<Delivery> {
         let delivery = self.current.inbox.pop_front()?;
@@ -195,7 +179,6 @@ impl Protocol {
             [] => router.heavy_leg(),
             _ => router.light_leg(|| held.iter().map(|batch| batch.to).collect::<BTreeSet<_>>().len()),
         });
-        let leg = if self.current.direct { Leg::ToDestination } else { leg }; // COMBINING
         let rank = self.hops.rank;
         let counts = std::mem::take(&mut self.current.sent);
         let has_sent = !counts.is_empty();

@@ -57,8 +57,6 @@ pub enum Routing {
     /// 2√n neighbours, and a relay bundles its whole row's batches for each destination. A superstep with very
     /// few bytes goes by one hub in each row instead.
     Grid,
-    /// The grid, with [rows](crate::Exchange::combining_rows) that merge work messages. It is for slow networks.
-    Combining,
 }
 
 impl FromStr for Routing {
@@ -69,8 +67,7 @@ impl FromStr for Routing {
             "auto" => Ok(Self::Auto),
             "direct" => Ok(Self::Direct),
             "grid" => Ok(Self::Grid),
-            "combining" => Ok(Self::Combining),
-            _ => Err(format!("unknown routing `{text}`: use auto, direct, grid or combining")),
+            _ => Err(format!("unknown routing `{text}`: use auto, direct or grid")),
         }
     }
 }
@@ -104,7 +101,6 @@ pub(super) struct Router {
     rows: Vec<Range<u32>>,
     /// The most bytes that one hop may have in flight, which is its share of what the network can hold.
     pub widest_window: usize,
-    combines: bool, // COMBINING
     /// Which member of each row is its hub.
     hub_column: usize,
     light_bytes: usize,
@@ -152,8 +148,6 @@ impl Router {
     /// The `channel` picks the hubs, so that exchanges that run at once share out that work.
     pub fn new(members: &[Address], routing: Routing, channel: u64) -> Self {
         let size = members.len();
-        let combines = routing == Routing::Combining; // COMBINING
-        let routing = if combines { Routing::Grid } else { routing }; // COMBINING
         let is_large = size > MOST_DIRECT_MEMBERS;
         let routing = if routing == Routing::Auto && is_large { Routing::Grid } else { routing };
 
@@ -179,7 +173,6 @@ impl Router {
         Self {
             rows,
             widest_window: widest_window(members, neighbours),
-            combines, // COMBINING
             hub_column: channel as usize % shortest,
             light_bytes,
             grid_neighbours,
@@ -243,12 +236,6 @@ impl Router {
     /// Every hop of a route that begins with `leg`.
     pub fn route(&self, from: usize, to: usize, leg: Leg) -> impl Iterator<Item = Hop> {
         std::iter::successors(Some(self.first_hop(from, to, leg)), move |hop| self.hop_after(hop.leg, to))
-    }
-
-    /// The rows, if they are to merge work messages.
-    pub fn combining_rows(&self) -> Option<Vec<Range<usize>>> {
-        let rows = self.rows.chunk_by(|a, b| a == b).map(|row| row[0].start as usize..row[0].end as usize);
-        self.combines.then(|| rows.collect())
     }
 
     fn hub_of(&self, rank: usize) -> usize {

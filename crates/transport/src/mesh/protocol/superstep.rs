@@ -36,10 +36,6 @@ pub struct Superstep {
     pub unrouted: Vec<u8>,
     /// How many of this member's batches each hop's far end will get.
     pub sent: Counts,
-    // COMBINING{
-    /// Whether they were sent in one hop, whatever the routing.
-    pub direct: bool,
-    // }COMBINING
     pub inbox: VecDeque<Delivery>,
     /// The size of the bundles that still have a batch in the inbox.
     pub inbox_bytes: usize,
