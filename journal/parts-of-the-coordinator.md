@@ -26,5 +26,8 @@ the layout again, for ever. An idle layout is now dropped only if that helps.
 has run that long no longer takes a slot from idle users. It also found that jobs which share a checkpoint gave it up after a node had been away
 for 8 s; they now wait as long as one job does. Work that reaches a node's memory limit beside other work is tried again and not blamed.
 
+**The leader's memory.** Outputs on the same nodes now share one list of their copies. With `benchmarks/soak.py --nights 60 --every 20`, on a
+debug build and a shared host, the leader grew from 46.05 MiB at night 20 to 74.30 at night 60: 3.7 KB for each kept job. That was not profiled further.
+
 **Left.** A failure still ends every attempt, because nodes drop all runs at a new epoch. Each attempt knows the nodes that it depends on and can be
 stopped alone, but only a hedge uses that so far. A job's whole line is written again whenever it starts or ends.

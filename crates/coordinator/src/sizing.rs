@@ -3,7 +3,7 @@
 use phantom_algorithms::{Copies, Registry};
 use phantom_api::{ErrorKind, Estimate, EstimateRequest, Graph, Result};
 use phantom_ingest::Source;
-use phantom_protocol::memory::{self, PROCESS, Shares};
+use phantom_protocol::memory::{PROCESS, Shares};
 use serde_json::json;
 
 /// How much of its reservation a job makes resident. The rest is room for a checkpoint's copy, and pages of
@@ -19,7 +19,7 @@ const MOVED_ROWS: u64 = 12 << 20;
 
 /// Predicts one node's layout of a snapshot.
 pub(crate) fn layout(graph: &Graph, nodes: usize) -> phantom_layout::Estimate {
-    memory::layout(
+    phantom_layout::estimate_stored(
         graph.vertices,
         graph.edges,
         graph.bytes,

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use phantom_bsp::Driver;
 pub(crate) use phantom_bsp::Traffic;
+use phantom_format::pass::{PassReport, Step};
 use phantom_transport::{Broken, Exchange, Merge as MergeBytes};
 use tokio::time::Instant;
 
 use crate::merge::{Merge, merge_bytes};
-use crate::report::{PassReport, Step};
 
 struct Silence;
 

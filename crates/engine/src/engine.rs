@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytemuck::{Pod, Zeroable};
 use phantom_bsp::Driver;
 use phantom_format::columns::Bitmap;
+use phantom_format::pass::Copies;
 use phantom_transport::{Broken, Merge as MergeBytes};
 
 use crate::bits::Bits;
@@ -13,7 +14,6 @@ use crate::checkpoint::{Checkpoints, Containers};
 use crate::confinement::Confinement;
 use crate::merge::Merge;
 use crate::numbers::Accuracy;
-use crate::pass::Copies;
 use crate::plan::Plan;
 use crate::scatter::Stripes;
 use crate::vertex::{Context, Shard};

@@ -1,11 +1,11 @@
 //! The memory that a pass needs, derived from what its programs were seen to hold in a rehearsal.
 
+use phantom_format::pass::Copies;
 use phantom_layout::Census;
 
 use crate::checkpoint::HISTORY_BYTES;
 use crate::meter::{Cost, Reading, Usage, WIDTHS};
 use crate::numbers::Format;
-use crate::pass::Copies;
 
 /// How many tasks run together if no mailbox of theirs says otherwise.
 const DEFAULT_LANES: usize = 16;

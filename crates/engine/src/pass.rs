@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use phantom_format::pass::Copies;
 use phantom_layout::Layout;
 use phantom_runtime::Workers;
 use phantom_transport::Exchange;
@@ -24,17 +25,6 @@ pub struct Pass {
     pub resume: Option<Vec<Bytes>>,
     /// Who is told of progress and given checkpoints.
     pub keeper: Arc<dyn Keeper>,
-}
-
-/// Whether a node's mirrors hold values during a pass. Each node may choose for itself: the bytes sent and the
-/// answers are the same.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub enum Copies {
-    /// They do, so that dense supersteps can pull.
-    #[default]
-    Stored,
-    /// They do not: updates are merged straight into the batch, and pushed to members as they arrive.
-    Streamed,
 }
 
 /// How often a pass saves its state.

@@ -7,6 +7,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use phantom_bsp::Driver;
 use phantom_format::columns::Bitmap;
+use phantom_format::pass::{Copies, PassReport};
 use phantom_layout::{Address, Assignment, Layout, Mirroring};
 use phantom_runtime::Workers;
 use phantom_transport::Broken;
@@ -20,8 +21,7 @@ use crate::graph::{Allowance, Graph, JobSetup, Output};
 use crate::merge::Max;
 use crate::meter::Meter;
 use crate::numbers::Format;
-use crate::pass::{Copies, Pass};
-use crate::report::PassReport;
+use crate::pass::Pass;
 use crate::tasks::{Ending, Scheduler, Session, Starter};
 use crate::vertex::Context;
 

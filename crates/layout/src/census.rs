@@ -103,6 +103,31 @@ impl Estimate {
     }
 }
 
+/// Predicts one node's layout of a graph whose stored form takes `bytes`.
+pub fn estimate_stored(
+    vertices: u64,
+    edges: u64,
+    bytes: u64,
+    nodes: usize,
+    mirroring: Mirroring,
+    by_community: bool,
+) -> Estimate {
+    let mut layout = estimate(vertices, edges, nodes, mirroring);
+    if by_community {
+        // Edges within a node take the most while they are laid out, and all of its edges may be such.
+        let share = |count: u64| count / nodes.max(1) as u64;
+        let alone = estimate(share(vertices), share(edges), 1, mirroring);
+        layout.build_peak = layout.build_peak.max(alone.build_peak);
+    }
+    if mirroring == Mirroring::FullRecords {
+        // A pair of vertices is stored twice, in about 2.5 bytes. The rest is properties.
+        let record = bytes.saturating_sub(5 * edges) / vertices.max(1);
+        layout.census.bytes += layout.census.mirrors * record;
+        layout.build_peak = layout.build_peak.max(layout.census.bytes + layout.census.vertices * record);
+    }
+    layout
+}
+
 /// Predicts one node's layout of a power-law graph from its counts alone.
 pub fn estimate(vertices: u64, edges: u64, nodes: usize, mode: Mirroring) -> Estimate {
     let nodes = nodes.max(1) as f64;

@@ -38,7 +38,7 @@ mod rule;
 mod side;
 mod sort;
 
-pub use census::{Census, Estimate, count_width, estimate};
+pub use census::{Census, Estimate, count_width, estimate, estimate_stored};
 pub use degrees::Degree;
 pub use layout::Layout;
 pub use limits::{MAX_IDS, TooLarge};

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use phantom_format::graph::{Piece, ShardId};
 use phantom_ingest::{Error, Sink, Summary};
 use phantom_layout::Mirroring;
-use phantom_protocol::memory::{self, Shares, mebibytes};
+use phantom_protocol::memory::{Shares, mebibytes};
 use phantom_protocol::{Build, Event, Fault, Load, Peers, Route, Snapshot};
 use phantom_storage::Upload;
 use tokio::sync::mpsc;
@@ -91,8 +91,15 @@ fn check_room(run: &Run, summary: &Summary, peers: &Peers, mirroring: Mirroring)
     // A hub may give its node far more than an even share.
     let edges = summary.edges.max(links.into_iter().max().unwrap_or(0) * nodes as u64 / 2);
     let bytes = summary.shards.iter().map(|shard| shard.bytes).sum();
-    let peak =
-        memory::layout(summary.vertices, edges, bytes, nodes, mirroring, summary.by_community).build_peak;
+    let peak = phantom_layout::estimate_stored(
+        summary.vertices,
+        edges,
+        bytes,
+        nodes,
+        mirroring,
+        summary.by_community,
+    )
+    .build_peak;
     match run.node.config.memory {
         Some(limit) if peak > Shares::of(Some(limit)).work => Err(Fault::NoRoom(format!(
             "the graph needs {} of memory on each of {nodes} nodes, and the limit is {}; raise --memory or add nodes",

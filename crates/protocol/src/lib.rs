@@ -5,7 +5,8 @@
 //! Nothing is ever resent. The end of a session is the node's failure: it drops all its work, and the next
 //! session starts from what is on its disk.
 //!
-//! This crate holds the messages and the few rules that both sides must agree on. It decides nothing.
+//! This crate holds the messages and the few rules that both sides must agree on. It decides nothing, and knows
+//! no algorithm. From `layout` and `ingest` it takes only the types that cross the wire.
 
 mod ids;
 mod liveness;
@@ -17,6 +18,6 @@ mod snapshot;
 pub use ids::{ClusterId, RunId, Term};
 pub use liveness::{STRETCH, Silence, heartbeat};
 pub use order::{Build, Load, Order, Pass, Peers, RepairTask, Route};
-pub use phantom_algorithms::{PassReport, Step};
+pub use phantom_format::pass::{PassReport, Step};
 pub use report::{Answer, Event, Fault, Hello, NodeHello, Report};
 pub use snapshot::{ShardSize, Snapshot, blob_name, parse_blob_name};

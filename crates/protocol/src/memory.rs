@@ -4,8 +4,6 @@
 //! layouts and passes, before they start, so that a node seldom has to stop work under way. It does so only if an
 //! estimate was too low: see [`phantom_runtime::memory`].
 
-use phantom_layout::{Estimate, Mirroring};
-
 pub use phantom_runtime::memory::Usage;
 
 const MIB: u64 = 1 << 20;
@@ -49,32 +47,6 @@ impl Shares {
         }
         enough * MIB
     }
-}
-
-/// Predicts one node's layout of a graph whose stored form takes `bytes`.
-pub fn layout(
-    vertices: u64,
-    edges: u64,
-    bytes: u64,
-    nodes: usize,
-    mirroring: Mirroring,
-    by_community: bool,
-) -> Estimate {
-    let mut estimate = phantom_layout::estimate(vertices, edges, nodes, mirroring);
-    if by_community {
-        // Edges within a node take the most while they are laid out, and all of its edges may be such.
-        let share = |count: u64| count / nodes.max(1) as u64;
-        let alone = phantom_layout::estimate(share(vertices), share(edges), 1, mirroring);
-        estimate.build_peak = estimate.build_peak.max(alone.build_peak);
-    }
-    if mirroring == Mirroring::FullRecords {
-        // A pair of vertices is stored twice, in about 2.5 bytes. The rest is properties.
-        let record = bytes.saturating_sub(5 * edges) / vertices.max(1);
-        estimate.census.bytes += estimate.census.mirrors * record;
-        estimate.build_peak =
-            estimate.build_peak.max(estimate.census.bytes + estimate.census.vertices * record);
-    }
-    estimate
 }
 
 /// A size as people read it.

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use phantom_algorithms::Copies;
 use phantom_format::jobs::Job;
+use phantom_format::pass::Copies;
 use phantom_ingest::Source;
 use phantom_layout::Mirroring;
 use phantom_storage::{Object, Want};

@@ -1,8 +1,8 @@
 //! What a node tells its coordinator.
 
-use phantom_algorithms::PassReport;
 use phantom_api::Process;
 use phantom_format::jobs::Id;
+use phantom_format::pass::PassReport;
 use phantom_ingest::Summary;
 use phantom_layout::Census;
 use phantom_runtime::memory::Usage;

@@ -6,6 +6,7 @@
 use std::cell::Cell;
 use std::sync::atomic::Ordering::Relaxed;
 
+use phantom_format::pass::Copies;
 use phantom_layout::Entry;
 use phantom_runtime::prefetch;
 use phantom_transport::Exchange;
@@ -16,7 +17,6 @@ use super::step::{Flow, Listener, Superstep};
 use crate::buffers::Buffers;
 use crate::cells::AHEAD;
 use crate::channel::{Traffic, WORTH_FORKING};
-use crate::pass::Copies;
 use crate::plan::{Span, Stretch};
 use crate::scatter::Scatter;
 use crate::update::Update;

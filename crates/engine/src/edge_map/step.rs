@@ -1,5 +1,6 @@
 //! What the halves of a superstep share.
 
+use phantom_format::pass::Copies;
 use phantom_layout::{Layout, Side};
 use phantom_runtime::Workers;
 
@@ -9,7 +10,6 @@ use crate::channel::Channel;
 use crate::confinement::Confinement;
 pub(super) use crate::direction::Flow;
 use crate::engine::Engine;
-use crate::pass::Copies;
 use crate::plan::Plan;
 use crate::scatter::Stripes;
 use crate::update::Update;

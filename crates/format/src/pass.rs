@@ -1,6 +1,18 @@
-//! Where a pass's time, memory and bytes went.
+//! What the coordinator and the engine both know of a pass: how it holds its mirrors, and where its time, memory and
+//! bytes went.
 
 use serde::{Deserialize, Serialize};
+
+/// Whether a node's mirrors hold values during a pass. Each node may choose for itself: the bytes sent and the
+/// answers are the same.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Copies {
+    /// They do, so that dense supersteps can pull.
+    #[default]
+    Stored,
+    /// They do not: updates are merged straight into the batch, and pushed to members as they arrive.
+    Streamed,
+}
 
 /// What a pass cost one node or, once merged, the cluster.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -73,7 +85,8 @@ impl PassReport {
         }
     }
 
-    pub(crate) fn add(&mut self, step: Step) {
+    /// Appends one superstep of one node.
+    pub fn add(&mut self, step: Step) {
         let step = Step { supersteps: 1, nodes: 1, ..step };
         self.supersteps += 1;
         let width = self.timeline.first().map_or(1, |first| first.supersteps);
