@@ -47,7 +47,7 @@ impl Algorithm for Betweenness {
     }
 
     fn sweeps(&self, sources: usize) -> f64 {
-        2.0 * self.samples.map_or(sources as f64, |samples| samples as f64)
+        2.0 + 1.3 * self.samples.map_or(sources as f64, |samples| samples as f64)
     }
 }
 

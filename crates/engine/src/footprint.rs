@@ -108,7 +108,7 @@ impl Footprint {
         Self {
             state: of_masters + of_mirrors + of_slots,
             scratch,
-            leaving: (of_masters + scratch).max(census.vertices * output_bytes(pass)),
+            leaving: of_masters.max(census.vertices * output_bytes(pass)),
             fixed: census.vertices * (pass.len() as u64 + 1) / 8 + HISTORY_BYTES,
         }
     }

@@ -31,7 +31,7 @@ impl Algorithm for Cores {
     }
 
     fn sweeps(&self, _: usize) -> f64 {
-        if self.k.is_none() { 8.0 } else { 3.0 }
+        if self.k.is_none() { 20.0 } else { 3.0 }
     }
 
     /// Once one job needs the core numbers, they answer every k.
