@@ -25,10 +25,12 @@ impl Algorithm for Communities {
 
     async fn run(&self, graph: &mut Graph) -> Result<Output> {
         let vertices = graph.vertices();
-        let out_degree = graph.degrees(Direction::Out).await?;
+        let edges = graph.degrees(Direction::Out).await?;
         let in_degree = graph.degrees(Direction::In).await?;
-        let voters = graph.table(|v| out_degree.get(v) + in_degree.get(v));
-        drop((out_degree, in_degree));
+        graph.vertex_map(&vertices, |v| edges.update(v, |out_degree| out_degree + in_degree.get(v)));
+        drop(in_degree);
+        let voters = graph.table(|v| edges.get(v));
+        drop(edges);
 
         graph.vertex_map(&vertices, |v| voters.set(v, Voter { label: v.key(), votes: 0 }));
         for _ in 0..self.iterations.unwrap_or(10) {
