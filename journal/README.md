@@ -9,6 +9,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Why the superstep exchange is our own](own-exchange.md)
 
 **The engine**
+- [Programs for one job](one-job-programs.md): what the engine supplies, and what that cost
 - [The superstep's inner loops, and sharing them](superstep-kernels.md)
 - [Fewer lanes for the same PageRanks](pagerank-lanes.md)
 - [The kernels, once communities were together](after-placement.md)
