@@ -60,6 +60,10 @@ still needs a bound of its own, or a call to `memory::check` first. The budget i
 - **That a node's fixed cost was its heap.** In the soak a node had 6 to 10 MiB of anonymous memory, and 22 to 26 MiB of
   mapped files, nearly all its own code: the kernel maps long runs around each page that is used. Code is now the last
   cache to be shed, and the only one that the allocator itself sheds, before a large allocation that would not fit.
+- **That shed code left room for work.** A test algorithm that hoards memory was stopped at the limit of 96 MiB, and
+  its node peaked at 101: it had filled the room that the code left, and code came back after that. Now
+  20 MiB are kept for code whether it is resident or not, and it is shed ahead of need within 8 MiB of the limit. The
+  same test, `tests/overdraw.rs`, then passed 20 runs of 20.
 - **That the stopped node's report would arrive first.** Unwinding closes the run's exchange, its peers then report a
   broken network, and that is retried unchanged for ever. Holding the exchange open until the coordinator had answered
   was written and dropped, because a closed exchange is also how the last superstep ends. The report now leaves before

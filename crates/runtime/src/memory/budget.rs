@@ -20,6 +20,13 @@ const MIB: u64 = 1 << 20;
 const LEAST_STRIDE: u64 = 128 << 10;
 /// How often the kernel is asked while touching memory that is already allocated could pass the limit.
 const WATCH_INTERVAL: Duration = Duration::from_millis(1);
+/// Code that was shed comes back when it is used, with no allocation to warn of it, and stopping work runs a great
+/// deal of it. So this much is kept for code even while less is resident.
+const ROOM_FOR_CODE: u64 = 20 * MIB;
+/// This close to the limit, code is shed ahead of need: the first use of a function can map megabytes of it.
+const CODE_GUARD: u64 = 8 * MIB;
+/// It is shed no more often than this, because what is in use must be mapped again each time.
+const CODE_GUARD_INTERVAL: Duration = Duration::from_millis(50);
 
 static BUDGET: OnceLock<Budget> = OnceLock::new();
 
@@ -29,6 +36,7 @@ struct Budget {
     statm: Option<File>,
     /// What may be resident without being counted: the program's code, its libraries and its stacks.
     overhead: u64,
+    room_for_code: u64,
     /// Bytes that were granted and are not yet resident.
     reserved: AtomicU64,
     /// The value of [`count::growth`] at which the kernel is next asked.
@@ -36,6 +44,7 @@ struct Budget {
     /// Whether more is allocated than would fit if all of it were touched.
     is_overcommitted: AtomicBool,
     last_look: Mutex<Instant>,
+    code_shed_at: Mutex<Instant>,
     shedders: Mutex<Vec<Box<dyn Fn() + Send>>>,
 }
 
@@ -88,15 +97,17 @@ pub fn usage() -> Usage {
 /// If a limit has been set before.
 pub fn set_limit(limit: u64) {
     let statm = File::open("/proc/self/statm").ok();
-    let resident = statm.as_ref().and_then(read_resident).unwrap_or(0);
+    let resident = statm.as_ref().and_then(Resident::read).map_or(0, |resident| resident.total);
     let budget = Budget {
         limit,
         statm,
         overhead: resident.saturating_sub(count::allocated()) + code::size(),
+        room_for_code: code::size().min(ROOM_FOR_CODE),
         reserved: AtomicU64::new(0),
         next_look: AtomicU64::new(0),
         is_overcommitted: AtomicBool::new(false),
         last_look: Mutex::new(Instant::now()),
+        code_shed_at: Mutex::new(Instant::now()),
         shedders: Mutex::default(),
     };
     assert!(BUDGET.set(budget).is_ok(), "a process has one memory limit");
@@ -184,11 +195,22 @@ impl Budget {
             self.next_look.store(0, Relaxed);
             return Err(OutOfMemory { needed, limit: self.limit });
         }
+        if needed + CODE_GUARD > ceiling {
+            self.shed_code_if_due();
+        }
         let if_all_touched = needed.max(count::allocated() + self.overhead);
         let room = ceiling.saturating_sub(if_all_touched);
         self.is_overcommitted.store(room == 0, Relaxed);
         self.next_look.store(count::growth() + (room / 4).max(LEAST_STRIDE), Relaxed);
         Ok(())
+    }
+
+    fn shed_code_if_due(&self) {
+        let mut shed_at = self.code_shed_at.lock();
+        if shed_at.elapsed() >= CODE_GUARD_INTERVAL {
+            code::shed();
+            *shed_at = Instant::now();
+        }
     }
 
     fn ceiling(&self) -> u64 {
@@ -197,8 +219,11 @@ impl Budget {
 
     /// What is resident or reserved. Where the kernel does not say, the count stands in for it.
     fn needed(&self) -> u64 {
-        let resident = self.statm.as_ref().and_then(read_resident).unwrap_or_else(count::allocated);
-        resident + self.reserved.load(Relaxed)
+        let held = match self.statm.as_ref().and_then(Resident::read) {
+            Some(Resident { total, files }) => total + self.room_for_code.saturating_sub(files),
+            None => count::allocated(),
+        };
+        held + self.reserved.load(Relaxed)
     }
 }
 
@@ -207,9 +232,20 @@ fn margin(limit: u64) -> u64 {
     MIB + limit / 64
 }
 
-fn read_resident(statm: &File) -> Option<u64> {
-    let mut text = [0; 128];
-    let length = statm.read_at(&mut text, 0).ok()?;
-    let pages: u64 = str::from_utf8(&text[..length]).ok()?.split(' ').nth(1)?.parse().ok()?;
-    Some(pages * code::page_size() as u64)
+/// The kernel's figures, in bytes.
+struct Resident {
+    total: u64,
+    /// The part of the total that is mapped from files, which is the code.
+    files: u64,
+}
+
+impl Resident {
+    /// It does not allocate, because the allocator calls it.
+    fn read(statm: &File) -> Option<Self> {
+        let mut text = [0; 128];
+        let length = statm.read_at(&mut text, 0).ok()?;
+        let mut fields = str::from_utf8(&text[..length]).ok()?.split(' ').skip(1);
+        let mut next = || Some(fields.next()?.parse::<u64>().ok()? * code::page_size() as u64);
+        Some(Self { total: next()?, files: next()? })
+    }
 }
