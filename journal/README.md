@@ -19,7 +19,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Barriers](barriers.md), [flow control](flow-control.md), [routing](routing.md) and [combining on the way](combining.md)
 - [A thousand nodes on a network that drops packets](congestion.md)
 - [One superstep loop for the engine and the loader](one-superstep-loop.md)
-- [One budget for every allocation](memory-budget.md)
+- [One budget for every allocation](memory-budget.md), and [a year of nights](soak.md)
 - [Scheduling](scheduling.md), and [predicting a node's peak](estimate.md)
 
 **Data**
