@@ -91,17 +91,21 @@ class Graph:
         *,
         checkpoint_every: int | None = None,
         sharing: bool = True,
+        groups: int | None = None,
     ) -> Batch:
-        """Queues a batch file, or its lines as dicts. Jobs of one batch share passes over the edges."""
+        """Queues a batch file, or its lines as dicts. Jobs of one batch share passes over the edges.
+
+        `groups` is how many groups of nodes each hold the graph. By default the scheduler chooses.
+        """
         if isinstance(jobs, str | os.PathLike):
             batch = self._command(
-                "submit", self.name, jobs, checkpoint_every=checkpoint_every, no_sharing=not sharing
+                "submit", self.name, jobs, checkpoint_every=checkpoint_every, no_sharing=not sharing, groups=groups
             )
             return Batch(self._command, batch)
         with tempfile.NamedTemporaryFile("w", prefix="jobs-", suffix=".jsonl") as file:
             file.writelines(json.dumps(dict(job), default=_plain) + "\n" for job in jobs)
             file.flush()
-            return self.submit(file.name, checkpoint_every=checkpoint_every, sharing=sharing)
+            return self.submit(file.name, checkpoint_every=checkpoint_every, sharing=sharing, groups=groups)
 
     def remove(self) -> None:
         """Removes the snapshot. Results computed on it stay readable."""

@@ -37,11 +37,11 @@ impl Args {
 }
 
 pub fn describe_batch(report: &BatchReport) -> String {
-    let BatchReport { id, jobs, done, passes, cost, .. } = report;
+    let BatchReport { id, jobs, done, passes, groups, cost, .. } = report;
     let median = time(report.median_wait_seconds);
     let slowest = time(report.p99_wait_seconds);
     format!(
-        "Batch {id}: {done} of {jobs} jobs done, in {passes} passes\n{}  wait         median {median}, slowest 1% {slowest}\n",
+        "Batch {id}: {done} of {jobs} jobs done, in {passes} passes\n{}  groups       {groups}\n  wait         median {median}, slowest 1% {slowest}\n",
         describe_cost(cost),
     )
 }

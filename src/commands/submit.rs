@@ -39,6 +39,9 @@ pub struct Args {
     /// Run the jobs one by one, with nothing reused
     #[arg(long)]
     no_sharing: bool,
+    /// How many groups of nodes each hold the graph and run their own passes [default: whatever ends soonest]
+    #[arg(long, value_name = "N")]
+    groups: Option<std::num::NonZeroU32>,
     /// Any text; submitting again with the same key joins the first batch instead of running another
     #[arg(long)]
     key: Option<String>,
@@ -57,8 +60,9 @@ impl Args {
         }
         let key = self.key.unwrap_or_else(fresh_key);
         let jobs = file.jobs();
-        let Self { graph, checkpoint_every, no_sharing, .. } = self;
-        let mut batch = client.submit(&Submission { key, graph, jobs, checkpoint_every, no_sharing }).await?;
+        let Self { graph, checkpoint_every, no_sharing, groups, .. } = self;
+        let mut batch =
+            client.submit(&Submission { key, graph, jobs, checkpoint_every, no_sharing, groups }).await?;
         let waits = self.wait || self.out.is_some();
         if waits {
             console.note(format!("Queued batch {}; it goes on if this command is stopped.", batch.id));

@@ -11,6 +11,7 @@ mod disks;
 mod downloads;
 mod estimate;
 mod fixture;
+mod groups;
 mod large_values;
 mod memory;
 mod privacy;

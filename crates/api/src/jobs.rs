@@ -55,6 +55,10 @@ pub struct Submission {
     /// Runs the jobs one by one, with nothing reused.
     #[serde(default)]
     pub no_sharing: bool,
+    /// How many groups of nodes should each hold the graph and run passes of their own. Fewer are formed if there are
+    /// not that many nodes, or if groups so small could not hold a job. By default the scheduler chooses.
+    #[schema(value_type = Option<u32>, minimum = 1)]
+    pub groups: Option<std::num::NonZeroU32>,
 }
 
 /// A batch and its jobs.

@@ -80,7 +80,11 @@ pub struct BatchReport {
     pub done: u32,
     /// How many passes they took.
     pub passes: u32,
-    /// Time from submission to the last job's end; supersteps and bytes with each pass counted once.
+    /// The most groups of nodes that worked on it at once.
+    #[serde(default)]
+    pub groups: u32,
+    /// Time from submission to the last job's end; supersteps and bytes with each pass counted once. The bytes
+    /// include the topology that was copied to form groups.
     #[serde(flatten)]
     pub cost: Cost,
     /// The median of its jobs' waits.

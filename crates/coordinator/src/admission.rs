@@ -6,6 +6,7 @@
 //! still the one that they were checked against.
 
 use std::collections::BTreeSet;
+use std::num::NonZeroU32;
 
 use phantom_algorithms::Registry;
 use phantom_api::{Error, ErrorKind, MAX_BATCH_JOBS, MAX_JOB_BYTES, Result, Submission};
@@ -31,6 +32,7 @@ pub struct CheckedBatch {
     pub graph: String,
     pub checkpoint_every: Option<u64>,
     pub no_sharing: bool,
+    pub groups: Option<NonZeroU32>,
     pub jobs: Vec<JobLine>,
     /// The snapshot that the jobs were checked against, if there was one.
     pub snapshot: Option<RunId>,
@@ -44,7 +46,7 @@ pub fn check_batch(
     snapshot: Option<&Snapshot>,
     algorithms: Registry,
 ) -> Result<CheckedBatch> {
-    let Submission { key, graph, jobs, checkpoint_every, no_sharing } = submission;
+    let Submission { key, graph, jobs, checkpoint_every, no_sharing, groups } = submission;
     let invalid = |reason: String| ErrorKind::Invalid.because(shorten(reason));
     check_names(&jobs).map_err(invalid)?;
     // Each tree of values is freed as soon as it has become text.
@@ -56,7 +58,7 @@ pub fn check_batch(
         None => Vec::new(),
     };
     let snapshot = snapshot.map(|snapshot| snapshot.id);
-    Ok(CheckedBatch { key, graph, checkpoint_every, no_sharing, jobs, snapshot, verdicts })
+    Ok(CheckedBatch { key, graph, checkpoint_every, no_sharing, groups, jobs, snapshot, verdicts })
 }
 
 /// Reads a line of a batch, and checks all that can be checked without running it.

@@ -34,6 +34,11 @@ impl<'a> View<'a> {
         self.running_passes().filter(|(_, attempt)| attempt.is_computing())
     }
 
+    /// The passes that were interrupted, and have no attempt but perhaps a stalled one.
+    pub fn waiting_passes(self) -> impl Iterator<Item = &'a Pass> {
+        self.passes.iter().filter(move |pass| self.runs.attempt_at(&Work::Pass(pass.record.id)).is_none())
+    }
+
     pub fn attempt_at_load(self, load: &Load) -> Option<&'a Attempt> {
         self.runs.attempt_at(&Work::Load(load.key.clone()))
     }

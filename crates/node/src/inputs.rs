@@ -6,12 +6,13 @@ use std::sync::Arc;
 use phantom_algorithms::Input;
 use phantom_format::columns::{Bitmap, Value};
 use phantom_format::jobs::{Id, Job};
-use phantom_protocol::{Fault, Route};
+use phantom_protocol::Fault;
 
 use crate::columns::ShardColumns;
 use crate::context::Context;
 use crate::local_graph::LocalGraph;
 use crate::lookup::{Answer, Question};
+use crate::run::Routes;
 
 /// Filters are evaluated in batches of about this much text, so that a pass of long `IN` lists holds one at a time.
 const BATCH_TEXT: usize = 256 << 10;
@@ -26,7 +27,7 @@ type Selection = Result<Arc<Vec<Bitmap>>, String>;
 pub struct InputReader<'a> {
     pub node: &'a Context,
     pub graph: &'a LocalGraph,
-    pub routes: &'a [Route],
+    pub routes: Routes,
     /// Whether to use the nodes' caches.
     pub sharing: bool,
 }
@@ -112,7 +113,7 @@ impl InputReader<'_> {
     async fn ask(&self, filters: Arc<[String]>, ids: Arc<[String]>) -> Result<Vec<Answer>, Fault> {
         let question =
             Question { snapshot: self.graph.snapshot.clone(), filters, ids, sharing: self.sharing };
-        question.ask(self.node, self.routes).await
+        question.ask(self.node, &self.routes).await
     }
 
     /// A key says nothing of its shard, so every shard is searched. A Bloom filter with one hash spares nearly

@@ -92,6 +92,7 @@ async fn greet(node: &Context, coordinator: &Address) -> std::io::Result<Option<
         process: node.config.process.clone(),
         address: node.config.address.clone(),
         memory: node.config.memory,
+        threads: node.workers.threads(),
         cluster: node.store.number(CLUSTER).map(ClusterId),
         stamp: node.store.number(STAMP).map(RunId),
         epoch: Epoch(node.store.epoch()),

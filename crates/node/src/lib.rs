@@ -11,6 +11,7 @@
 //! - A `pass` runs jobs on it. `inputs` finds their sources and filters' verdicts, by a `lookup` on whichever node
 //!   stores each shard's `columns`, through a `cache`.
 //!
+//! The `routes` of a pass say which nodes those are, and where it stores.
 //! `running` stops runs, `memory` holds them to the node's limit, and `upkeep` looks after the disk meanwhile.
 //!
 //! This crate must not know where replicas belong, which job runs next, or what HTTP is.
@@ -25,7 +26,9 @@ mod local_graph;
 mod lookup;
 mod memory;
 mod pass;
+mod probe;
 mod reports;
+mod routes;
 mod run;
 mod running;
 mod session;

@@ -6,7 +6,6 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
 use phantom_engine::{Records, replicate_records};
 use phantom_format::columns::{Column, Value};
 use phantom_format::graph::{Malformed, Piece, Topology, decode_keys, read_column};
@@ -21,18 +20,24 @@ pub struct LocalGraph {
     pub peers: Peers,
     pub layout: Arc<Layout>,
     pub census: Census,
+    /// How much of its shards came from other nodes.
+    pub fetched_bytes: u64,
     /// Nothing reads them: under `full-records` they only take their memory.
     records: Option<Records>,
 }
 
 /// Reads the shards that this node owns, from whoever has them, and lays them out.
 pub async fn build(run: &Run, order: Build) -> Result<LocalGraph, Fault> {
-    let shards = try_join_all(order.routes.iter().map(|route| async {
-        let blobs =
-            [Piece::KEYS, Piece::TOPOLOGY].map(|piece| Snapshot::blob(order.snapshot.id, route.shard, piece));
-        Ok::<_, Fault>(run.fetch(route, blobs).await?.try_into().expect("two blobs were asked for"))
-    }));
-    let graph = lay_out(run, &order, shards.await?)?;
+    let mut blobs = Vec::new();
+    for route in &order.routes {
+        let pieces = [Piece::KEYS, Piece::TOPOLOGY];
+        blobs.extend(pieces.map(|piece| (Snapshot::blob(order.snapshot.id, route.shard, piece), route)));
+    }
+    let shards: Vec<[Bytes; 2]> = run.fetch(blobs).await?.as_chunks().0.to_vec();
+    let is_remote = |route: &Route| !route.sources.contains(&run.node.config.address);
+    let remote = shards.iter().zip(&order.routes).filter(|(_, route)| is_remote(route));
+    let fetched_bytes = remote.flat_map(|(pieces, _)| pieces).map(|piece| piece.len() as u64).sum();
+    let graph = LocalGraph { fetched_bytes, ..lay_out(run, &order, shards)? };
     add_records(run, graph, &order.routes).await
 }
 
@@ -49,7 +54,14 @@ pub fn lay_out(run: &Run, order: &Build, shards: Vec<[Bytes; 2]>) -> Result<Loca
     let layout = Arc::new(layout.map_err(|too_large| Fault::NoRoom(too_large.to_string()))?);
     workers.release_memory();
     let census = layout.census();
-    Ok(LocalGraph { snapshot: snapshot.clone(), peers: peers.clone(), census, layout, records: None })
+    Ok(LocalGraph {
+        snapshot: snapshot.clone(),
+        peers: peers.clone(),
+        census,
+        layout,
+        fetched_bytes: 0,
+        records: None,
+    })
 }
 
 /// Copies every mirrored vertex's properties to its mirrors, if the snapshot asks for that.
@@ -61,7 +73,8 @@ pub async fn add_records(run: &Run, mut graph: LocalGraph, routes: &[Route]) -> 
     for route in routes {
         let mut columns = Vec::new();
         for column in 0..graph.snapshot.fields.len() {
-            columns.push(read_column(run.fetch(route, graph.snapshot.column(route.shard, column)).await?)?);
+            let blobs = graph.snapshot.column(route.shard, column).map(|blob| (blob, route));
+            columns.push(read_column(run.fetch(blobs.collect()).await?)?);
         }
         shards.push(columns);
     }

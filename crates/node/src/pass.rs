@@ -11,7 +11,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use phantom_engine::{Cadence, Keeper};
-use phantom_protocol::{Answer, Event, Fault, Pass, Route};
+use phantom_protocol::{Answer, Event, Fault, Pass};
 use phantom_runtime::version::BuildId;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
@@ -19,23 +19,25 @@ use tokio::time::Instant;
 
 use crate::inputs::InputReader;
 use crate::local_graph::LocalGraph;
+use crate::routes::LatestRoutes;
 use crate::run::{Channel, Run};
 
 /// Supersteps can take microseconds, and nobody reads progress that fast.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(20);
 
-/// Returns once this node's parts of every output are stored.
-pub async fn run(run: &Run, graph: &LocalGraph, order: Pass) -> Result<Event, Fault> {
-    let Pass { jobs, copies, checkpoint_every, sharing, resume, routes, .. } = order;
+/// Ends only by failing or by being stopped. Until the leader has committed the outputs, it may want them elsewhere.
+pub async fn run(run: &Run, graph: &LocalGraph, order: Pass, routes: LatestRoutes) -> Result<Event, Fault> {
+    let Pass { jobs, copies, checkpoint_every, sharing, resume, .. } = order;
     // All members are at the same superstep, so only one reports progress.
     let reports_progress = graph.peers.rank == 0;
     // Opened first: a member whose inputs are slow to read must not look absent to the others.
     let exchange = run.exchange(&graph.peers, Channel::Work);
-    let reader = InputReader { node: &run.node, graph, routes: &routes, sharing };
-    let (inputs, failures) = reader.inputs(&jobs).await?;
+    let reader = |routes| InputReader { node: &run.node, graph, routes, sharing };
+    let ((inputs, failures), _) =
+        routes.attempt(run, async |routes| reader(routes).inputs(&jobs).await).await?;
     let resume = match resume {
         Some(checkpoint) => {
-            let parts = run.fetch_parts(checkpoint, &routes).await?;
+            let (parts, _) = routes.attempt(run, |routes| run.fetch_parts(checkpoint, routes)).await?;
             Some(
                 parts
                     .into_iter()
@@ -53,7 +55,7 @@ pub async fn run(run: &Run, graph: &LocalGraph, order: Pass) -> Result<Event, Fa
     let next_progress = reports_progress.then(|| Mutex::new(Instant::now()));
     let keeper = Checkpoints {
         run: run.clone(),
-        routes: routes.clone().into(),
+        routes: routes.clone(),
         next_progress,
         faults,
         saving: Mutex::default(),
@@ -82,13 +84,18 @@ pub async fn run(run: &Run, graph: &LocalGraph, order: Pass) -> Result<Event, Fa
         answers.push(match failure.map_or(answer, Err) {
             Ok(answer) => {
                 outputs.push((run.id.output(lane), answer.parts));
-                Ok(Answer { rows: answer.rows, sampled: reader.ids_of(&answer.sampled).await? })
+                let find_ids = async |routes| reader(routes).ids_of(&answer.sampled).await;
+                let (sampled, _) = routes.attempt(run, find_ids).await?;
+                Ok(Answer { rows: answer.rows, sampled })
             }
             Err(reason) => Err(reason),
         });
     }
-    run.store(outputs, &routes).await?;
-    Ok(Event::Finished(answers, outcome.report))
+    loop {
+        let ((), version) = routes.attempt(run, |routes| run.store(&outputs, routes)).await?;
+        run.report(Event::Finished(answers.clone(), outcome.report.clone(), version));
+        routes.replaced(version).await;
+    }
 }
 
 /// Marks a part of a checkpoint as this build's. A checkpoint is a program's raw state, so any change to the
@@ -110,7 +117,7 @@ fn check_build_id(part: Bytes, BuildId(id): BuildId) -> Result<Bytes, Fault> {
 /// Stores a pass's checkpoints in the background, for as long as the pass computes.
 struct Checkpoints {
     run: Run,
-    routes: Arc<[Route]>,
+    routes: LatestRoutes,
     /// When progress is next worth reporting, on the node that reports it.
     next_progress: Option<Mutex<Instant>>,
     faults: mpsc::Sender<Fault>,
@@ -134,12 +141,14 @@ impl Keeper for Checkpoints {
         let mut saving = self.saving.lock();
         while saving.try_join_next().is_some() {}
         let parts = parts.into_iter().map(|part| append_build_id(part, run.node.config.build_id)).collect();
+        let checkpoint = [(run.id.checkpoint(superstep), parts)];
         saving.spawn(async move {
-            match run.store(vec![(run.id.checkpoint(superstep), parts)], &routes).await {
-                Ok(()) => run.report(Event::Checkpointed(superstep)),
+            match routes.attempt(&run, |routes| run.store(&checkpoint, routes)).await {
+                Ok(((), version)) => run.report(Event::Checkpointed(superstep, version)),
                 // The outputs would go to the same disks and fail too, so the pass gives up now.
                 Err(fault) => drop(faults.try_send(fault)),
             }
+            drop(checkpoint);
             drop(ended);
         });
         end.map(drop).boxed()

@@ -3,18 +3,27 @@
 //! A [`Run`] stamps all that it sends and stores with its id and its epoch, so that an attempt that has been given up
 //! cannot disturb a later one.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use phantom_protocol::{Event, Fault, Peers, Report, Route, RunId};
 use phantom_storage::{BlobId, Object, Upload};
 use phantom_transport::{Epoch, Exchange};
 use tokio::sync::watch;
+use tracing::warn;
 
 use crate::context::Context;
+use crate::probe;
 use crate::reports::ReportQueue;
 use crate::running::{Hold, Holders};
+
+/// Enough to fill a link, and few enough that each blob arrives before its next source would be asked as well.
+const FETCHED_AT_ONCE: usize = 8;
+
+/// One route for each shard that the node computes on.
+pub type Routes = Arc<[Route]>;
 
 /// One run on this node. Whatever holds the run's memory holds a clone.
 #[derive(Clone)]
@@ -53,33 +62,43 @@ impl Run {
         self.node.replicas.upload(self.epoch.0)
     }
 
-    /// Reads some blobs of one shard, from this node's disk if they are there.
-    pub async fn fetch(
-        &self,
-        route: &Route,
-        blobs: impl IntoIterator<Item = BlobId>,
-    ) -> Result<Vec<Bytes>, Fault> {
-        let mut fetched = Vec::new();
-        for blob in blobs {
-            fetched.push(self.node.replicas.fetch(blob, &route.sources).await?);
-        }
-        Ok(fetched)
+    /// Reports an event that is due to a fault. If another node seems out of reach, it then probes that node.
+    pub fn report_fault(&self, fault: &Fault, event: Event) {
+        warn!(run = %self.id, %fault, "cannot go on");
+        self.report(event);
+        probe::investigate(&self.node, &self.reports, fault);
     }
 
-    /// Reads the part that an object has for each owned shard.
-    pub async fn fetch_parts(&self, object: Object, routes: &[Route]) -> Result<Vec<Bytes>, Fault> {
-        let fetches =
-            routes.iter().map(|route| self.node.replicas.fetch(object.blob(route.shard, 0), &route.sources));
-        Ok(try_join_all(fetches).await?)
+    /// Reads blobs, each from this node's disk if it is there and otherwise by its route, and returns them in order.
+    pub async fn fetch(&self, blobs: Vec<(BlobId, &Route)>) -> Result<Vec<Bytes>, Fault> {
+        // Neighbouring shards have the same sources. Every node goes through them in an order of its own, so that
+        // nodes which all want the same shards do not all ask one source at once.
+        let mut order = Vec::from_iter(0..blobs.len());
+        let own = self.node.config.address.as_str();
+        order.sort_by_cached_key(|&position| {
+            blake3::hash(format!("{own} {position}").as_bytes()).as_bytes().to_owned()
+        });
+        let fetch_one = async |position: usize| {
+            let (blob, route) = blobs[position];
+            Ok::<_, Fault>((position, self.node.replicas.fetch(blob, &route.sources).await?))
+        };
+        let fetches = stream::iter(order).map(fetch_one).buffer_unordered(FETCHED_AT_ONCE);
+        let fetched: BTreeMap<_, _> = fetches.try_collect().await?;
+        Ok(fetched.into_values().collect())
     }
 
-    /// Stores each object's part for each owned shard, and returns once all are fsynced at all their homes.
-    pub async fn store(&self, objects: Vec<(Object, Vec<Bytes>)>, routes: &[Route]) -> Result<(), Fault> {
+    /// Reads the part that an object has for each routed shard.
+    pub async fn fetch_parts(&self, object: Object, routes: Routes) -> Result<Vec<Bytes>, Fault> {
+        self.fetch(routes.iter().map(|route| (object.blob(route.shard, 0), route)).collect()).await
+    }
+
+    /// Stores each object's part for each routed shard, and returns once all are fsynced at all their replicas.
+    pub async fn store(&self, objects: &[(Object, Vec<Bytes>)], routes: Routes) -> Result<(), Fault> {
         let upload = self.upload();
         for (object, parts) in objects {
-            assert_eq!(parts.len(), routes.len(), "there is a part for each owned shard");
-            for (part, route) in parts.into_iter().zip(routes) {
-                upload.add(object.blob(route.shard, 0), part, &route.replicas).await?;
+            assert_eq!(parts.len(), routes.len(), "there is a part for each routed shard");
+            for (part, route) in parts.iter().zip(routes.iter()) {
+                upload.add(object.blob(route.shard, 0), part.clone(), &route.replicas).await?;
             }
         }
         Ok(upload.finish().await?)

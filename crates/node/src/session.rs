@@ -9,9 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use phantom_protocol::{Event, Fault, Order, RepairTask, Report, RunId, STRETCH, Silence, heartbeat};
+use phantom_protocol::{Event, Fault, Order, RepairTask, Report, RunId, STRETCH, heartbeat};
 use phantom_storage::{Kind, Object};
-use phantom_transport::{Address, Epoch, Ping};
+use phantom_transport::Epoch;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -20,7 +20,9 @@ use tracing::warn;
 use crate::context::Context;
 use crate::leader::{self, Connection};
 use crate::local_graph::{self, LocalGraph};
+use crate::probe::{self, probe};
 use crate::reports::ReportQueue;
+use crate::routes::{LatestRoutes, RouteUpdates};
 use crate::run::Run;
 use crate::running::RunHandle;
 use crate::{load, memory, pass, upkeep};
@@ -101,6 +103,8 @@ struct Session {
     runs: BTreeMap<RunId, RunHandle>,
     /// By the run that built each. They outlive the epoch.
     graphs: BTreeMap<RunId, GraphCell>,
+    /// For each pass.
+    routes: BTreeMap<RunId, RouteUpdates>,
     tasks: JoinSet<()>,
     deletions: mpsc::UnboundedSender<Vec<Object>>,
 }
@@ -110,8 +114,16 @@ impl Session {
         let (deletions, to_delete) = mpsc::unbounded_channel();
         let mut tasks = JoinSet::new();
         tasks.spawn(upkeep::delete(node.store.clone(), to_delete));
-        let mut session =
-            Self { node, reports, epoch, runs: BTreeMap::new(), graphs: BTreeMap::new(), tasks, deletions };
+        let mut session = Self {
+            node,
+            reports,
+            epoch,
+            runs: BTreeMap::new(),
+            graphs: BTreeMap::new(),
+            routes: BTreeMap::new(),
+            tasks,
+            deletions,
+        };
         session.enter_epoch(epoch);
         session
     }
@@ -136,13 +148,23 @@ impl Session {
                 let cell = self.graphs.entry(id).or_default().clone();
                 self.start(id, |run| async move {
                     let graph = local_graph::build(&run, order).await?;
-                    Ok(Event::Built(cell.lock().insert(graph.into()).census))
+                    let built = Event::Built(graph.census, graph.fetched_bytes);
+                    *cell.lock() = Some(graph.into());
+                    Ok(built)
                 });
             }
             Order::Pass(id, order) => {
                 let graph = self.graphs.get(&order.layout).and_then(|cell| cell.lock().clone());
                 let graph = graph.expect("a pass is ordered only on a layout that was reported built");
-                self.start(id, |run| async move { pass::run(&run, &graph, order).await });
+                let (routes, updates) =
+                    LatestRoutes::new(order.routes.clone().into(), graph.peers.members.clone());
+                self.routes.insert(id, updates);
+                self.start(id, |run| async move { pass::run(&run, &graph, order, routes).await });
+            }
+            Order::Reroute(id, version, routes) => {
+                if let Some(updates) = self.routes.get(&id) {
+                    updates.send_replace((version, routes.into()));
+                }
             }
             Order::Stop(id) => {
                 self.runs.remove(&id);
@@ -173,6 +195,7 @@ impl Session {
     fn forget_finished_tasks(&mut self) {
         while self.tasks.try_join_next().is_some() {}
         self.runs.retain(|_, run| !run.has_ended());
+        self.routes.retain(|id, _| self.runs.contains_key(id));
     }
 
     /// Stops every run of the last epoch, and has the store refuse their writes.
@@ -203,10 +226,7 @@ impl Session {
             };
             warn!(run = %id, %fault, "gave up");
             reports.send(Report::Run(id, Event::Failed(fault.clone())));
-            if let Fault::Network(Some(peer), _) = fault {
-                // The probe is not part of this run, which the fault is about to stop.
-                tokio::spawn(probe(node, reports, peer));
-            }
+            probe::investigate(&node, &reports, &fault);
         });
         self.runs.insert(id, RunHandle::new(task, holders, self.node.stopped_runs.clone()));
     }
@@ -225,10 +245,4 @@ async fn repair(node: Arc<Context>, reports: ReportQueue, task: RepairTask) {
     if let Some(Fault::Network(Some(peer), _)) = fault {
         probe(node, reports, peer).await;
     }
-}
-
-/// Reports whether another node answers, so that the leader can tell a broken link from a failed node.
-async fn probe(node: Arc<Context>, reports: ReportQueue, peer: Address) {
-    let answer = Silence(node.network.silence_timeout() / 2).bear(node.client.call(&peer, &Ping)).await;
-    reports.send(Report::Probed(peer, matches!(answer, Some(Ok(())))));
 }

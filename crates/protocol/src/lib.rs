@@ -17,7 +17,7 @@ mod snapshot;
 
 pub use ids::{ClusterId, RunId, Term};
 pub use liveness::{STRETCH, Silence, heartbeat};
-pub use order::{Build, Load, Order, Pass, Peers, RepairTask, Route};
+pub use order::{Build, Load, Order, Pass, Peers, RepairTask, Route, RouteVersion};
 pub use phantom_format::pass::{PassReport, Step};
 pub use report::{Answer, Event, Fault, Hello, NodeHello, Report};
 pub use snapshot::{ShardSize, Snapshot, blob_name, parse_blob_name};

@@ -31,6 +31,8 @@ pub enum Order {
     Build(RunId, Build),
     /// Run a pass.
     Pass(RunId, Pass),
+    /// Store what a pass has not yet had committed on other replicas, and ask other sources. The pass goes on.
+    Reroute(RunId, RouteVersion, Vec<Route>),
     /// Abandon a run, and drop its layout if it built one.
     Stop(RunId),
     /// Repair the disk, then report the [stock](crate::Report::Stock).
@@ -66,6 +68,10 @@ pub struct Route {
     /// The nodes that must all have what the run stores.
     pub replicas: Vec<Address>,
 }
+
+/// How many times a pass has been rerouted. What was stored counts only if its version is still the latest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RouteVersion(pub u32);
 
 /// One node's part in a load.
 #[derive(Clone, Debug, Serialize, Deserialize)]

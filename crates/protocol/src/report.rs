@@ -10,8 +10,7 @@ use phantom_storage::{Error, Failure, Stock};
 use phantom_transport::{Address, Broken, Epoch};
 use serde::{Deserialize, Serialize};
 
-use crate::ClusterId;
-use crate::RunId;
+use crate::{ClusterId, RouteVersion, RunId};
 
 /// The first message of a session.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,6 +30,8 @@ pub struct NodeHello {
     pub address: Address,
     /// Its memory limit.
     pub memory: Option<u64>,
+    /// Its compute threads.
+    pub threads: usize,
     /// The cluster that its disk belongs to, unless the disk is new.
     pub cluster: Option<ClusterId>,
     /// The highest epoch that it has seen.
@@ -67,16 +68,19 @@ pub enum Event {
     Loading(f64),
     /// The node's shards are fsynced at all their replicas, and its layout is built. Rank 0 adds the summary.
     Loaded(Census, Option<Summary>),
-    /// The node's layout is built.
-    Built(Census),
+    /// The node's layout is built, from so many bytes that it fetched from other nodes.
+    Built(Census, u64),
     /// The superstep that a pass has reached. Only rank 0 says.
     Reached(u64),
     /// The node's parts of this superstep's checkpoint are fsynced at all their replicas.
-    Checkpointed(u64),
+    Checkpointed(u64, RouteVersion),
     /// The last superstep is over, and only the outputs remain to be stored. Only rank 0 says.
     Computed,
-    /// The node's parts of every lane's output are fsynced at all their replicas.
-    Finished(Vec<Result<Answer, String>>, PassReport),
+    /// The node's parts of every lane's output are fsynced at all their replicas. It keeps them until the run is
+    /// stopped, in case the pass is rerouted first.
+    Finished(Vec<Result<Answer, String>>, PassReport, RouteVersion),
+    /// A node outside the group has let a pass down, which now waits to be [rerouted](crate::Order::Reroute).
+    Hindered(Fault, RouteVersion),
     /// The node has given up its part.
     Failed(Fault),
 }
@@ -107,6 +111,17 @@ pub enum Fault {
     OutOfMemory(String),
     /// The checkpoint was written by another build of Phantom. The pass must start again without it.
     ForeignCheckpoint,
+}
+
+impl Fault {
+    /// The node whose link or disk is to blame, if that is known.
+    pub fn culprit(&self) -> Option<&Address> {
+        match self {
+            Self::Network(peer, _) => peer.as_ref(),
+            Self::Disk(node, _) => Some(node),
+            _ => None,
+        }
+    }
 }
 
 impl std::fmt::Display for Fault {

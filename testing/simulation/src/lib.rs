@@ -27,6 +27,6 @@ mod tally;
 mod workload;
 mod world;
 
-pub use scenario::{Crash, crash_during_commits, sparse_storm, storm};
+pub use scenario::{Crash, crash_during_commits, grouped_storm, sparse_storm, storm};
 pub use starvation::setbacks_when_starved;
 pub use tally::Tally;

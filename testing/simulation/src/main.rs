@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use phantom_simulation::{Tally, sparse_storm, storm};
+use phantom_simulation::{Tally, grouped_storm, sparse_storm, storm};
 use rayon::prelude::*;
 
 /// Simulates clusters under random faults, and checks every promise.
@@ -21,11 +21,18 @@ struct Args {
     /// Uses sparse graphs, whose loads place vertices by community.
     #[arg(long)]
     sparse: bool,
+    /// Runs each batch in another number of groups.
+    #[arg(long, conflicts_with = "sparse")]
+    groups: bool,
 }
 
 fn main() -> ExitCode {
-    let Args { seeds, from, replay, sparse } = Args::parse();
-    let storm = if sparse { sparse_storm } else { storm };
+    let Args { seeds, from, replay, sparse, groups } = Args::parse();
+    let storm = match (sparse, groups) {
+        (true, _) => sparse_storm,
+        (_, true) => grouped_storm,
+        _ => storm,
+    };
     if replay.is_some() {
         tracing_subscriber::fmt().without_time().with_target(false).init();
     }

@@ -4,6 +4,7 @@
 //! power at one exact step, so that a test can try every step of a commit in turn.
 
 use std::cell::Cell;
+use std::num::NonZeroU32;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -27,17 +28,23 @@ use crate::world::{Shape, World};
 
 /// Runs batches on a random cluster and graph until a storm of random faults is over.
 pub fn storm(seed: u64) -> Result<Tally> {
-    storm_on(seed, |spec| spec)
+    storm_on(seed, |spec| spec, false)
 }
 
 /// As [`storm`], on a graph so sparse that it falls into communities, which makes the load move vertices.
 pub fn sparse_storm(seed: u64) -> Result<Tally> {
-    storm_on(seed, |spec| Spec { vertices: Some(spec.edges), ..spec })
+    storm_on(seed, |spec| Spec { vertices: Some(spec.edges), ..spec }, false)
 }
 
-fn storm_on(seed: u64, reshape: fn(Spec) -> Spec) -> Result<Tally> {
+/// As [`storm`], on up to three more machines, with each batch in another number of groups. Groups are thus formed,
+/// lost, mended and dissolved while the faults go on.
+pub fn grouped_storm(seed: u64) -> Result<Tally> {
+    storm_on(seed, |spec| spec, true)
+}
+
+fn storm_on(seed: u64, reshape: fn(Spec) -> Spec, in_groups: bool) -> Result<Tally> {
     let random = &mut SmallRng::seed_from_u64(seed);
-    let machines = random.random_range(2..=5);
+    let machines = random.random_range(if in_groups { 2..=8 } else { 2..=5 });
     let shape = Shape {
         machines,
         nodes: machines + random.random_range(0..=2),
@@ -70,7 +77,11 @@ fn storm_on(seed: u64, reshape: fn(Spec) -> Spec) -> Result<Tally> {
         };
         let jobs: Vec<_> = (0..6).map(job).collect();
         let checkpoint_every = pick(random, [None, Some(1), Some(2), Some(5)]);
-        workload.run(&jobs, checkpoint_every, random.random_ratio(4, 5), random.random_ratio(1, 4))?;
+        let sharing = random.random_ratio(4, 5);
+        let cancel = random.random_ratio(1, 4);
+        let groups =
+            if in_groups { NonZeroU32::new(pick(random, [0, 1, 2, 2, 2, 3, 3, 4, 100])) } else { None };
+        workload.run(&jobs, checkpoint_every, sharing, cancel, groups)?;
         node_to_drain.take().into_iter().try_for_each(|node| workload.drain(node))?;
         if workload.client.adversary.is_finished() {
             return Ok(final_tally(workload.end(random.random_range(0..shape.nodes))?));
@@ -89,11 +100,12 @@ pub enum Crash {
     Leader(u64),
 }
 
-/// Runs one job with checkpoints on three nodes, and crashes as told. Returns nothing if the job was over
+/// Runs one job with checkpoints on three nodes, or on so many `groups` of two, and crashes as told. Returns nothing if the job was over
 /// before that step.
-pub fn crash_during_commits(crash: Crash) -> Result<Option<Tally>> {
+pub fn crash_during_commits(crash: Crash, groups: Option<NonZeroU32>) -> Result<Option<Tally>> {
     let network_model = NetworkModel { latency: 2, delay_probability: 0.0, replay_probability: 0.0 };
-    let shape = Shape { machines: 3, nodes: 3, coordinators: 2, routing: Routing::Auto, network_model };
+    let nodes = groups.map_or(3, |groups| 2 * groups.get() as usize);
+    let shape = Shape { machines: nodes, nodes, coordinators: 2, routing: Routing::Auto, network_model };
     let has_crashed = Rc::new(Cell::new(false));
     let adversary = CrashAtStep { has_crashed: has_crashed.clone(), back_at: None };
     let client = Client::new(World::new(shape, SmallRng::seed_from_u64(0)), adversary);
@@ -105,7 +117,7 @@ pub fn crash_during_commits(crash: Crash) -> Result<Option<Tally>> {
         }
         Crash::Leader(step) => workload.client.world.backend.lock().steps_left = Some(step),
     }
-    workload.run(&job, Some(3), true, false)?;
+    workload.run(&job, Some(3), true, false, groups)?;
     // The last checkpoint is deleted only after the job is done.
     workload.client.wait(Duration::from_millis(50))?;
     if !has_crashed.get() {

@@ -33,7 +33,7 @@ pub fn setbacks_when_starved(seed: u64) -> Result<u64> {
         Workload::begin(Client::new(world, starvation), Spec::new(Model::Rmat, 1000), "partial", &job)?;
     let first = workload.epoch()?;
     while !workload.client.adversary.is_finished() {
-        workload.run(&job, None, true, false)?;
+        workload.run(&job, None, true, false, None)?;
     }
     Ok(workload.epoch()? - first)
 }

@@ -4,6 +4,7 @@
 //! survives the loss of a machine, and deletes everything when it is told to.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -80,6 +81,7 @@ impl Workload {
         checkpoint_every: Option<u64>,
         sharing: bool,
         cancel: bool,
+        groups: Option<NonZeroU32>,
     ) -> Result<()> {
         let lines = jobs.iter().map(serde_json::to_value).collect::<Result<_, _>>()?;
         let request = Submission {
@@ -88,6 +90,7 @@ impl Workload {
             jobs: lines,
             checkpoint_every,
             no_sharing: !sharing,
+            groups,
         };
         let mut batch = call!(self.submit(request))??;
         info!(at = ?self.client.world.now(), batch = %batch.id, "SUBMITTED");
@@ -112,6 +115,10 @@ impl Workload {
                 .iter()
                 .try_for_each(|job| self.check_status(job).with_context(|| format!("{job:?}")))?;
             self.check_disks()?;
+        }
+        if groups.is_some() {
+            let report = call!(self.batch_report(id))??;
+            self.client.world.tally.add("batches that ran in several groups", (report.groups > 1).into());
         }
         Ok(())
     }

@@ -1,6 +1,10 @@
 //! The promises, in simulation. A seed that fails here replays with `--replay`.
 
-use phantom_simulation::{Crash, Tally, crash_during_commits, setbacks_when_starved, sparse_storm, storm};
+use std::num::NonZeroU32;
+
+use phantom_simulation::{
+    Crash, Tally, crash_during_commits, grouped_storm, setbacks_when_starved, sparse_storm, storm,
+};
 use rayon::prelude::*;
 
 #[test]
@@ -28,7 +32,18 @@ fn every_promise_holds_when_vertices_are_placed_by_community() {
 }
 
 #[test]
+fn every_promise_holds_while_groups_are_formed_lost_and_dissolved() {
+    let run = |seed| grouped_storm(seed).unwrap_or_else(|error| panic!("seed {seed}, --groups: {error:#}"));
+    let tally = (0..150).into_par_iter().map(run).reduce(Tally::default, Tally::merge);
+    assert!(tally.get("batches that ran in several groups") > 150, "{tally}");
+    assert!(tally.get("resumed from a checkpoint: pagerank") > 0, "{tally}");
+}
+
+#[test]
 fn a_seed_replays_exactly() {
+    (1024..1028)
+        .into_par_iter()
+        .for_each(|seed| assert_eq!(grouped_storm(seed).unwrap(), grouped_storm(seed).unwrap()));
     (1000..1020).into_par_iter().for_each(|seed| assert_eq!(storm(seed).unwrap(), storm(seed).unwrap()));
     (1020..1024)
         .into_par_iter()
@@ -37,11 +52,27 @@ fn a_seed_replays_exactly() {
 
 #[test]
 fn the_power_may_fail_at_every_step_of_committing_checkpoints_and_outputs() {
-    [Some(0), Some(1), Some(2), None].into_par_iter().for_each(|node| {
+    let resumed = crash_at_every_step(None);
+    assert!(resumed.iter().all(|&count| count > 0), "{resumed:?}");
+}
+
+#[test]
+fn the_power_may_fail_at_every_step_of_a_groups_commits_on_other_nodes() {
+    let resumed = crash_at_every_step(NonZeroU32::new(2));
+    // The job runs on the first two nodes, and only stores on the third.
+    assert!(matches!(resumed[..], [(1..), (1..), 0, (1..)]), "{resumed:?}");
+}
+
+/// Crashes each node in turn, and then the leader. Returns for each how often the job resumed from a checkpoint.
+fn crash_at_every_step(groups: Option<NonZeroU32>) -> Vec<u64> {
+    let resumptions = [Some(0), Some(1), Some(2), None].into_par_iter().map(|node| {
         let crashes = (0..).map(|step| node.map_or(Crash::Leader(step), |node| Crash::Node(node, step)));
-        let run = |crash| crash_during_commits(crash).unwrap_or_else(|error| panic!("{crash:?}: {error:#}"));
+        let run = |crash| {
+            crash_during_commits(crash, groups).unwrap_or_else(|error| panic!("{crash:?}: {error:#}"))
+        };
         let tally = crashes.map_while(run).fold(Tally::default(), Tally::merge);
         println!("{node:?}:\n{tally}");
-        assert!(tally.get("resumed from a checkpoint: pagerank") > 0, "{tally}");
+        tally.get("resumed from a checkpoint: pagerank")
     });
+    resumptions.collect()
 }

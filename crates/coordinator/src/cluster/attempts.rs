@@ -11,14 +11,16 @@ use phantom_protocol::{self as protocol, Build, Event, Fault, Order, RunId};
 use phantom_storage::Object;
 use tracing::{info, warn};
 
-use super::Cluster;
+use super::{Cluster, SETTLING};
 use crate::ids::{LoadKey, NodeId, PassId};
 use crate::membership::Suspect;
 use crate::placement::ByShard;
 use crate::queries::{reports, snapshots};
-use crate::runs::{Censuses, Group, Launch, LoadProgress, Milestone, PassProgress, Progress, Work};
-use crate::scheduler::{Decision, Grant, NewPass};
-use crate::tables::records::{End, PassRecord};
+use crate::runs::{
+    Group, Launch, Layout, LayoutProgress, LoadProgress, Milestone, PassProgress, Progress, Work,
+};
+use crate::scheduler::{Decision, Grant, NewPass, sweeps_of_pass};
+use crate::tables::records::{End, GroupReport, PassRecord};
 
 /// Starting.
 impl Cluster {
@@ -50,6 +52,7 @@ impl Cluster {
                 self.passes.note_suspension(id);
                 self.runs.stop(run, self.members.roster(), &mut self.cx);
             }
+            Decision::EnlargeGroups(snapshot, nodes) => self.scheduler.require_larger_groups(snapshot, nodes),
             Decision::DropCheckpoint(id) => self.replace_checkpoint(id, None),
             Decision::SplitPass(id) => self.split_pass(id),
             Decision::FailJob(id, reason) => self.withdraw(id, End::Failed(reason)),
@@ -86,7 +89,7 @@ impl Cluster {
             inputs: self.inputs(snapshot, None),
             replicas: self.replication.replicas(snapshot, &self.members),
             memory,
-            progress: Progress::Layout(Censuses::default()),
+            progress: Progress::Layout(LayoutProgress::default()),
         };
         let shape = &self.tables.snapshots[snapshot].shape;
         let order = |run, peers, routes| Order::Build(run, Build { snapshot: shape.clone(), peers, routes });
@@ -97,13 +100,14 @@ impl Cluster {
         let pass = &self.passes[id];
         let PassRecord { snapshot, options, checkpoint, ref lanes, .. } = pass.record;
         let layout = self.runs.layout(grant.layout);
+        let sweeps = sweeps_of_pass(lanes.iter().map(|job| self.algorithms.sweeps(job)));
         let launch = Launch {
             work: Work::Pass(id),
             group: layout.group.clone(),
             inputs: self.inputs(snapshot, checkpoint),
             replicas: self.replication.replicas(snapshot, &self.members),
             memory: grant.bytes,
-            progress: Progress::Pass(PassProgress::new(layout, lanes.len())),
+            progress: Progress::Pass(PassProgress::new(layout, lanes.len(), sweeps, grant.is_express)),
         };
         let order = |run, _, routes| {
             let order = protocol::Pass {
@@ -120,8 +124,25 @@ impl Cluster {
         let run = self.runs.start(launch, order, &mut self.members, &mut self.cx);
         let resumed_at = checkpoint.map(|checkpoint| checkpoint.number);
         let superstep = resumed_at.unwrap_or(0);
-        info!(%run, algorithm = lanes[0].algorithm, lanes = lanes.len(), superstep, memory = grant.bytes, "a pass starts");
+        info!(%run, algorithm = lanes[0].algorithm, lanes = lanes.len(), superstep, memory = grant.bytes, layout = %grant.layout.0, "a pass starts");
         pass.jobs().for_each(|job| self.tables.jobs.note_start(job, resumed_at, &mut self.cx));
+    }
+
+    /// Gives new routes to the passes that wait for them. One that cannot have any is stopped, and waits like any other.
+    pub(super) fn reroute_passes(&mut self) {
+        let waiting =
+            self.runs.awaiting_routes().filter_map(|attempt| Some((attempt.run, attempt.pass()?.0)));
+        for (run, id) in waiting.collect::<Vec<_>>() {
+            let PassRecord { snapshot, checkpoint, .. } = self.passes[id].record;
+            if self.members.too_few_machines().is_some() || self.replication.lacks_shards(snapshot) {
+                self.runs.stop(run, self.members.roster(), &mut self.cx);
+                continue;
+            }
+            info!(%run, "a pass is rerouted");
+            let inputs = self.inputs(snapshot, checkpoint);
+            let replicas = self.replication.replicas(snapshot, &self.members);
+            self.runs.reroute(run, &inputs, replicas, &mut self.members, &mut self.cx);
+        }
     }
 
     /// The holders of a snapshot, and of a checkpoint on it.
@@ -138,12 +159,17 @@ impl Cluster {
         // consequence. A stalled attempt's reports are heard when it goes on.
         let is_stalled = self.runs.get(run).is_some_and(|attempt| attempt.is_stalled());
         let bad_disk = match &event {
-            Event::Failed(Fault::Disk(address, _)) if !is_stalled => Some(address.clone()),
+            Event::Failed(Fault::Disk(address, _)) | Event::Hindered(Fault::Disk(address, _), _)
+                if !is_stalled =>
+            {
+                Some(address.clone())
+            }
             _ => None,
         };
         if let Some((work, milestone)) = self.runs.hear(run, node, event) {
             match (work, milestone) {
                 (work, Milestone::Failed(fault)) => self.on_fault(run, work, node, &fault),
+                (work, Milestone::Hindered(fault)) => self.on_hindrance(run, work, &fault),
                 (Work::Load(key), Milestone::Complete) => self.commit_load(run, &key),
                 (Work::Layout(snapshot), Milestone::Complete) => self.finish_build(run, snapshot),
                 (Work::Pass(id), Milestone::Complete) => self.commit_outputs(run, id),
@@ -170,7 +196,7 @@ impl Cluster {
         if let Ok(lost) = self.tables.snapshots.named(&load.name) {
             self.remove_snapshot(lost.id());
         }
-        let attempt = self.runs.finish(run, &mut self.cx);
+        let attempt = self.runs.finish(run, self.members.roster(), &mut self.cx);
         let Progress::Load(LoadProgress { summary: Some(summary), .. }) = &attempt.progress else {
             unreachable!("rank 0 has reported the summary");
         };
@@ -185,8 +211,9 @@ impl Cluster {
     }
 
     fn finish_build(&mut self, run: RunId, snapshot: RunId) {
-        let attempt = self.runs.finish(run, &mut self.cx);
-        info!(%run, seconds = (self.cx.now() - attempt.started_at).as_secs_f64(), "a layout is built");
+        let attempt = self.runs.finish(run, self.members.roster(), &mut self.cx);
+        let seconds = (self.cx.now() - attempt.started_at).as_secs_f64();
+        info!(%run, nodes = attempt.group.nodes().len(), seconds, "a layout is built");
         self.members.crashes_mut().clear(&Suspect::Layout(snapshot));
     }
 
@@ -209,9 +236,17 @@ impl Cluster {
     }
 
     fn commit_outputs(&mut self, run: RunId, id: PassId) {
-        let attempt = self.runs.finish(run, &mut self.cx);
+        let attempt = self.runs.finish(run, self.members.roster(), &mut self.cx);
         let (_, progress) = attempt.pass().expect("it is an attempt at a pass");
-        let report = reports::of_attempt(self.view(), &attempt, progress, self.passes[id].jobs().count());
+        let snapshot = self.passes[id].record.snapshot;
+        let is_peer = |layout: &&Layout| layout.group.spans_ring() == attempt.group.spans_ring();
+        let group = GroupReport {
+            layout: Some(progress.layout.0),
+            among: self.runs.layouts_of(snapshot).filter(is_peer).count() as u32,
+            forming_bytes: 0,
+        };
+        let mut report =
+            reports::of_attempt(self.view(), &attempt, progress, self.passes[id].jobs().count(), group);
         let Cost { seconds, supersteps, state_bytes, .. } = report.cost;
         info!(%run, seconds, supersteps, state_bytes, "a pass has ended");
         self.members.note_commit(attempt.group.nodes());
@@ -233,6 +268,7 @@ impl Cluster {
             }
         }
         if has_output {
+            report.group.forming_bytes = self.runs.take_forming_bytes(snapshot);
             self.tables.jobs.insert_report(report, &mut self.cx);
             self.stamp();
         }
@@ -270,12 +306,18 @@ impl Cluster {
 /// Failing.
 impl Cluster {
     fn on_fault(&mut self, run: RunId, work: Work, node: NodeId, fault: &Fault) {
+        let group = self.runs.get(run).expect("it has just reported").group.clone();
         match (&work, fault) {
+            (&Work::Layout(snapshot), Fault::OutOfMemory(_) | Fault::NoRoom(_)) if !group.spans_ring() => {
+                self.enlarge_groups(run, snapshot);
+            }
             // This is not counted: the copy that can be read may be on a node that is about to return.
-            (_, Fault::Unreadable(_)) if self.members.expects_nodes() => self.recover_from(fault, node),
+            (_, Fault::Unreadable(_)) if self.members.expects_nodes() => {
+                self.recover_from(fault, node, &group)
+            }
             (&Work::Pass(id), Fault::ForeignCheckpoint) => {
                 self.replace_checkpoint(id, None);
-                self.recover_from(fault, node);
+                self.recover_from(fault, node, &group);
             }
             (&Work::Pass(id), Fault::OutOfMemory(reason)) => self.narrow_pass(run, id, reason),
             _ if self.runs.count_fault(run, fault) => self.give_up(work, fault),
@@ -283,8 +325,26 @@ impl Cluster {
                 warn!(%run, reason, "a run reached the memory limit beside other work, and will be tried again");
                 self.runs.stop(run, self.members.roster(), &mut self.cx);
             }
-            _ => self.recover_from(fault, node),
+            _ => self.recover_from(fault, node, &group),
         }
+    }
+
+    /// A node outside a pass's group has failed to store for it, or to answer it.
+    fn on_hindrance(&mut self, run: RunId, work: Work, fault: &Fault) {
+        warn!(%run, %fault, "a pass needs other replicas");
+        if self.runs.count_fault(run, fault) {
+            return self.give_up(work, fault);
+        }
+        self.runs.invalidate_routes_where(|attempt| attempt.run == run, &mut self.cx);
+        self.members.pause(SETTLING);
+    }
+
+    /// Stops an attempt that has not fitted in one of several groups. In a larger group each node has less to hold.
+    fn enlarge_groups(&mut self, run: RunId, snapshot: RunId) {
+        let nodes = self.runs.get(run).expect("it has just reported").group.nodes().len();
+        warn!(%run, nodes, "a group is too small for its work");
+        self.scheduler.require_larger_groups(snapshot, nodes);
+        self.runs.stop(run, self.members.roster(), &mut self.cx);
     }
 
     /// A node stopped a pass at its memory limit, so some estimate was too low. Each of its jobs runs again with
@@ -296,7 +356,11 @@ impl Cluster {
         for job in pass.jobs() {
             was_narrowed |= self.members.crashes_mut().note_over_memory(job);
         }
-        if lanes == 1 && was_narrowed && self.runs.get(run).is_some_and(|attempt| attempt.has_run_alone) {
+        let attempt = self.runs.get(run).expect("it has just reported");
+        if lanes == 1 && was_narrowed && attempt.has_run_alone {
+            if !attempt.group.spans_ring() {
+                return self.enlarge_groups(run, pass.record.snapshot);
+            }
             return self.fail_pass(id, &format!("the job does not fit: {reason}"));
         }
         warn!(pass = %id, lanes, reason, "a pass reached the memory limit, and its jobs will run one by one");

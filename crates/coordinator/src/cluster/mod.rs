@@ -30,7 +30,7 @@ use crate::context::{Context, Effects};
 use crate::membership::{Coordinators, Membership};
 use crate::replication::Replication;
 use crate::runs::Runs;
-use crate::scheduler::Scheduler;
+use crate::scheduler::{Round, Scheduler};
 use crate::tables::Tables;
 use crate::tables::records::{End, PassRecord, Record};
 use crate::view::View;
@@ -38,6 +38,10 @@ use crate::work::{Loads, Passes};
 
 /// How often to look again at what only time can change.
 const REVIEW: Duration = Duration::from_secs(1);
+
+/// How long nothing starts after a failure. The nodes of a machine die together, and a layout that was built between
+/// their deaths would be wasted.
+const SETTLING: Duration = Duration::from_millis(200);
 
 pub struct Cluster {
     algorithms: Registry,
@@ -51,6 +55,8 @@ pub struct Cluster {
     runs: Runs,
     scheduler: Scheduler,
     reviewed_at: Duration,
+    /// Whether a failure has spared some runs, and so has not ended the epoch.
+    is_epoch_overdue: bool,
 }
 
 impl Cluster {
@@ -80,6 +86,7 @@ impl Cluster {
             runs: Runs::default(),
             scheduler: Scheduler::default(),
             reviewed_at: now,
+            is_epoch_overdue: false,
         };
         cluster.list_stored_objects();
         cluster.reopen_work(rows.passes);
@@ -134,6 +141,7 @@ impl Cluster {
             self.reviewed_at = now;
             self.members.probe_cuts(&mut self.cx);
             self.update_ring();
+            self.end_overdue_epoch();
             self.loads.forget_old_failures(now);
             if !self.members.is_in_flux() {
                 self.replication.forget_departures();
@@ -151,7 +159,8 @@ impl Cluster {
     /// Starts whatever can start, and says what must be done about everything since the last call.
     pub fn reconcile(&mut self) -> Effects {
         if self.members.is_steady() && self.cx.take_wakeup() {
-            let mut round = self.scheduler.begin_round();
+            self.reroute_passes();
+            let mut round = Round::default();
             loop {
                 let Self { algorithms, cx, tables, members, replication, loads, passes, runs, .. } = self;
                 let view =

@@ -8,15 +8,12 @@ use phantom_storage::{Object, Stock};
 use phantom_transport::Address;
 use tracing::{info, warn};
 
-use super::Cluster;
+use super::{Cluster, SETTLING};
 use crate::ids::{NodeId, SessionId};
 use crate::membership::{Overlap, RingChange, Suspect, Workload};
-use crate::runs::Work;
+use crate::runs::{Attempt, Group, Work};
 use crate::view::View;
 
-/// How long nothing starts after a failure. The nodes of a machine die together, and a layout that was built between
-/// their deaths would be wasted.
-const SETTLING: Duration = Duration::from_millis(200);
 /// How long nothing starts after a blob could not be read, so that repair can find or mend it.
 const MENDING: Duration = Duration::from_secs(1);
 /// About how fast two threads build a layout.
@@ -96,7 +93,7 @@ impl Cluster {
         let bypassed = if was_bypassed { self.settle_hedge() } else { BTreeSet::new() };
         let was_engaged = self.members.is_engaged(node);
         if was_engaged {
-            self.end_epoch();
+            self.go_on_without(&[node]);
         }
         self.members.note_failure(node, was_engaged || was_bypassed);
         self.members.pause(SETTLING);
@@ -109,8 +106,8 @@ impl Cluster {
     pub(super) fn update_ring(&mut self) {
         self.cx.wake_scheduler();
         let change = self.members.update_ring();
-        if change == RingChange::LostEngagedNode {
-            self.end_epoch();
+        if let RingChange::LostEngagedNodes(nodes) = &change {
+            self.go_on_without(nodes);
         }
         if change != RingChange::None {
             self.replication.note_ring_change();
@@ -118,18 +115,43 @@ impl Cluster {
         }
     }
 
-    /// Ends every attempt. Layouts that were built stay.
-    fn end_epoch(&mut self) {
-        self.note_incident();
-        self.settle_hedge();
-        self.members.next_epoch(&mut self.cx);
-        self.runs.stop_where(|_| true, self.members.roster(), &mut self.cx);
+    /// Stops the attempts that cannot end without these nodes, and reroutes the passes that only store on them.
+    fn go_on_without(&mut self, nodes: &[NodeId]) {
+        self.interrupt(|attempt| attempt.group.overlaps(nodes) || matches!(attempt.work, Work::Load(_)));
+        self.reroute_around(nodes);
     }
 
-    /// Ends the epoch because an attempt met a fault, and leaves the cause some time to pass.
-    pub(super) fn recover_from(&mut self, fault: &Fault, reporter: NodeId) {
+    fn reroute_around(&mut self, nodes: &[NodeId]) {
+        let stores_there =
+            |attempt: &Attempt| attempt.replicas.iter().flatten().any(|node| nodes.contains(node));
+        self.runs.invalidate_routes_where(stores_there, &mut self.cx);
+    }
+
+    /// Stops some attempts after a failure. If that is all of them, the epoch ends too. Layouts that were built stay.
+    fn interrupt(&mut self, is_doomed: impl Fn(&Attempt) -> bool) {
+        self.note_incident(&is_doomed);
+        self.settle_hedge();
+        self.is_epoch_overdue = !self.runs.attempts().all(&is_doomed);
+        if !self.is_epoch_overdue {
+            self.members.next_epoch(&mut self.cx);
+        }
+        self.runs.stop_where(is_doomed, self.members.roster(), &mut self.cx);
+    }
+
+    /// Once nothing runs, has the nodes drop whatever the runs that a failure stopped have left on their links.
+    pub(super) fn end_overdue_epoch(&mut self) {
+        if self.is_epoch_overdue
+            && self.runs.attempts().next().is_none()
+            && self.members.bypassed().is_empty()
+        {
+            self.interrupt(|_| true);
+        }
+    }
+
+    /// Stops what a group is doing because it has met a fault, and leaves the cause some time to pass.
+    pub(super) fn recover_from(&mut self, fault: &Fault, reporter: NodeId, group: &Group) {
         warn!(node = self.members.roster().process(reporter).id, %fault, "a run has met a fault");
-        self.end_epoch();
+        self.interrupt(|attempt| attempt.group.overlaps(group.nodes()));
         self.members.pause(SETTLING);
         if let Fault::Unreadable(_) = fault {
             self.replication.request_all_listings();
@@ -177,20 +199,30 @@ impl Cluster {
         }
     }
 
-    /// Every pass is stalled while a member is silent, so the others have nothing better to do than to start the same
-    /// passes again among themselves. If the machine speaks the first attempts go on, so that a pause still costs no
-    /// more than its length.
+    /// A group is stalled while a member is silent, so its passes are started again without that machine. If the machine
+    /// speaks the first attempts go on, so that a pause still costs no more than its length.
     pub(super) fn consider_hedging(&mut self) {
-        let passes = self.view().running_passes().count();
-        if passes == 0 || passes < self.runs.attempts().count() || !self.members.bypassed().is_empty() {
+        let is_loading = self.runs.attempts().any(|attempt| matches!(attempt.work, Work::Load(_)));
+        if is_loading || self.view().running_passes().next().is_none() || !self.members.bypassed().is_empty()
+        {
             return;
         }
-        // A layout that is begun cannot be stopped, so the silence must already have cost as much.
-        let largest = self.runs.layouts().map(|layout| layout.memory()).max().unwrap_or(0);
-        let build_time = Duration::from_secs_f64(largest as f64 / LAYOUT_BYTES_A_SECOND);
-        let Some(silent) = self.members.silent_machine(build_time) else { return };
-        self.note_incident();
-        self.runs.stall(&silent);
+        let has_groups = self.runs.attempts().any(|attempt| !attempt.group.spans_ring());
+        let least_silence = if has_groups {
+            // Other groups need only store elsewhere, which costs little.
+            Duration::ZERO
+        } else if self.runs.attempts().all(|attempt| attempt.pass().is_some()) {
+            // A layout that is begun cannot be stopped, so the silence must already have cost as much.
+            let largest = self.runs.layouts().map(|layout| layout.memory()).max().unwrap_or(0);
+            Duration::from_secs_f64(largest as f64 / LAYOUT_BYTES_A_SECOND)
+        } else {
+            return;
+        };
+        let Some(silent) = self.members.silent_machine(least_silence) else { return };
+        let nodes = Vec::from_iter(silent.iter().copied());
+        self.note_incident(|attempt| attempt.group.overlaps(&nodes));
+        self.runs.stall(&nodes);
+        self.reroute_around(&nodes);
         self.members.bypass(silent);
         self.update_ring();
     }
@@ -202,8 +234,9 @@ impl Cluster {
         self.members.engage(&bypassed);
         self.update_ring();
         // It may have been drained or cut off meanwhile.
-        if !bypassed.iter().all(|&node| self.members.ring().contains(node)) {
-            self.end_epoch();
+        let left: Vec<_> = bypassed.into_iter().filter(|&node| !self.members.ring().contains(node)).collect();
+        if !left.is_empty() {
+            self.go_on_without(&left);
         }
         self.runs.drop_broken_layouts(&self.members, &mut self.cx);
         reports.into_iter().for_each(|(run, node, event)| self.on_run_event(run, node, event));
@@ -215,9 +248,11 @@ impl Cluster {
         self.members.end_bypass()
     }
 
-    fn note_incident(&mut self) {
-        if let Some(workload) = workload(self.view()) {
-            self.members.note_incident(workload);
+    fn note_incident(&mut self, is_involved: impl Fn(&Attempt) -> bool) {
+        let attempts: Vec<_> = self.runs.attempts().filter(|attempt| is_involved(attempt)).collect();
+        if !attempts.is_empty() {
+            let nodes = attempts.iter().flat_map(|attempt| attempt.group.nodes()).copied().collect();
+            self.members.note_incident(workload(self.view(), &attempts), nodes);
         }
     }
 
@@ -242,24 +277,25 @@ fn is_garbage(view: View, object: Object) -> bool {
         && !view.tables.may_be_unlisted(object)
 }
 
-/// What is running, if anything is.
-fn workload(view: View) -> Option<Workload> {
+/// What these attempts are running.
+fn workload(view: View, attempts: &[&Attempt]) -> Workload {
     let mut suspects = Vec::new();
-    for attempt in view.runs.attempts() {
+    for attempt in attempts {
         match &attempt.work {
             Work::Load(key) => suspects.push(Suspect::Load(key.clone())),
             Work::Layout(snapshot) => suspects.push(Suspect::Layout(*snapshot)),
             Work::Pass(id) => suspects.extend(view.passes[*id].jobs().map(Suspect::Job)),
         }
     }
-    let passes: Vec<_> = view.running_passes().map(|(pass, _)| pass).collect();
+    let passes: Vec<_> =
+        attempts.iter().filter_map(|attempt| Some(&view.passes[attempt.pass()?.0])).collect();
     let overlap = match passes[..] {
         [] => Overlap::None,
-        _ if view.runs.attempts().count() > 1 => Overlap::Several,
+        _ if attempts.len() > 1 => Overlap::Several,
         [only] if only.record.lanes.len() == 1 => Overlap::None,
         _ => Overlap::OnePass,
     };
     let superstep =
         passes.iter().flat_map(|pass| pass.jobs()).map(|job| view.tables.jobs[job].superstep).max();
-    (!suspects.is_empty()).then(|| Workload { suspects, overlap, superstep: superstep.unwrap_or(0) })
+    Workload { suspects, overlap, superstep: superstep.unwrap_or(0) }
 }

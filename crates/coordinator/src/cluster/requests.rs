@@ -18,7 +18,8 @@ impl Cluster {
         if let Some(batch) = jobs::repeated_batch(self.view(), &checked)? {
             return Ok(batch);
         }
-        let CheckedBatch { key, graph, checkpoint_every, no_sharing, jobs: lines, verdicts, .. } = checked;
+        let CheckedBatch { key, graph, checkpoint_every, no_sharing, groups, jobs: lines, verdicts, .. } =
+            checked;
         let snapshot = self.tables.snapshots.named(&graph)?;
         let input = snapshot.input.clone();
         let snapshot = snapshot.id();
@@ -28,7 +29,7 @@ impl Cluster {
         self.tables.jobs.quotas().allow_jobs(&lines)?;
 
         let (batch, ids) = self.tables.root.draw_ids(lines.len(), &mut self.cx);
-        let options = Options { checkpoint_every, sharing: !no_sharing };
+        let options = Options { checkpoint_every, sharing: !no_sharing, groups };
         let submitted_at = self.cx.timestamp();
         let record = BatchRecord { id: batch, key, graph, input, jobs: ids.clone(), options, submitted_at };
         self.tables.jobs.insert_batch(record, &mut self.cx);
@@ -72,7 +73,10 @@ impl Cluster {
     pub(super) fn enqueue(&mut self, id: JobId, verdict: Verdict) {
         let record = &self.tables.jobs[id];
         match verdict {
-            Ok(job) => self.scheduler.enqueue(record, self.tables.jobs.batch_of(record).options, job),
+            Ok(job) => {
+                let sweeps = self.algorithms.sweeps(&job);
+                self.scheduler.enqueue(record, self.tables.jobs.batch_of(record), job, sweeps);
+            }
             Err(reason) => self.end_job(id, End::Failed(reason)),
         }
         self.cx.wake_scheduler();

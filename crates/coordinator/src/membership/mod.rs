@@ -4,8 +4,8 @@
 //! is the one place that decides it, from the [failure detector](detector), the [cuts](cuts) between nodes, drains
 //! and quarantines. [`crashes`] finds out when it is the work that makes nodes fail.
 //!
-//! The *epoch* fences runs. It ends when a node that a run depends on leaves the ring, or when a run meets a
-//! fault. Nodes and their disks then refuse anything from the old epoch, so no straggler can add to a commit.
+//! The *epoch* fences runs. It ends when a failure interrupts every run, and otherwise once the runs that were spared
+//! have ended. Nodes and their disks then refuse anything from the old epoch.
 
 mod coordinators;
 mod crashes;
@@ -64,8 +64,8 @@ pub enum RingChange {
     None,
     /// No run depends on a node that has left it.
     Harmless,
-    /// The epoch must end.
-    LostEngagedNode,
+    /// Runs may depend on these nodes, which have left it.
+    LostEngagedNodes(Vec<NodeId>),
 }
 
 /// Questions.
@@ -255,11 +255,11 @@ impl Membership {
         blamed.into_iter().map(|(suspect, times)| (suspect, explain(times))).collect()
     }
 
-    /// Remembers what is about to be interrupted, in case a node turns out to have crashed under it.
-    pub fn note_incident(&mut self, workload: Workload) {
+    /// Remembers what is about to be interrupted on these `nodes`, in case one turns out to have crashed under it.
+    pub fn note_incident(&mut self, workload: Workload, nodes: BTreeSet<NodeId>) {
         let engaged = self.roster.iter().filter(|(_, node)| node.is_engaged());
-        let nodes: BTreeSet<_> = engaged.map(|(id, _)| id).collect();
-        let needed_every_machine = self.roster.count_machines(&nodes) <= self.copies;
+        let engaged: Vec<_> = engaged.map(|(id, _)| id).collect();
+        let needed_every_machine = self.roster.count_machines(&engaged) <= self.copies;
         self.crashes.note_incident(workload, nodes, needed_every_machine, self.now);
     }
 
@@ -384,6 +384,7 @@ impl Membership {
         let earlier = std::mem::replace(&mut self.ring, ring);
         self.ring_changed_at = self.now;
         let is_missed = |&node: &NodeId| !self.ring.contains(node) && self.is_engaged(node);
-        if earlier.nodes().iter().any(is_missed) { RingChange::LostEngagedNode } else { RingChange::Harmless }
+        let missed: Vec<_> = earlier.nodes().iter().copied().filter(is_missed).collect();
+        if missed.is_empty() { RingChange::Harmless } else { RingChange::LostEngagedNodes(missed) }
     }
 }

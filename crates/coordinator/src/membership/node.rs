@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use phantom_api::{NodeStatus, ProcessState};
+use phantom_protocol::NodeHello;
 use phantom_protocol::memory::Usage;
 use phantom_transport::Address;
 
@@ -34,7 +35,8 @@ pub(super) struct Node {
 pub(super) struct Session {
     pub id: SessionId,
     pub address: Address,
-    /// Whether a run of this epoch depends on it, so that its failure must end the epoch.
+    pub threads: usize,
+    /// Whether a run of this epoch has depended on it, so that its failure may interrupt work.
     pub is_engaged: bool,
     /// Whether it is left out because it and another node cannot reach each other.
     pub is_cut_off: bool,
@@ -48,12 +50,13 @@ impl Node {
         Self { record, session: None, failures: 0, interruptions: 0, memory: Usage::default() }
     }
 
-    pub fn connect(&mut self, id: SessionId, address: Address, now: Duration) {
+    pub fn connect(&mut self, id: SessionId, hello: &NodeHello, now: Duration) {
         let penalty = self.interruptions.checked_sub(INTERRUPTIONS).map_or(Duration::ZERO, quarantine);
         self.memory = Usage::default();
         self.session = Some(Session {
             id,
-            address,
+            address: hello.address.clone(),
+            threads: hello.threads,
             is_engaged: false,
             is_cut_off: false,
             disk_faults: 0,

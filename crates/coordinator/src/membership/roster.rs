@@ -13,6 +13,16 @@ use crate::ids::{NodeId, SessionId};
 use crate::placement::Ring;
 use crate::tables::records::{NodeRecord, Record};
 
+/// What the network between some nodes can do.
+pub struct Link {
+    /// Out of each node.
+    pub bytes_a_second: f64,
+    pub round_trip_seconds: f64,
+}
+
+const LOOPBACK: Link = Link { bytes_a_second: 2e9, round_trip_seconds: 1e-4 };
+const BETWEEN_HOSTS: Link = Link { bytes_a_second: 350e6, round_trip_seconds: 2e-3 };
+
 pub struct Roster {
     nodes: BTreeMap<NodeId, Node>,
     sessions: BTreeMap<SessionId, NodeId>,
@@ -35,6 +45,18 @@ impl Roster {
 
     pub fn memory_limit(&self, node: NodeId) -> Option<u64> {
         self.nodes[&node].record.memory
+    }
+
+    /// A node's compute threads. One that is down has none.
+    pub fn threads(&self, node: NodeId) -> usize {
+        self.nodes[&node].session.as_ref().map_or(0, |session| session.threads)
+    }
+
+    /// What to expect of the network among these nodes.
+    pub fn link_among(&self, nodes: &[NodeId]) -> Link {
+        let mut hosts = nodes.iter().filter_map(|node| Some(self.nodes[node].address()?.host()));
+        let first = hosts.next();
+        if hosts.all(|host| Some(host) == first) { LOOPBACK } else { BETWEEN_HOSTS }
     }
 
     pub fn is_draining(&self, node: NodeId) -> bool {
@@ -134,7 +156,7 @@ impl Roster {
         }
         let node = self.nodes.entry(id).or_insert_with(|| Node::new(record.clone()));
         node.record = record;
-        node.connect(session, hello.address.clone(), now);
+        node.connect(session, hello, now);
         self.sessions.insert(session, id);
         id
     }

@@ -34,6 +34,12 @@ pub fn assign(held: &ByShard, ring: &Ring) -> Vec<NodeId> {
     assignment
 }
 
+/// Gives each member of a group one run of shards, wherever they are stored. Shards with neighbouring numbers have many
+/// edges between them, which then stay on one node.
+pub fn assign_in_runs(shards: usize, members: &[NodeId]) -> Vec<NodeId> {
+    (0..shards).map(|shard| members[shard * members.len() / shards]).collect()
+}
+
 struct Matching {
     /// Positions by shard.
     holders: Vec<Vec<usize>>,

@@ -12,7 +12,7 @@ mod tests;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-pub use assignment::assign;
+pub use assignment::{assign, assign_in_runs};
 pub use replicas::replicas;
 
 use crate::ids::NodeId;

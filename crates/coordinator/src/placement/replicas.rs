@@ -48,14 +48,19 @@ impl Replicas<'_> {
         }
     }
 
-    /// Deals out first copies, then gives each shard that lacks a second one to an idle partner.
+    /// Deals out first copies in runs, because shards with neighbouring numbers have many edges between them. Then gives
+    /// each shard that lacks a second one to an idle partner.
     fn fill(&mut self, copies: usize) {
         for shard in 0..self.positions.len() {
             if self.positions[shard].is_empty() {
-                self.add(shard, shard % self.load.len());
+                self.add(shard, shard * self.load.len() / self.positions.len());
             }
         }
-        for shard in 0..self.positions.len() {
+        // The runs take turns, or the first would use up the room of partners that they share with the next.
+        let run = self.positions.len().div_ceil(self.load.len());
+        let mut shards = Vec::from_iter(0..self.positions.len());
+        shards.sort_by_key(|shard| shard % run);
+        for shard in shards {
             if self.positions[shard].len() < copies {
                 let idlest =
                     self.ring.partners(self.positions[shard][0]).min_by_key(|&position| self.load[position]);

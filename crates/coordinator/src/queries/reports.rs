@@ -7,7 +7,7 @@ use phantom_protocol::{RunId, Step};
 
 use super::results;
 use crate::runs::{Attempt, PassProgress};
-use crate::tables::records::{JobRecord, ReportRecord};
+use crate::tables::records::{GroupReport, JobRecord, ReportRecord};
 use crate::view::View;
 
 pub fn of_job(view: View, id: JobId) -> Result<JobReport> {
@@ -43,6 +43,15 @@ pub fn of_batch(view: View, id: BatchId) -> Result<BatchReport> {
         let running = passes.values().filter(|pass| (pass.started_at..=pass.ended_at).contains(&moment));
         running.map(|pass| pass.cost.state_bytes).sum::<u64>()
     };
+    // A group that replaced a broken one did not work beside it.
+    let layouts: BTreeMap<_, _> = passes.values().map(|pass| (pass.group.layout, &pass.cost)).collect();
+    let most_at_once = passes.values().map(|pass| pass.group.among.max(1)).max().unwrap_or(0);
+    let groups = most_at_once.min(layouts.len() as u32);
+    let in_all_groups = |of: fn(&Cost) -> u64| {
+        let mut figures: Vec<_> = layouts.values().map(|cost| of(cost)).collect();
+        figures.sort_unstable();
+        figures.iter().rev().take(groups as usize).sum()
+    };
     let ended_at = jobs.clone().map(|job| job.end.as_ref().map_or(view.cx.timestamp(), |&(at, _)| at)).max();
     let mut waits: Vec<_> = jobs.clone().filter_map(|job| wait_of(view, job)).collect();
     waits.sort_by(f64::total_cmp);
@@ -52,15 +61,16 @@ pub fn of_batch(view: View, id: BatchId) -> Result<BatchReport> {
         jobs: jobs.count() as u32,
         done: runs.count() as u32,
         passes: passes.len() as u32,
+        groups,
         cost: Cost {
             seconds: ended_at.unwrap_or(0).saturating_sub(batch.submitted_at) as f64 / 1e3,
             supersteps: costs().map(|cost| cost.supersteps).sum(),
-            bytes_sent: costs().map(|cost| cost.bytes_sent).sum(),
-            mirrors: most(|cost| cost.mirrors),
-            phantoms: most(|cost| cost.phantoms),
-            graph_bytes: most(|cost| cost.graph_bytes),
+            bytes_sent: passes.values().map(|pass| pass.cost.bytes_sent + pass.group.forming_bytes).sum(),
+            mirrors: in_all_groups(|cost| cost.mirrors),
+            phantoms: in_all_groups(|cost| cost.phantoms),
+            graph_bytes: in_all_groups(|cost| cost.graph_bytes),
             state_bytes: passes.values().map(|pass| state_at(pass.started_at)).max().unwrap_or(0),
-            buffer_bytes: most(|cost| cost.buffer_bytes),
+            buffer_bytes: most(|cost| cost.buffer_bytes) * u64::from(groups),
         },
         median_wait_seconds: percentile(50).unwrap_or_default(),
         p99_wait_seconds: percentile(99).unwrap_or_default(),
@@ -68,7 +78,13 @@ pub fn of_batch(view: View, id: BatchId) -> Result<BatchReport> {
 }
 
 /// Sums up an attempt at a pass of so many `jobs`, which has just become complete.
-pub fn of_attempt(view: View, attempt: &Attempt, progress: &PassProgress, jobs: usize) -> ReportRecord {
+pub fn of_attempt(
+    view: View,
+    attempt: &Attempt,
+    progress: &PassProgress,
+    jobs: usize,
+    group: GroupReport,
+) -> ReportRecord {
     let report = &progress.report;
     let census = progress.censuses.total;
     let superstep = |step: &Step| {
@@ -103,6 +119,7 @@ pub fn of_attempt(view: View, attempt: &Attempt, progress: &PassProgress, jobs: 
         started_at: view.cx.timestamp_of(attempt.started_at),
         ended_at: view.cx.timestamp(),
         timeline: report.timeline.iter().map(superstep).collect(),
+        group,
     }
 }
 

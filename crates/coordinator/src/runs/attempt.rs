@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use phantom_ingest::Summary;
-use phantom_protocol::{Answer, Event, Fault, PassReport, RunId};
+use phantom_protocol::{Answer, Event, Fault, PassReport, RouteVersion, RunId};
 
 use super::group::Group;
 use super::layout::{Censuses, Layout};
@@ -31,8 +31,10 @@ pub struct Attempt {
     pub group: Arc<Group>,
     /// Where it stores each shard's part of what it writes.
     pub replicas: Arc<ByShard>,
-    /// The nodes without any one of which it cannot end: its members and its replicas.
-    pub depends_on: BTreeSet<NodeId>,
+    /// The version of its routes. Reports of what was stored under an earlier one are ignored.
+    pub(super) routes: RouteVersion,
+    /// Whether its members have yet to be told the routes of that version.
+    pub(super) awaits_routes: bool,
     /// What it is promised on each member.
     pub memory: u64,
     pub started_at: Duration,
@@ -48,7 +50,7 @@ pub struct Attempt {
 /// The members' reports, merged. This is all that differs between the kinds of attempt.
 pub enum Progress {
     Load(LoadProgress),
-    Layout(Censuses),
+    Layout(LayoutProgress),
     Pass(PassProgress),
 }
 
@@ -62,7 +64,18 @@ pub struct LoadProgress {
     pub summary: Option<Summary>,
 }
 
+#[derive(Default)]
+pub struct LayoutProgress {
+    pub censuses: Censuses,
+    /// How much topology the members have fetched from other nodes.
+    pub fetched_bytes: u64,
+}
+
 pub struct PassProgress {
+    /// About how much work it is.
+    pub sweeps: f64,
+    /// Whether it is a quick job that was let in ahead of the queue.
+    pub is_express: bool,
     /// The layout that it runs on.
     pub layout: LayoutId,
     pub censuses: Censuses,
@@ -85,6 +98,8 @@ pub enum Milestone {
     Computed,
     /// Every member has done its part, and the result can be committed.
     Complete,
+    /// A node outside the group has let a pass down, and it needs new routes.
+    Hindered(Fault),
     Failed(Fault),
 }
 
@@ -110,19 +125,42 @@ impl Attempt {
         self.deferred.is_some()
     }
 
+    /// Its members, and the nodes that it stores on.
+    pub(super) fn nodes(&self) -> BTreeSet<NodeId> {
+        self.group.nodes().iter().chain(self.replicas.iter().flatten()).copied().collect()
+    }
+
+    /// Forgets what a pass has stored and not yet had committed. Its members will store it again by new routes.
+    pub(super) fn invalidate_routes(&mut self) {
+        let Progress::Pass(pass) = &mut self.progress else { return };
+        pass.answers.fill(Ok(Answer::default()));
+        pass.report = PassReport::default();
+        pass.unsaved.clear();
+        self.unfinished = self.group.nodes().iter().copied().collect();
+        self.routes.0 += 1;
+        self.awaits_routes = true;
+    }
+
     /// Merges one member's report.
     pub(super) fn hear(&mut self, node: NodeId, event: Event) -> Option<Milestone> {
-        if !self.unfinished.contains(&node) && !matches!(event, Event::Failed(_) | Event::Checkpointed(_)) {
+        if let Event::Checkpointed(_, routes) | Event::Finished(_, _, routes) | Event::Hindered(_, routes) =
+            event
+            && routes != self.routes
+        {
+            return None;
+        }
+        if !self.unfinished.contains(&node) && !matches!(event, Event::Failed(_) | Event::Checkpointed(..)) {
             return None;
         }
         match (&mut self.progress, event) {
             (_, Event::Failed(fault)) => return Some(Milestone::Failed(fault)),
+            (Progress::Pass(_), Event::Hindered(fault, _)) => return Some(Milestone::Hindered(fault)),
             (Progress::Load(load), Event::Loading(fraction)) => {
                 load.fraction = fraction;
                 return None;
             }
             (Progress::Pass(_), Event::Reached(superstep)) => return Some(Milestone::Superstep(superstep)),
-            (Progress::Pass(pass), Event::Checkpointed(superstep)) => {
+            (Progress::Pass(pass), Event::Checkpointed(superstep, _)) => {
                 return pass
                     .note_checkpoint(superstep, node, &self.group)
                     .then_some(Milestone::Checkpoint(superstep));
@@ -135,8 +173,11 @@ impl Attempt {
                 load.censuses.add(census);
                 load.summary = load.summary.take().or(summary);
             }
-            (Progress::Layout(censuses), Event::Built(census)) => censuses.add(census),
-            (Progress::Pass(pass), Event::Finished(answers, report)) => pass.merge(answers, &report),
+            (Progress::Layout(layout), Event::Built(census, fetched_bytes)) => {
+                layout.censuses.add(census);
+                layout.fetched_bytes += fetched_bytes;
+            }
+            (Progress::Pass(pass), Event::Finished(answers, report, _)) => pass.merge(answers, &report),
             _ => return None,
         }
         self.unfinished.remove(&node);
@@ -147,7 +188,7 @@ impl Attempt {
     pub(super) fn built_layout(&self, now: Duration) -> Option<Layout> {
         let (snapshot, censuses) = match (&self.work, &self.progress) {
             (Work::Load(_), Progress::Load(load)) => (self.run, load.censuses),
-            (Work::Layout(snapshot), Progress::Layout(censuses)) => (*snapshot, *censuses),
+            (Work::Layout(snapshot), Progress::Layout(layout)) => (*snapshot, layout.censuses),
             _ => return None,
         };
         let group = self.group.clone();
@@ -156,8 +197,10 @@ impl Attempt {
 }
 
 impl PassProgress {
-    pub fn new(layout: &Layout, lanes: usize) -> Self {
+    pub fn new(layout: &Layout, lanes: usize, sweeps: f64, is_express: bool) -> Self {
         Self {
+            sweeps,
+            is_express,
             layout: layout.id,
             censuses: layout.censuses,
             is_computing: true,

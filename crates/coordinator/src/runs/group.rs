@@ -7,7 +7,7 @@ use phantom_protocol::{Peers, Route};
 use phantom_transport::Address;
 
 use crate::ids::NodeId;
-use crate::membership::{Membership, Roster};
+use crate::membership::Membership;
 use crate::placement::ByShard;
 
 pub struct Group {
@@ -21,6 +21,8 @@ pub struct Group {
     shards: Vec<Vec<u32>>,
     /// How many nodes the ring had when the group was chosen from it.
     ring_size: usize,
+    /// Whether it was given the whole ring, instead of being one of several groups.
+    spans_ring: bool,
 }
 
 impl Group {
@@ -37,6 +39,7 @@ impl Group {
             shards[rank as usize].push(shard);
         }
         Self {
+            spans_ring: nodes.len() == ring.len().min(assignment.len()),
             addresses: members.roster().addresses(&nodes).into(),
             nodes,
             rank_of,
@@ -60,6 +63,10 @@ impl Group {
         self.ring_size
     }
 
+    pub fn spans_ring(&self) -> bool {
+        self.spans_ring
+    }
+
     /// The group as one of its members is told of it.
     pub(super) fn peers(&self, rank: usize) -> Peers {
         Peers { members: self.addresses.clone(), ranks: self.ranks.clone(), rank }
@@ -71,15 +78,21 @@ impl Group {
         rank: usize,
         inputs: &[ByShard],
         replicas: &ByShard,
-        roster: &Roster,
+        members: &Membership,
     ) -> Vec<Route> {
+        let roster = members.roster();
         let route = |&shard: &u32| {
-            // The replicas are sources too: once they have a shard, the nodes that hold it now may drop it.
             let mut sources = Vec::new();
-            for &node in inputs.iter().chain([replicas]).flat_map(|holders| &holders[shard as usize]) {
-                if !sources.contains(&node) {
-                    sources.push(node);
+            // The replicas are sources too: once they have a shard, the nodes that hold it now may drop it.
+            for holders in inputs.iter().chain([replicas]) {
+                // The first source is asked first. It should be well, and each holder should be first equally often.
+                let mut holders = holders[shard as usize].clone();
+                if shard % 2 == 1 {
+                    holders.reverse();
                 }
+                holders.sort_by_key(|&node| !members.ring().contains(node));
+                holders.retain(|node| !sources.contains(node));
+                sources.extend(holders);
             }
             let replicas = roster.addresses(&replicas[shard as usize]);
             Route { shard, sources: roster.addresses(&sources), replicas }

@@ -5,6 +5,9 @@
 //! [finished](Runs::finish), or until it is [stopped](Runs::stop). A stopped attempt is forgotten, so its late
 //! reports commit nothing. An attempt at a load or a layout leaves a [`Layout`] behind, which passes then run on.
 //!
+//! A pass depends on its members alone. If a node that it only stores on leaves the ring, it is
+//! [rerouted](Runs::reroute) and goes on.
+//!
 //! While a machine is silent but has not failed, the attempts and layouts that depend on it can be
 //! [stalled](Runs::stall). They keep their memory, but the scheduler no longer sees them, and so starts the same work
 //! again on the other nodes. This is a *hedge*: whichever attempt commits first counts.
@@ -14,12 +17,12 @@ mod group;
 mod layout;
 pub mod memory;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use phantom_protocol::{Event, Fault, Order, Peers, Route, RunId};
+use phantom_protocol::{Event, Fault, Order, Peers, Route, RouteVersion, RunId};
 
-pub use self::attempt::{Attempt, LoadProgress, Milestone, PassProgress, Progress, Work};
+pub use self::attempt::{Attempt, LayoutProgress, LoadProgress, Milestone, PassProgress, Progress, Work};
 pub use self::group::Group;
 pub use self::layout::{Censuses, Layout};
 use self::memory::Ledger;
@@ -50,6 +53,8 @@ pub struct Runs {
     ledger: Ledger,
     /// The faults that each piece of work has met since it last made progress.
     faults: BTreeMap<Work, u32>,
+    /// By snapshot, what forming groups has sent and no report has counted yet.
+    forming_bytes: BTreeMap<RunId, u64>,
 }
 
 /// Questions. Unless they say otherwise, they leave out what is stalled.
@@ -81,6 +86,16 @@ impl Runs {
         self.layouts().filter(move |layout| layout.snapshot == snapshot)
     }
 
+    /// The attempts at layouts of a snapshot.
+    pub fn builds_of(&self, snapshot: RunId) -> impl Iterator<Item = &Attempt> {
+        self.attempts().filter(move |attempt| attempt.work == Work::Layout(snapshot))
+    }
+
+    /// The passes whose members wait for new routes.
+    pub fn awaiting_routes(&self) -> impl Iterator<Item = &Attempt> {
+        self.attempts().filter(|attempt| attempt.awaits_routes)
+    }
+
     pub fn layout(&self, id: LayoutId) -> &Layout {
         &self.layouts[&id]
     }
@@ -108,7 +123,7 @@ impl Runs {
         let Launch { work, group, inputs, replicas, memory, progress } = launch;
         let run = cx.fresh_run();
         for (rank, &node) in group.nodes().iter().enumerate() {
-            let routes = group.routes(rank, &inputs, &replicas, members.roster());
+            let routes = group.routes(rank, &inputs, &replicas, members);
             members.roster().send(node, order(run, group.peers(rank), routes), cx);
         }
         let mut has_run_alone = true;
@@ -119,7 +134,8 @@ impl Runs {
         let attempt = Attempt {
             run,
             work,
-            depends_on: group.nodes().iter().chain(replicas.iter().flatten()).copied().collect(),
+            routes: RouteVersion::default(),
+            awaits_routes: false,
             unfinished: group.nodes().iter().copied().collect(),
             group,
             replicas,
@@ -129,7 +145,7 @@ impl Runs {
             has_run_alone,
             deferred: None,
         };
-        members.engage(&attempt.depends_on);
+        members.engage(&attempt.nodes());
         self.ledger.promise(&attempt.group, memory);
         if let Some(layout) = attempt.layout() {
             self.layouts.get_mut(&layout).expect("the layout is built").used_at = cx.now();
@@ -150,14 +166,29 @@ impl Runs {
     }
 
     /// Takes out an attempt that is complete, and keeps the layout that it built.
-    pub fn finish(&mut self, run: RunId, cx: &mut Context) -> Attempt {
+    pub fn finish(&mut self, run: RunId, roster: &Roster, cx: &mut Context) -> Attempt {
         let attempt = self.remove(run, cx);
+        match (&attempt.work, &attempt.progress) {
+            // The members have kept their outputs in memory until now.
+            (Work::Pass(_), _) => {
+                attempt.group.nodes().iter().for_each(|&node| roster.send(node, Order::Stop(run), cx))
+            }
+            (&Work::Layout(snapshot), Progress::Layout(layout)) => {
+                *self.forming_bytes.entry(snapshot).or_default() += layout.fetched_bytes;
+            }
+            _ => {}
+        }
         self.faults.remove(&attempt.work);
         if let Some(layout) = attempt.built_layout(cx.now()) {
             self.ledger.promise(&layout.group, layout.memory());
             self.layouts.insert(layout.id, layout);
         }
         attempt
+    }
+
+    /// What forming a snapshot's groups has sent since this was last asked.
+    pub fn take_forming_bytes(&mut self, snapshot: RunId) -> u64 {
+        self.forming_bytes.remove(&snapshot).unwrap_or(0)
     }
 
     /// Stops one attempt, and no other.
@@ -241,15 +272,45 @@ impl Runs {
     }
 }
 
+/// Rerouting.
+impl Runs {
+    /// Lets the passes for which `is_affected` holds commit nothing until they have been rerouted.
+    pub fn invalidate_routes_where(&mut self, is_affected: impl Fn(&Attempt) -> bool, cx: &mut Context) {
+        let routed =
+            self.attempts.values_mut().filter(|attempt| !attempt.is_stalled() && !attempt.awaits_routes);
+        routed.filter(|attempt| is_affected(attempt)).for_each(Attempt::invalidate_routes);
+        cx.wake_scheduler();
+    }
+
+    /// Tells the members of a pass where to read and store from now on.
+    pub fn reroute(
+        &mut self,
+        run: RunId,
+        inputs: &[ByShard],
+        replicas: Arc<ByShard>,
+        members: &mut Membership,
+        cx: &mut Context,
+    ) {
+        let attempt = self.attempts.get_mut(&run).expect("the attempt is running");
+        for (rank, &node) in attempt.group.nodes().iter().enumerate() {
+            let routes = attempt.group.routes(rank, inputs, &replicas, members);
+            members.roster().send(node, Order::Reroute(run, attempt.routes, routes), cx);
+        }
+        attempt.replicas = replicas;
+        attempt.awaits_routes = false;
+        members.engage(&attempt.nodes());
+    }
+}
+
 /// Hedging.
 impl Runs {
-    /// Stalls the attempts that depend on any of these nodes, and the layouts that any of them is a member of.
-    pub fn stall(&mut self, silent: &BTreeSet<NodeId>) {
-        for attempt in self.attempts.values_mut().filter(|attempt| !attempt.depends_on.is_disjoint(silent)) {
+    /// Stalls the attempts and the layouts that any of these nodes is a member of.
+    pub fn stall(&mut self, silent: &[NodeId]) {
+        for attempt in self.attempts.values_mut().filter(|attempt| attempt.group.overlaps(silent)) {
             attempt.deferred = Some(Vec::new());
         }
         for layout in self.layouts.values_mut() {
-            layout.is_stalled = layout.group.nodes().iter().any(|node| silent.contains(node));
+            layout.is_stalled = layout.group.overlaps(silent);
         }
     }
 
@@ -257,13 +318,24 @@ impl Runs {
     pub fn resume_stalled(&mut self, roster: &Roster, cx: &mut Context) -> Vec<(RunId, NodeId, Event)> {
         let stalled_attempts = self.attempts.values().filter(|attempt| attempt.is_stalled());
         let stalled_layouts = self.layouts.values().filter(|layout| layout.is_stalled);
-        let stalled: BTreeSet<_> = stalled_attempts
-            .map(|attempt| attempt.work.clone())
-            .chain(stalled_layouts.map(|layout| Work::Layout(layout.snapshot)))
+        let stalled: Vec<_> = stalled_attempts
+            .map(|attempt| (attempt.work.clone(), attempt.group.clone()))
+            .chain(stalled_layouts.map(|layout| (Work::Layout(layout.snapshot), layout.group.clone())))
             .collect();
-        self.stop_where(|attempt| !attempt.is_stalled() && stalled.contains(&attempt.work), roster, cx);
+        // A pass can be stood in for anywhere, but a layout only on its own nodes. Those elsewhere are other groups'.
+        let stands_in = |work: &Work, group: &Group| {
+            let is_pass = matches!(work, Work::Pass(_));
+            stalled
+                .iter()
+                .any(|(other, its_group)| other == work && (is_pass || its_group.overlaps(group.nodes())))
+        };
+        self.stop_where(
+            |attempt| !attempt.is_stalled() && stands_in(&attempt.work, &attempt.group),
+            roster,
+            cx,
+        );
         let is_stand_in =
-            |layout: &Layout| !layout.is_stalled && stalled.contains(&Work::Layout(layout.snapshot));
+            |layout: &Layout| !layout.is_stalled && stands_in(&Work::Layout(layout.snapshot), &layout.group);
         self.drop_layouts_where(is_stand_in, roster, cx);
 
         self.layouts.values_mut().for_each(|layout| layout.is_stalled = false);

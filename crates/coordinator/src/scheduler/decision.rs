@@ -28,6 +28,8 @@ pub enum Decision {
         memory: u64,
     },
     DropLayout(LayoutId),
+    /// A job has not fitted in a group of so many nodes, so this snapshot's groups must be larger.
+    EnlargeGroups(RunId, usize),
     /// Starts a new pass, whose jobs have been taken from the queue.
     StartPass(NewPass, Grant),
     /// Starts another attempt at a pass, from its checkpoint if it has one.
@@ -56,6 +58,17 @@ pub struct Grant {
     pub layout: LayoutId,
     pub copies: Copies,
     pub bytes: u64,
+    /// Whether it is let in ahead of the queue.
+    pub is_express: bool,
+}
+
+/// One group of a division, whether it has been formed or not.
+#[derive(Clone)]
+pub struct PlannedGroup {
+    /// In the order of the ring.
+    pub nodes: Vec<NodeId>,
+    pub seconds_a_sweep: f64,
+    pub seconds_to_form: f64,
 }
 
 /// A piece of work that is waiting to start.

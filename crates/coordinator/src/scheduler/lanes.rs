@@ -5,6 +5,7 @@ use phantom_api::JobId;
 use phantom_format::jobs::Job;
 use phantom_layout::{Census, Mirroring};
 
+use super::cost;
 use super::decision::{Grant, NewPass};
 use super::queue::Queued;
 use crate::ids::LayoutId;
@@ -47,7 +48,12 @@ impl Room {
     }
 
     fn grant_with(&self, lanes: &[&Job], copies: Copies) -> Grant {
-        Grant { layout: self.layout, copies, bytes: self.algorithms.memory(lanes, &self.census, copies) }
+        Grant {
+            layout: self.layout,
+            copies,
+            is_express: false,
+            bytes: self.algorithms.memory(lanes, &self.census, copies),
+        }
     }
 }
 
@@ -60,8 +66,10 @@ pub struct Lanes<'a> {
 }
 
 impl<'a> Lanes<'a> {
-    /// The pass of `first` and as many of `companions`, in order, as can share it within `bytes`.
-    pub fn fill(first: &'a Queued, companions: &[&'a Queued], room: &Room, bytes: u64) -> Self {
+    /// The pass of `first` and as many of `companions`, in order, as can share it within `bytes`. It takes
+    /// no more of them than keep it to about so many `sweeps`.
+    pub fn fill(first: &'a Queued, companions: &[&'a Queued], room: &Room, bytes: u64, sweeps: f64) -> Self {
+        let longest = cost::longest_pass(first.sweeps, sweeps);
         let mut lanes = vec![&first.job];
         let mut pass =
             Self { firsts: vec![first], jobs_by_lane: vec![vec![first.id]], grant: room.grant(&lanes) };
@@ -71,7 +79,7 @@ impl<'a> Lanes<'a> {
             };
             if let Some(lane) = pass.firsts.iter().position(is_same) {
                 pass.jobs_by_lane[lane].push(queued.id);
-            } else if room.algorithms.can_share(&lanes, &queued.job) {
+            } else if pass.sweeps_with(queued) <= longest && room.algorithms.can_share(&lanes, &queued.job) {
                 lanes.push(&queued.job);
                 let grant = room.grant_with(&lanes, pass.grant.copies);
                 if grant.bytes > bytes {
@@ -84,6 +92,10 @@ impl<'a> Lanes<'a> {
             }
         }
         pass
+    }
+
+    fn sweeps_with(&self, another: &Queued) -> f64 {
+        cost::sweeps_of_pass(self.firsts.iter().map(|queued| queued.sweeps).chain([another.sweeps]))
     }
 
     pub fn grant(&self) -> Grant {

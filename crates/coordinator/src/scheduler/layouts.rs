@@ -1,41 +1,83 @@
-//! Policy for layouts: which one a snapshot's passes run on, when one is built, and when one is dropped.
+//! Policy for layouts: when one is built, and when one is dropped.
 //!
-//! A snapshot has one layout, over the whole ring. It is built when the snapshot has work, and kept while its
-//! group is whole and memory allows.
+//! A snapshot has a layout over the whole ring, or one for each of its groups. They are built when the snapshot has
+//! work, and kept while their groups are whole and memory allows.
+
+use std::collections::BTreeSet;
 
 use phantom_protocol::RunId;
 use phantom_protocol::memory::mebibytes;
 
-use super::decision::{Decision, Need, Obstacle, Verdict, Wait};
+use super::decision::{Decision, Need, Obstacle, PlannedGroup, Verdict, Wait};
 use crate::ids::{LayoutId, NodeId};
-use crate::runs::{Layout, Work, memory};
+use crate::runs::{Layout, memory};
 use crate::view::View;
 use crate::{placement, sizing};
 
-/// How many layouts that no pass uses are kept when memory is not what limits them.
-const IDLE_LAYOUTS: usize = 2;
+/// How many snapshots keep layouts that no pass uses, when memory is not what limits them.
+const IDLE_SNAPSHOTS: usize = 2;
 
-/// The layout on which a snapshot's next pass runs, or else the next step towards one.
-pub fn choose(view: View<'_>, snapshot: RunId) -> Result<&Layout, Verdict> {
+/// Fails unless a snapshot can be read, and outputs can be stored.
+pub fn check_storage(view: View, snapshot: RunId) -> Result<(), Verdict> {
     let loss = || view.describe_loss(snapshot);
     match (view.members.too_few_machines(), view.replication.lacks_shards(snapshot)) {
-        (Some(few), true) => return Err(wait(format!("{few}; {}", loss()))),
-        (Some(few), false) => return Err(wait(few)),
-        (None, true) if view.replication.is_mending(snapshot) => return Err(wait(loss())),
-        (None, true) => return Err(fail_unless_nodes_return(view, snapshot, loss())),
-        (None, false) => {}
+        (Some(few), true) => Err(wait(format!("{few}; {}", loss()))),
+        (Some(few), false) => Err(wait(few)),
+        (None, true) if view.replication.is_mending(snapshot) => Err(wait(loss())),
+        (None, true) => Err(fail_unless_nodes_return(view, snapshot, loss())),
+        (None, false) => Ok(()),
     }
-    if view.runs.attempt_at(&Work::Layout(snapshot)).is_some() {
+}
+
+/// The snapshot's layout over the whole ring, or else the next step towards one.
+pub fn whole(view: View<'_>, snapshot: RunId) -> Result<&Layout, Verdict> {
+    if view.runs.builds_of(snapshot).any(|attempt| attempt.group.spans_ring()) {
         return Err(Obstacle::Building.into());
     }
-    match view.runs.layouts_of(snapshot).next() {
+    match view.runs.layouts_of(snapshot).find(|layout| layout.group.spans_ring()) {
         // Nodes that have joined are worth a new layout, but not worth interrupting a pass for.
         Some(layout) if is_outgrown(view, layout) && !view.runs.is_in_use(layout.id) => {
             Err(Decision::DropLayout(layout.id).into())
         }
         Some(layout) => Ok(layout),
-        None => Err(build(view, snapshot)),
+        None => Err(build(view, snapshot, view.members.ring().nodes())),
     }
+}
+
+/// Takes the next step towards a layout for each of these groups. It succeeds once passes can start in one of them or,
+/// if they are to start `together`, once none is being formed.
+pub fn form_groups(
+    view: View,
+    snapshot: RunId,
+    groups: &[PlannedGroup],
+    together: bool,
+) -> Result<(), Verdict> {
+    let mut is_any_ready = false;
+    let mut is_any_forming = false;
+    let mut obstacle = None;
+    for PlannedGroup { nodes, .. } in groups {
+        if view.runs.layouts_of(snapshot).any(|layout| layout.group.nodes() == nodes) {
+            is_any_ready = true;
+        } else if view.runs.builds_of(snapshot).any(|attempt| attempt.group.nodes() == nodes) {
+            is_any_forming = true;
+        } else {
+            match build(view, snapshot, nodes) {
+                Verdict::Do(decision) => return Err(decision.into()),
+                Verdict::Wait(reason) => obstacle = obstacle.or(Some(reason)),
+            }
+        }
+    }
+    match obstacle {
+        _ if is_any_forming && (together || !is_any_ready) => Err(Obstacle::Building.into()),
+        Some(obstacle) if !is_any_ready => Err(obstacle.into()),
+        _ => Ok(()),
+    }
+}
+
+/// Another layout of the same snapshot that takes memory on this one's nodes, and that no pass uses.
+pub fn superseded_by(view: View, layout: &Layout) -> Option<LayoutId> {
+    let mut idle = idle(view, layout.group.nodes(), Some(layout.id)).into_iter();
+    idle.find(|other| other.snapshot == layout.snapshot).map(|other| other.id)
 }
 
 /// Whether nodes have joined since a layout was built, so that a new one would leave more room on each.
@@ -60,9 +102,11 @@ pub fn make_room(
 ) -> Result<bool, Decision> {
     let is_free = view.runs.ledger().free(nodes, view.members.roster()) >= bytes;
     let idle = idle(view, nodes, spared);
+    let snapshots: BTreeSet<_> = idle.iter().map(|layout| layout.snapshot).collect();
     match idle.first() {
         Some(oldest)
-            if idle.len() > IDLE_LAYOUTS || (!is_free && reclaimable(view, nodes, spared) >= bytes) =>
+            if snapshots.len() > IDLE_SNAPSHOTS
+                || (!is_free && reclaimable(view, nodes, spared) >= bytes) =>
         {
             Err(Decision::DropLayout(oldest.id))
         }
@@ -79,40 +123,43 @@ fn idle<'a>(view: View<'a>, nodes: &[NodeId], spared: Option<LayoutId>) -> Vec<&
     idle
 }
 
-fn build(view: View, snapshot: RunId) -> Verdict {
+/// The next step towards a layout on these nodes.
+fn build(view: View, snapshot: RunId, nodes: &[NodeId]) -> Verdict {
     let roster = view.members.roster();
     let ring = view.members.ring();
+    let spans_ring = nodes == ring.nodes();
     if !view.replication.is_reachable(snapshot.body(), roster) {
         return wait("a shard is only on nodes that the others cannot reach");
     }
-    let graph = &view.tables.snapshots[snapshot].graph;
-    let estimate = sizing::layout(graph, ring.nodes().len());
-    if let Err(too_large) = estimate.check() {
-        return fail_unless_nodes_return(
-            view,
-            snapshot,
-            format!("snapshot {} does not fit: {too_large}", graph.name),
-        );
+    let stored = &view.tables.snapshots[snapshot];
+    let memory = sizing::layout(&stored.graph, nodes.len()).build_peak;
+    if memory > memory::budget(nodes, roster) {
+        if !spans_ring {
+            return Decision::EnlargeGroups(snapshot, nodes.len()).into();
+        }
+        let shortfall = memory::shortfall(memory, nodes, roster);
+        let reason = format!("snapshot {} does not fit: {shortfall}", stored.graph.name);
+        return fail_unless_nodes_return(view, snapshot, reason);
     }
-    let memory = estimate.build_peak;
-    if memory > memory::budget(ring.nodes(), roster) {
-        let shortfall = memory::shortfall(memory, ring.nodes(), roster);
-        return fail_unless_nodes_return(
-            view,
-            snapshot,
-            format!("snapshot {} does not fit: {shortfall}", graph.name),
-        );
+    let is_replaced =
+        |layout: &&Layout| layout.snapshot == snapshot && !layout.group.spans_ring() && !spans_ring;
+    if let Some(replaced) = idle(view, nodes, None).into_iter().find(is_replaced) {
+        return Decision::DropLayout(replaced.id).into();
     }
-    match make_room(view, ring.nodes(), memory, None) {
+    match make_room(view, nodes, memory, None) {
         Err(eviction) => eviction.into(),
         Ok(true) => {
-            let assignment = placement::assign(&view.replication.snapshot_holders(snapshot), ring);
+            let assignment = if spans_ring {
+                placement::assign(&view.replication.snapshot_holders(snapshot), ring)
+            } else {
+                placement::assign_in_runs(stored.shape.shards.len(), nodes)
+            };
             Decision::BuildLayout { snapshot, assignment, memory }.into()
         }
         Ok(false) => {
             let reason =
                 format!("its snapshot's layout waits for {} of memory on each node", mebibytes(memory));
-            let need = Need { nodes: ring.nodes().to_vec(), bytes: Some(memory), layout: None };
+            let need = Need { nodes: nodes.to_vec(), bytes: Some(memory), layout: None };
             Obstacle::Snapshot(Wait { reason, need: Some(need) }).into()
         }
     }

@@ -6,33 +6,43 @@
 //! For each it consults a policy, which is a pure function that gives a decision or an obstacle:
 //!
 //! - [`loads`]: when a load starts, and with how much memory;
+//! - [`grouping`]: how the ring is divided into groups, by the model in [`cost`]. The answer is kept as a [`plan`];
+//! - [`dispatch`]: which group a pass runs in. It also lets quick jobs, *expresses*, in ahead of all this;
 //! - [`passes`]: whether a pass resumes, and which jobs form a new one, using [`lanes`] and [`slots`];
-//! - [`layouts`]: which layout a pass runs on, and which are built and dropped.
+//! - [`layouts`]: which layouts are built and dropped.
 //!
 //! Obstacles are kept until the next round, so that clients can be told why their work waits.
 
+mod cost;
 mod decision;
+mod dispatch;
+mod grouping;
 mod lanes;
 mod layouts;
 mod loads;
 mod passes;
+mod plan;
 mod queue;
 mod reservation;
 mod slots;
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use phantom_api::{BatchId, JobId};
 use phantom_format::jobs::Job;
 use phantom_protocol::RunId;
 
+pub use self::cost::sweeps_of_pass;
 use self::decision::{Candidate, Obstacle, Verdict, Wait};
 pub use self::decision::{Decision, Grant, NewPass};
+use self::dispatch::Dispatcher;
 use self::passes::Priority;
+use self::plan::{Offer, Plans};
 use self::queue::{Queue, Queued, User};
 use self::reservation::{Reservation, Ruling};
 use crate::runs::Work;
-use crate::tables::records::{JobRecord, Options};
+use crate::tables::records::{BatchRecord, JobRecord};
 use crate::view::View;
 use crate::work::Load;
 
@@ -42,6 +52,7 @@ const PASSED_OVER: usize = 32;
 #[derive(Default)]
 pub struct Scheduler {
     queue: Queue,
+    plans: Plans,
     reservation: Option<Reservation>,
     /// Why the latest round passed over these candidates.
     reasons: BTreeMap<Candidate, String>,
@@ -50,13 +61,18 @@ pub struct Scheduler {
 }
 
 /// What has been found unable to start so far.
+#[derive(Default)]
 pub struct Round {
+    has_begun: bool,
     priority: Priority,
     passed_over: BTreeSet<Candidate>,
     snapshots: BTreeSet<RunId>,
     /// A user's jobs of one algorithm.
     kinds: BTreeSet<(User, String)>,
 }
+
+/// By snapshot, what its groups offer. It holds until the next decision.
+type Offers = BTreeMap<RunId, OnceCell<Vec<Offer>>>;
 
 /// How a round goes on after an obstacle.
 enum Next {
@@ -65,8 +81,14 @@ enum Next {
 }
 
 impl Scheduler {
-    pub fn enqueue(&mut self, record: &JobRecord, options: Options, job: Job) {
-        self.queue.push(record, options, job);
+    pub fn enqueue(&mut self, record: &JobRecord, batch: &BatchRecord, job: Job, sweeps: f64) {
+        self.queue.push(record, batch, job, sweeps);
+        self.plans.note_arrival(record.snapshot, sweeps);
+    }
+
+    /// Rules out groups of so many nodes or fewer, for as long as the snapshot has work.
+    pub fn require_larger_groups(&mut self, snapshot: RunId, nodes: usize) {
+        self.plans.require_larger_groups(snapshot, nodes);
     }
 
     /// Takes a job out of the queue, and says whether it was there.
@@ -74,29 +96,28 @@ impl Scheduler {
         self.queue.remove(record).is_some()
     }
 
-    pub fn begin_round(&mut self) -> Round {
-        self.reasons.clear();
-        self.snapshot_reasons.clear();
-        Round {
-            priority: Priority::WideFirst,
-            passed_over: BTreeSet::new(),
-            snapshots: BTreeSet::new(),
-            kinds: BTreeSet::new(),
-        }
-    }
-
     /// The next thing to do, or `None` when the round is over.
     pub fn decide(&mut self, view: View, round: &mut Round) -> Option<Decision> {
+        if !std::mem::replace(&mut round.has_begun, true) {
+            self.reasons.clear();
+            self.snapshot_reasons.clear();
+            self.plans.forget_finished(view, &self.queue);
+        }
         if self.reservation.as_ref().is_some_and(|reservation| !self.is_waiting(view, &reservation.holder)) {
             self.reservation = None;
         }
+        // Expresses go first, except past work that has waited long for memory, which they could otherwise starve.
+        let is_reserved = self.reservation.as_ref().is_some_and(|held| held.is_overdue(view.cx.now()));
+        if !is_reserved && let Some(decision) = dispatch::express(view, &self.queue) {
+            self.take_jobs(view, &decision, None);
+            return Some(decision);
+        }
+        let mut offers = Offers::new();
         loop {
             let candidate = self.next_candidate(view, round)?;
-            match self.consider(view, round, &candidate) {
+            match self.consider(view, round, &candidate, &mut offers) {
                 Ok(decision) | Err(Verdict::Do(decision)) => {
-                    if let Decision::StartPass(pass, _) = &decision {
-                        self.take_jobs(view, pass);
-                    }
+                    self.take_jobs(view, &decision, Some(&candidate));
                     return Some(decision);
                 }
                 Err(Verdict::Wait(obstacle)) => match self.pass_over(view, round, candidate, obstacle) {
@@ -166,9 +187,8 @@ impl Scheduler {
     fn next_candidate(&self, view: View, round: &mut Round) -> Option<Candidate> {
         let holder = self.reservation.iter().map(|reservation| reservation.holder.clone());
         let loads = loads::waiting(view).into_iter().map(|load| Candidate::Load(load.key.clone()));
-        let passes = view.passes.iter().filter(|pass| !round.snapshots.contains(&pass.record.snapshot));
-        let passes =
-            passes.map(|pass| Candidate::Pass(pass.record.id)).filter(|pass| self.is_waiting(view, pass));
+        let passes = view.waiting_passes().filter(|pass| !round.snapshots.contains(&pass.record.snapshot));
+        let passes = passes.map(|pass| Candidate::Pass(pass.record.id));
         let candidate =
             holder.chain(loads).chain(passes).find(|candidate| !round.passed_over.contains(candidate));
         let candidate = candidate.or_else(|| self.next_job(view, round));
@@ -194,8 +214,13 @@ impl Scheduler {
                 && !round.kinds.contains(&kind(&queued.job))
         };
         let busy = slots::busy_users(view);
+        let has_slot_for_the_busy = slots::has_slot(view, true);
+        let has_slot_for_the_idle = slots::has_slot(view, false);
         let users = self.queue.in_turn(&busy).into_iter();
-        let users = users.take_while(|(user, _)| slots::has_slot(view, busy.contains(user)));
+        let users =
+            users.take_while(
+                |(user, _)| if busy.contains(user) { has_slot_for_the_busy } else { has_slot_for_the_idle },
+            );
         users.flat_map(|(_, jobs)| jobs.front()).find(is_eligible).map(|queued| Candidate::Job(queued.id))
     }
 
@@ -212,27 +237,42 @@ impl Scheduler {
         batches
     }
 
-    fn consider(&self, view: View, round: &Round, candidate: &Candidate) -> Result<Decision, Verdict> {
-        match candidate {
-            Candidate::Load(key) => loads::start(view, &view.loads[key]),
-            Candidate::Pass(id) => passes::resume(view, &view.passes[*id]),
+    fn consider(
+        &mut self,
+        view: View,
+        round: &Round,
+        candidate: &Candidate,
+        offers: &mut Offers,
+    ) -> Result<Decision, Verdict> {
+        if let Candidate::Load(key) = candidate {
+            return loads::start(view, &view.loads[key]);
+        }
+        let snapshot = snapshot_of(view, candidate);
+        let offers = offers.entry(snapshot).or_insert_with(|| {
+            self.plans.refresh(view, &self.queue, snapshot);
+            OnceCell::new()
+        });
+        let dispatcher =
+            Dispatcher { view, queue: &self.queue, snapshot, plan: self.plans.of(snapshot), offers };
+        match *candidate {
+            Candidate::Load(_) => unreachable!("a load has been dealt with"),
+            Candidate::Pass(id) => dispatcher.resume(&view.passes[id]),
             Candidate::Job(id) => {
                 let is_overdue =
                     |held: &Reservation| held.holder == *candidate && held.is_overdue(view.cx.now());
                 let is_overdue = self.reservation.as_ref().is_some_and(is_overdue);
                 let priority = if is_overdue { Priority::Overdue } else { round.priority };
-                passes::form(
-                    view,
-                    &self.queue,
-                    self.queued(view, *id).expect("a candidate is queued"),
-                    priority,
-                )
+                dispatcher.form(self.queued(view, id).expect("a candidate is queued"), priority)
             }
         }
     }
 
-    fn take_jobs(&mut self, view: View, pass: &NewPass) {
-        self.queue.take_turn(&pass.lanes[0].user);
+    /// Takes the jobs of a new pass from the queue. It costs the candidate's user a turn, whoever is in the pass.
+    fn take_jobs(&mut self, view: View, decision: &Decision, candidate: Option<&Candidate>) {
+        let Decision::StartPass(pass, _) = decision else { return };
+        if let Some(&Candidate::Job(id)) = candidate {
+            self.queue.take_turn(&view.tables.jobs[id].line.user);
+        }
         for &job in pass.jobs_by_lane.iter().flatten() {
             self.queue.remove(&view.tables.jobs[job]);
         }
@@ -280,7 +320,7 @@ impl Scheduler {
             Ruling::StartNothing => Next::End(None),
             Ruling::Preempt(decision) => {
                 // The holder is considered again before anything else can take what is freed.
-                *round = self.begin_round();
+                *round = Round::default();
                 Next::End(Some(decision))
             }
         }

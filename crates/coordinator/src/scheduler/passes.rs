@@ -1,4 +1,4 @@
-//! Policy for passes: whether an interrupted one resumes as it is, and which jobs form a new one.
+//! Policy for passes on one layout: whether an interrupted one resumes as it is, and which jobs form a new one.
 
 use phantom_api::JobId;
 use phantom_protocol::memory::mebibytes;
@@ -12,9 +12,10 @@ use crate::view::View;
 use crate::work::Pass;
 
 /// Which free slots a new pass may take.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub enum Priority {
     /// It leaves the last slot to a wide pass. Those run one after another, so they decide when a batch ends.
+    #[default]
     WideFirst,
     Normal,
     /// Later work has been let past it, so it starts as soon as it fits.
@@ -22,12 +23,14 @@ pub enum Priority {
 }
 
 /// Starts the next attempt at a pass.
-pub fn resume(view: View, pass: &Pass) -> Result<Decision, Verdict> {
+pub fn resume(view: View, pass: &Pass, layout: &Layout) -> Result<Decision, Verdict> {
     let record = &pass.record;
-    let layout = layouts::choose(view, record.snapshot)?;
     let room = Room::beside(view, layout);
     let grant = room.grant(&record.lanes.iter().collect::<Vec<_>>());
     let fits = grant.bytes <= room.bytes;
+    if !fits && record.checkpoint.is_some() && !layout.group.spans_ring() {
+        return Ok(enlarge(layout));
+    }
     wait_for_running_passes(view, layout, pass.jobs(), fits)?;
 
     let is_reachable = |checkpoint| view.replication.is_reachable(checkpoint, view.members.roster());
@@ -51,12 +54,21 @@ pub fn resume(view: View, pass: &Pass) -> Result<Decision, Verdict> {
     Ok(Decision::ResumePass(record.id, grant))
 }
 
-/// Forms a pass around its first job.
-pub fn form(view: View, queue: &Queue, first: &Queued, priority: Priority) -> Result<Decision, Verdict> {
-    let layout = layouts::choose(view, first.snapshot)?;
+/// Forms a pass of about so many `sweeps` at most around its first job.
+pub fn form(
+    view: View,
+    queue: &Queue,
+    first: &Queued,
+    layout: &Layout,
+    priority: Priority,
+    sweeps: f64,
+) -> Result<Decision, Verdict> {
     let room = Room::beside(view, layout);
     let alone = room.grant(&[&first.job]);
     let fits = alone.bytes <= room.bytes;
+    if !fits && !layout.group.spans_ring() {
+        return Ok(enlarge(layout));
+    }
     wait_for_running_passes(view, layout, [first.id].into_iter(), fits)?;
     if !fits && view.members.expects_nodes() {
         return Err(wait_for_nodes(view, layout, alone));
@@ -70,11 +82,11 @@ pub fn form(view: View, queue: &Queue, first: &Queued, priority: Priority) -> Re
     wait_for_memory(view, layout, alone)?;
 
     let companions = companions(view, queue, first);
-    let mut lanes = Lanes::fill(first, &companions, &room, room.bytes);
+    let mut lanes = Lanes::fill(first, &companions, &room, room.bytes, sweeps);
     let has_no_slot = match priority {
         Priority::Overdue => false,
         _ if slots::is_wide(lanes.grant().bytes, &layout.censuses) => {
-            slots::is_wide_slot_taken(view, &first.job.user)
+            slots::is_wide_slot_taken(view, layout.group.nodes(), &first.job.user)
         }
         Priority::WideFirst => slots::is_last_slot_fit_for_a_wide_pass(view),
         Priority::Normal => false,
@@ -84,14 +96,29 @@ pub fn form(view: View, queue: &Queue, first: &Queued, priority: Priority) -> Re
     }
     let free = free_memory(view, layout);
     if lanes.grant().bytes > free {
+        if let Some(superseded) = layouts::superseded_by(view, layout) {
+            return Ok(Decision::DropLayout(superseded));
+        }
         // Each pass reads all the edges, so a full one a little later beats a thin one now.
         if free < room.bytes / 2 && slots::has_short_pass(view) && priority != Priority::Overdue {
             return Err(Obstacle::Imminent.into());
         }
-        lanes = Lanes::fill(first, &companions, &room, free);
+        lanes = Lanes::fill(first, &companions, &room, free, sweeps);
     }
     let grant = lanes.grant();
     Ok(Decision::StartPass(lanes.into_pass(), grant))
+}
+
+/// A pass for this job alone, if it can start at once beside whatever is running.
+pub fn form_express(view: View, job: &Queued, layout: &Layout) -> Option<Decision> {
+    wait_for_running_passes(view, layout, [job.id].into_iter(), true).ok()?;
+    let lanes = Lanes::fill(job, &[], &Room::beside(view, layout), 0, 0.0);
+    let grant = Grant { is_express: true, ..lanes.grant() };
+    (grant.bytes <= free_memory(view, layout)).then(|| Decision::StartPass(lanes.into_pass(), grant))
+}
+
+fn enlarge(layout: &Layout) -> Decision {
+    Decision::EnlargeGroups(layout.snapshot, layout.group.nodes().len())
 }
 
 /// The queued jobs that may join `first` in a pass: everyone's first, then everyone's second, and so on. Those with
@@ -143,7 +170,7 @@ fn wait_for_running_passes(
         let reason = "a job under which nodes crashed or ran out of memory is running alone";
         return Err(Obstacle::Own(Wait::for_time(reason)));
     }
-    if !fits && layouts::is_outgrown(view, layout) {
+    if !fits && layout.group.spans_ring() && layouts::is_outgrown(view, layout) {
         return until_idle("it needs the nodes that have joined, which the running passes do not use");
     }
     Ok(())

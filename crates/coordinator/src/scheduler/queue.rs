@@ -6,10 +6,14 @@ use phantom_api::{BatchId, JobId};
 use phantom_format::jobs::Job;
 use phantom_protocol::RunId;
 
-use crate::tables::records::{JobRecord, Options};
+use crate::tables::records::{BatchRecord, JobRecord, Options};
 
 /// How far into each user's queue to look, so that a decision does not slow down as the queues grow.
 const HORIZON: usize = 1024;
+
+/// A job is an *express* if it is at most this much work, in a batch of at most so many jobs: somebody is waiting for it.
+const EXPRESS_SWEEPS: f64 = 0.25;
+const EXPRESS_BATCH: u64 = 4;
 
 /// A job's user. Jobs that name none share one queue.
 pub type User = Option<String>;
@@ -23,11 +27,15 @@ pub struct Queued {
     pub snapshot: RunId,
     pub batch: BatchId,
     pub options: Options,
+    /// About how much work it is alone.
+    pub sweeps: f64,
 }
 
 #[derive(Default)]
 pub struct Queue {
     by_user: BTreeMap<User, UserQueue>,
+    /// The expresses, which are in their users' queues too.
+    expresses: BTreeMap<JobId, User>,
     turns: u64,
 }
 
@@ -46,9 +54,15 @@ impl UserQueue {
 }
 
 impl Queue {
-    pub fn push(&mut self, record: &JobRecord, options: Options, job: Job) {
-        let JobRecord { id, snapshot, batch, .. } = *record;
-        let queued = Queued { id, job, question: record.line.question, snapshot, batch, options };
+    pub fn push(&mut self, record: &JobRecord, batch: &BatchRecord, job: Job, sweeps: f64) {
+        let JobRecord { id, snapshot, .. } = *record;
+        let options = batch.options;
+        let is_small_batch = batch.jobs.end.0 - batch.jobs.start.0 <= EXPRESS_BATCH;
+        if is_small_batch && sweeps <= EXPRESS_SWEEPS && options.required_groups().is_none() {
+            self.expresses.insert(id, record.line.user.clone());
+        }
+        let queued =
+            Queued { id, job, question: record.line.question, snapshot, batch: batch.id, options, sweeps };
         self.by_user.entry(record.line.user.clone()).or_default().jobs.insert(id, queued);
     }
 
@@ -57,7 +71,24 @@ impl Queue {
     }
 
     pub fn remove(&mut self, record: &JobRecord) -> Option<Queued> {
+        self.expresses.remove(&record.id);
         self.by_user.get_mut(&record.line.user)?.jobs.remove(&record.id)
+    }
+
+    /// The jobs on a snapshot that the scheduler looks at, user by user.
+    pub fn on(&self, snapshot: RunId) -> impl Iterator<Item = &Queued> {
+        self.by_user.values().flat_map(UserQueue::front).filter(move |queued| queued.snapshot == snapshot)
+    }
+
+    pub fn oldest_on(&self, snapshot: RunId) -> Option<&Queued> {
+        let users = self.by_user.values();
+        let oldest = users.filter_map(|jobs| jobs.front().find(|queued| queued.snapshot == snapshot));
+        oldest.min_by_key(|queued| queued.id)
+    }
+
+    /// The oldest first.
+    pub fn expresses(&self) -> impl Iterator<Item = &Queued> {
+        self.expresses.iter().take(HORIZON).map(|(id, user)| &self.by_user[user].jobs[id])
     }
 
     /// The users who have jobs queued, in turn: those who are not `busy` first, and then whoever has waited longest.

@@ -2,12 +2,13 @@
 //!
 //! A few passes run together, to fill each other's waits at barriers. *Wide* passes, whose state dwarfs the graph,
 //! run one at a time with narrow ones beside them: they set the peak of memory, and are too busy waiting for it to
-//! gain from overlapping.
+//! gain from overlapping. Each group has slots of its own.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::queue::User;
+use crate::ids::NodeId;
 use crate::runs::{Attempt, Censuses};
 use crate::view::View;
 use crate::work::Pass;
@@ -19,6 +20,8 @@ const LONG: Duration = Duration::from_secs(3);
 const MOST_PASSES: usize = 8;
 /// A wide pass holds other users' wide passes back only for this long.
 const WIDE_TURN: Duration = Duration::from_secs(30);
+/// How many expresses compute at once, beside all the rest.
+const EXPRESS_SLOTS: usize = 2;
 
 /// Whether a pass of this many bytes a node dwarfs its layout, and is large enough to matter.
 pub fn is_wide(bytes: u64, layout: &Censuses) -> bool {
@@ -31,11 +34,27 @@ pub fn busy_users(view: View<'_>) -> BTreeSet<&User> {
     jobs.map(|job| &view.tables.jobs[job].line.user).collect()
 }
 
-/// Whether another pass may start, for a user who is busy or for one who is not.
+/// Whether another pass may start anywhere, for a user who is busy or for one who is not.
 pub fn has_slot(view: View, is_busy: bool) -> bool {
-    let computing = view.computing_passes().count();
-    let short = view.computing_passes().filter(|(_, attempt)| !is_long(view, attempt)).count();
+    let mut groups = view.runs.layouts().map(|layout| &layout.group).filter(|group| !group.spans_ring());
+    has_slot_on(view, view.members.ring().nodes(), is_busy)
+        || groups.any(|group| has_slot_on(view, group.nodes(), is_busy))
+}
+
+/// Whether one may start on these nodes.
+pub fn has_slot_on(view: View, nodes: &[NodeId], is_busy: bool) -> bool {
+    let passes = view.computing_passes().filter(|(_, attempt)| attempt.group.overlaps(nodes));
+    let computing = passes.clone().count();
+    let short = passes.filter(|(_, attempt)| !is_long(view, attempt)).count();
     computing < SLOTS || (!is_busy && short < SLOTS && computing < MOST_PASSES)
+}
+
+/// Whether this user's express may start. One user never has more than one slot.
+pub fn has_express_slot(view: View, user: &User) -> bool {
+    let is_express = |attempt: &Attempt| attempt.pass().is_some_and(|(_, progress)| progress.is_express);
+    let expresses = view.computing_passes().filter(|(_, attempt)| is_express(attempt));
+    expresses.clone().count() < EXPRESS_SLOTS
+        && !expresses.flat_map(|(pass, _)| pass.jobs()).any(|job| view.tables.jobs[job].line.user == *user)
 }
 
 /// Whether any pass started so lately that it may be about to end.
@@ -43,9 +62,9 @@ pub fn has_short_pass(view: View) -> bool {
     view.running_passes().any(|(_, attempt)| !is_long(view, attempt))
 }
 
-/// Whether a wide pass of this user's must wait for another.
-pub fn is_wide_slot_taken(view: View, user: &User) -> bool {
-    wide_passes(view).any(|(pass, attempt)| {
+/// Whether a wide pass of this user's must wait for another on these nodes.
+pub fn is_wide_slot_taken(view: View, nodes: &[NodeId], user: &User) -> bool {
+    wide_passes(view).filter(|(_, attempt)| attempt.group.overlaps(nodes)).any(|(pass, attempt)| {
         view.cx.now() < attempt.started_at + WIDE_TURN
             || pass.jobs().any(|job| view.tables.jobs[job].line.user == *user)
     })

@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt::Display;
+use std::num::NonZeroU32;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
@@ -161,6 +162,15 @@ pub struct BatchRecord {
 pub struct Options {
     pub checkpoint_every: Option<u64>,
     pub sharing: bool,
+    #[serde(default)]
+    pub groups: Option<NonZeroU32>,
+}
+
+impl Options {
+    /// How many groups the jobs must run in, unless the scheduler may choose. Jobs that run one by one need just one.
+    pub fn required_groups(self) -> Option<usize> {
+        self.groups.map(|groups| groups.get() as usize).or((!self.sharing).then_some(1))
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -237,4 +247,17 @@ pub struct ReportRecord {
     pub started_at: u64,
     pub ended_at: u64,
     pub timeline: Vec<Superstep>,
+    #[serde(default)]
+    pub group: GroupReport,
+}
+
+/// Which of its snapshot's groups a pass ran in.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct GroupReport {
+    /// The run that built the group's layout.
+    pub layout: Option<RunId>,
+    /// How many groups there were when the pass ended.
+    pub among: u32,
+    /// What forming groups has sent since the pass that ended before it.
+    pub forming_bytes: u64,
 }

@@ -74,7 +74,10 @@ fn a_count_of_rows_beyond_32_bits_is_added_up_and_kept() {
     for (&node, order) in &orders {
         rig.store(run.output(0), 1, &order.routes);
         let answers = vec![Ok(Answer { rows: 3_000_000_000, sampled: Vec::new() })];
-        rig.tell(node, Report::Run(run, Event::Finished(answers, Default::default())));
+        rig.tell(
+            node,
+            Report::Run(run, Event::Finished(answers, Default::default(), RouteVersion::default())),
+        );
     }
     rig.change_leader();
     (0..4).for_each(|node| rig.start(node));

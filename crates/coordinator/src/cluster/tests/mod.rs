@@ -6,6 +6,7 @@ mod calls;
 mod commits;
 mod copies;
 mod crashes;
+mod groups;
 mod hedge;
 mod history;
 mod identity;
@@ -16,6 +17,7 @@ mod silence;
 mod turns;
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -24,7 +26,7 @@ use phantom_catalogue::{Change, Contents};
 use phantom_ingest::{ShardSummary, Summary};
 use phantom_layout::{Census, Mirroring};
 use phantom_protocol::{
-    Answer, Event, Fault, Hello, NodeHello, Order, Pass, RepairTask, Report, Route, RunId, Term,
+    Answer, Event, Fault, Hello, NodeHello, Order, Pass, RepairTask, Report, Route, RouteVersion, RunId, Term,
 };
 use phantom_storage::{Holding, Kind, Object, Stock};
 use phantom_transport::{Address, Epoch};
@@ -38,13 +40,16 @@ use crate::source::Request;
 /// For each shard of each object, a bit for each piece.
 type Disk = BTreeMap<(Object, u32), u32>;
 
+/// What every pretended node says that it fetched to build a layout.
+const FETCHED_BYTES: u64 = 1000;
+
 /// What every pretended node says of its layout.
 fn census() -> Census {
     Census { vertices: 1 << 20, bytes: 64 << 20, ..Census::default() }
 }
 
 fn address(node: usize) -> Address {
-    format!("host:{node}").into()
+    format!("host{node}:1").into()
 }
 
 fn config() -> Config {
@@ -85,11 +90,15 @@ struct Rig {
     tasks: Vec<RepairTask>,
     /// What nodes say of the layouts that they build from now on.
     census: Census,
+    /// How many edges they say that the snapshots have which they load from now on.
+    edges: u64,
     loads_hang: bool,
     /// The nodes that neither hear nor speak.
     silent: Range<usize>,
     /// The passes that nodes are running, with each member's order.
     passes: BTreeMap<RunId, BTreeMap<usize, Pass>>,
+    /// The latest routes of those that have been rerouted.
+    versions: BTreeMap<RunId, RouteVersion>,
 }
 
 impl Rig {
@@ -110,8 +119,10 @@ impl Rig {
             stamps,
             tasks: Vec::new(),
             census: census(),
+            edges: 0,
             loads_hang: false,
             silent: 0..0,
+            versions: BTreeMap::new(),
             passes,
         };
         (0..nodes).for_each(|node| rig.start(node));
@@ -169,11 +180,31 @@ impl Rig {
                     ShardSummary { vertices: 1, pieces: 4, ..Default::default() };
                     load.peers.ranks.len()
                 ];
-                let summary = (load.peers.rank == 0).then(|| Summary { shards, ..Summary::default() });
-                return Some(Report::Run(run, Event::Loaded(census(), summary)));
+                let summary = (load.peers.rank == 0).then(|| Summary {
+                    shards,
+                    edges: self.edges,
+                    vertices: self.edges / 20,
+                    ..Summary::default()
+                });
+                return Some(Report::Run(
+                    run,
+                    Event::Loaded(
+                        self.realistic_census(load.peers.members.len()).unwrap_or_else(census),
+                        summary,
+                    ),
+                ));
             }
-            Order::Build(run, _) => return Some(Report::Run(run, Event::Built(self.census))),
+            Order::Build(run, build) => {
+                let census = self.realistic_census(build.peers.members.len()).unwrap_or(self.census);
+                return Some(Report::Run(run, Event::Built(census, FETCHED_BYTES)));
+            }
             Order::Pass(run, pass) => drop(self.passes.entry(run).or_default().insert(node, pass)),
+            Order::Reroute(run, version, routes) => {
+                self.versions.insert(run, version);
+                if let Some(pass) = self.passes.get_mut(&run).and_then(|members| members.get_mut(&node)) {
+                    pass.routes = routes;
+                }
+            }
             Order::Stamp(stamp) => self.stamps[node] = self.stamps[node].max(Some(stamp)),
             Order::Epoch(_) => self.passes.clear(),
             Order::Stop(run) => drop(self.passes.remove(&run)),
@@ -200,6 +231,12 @@ impl Rig {
         None
     }
 
+    /// What each of so many nodes would hold of a snapshot that has edges.
+    fn realistic_census(&self, nodes: usize) -> Option<Census> {
+        let estimate = phantom_layout::estimate(self.edges / 20, self.edges, nodes, Mirroring::Partial);
+        (self.edges > 0).then_some(estimate.census)
+    }
+
     fn store(&mut self, object: Object, pieces: u32, routes: &[Route]) {
         for (node, disk) in self.disks.iter_mut().enumerate() {
             let here = routes.iter().filter(|route| route.replicas.contains(&address(node)));
@@ -221,6 +258,7 @@ impl Rig {
             process,
             address,
             memory: self.memory,
+            threads: 8,
             cluster: None,
             epoch: Epoch(0),
             stamp: self.stamps[node],
@@ -273,12 +311,19 @@ impl Rig {
 
     fn submission(&self, jobs: Vec<Value>) -> Submission {
         let key = self.root()["batches"].to_string();
-        Submission { key, graph: "g".into(), jobs, checkpoint_every: None, no_sharing: false }
+        Submission { key, graph: "g".into(), jobs, checkpoint_every: None, no_sharing: false, groups: None }
     }
 
     fn submit(&mut self, jobs: Vec<Value>) {
         let submission = self.submission(jobs);
         self.act(|cluster| cluster.submit(submission)).unwrap();
+    }
+
+    /// Submits a batch for so many groups. With 0 the scheduler chooses.
+    fn submit_to(&mut self, graph: &str, jobs: Vec<Value>, groups: u32) -> api::BatchId {
+        let submission =
+            Submission { graph: graph.into(), groups: NonZeroU32::new(groups), ..self.submission(jobs) };
+        self.act(|cluster| cluster.submit(submission)).unwrap()
     }
 
     fn job(&self, id: u64) -> JobStatus {
@@ -299,14 +344,18 @@ impl Rig {
         let (run, orders) = self.pass();
         for node in nodes {
             self.store(run.checkpoint(superstep), 1, &orders[&node].routes);
-            self.tell(node, Report::Run(run, Event::Checkpointed(superstep)));
+            self.tell(node, Report::Run(run, Event::Checkpointed(superstep, self.version(run))));
         }
     }
 
     fn finish_on(&mut self, node: usize, run: RunId, order: &Pass) {
         (0..order.jobs.len()).for_each(|lane| self.store(run.output(lane), 1, &order.routes));
         let answers = vec![Ok(Answer { rows: 1, sampled: Vec::new() }); order.jobs.len()];
-        self.tell(node, Report::Run(run, Event::Finished(answers, Default::default())));
+        self.tell(node, Report::Run(run, Event::Finished(answers, Default::default(), self.version(run))));
+    }
+
+    fn version(&self, run: RunId) -> RouteVersion {
+        self.versions.get(&run).copied().unwrap_or_default()
     }
 
     fn finish(&mut self) {

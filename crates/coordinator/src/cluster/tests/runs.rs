@@ -6,7 +6,7 @@ use phantom_protocol::Build;
 
 use super::*;
 use crate::ids::NodeId;
-use crate::runs::{Censuses, Group, Launch, Progress, Work};
+use crate::runs::{Group, Launch, LayoutProgress, Progress, Work};
 
 impl Rig {
     /// Lays the snapshot out once more, on two of the nodes.
@@ -21,7 +21,7 @@ impl Rig {
                 inputs: Vec::new(),
                 replicas: replication.replicas(snapshot.id, members),
                 memory: 1,
-                progress: Progress::Layout(Censuses::default()),
+                progress: Progress::Layout(LayoutProgress::default()),
             };
             let order =
                 |run, peers, routes| Order::Build(run, Build { snapshot: snapshot.clone(), peers, routes });

@@ -18,7 +18,7 @@ fn a_small_job_does_not_wait_behind_a_hundred_of_another_users() {
 #[test]
 fn long_passes_do_not_shut_another_user_out() {
     let mut rig = Rig::new(2, None);
-    rig.submit((0..100).map(|number| lone(number, "greedy")).collect());
+    rig.submit_to("g", (0..100).map(|number| lone(number, "greedy")).collect(), 1);
     rig.submit(vec![lone(200, "modest")]);
     rig.wait(5);
     assert_eq!(rig.running(), [1, 2, 3, 101]);

@@ -1,0 +1,225 @@
+//! Groups: how many are formed, how they share a batch, and what a failure costs them.
+
+use std::collections::BTreeSet;
+
+use super::*;
+use crate::queries::reports;
+
+const GIB: u64 = 1 << 30;
+
+fn pageranks(count: usize) -> Vec<Value> {
+    let job = |number| json!({"name": format!("p{number}"), "algorithm": "pagerank", "sources": [number]});
+    (0..count).map(job).collect()
+}
+
+impl Rig {
+    /// A cluster whose snapshot `large` takes long enough to be worth planning for.
+    fn with_large_snapshot(nodes: usize, memory: Option<u64>) -> Self {
+        let mut rig = Self::new(nodes, memory);
+        rig.edges = 1_000_000_000;
+        rig.begin(&load_request("large", "large", 1000, None)).unwrap();
+        rig
+    }
+
+    /// The members of each group that is running a pass.
+    fn busy_groups(&self) -> BTreeSet<Vec<usize>> {
+        self.passes.values().map(|members| members.keys().copied().collect()).collect()
+    }
+
+    fn pass_on(&self, node: usize) -> (RunId, BTreeMap<usize, Pass>) {
+        let mut passes = self.passes.iter().filter(|(_, members)| members.contains_key(&node));
+        passes.next().map(|(&run, members)| (run, members.clone())).expect("the node is running a pass")
+    }
+
+    fn finish_all(&mut self) {
+        while !self.passes.is_empty() {
+            self.finish();
+        }
+    }
+
+    fn done(&self) -> usize {
+        self.cluster.job_statuses().iter().filter(|job| job.state == JobState::Done).count()
+    }
+}
+
+fn stores_on(members: &BTreeMap<usize, Pass>, node: usize) -> bool {
+    members.values().flat_map(|pass| &pass.routes).any(|route| route.replicas.contains(&address(node)))
+}
+
+#[test]
+fn a_long_batch_with_memory_to_spare_runs_on_every_machine_apart() {
+    let mut rig = Rig::with_large_snapshot(8, None);
+    rig.submit_to("large", pageranks(200), 0);
+    assert_eq!(rig.busy_groups(), (0..8).map(|node| vec![node]).collect());
+}
+
+#[test]
+fn tighter_memory_gives_larger_groups_and_in_the_end_one() {
+    let size = |memory: u64| {
+        let mut rig = Rig::with_large_snapshot(16, Some(memory));
+        rig.submit_to("large", pageranks(400), 0);
+        rig.busy_groups().first().unwrap().len()
+    };
+    assert_eq!(size(64 * GIB), 1);
+    assert!((2..=8).contains(&size(8 * GIB)), "{}", size(8 * GIB));
+    assert_eq!(size(3 * GIB / 2), 16);
+}
+
+#[test]
+fn one_job_is_not_worth_forming_groups_for() {
+    let mut rig = Rig::with_large_snapshot(8, None);
+    rig.submit_to("large", pageranks(1), 0);
+    assert_eq!(rig.busy_groups(), [Vec::from_iter(0..8)].into());
+}
+
+#[test]
+fn a_wide_pass_is_split_to_fill_the_groups() {
+    let mut rig = Rig::with_large_snapshot(4, None);
+    rig.submit_to("large", pageranks(16), 4);
+    assert_eq!(rig.busy_groups().len(), 4);
+    assert_eq!(rig.running().len(), 16);
+}
+
+#[test]
+fn the_longest_job_of_a_batch_starts_first_although_it_was_submitted_last() {
+    let mut rig = Rig::with_large_snapshot(4, None);
+    let mut jobs: Vec<_> = (0..20).map(|number| lone(number, "ann")).collect();
+    jobs.push(json!({"name": "long", "user": "ann", "algorithm": "pagerank", "iterations": 500}));
+    rig.submit_to("large", jobs, 2);
+    assert_eq!(rig.pass().1.first_key_value().unwrap().1.jobs[0].name, "long");
+}
+
+#[test]
+fn another_users_batch_does_not_wait_for_the_end_of_the_night() {
+    let mut rig = Rig::with_large_snapshot(4, None);
+    rig.submit_to("large", (0..40).map(|number| lone(number, "ann")).collect(), 4);
+    rig.submit_to("large", vec![lone(100, "bob")], 0);
+    rig.finish();
+    assert_eq!(rig.job(41).state, JobState::Running);
+}
+
+#[test]
+fn a_short_search_starts_at_once_and_alone_in_the_middle_of_the_night() {
+    for groups in [1, 4] {
+        let mut rig = Rig::with_large_snapshot(4, None);
+        let search = |number| json!({"name": format!("s{number}"), "algorithm": "bfs", "sources": [number], "max_depth": 2});
+        let night = (0..40).map(|number| lone(number, "ann")).chain((0..10).map(|number| {
+            let mut search = search(number);
+            search["user"] = "ann".into();
+            search
+        }));
+        rig.submit_to("large", night.collect(), groups);
+        rig.submit_to("large", vec![search(99)], 0);
+        assert_eq!(rig.job(51).state, JobState::Running);
+        assert_eq!(rig.passes.last_key_value().unwrap().1.first_key_value().unwrap().1.jobs.len(), 1);
+    }
+}
+
+#[test]
+fn more_groups_than_nodes_are_as_many_as_there_can_be() {
+    let mut rig = Rig::new(3, None);
+    let batch = rig.submit_to("g", pageranks(48), 100);
+    rig.finish_all();
+    let report = reports::of_batch(rig.cluster.view(), batch).unwrap();
+    assert_eq!((report.done, report.groups), (48, 3));
+    assert_eq!(report.cost.bytes_sent, 3 * FETCHED_BYTES);
+}
+
+#[test]
+fn batches_that_ask_for_different_numbers_of_groups_each_get_theirs() {
+    let mut rig = Rig::new(4, None);
+    let asked = [4, 1, 2];
+    let batches =
+        asked.map(|groups| rig.submit_to("g", (0..12).map(|number| lone(number, "ann")).collect(), groups));
+    rig.finish_all();
+    assert_eq!(batches.map(|batch| reports::of_batch(rig.cluster.view(), batch).unwrap().groups), asked);
+    assert_eq!(rig.done(), 36);
+}
+
+#[test]
+fn a_lost_machine_interrupts_only_its_own_group() {
+    let mut rig = Rig::new(6, None);
+    rig.submit_to("g", pageranks(48), 3);
+    let spared: Vec<_> =
+        rig.passes.iter().filter(|(_, members)| !members.contains_key(&0)).map(|(&run, _)| run).collect();
+    assert!(!spared.is_empty() && spared.iter().all(|run| stores_on(&rig.passes[run], 0)));
+    rig.kill(0);
+    rig.wait(1);
+    assert!(spared.iter().all(|run| !stores_on(&rig.passes[run], 0)));
+    rig.finish_all();
+    assert_eq!(rig.done(), 48);
+}
+
+#[test]
+fn an_output_that_was_stored_on_a_lost_machine_is_not_committed_until_it_is_stored_again() {
+    let mut rig = Rig::new(4, None);
+    rig.submit_to("g", pageranks(32), 2);
+    let (run, members) = rig.pass_on(2);
+    rig.finish_on(2, run, &members[&2]);
+    rig.kill(0);
+    // This report was already on its way.
+    let late = Event::Finished(Vec::new(), Default::default(), RouteVersion::default());
+    rig.tell(3, Report::Run(run, late));
+    rig.wait(1);
+    let members = rig.passes[&run].clone();
+    rig.finish_on(3, run, &members[&3]);
+    assert_eq!(rig.done(), 0);
+
+    rig.finish_on(2, run, &members[&2]);
+    let done = rig.cluster.job_statuses().into_iter().find(|job| job.state == JobState::Done).unwrap();
+    assert_eq!(done.stored_on, ["m1", "m2", "m3"]);
+    let report = reports::of_job(rig.cluster.view(), done.id).unwrap();
+    assert_eq!(report.jobs_in_pass as usize, members[&2].jobs.len());
+}
+
+#[test]
+fn a_pass_resumes_from_its_checkpoint_in_another_group() {
+    let mut rig = Rig::new(4, None);
+    rig.submit_to("g", pageranks(1), 4);
+    let (run, members) = rig.pass();
+    let node = *members.keys().next().unwrap();
+    rig.checkpoint(5, [node]);
+    rig.kill(node);
+    rig.passes.remove(&run);
+    rig.wait(1);
+    assert_eq!(rig.job(1).resumed_from, [5]);
+    assert_eq!(rig.pass().1.len(), 1);
+}
+
+#[test]
+fn other_groups_store_elsewhere_as_soon_as_a_machine_falls_silent() {
+    let mut rig = Rig::new(4, None);
+    rig.submit_to("g", pageranks(64), 4);
+    let (run, _) = rig.pass_on(1);
+    rig.silent = 0..1;
+    rig.wait(3);
+    assert!(!stores_on(&rig.passes[&run], 0));
+
+    rig.silent = 0..0;
+    rig.wait(1);
+    rig.finish_all();
+    assert_eq!(rig.done(), 64);
+}
+
+#[test]
+fn a_full_disk_outside_a_group_costs_the_group_nothing_that_it_has_computed() {
+    let mut rig = Rig::new(4, None);
+    rig.submit_to("g", pageranks(1), 4);
+    let (run, members) = rig.pass();
+    let node = *members.keys().next().unwrap();
+    let full = (node + 1) % 4;
+    let fault = Fault::Disk(address(full), "it is full".into());
+    rig.tell(node, Report::Run(run, Event::Hindered(fault, RouteVersion::default())));
+    rig.wait(1);
+    assert!(!stores_on(&rig.passes[&run], full));
+    rig.finish();
+    assert_eq!((rig.job(1).state, rig.job(1).resumed_from), (JobState::Done, vec![]));
+}
+
+#[test]
+fn a_job_that_does_not_fit_in_a_group_gets_a_larger_one_instead_of_failing() {
+    let mut rig = Rig::new(4, Some(GIB));
+    rig.census = Census { vertices: 1 << 30, ..census() };
+    rig.submit_to("g", pageranks(1), 4);
+    assert_eq!(rig.busy_groups(), [Vec::from_iter(0..4)].into());
+}
