@@ -14,7 +14,8 @@ use crate::disk::{Disk, File};
 use crate::extent::damaged;
 use crate::{BlobId, Extent};
 
-/// The last byte of a pack: an ASCII digit, after three letters that every version of the format keeps.
+/// The last byte of a pack: an ASCII digit, after three letters that every version of the format keeps. Any two
+/// versions must differ in at least two bits, so the next ones are 2, 4, 7 and 8.
 pub(crate) const VERSION: u8 = b'1';
 const MAGIC: &[u8; 4] = &[b'P', b'H', b'P', VERSION];
 const FOOTER_BYTES: u64 = 16;
@@ -60,7 +61,10 @@ impl PackId {
         file.read_at(table_end, &mut footer)?;
         let size = u64::from_le_bytes(footer[..8].try_into().expect("eight bytes"));
         let checksum = u32::from_le_bytes(footer[8..12].try_into().expect("four bytes"));
-        let offset = table_end.checked_sub(size).filter(|_| footer.ends_with(MAGIC));
+        // No checksum covers the magic. With one bit of it flipped, a table that matches its checksum shows the format.
+        let magic = u32::from_le_bytes(footer[12..].try_into().expect("four bytes"));
+        let flipped_bits = (magic ^ u32::from_le_bytes(*MAGIC)).count_ones();
+        let offset = table_end.checked_sub(size).filter(|_| flipped_bits <= 1);
         let offset = offset.ok_or(damaged("the footer is not a pack's"))?;
 
         let table = postcard::from_bytes::<Table>(&Extent { offset, size, checksum }.read(&*file)?).ok();
