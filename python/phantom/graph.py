@@ -99,7 +99,12 @@ class Graph:
         """
         if isinstance(jobs, str | os.PathLike):
             batch = self._command(
-                "submit", self.name, jobs, checkpoint_every=checkpoint_every, no_sharing=not sharing, groups=groups
+                "submit",
+                self.name,
+                jobs,
+                checkpoint_every=checkpoint_every,
+                no_sharing=not sharing,
+                groups=groups,
             )
             return Batch(self._command, batch)
         with tempfile.NamedTemporaryFile("w", prefix="jobs-", suffix=".jsonl") as file:
