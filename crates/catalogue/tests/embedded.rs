@@ -118,6 +118,26 @@ async fn damage_to_the_same_entry_in_both_copies_is_refused_and_not_taken_for_a_
 }
 
 #[tokio::test]
+async fn a_torn_write_whose_text_spells_a_header_is_still_only_a_torn_write() {
+    let disk = disk_with(1).await;
+    let mut text = b"PHCJ and twenty-four letters".to_vec();
+    text.extend(phantom_runtime::checksum(&text).to_le_bytes());
+    text.extend(b"the rest of a job");
+    let swap = Swap {
+        expected: Some(value(1)),
+        head: value(2),
+        record: Some((1, text.into())),
+        discard_below: None,
+    };
+    open(&disk).unwrap().swap(swap).await.unwrap();
+    for name in COPIES {
+        let whole = read(&disk, name);
+        disk.create(name).unwrap().write_at(0, &whole[..whole.len() - 1]).unwrap();
+    }
+    assert_eq!(swaps_in(&open(&disk).unwrap()).await, 1);
+}
+
+#[tokio::test]
 async fn a_copy_in_a_newer_format_is_refused_and_left_alone() {
     let disk = disk_with(2).await;
     let mut header = read(&disk, COPIES[1])[..28].to_vec();

@@ -91,9 +91,13 @@ pub(super) fn recover(copies: &[Vec<u8>]) -> Result<Recovered, Error> {
     let latest = journals.max_by_key(|journal| journal.last_serial).ok_or_else(damaged)?;
     // A crash can tear only the entry that was being appended. An entry after that one shows that the
     // unreadable entry had been acknowledged.
+    //
+    // The torn entry holds users' text, which may spell a header. But a real serial number is close to the last, and
+    // so has a run of zero bytes that compressed JSON never has.
     let has_later_entry = |copy: &Vec<u8>| {
+        let later = latest.last_serial + 2..=latest.last_serial + copy.len() as u64;
         let mut headers = (latest.end..copy.len()).filter_map(|offset| Header::at(copy, offset));
-        headers.any(|header| header.serial > latest.last_serial + 1)
+        headers.any(|header| later.contains(&header.serial))
     };
     if copies.iter().any(has_later_entry) { Err(damaged()) } else { Ok(latest) }
 }
