@@ -118,6 +118,8 @@ fn select_days(days: &[&str], text: &str) -> Result<Vec<usize>, Error> {
 fn dates_in_text_compare_only_where_their_letters_agree_with_the_calendar() {
     let iso = ["2022-09-01", "2022-09-05 10:00"];
     assert_eq!(select_days(&iso, "day >= '2022-09-03'"), Ok(vec![1]));
+    assert_eq!(select_days(&iso, "day > '2022-09' AND day < '2023'"), Ok(vec![0, 1]));
+    assert_eq!(select_days(&["2022 A", "90210"], "day > '5000'"), Ok(vec![1]));
     assert_eq!(select_days(&["2022/09/01", "2022/09/05"], "day < '2022/09/03'"), Ok(vec![0]));
     assert_eq!(
         select_days(&["2022-09-03", "never"], "day IN ('2022-09-03') AND day = '2022-09-03'"),
@@ -134,6 +136,10 @@ fn dates_in_text_compare_only_where_their_letters_agree_with_the_calendar() {
         ("2022-09-03 09:00-05:00", "day > '2022-09-03 10:00'"),
         ("01/09/2022", "day >= '2022-09-03'"),
         ("01/09/2023", "day >= '03/09/2022'"),
+        ("2022/08/01", "day >= '2022-09'"),
+        ("08/01/2023", "day >= '2022'"),
+        ("2022-10-01", "day >= '20220901'"),
+        ("2022-8-1", "day >= '2022-09'"),
         ("unknown", "day >= '2022-09-03'"),
         ("2022/09/03", "day = '2022-09-03'"),
         ("03-Sep-2022", "day <> '2022-09-03'"),

@@ -52,6 +52,9 @@ impl Chunk<'_, '_> {
                 if time.is_some() {
                     let check = |value| text_dates::check(name, value, *operator, text, *time);
                     strings_of(column(name)).try_for_each(check)?;
+                } else if operator.orders() && text_dates::starts_with_year(text) {
+                    let check = |value| text_dates::check_against_part(name, value, text);
+                    strings_of(column(name)).try_for_each(check)?;
                 }
                 compare_strings(column(name), *operator, text)
             }

@@ -52,6 +52,21 @@ pub fn check(
     if is_sound { Ok(()) } else { Err(misleading(column, value)) }
 }
 
+/// Whether `text` may be the first part of a date, as `2022` and `2022-09` are.
+pub fn starts_with_year(text: &[u8]) -> bool {
+    text.first_chunk::<4>().is_some_and(|year| year.iter().all(u8::is_ascii_digit))
+}
+
+/// Checks that `value` may be ordered against `part`, which [starts with a year](starts_with_year) and is no whole date.
+/// If `value` is a date, it must have its year first and its full number of digits, and `part` must be spelled alike.
+pub fn check_against_part(column: &str, value: &[u8], part: &[u8]) -> Result<(), Error> {
+    let shape = |byte: &u8| if byte.is_ascii_digit() { b'0' } else { *byte };
+    let has_shape = |wanted: &[u8]| value.iter().take(wanted.len()).map(shape).eq(wanted.iter().map(shape));
+    let is_padded = || [b"0000-00-00", b"0000/00/00", b"0000.00.00"].iter().any(|date| has_shape(*date));
+    let is_sound = !looks_like_date(value) || (is_padded() && has_shape(part));
+    if is_sound { Ok(()) } else { Err(misleading(column, value)) }
+}
+
 /// Checks a `value` that is not among some strings, of which those that are dates spell the sorted `times`.
 pub fn check_absent(column: &str, value: &[u8], times: &[i64]) -> Result<(), Error> {
     let is_sound = match instant(value) {
