@@ -251,3 +251,18 @@ fn a_long_list_takes_a_few_times_its_text() {
         assert!(peak <= 8 * text.len(), "{} bytes of text took {peak}", text.len());
     }
 }
+
+#[test]
+fn a_page_that_inflates_to_more_than_its_header_says_is_refused_within_the_allowance() {
+    for codec in ["GZIP(1)", "BROTLI(1)", "ZSTD(1)", "SNAPPY", "LZ4", "LZ4_RAW"] {
+        let flags: ArrayRef = Arc::new(BooleanArray::from(vec![true; 2 * MOST_MEMORY / 8]));
+        let properties = one_page().set_max_row_group_row_count(None).set_compression(codec.parse().unwrap());
+        let mut file = parquet(properties, vec![flags]);
+        // The first page's header opens with its type and then its size, a varint of four bytes, which becomes 16.
+        assert_eq!(file[4..7], [0x15, 0, 0x15]);
+        assert!(file[9] >= 0x80 && file[10] < 0x80);
+        file[7..11].copy_from_slice(&[0xa0, 0x80, 0x80, 0]);
+        let peak = peak_of(|| assert!(read(&file, |_, _, _| {}).is_err(), "{codec}"));
+        assert!(peak <= MOST_MEMORY + file.len(), "{codec} took {peak} bytes");
+    }
+}

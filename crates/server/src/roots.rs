@@ -1,5 +1,6 @@
 //! Where users may load from.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -16,7 +17,9 @@ impl Roots {
     pub(crate) fn admit(&self, path: &str) -> Result<String> {
         let admitted = match path.starts_with("s3://") {
             true => self.holds_object(path).then(|| path.to_owned()),
-            false => self.resolve(Path::new(path), 0).and_then(|path| path.to_str().map(str::to_owned)),
+            false => self
+                .resolve(Path::new(path), 0, &mut BTreeSet::new())
+                .and_then(|path| path.to_str().map(str::to_owned)),
         };
         admitted.ok_or_else(|| {
             let allowed = if self.0.is_empty() { "none".to_owned() } else { self.0.join(", ") };
@@ -32,15 +35,17 @@ impl Roots {
         plain && self.0.iter().any(|root| Path::new(url).starts_with(root))
     }
 
-    fn resolve(&self, path: &Path, depth: usize) -> Option<PathBuf> {
+    /// Links can lead to one folder in exponentially many ways, so those that have been `admitted` are not read again.
+    fn resolve(&self, path: &Path, depth: usize, admitted: &mut BTreeSet<PathBuf>) -> Option<PathBuf> {
         // Links can form a loop.
         const DEEPEST: usize = 16;
         let path = path.canonicalize().ok().filter(|_| depth < DEEPEST)?;
         self.0.iter().flat_map(fs::canonicalize).find(|root| path.starts_with(root))?;
-        if path.is_dir() {
+        if path.is_dir() && !admitted.contains(&path) {
             for entry in fs::read_dir(&path).ok()? {
-                self.resolve(&entry.ok()?.path(), depth + 1)?;
+                self.resolve(&entry.ok()?.path(), depth + 1, admitted)?;
             }
+            admitted.insert(path.clone());
         }
         Some(path)
     }
@@ -65,6 +70,18 @@ mod tests {
         for path in ["open-not", "open/../open-not", "open/trap", "open/trap/edges.csv", "open/missing"] {
             assert!(roots.admit(&at(path)).is_err(), "{path}");
         }
+    }
+
+    #[test]
+    fn a_folder_that_links_lead_to_in_countless_ways_is_admitted() {
+        let dir = tempfile::tempdir().unwrap();
+        let level = |number: usize| dir.path().join(number.to_string());
+        (0..15).for_each(|number| fs::create_dir(level(number)).unwrap());
+        for (number, link) in (0..14).flat_map(|number| (0..10).map(move |link| (number, link))) {
+            std::os::unix::fs::symlink(level(number + 1), level(number).join(link.to_string())).unwrap();
+        }
+        let roots = Roots(vec![dir.path().display().to_string()]);
+        assert!(roots.admit(&level(0).display().to_string()).is_ok());
     }
 
     #[test]

@@ -14,15 +14,13 @@ use crate::tables::{Error, lake, s3};
 /// Symbolic links can form a loop, so a walk stops at this depth.
 const DEEPEST_FOLDER: usize = 32;
 
-/// The data files at or below each of `paths`. A file that several of them lead to is listed once.
+/// The data files at or below each of `paths`. A file that several paths or links lead to is listed once.
 pub fn list(paths: &[String]) -> Result<Vec<File>, Error> {
     let mut seen = BTreeSet::new();
     let mut files = Vec::new();
     for path in paths {
         let mut found = list_one(path)?;
-        if paths.len() > 1 {
-            found.retain(|file| seen.insert(identity(file)));
-        }
+        found.retain(|file| seen.insert(identity(file)));
         files.append(&mut found);
     }
     Ok(files)
@@ -40,7 +38,7 @@ fn list_one(path: &str) -> Result<Vec<File>, Error> {
         let objects = s3::list(path).map_err(|error| Error::at(path, error))?;
         files.extend(objects.into_iter().map(|(path, len, version)| File { path, len, version }));
     } else {
-        walk(path, 0, &mut files)?;
+        walk(path, 0, &mut BTreeSet::new(), &mut files)?;
     }
     files.sort();
     lake::refuse_tables(path, &files)?;
@@ -62,7 +60,14 @@ fn is_hidden(name: &str) -> bool {
 }
 
 /// Adds the files at or below `path`. A hidden entry is added by its name alone, and is never opened.
-fn walk(path: &str, depth: usize, files: &mut Vec<File>) -> Result<(), Error> {
+///
+/// Links can lead to one folder in exponentially many ways, so those that have been `walked` are known by their inodes.
+fn walk(
+    path: &str,
+    depth: usize,
+    walked: &mut BTreeSet<(u64, u64)>,
+    files: &mut Vec<File>,
+) -> Result<(), Error> {
     let failed = |error| Error::at(path, error);
     let metadata = fs::metadata(path).map_err(failed)?;
     if metadata.is_file() {
@@ -73,17 +78,23 @@ fn walk(path: &str, depth: usize, files: &mut Vec<File>) -> Result<(), Error> {
     if !metadata.is_dir() {
         return Err(Error::at(path, "it is neither a file nor a folder"));
     }
+    let inode = (metadata.dev(), metadata.ino());
+    if walked.contains(&inode) {
+        return Ok(());
+    }
     if depth == DEEPEST_FOLDER {
         return Err(Error::at(path, "folders are nested too deeply here; do their links form a loop?"));
     }
-    for entry in fs::read_dir(path).map_err(failed)? {
-        let name = entry.map_err(failed)?.file_name();
+    // In order, so that a folder with two names is always listed under the same one.
+    let names = fs::read_dir(path).map_err(failed)?.map(|entry| Ok(entry?.file_name()));
+    for name in names.collect::<Result<BTreeSet<_>, _>>().map_err(failed)? {
         let child = Path::new(path).join(&name).to_string_lossy().into_owned();
         if is_hidden(&name.to_string_lossy()) {
             files.push(File { path: child, len: 0, version: String::new() });
         } else {
-            walk(&child, depth + 1, files)?;
+            walk(&child, depth + 1, walked, files)?;
         }
     }
+    walked.insert(inode);
     Ok(())
 }

@@ -1,6 +1,6 @@
 use phantom_io::tables::Input;
 
-use crate::{Files, assert_refused, rows_of};
+use crate::{Files, assert_refused, rows, rows_of};
 
 #[test]
 fn a_folder_is_one_table() {
@@ -83,4 +83,17 @@ fn a_folder_that_is_still_being_written_is_refused() {
         std::fs::write(files.path(finished), "").unwrap();
         assert_eq!(rows_of(&files.input().plan().unwrap()).unwrap(), ["1 2"]);
     }
+}
+
+#[test]
+fn a_file_that_links_lead_to_in_countless_ways_is_read_once() {
+    let files = Files::new(&[("level-15/part.csv", b"1,2"), ("e/.keep", b"")]);
+    std::os::unix::fs::symlink(files.path("level-15/part.csv"), files.path("e/latest.csv")).unwrap();
+    for level in 0..15 {
+        let folder = if level == 0 { files.path("e") } else { files.path(&format!("level-{level}")) };
+        std::fs::create_dir_all(&folder).unwrap();
+        let next = files.path(&format!("level-{}", level + 1));
+        (0..10).for_each(|link| std::os::unix::fs::symlink(&next, format!("{folder}/{link}")).unwrap());
+    }
+    assert_eq!(rows(&files.input()).unwrap(), ["1 2"]);
 }

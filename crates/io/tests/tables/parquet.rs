@@ -170,3 +170,29 @@ fn no_damaged_byte_panics() {
     println!("of {tried} damaged files {refused} were refused, {contained} of them by a contained panic");
     assert!(refused > 0);
 }
+
+/// The end of a file whose footer has this many bytes.
+fn tail(footer_bytes: usize) -> Vec<u8> {
+    [(footer_bytes as u32).to_le_bytes(), *b"PAR1"].concat()
+}
+
+#[test]
+fn a_schema_that_is_nested_deeply_enough_to_overflow_the_stack_is_refused() {
+    // In Thrift: a version, then a list of 2^16 elements, which are groups of one child and at last a column.
+    let start = b"\x15\x02\x19\xfc\x80\x80\x04";
+    let groups = b"\x35\x00\x18\x01g\x15\x02\x00".repeat((1 << 16) - 1);
+    let end = b"\x15\x04\x25\x00\x18\x03src\x00\x16\x00\x19\x0c\x00";
+    let footer = [&start[..], &groups, end].concat();
+    let file = [&b"PAR1"[..], &footer, &tail(footer.len())].concat();
+    assert_refused(&Files::new(&[("e", &file)]).input(), "nested more than");
+}
+
+#[test]
+fn a_footer_of_gigabytes_is_refused_unread() {
+    use std::os::unix::fs::FileExt;
+
+    let files = Files::new(&[("e", b"PAR1")]);
+    let file = std::fs::File::options().write(true).open(files.path("e")).unwrap();
+    file.write_all_at(&tail(1 << 30), 4 + (1 << 30)).unwrap();
+    assert_refused(&files.input(), "its footer has more than");
+}

@@ -12,7 +12,7 @@ use parquet::file::metadata::{
 };
 
 use super::contain::{contain, damaged};
-use super::convert;
+use super::{convert, nesting};
 use crate::tables::csv::value::Sample;
 use crate::tables::file::{File, Handle};
 use crate::tables::output::LABEL_KEY;
@@ -24,6 +24,8 @@ use crate::tables::{Error, memory};
 const SPLIT_BYTES: u64 = 4 << 20;
 /// About how many times its stored size a footer takes while it is parsed.
 const FOOTER_EXPANSION: usize = 8;
+/// A coordinator parses footers too, and has no memory limit that would stop it. Java's readers stop here as well.
+const LARGEST_FOOTER: usize = 100 << 20;
 
 pub struct Footer {
     pub metadata: Arc<ParquetMetaData>,
@@ -42,8 +44,14 @@ impl Footer {
             return Err(Error::at(file, "it is encrypted, and Phantom cannot read encrypted Parquet"));
         }
         let start = tail_start.checked_sub(tail.metadata_length() as u64).ok_or_else(too_short)?;
+        if tail.metadata_length() > LARGEST_FOOTER {
+            let reason =
+                format!("its footer has more than {LARGEST_FOOTER} bytes; write it as several files");
+            return Err(Error::at(file, reason));
+        }
         memory::check(FOOTER_EXPANSION * tail.metadata_length(), file, || "its footer".to_owned())?;
         let bytes = read(start..tail_start)?;
+        contain(file, || nesting::check(&bytes))?;
         contain(file, || {
             let options = ParquetMetaDataOptions::new()
                 .with_column_stats_policy(ParquetStatisticsPolicy::SkipAll)

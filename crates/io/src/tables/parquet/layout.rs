@@ -57,6 +57,9 @@ impl PageSpan {
     fn held(&self, codec: CompressionCodec) -> usize {
         match self.is_sliced {
             true => inflate::memory(codec) + 2 * SLICE_BYTES + self.rows / 4,
+            // The decoders of delta strings begin by unpacking the lengths of all of a page's values.
+            false if self.encoding == Encoding::DELTA_LENGTH_BYTE_ARRAY => self.uncompressed + 4 * self.rows,
+            false if self.encoding == Encoding::DELTA_BYTE_ARRAY => self.uncompressed + 8 * self.rows,
             false => self.uncompressed,
         }
     }

@@ -17,6 +17,7 @@ mod convert;
 mod footer;
 mod inflate;
 mod layout;
+mod nesting;
 mod pages;
 mod read;
 mod slicer;

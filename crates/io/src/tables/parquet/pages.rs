@@ -1,19 +1,24 @@
 //! Hands one column's pages to the Arrow decoder, from any row on.
 
-use std::io;
+use std::io::{self, Read};
 use std::sync::{Arc, OnceLock};
 
 use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, RowGroups, RowSelector};
 use parquet::arrow::{ProjectionMask, parquet_to_arrow_field_levels};
+use parquet::basic::{Compression, CompressionCodec};
 use parquet::column::page::{Page, PageIterator, PageMetadata, PageReader};
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
 use parquet::file::serialized_reader::SerializedPageReader;
 
-use super::layout::{Layout, PageSpan};
+use super::inflate::Inflater;
+use super::layout::{Layout, Levels, PageSpan};
 use super::slicer::Slicer;
 use crate::tables::file::{File, Handle};
 use crate::tables::{Error, memory};
+
+/// How an LZ4 frame begins. The `parquet` crate would inflate one without bound.
+const LZ4_FRAME: [u8; 4] = [0x04, 0x22, 0x4d, 0x18];
 
 /// One column of one row group, and all that is needed to decode it.
 pub struct ColumnChunk {
@@ -53,13 +58,29 @@ impl ColumnChunk {
     /// Reads, checks and decompresses one page, by showing it to the `parquet` crate as a chunk of its own.
     pub fn read_page(&self, page: &PageSpan) -> Result<Page> {
         let bytes = self.handle.read(page.start..page.body.end)?;
-        let alone = (self.layout.chunk.clone().into_builder())
+        let codec = self.layout.chunk.compression_codec();
+        let mut alone = self.layout.chunk.clone().into_builder();
+        // The crate inflates these to their end, however much more that is than the page's header says.
+        let is_unbounded = matches!(codec, CompressionCodec::GZIP | CompressionCodec::BROTLI);
+        if is_unbounded {
+            alone = alone.set_compression(Compression::UNCOMPRESSED);
+        }
+        let levels_bytes = if let Levels::Before { bytes, .. } = page.levels { bytes } else { 0 };
+        let values = bytes.get((page.body.start - page.start + levels_bytes) as usize..).unwrap_or_default();
+        if codec == CompressionCodec::LZ4 && values.starts_with(&LZ4_FRAME) {
+            return Err(ParquetError::General("a page is an LZ4 frame, which Parquet does not allow".into()));
+        }
+        let alone = alone
             .set_dictionary_page_offset(None)
             .set_data_page_offset(0)
             .set_total_compressed_size(bytes.len() as i64)
             .build()?;
         let read = SerializedPageReader::new(Arc::new(bytes), &alone, page.rows, None)?.get_next_page()?;
-        read.ok_or_else(|| ParquetError::General("a page is empty".into()))
+        let mut read = read.ok_or_else(|| ParquetError::General("a page is empty".into()))?;
+        if is_unbounded {
+            inflate_page(&mut read, codec, page.uncompressed)?;
+        }
+        Ok(read)
     }
 
     fn admit_value(&self, bytes: usize) -> io::Result<()> {
@@ -69,6 +90,32 @@ impl ColumnChunk {
             io::ErrorKind::OutOfMemory.into()
         })
     }
+}
+
+/// Decompresses a page that should come to `size` bytes, and never takes more memory than that.
+fn inflate_page(page: &mut Page, codec: CompressionCodec, size: usize) -> io::Result<()> {
+    let (bytes, levels_bytes) = match page {
+        Page::DataPageV2 { is_compressed: false, .. } => return Ok(()),
+        Page::DataPageV2 { buf, def_levels_byte_len, rep_levels_byte_len, .. } => {
+            (buf, *def_levels_byte_len as usize + *rep_levels_byte_len as usize)
+        }
+        Page::DataPage { buf, .. } | Page::DictionaryPage { buf, .. } => (buf, 0),
+    };
+    let wrong_size = || io::Error::other("a page does not have the size that its header says");
+    let (levels, values) = bytes.split_at_checked(levels_bytes).ok_or_else(wrong_size)?;
+    let wanted = size.checked_sub(levels_bytes).ok_or_else(wrong_size)?;
+    let mut inflated = Vec::with_capacity(size + 1);
+    inflated.extend(levels);
+    // A page of NULLs may have no compressed stream at all.
+    if wanted > 0 {
+        // Asking for one more byte makes the decoder reach the stream's end, and check its checksum.
+        Inflater::new(codec, values)?.take(wanted as u64 + 1).read_to_end(&mut inflated)?;
+    }
+    if inflated.len() != size {
+        return Err(wrong_size());
+    }
+    *bytes = inflated.into();
+    Ok(())
 }
 
 /// A column chunk from some page on, which the decoder takes for a whole row group.
