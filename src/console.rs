@@ -10,6 +10,9 @@ use phantom_api::ErrorKind;
 use serde::Serialize;
 use serde_json::json;
 
+/// A longer cell sticks out of its column, so that one user's long text does not widen every row.
+const WIDEST_COLUMN: usize = 200;
+
 pub struct Console {
     json: bool,
     answered: AtomicBool,
@@ -69,8 +72,22 @@ pub fn table<H: ToString, R: IntoIterator<Item = String>>(
     let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0);
     let widths: Vec<_> = (0..rows[0].len()).map(width).collect();
     let line = |row: &Vec<String>| {
-        let cells: Vec<_> = row.iter().zip(&widths).map(|(cell, &width)| format!("{cell:width$}")).collect();
+        let pad = |(cell, &width): (&String, &usize)| format!("{cell:0$}", width.min(WIDEST_COLUMN));
+        let cells: Vec<_> = row.iter().zip(&widths).map(pad).collect();
         cells.join("  ").trim_end().to_owned() + "\n"
     };
     rows.iter().map(line).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_very_long_cell_is_shown_whole_and_widens_no_other_row() {
+        let long = "x".repeat(100_000);
+        let text = table(["A", "B"], [[long.clone(), "1".into()], ["short".into(), "2".into()]]);
+        assert!(text.contains(&long));
+        assert!(text.len() < long.len() + 1000);
+    }
 }

@@ -162,8 +162,11 @@ class Batch(Mapping[str, Job]):
         self, timeout: float | None = None, progress: Callable[[list[JobStatus]], object] | None = None
     ) -> Batch:
         """Waits for every job to end, and then raises for the first that has no result, if any."""
-        for status in _poll(self.status, lambda jobs: all(job.ended for job in jobs), timeout, progress):
+        statuses = _poll(self.status, lambda jobs: all(job.ended for job in jobs), timeout, progress)
+        for status in statuses:
             status._raise_if_unsuccessful()
+        if removed := self._jobs.keys() - {status.name for status in statuses}:
+            raise NotFound(f"job {min(removed)!r} of batch {self.id} has been removed")
         return self
 
     def cancel(self) -> None:

@@ -108,6 +108,10 @@ def test_a_bad_job_fails_alone(known):
     assert [status.state for status in batch.status()] == ["failed", "done", "failed"]
     assert answer(batch["a1"])["a1"] == 0
     assert batch.report()["done"] == 1
+    batch["nobody"].remove()
+    batch["odd"].remove()
+    with pytest.raises(phantom.NotFound, match="nobody"):
+        batch.wait()
 
 
 def test_each_mistake_has_its_exception(cluster, known, tmp_path):

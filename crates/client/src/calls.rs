@@ -1,5 +1,7 @@
 //! One method of [`Client`] for each route of the API. They only name the route and convert JSON.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use percent_encoding::{NON_ALPHANUMERIC, PercentEncode, utf8_percent_encode};
 use phantom_api::*;
@@ -75,15 +77,20 @@ impl Client {
     }
 
     /// Waits until every job of a batch has ended, showing the batch to `watch` as it goes.
+    ///
+    /// A job that is removed meanwhile stays in the list, so that the batch cannot seem to be done without it.
     pub async fn wait(&self, mut batch: Batch, mut watch: impl FnMut(&Batch)) -> Result<Batch> {
+        let mut removed = 0;
         loop {
             watch(&batch);
             if batch.ended() == batch.jobs.len() {
                 return Ok(batch);
             }
             // Each answer lists the whole batch, so a large one is followed in strides.
-            let ended = batch.ended() + batch.jobs.len().div_ceil(50);
-            batch = self.get(&format!("/v1/batches/{}?ended={ended}&wait=1", batch.id)).await?;
+            let ended = batch.ended().saturating_sub(removed) + batch.jobs.len().div_ceil(50);
+            let latest: Batch = self.get(&format!("/v1/batches/{}?ended={ended}&wait=1", batch.id)).await?;
+            removed = batch.jobs.len().saturating_sub(latest.jobs.len());
+            update(&mut batch.jobs, latest.jobs);
         }
     }
 
@@ -191,4 +198,20 @@ fn parse<T: DeserializeOwned>(answer: &[u8]) -> Result<T> {
 
 fn escape(text: &str) -> PercentEncode<'_> {
     utf8_percent_encode(text, NON_ALPHANUMERIC)
+}
+
+/// Replaces each of `jobs` with its `latest` status. One that was removed before it was seen to end counts as cancelled.
+fn update(jobs: &mut [JobStatus], latest: Vec<JobStatus>) {
+    let mut latest: BTreeMap<_, _> = latest.into_iter().map(|job| (job.id, job)).collect();
+    for job in jobs {
+        match latest.remove(&job.id) {
+            Some(status) => *job = status,
+            None if job.state.has_ended() => {}
+            None => {
+                job.state = JobState::Cancelled;
+                job.waiting = None;
+                job.error = Some("it was removed before it was seen to end".into());
+            }
+        }
+    }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use phantom_api::{Blob, CHECKSUM_HEADER, ErrorKind, JobId, Status, Submission};
+use phantom_api::{Batch, Blob, CHECKSUM_HEADER, ErrorKind, JobId, JobState, Status, Submission};
 use phantom_client::{Address, Client};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
@@ -155,4 +155,26 @@ async fn a_blob_is_asked_for_again_when_its_only_holder_closes_the_connection() 
     });
     let blob = Blob { name: "part".into(), holders: vec![holder.await] };
     assert_eq!(client(&[]).blob(&blob).await.unwrap(), "right");
+}
+
+#[tokio::test]
+async fn a_job_that_is_removed_during_a_wait_is_not_passed_over() {
+    let batch = |states: &[(u64, &str)]| {
+        let job = |&(id, state): &(u64, &str)| {
+            serde_json::json!({
+                "id": id, "name": "a", "state": state, "superstep": 0, "resumed_from": [], "stored_on": [],
+                "batch": 1, "graph": "g", "algorithm": "cc", "submitted_at": 0,
+            })
+        };
+        serde_json::json!({"id": 1, "graph": "g", "jobs": Vec::from_iter(states.iter().map(job))}).to_string()
+    };
+    let submitted: Batch =
+        serde_json::from_str(&batch(&[(1, "done"), (2, "running"), (3, "queued")])).unwrap();
+    let leader = peer(move |request| match request.contains("/v1/batches") {
+        true => Act::Answer(batch(&[(3, "done")])),
+        false => healthy(),
+    });
+    let ended = client(&[&leader.await]).wait(submitted, |_| {}).await.unwrap();
+    let states: Vec<_> = ended.jobs.iter().map(|job| job.state).collect();
+    assert_eq!(states, [JobState::Done, JobState::Cancelled, JobState::Done]);
 }
