@@ -113,8 +113,9 @@ def test_a_failed_export_loses_nothing(s3, cluster, monkeypatch):
 def test_an_export_replaces_an_earlier_one_and_nothing_else(s3, cluster):
     graph = cluster.load("nightly", "s3://graphs/small.csv")
     s3.put_object(Bucket="graphs", Key="nightly/notes.txt", Body=b"mine")
-    for _night in range(2):
-        graph.cc().save("s3://graphs/nightly")
+    for job, column in [(graph.cc(), b"component"), (graph.pagerank(), b"rank")]:
+        job.save("s3://graphs/nightly")
+        assert column in s3.get_object(Bucket="graphs", Key="nightly/result.parquet")["Body"].read()
         assert keys(s3, "nightly/") == ["nightly/_SUCCESS", "nightly/notes.txt", "nightly/result.parquet"]
     with pytest.raises(phantom.JobFailed):
         graph.bfs(-404).save("s3://graphs/nightly")
@@ -124,6 +125,7 @@ def test_an_export_replaces_an_earlier_one_and_nothing_else(s3, cluster):
     with pytest.raises(phantom.PhantomError, match="not from an earlier download"):
         graph.cc().save("s3://graphs/nightly")
     assert keys(s3, "nightly/") == ["nightly/notes.txt", "nightly/result.parquet"]
+    assert s3.get_object(Bucket="graphs", Key="nightly/result.parquet")["Body"].read() == b"someone else's"
 
 
 def test_a_delta_table_is_refused_at_its_root_and_from_inside(s3, cluster):

@@ -113,6 +113,7 @@ fn packs() {
         disk.create("values").unwrap().write_at(0, &bytes).unwrap();
         let store = match open(&disk) {
             Err(Error::Unsupported(_)) if matches!(bytes[..], [.., b'P', b'H', b'P', b'0' | b'2'..=b'9']) => {
+                assert_eq!(disk.open(NAME).unwrap().size().unwrap(), bytes.len() as u64, "it is left alone");
                 return false;
             }
             opened => opened.unwrap(),
