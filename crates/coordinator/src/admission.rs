@@ -50,11 +50,15 @@ pub fn check_batch(
     let invalid = |reason: String| ErrorKind::Invalid.because(shorten(reason));
     check_names(&jobs).map_err(invalid)?;
     // Each tree of values is freed as soon as it has become text.
-    let jobs =
+    let mut jobs =
         jobs.into_iter().map(|line| storable(&line)).collect::<Result<Vec<_>, _>>().map_err(invalid)?;
     jobs.iter().try_for_each(check_size).map_err(invalid)?;
     let verdicts = match snapshot {
-        Some(snapshot) => jobs.iter().map(|line| check_job(line, snapshot, algorithms)).collect(),
+        Some(snapshot) => {
+            let vertices = snapshot.vertices();
+            jobs.iter_mut().for_each(|line| line.limit_samples(vertices));
+            jobs.iter().map(|line| check_job(line, snapshot, algorithms)).collect()
+        }
         None => Vec::new(),
     };
     let snapshot = snapshot.map(|snapshot| snapshot.id);
@@ -87,6 +91,10 @@ pub fn outdated(graph: &str) -> Error {
 }
 
 fn check_names(lines: &[Value]) -> Result<(), String> {
+    if lines.is_empty() {
+        // A batch is removed with its last job, and only jobs count against a quota.
+        return Err("a batch needs at least one job".into());
+    }
     if lines.len() > MAX_BATCH_JOBS {
         let count = lines.len();
         return Err(format!("a batch has at most {MAX_BATCH_JOBS} jobs, and this has {count}; split it"));
@@ -127,7 +135,8 @@ fn check_size(line: &JobLine) -> Result<(), String> {
     Ok(())
 }
 
-fn shorten(reason: String) -> String {
+/// Cuts a reason to the length that may be stored.
+pub fn shorten(reason: String) -> String {
     match reason.char_indices().nth(LONGEST_REASON) {
         Some((end, _)) => format!("{}…", &reason[..end]),
         None => reason,

@@ -21,8 +21,11 @@ pub struct JobLine {
     pub name: String,
     pub user: Option<String>,
     pub algorithm: String,
-    /// What the job counts against its user's quota of `job_bytes`.
-    pub bytes: u64,
+    /// How many sources it lists.
+    sources: u64,
+    /// How many sources it asks to have sampled, and the most that its snapshot can give. They are kept with its answer.
+    samples: u64,
+    most_samples: u64,
     /// A hash of all but its name and user, which is equal for jobs that ask the same.
     pub question: u64,
     json: Arc<RawValue>,
@@ -39,15 +42,27 @@ impl JobLine {
                 (field, value).hash(&mut question);
             }
         }
-        let sources = line["sources"].as_array().map_or(0, Vec::len);
         Ok(Self {
             name: text("name").unwrap_or_default().to_owned(),
             user: text("user").map(str::to_owned),
             algorithm: text("algorithm").unwrap_or_default().chars().take(LONGEST_ALGORITHM).collect(),
-            bytes: (json.get().len() + sources * size_of::<Id>()) as u64,
+            sources: line["sources"].as_array().map_or(0, Vec::len) as u64,
+            samples: line["samples"].as_u64().unwrap_or(0),
+            most_samples: 0,
             question: question.finish(),
             json: json.into(),
         })
+    }
+
+    /// Notes how many vertices its snapshot has. Until then, its samples do not count among its [bytes](Self::bytes).
+    pub fn limit_samples(&mut self, vertices: u64) {
+        self.most_samples = vertices;
+    }
+
+    /// What the job counts against its user's quota of `job_bytes`.
+    pub fn bytes(&self) -> u64 {
+        let ids = self.sources + self.samples.min(self.most_samples);
+        self.json().len() as u64 + ids * size_of::<Id>() as u64
     }
 
     /// The line as compact JSON, with its fields in order of name.

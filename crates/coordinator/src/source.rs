@@ -9,6 +9,9 @@ use phantom_io::tables::Input;
 
 use crate::fingerprint::Fingerprint;
 
+/// The names of a snapshot's properties are in the catalogue and in every list of snapshots, so they are bounded.
+const MOST_NAME_BYTES: usize = 1 << 20;
+
 /// A request for a load, with the fingerprint that tells it from another under the same key.
 #[derive(Clone)]
 pub struct Request {
@@ -40,6 +43,12 @@ pub fn plan(source: api::Source) -> Result<Planned, String> {
             spec(generated)?.plan().map(Source::Generated).map_err(|error| error.to_string())?
         }
     };
+    let name_bytes: usize = source.fields().iter().map(|field| field.name.len()).sum();
+    if name_bytes > MOST_NAME_BYTES {
+        return Err(format!(
+            "the names of the vertices' columns take {name_bytes} bytes, and may take {MOST_NAME_BYTES}"
+        ));
+    }
     Ok(Planned { fingerprint: Fingerprint::of(&source), source: Arc::new(source) })
 }
 

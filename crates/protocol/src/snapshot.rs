@@ -39,6 +39,11 @@ impl Snapshot {
         Self { id, fields: source.fields().to_vec(), text_ids: source.has_text_ids(), mirroring, shards }
     }
 
+    /// How many vertices it has.
+    pub fn vertices(&self) -> u64 {
+        self.shards.iter().map(|&ShardSize(vertices, _)| u64::from(vertices)).sum()
+    }
+
     /// Where the snapshot that `run` loads keeps one piece of one shard.
     pub fn blob(run: RunId, shard: u32, piece: Piece) -> BlobId {
         match piece.0.checked_sub(Self::ID_PIECES.into()) {

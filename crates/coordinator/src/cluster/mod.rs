@@ -32,7 +32,7 @@ use crate::replication::Replication;
 use crate::runs::Runs;
 use crate::scheduler::{Round, Scheduler};
 use crate::tables::Tables;
-use crate::tables::records::{End, PassRecord, Record};
+use crate::tables::records::{End, PassRecord};
 use crate::view::View;
 use crate::work::{Loads, Passes};
 
@@ -205,7 +205,7 @@ impl Cluster {
             }
             let jobs: Vec<_> = record.jobs_by_lane.concat();
             let Some(checkpoint) = record.checkpoint.filter(|_| !jobs.is_empty()) else {
-                self.cx.write(record.delete());
+                record.deletions().into_iter().for_each(|change| self.cx.write(change));
                 unplaced.extend(jobs);
                 continue;
             };

@@ -5,7 +5,7 @@ use phantom_layout::Mirroring;
 use phantom_protocol::RunId;
 
 use super::Cluster;
-use crate::admission::{CheckedBatch, Verdict, outdated};
+use crate::admission::{CheckedBatch, Verdict, outdated, shorten};
 use crate::queries::{jobs, snapshots, users};
 use crate::source::{Planned, Request};
 use crate::tables::records::{BatchRecord, End, JobRecord, Options};
@@ -86,7 +86,7 @@ impl Cluster {
     pub(super) fn withdraw(&mut self, id: JobId, end: End) {
         if !self.scheduler.dequeue(&self.tables.jobs[id])
             && let Some(pass) = self.passes.of_job(id)
-            && !self.passes.remove_job(pass, id, &mut self.cx)
+            && !self.passes.remove_job(pass, id)
         {
             self.close_pass(pass);
         }
@@ -95,6 +95,7 @@ impl Cluster {
 
     /// Ends a job that is neither queued nor in a pass any more.
     pub(super) fn end_job(&mut self, id: JobId, end: End) {
+        let end = if let End::Failed(reason) = end { End::Failed(shorten(reason)) } else { end };
         self.tables.jobs.end(id, end, &mut self.cx);
         self.members.crashes_mut().forget_job(id);
     }

@@ -53,7 +53,8 @@ pub fn snapshot_for(view: View, submission: &Submission) -> Option<Arc<Snapshot>
 }
 
 /// The batch of which a submission is a repeat. A key that was used for other jobs, or on another snapshot, is
-/// refused: joining that batch would hand out answers to other questions under these jobs' names.
+/// refused: joining that batch would hand out answers to other questions under these jobs' names. So is the key
+/// of a batch that has lost some jobs, which would seem to be done without them.
 pub fn repeated_batch(view: View, submitted: &CheckedBatch) -> Result<Option<BatchId>> {
     let Some(batch) = view.tables.jobs.batch_with_key(&submitted.key) else { return Ok(None) };
     let first = batch.jobs.start.0;
@@ -67,6 +68,12 @@ pub fn repeated_batch(view: View, submitted: &CheckedBatch) -> Result<Option<Bat
     if !is_repeat {
         return Err(ErrorKind::Conflict.because(format!(
             "the key is that of batch {}, which has other jobs or another snapshot; choose a new key",
+            batch.id
+        )));
+    }
+    if view.tables.jobs.of_batch(batch).count() < submitted.jobs.len() {
+        return Err(ErrorKind::Conflict.because(format!(
+            "the key is that of batch {}, some of whose jobs have been removed; choose a new key",
             batch.id
         )));
     }

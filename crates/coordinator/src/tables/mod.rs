@@ -20,7 +20,7 @@ use phantom_storage::Object;
 
 pub use self::jobs::Jobs;
 pub use self::quotas::Quotas;
-use self::records::{BatchRecord, JobRecord, NodeRecord, PassRecord, SnapshotRecord};
+use self::records::{BatchRecord, CheckpointRecord, JobRecord, NodeRecord, PassRecord, SnapshotRecord};
 pub use self::root::Root;
 use self::set_aside::Reader;
 pub use self::set_aside::SetAside;
@@ -60,14 +60,22 @@ impl Tables {
         let snapshots = reader.table::<SnapshotRecord>();
         let batches = reader.table::<BatchRecord>();
         let missing_snapshot = |id: RunId| (!snapshots.contains_key(&id)).then(|| format!("snapshot {id}"));
-        let jobs = reader.table_where(|job: &JobRecord| {
+        let mut jobs = reader.table_where(|job: &JobRecord| {
             if !batches.contains_key(&job.batch) {
                 return Some(format!("batch {}", job.batch));
             }
             // A job that failed or was cancelled outlives its snapshot.
             missing_snapshot(job.snapshot).filter(|_| job.end.is_none() || job.output().is_some())
         });
-        let passes = reader.table_where(|pass: &PassRecord| missing_snapshot(pass.snapshot));
+        for job in jobs.values_mut() {
+            if let Some(snapshot) = snapshots.get(&job.snapshot) {
+                job.line.limit_samples(snapshot.shape.vertices());
+            }
+        }
+        let mut passes = reader.table_where(|pass: &PassRecord| missing_snapshot(pass.snapshot));
+        for (id, latest) in reader.table::<CheckpointRecord>() {
+            passes.entry(id).and_modify(|pass| pass.checkpoint = Some(latest.checkpoint));
+        }
         let others = OtherRows {
             nodes: reader.table::<NodeRecord>().into_values().collect(),
             coordinators: reader.table(),

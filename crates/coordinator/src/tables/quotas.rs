@@ -28,7 +28,7 @@ fn cost_when_queued(line: &JobLine) -> [(Resource, u64); 4] {
     [
         (Resource::QueuedJobs, 1),
         (Resource::KeptJobs, 1),
-        (Resource::JobBytes, line.bytes),
+        (Resource::JobBytes, line.bytes()),
         (Resource::ResultRows, 0),
     ]
 }
@@ -38,7 +38,7 @@ fn cost(job: &JobRecord) -> [(Resource, u64); 4] {
     [
         (Resource::QueuedJobs, job.end.is_none().into()),
         (Resource::KeptJobs, 1),
-        (Resource::JobBytes, job.line.bytes),
+        (Resource::JobBytes, job.line.bytes()),
         (Resource::ResultRows, job.output().map_or(0, |(_, answer)| answer.rows)),
     ]
 }

@@ -80,6 +80,7 @@ tables! {
     BatchRecord => "batch", BatchId, |batch| batch.id;
     JobRecord => "job", JobId, |job| job.id;
     PassRecord => "pass", PassId, |pass| pass.id;
+    CheckpointRecord => "checkpoint", PassId, |checkpoint| checkpoint.pass;
     ReportRecord => "report", RunId, |report| report.run;
 }
 
@@ -220,7 +221,7 @@ pub enum End {
     Cancelled,
 }
 
-/// Jobs that run together. It is stored only once it has a checkpoint, which fits exactly these lanes.
+/// Jobs that run together. It is stored once, with its first checkpoint, which fits exactly these lanes.
 #[derive(Serialize, Deserialize)]
 pub struct PassRecord {
     pub id: PassId,
@@ -234,6 +235,22 @@ pub struct PassRecord {
     #[serde(rename = "riders")]
     pub jobs_by_lane: Vec<Vec<JobId>>,
     pub checkpoint: Option<Object>,
+}
+
+/// A pass's latest checkpoint, which takes the place of the one in its [`PassRecord`].
+///
+/// Lanes can take megabytes and a checkpoint can follow every superstep, so the two are written apart.
+#[derive(Serialize, Deserialize)]
+pub struct CheckpointRecord {
+    pub pass: PassId,
+    pub checkpoint: Object,
+}
+
+impl PassRecord {
+    /// The changes that take it out of the catalogue, with its latest checkpoint.
+    pub fn deletions(&self) -> [Change; 2] {
+        [self.delete(), Change::Delete(format!("{}/{}", CheckpointRecord::TABLE, self.id))]
+    }
 }
 
 /// What a finished pass cost.

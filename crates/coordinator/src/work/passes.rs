@@ -11,7 +11,7 @@ use phantom_storage::Object;
 
 use crate::context::Context;
 use crate::ids::PassId;
-use crate::tables::records::{PassRecord, Record};
+use crate::tables::records::{CheckpointRecord, PassRecord, Record};
 
 pub struct Pass {
     pub record: PassRecord,
@@ -56,14 +56,13 @@ impl Passes {
     }
 
     /// Takes a job out of a pass, and says whether any is left. Its lane stays, because checkpoints include it.
-    pub fn remove_job(&mut self, id: PassId, job: JobId, cx: &mut Context) -> bool {
+    ///
+    /// This needs no write. The next leader leaves out of a stored pass the jobs that have ended, and one that was
+    /// queued again meanwhile may as well take its lane back.
+    pub fn remove_job(&mut self, id: PassId, job: JobId) -> bool {
         let pass = self.pass_mut(id);
         pass.record.jobs_by_lane.iter_mut().for_each(|jobs| jobs.retain(|&other| other != job));
-        let is_wanted = pass.jobs().next().is_some();
-        if is_wanted && pass.record.checkpoint.is_some() {
-            cx.write(pass.record.put());
-        }
-        is_wanted
+        pass.jobs().next().is_some()
     }
 
     /// Commits a checkpoint, or with `None` gives it up. Returns the one that the pass had.
@@ -75,10 +74,11 @@ impl Passes {
     ) -> Option<Object> {
         let record = &mut self.pass_mut(id).record;
         let earlier = std::mem::replace(&mut record.checkpoint, checkpoint);
-        if checkpoint.is_some() {
-            cx.write(record.put());
-        } else if earlier.is_some() {
-            cx.write(record.delete());
+        match (earlier, checkpoint) {
+            (None, Some(_)) => cx.write(record.put()),
+            (Some(_), Some(checkpoint)) => cx.write(CheckpointRecord { pass: id, checkpoint }.put()),
+            (Some(_), None) => record.deletions().into_iter().for_each(|change| cx.write(change)),
+            (None, None) => {}
         }
         earlier
     }

@@ -2,6 +2,7 @@
 //! test tells it to.
 
 mod backfill;
+mod bounds;
 mod calls;
 mod commits;
 mod copies;

@@ -48,7 +48,7 @@ fn a_batch_that_would_overfill_its_users_queue_is_refused_whole_and_others_go_on
 
 #[test]
 fn what_is_kept_counts_until_it_is_removed_under_any_leader() {
-    let bytes = crate::job_line::JobLine::new(&lone(0, "eve")).unwrap().bytes;
+    let bytes = crate::job_line::JobLine::new(&lone(0, "eve")).unwrap().bytes();
     for (resource, limit) in [(Resource::KeptJobs, 1), (Resource::JobBytes, bytes), (Resource::ResultRows, 1)]
     {
         let mut rig = Rig::new(2, None);
