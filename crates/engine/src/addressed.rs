@@ -1,7 +1,7 @@
 //! Supersteps whose messages go to any vertex, by its address.
 //!
 //! Each thread lists its messages and sorts them by destination, so that those for one vertex become one and a batch
-//! holds ascending numbers. A message to an address that no vertex has is dropped.
+//! holds ascending numbers. A message to an address that no vertex of the running tasks has is dropped.
 
 use std::cell::Cell;
 
@@ -19,7 +19,7 @@ use crate::state::Field;
 use crate::vertex::{Context, Vertex};
 use crate::wire::Batch;
 
-/// Where a vertex's master is.
+/// Where a vertex's master is in the whole layout. Only its own node knows its number in a compact copy.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Home {
     rank: u32,
@@ -104,8 +104,10 @@ impl<M: Merge> Sending<'_, M> {
         // SAFETY: the pass's lock is held, and a cell is touched only with its stripe locked.
         let cells = unsafe { self.into.share(self.context) };
         let mut staging = Staging::to(MergeInto { cells, values: &batch.values }, Some(self.stripes));
-        for (position, &master) in batch.slots.iter().enumerate() {
-            staging.add(true, master as usize, position);
+        for (position, &whole_number) in batch.slots.iter().enumerate() {
+            if let Some(master) = self.context.find(whole_number as usize) {
+                staging.add(true, master, position);
+            }
         }
     }
 }
@@ -252,8 +254,9 @@ impl<T: Pod + Send + Sync> Traffic for Replying<'_, T> {
         // SAFETY: nothing writes the field that is being read.
         let from = unsafe { self.from.share(self.context) };
         batch.clear(*group);
-        for (position, &master) in masters.iter().enumerate() {
-            batch.push(position, from[master as usize].get());
+        for (position, &whole_number) in masters.iter().enumerate() {
+            let master = self.context.find(whole_number as usize);
+            batch.push(position, master.map_or(T::zeroed(), |master| from[master].get()));
         }
         if *rank == exchange.rank() { self.deliver(batch) } else { batch.send(*rank, exchange) }
     }

@@ -16,7 +16,8 @@ use crate::merge::Merge;
 use crate::numbers::Accuracy;
 use crate::plan::Plan;
 use crate::scatter::Stripes;
-use crate::vertex::{Context, Shard};
+use crate::shard::Shard;
+use crate::vertex::Context;
 
 /// It lies behind the pass's lock, so `&mut Engine` is the right to lend vertices and to use the network.
 pub(crate) struct Engine {
@@ -28,8 +29,6 @@ pub(crate) struct Engine {
     pub plan: Plan,
     pub stripes: Stripes,
     pub confinement: Confinement,
-    /// Every vertex of the snapshot that is on this node.
-    pub vertices: Arc<Bits>,
     /// How many mailbox stores the pass has made.
     pub stores_made: u64,
 }
@@ -69,7 +68,7 @@ impl Engine {
         let threads = context.workers.threads();
         let containers = Arc::new(Containers::default());
         containers.track::<Accuracy>(context.accuracy.clone());
-        let mut engine = Self {
+        Self {
             plan: Plan::new(&context.layout, threads),
             context: Arc::new(context),
             containers,
@@ -78,21 +77,15 @@ impl Engine {
             checkpoints,
             stripes: Stripes::new(threads),
             confinement: Confinement::default(),
-            vertices: Arc::new(Bits::new(0)),
             stores_made: 0,
-        };
-        engine.vertices = engine.select(None);
-        engine
+        }
     }
 
-    /// Gathers one bitmap for each shard into a set of masters. With no bitmaps, every vertex is chosen.
-    pub fn select(&mut self, chosen: Option<&[Bitmap]>) -> Arc<Bits> {
+    /// Gathers one bitmap for each shard into a set of masters.
+    pub fn select(&mut self, chosen: &[Bitmap]) -> Arc<Bits> {
         let set = Bits::new(self.context.masters());
         self.for_each_shard(|shard| {
-            for (word, (first, existing)) in shard.words().enumerate() {
-                let bits = chosen.map_or(existing, |chosen| chosen[shard.position].words()[word] & existing);
-                set.merge_word(first / 64, bits);
-            }
+            shard.insert(&set, chosen[shard.position].words()).expect("a bitmap has a bit for each vertex");
         });
         Arc::new(set)
     }

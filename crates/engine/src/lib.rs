@@ -50,7 +50,7 @@
 //! - `state` and `mailbox` are the containers. `numbers` chooses how real numbers are stored, `meter` and `footprint`
 //!   derive the memory that a pass needs, and `checkpoint` saves and replays it.
 //! - `edge_map`, `sparse_push` and `addressed` are the supersteps, over `scatter`, `wire` and `channel`.
-//! - `sweep` and `vertex` lend vertices to threads, under the lock that guards `engine`.
+//! - `sweep`, `shard` and `vertex` lend vertices to threads, under the lock that guards `engine`.
 
 mod addressed;
 mod bits;
@@ -74,6 +74,7 @@ mod plan;
 mod records;
 mod run;
 mod scatter;
+mod shard;
 mod sparse_push;
 mod state;
 mod sweep;

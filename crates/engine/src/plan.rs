@@ -20,9 +20,7 @@ pub(crate) struct Plan {
     pub members: [Vec<Piece>; 2],
     /// Peers take turns, starting after this node, so that no peer hears from everyone at once.
     pub spans: [Vec<Span>; 2],
-    /// Sets of message slots have a bit for each, called its *mark*. A slot that ends at a mirror here has that
-    /// mirror's proxy number, and those that end at terminals come after all proxies. This is the mark of each side's
-    /// first terminal.
+    /// The [mark](Layout::marks) of each side's first terminal.
     pub first_terminal: [usize; 2],
     /// The number of marks.
     pub marks: usize,
@@ -39,12 +37,11 @@ impl Plan {
     pub fn new(layout: &Layout, threads: usize) -> Self {
         let sides = layout.sides.each_ref();
         let masters = layout.numbering.masters();
-        let [leaving, arriving] = sides.map(Side::terminal_count);
         // The longer a thread stays in one community, the more of its reads hit in the cache.
         let weight = |side: &Side| (side.neighbours.len() / threads / 12).clamp(WEIGHT, 8 * WEIGHT);
         Self {
-            first_terminal: [layout.proxies(), layout.proxies() + leaving],
-            marks: layout.proxies() + leaving + arriving,
+            first_terminal: layout.first_terminal_marks(),
+            marks: layout.marks(),
             neighbours: sides.map(|side| {
                 let blocks = (0..masters).step_by(ROWS).map(|first| first..masters.min(first + ROWS));
                 blocks.flat_map(|rows| side.neighbours.pieces(rows, weight(side))).collect()

@@ -60,7 +60,7 @@ impl Runner {
     /// The vertices that one bitmap for each of the node's shards chooses, or else all of them.
     pub fn select(&mut self, chosen: Option<&[Bitmap]>) -> Selection {
         let mut engine = self.0.lock();
-        let vertices = if chosen.is_some() { engine.select(chosen) } else { engine.vertices.clone() };
+        let vertices = chosen.map_or_else(|| self.0.context.vertices.clone(), |chosen| engine.select(chosen));
         Selection(Subgraph { vertices, is_whole: chosen.is_none() })
     }
 
@@ -158,7 +158,7 @@ pub fn rehearse(program: &Program, is_filtered: bool, has_sources: bool) -> Need
         let source = Meter::default();
         let session = Session::new(empty_engine());
         let setup = JobSetup {
-            subgraph: Subgraph { vertices: session.lock().vertices.clone(), is_whole: !is_filtered },
+            subgraph: Subgraph { vertices: session.context.vertices.clone(), is_whole: !is_filtered },
             session: session.clone(),
             format,
             sources: has_sources.then(Arc::default),

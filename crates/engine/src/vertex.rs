@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use phantom_layout::{Address, Degree, Layout};
 use phantom_runtime::Workers;
 
-use crate::bits::{Bits, ones};
+use crate::bits::Bits;
 use crate::cells::Pool;
 use crate::numbers::Accuracy;
 
@@ -23,17 +23,32 @@ pub(crate) struct PassId(u64);
 pub(crate) struct Context {
     pub pass: PassId,
     pub layout: Arc<Layout>,
+    /// The masters that the running tasks may use. Checkpoints hold the state of no others.
+    pub vertices: Arc<Bits>,
     pub workers: Workers,
     pub accuracy: Arc<Accuracy>,
     pub pool: Pool,
 }
 
 impl Context {
+    /// The context for all the vertices of a layout.
     pub fn new(layout: Arc<Layout>, workers: Workers) -> Self {
+        let numbering = &layout.numbering;
+        let vertices = Bits::new(numbering.masters());
+        for run in (0..numbering.sizes().len()).flat_map(|shard| numbering.runs(shard)) {
+            for first in run.masters.clone().step_by(64) {
+                vertices.insert_word(first, u64::MAX >> (64 - (run.masters.end - first).min(64)));
+            }
+        }
+        Self::for_vertices(layout, Arc::new(vertices), workers)
+    }
+
+    pub fn for_vertices(layout: Arc<Layout>, vertices: Arc<Bits>, workers: Workers) -> Self {
         static PASSES: AtomicU64 = AtomicU64::new(0);
         Self {
             pass: PassId(PASSES.fetch_add(1, Relaxed)),
             layout,
+            vertices,
             workers,
             accuracy: Arc::default(),
             pool: Pool::default(),
@@ -44,6 +59,12 @@ impl Context {
     #[inline]
     pub fn masters(&self) -> usize {
         self.layout.numbering.masters()
+    }
+
+    /// The master that has a number in the whole layout, if it is one of the [`vertices`](Self::vertices).
+    #[inline]
+    pub fn find(&self, whole_number: usize) -> Option<usize> {
+        self.layout.numbering.find(whole_number).filter(|&master| self.vertices.contains(master))
     }
 }
 
@@ -87,58 +108,5 @@ impl<'a> Vertex<'a> {
     pub(crate) fn place_in(self, pass: PassId) -> usize {
         assert!(self.context.pass == pass, "a container is used only in the pass that made it");
         self.master
-    }
-}
-
-/// One of this node's shards, lent to one thread.
-#[derive(Clone, Copy)]
-pub(crate) struct Shard<'a> {
-    pub context: &'a Context,
-    /// Its position among the node's shards.
-    pub position: usize,
-    pub len: usize,
-}
-
-impl<'a> Shard<'a> {
-    /// Runs `work` on each shard in parallel.
-    ///
-    /// # Safety
-    /// The caller must hold the pass's lock.
-    pub unsafe fn map<R: Send>(context: &'a Context, work: impl Fn(Self) -> R + Sync) -> Vec<R> {
-        let sizes = context.layout.numbering.sizes().enumerate();
-        context.workers.map(sizes, |(position, len)| work(Self { context, position, len }))
-    }
-
-    /// Its vertices in index order.
-    #[inline]
-    pub fn vertices(self) -> impl Iterator<Item = Vertex<'a>> {
-        // SAFETY: `map` gives each shard to one thread, and nothing else runs in the pass meanwhile.
-        (0..self.len).map(move |index| unsafe { Vertex::lend(self.context, self.master_at(index)) })
-    }
-
-    /// For each 64 of its vertices, the number of the first and a mask of those that exist.
-    #[inline]
-    pub fn words(self) -> impl Iterator<Item = (usize, u64)> {
-        let existing = move |index: usize| !u64::MAX.unbounded_shl((self.len - index).min(64) as u32);
-        (0..self.len).step_by(64).map(move |index| (self.master_at(index), existing(index)))
-    }
-
-    /// Those of its vertices that are in `set`, in index order.
-    #[inline]
-    pub fn members(self, set: &Bits) -> impl Iterator<Item = Vertex<'a>> {
-        let masters = self.words().flat_map(|(first, existing)| ones(first, set.word(first) & existing));
-        // SAFETY: as in `vertices`.
-        masters.map(move |master| unsafe { Vertex::lend(self.context, master) })
-    }
-
-    #[inline]
-    pub fn master_at(self, index: usize) -> usize {
-        self.context.layout.numbering.master(self.position, index)
-    }
-
-    /// The index of a master, if it is in this shard.
-    pub fn index_of(self, master: usize) -> Option<usize> {
-        let (position, index) = self.context.layout.numbering.split(master);
-        (position == self.position).then_some(index)
     }
 }

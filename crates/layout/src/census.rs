@@ -53,8 +53,10 @@ impl Census {
 impl Layout {
     /// Counts what this layout holds.
     pub fn census(&self) -> Census {
-        let vertices = self.numbering.sizes().sum::<usize>();
-        let mut bytes = vertices * size_of::<i64>() + size_of_val(&*self.degrees);
+        let vertices = self.numbering.vertices();
+        // An induced layout shares its keys with the whole one.
+        let keys = if self.numbering.is_whole() { vertices * size_of::<i64>() } else { 0 };
+        let mut bytes = keys + self.numbering.size() + size_of_val(&*self.degrees);
         let mut mirror_bytes = 0;
         for side in &self.sides {
             bytes += side.neighbours.size()

@@ -1,5 +1,7 @@
 //! A node's layout, and the order in which its parts are built.
 
+use std::sync::Arc;
+
 use phantom_format::graph::{Topology, Way};
 use phantom_runtime::{Pages, Workers};
 
@@ -21,7 +23,7 @@ pub struct Layout {
     /// By master.
     pub degrees: Pages<Degree>,
     /// By local shard and index.
-    keys: Vec<Vec<i64>>,
+    pub(crate) keys: Arc<[Vec<i64>]>,
 }
 
 impl Layout {
@@ -73,12 +75,23 @@ impl Layout {
         let leaving = Side::assemble(leaving, &local_edges, Way::Out, masters, masters, workers);
         let next_proxy = leaving.mirror_proxies().end;
         let arriving = Side::assemble(arriving, &local_edges, Way::In, masters, next_proxy, workers);
-        Ok(Self { numbering, sides: [leaving, arriving], degrees, keys })
+        Ok(Self { numbering, sides: [leaving, arriving], degrees, keys: keys.into() })
     }
 
     /// The number of proxies.
     pub fn proxies(&self) -> usize {
         self.sides[1].mirror_proxies().end
+    }
+
+    /// The number of marks. Sets of masters and message slots have a bit for each, called its *mark*. That of a master
+    /// or of a slot that ends at a mirror is its proxy number. The slots that end at terminals come after those.
+    pub fn marks(&self) -> usize {
+        self.first_terminal_marks()[1] + self.sides[1].terminal_count()
+    }
+
+    /// The mark of each side's first terminal.
+    pub fn first_terminal_marks(&self) -> [usize; 2] {
+        [self.proxies(), self.proxies() + self.sides[0].terminal_count()]
     }
 
     /// The keys of one local shard, by index.

@@ -22,12 +22,14 @@
 //! 2. `cover` groups the edges to each peer into message slots, as the `rule` says.
 //! 3. `side` lists the slots and the local edges by master, once for each direction, as `lists` that `sort` fills.
 //!
+//! `induce` copies the part of a layout that a job's filter keeps, whose masters are a `subset`.
 //! `limits` says how large a layout may be, and `census` counts or predicts what it holds. This crate knows nothing
 //! of the network or of algorithms.
 
 mod census;
 mod cover;
 mod degrees;
+mod induce;
 mod layout;
 mod limits;
 mod lists;
@@ -37,13 +39,14 @@ mod packed;
 mod rule;
 mod side;
 mod sort;
+mod subset;
 
 pub use census::{Census, Estimate, count_width, estimate, estimate_stored};
 pub use degrees::Degree;
 pub use layout::Layout;
 pub use limits::{MAX_IDS, TooLarge};
 pub use lists::{Lists, Piece};
-pub use numbering::{Address, Assignment, Numbering};
+pub use numbering::{Address, Assignment, Numbering, ShardRun};
 pub use packed::{Entries, Entry, Packed};
 pub use rule::{Mirroring, Rule};
 pub use side::{PeerSlots, Side};

@@ -31,7 +31,7 @@ pub struct Side {
     /// The message slots with each rank.
     pub peers: Vec<PeerSlots>,
     /// The proxy number of mirror 0.
-    first_mirror: usize,
+    pub(crate) first_mirror: usize,
 }
 
 /// One side's message slots with one peer. The peer's opposite side has the same slots, seen from the other end.

@@ -20,7 +20,8 @@ use self::history::{Cursor, History};
 pub(crate) use self::persist::{Containers, Persist, refill, take};
 use self::persist::{read_section, write_section};
 use crate::pass::{Cadence, Keeper};
-use crate::vertex::{Context, Shard};
+use crate::shard::Shard;
+use crate::vertex::Context;
 
 /// The memory that is reserved for a pass's history, and for its compressed copies in a checkpoint's parts.
 pub(crate) const HISTORY_BYTES: u64 = 2 * history::LIMIT as u64;

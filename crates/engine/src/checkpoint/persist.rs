@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 
 use crate::bits::Bits;
 use crate::numbers::Accuracy;
-use crate::vertex::Shard;
+use crate::shard::Shard;
 
 /// A container that checkpoints hold, shard by shard, so that any later layout can restore it.
 pub(crate) trait Persist: Send + Sync {
@@ -59,15 +59,12 @@ impl Persist for Bits {
     }
 
     fn save(&self, shard: Shard, out: &mut Vec<u8>) {
-        shard.words().for_each(|(first, _)| out.extend(self.word(first).to_ne_bytes()));
+        out.extend_from_slice(bytemuck::cast_slice(&shard.bitmap(self)));
     }
 
     fn restore(&self, shard: Shard, saved: &mut &[u8]) -> Option<()> {
-        shard.words().try_for_each(|(first, existing)| {
-            let bits = take::<u64>(saved).filter(|bits| bits & !existing == 0)?;
-            self.merge_word(first / 64, bits);
-            Some(())
-        })
+        let bytes = saved.split_off(..shard.len.div_ceil(64) * size_of::<u64>())?;
+        shard.insert(self, &bytemuck::pod_collect_to_vec(bytes))
     }
 }
 

@@ -76,11 +76,10 @@ impl<U: Update> Kernel for Buffers<U> {
             participants.iter().for_each(|participant| participant.sending.clear_from(0));
 
             let senders = self.sending.count(0..masters);
-            let everyone = engine.vertices.clone();
             let united;
             let targets = match participants {
                 [only] => only.targets,
-                _ if senders * TOO_FEW_TO_AIM < masters => &everyone,
+                _ if senders * TOO_FEW_TO_AIM < masters => &context.vertices,
                 _ => {
                     united = lanes::unite_targets(&context, participants);
                     &united

@@ -53,7 +53,7 @@ impl<'a, U: Update> Superstep<'a, U> {
             buffers,
             targets,
             flows,
-            everyone: senders == layout.numbering.sizes().sum::<usize>(),
+            everyone: senders == layout.numbering.vertices(),
             confinement: &engine.confinement,
             listener: None,
         };

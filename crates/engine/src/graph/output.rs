@@ -10,8 +10,9 @@ use phantom_format::graph::{Part, Values};
 use super::handle::Graph;
 use crate::bits::Bits;
 use crate::checkpoint::{Persist, take};
+use crate::shard::Shard;
 use crate::state::Vertices;
-use crate::vertex::{Shard, Vertex};
+use crate::vertex::Vertex;
 
 /// One job's output on one node. Checkpoints hold it, so a pass may go on after making it.
 pub struct Output {
@@ -109,8 +110,7 @@ impl Graph {
 
 /// One shard's part of an output, with its number of rows.
 fn encode<R: OutputRow>(shard: Shard, set: &Bits, row: impl Fn(Vertex) -> R) -> (u64, Bytes) {
-    let words = shard.words().map(|(first, existing)| set.word(first) & existing).collect();
-    let members = Bitmap::from_words(words, shard.len);
+    let members = Bitmap::from_words(shard.bitmap(set), shard.len);
     let mut rows = Vec::with_capacity(members.count());
     shard.members(set).for_each(|v| rows.push(row(v)));
     (rows.len() as u64, Part { rows: members, values: R::values(rows) }.encode().into())

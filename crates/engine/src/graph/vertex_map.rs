@@ -35,8 +35,11 @@ impl Graph {
         if engine.is_replaying() || !numbering.is_valid(address) {
             return;
         }
-        let (rank, master) = numbering.locate(address);
-        if rank == numbering.rank() && self.job.subgraph.vertices.contains(master) {
+        let (rank, whole_number) = numbering.locate(address);
+        if rank == numbering.rank()
+            && let Some(master) = numbering.find(whole_number)
+            && self.job.subgraph.vertices.contains(master)
+        {
             // SAFETY: the address is valid, and the pass's lock is held, so no other vertex is lent.
             visit(unsafe { Vertex::lend(&engine.context, master) });
         }

@@ -19,7 +19,8 @@ use crate::edge_map::Kernel;
 use crate::engine::Engine;
 use crate::meter::Cost;
 use crate::numbers::Format;
-use crate::vertex::{Context, PassId, Shard, Vertex};
+use crate::shard::Shard;
+use crate::vertex::{Context, PassId, Vertex};
 
 /// How one type of message is stored in one format.
 #[derive(Clone, Copy)]

@@ -8,7 +8,8 @@ use parking_lot::Mutex;
 use crate::checkpoint::{Persist, take};
 use crate::engine::Engine;
 use crate::merge::Merge;
-use crate::vertex::{PassId, Shard, Vertex};
+use crate::shard::Shard;
+use crate::vertex::{PassId, Vertex};
 
 /// The result of the last [`aggregate`](crate::Graph::aggregate), as in Pregel.
 ///

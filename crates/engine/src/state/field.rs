@@ -11,8 +11,9 @@ use crate::checkpoint::Persist;
 use crate::engine::Engine;
 use crate::meter::Charge;
 use crate::numbers::{Format, Narrow, Real, Wide};
+use crate::shard::Shard;
 use crate::update::Update;
-use crate::vertex::{Context, PassId, Shard, Vertex};
+use crate::vertex::{Context, PassId, Vertex};
 
 /// One value for each vertex, zero at first. A clone is another name for the same values.
 #[derive(Clone)]

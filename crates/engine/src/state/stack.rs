@@ -5,11 +5,11 @@ use std::sync::Arc;
 use bytemuck::{Pod, Zeroable};
 use parking_lot::Mutex;
 
-use crate::bits::Bits;
+use crate::bits::{Bits, ones};
 use crate::checkpoint::{Persist, take};
 use crate::engine::Engine;
 use crate::meter::Charge;
-use crate::vertex::Shard;
+use crate::shard::Shard;
 
 /// A stack of vertex sets, such as the levels of a search. Pushing and popping cost in proportion to the members.
 pub struct Stack {
@@ -79,24 +79,45 @@ impl Persist for Words {
     }
 
     fn save(&self, shard: Shard, out: &mut Vec<u8>) {
-        for &word in self.0.lock().iter() {
-            if let Some(index) = shard.index_of(word.first as usize) {
-                out.extend_from_slice(bytemuck::bytes_of(&Word { first: index as u32, ..word }));
+        let mut saved = Vec::new();
+        for word in self.0.lock().iter() {
+            // The masters of a word are all in one shard.
+            for index in word.numbers().map_while(|master| shard.index_of(master)) {
+                Word::append(&mut saved, word.level, index);
             }
         }
+        out.extend_from_slice(bytemuck::cast_slice(&saved));
     }
 
     fn restore(&self, shard: Shard, saved: &mut &[u8]) -> Option<()> {
-        let mut words = self.0.lock();
+        let mut restored = Vec::new();
         while let Some(word) = take::<Word>(saved) {
-            let index = word.first as usize;
-            let end = index + (u32::BITS - word.members.leading_zeros()) as usize;
-            if !index.is_multiple_of(32) || word.members == 0 || end > shard.len {
+            if !word.first.is_multiple_of(32) || word.members == 0 {
                 return None;
             }
-            words.push(Word { first: shard.master_at(index) as u32, ..word });
+            for index in word.numbers() {
+                Word::append(&mut restored, word.level, shard.master_at(index)?);
+            }
         }
+        let mut words = self.0.lock();
+        words.extend(restored);
         words.sort_by_key(|word| word.level);
         Some(())
+    }
+}
+
+impl Word {
+    fn numbers(self) -> impl Iterator<Item = usize> {
+        ones(self.first as usize, self.members.into())
+    }
+
+    /// Adds a member to the last word of a list, or else starts another.
+    fn append(words: &mut Vec<Self>, level: u32, number: usize) {
+        let first = (number / 32 * 32) as u32;
+        let member = 1 << (number % 32);
+        match words.last_mut() {
+            Some(last) if last.level == level && last.first == first => last.members |= member,
+            _ => words.push(Self { level, first, members: member }),
+        }
     }
 }

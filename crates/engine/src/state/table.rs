@@ -14,8 +14,9 @@ use crate::cells::Cells;
 use crate::checkpoint::{Persist, take};
 use crate::engine::Engine;
 use crate::meter::{Charge, Cost};
+use crate::shard::Shard;
 use crate::sweep::{Run, Visitor};
-use crate::vertex::{Context, PassId, Shard, Vertex};
+use crate::vertex::{Context, PassId, Vertex};
 
 /// For each vertex, a value `T` and a [`Row`] of [`Counters`] or a [`List`]. All are zero at first.
 pub struct Table<T, I>(pub(crate) Arc<Rows<T, I>>);
