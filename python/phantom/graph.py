@@ -55,6 +55,10 @@ class Graph:
         """`id` and weakly connected `component`, which is named by its smallest id."""
         return self._run("cc", where=where)
 
+    def scc(self, *, where: str | None = None) -> Job:
+        """`id` and strongly connected `component`, which is named by its smallest id."""
+        return self._run("scc", where=where)
+
     def kcore(self, k: int | None = None, *, where: str | None = None) -> Job:
         """The `id` of each member of the k-core; or, without `k`, `id` and `core` number for all."""
         return self._run("kcore", k=k, where=where)

@@ -70,6 +70,8 @@ def test_every_algorithm_agrees_with_networkx(known):
     assert answer(graph.bfs(pd.Series(sources), max_depth=3, direction="in", where=where)) == distances
     components = nx.weakly_connected_components(part)
     assert answer(graph.cc(where=where)) == {vertex: min(found) for found in components for vertex in found}
+    components = nx.strongly_connected_components(part)
+    assert answer(graph.scc(where=where)) == {vertex: min(found) for found in components for vertex in found}
     assert answer(graph.kcore(where=where)) == nx.core_number(nx.Graph(part))
     assert set(graph.kcore(3).to_pandas()["id"]) == set(nx.k_core(nx.Graph(whole), 3))
     scores = nx.betweenness_centrality_subset(part, sources, list(part))

@@ -73,6 +73,7 @@ impl Sample {
     pub fn jobs(&self, filters: &[Option<&str>]) -> Vec<Json> {
         let mut jobs = vec![
             json!({"algorithm": "cc"}),
+            json!({"algorithm": "scc"}),
             json!({"algorithm": "kcore"}),
             json!({"algorithm": "kcore", "k": 0}),
             json!({"algorithm": "kcore", "k": 2}),

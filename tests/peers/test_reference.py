@@ -34,6 +34,12 @@ def cc(graph):
     return "component", {v: min(part) for part in nx.weakly_connected_components(graph) for v in part}
 
 
+def scc(graph):
+    peer = igraph.Graph.from_networkx(graph)
+    parts = [peer.vs[part]["_nx_name"] for part in peer.connected_components("strong")]
+    return "component", {v: min(part) for part in parts for v in part}
+
+
 def kcore(graph, k=None):
     if k is not None:
         return None, dict.fromkeys(nx.k_core(graph.to_undirected(), k))
@@ -78,6 +84,7 @@ def questions(sources):
     yield bfs, {"sources": sources, "direction": "in", "max_depth": 2}
     yield bfs, {"sources": sources, "direction": "both"}
     yield cc, {}
+    yield scc, {}
     yield kcore, {}
     yield kcore, {"k": 2}
     yield pagerank, {"iterations": 300}

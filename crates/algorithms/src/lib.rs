@@ -17,6 +17,7 @@ mod pagerank;
 mod pass;
 mod plan;
 mod registry;
+mod scc;
 
 pub use algorithm::{Algorithm, Sources};
 pub use pass::{Answer, Input, Outcome};

@@ -12,6 +12,7 @@ const STANDARD: &[Entry] = &[
     Entry::of::<crate::pagerank::PageRank>("pagerank"),
     Entry::of::<crate::betweenness::Betweenness>("betweenness"),
     Entry::of::<crate::communities::Communities>("communities"),
+    Entry::of::<crate::scc::StrongComponents>("scc"),
 ];
 
 /// A set of named algorithms. A process builds one when it starts, and keeps it until it ends.

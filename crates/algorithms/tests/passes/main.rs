@@ -99,6 +99,7 @@ fn passes() -> Vec<Vec<Job>> {
     passes.push(lanes(3, &|i| json!({"algorithm": "betweenness", "sources": [0, i]})));
     passes.push(lanes(3, &|i| json!({"algorithm": "betweenness", "samples": 3, "seed": i})));
     passes.push(lanes(6, &|_| json!({"algorithm": "cc"})));
+    passes.push(lanes(3, &|_| json!({"algorithm": "scc"})));
     passes.push(lanes(7, &|i| json!({"algorithm": "kcore", "k": 2 * i})));
     for i in [0, 1] {
         let alone = |jobs: &[Value]| pass(jobs.iter().map(|job| filtered(job.clone(), i)));
@@ -172,6 +173,20 @@ async fn components_of_a_long_path_take_logarithmically_many_supersteps() {
         .check(&pass([json!({"algorithm": "cc"})]), Cadence::Adaptive, None)
         .await;
     assert!(report.supersteps < 100, "{} supersteps", report.supersteps);
+}
+
+#[tokio::test]
+async fn a_chain_of_strong_components_takes_few_rounds_and_resumes_in_any() {
+    // Each of 200 triangles has an edge to the next, so trimming removes nothing.
+    let triangles = (0..600).step_by(3).flat_map(|v| [(v, v + 1), (v + 1, v + 2), (v + 2, v), (v, v + 3)]);
+    let edges: Vec<_> = triangles.collect();
+    let pass = pass([json!({"algorithm": "scc"})]);
+    let (report, saved) = Rig::new(&edges, USUAL).check(&pass, Cadence::Every(37), None).await;
+    assert!(report.supersteps < 200 * 5, "{} supersteps", report.supersteps);
+    let after = Rig::new(&edges, SHAPES[1]);
+    for parts in saved.values() {
+        after.check(&pass, Cadence::Adaptive, Some(parts)).await;
+    }
 }
 
 #[tokio::test]

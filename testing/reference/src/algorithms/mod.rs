@@ -9,6 +9,7 @@ mod cc;
 mod communities;
 mod kcore;
 mod pagerank;
+mod scc;
 mod wide;
 
 use anyhow::{Result, bail};
@@ -32,6 +33,7 @@ pub(crate) fn solve_on<'g>(subgraph: &Subgraph<'g>, job: &Job) -> Result<Answer<
         "communities" => Ok(communities::solve(subgraph, parameters(job)?)),
         "kcore" => Ok(kcore::solve(subgraph, parameters(job)?)),
         "pagerank" => pagerank::solve(subgraph, parameters(job)?),
+        "scc" => Ok(scc::solve(subgraph, parameters(job)?)),
         other => bail!("there is no algorithm {other:?}"),
     }
 }
