@@ -93,7 +93,8 @@ fn a_key_makes_a_repeat_of_ones_own_submission_only() -> Result<()> {
 #[test]
 fn users_load_only_from_the_roots_and_the_operator_from_anywhere() -> Result<()> {
     let site = Site::start("")?;
-    let (open, private) = (site.path("open/edges.csv"), site.path("private.csv"));
+    let open = site.path("open/edges.csv");
+    let private = site.path("private.csv");
     fs::copy(&open, &private)?;
     site.command(&site.bob, "load a").path("--edges", &open).succeed()?;
     site.command(&site.bob, "load b").path("--edges", &private).fail(&["--load-root"])?;

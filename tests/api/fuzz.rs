@@ -27,7 +27,8 @@ impl<'a> Fuzzer<'a> {
     }
 
     fn hostile(&mut self) -> Value {
-        let (long, nested) = ("x".repeat(5000), "(".repeat(5000));
+        let long = "x".repeat(5000);
+        let nested = "(".repeat(5000);
         self.pick(json!([
             null,
             true,
@@ -109,7 +110,8 @@ impl<'a> Fuzzer<'a> {
 
     /// The file leaves a job's fields open.
     fn job(&mut self) -> Value {
-        let (text, number) = (json!({"type": "string"}), json!({"type": "integer"}));
+        let text = json!({"type": "string"});
+        let number = json!({"type": "integer"});
         let fields = json!({"name": text, "algorithm": text, "sources": text, "where": text, "k": number});
         self.object(&json!({"properties": fields, "required": ["name", "algorithm"]}))
     }
@@ -140,7 +142,8 @@ impl<'a> Fuzzer<'a> {
 #[test]
 fn whatever_is_sent_the_answer_is_documented_and_the_cluster_works_on() -> Result<()> {
     let setting = |name, default| std::env::var(name).map_or(Ok(default), |text| text.parse());
-    let (seed, rounds) = (setting("FUZZ_SEED", 1)?, setting("FUZZ_ROUNDS", 150)?);
+    let seed = setting("FUZZ_SEED", 1)?;
+    let rounds = setting("FUZZ_ROUNDS", 150)?;
     let site = Site::start("--memory 512MiB")?;
     let openapi = site.openapi()?;
     let mut fuzzer = Fuzzer { openapi: &openapi, site: &site, state: seed, jobs: Vec::new() };

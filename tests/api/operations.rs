@@ -135,7 +135,8 @@ fn a_cluster_that_outgrows_one_machine_keeps_two_copies() -> Result<()> {
     let site = Site::start("--nodes 1")?;
     Command::new(BINARY, "up --nodes 2").path("--dir", site.cluster.dir()).succeed()?;
     eventually(|| {
-        let (machines, status) = (site.cluster.jobs()?.remove(0).stored_on, site.cluster.status()?);
+        let machines = site.cluster.jobs()?.remove(0).stored_on;
+        let status = site.cluster.status()?;
         ensure!(machines.len() == 2 && status.under_replicated == 0, "{machines:?}");
         Ok(())
     })?;

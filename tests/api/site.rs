@@ -40,7 +40,8 @@ impl Site {
         let cluster = Cluster::start(BINARY, path("cluster"), &flags)?;
         let issue =
             |user| anyhow::Ok(cluster.command("token issue").arg(user).succeed()?.stdout.trim().to_owned());
-        let (ann, bob) = (issue("ann")?, issue("bob")?);
+        let ann = issue("ann")?;
+        let bob = issue("bob")?;
         cluster.command("load g").path("--edges", path("open/edges.csv")).succeed()?;
         let submit = cluster.command("submit g --wait").arg(path("jobs.jsonl")).env("PHANTOM_TOKEN", &ann);
         let job = submit.json::<Value>()?["jobs"][0].take();

@@ -93,7 +93,8 @@ fn etcd_beyond_loopback_needs_tls() -> Result<()> {
 #[test]
 fn the_clusters_own_certificates_serve_for_etcd_too() -> Result<()> {
     let folder = TempDir::new()?;
-    let (home, etcd_home) = (folder.path().join("cluster"), folder.path().join("etcd"));
+    let home = folder.path().join("cluster");
+    let etcd_home = folder.path().join("etcd");
     let etcd = Etcd::start_with_tls(&etcd_home, |hosts| {
         let make = Command::new(BINARY, "credentials --host").arg(hosts.join(","));
         make.path("--out", home.join("credentials")).succeed().unwrap();

@@ -38,14 +38,16 @@ fn seven_nodes_on_three_machines_agree_with_the_reference() -> Result<()> {
 
 #[test]
 fn forty_nodes_agree_with_the_reference() -> Result<()> {
-    let (fixture, sample) = (Fixture::start("--nodes 40 --threads 1")?, Sample::skewed(3000, 30_000));
+    let fixture = Fixture::start("--nodes 40 --threads 1")?;
+    let sample = Sample::skewed(3000, 30_000);
     fixture.load("g", &sample, "")?;
     fixture.check("g", &sample.reference(), &sample.jobs(WITH_FILTERS), "")
 }
 
 #[test]
 fn answers_depend_on_neither_sharing_nor_checkpoints() -> Result<()> {
-    let (fixture, sample) = (Fixture::start("--nodes 3 --threads 2")?, Sample::skewed(2000, 12_000));
+    let fixture = Fixture::start("--nodes 3 --threads 2")?;
+    let sample = Sample::skewed(2000, 12_000);
     fixture.load("g", &sample, "")?;
     for flags in ["--no-sharing", "--checkpoint-every 1", "--checkpoint-every 3"] {
         fixture.check("g", &sample.reference(), &sample.jobs(WITH_FILTERS), flags)?;
@@ -55,7 +57,8 @@ fn answers_depend_on_neither_sharing_nor_checkpoints() -> Result<()> {
 
 #[test]
 fn hundreds_of_jobs_with_their_own_filters_keep_their_own_answers() -> Result<()> {
-    let (fixture, sample) = (Fixture::start("--nodes 3 --threads 2")?, Sample::skewed(1000, 6000));
+    let fixture = Fixture::start("--nodes 3 --threads 2")?;
+    let sample = Sample::skewed(1000, 6000);
     fixture.load("g", &sample, "")?;
     let job = |n: u64| {
         let mut job = match n % 6 {
@@ -79,7 +82,8 @@ fn hundreds_of_jobs_with_their_own_filters_keep_their_own_answers() -> Result<()
 
 #[test]
 fn filters_follow_sql() -> Result<()> {
-    let (fixture, sample) = (Fixture::start("--nodes 2 --threads 1")?, Sample::skewed(500, 2000));
+    let fixture = Fixture::start("--nodes 2 --threads 1")?;
+    let sample = Sample::skewed(500, 2000);
     fixture.load("g", &sample, "")?;
     let filters = [
         "risk = 0.5",
@@ -181,14 +185,16 @@ fn string_ids_are_found_wherever_their_community_went() -> Result<()> {
 #[test]
 fn betweenness_survives_path_counts_beyond_f64() -> Result<()> {
     // From corner to corner there are about 2^1113 shortest paths, while along the rim there is one.
-    let (fixture, sample) = (Fixture::start("--nodes 3 --threads 2")?, Sample::grid(560));
+    let fixture = Fixture::start("--nodes 3 --threads 2")?;
+    let sample = Sample::grid(560);
     fixture.load("g", &sample, "")?;
     fixture.check("g", &sample.reference(), &[json!({"algorithm": "betweenness", "sources": [0, 561]})], "")
 }
 
 #[test]
 fn pagerank_keeps_its_accuracy_over_thousands_of_iterations() -> Result<()> {
-    let (fixture, sample) = (Fixture::start("--nodes 3 --threads 1")?, Sample::skewed(300, 900));
+    let fixture = Fixture::start("--nodes 3 --threads 1")?;
+    let sample = Sample::skewed(300, 900);
     fixture.load("g", &sample, "")?;
     let jobs = [
         json!({"algorithm": "pagerank", "damping": 0.999, "iterations": 3000}),

@@ -12,7 +12,8 @@ use crate::fixture::{BINARY, Fixture};
 use crate::samples::{Sample, noise};
 
 fn with_graph() -> Result<(Fixture, Sample)> {
-    let (fixture, sample) = (Fixture::start("--nodes 3 --threads 1")?, Sample::skewed(200, 1000));
+    let fixture = Fixture::start("--nodes 3 --threads 1")?;
+    let sample = Sample::skewed(200, 1000);
     fixture.load("g", &sample, "")?;
     Ok((fixture, sample))
 }
@@ -177,8 +178,8 @@ fn bad_arguments_are_explained() -> Result<()> {
 #[test]
 fn a_property_never_takes_the_place_of_a_results_own_column() -> Result<()> {
     let fixture = Fixture::start("--nodes 2 --threads 1")?;
-    let (edges, vertices) =
-        (fixture.write("e.csv", "1,2\n")?, fixture.write("v.csv", "id,rank,age\n1,7,30\n")?);
+    let edges = fixture.write("e.csv", "1,2\n")?;
+    let vertices = fixture.write("v.csv", "id,rank,age\n1,7,30\n")?;
     fixture.command("load g").path("--edges", edges).path("--vertices", vertices).succeed()?;
     fixture.submit("g", &[json!({"algorithm": "pagerank"})])?.arg("--wait").succeed()?;
     fixture.command("result 1 --top 2 --with age").succeed()?;

@@ -12,7 +12,8 @@ use crate::fixture::{BINARY, Fixture, eventually};
 use crate::samples::Sample;
 
 fn with_graph(up: &str) -> Result<(Fixture, Sample)> {
-    let (fixture, sample) = (Fixture::start(up)?, Sample::skewed(1000, 8000));
+    let fixture = Fixture::start(up)?;
+    let sample = Sample::skewed(1000, 8000);
     fixture.load("g", &sample, "")?;
     Ok((fixture, sample))
 }
@@ -65,7 +66,8 @@ fn a_nodes_command_starts_it_again_without_its_folder_and_down_stops_it() -> Res
 #[test]
 fn a_result_outlives_the_crash_of_any_one_machine() -> Result<()> {
     let (fixture, sample) = with_graph("--nodes 4 --machines 2 --threads 1")?;
-    let (reference, job) = (sample.reference(), json!({"name": "cores", "algorithm": "kcore"}));
+    let reference = sample.reference();
+    let job = json!({"name": "cores", "algorithm": "kcore"});
     fixture.check("g", &reference, std::slice::from_ref(&job), "")?;
     let machines = fixture.job("cores")?.stored_on;
     assert_eq!(machines.len(), 2);

@@ -126,7 +126,8 @@ fn bit_rot_is_never_served_and_is_found_and_repaired() -> Result<()> {
 #[test]
 fn a_catalogue_from_an_old_disk_is_refused_until_the_operator_gives_up_what_it_lacks() -> Result<()> {
     let fixture = Fixture::start("--nodes 2 --threads 1")?;
-    let (cluster, reference) = (&fixture.cluster, sample().reference());
+    let cluster = &fixture.cluster;
+    let reference = sample().reference();
     let catalogue = cluster.status()?.coordinators[0].dir.join("catalogue");
     let copies = ["first.journal", "second.journal"].map(|name| catalogue.join(name));
     let stop_with = |bytes: &[u8]| {

@@ -89,7 +89,8 @@ fn peak_mib_with(limit_mib: u64) -> Result<u64> {
 
 #[test]
 fn a_batch_that_would_take_more_stays_within_the_limit() -> Result<()> {
-    let (free, limited) = (peak_mib_with(8192)?, peak_mib_with(128)?);
+    let free = peak_mib_with(8192)?;
+    let limited = peak_mib_with(128)?;
     ensure!(free > 128, "the batch takes only {free} MiB, and so tests nothing");
     ensure!(limited < 128, "a node reached {limited} MiB");
     Ok(())

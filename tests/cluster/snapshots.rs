@@ -45,7 +45,8 @@ fn every_dialect_of_text_gives_the_same_graph() -> Result<()> {
 
 #[test]
 fn a_snapshot_is_never_overwritten() -> Result<()> {
-    let (fixture, sample) = (Fixture::start("--nodes 2 --threads 1")?, Sample::skewed(100, 300));
+    let fixture = Fixture::start("--nodes 2 --threads 1")?;
+    let sample = Sample::skewed(100, 300);
     fixture.load("payments", &sample, "")?;
     let other = fixture.write("other.csv", "1,2\n")?;
     fixture.command("load payments").path("--edges", other).fail(&["payments"])?;
@@ -54,12 +55,14 @@ fn a_snapshot_is_never_overwritten() -> Result<()> {
 
 #[test]
 fn down_then_up_loses_nothing() -> Result<()> {
-    let (fixture, sample) =
-        (Fixture::start("--nodes 4 --machines 2 --threads 1")?, Sample::skewed(500, 3000));
-    let (reference, job) = (sample.reference(), json!({"name": "ranks", "algorithm": "pagerank"}));
+    let fixture = Fixture::start("--nodes 4 --machines 2 --threads 1")?;
+    let sample = Sample::skewed(500, 3000);
+    let reference = sample.reference();
+    let job = json!({"name": "ranks", "algorithm": "pagerank"});
     fixture.load("g", &sample, "")?;
     fixture.check("g", &reference, std::slice::from_ref(&job), "")?;
-    let (before, jobs) = (fixture.cluster.status()?, fixture.cluster.jobs()?);
+    let before = fixture.cluster.status()?;
+    let jobs = fixture.cluster.jobs()?;
 
     fixture.cluster.down()?;
     assert!(before.processes().all(|process| !process.is_alive()));
@@ -75,7 +78,8 @@ fn down_then_up_loses_nothing() -> Result<()> {
 
 #[test]
 fn a_queued_batch_survives_down_and_up() -> Result<()> {
-    let (fixture, sample) = (Fixture::start("--nodes 2 --threads 1")?, Sample::skewed(500, 3000));
+    let fixture = Fixture::start("--nodes 2 --threads 1")?;
+    let sample = Sample::skewed(500, 3000);
     let job = json!({"name": "long", "algorithm": "pagerank", "iterations": 5000});
     fixture.load("g", &sample, "")?;
     fixture.submit("g", std::slice::from_ref(&job))?.succeed()?;
@@ -89,9 +93,12 @@ fn a_queued_batch_survives_down_and_up() -> Result<()> {
 /// it is generated inside a cluster of another size.
 fn generated_night_verifies(model: &str) -> Result<()> {
     let graph = format!("--model {model} --pad-bytes 16 --seed 5");
-    let (from_files, in_cluster) = (Fixture::start("--nodes 3")?, Fixture::start("--nodes 2")?);
+    let from_files = Fixture::start("--nodes 3")?;
+    let in_cluster = Fixture::start("--nodes 2")?;
     let data = from_files.path("data");
-    let (edges, vertices, night) = (data.join("edges"), data.join("vertices"), data.join("jobs.jsonl"));
+    let edges = data.join("edges");
+    let vertices = data.join("vertices");
+    let night = data.join("jobs.jsonl");
     Command::new(BINARY, "generate --edges 50000").words(&graph).path("--out", &data).succeed()?;
     let jobs: Vec<Json> = fs::read_to_string(&night)?.lines().map(str::parse).collect::<Result<_, _>>()?;
     assert_eq!(jobs.len(), 200);

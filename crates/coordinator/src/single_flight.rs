@@ -75,7 +75,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn work_that_outlasts_every_request_still_ends() {
-        let (flights, mut outcomes) = (SingleFlight::new(), Vec::new());
+        let flights = SingleFlight::new();
+        let mut outcomes = Vec::new();
         for request in 0..3 {
             let work = async move { tokio::time::sleep(Duration::from_secs(25)).map(|()| request).await };
             outcomes.push(flights.join("key", None, Duration::from_secs(10), work).await);

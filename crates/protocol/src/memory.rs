@@ -39,7 +39,8 @@ impl Shares {
 
     /// The least limit, in whole mebibytes, that leaves `work` bytes for work.
     pub fn limit_for(work: u64) -> u64 {
-        let (mut short, mut enough) = (0, 1 << 40);
+        let mut short = 0;
+        let mut enough = 1 << 40;
         while short + 1 < enough {
             let middle = (short + enough) / 2;
             *(if Self::of(Some(middle * MIB)).work >= work.max(1) { &mut enough } else { &mut short }) =

@@ -83,7 +83,8 @@ impl Etcd {
     pub fn replace(&mut self, member: usize) -> Result<()> {
         self.kill(member);
         let others = (0..MEMBERS).filter(|&other| other != member).map(|other| self.urls().remove(other));
-        let (others, peer) = (others.collect::<Vec<_>>().join(","), self.peer_url(member));
+        let others = others.collect::<Vec<_>>().join(",");
+        let peer = self.peer_url(member);
         let id = |etcd: &Self| -> Result<String> {
             let list = etcd.control(&others, "member list")?;
             let line = list.lines().find(|line| line.contains(&peer)).context("no such member")?;
@@ -120,7 +121,8 @@ impl Etcd {
     }
 
     fn spawn(&mut self, member: usize, state: &str) -> Result<()> {
-        let (client, peer) = (&self.urls()[member], &self.peer_url(member));
+        let client = &self.urls()[member];
+        let peer = &self.peer_url(member);
         let cluster: Vec<_> = (0..MEMBERS).map(|i| format!("etcd-{i}={}", self.peer_url(i))).collect();
         let log =
             OpenOptions::new().create(true).append(true).open(self.disk(member).with_extension("log"))?;

@@ -52,7 +52,8 @@ impl Process {
     /// The processor time that it has used, the kernel's on its behalf included.
     pub fn core_seconds(&self) -> Result<f64> {
         let fields = self.stat()?;
-        let (user, system) = (fields[11].parse::<f64>()?, fields[12].parse::<f64>()?);
+        let user = fields[11].parse::<f64>()?;
+        let system = fields[12].parse::<f64>()?;
         Ok((user + system) / TICKS_A_SECOND)
     }
 

@@ -73,8 +73,10 @@ pub async fn up(
 
     let send = |local: usize, out: &Outbox| {
         loader.shards.scatter(out, &below[local], |frame, members| {
-            let (mut labels, mut weights, mut ends, mut leaving) =
-                (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+            let mut labels = Vec::new();
+            let mut weights = Vec::new();
+            let mut ends = Vec::new();
+            let mut leaving = Vec::new();
             for community in communities(members) {
                 let enough = leaving.len() + EDGES.div_ceil(loader.shards.count());
                 for member in community {
@@ -151,7 +153,8 @@ pub async fn line_up(loader: &Loader, rounds: &mut Rounds, top: Vec<Members>) ->
     let Sums(weights) = rounds.reduce(Sums(weights)).await?;
     Ok(loader.map_local(|local| {
         let Members { keys, weights: own } = &top[local];
-        let (mut order, mut positions) = (Vec::from_iter(0..keys.len()), vec![0; keys.len()]);
+        let mut order = Vec::from_iter(0..keys.len());
+        let mut positions = vec![0; keys.len()];
         order.sort_unstable_by_key(|&ordinal| (scramble(keys[ordinal] as u64, 2), keys[ordinal]));
         let mut next = weights.iter().take(loader.shards.local()[local]).sum();
         order.into_iter().for_each(|ordinal| positions[ordinal] = claim(&mut next, own[ordinal]));

@@ -135,7 +135,9 @@ impl Level {
         listens: impl Fn(usize, usize, Label) -> bool + Sync,
     ) -> Result<()> {
         let neighbours = loader.map_local(|local| {
-            let (mut ordinals, mut places, mut first) = (Vec::new(), Vec::new(), 0);
+            let mut ordinals = Vec::new();
+            let mut places = Vec::new();
+            let mut first = 0;
             for (other, &length) in ghosts.counts.iter().enumerate() {
                 kept.read(local, other, |ends, positions| {
                     // Whether an edge is taken is too random for a branch.
@@ -143,7 +145,8 @@ impl Level {
                     ordinals.resize(taken + ends.len(), 0);
                     places.resize(taken + ends.len(), 0);
                     for (&end, &position) in ends.iter().zip(positions) {
-                        let (ordinal, place) = (end.vertex(), first + position as usize);
+                        let ordinal = end.vertex();
+                        let place = first + position as usize;
                         (ordinals[taken], places[taken]) = (ordinal as u32, place as u32);
                         taken += usize::from(listens(local, ordinal, self.heard[place]));
                     }

@@ -31,7 +31,9 @@ pub async fn settle(
     is_first: bool,
 ) -> Result<f64> {
     let witnesses = loader.map_local(|local| witnesses(loader, level, local, weight));
-    let (mut full, mut enclosed, mut by_chance) = (Vec::new(), 0.0, 0.0);
+    let mut full = Vec::new();
+    let mut enclosed = 0.0;
+    let mut by_chance = 0.0;
     for round in 0..MOST_ROUNDS {
         let election = Election { level, round, full: &full, all_vote: is_first };
         let (labels, inside): (_, Vec<u64>) =
@@ -81,10 +83,15 @@ impl Election<'_> {
     /// One shard's next labels, and how much of its weight is now with neighbours of the same label.
     fn hold(&self, local: usize) -> (Vec<Label>, u64) {
         let Level { members, labels, neighbours, heard } = self.level;
-        let (members, neighbours, heard) = (&members[local], &neighbours[local], &heard[..]);
-        let (mut boxes, mut votes, mut inside) = ([0u16; BOXES], Vec::new(), 0);
+        let members = &members[local];
+        let neighbours = &neighbours[local];
+        let heard = &heard[..];
+        let mut boxes = [0u16; BOXES];
+        let mut votes = Vec::new();
+        let mut inside = 0;
         let elect = |(ordinal, &own): (usize, &Label)| {
-            let (row, ahead) = (neighbours.get(ordinal), neighbours.start(ordinal) + LOOKAHEAD);
+            let row = neighbours.get(ordinal);
+            let ahead = neighbours.start(ordinal) + LOOKAHEAD;
             votes.clear();
             votes.extend(row.iter().enumerate().map(|(nth, &at)| {
                 prefetch(heard, neighbours.all().get(ahead + nth).copied().unwrap_or(0) as usize);

@@ -25,7 +25,8 @@ pub fn fuzz(examples: impl IntoIterator<Item = impl AsRef<[u8]>>, mut target: im
     let mut corpus: Vec<_> = examples.into_iter().map(|example| example.as_ref().to_vec()).collect();
     corpus.iter().for_each(|example| assert!(target(example), "refused \"{}\"", example.escape_ascii()));
 
-    let (mut coverage, mut accepted) = (Coverage::default(), 0);
+    let mut coverage = Coverage::default();
+    let mut accepted = 0;
     for case in 0..cases {
         let mut input = corpus[random.random_range(0..corpus.len())].clone();
         for _ in 0..1 << random.random_range(0..3) {

@@ -142,7 +142,8 @@ fn a_full_disk_is_avoided_and_only_full_disks_everywhere_fail_a_job() {
     };
     assert!(homes(&rig).all(|home| home != address(1)));
     for _ in 0..7 {
-        let (node, home) = (*rig.pass().1.keys().next().unwrap(), homes(&rig).next().unwrap());
+        let node = *rig.pass().1.keys().next().unwrap();
+        let home = homes(&rig).next().unwrap();
         rig.fail(node, Fault::Disk(home, "the disk is full".into()));
         rig.wait(1);
     }

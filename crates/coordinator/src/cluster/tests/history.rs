@@ -27,7 +27,8 @@ impl Rig {
 #[test]
 fn a_leader_on_an_old_catalogue_deletes_nothing_and_the_right_one_carries_on() {
     let (mut rig, backup) = job_done_since_backup();
-    let (disks, right) = (rig.disks.clone(), rig.catalogue.clone());
+    let disks = rig.disks.clone();
+    let right = rig.catalogue.clone();
     rig.lead_on(backup, 2, config());
     // The first to arrive was not told of the commit.
     rig.stamps[0] = None;

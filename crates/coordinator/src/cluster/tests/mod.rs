@@ -54,7 +54,8 @@ fn address(node: usize) -> Address {
 }
 
 fn config() -> Config {
-    let (process, failure_timeout) = (Process::default(), Duration::from_secs(8));
+    let process = Process::default();
+    let failure_timeout = Duration::from_secs(8);
     Config {
         process,
         address: "leader:0".into(),
@@ -105,10 +106,13 @@ struct Rig {
 impl Rig {
     /// A cluster of one node a machine, with the snapshot `g` loaded.
     fn new(nodes: usize, memory: Option<u64>) -> Self {
-        let (catalogue, now) = (Contents::new(), Duration::ZERO);
+        let catalogue = Contents::new();
+        let now = Duration::ZERO;
         let cluster = Cluster::restore(config(), Term(1), &catalogue, now).unwrap();
-        let (sessions, disks) = (vec![SessionId(0); nodes], vec![Disk::new(); nodes]);
-        let (stamps, passes) = (vec![None; nodes], BTreeMap::new());
+        let sessions = vec![SessionId(0); nodes];
+        let disks = vec![Disk::new(); nodes];
+        let stamps = vec![None; nodes];
+        let passes = BTreeMap::new();
         let mut rig = Self {
             cluster,
             catalogue,
@@ -254,7 +258,8 @@ impl Rig {
 
     fn hello(&self, node: usize) -> NodeHello {
         let process = Process { id: format!("n{node}"), machine: format!("m{node}"), ..Process::default() };
-        let (address, stock) = (address(node), self.stock(node));
+        let address = address(node);
+        let stock = self.stock(node);
         NodeHello {
             process,
             address,
