@@ -50,6 +50,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [The Python client and deployment](python.md)
 - [Who may do what, and what TLS costs](security.md)
 - [Bounding requests and connections](limits.md)
+- [Tracing an update and adding an algorithm, from the documents alone](first-reader.md)
 - [Reading it all again, and trying it as a stranger](second-reading.md)
 
 **Measuring**
@@ -57,3 +58,20 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [A reference that can be believed](reference.md)
 - [The baseline](baseline.md)
 - [Making the peers as fast as we could](peer-baselines.md)
+
+## Words that have changed
+
+Entries keep the words, crates and paths of their day. [The architecture](../docs/architecture.md#words) has today's.
+
+| an older entry says | today |
+|---|---|
+| line | message slot; in the scheduler, a user's queue; in placement, the order of positions |
+| owner | master; in the coordinator, the node that computes on a shard |
+| home, seat | hash shard, replica or position |
+| wave | mailbox; of tasks, a gang |
+| tell, speakers, words, whisper | sparse push, frontier, messages, local cascade |
+| crew | the group of nodes that runs a pass, or its peers |
+| office, errands, chore | leader, single flight, repair task |
+| vigil; scene, charges, acquit | failure detector; crash attribution |
+| stash, dealer, shelf | spill buffer, shuffler, pack store |
+| the crates `columns`, `graph`, `jobs`; `tables`, `filter`, `generate`; `load` | modules of `format`; modules of `io`; `ingest` |

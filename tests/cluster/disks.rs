@@ -66,7 +66,8 @@ fn with_bad_disk(nodes: usize, script: &str) -> Result<(Fixture, Process)> {
 fn copies_go_elsewhere_when_a_disk_is_full_or_cannot_sync() -> Result<()> {
     for script in [ON_A_FULL_DISK, WITH_FAILING_FSYNC] {
         let (fixture, bad) = with_bad_disk(3, script)?;
-        let (sample, reference) = (sample(), sample().reference());
+        let sample = sample();
+        let reference = sample.reference();
         fixture.load("g", &sample, "")?;
         fixture.check("g", &reference, &[job()], "")?;
 

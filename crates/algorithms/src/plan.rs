@@ -114,7 +114,7 @@ fn has_room(entry: &Entry, pass: &[&Job], job: &Job) -> bool {
     if programs.len() > lanes || jobs.len() > lanes.max(JOBS_IN_FAMILIES) {
         return false;
     }
-    // Where each source is a task, a job joins while the last wave of those has idle lanes and the pass is short.
+    // Where each source is a task, a job joins while the last gang of those has idle lanes and the pass is short.
     let tasks = |programs: &[Planned]| {
         let counts = programs.iter().filter_map(|program| program.needs.tasks_for_sources(program.sources));
         counts.reduce(usize::saturating_add)

@@ -21,21 +21,21 @@ use crate::wire::Batch;
 
 /// Where a vertex's master is in the whole layout. Only its own node knows its number in a compact copy.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Home {
+pub(crate) struct Location {
     rank: u32,
     master: u32,
 }
 
-fn home(numbering: &Numbering, address: Address) -> Option<Home> {
+fn location(numbering: &Numbering, address: Address) -> Option<Location> {
     let (rank, master) = numbering.is_valid(address).then(|| numbering.locate(address))?;
-    Some(Home { rank: rank as u32, master: master as u32 })
+    Some(Location { rank: rank as u32, master: master as u32 })
 }
 
 /// Items for one node, sorted by master, and few enough for one batch.
-type Group<'a, T> = &'a [(Home, T)];
+type Group<'a, T> = &'a [(Location, T)];
 
 /// Cuts sorted lists into groups of at most `most` items.
-fn groups<T>(lists: &[Vec<(Home, T)>], most: usize) -> Vec<Group<'_, T>> {
+fn groups<T>(lists: &[Vec<(Location, T)>], most: usize) -> Vec<Group<'_, T>> {
     let by_node = lists.iter().flat_map(|list| list.chunk_by(|(a, _), (b, _)| a.rank == b.rank));
     by_node.flat_map(|items| items.chunks(most)).collect()
 }
@@ -57,16 +57,16 @@ pub(crate) async fn send_to<M: Merge>(
     let context = engine.context.clone();
     let mut lists = engine.fold(set, Vec::new, |list, v| {
         let (address, value) = message(v);
-        list.extend(home(&context.layout.numbering, address).map(|home| (home, value)));
+        list.extend(location(&context.layout.numbering, address).map(|location| (location, value)));
     });
     lists.retain(|list| !list.is_empty());
     context.workers.map(&mut lists, |list| {
-        list.sort_unstable_by_key(|&(home, _)| home);
-        list.dedup_by(|(home, value), (kept_home, kept)| {
-            if home == kept_home {
+        list.sort_unstable_by_key(|&(location, _)| location);
+        list.dedup_by(|(location, value), (kept_location, kept)| {
+            if location == kept_location {
                 *kept = kept.merge(*value);
             }
-            home == kept_home
+            location == kept_location
         });
     });
     let tally = engine.tally();
@@ -126,7 +126,7 @@ impl<M: Merge> Traffic for Sending<'_, M> {
     fn produce(&self, task: usize, batch: &mut Batch<M>, exchange: &Exchange) {
         let group = self.groups[task];
         batch.clear(0);
-        group.iter().for_each(|&(home, value)| batch.push(home.master as usize, value));
+        group.iter().for_each(|&(location, value)| batch.push(location.master as usize, value));
         match rank_of(group) {
             rank if rank == exchange.rank() => self.deliver(batch),
             rank => batch.send(rank, exchange),
@@ -153,7 +153,9 @@ pub(crate) async fn read<T: Pod + Send + Sync>(
     }
     let context = engine.context.clone();
     let mut lists = engine.fold(set, Vec::new, |list, v| {
-        list.extend(home(&context.layout.numbering, address(v)).map(|home| (home, v.master as u32)));
+        list.extend(
+            location(&context.layout.numbering, address(v)).map(|location| (location, v.master as u32)),
+        );
     });
     lists.retain(|list| !list.is_empty());
     context.workers.map(&mut lists, |list| list.sort_unstable());

@@ -113,11 +113,11 @@ async fn tasks_that_are_out_of_step_keep_their_messages_and_resume_from_any_chec
 
 #[tokio::test]
 async fn tasks_in_step_share_their_supersteps_and_more_than_have_lanes_take_turns() {
-    for (tasks, waves) in [(1, 1), (8, 1), (9, 2)] {
+    for (tasks, gangs) in [(1, 1), (8, 1), (9, 2)] {
         let mut runner = plain_ring().await;
         let results = run(&mut runner, &Vec::from_iter((0..tasks).map(|start| relay(start, 5, 0)))).await;
         assert_eq!(results, Vec::from_iter((0..tasks).map(|start| Ok(vec![start + 5]))));
-        assert_eq!(runner.finish().supersteps, 5 * waves);
+        assert_eq!(runner.finish().supersteps, 5 * gangs);
     }
 }
 

@@ -42,10 +42,10 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let exchanges = phantom_transport::loopback(nodes).await;
     let start = Instant::now();
     let loads = exchanges.iter().cloned().map(|exchange| {
-        let owners = (0..shards).map(|shard| (shard % nodes) as u32).collect();
+        let ranks = (0..shards).map(|shard| (shard % nodes) as u32).collect();
         let workers = Workers::new(threads);
         let scratch = Scratch::new(Arc::new(MemoryDisk::default()));
-        load(Load { source: source.clone(), owners, exchange, workers, memory: None, scratch }, Count)
+        load(Load { source: source.clone(), ranks, exchange, workers, memory: None, scratch }, Count)
     });
     let summary = futures::future::try_join_all(loads).await?.remove(0);
     let seconds = start.elapsed().as_secs_f64();

@@ -14,12 +14,12 @@ use crate::output::{Output, Sink};
 use crate::shard_builder::ShardBuilder;
 use crate::source::Source;
 
-/// One node's part in a load. `owners` is the same on all nodes, and so is `source`, or else each has its share.
+/// One node's part in a load. `ranks` is the same on all nodes, and so is `source`, or else each has its share.
 pub struct Load {
     /// The whole input.
     pub source: Source,
     /// For each shard, the rank that builds it. A rank that has none still reads its share of the input.
-    pub owners: Vec<u32>,
+    pub ranks: Vec<u32>,
     /// An exchange that is used for nothing else.
     pub exchange: Exchange,
     /// The node's threads.
@@ -49,13 +49,13 @@ pub struct Loader {
 
 impl Loader {
     pub fn new(load: Load, sink: impl Sink) -> Self {
-        let Load { source, owners, exchange, workers, memory, scratch } = load;
+        let Load { source, ranks, exchange, workers, memory, scratch } = load;
         let nodes = exchange.size();
         assert!(
-            owners.iter().all(|&rank| (rank as usize) < nodes),
+            ranks.iter().all(|&rank| (rank as usize) < nodes),
             "every shard is on a node of the exchange"
         );
-        let shards = ShardMap::new(owners, exchange.rank());
+        let shards = ShardMap::new(ranks, exchange.rank());
         let builder =
             |&shard| Mutex::new(ShardBuilder::new(ShardId(shard as u32), shards.count(), source.fields()));
         let builders = shards.local().iter().map(builder).collect();

@@ -80,7 +80,7 @@ impl Cache {
     /// Drops all that belongs to a snapshot.
     pub fn forget(&self, snapshot: RunId) {
         let mut state = self.state.lock();
-        let keys: Vec<_> = state.entries.keys().filter(|(owner, _)| *owner == snapshot).cloned().collect();
+        let keys: Vec<_> = state.entries.keys().filter(|(of, _)| *of == snapshot).cloned().collect();
         for key in &keys {
             state.remove(key);
         }

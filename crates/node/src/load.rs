@@ -35,7 +35,7 @@ pub async fn load(run: &Run, order: Load) -> Result<(LocalGraph, Option<Summary>
     });
     let load = phantom_ingest::Load {
         source: (*source).clone(),
-        owners: peers.ranks.to_vec(),
+        ranks: peers.ranks.to_vec(),
         exchange: run.exchange(&peers, Channel::Work),
         workers: run.node.workers.clone(),
         memory,

@@ -112,15 +112,15 @@ async fn two_damaged_copies_make_a_whole_one_but_one_does_not() {
 #[tokio::test]
 async fn a_spare_copy_is_kept_while_a_holder_has_rot_that_nobody_has_noticed() {
     let spare = node().await;
-    let home = node().await;
-    upload(&spare, &[&spare, &home]).await.unwrap();
+    let replica = node().await;
+    upload(&spare, &[&spare, &replica]).await.unwrap();
     let at = |node: &Node| {
         [Want { object: SNAPSHOT, shard: 0, pieces: PIECES, holders: vec![node.address.clone()] }]
     };
-    home.disk.rot(0);
-    assert!(spare.replicas.release(&at(&home)).await.is_err());
-    home.replicas.repair(0, &at(&spare)).await.unwrap();
-    spare.replicas.release(&at(&home)).await.unwrap();
+    replica.disk.rot(0);
+    assert!(spare.replicas.release(&at(&replica)).await.is_err());
+    replica.replicas.repair(0, &at(&spare)).await.unwrap();
+    spare.replicas.release(&at(&replica)).await.unwrap();
     assert_eq!(spare.store.stock().holdings().collect::<Vec<_>>(), []);
-    assert_whole_after_power_loss(&home).await;
+    assert_whole_after_power_loss(&replica).await;
 }

@@ -65,9 +65,9 @@ impl Rig {
     pub fn new(edges: &[(i64, i64)], shape: Shape) -> Self {
         let mut shards: Vec<_> = build_shards(&[], edges, SHARDS).into_iter().map(Some).collect();
         let keys: Vec<_> = shards.iter().flatten().map(|(keys, _)| keys.clone()).collect();
-        let owners = (0..SHARDS).map(|shard| shard % shape.nodes as u32).collect();
+        let ranks = (0..SHARDS).map(|shard| shard % shape.nodes as u32).collect();
         let sizes = keys.iter().map(|keys| keys.len() as u32).collect();
-        let assignment = Assignment { ranks: owners, sizes, nodes: shape.nodes };
+        let assignment = Assignment { ranks, sizes, nodes: shape.nodes };
         let node = |rank| {
             let mine: Vec<usize> = (rank..SHARDS as usize).step_by(shape.nodes).collect();
             let held = mine.iter().flat_map(|&s| shards[s].take()).collect();

@@ -1,3 +1,5 @@
+//! Replicas and assignments are spread over machines, and move little when the nodes change.
+
 use std::collections::BTreeSet;
 
 use super::*;
@@ -57,7 +59,7 @@ fn a_dead_machines_work_spreads_evenly_over_nodes_that_hold_it() {
         let busiest = *counts(&assignment).values().max().unwrap();
         assert_eq!(busiest, held.len().div_ceil(survivors.nodes().len()), "{nodes} nodes");
         assert!(
-            assignment.iter().zip(&held).all(|(owner, held)| held.contains(owner) && owner.0 % machines != 1)
+            assignment.iter().zip(&held).all(|(node, held)| held.contains(node) && node.0 % machines != 1)
         );
     }
 }
@@ -80,7 +82,7 @@ fn a_new_node_takes_its_share_and_nothing_else_moves() {
 }
 
 #[test]
-fn a_node_that_holds_nothing_still_owns_shards_when_the_others_are_full() {
+fn a_node_that_holds_nothing_still_computes_on_shards_when_the_others_are_full() {
     let assignment = assign(&fresh(4, 8), &ring(0..8, 8));
     assert!(counts(&assignment).values().all(|&assigned| assigned == 4));
 }

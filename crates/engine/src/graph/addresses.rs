@@ -4,7 +4,7 @@ use bytemuck::Pod;
 use phantom_layout::Address;
 
 use super::handle::Graph;
-use crate::addressed::{self, Home};
+use crate::addressed::{self, Location};
 use crate::error::Result;
 use crate::merge::Merge;
 use crate::state::{Field, Vertices};
@@ -20,7 +20,7 @@ impl Graph {
         into: &Field<M>,
     ) -> Result<()> {
         // The list of messages doubles as it grows.
-        let session = self.take_turn(size_of::<(Home, M)>() * 3 / 2).await?;
+        let session = self.take_turn(size_of::<(Location, M)>() * 3 / 2).await?;
         Ok(addressed::send_to(&mut session.lock(), &set.bits, message, into).await?)
     }
 
@@ -36,7 +36,7 @@ impl Graph {
         from: &Field<T>,
         into: &Field<T>,
     ) -> Result<()> {
-        let session = self.take_turn(size_of::<(Home, u32)>() * 2).await?;
+        let session = self.take_turn(size_of::<(Location, u32)>() * 2).await?;
         Ok(addressed::read(&mut session.lock(), &set.bits, address, from, into).await?)
     }
 }

@@ -1,7 +1,7 @@
 //! Choosing which waiting tasks to serve next, and starting new ones.
 //!
-//! Tasks start in *waves* of as many as have lanes, and the next wave starts when all of the last have ended, so that
-//! tasks which run the same program stay in step.
+//! Tasks start in *gangs* of as many as have lanes, and the next gang starts when all of the last have ended, so that
+//! tasks which run the same program stay in step (gang scheduling).
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -25,7 +25,7 @@ pub(crate) struct Scheduler {
     session: Arc<Session>,
     /// The jobs that have not started.
     unstarted: VecDeque<Starter>,
-    /// The most tasks in a wave.
+    /// The most tasks in a gang.
     lanes: usize,
     /// The store and direction of the last superstep along the edges.
     last: Option<Group>,
@@ -52,7 +52,7 @@ impl Scheduler {
 
     /// Serves the tasks' requests until all have ended, or for so many turns.
     pub async fn run(mut self, turns: u64) -> Result<Ending, Broken> {
-        self.start_wave();
+        self.start_gang();
         for turn in 1..=turns {
             if turn.is_multiple_of(TURNS_BETWEEN_YIELDS) {
                 tokio::task::yield_now().await;
@@ -68,7 +68,7 @@ impl Scheduler {
                 if !self.was_in_range().await? {
                     return Ok(Ending::TooCoarse);
                 }
-                if !self.start_wave() {
+                if !self.start_gang() {
                     return Ok(Ending::Finished);
                 }
             }
@@ -167,7 +167,7 @@ impl Scheduler {
             || take(1, |request| matches!(request, Request::Alone))
     }
 
-    /// Asks all nodes about the numbers that a wave stored after its last superstep.
+    /// Asks all nodes about the numbers that a gang stored after its last superstep.
     async fn was_in_range(&self) -> Result<bool, Broken> {
         if !self.session.watches_accuracy.load(Relaxed) {
             return Ok(true);
@@ -182,15 +182,15 @@ impl Scheduler {
 
     /// Is called when no task is at work. Starts forked tasks, or else wakes those that forked them, or else starts
     /// jobs. Says whether there was anything left to do.
-    fn start_wave(&mut self) -> bool {
+    fn start_gang(&mut self) -> bool {
         let tasks = &self.session.tasks;
-        let mut wave = Vec::new();
+        let mut gang = Vec::new();
         for (&parent, task) in tasks.all().iter_mut().filter(|(_, task)| task.failure.is_none()) {
             if let Some(Request::Fork(starters)) = &mut task.request {
-                wave.extend(starters.take(self.lanes - wave.len()).map(|starter| (starter, Some(parent))));
+                gang.extend(starters.take(self.lanes - gang.len()).map(|starter| (starter, Some(parent))));
             }
         }
-        if wave.is_empty() {
+        if gang.is_empty() {
             let (parents, _forks) =
                 self.take(usize::MAX, |request| matches!(request, Request::Fork(_)), Some);
             for &parent in &parents {
@@ -203,10 +203,10 @@ impl Scheduler {
             if !parents.is_empty() {
                 return true;
             }
-            wave.extend(self.unstarted.drain(..self.lanes.min(self.unstarted.len())).map(|job| (job, None)));
+            gang.extend(self.unstarted.drain(..self.lanes.min(self.unstarted.len())).map(|job| (job, None)));
         }
-        let is_any = !wave.is_empty();
-        wave.into_iter().for_each(|(starter, parent)| tasks.start(starter, parent));
+        let is_any = !gang.is_empty();
+        gang.into_iter().for_each(|(starter, parent)| tasks.start(starter, parent));
         is_any
     }
 }

@@ -137,8 +137,9 @@ pub async fn up(
 /// Appends the labels of some of a member's neighbours in other communities.
 fn sample_leaving(level: &Level, local: usize, member: &Member, unit: u64, leaving: &mut Vec<Label>) {
     let neighbours = level.neighbours[local].get(member.ordinal as usize).iter();
-    let mut labels =
-        Vec::from_iter(neighbours.map(|&at| level.heard[at as usize]).filter(|&label| label != member.label));
+    let mut labels = Vec::from_iter(
+        neighbours.map(|&at| level.ghost_labels[at as usize]).filter(|&label| label != member.label),
+    );
     // Even steps through the sorted labels keep their proportions, whatever order they came in.
     labels.sort_unstable();
     let step = labels.len().div_ceil((member.weight / unit.max(1)).clamp(2, MOST_FROM_ONE) as usize).max(1);
@@ -147,7 +148,11 @@ fn sample_leaving(level: &Level, local: usize, member: &Member, unit: u64, leavi
 }
 
 /// Gives positions to the members of the last level, in an order that has nothing to do with their size.
-pub async fn line_up(loader: &Loader, rounds: &mut Rounds, top: Vec<Members>) -> Result<Vec<Vec<u64>>> {
+pub async fn position_last_level(
+    loader: &Loader,
+    rounds: &mut Rounds,
+    top: Vec<Members>,
+) -> Result<Vec<Vec<u64>>> {
     let mut weights = vec![0; loader.shards.count()];
     loader.shards.local().iter().zip(&top).for_each(|(&shard, members)| weights[shard] = members.weight());
     let Sums(weights) = rounds.reduce(Sums(weights)).await?;
@@ -188,10 +193,10 @@ impl Contraction {
         };
         let receive = |_, message: &mut FrameReader| {
             let local = loader.shards.recipient(message)?;
-            let home = loader.shards.read_shard(message)?;
+            let hash_shard = loader.shards.read_shard(message)?;
             let firsts = message.numbers()?;
             let mut positions = positions[local].lock();
-            for (community, first) in communities(self.below[local].get(home)).zip(firsts) {
+            for (community, first) in communities(self.below[local].get(hash_shard)).zip(firsts) {
                 let mut next = first as u64;
                 community
                     .iter()

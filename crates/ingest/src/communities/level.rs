@@ -13,10 +13,10 @@ use crate::vertices::Vertices;
 /// The name of a community. Two of a large graph's may share one by chance, which costs a little locality.
 pub type Label = u32;
 
-/// What a hub tells others in place of its first label, so that they leave it out of their samples.
-pub const SILENT: Label = 0;
+/// What a hub sends in place of its first label, so that they leave it out of their samples.
+pub const HUB_LABEL: Label = 0;
 
-/// About the most neighbours that a vertex listens to.
+/// About the most neighbours in a vertex's sample.
 const NEIGHBOURS: u32 = 32;
 
 /// A vertex with this many times the mean degree is a hub. It is linked to everywhere, and so has no vote.
@@ -41,9 +41,9 @@ impl Degrees {
         self.mean + u64::from(degree.min(self.hub))
     }
 
-    /// What others hear of a vertex's first label.
-    pub fn audible(self, key: i64, degree: u32) -> Label {
-        if degree > self.hub { SILENT } else { first_label(key, self.weight(degree)) }
+    /// A vertex's first label, as its neighbours are sent it.
+    pub fn shared_label(self, key: i64, degree: u32) -> Label {
+        if degree > self.hub { HUB_LABEL } else { first_label(key, self.weight(degree)) }
     }
 }
 
@@ -68,14 +68,14 @@ fn first_label(key: i64, weight: u64) -> Label {
 pub struct Level {
     pub members: Vec<Members>,
     pub labels: Vec<Vec<Label>>,
-    /// Places in `heard`. A member knows only of the edges that its hash shard keeps, which are about half.
+    /// Places in `ghost_labels`. A member knows only of the edges that its hash shard keeps, which are about half.
     pub neighbours: Vec<Buckets<u32>>,
     /// The labels of the far ends of this node's edges, shard after shard.
-    pub heard: Pages<Label>,
+    pub ghost_labels: Pages<Label>,
 }
 
 impl Level {
-    /// The first level, in which hubs have no say, and busy vertices listen to only some of their neighbours.
+    /// The first level, in which hubs have no vote, and busy vertices sample only some of their neighbours.
     pub async fn of_vertices(
         loader: &Loader,
         rounds: &mut Rounds,
@@ -87,19 +87,19 @@ impl Level {
         let members = loader.map_local(|local| {
             let (keys, degrees) = hashed.table(local).by_ordinal();
             let weights = degrees.iter().map(|&degree| scale.weight(degree)).collect();
-            let audible =
-                keys.iter().zip(&degrees).map(|(&key, &degree)| scale.audible(key, degree)).collect();
-            (Members { keys, weights }, degrees, audible)
+            let shared =
+                keys.iter().zip(&degrees).map(|(&key, &degree)| scale.shared_label(key, degree)).collect();
+            (Members { keys, weights }, degrees, shared)
         });
-        let (members, degrees, audible): (_, Vec<_>, _) = members.into_iter().collect();
+        let (members, degrees, shared): (_, Vec<_>, _) = members.into_iter().collect();
         let mut level = Self::new(loader, members, ghosts);
-        let labels = std::mem::replace(&mut level.labels, audible);
-        level.tell(loader, rounds, ghosts, ()).await?;
+        let labels = std::mem::replace(&mut level.labels, shared);
+        level.update_ghosts(loader, rounds, ghosts, ()).await?;
         level.labels = labels;
         level.sample(loader, kept, ghosts, |local, ordinal, label| {
             let degree = degrees[local][ordinal];
             let draw = (u64::from(scramble(label.into(), degree.into())) * u64::from(degree)) >> 32;
-            (label != SILENT) & (draw < 2 * u64::from(NEIGHBOURS))
+            (label != HUB_LABEL) & (draw < 2 * u64::from(NEIGHBOURS))
         })?;
         Ok(level)
     }
@@ -113,7 +113,7 @@ impl Level {
         ghosts: &Ghosts,
     ) -> Result<Self> {
         let mut level = Self::new(loader, members, ghosts);
-        level.tell(loader, rounds, ghosts, ()).await?;
+        level.update_ghosts(loader, rounds, ghosts, ()).await?;
         level.sample(loader, kept, ghosts, |_, _, _| true)?;
         Ok(level)
     }
@@ -123,16 +123,21 @@ impl Level {
             let Members { keys, weights } = &members[local];
             keys.iter().zip(weights).map(|(&key, &weight)| first_label(key, weight)).collect()
         });
-        Self { members, labels, neighbours: Vec::new(), heard: Pages::zeroed(ghosts.counts.iter().sum()) }
+        Self {
+            members,
+            labels,
+            neighbours: Vec::new(),
+            ghost_labels: Pages::zeroed(ghosts.counts.iter().sum()),
+        }
     }
 
-    /// Gives each member the neighbours that it `listens` to, given its local shard and ordinal and their label.
+    /// Samples each member's neighbours. `is_sampled` is given its local shard and ordinal, and the neighbour's label.
     fn sample(
         &mut self,
         loader: &Loader,
         kept: &EdgeStore,
         ghosts: &Ghosts,
-        listens: impl Fn(usize, usize, Label) -> bool + Sync,
+        is_sampled: impl Fn(usize, usize, Label) -> bool + Sync,
     ) -> Result<()> {
         let neighbours = loader.map_local(|local| {
             let mut ordinals = Vec::new();
@@ -148,7 +153,7 @@ impl Level {
                         let ordinal = end.vertex();
                         let place = first + position as usize;
                         (ordinals[taken], places[taken]) = (ordinal as u32, place as u32);
-                        taken += usize::from(listens(local, ordinal, self.heard[place]));
+                        taken += usize::from(is_sampled(local, ordinal, self.ghost_labels[place]));
                     }
                     ordinals.truncate(taken);
                     places.truncate(taken);
@@ -161,20 +166,20 @@ impl Level {
         Ok(())
     }
 
-    /// Tells every node the labels that it wants to hear.
-    pub async fn tell<T: Reduce>(
+    /// Sends every node the labels of its ghosts.
+    pub async fn update_ghosts<T: Reduce>(
         &mut self,
         loader: &Loader,
         rounds: &mut Rounds,
         ghosts: &Ghosts,
         tally: T,
     ) -> Result<T> {
-        let mut rest = &mut self.heard[..];
+        let mut rest = &mut self.ghost_labels[..];
         let by_shard: Vec<_> =
             ghosts.counts.iter().map(|&len| rest.split_off_mut(..len).map(Mutex::new)).collect();
-        let hear = |shard: usize, answer: &mut FrameReader| {
+        let receive = |shard: usize, answer: &mut FrameReader| {
             answer.numbers_into(&mut by_shard[shard].as_ref().expect("there is room for every answer").lock())
         };
-        ghosts.update(loader, rounds, &self.labels, tally, hear).await
+        ghosts.update(loader, rounds, &self.labels, tally, receive).await
     }
 }

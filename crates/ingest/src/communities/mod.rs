@@ -81,7 +81,7 @@ pub async fn place(
         return Ok(None);
     }
 
-    let mut positions = contract::line_up(loader, rounds, top).await?;
+    let mut positions = contract::position_last_level(loader, rounds, top).await?;
     for contraction in contractions.into_iter().rev() {
         positions = contraction.down(loader, rounds, positions).await?;
     }

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use phantom_bsp::{Error, FrameReader, Result};
 
-use super::level::{Degrees, Label, SILENT};
+use super::level::{Degrees, HUB_LABEL, Label};
 use crate::edges::EdgeStore;
 use crate::ghosts::Ghosts;
 use crate::loader::{Loader, Rounds};
@@ -32,30 +32,30 @@ pub async fn is_promising(
 ) -> Result<bool> {
     let labels = loader.map_local(|local| {
         let table = hashed.table(local);
-        let mut labels = vec![SILENT; table.len()];
+        let mut labels = vec![HUB_LABEL; table.len()];
         table
             .entries()
-            .for_each(|seen| labels[seen.ordinal() as usize] = degrees.audible(seen.key, seen.count));
+            .for_each(|seen| labels[seen.ordinal() as usize] = degrees.shared_label(seen.key, seen.count));
         labels
     });
     let local_shards = Vec::from_iter((0..loader.local_shards()).step_by(ONE_IN));
-    let blank = |&local: &usize| labels[local].iter().map(|_| [SILENT; 2].map(AtomicU32::new)).collect();
+    let blank = |&local: &usize| labels[local].iter().map(|_| [HUB_LABEL; 2].map(AtomicU32::new)).collect();
     let greatest: Vec<Vec<[AtomicU32; 2]>> = local_shards.iter().map(blank).collect();
-    let hear = |shard: usize, answer: &mut FrameReader| {
-        let heard = answer.numbers()?;
-        if heard.len() != ghosts.counts[shard] {
+    let receive = |shard: usize, answer: &mut FrameReader| {
+        let ghost_labels = answer.numbers()?;
+        if ghost_labels.len() != ghosts.counts[shard] {
             return Err(Error::malformed());
         }
         local_shards.iter().zip(&greatest).try_for_each(|(&local, greatest)| {
             kept.read(local, shard, |ends, positions| {
                 for (&end, &position) in ends.iter().zip(positions) {
-                    let label = heard[position as usize] as Label;
+                    let label = ghost_labels[position as usize] as Label;
                     greatest[end.vertex()][label as usize % 2].fetch_max(label, Relaxed);
                 }
             })
         })
     };
-    ghosts.update(loader, rounds, &labels, (), hear).await?;
+    ghosts.update(loader, rounds, &labels, (), receive).await?;
 
     let counts = loader.workers.map(local_shards.into_iter().zip(greatest), |(local, greatest)| {
         // Busy vertices agree more often on everything, which would look like a community.
@@ -63,7 +63,7 @@ pub async fn is_promising(
         let ordinary = table.entries().filter(|seen| u64::from(seen.count) <= 2 * degrees.mean);
         let noted =
             ordinary.map(|seen| greatest[seen.ordinal() as usize].each_ref().map(|half| half.load(Relaxed)));
-        let noted = Vec::from_iter(noted.filter(|both| !both.contains(&SILENT)));
+        let noted = Vec::from_iter(noted.filter(|both| !both.contains(&HUB_LABEL)));
         let [first, second] = [0, 1].map(|half| equal_pairs(noted.iter().map(|both| both[half]).collect()));
         let by_chance = first as f64 * second as f64 / pairs(noted.len()).max(1) as f64;
         (equal_pairs(noted), by_chance)

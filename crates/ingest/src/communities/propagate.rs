@@ -20,7 +20,7 @@ const LOOKAHEAD: usize = 24;
 /// Votes are counted in this many boxes, which fit the first cache. Labels that share one share their votes.
 const BOXES: usize = 1 << 13;
 
-/// Runs rounds until they gain little, and leaves everyone's last label heard. Returns the share of the
+/// Runs rounds until they gain little, and leaves every ghost with its last label. Returns the share of the
 /// sampled edges that lie within a community, beyond what would by chance. `weight` is that of the whole graph.
 pub async fn settle(
     loader: &Loader,
@@ -42,7 +42,7 @@ pub async fn settle(
         let seen =
             witnesses.iter().zip(&level.labels).flat_map(|(them, labels)| them.iter().map(|&at| labels[at]));
         let tally = (Gathered(seen.collect()), Sums(vec![inside.into_iter().sum()]));
-        let (Gathered(mut labels), Sums(sums)) = level.tell(loader, rounds, ghosts, tally).await?;
+        let (Gathered(mut labels), Sums(sums)) = level.update_ghosts(loader, rounds, ghosts, tally).await?;
         labels.sort_unstable();
         full = labels.chunk_by(|a, b| a == b).filter(|same| same.len() >= FULL).map(|same| same[0]).collect();
 
@@ -57,7 +57,7 @@ pub async fn settle(
     Ok(enclosed)
 }
 
-/// Members chosen in proportion to their weight, whose labels all nodes hear. That shows the heaviest
+/// Members chosen in proportion to their weight, whose labels go to all nodes. That shows the heaviest
 /// communities, with no count kept of the others. A community is full at about half a node's weight.
 fn witnesses(loader: &Loader, level: &Level, local: usize, total: u64) -> Vec<usize> {
     let every = (total / (FULL * (2 * loader.nodes).clamp(16, 512)) as u64).max(1);
@@ -82,10 +82,10 @@ struct Election<'a> {
 impl Election<'_> {
     /// One shard's next labels, and how much of its weight is now with neighbours of the same label.
     fn hold(&self, local: usize) -> (Vec<Label>, u64) {
-        let Level { members, labels, neighbours, heard } = self.level;
+        let Level { members, labels, neighbours, ghost_labels } = self.level;
         let members = &members[local];
         let neighbours = &neighbours[local];
-        let heard = &heard[..];
+        let ghost_labels = &ghost_labels[..];
         let mut boxes = [0u16; BOXES];
         let mut votes = Vec::new();
         let mut inside = 0;
@@ -94,8 +94,8 @@ impl Election<'_> {
             let ahead = neighbours.start(ordinal) + LOOKAHEAD;
             votes.clear();
             votes.extend(row.iter().enumerate().map(|(nth, &at)| {
-                prefetch(heard, neighbours.all().get(ahead + nth).copied().unwrap_or(0) as usize);
-                heard[at as usize]
+                prefetch(ghost_labels, neighbours.all().get(ahead + nth).copied().unwrap_or(0) as usize);
+                ghost_labels[at as usize]
             }));
             let agreeing = votes.iter().filter(|&&label| label == own).count();
             inside += (members.weights[ordinal] as f32 * agreeing as f32 / row.len().max(1) as f32) as u64;

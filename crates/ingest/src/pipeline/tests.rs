@@ -46,7 +46,7 @@ async fn load_star(id_prefix: &str, leaves: usize, isolated: usize) -> Vec<Resul
     let nodes = exchanges.iter().map(|exchange| {
         let load = Load {
             source: source.clone(),
-            owners: (0..SHARDS).map(|shard| shard % NODES as u32).collect(),
+            ranks: (0..SHARDS).map(|shard| shard % NODES as u32).collect(),
             exchange: exchange.clone(),
             workers: Workers::inline(),
             memory: None,

@@ -1,3 +1,5 @@
+//! Reading text files.
+
 use std::io::Write;
 
 use phantom_format::columns::Kind;

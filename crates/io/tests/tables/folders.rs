@@ -1,3 +1,5 @@
+//! Finding the files of a table in folders.
+
 use phantom_io::tables::Input;
 
 use crate::{Files, assert_refused, rows, rows_of};

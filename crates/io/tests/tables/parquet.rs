@@ -1,3 +1,5 @@
+//! Reading Parquet files.
+
 use std::sync::Arc;
 
 use arrow_array::types::{Int8Type, Int32Type};

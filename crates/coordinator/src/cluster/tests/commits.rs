@@ -137,14 +137,14 @@ fn a_full_disk_is_avoided_and_only_full_disks_everywhere_fail_a_job() {
     let mut rig = one_job_running();
     rig.fail(0, Fault::Disk(address(1), "the disk is full".into()));
     rig.wait(1);
-    let homes = |rig: &Rig| {
+    let replicas = |rig: &Rig| {
         rig.pass().1.into_values().flat_map(|order| order.routes).flat_map(|route| route.replicas)
     };
-    assert!(homes(&rig).all(|home| home != address(1)));
+    assert!(replicas(&rig).all(|replica| replica != address(1)));
     for _ in 0..7 {
         let node = *rig.pass().1.keys().next().unwrap();
-        let home = homes(&rig).next().unwrap();
-        rig.fail(node, Fault::Disk(home, "the disk is full".into()));
+        let replica = replicas(&rig).next().unwrap();
+        rig.fail(node, Fault::Disk(replica, "the disk is full".into()));
         rig.wait(1);
     }
     assert!(rig.job(1).error.unwrap().contains("the disk is full"));
