@@ -23,7 +23,7 @@ SHARING = {"shared": "", "--no-sharing": "--no-sharing", "baseline": "--binary {
 
 
 def modes(*names):
-    return {name: f"--mirroring {name}" for name in names}
+    return {name: f"--mirroring {name} --groups 1" for name in names}
 
 
 # A comparison is a graph for `generate`, flags for `bench`, and each side's own flags.

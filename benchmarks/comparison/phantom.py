@@ -59,7 +59,7 @@ class Phantom:
                     for algorithm, sources in self.graph.distinct.items()
                     for source in sources
                 ]
-                meter = cluster.submit(jobs)
+                meter = cluster.submit(jobs, "--groups", "1")
                 figures[work] = {"seconds": meter.seconds, "bytes": meter.bytes, **meter.figures(load)}
                 samples += jobs[::VERIFY_EVERY]
             else:

@@ -92,6 +92,9 @@ struct Batch {
     /// Run the jobs one by one, with nothing reused
     #[arg(long)]
     no_sharing: bool,
+    /// How many groups of nodes each hold the graph [default: the scheduler's choice]
+    #[arg(long, value_name = "N")]
+    groups: Option<u32>,
     /// Supersteps between checkpoints [default: adapts to their cost]
     #[arg(long, value_name = "STEPS")]
     checkpoint_every: Option<u64>,
@@ -111,7 +114,8 @@ impl Args {
         crate::benchmark::isolate()?;
         let Generated { model, edges, pad_bytes, seed, in_cluster } = self.graph;
         let Cluster { nodes, machines, threads, memory, tls, mirroring } = self.cluster;
-        let Batch { mix, jobs, no_sharing, checkpoint_every, kill_after, silently, spare } = self.batch;
+        let Batch { mix, jobs, no_sharing, groups, checkpoint_every, kill_after, silently, spare } =
+            self.batch;
         let kill_after = kill_after.map(Duration::try_from_secs_f64).transpose().context("--kill-after")?;
         let spec = Spec { pad_bytes, seed, ..Spec::new(model, edges) };
         let generated = if in_cluster { Input::InCluster(spec) } else { Input::Parquet(spec) };
@@ -128,6 +132,7 @@ impl Args {
             load: format!("--mirroring {mirroring}"),
             submit: flags([
                 no_sharing.then(|| "--no-sharing".to_owned()),
+                groups.map(|groups| format!("--groups {groups}")),
                 checkpoint_every.map(|steps| format!("--checkpoint-every {steps}")),
             ]),
             failure: kill_after.map(|after| Failure { after, silently, spare }),

@@ -21,6 +21,7 @@
 mod admission;
 mod cluster;
 mod context;
+mod effort;
 mod fingerprint;
 mod ids;
 mod job_line;

@@ -12,6 +12,7 @@ use phantom_storage::Object;
 use tracing::{info, warn};
 
 use super::{Cluster, SETTLING};
+use crate::effort::Effort;
 use crate::ids::{LoadKey, NodeId, PassId};
 use crate::membership::Suspect;
 use crate::placement::ByShard;
@@ -19,7 +20,7 @@ use crate::queries::{reports, snapshots};
 use crate::runs::{
     Group, Launch, Layout, LayoutProgress, LoadProgress, Milestone, PassProgress, Progress, Work,
 };
-use crate::scheduler::{Decision, Grant, NewPass, sweeps_of_pass};
+use crate::scheduler::{Decision, Grant, NewPass};
 use crate::tables::records::{End, GroupReport, PassRecord};
 
 /// Starting.
@@ -100,14 +101,14 @@ impl Cluster {
         let pass = &self.passes[id];
         let PassRecord { snapshot, options, checkpoint, ref lanes, .. } = pass.record;
         let layout = self.runs.layout(grant.layout);
-        let sweeps = sweeps_of_pass(lanes.iter().map(|job| self.algorithms.sweeps(job)));
+        let effort = Effort::of(lanes.iter().map(|job| self.algorithms.sweeps(job)));
         let launch = Launch {
             work: Work::Pass(id),
             group: layout.group.clone(),
             inputs: self.inputs(snapshot, checkpoint),
             replicas: self.replication.replicas(snapshot, &self.members),
             memory: grant.bytes,
-            progress: Progress::Pass(PassProgress::new(layout, lanes.len(), sweeps, grant.is_express)),
+            progress: Progress::Pass(PassProgress::new(layout, lanes.len(), effort, grant.is_express)),
         };
         let order = |run, _, routes| {
             let order = protocol::Pass {

@@ -21,7 +21,7 @@ pub struct Link {
 }
 
 const LOOPBACK: Link = Link { bytes_a_second: 2e9, round_trip_seconds: 1e-4 };
-const BETWEEN_HOSTS: Link = Link { bytes_a_second: 350e6, round_trip_seconds: 2e-3 };
+const BETWEEN_HOSTS: Link = Link { bytes_a_second: 250e6, round_trip_seconds: 2e-3 };
 
 pub struct Roster {
     nodes: BTreeMap<NodeId, Node>,

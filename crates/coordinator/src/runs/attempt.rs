@@ -11,7 +11,8 @@ use phantom_ingest::Summary;
 use phantom_protocol::{Answer, Event, Fault, PassReport, RouteVersion, RunId};
 
 use super::group::Group;
-use super::layout::{Censuses, Layout};
+use super::layout::{Censuses, Layout, RecentPasses};
+use crate::effort::Effort;
 use crate::ids::{LayoutId, LoadKey, NodeId, PassId};
 use crate::placement::ByShard;
 
@@ -72,8 +73,7 @@ pub struct LayoutProgress {
 }
 
 pub struct PassProgress {
-    /// About how much work it is.
-    pub sweeps: f64,
+    pub effort: Effort,
     /// Whether it is a quick job that was let in ahead of the queue.
     pub is_express: bool,
     /// The layout that it runs on.
@@ -192,14 +192,22 @@ impl Attempt {
             _ => return None,
         };
         let group = self.group.clone();
-        Some(Layout { id: LayoutId(self.run), snapshot, group, censuses, used_at: now, is_stalled: false })
+        Some(Layout {
+            id: LayoutId(self.run),
+            snapshot,
+            group,
+            censuses,
+            used_at: now,
+            is_stalled: false,
+            recent: RecentPasses::default(),
+        })
     }
 }
 
 impl PassProgress {
-    pub fn new(layout: &Layout, lanes: usize, sweeps: f64, is_express: bool) -> Self {
+    pub fn new(layout: &Layout, lanes: usize, effort: Effort, is_express: bool) -> Self {
         Self {
-            sweeps,
+            effort,
             is_express,
             layout: layout.id,
             censuses: layout.censuses,

@@ -169,9 +169,10 @@ impl Runs {
     pub fn finish(&mut self, run: RunId, roster: &Roster, cx: &mut Context) -> Attempt {
         let attempt = self.remove(run, cx);
         match (&attempt.work, &attempt.progress) {
-            // The members have kept their outputs in memory until now.
-            (Work::Pass(_), _) => {
-                attempt.group.nodes().iter().for_each(|&node| roster.send(node, Order::Stop(run), cx))
+            (_, Progress::Pass(pass)) => {
+                // The members have kept their outputs in memory until now.
+                attempt.group.nodes().iter().for_each(|&node| roster.send(node, Order::Stop(run), cx));
+                self.layouts.entry(pass.layout).and_modify(|layout| layout.recent.add(&pass.report));
             }
             (&Work::Layout(snapshot), Progress::Layout(layout)) => {
                 *self.forming_bytes.entry(snapshot).or_default() += layout.fetched_bytes;

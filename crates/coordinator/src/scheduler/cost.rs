@@ -1,30 +1,33 @@
 //! Predicts how long passes take, and when some groups would finish a queue of them.
 //!
-//! Work is counted in *sweeps*: one sweep is one job's visit to every edge of its snapshot, such as an iteration of
-//! PageRank. The constants are fitted to the runs in `journal/groups.md`. They only have to rank the choices, because
-//! a group that turns out to be faster than predicted comes back for more work.
+//! The constants are fitted to the runs in `journal/groups.md`. They only have to rank the choices, because a group that
+//! turns out to be faster than predicted comes back for more work.
 
 use phantom_layout::Census;
 
-/// What a sweep costs when it rides along with a longer job in the same pass.
+use crate::effort::Effort;
+
+/// One thread's time for one edge in a sweep.
+const SECONDS_AN_EDGE: f64 = 5.5e-9;
+/// The share of that which a job pays when it rides along with a longer one.
 const SHARED_SWEEP: f64 = 0.1;
 /// The sweeps that each job costs anyway, for its filter and its output.
 const SWEEPS_A_JOB: f64 = 0.4;
-/// One thread's time for one edge in a sweep.
-const SECONDS_AN_EDGE: f64 = 5.5e-9;
-/// One thread's time for laying out one edge, and for one that leaves its node.
+/// What a mirror or a phantom sends in a sweep. Sharing a pass saves none of it.
+const BYTES_A_SLOT: f64 = 2.0;
+/// The round trips that a sweep's barriers take, for each doubling of the group.
+const ROUND_TRIPS_A_SWEEP: f64 = 2.5;
+/// How much longer a superstep computes on its slowest member, for each doubling of the group.
+const STRAGGLING: f64 = 0.15;
+/// One thread's time for laying out one edge, and the extra for one that leaves its node.
 const BUILD_SECONDS_AN_EDGE: f64 = 170e-9;
-const BUILD_SECONDS_A_CUT_EDGE: f64 = 250e-9;
+const BUILD_SECONDS_A_CUT_EDGE: f64 = 400e-9;
 /// What forming a group takes however small the graph is.
 const BUILD_SECONDS: f64 = 0.3;
 /// The stored topology of an edge, in both directions.
 const STORED_BYTES_AN_EDGE: f64 = 5.0;
-/// What a mirror or a phantom sends in a sweep.
-const BYTES_A_SLOT: f64 = 6.0;
-/// The round trips that a sweep's barriers take, for each doubling of the group.
-const ROUND_TRIPS_A_SWEEP: f64 = 2.5;
-/// How much longer a superstep waits for its slowest member, for each doubling of the group.
-const STRAGGLING: f64 = 0.15;
+/// How many connections it takes to fill a link. A member of a smaller group cannot use all of its own.
+const CONNECTIONS_TO_FILL_A_LINK: f64 = 2.0;
 
 /// The hardware of a group.
 #[derive(Clone, Copy, Debug)]
@@ -38,13 +41,20 @@ pub struct Hardware {
 }
 
 impl Hardware {
-    /// The time for one sweep, given what each member's layout holds.
-    pub fn seconds_a_sweep(self, census: &Census) -> f64 {
+    /// What passes cost, given what each member's layout holds.
+    pub fn rates(self, census: &Census) -> Rates {
         let doublings = (self.nodes as f64).log2();
-        let computing = (census.edges + census.vertices) as f64 * SECONDS_AN_EDGE / self.threads as f64;
-        let sending = (census.mirrors + census.phantoms) as f64 * BYTES_A_SLOT / self.bytes_a_second;
+        let walking = (census.edges + census.vertices).max(1) as f64 * SECONDS_AN_EDGE / self.threads as f64;
+        let computing = walking * (1.0 + STRAGGLING * doublings);
+        let share_of_link = ((self.nodes as f64 - 1.0) / CONNECTIONS_TO_FILL_A_LINK).clamp(0.5, 1.0);
+        let sending =
+            (census.mirrors + census.phantoms) as f64 * BYTES_A_SLOT / (self.bytes_a_second * share_of_link);
         let barriers = doublings * ROUND_TRIPS_A_SWEEP * self.round_trip_seconds;
-        ((computing + sending) * (1.0 + STRAGGLING * doublings) + barriers).max(1e-6)
+        Rates {
+            longest: (1.0 - SHARED_SWEEP) * computing + barriers,
+            total: SHARED_SWEEP * computing + sending,
+            jobs: SWEEPS_A_JOB * computing,
+        }
     }
 
     /// The time to fetch the topology and to lay it out, in a cluster of `ring_size` nodes.
@@ -58,15 +68,39 @@ impl Hardware {
     }
 }
 
-/// The sweeps of a pass, given those that each of its lanes would take alone.
-pub fn sweeps_of_pass(lanes: impl IntoIterator<Item = f64>) -> f64 {
-    let mut longest: f64 = 0.0;
-    let mut shared = 0.0;
-    for sweeps in lanes {
-        longest = longest.max(sweeps);
-        shared += SHARED_SWEEP * sweeps + SWEEPS_A_JOB;
+/// The seconds that a group takes for each unit of each part of an [`Effort`].
+#[derive(Clone, Copy, Debug)]
+pub struct Rates {
+    longest: f64,
+    total: f64,
+    jobs: f64,
+}
+
+impl Rates {
+    pub fn seconds(self, effort: Effort) -> f64 {
+        self.longest * effort.longest + self.total * effort.total + self.jobs * effort.jobs as f64
     }
-    shared + (1.0 - SHARED_SWEEP) * longest
+
+    /// For a pass of one job.
+    pub fn seconds_alone(self, sweeps: f64) -> f64 {
+        self.seconds(Effort::of([sweeps]))
+    }
+}
+
+/// How long a group has for its next pass.
+#[derive(Clone, Copy, Debug)]
+pub struct TimeLimit {
+    pub rates: Rates,
+    pub seconds: f64,
+}
+
+impl TimeLimit {
+    /// Whether a pass that began with a job of so many sweeps may grow to this effort. Its first few companions cost so
+    /// little that it never pays to leave them out.
+    pub fn admits(self, first: f64, effort: Effort) -> bool {
+        let least = self.rates.seconds_alone((1.4 * first).max(3.0));
+        self.rates.seconds(effort) <= self.seconds.max(least)
+    }
 }
 
 /// Jobs that could share one pass. They may be split over several, to fit in memory or to keep more groups busy.
@@ -79,26 +113,21 @@ pub struct Bundle {
 }
 
 impl Bundle {
-    /// The sweeps of all its passes, if none should be longer than `limit`.
-    fn sweeps_within(&self, limit: f64) -> f64 {
-        let mut total = 0.0;
-        let mut rest = &self.lanes[..];
-        while let Some(&first) = rest.first() {
-            let limit = longest_pass(first, limit);
-            let sweeps = |width: usize| sweeps_of_pass(rest[..width].iter().copied());
-            let widths = 2..=self.widest.min(rest.len());
-            let width = widths.take_while(|&width| sweeps(width) <= limit).last().unwrap_or(1);
-            total += sweeps(width);
-            rest = &rest[width..];
+    /// The time for all its passes, if each keeps to the limit.
+    fn seconds_within(&self, limit: TimeLimit) -> f64 {
+        let mut seconds = 0.0;
+        let mut lanes = self.lanes.iter().copied().peekable();
+        while let Some(first) = lanes.next() {
+            let mut pass = Effort::of([first]);
+            while pass.jobs < self.widest
+                && let Some(next) = lanes.next_if(|&next| limit.admits(first, pass.with(next)))
+            {
+                pass = pass.with(next);
+            }
+            seconds += limit.rates.seconds(pass);
         }
-        total
+        seconds
     }
-}
-
-/// How many sweeps a pass may take, if `limit` are wanted and its first job takes `first` alone. The first few
-/// companions cost so little that it never pays to leave them out.
-pub fn longest_pass(first: f64, limit: f64) -> f64 {
-    limit.max(1.4 * sweeps_of_pass([first]))
 }
 
 /// What one group can contribute to a queue.
@@ -106,28 +135,31 @@ pub fn longest_pass(first: f64, limit: f64) -> f64 {
 pub struct Capacity {
     /// In how many seconds it will have been formed, and have finished what it is running.
     pub free_in: f64,
-    pub seconds_a_sweep: f64,
+    pub rates: Rates,
 }
 
 impl Capacity {
-    /// How many sweeps of new work it could finish within `seconds`.
-    pub fn sweeps_within(self, seconds: f64) -> f64 {
-        (seconds - self.free_in).max(0.0) / self.seconds_a_sweep
+    /// How long it has for new work, if all must end within `seconds`.
+    pub fn until(self, seconds: f64) -> TimeLimit {
+        TimeLimit { rates: self.rates, seconds: (seconds - self.free_in).max(0.0) }
     }
 }
 
 /// In how many seconds the groups would finish the bundles, if they split them just enough to end together.
 pub fn forecast(groups: &[Capacity], bundles: &[Bundle]) -> f64 {
-    let longest_job = bundles.iter().flat_map(|bundle| &bundle.lanes).copied().fold(0.0, f64::max);
+    let jobs = || bundles.iter().flat_map(|bundle| &bundle.lanes).copied();
+    let longest_job = jobs().fold(0.0, f64::max);
+    // Groups differ little but in speed, so all work is measured in the seconds of the first.
+    let rates = groups[0].rates;
+    let speed = |group: &Capacity| rates.seconds_alone(1.0) / group.rates.seconds_alone(1.0);
     let is_enough = |seconds: f64| {
-        let capacities = groups.iter().map(|group| group.sweeps_within(seconds));
-        let limit = capacities.clone().fold(0.0, f64::max);
-        let work: f64 = bundles.iter().map(|bundle| bundle.sweeps_within(limit)).sum();
-        limit >= sweeps_of_pass([longest_job]) && capacities.sum::<f64>() >= work
+        let capacities = groups.iter().map(|group| group.until(seconds).seconds * speed(group));
+        let limit = TimeLimit { rates, seconds: capacities.clone().fold(0.0, f64::max) };
+        let work: f64 = bundles.iter().map(|bundle| bundle.seconds_within(limit)).sum();
+        limit.seconds >= rates.seconds_alone(longest_job) && capacities.sum::<f64>() >= work
     };
-    let one_by_one: f64 =
-        bundles.iter().flat_map(|bundle| &bundle.lanes).map(|&sweeps| sweeps_of_pass([sweeps])).sum();
-    let alone = groups.iter().map(|group| group.free_in + one_by_one * group.seconds_a_sweep);
+    let one_by_one: f64 = jobs().map(|sweeps| rates.seconds_alone(sweeps)).sum();
+    let alone = groups.iter().map(|group| group.free_in + one_by_one / speed(group));
     let mut enough = alone.fold(f64::INFINITY, f64::min);
     let mut too_little = 0.0;
     for _ in 0..16 {
@@ -145,7 +177,8 @@ pub fn forecast(groups: &[Capacity], bundles: &[Bundle]) -> f64 {
 mod tests {
     use super::*;
 
-    const IDLE: Capacity = Capacity { free_in: 0.0, seconds_a_sweep: 1.0 };
+    const RATES: Rates = Rates { longest: 0.9, total: 0.1, jobs: 0.4 };
+    const IDLE: Capacity = Capacity { free_in: 0.0, rates: RATES };
 
     fn pageranks(count: usize, widest: usize) -> Bundle {
         Bundle { lanes: vec![20.0; count], widest }
@@ -153,7 +186,7 @@ mod tests {
 
     #[test]
     fn one_group_runs_a_bundle_as_one_pass() {
-        let whole = sweeps_of_pass([20.0; 16]);
+        let whole = RATES.seconds(Effort::of([20.0; 16]));
         assert!((forecast(&[IDLE], &[pageranks(16, 16)]) - whole).abs() < 0.1);
     }
 
@@ -161,7 +194,7 @@ mod tests {
     fn more_groups_split_a_bundle_but_cannot_beat_its_longest_job() {
         let time = |groups: usize| forecast(&vec![IDLE; groups], &[pageranks(16, 16)]);
         assert!(time(2) < 0.7 * time(1));
-        assert!(time(100) >= sweeps_of_pass([20.0]));
+        assert!(time(100) >= RATES.seconds_alone(20.0));
     }
 
     #[test]

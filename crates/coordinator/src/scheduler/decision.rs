@@ -7,6 +7,7 @@ use phantom_api::{Error, JobId};
 use phantom_format::jobs::Job;
 use phantom_protocol::RunId;
 
+use super::cost::Rates;
 use crate::ids::{LayoutId, LoadKey, NodeId, PassId};
 use crate::placement::ByShard;
 use crate::tables::records::Options;
@@ -67,7 +68,7 @@ pub struct Grant {
 pub struct PlannedGroup {
     /// In the order of the ring.
     pub nodes: Vec<NodeId>,
-    pub seconds_a_sweep: f64,
+    pub rates: Rates,
     pub seconds_to_form: f64,
 }
 

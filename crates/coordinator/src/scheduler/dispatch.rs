@@ -7,10 +7,9 @@ use std::cell::OnceCell;
 
 use phantom_protocol::RunId;
 
-use super::cost;
 use super::decision::{Decision, Obstacle, Verdict, Wait};
 use super::passes::{self, Priority};
-use super::plan::{Offer, Plan};
+use super::plan::{Offer, Outlook, Plan};
 use super::queue::{Queue, Queued};
 use super::{layouts, slots};
 use crate::runs::Layout;
@@ -25,7 +24,7 @@ pub struct Dispatcher<'a> {
     pub snapshot: RunId,
     pub plan: &'a Plan,
     /// Worked out at most once, however many jobs are tried.
-    pub offers: &'a OnceCell<Vec<Offer>>,
+    pub outlook: &'a OnceCell<Outlook>,
 }
 
 impl<'a> Dispatcher<'a> {
@@ -37,19 +36,20 @@ impl<'a> Dispatcher<'a> {
         }
     }
 
-    /// Forms a pass for the job whose turn it is, or for a long job of its batch that must not start late.
+    /// Forms a pass for the job whose turn it is, or for a job of its batch whose long pass must not start late.
     pub fn form(&self, job: &Queued, priority: Priority) -> Result<Decision, Verdict> {
         if let Some(layout) = self.whole_layout(job.options)? {
-            return passes::form(self.view, self.queue, job, layout, priority, f64::INFINITY);
+            return passes::form(self.view, self.queue, job, layout, priority, None);
         }
         if priority == Priority::Overdue {
             return self.form_in_a_group(job, priority);
         }
-        let long =
-            self.queue.on(self.snapshot).filter(|other| other.batch == job.batch && self.plan.is_long(other));
-        let longest =
-            long.max_by(|a, b| a.sweeps.total_cmp(&b.sweeps)).filter(|other| other.sweeps > job.sweeps);
-        match longest.map(|longest| self.form_in_a_group(longest, Priority::Normal)) {
+        let mut long =
+            self.outlook().long.iter().filter_map(|&id| self.queue.get(&self.view.tables.jobs[id]));
+        match long
+            .find(|other| other.batch == job.batch)
+            .map(|other| self.form_in_a_group(other, Priority::Normal))
+        {
             Some(Ok(decision)) => Ok(decision),
             _ => self.form_in_a_group(job, Priority::Normal),
         }
@@ -65,12 +65,13 @@ impl<'a> Dispatcher<'a> {
             let serves_its_batch = beside
                 .flat_map(|(pass, _)| pass.jobs())
                 .any(|other| view.tables.jobs[other].batch == job.batch);
-            let has_time = !serves_its_batch || cost::sweeps_of_pass([job.sweeps]) <= offer.sweeps;
+            let has_time =
+                !serves_its_batch || offer.limit.rates.seconds_alone(job.sweeps) <= offer.limit.seconds;
             priority == Priority::Overdue || (has_time && slots::has_slot_on(view, nodes, is_busy))
         };
         let willing = self.offers().filter(is_willing);
         let outcomes = willing
-            .map(|(offer, layout)| passes::form(view, self.queue, job, layout, priority, offer.sweeps));
+            .map(|(offer, layout)| passes::form(view, self.queue, job, layout, priority, Some(offer.limit)));
         first_to_accept(outcomes.chain([Err(Obstacle::Width(vec![job.id]).into())]))
     }
 
@@ -95,9 +96,12 @@ impl<'a> Dispatcher<'a> {
         }
     }
 
+    fn outlook(&self) -> &'a Outlook {
+        self.outlook.get_or_init(|| self.plan.outlook(self.view, self.queue, self.snapshot))
+    }
+
     fn offers(&self) -> impl Iterator<Item = (Offer, &'a Layout)> {
-        let offers = self.offers.get_or_init(|| self.plan.offers(self.view, self.queue, self.snapshot));
-        offers.iter().map(|&offer| (offer, self.view.runs.layout(offer.layout)))
+        self.outlook().offers.iter().map(|&offer| (offer, self.view.runs.layout(offer.layout)))
     }
 }
 

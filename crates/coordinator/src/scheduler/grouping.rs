@@ -74,8 +74,9 @@ pub fn divide(
     let mut planner = Planner { view, snapshot, constraints, bundles: Vec::new(), was_cramped: false };
     let standing = if may_keep { planner.standing_groups() } else { Vec::new() };
     let ring = view.members.ring().nodes();
-    let one_by_one: f64 = jobs.iter().map(|queued| cost::sweeps_of_pass([queued.sweeps])).sum();
-    let is_trifling = one_by_one * planner.describe(ring).seconds_a_sweep < SECONDS_WORTH_DIVIDING;
+    let rates = planner.describe(ring).rates;
+    let one_by_one: f64 = jobs.iter().map(|queued| rates.seconds_alone(queued.sweeps)).sum();
+    let is_trifling = one_by_one < SECONDS_WORTH_DIVIDING;
     if is_trifling && standing.is_empty() && constraints.required.is_none() {
         return Division::default();
     }
@@ -250,7 +251,7 @@ impl Planner<'_> {
         let groups: Vec<_> = members.iter().map(|nodes| self.describe(nodes)).collect();
         let capacity = |group: &PlannedGroup| Capacity {
             free_in: if self.is_standing(&group.nodes) { 0.0 } else { group.seconds_to_form },
-            seconds_a_sweep: group.seconds_a_sweep,
+            rates: group.rates,
         };
         let seconds = cost::forecast(&Vec::from_iter(groups.iter().map(capacity)), &bundles);
         let groups = if is_whole { Vec::new() } else { groups };
@@ -281,7 +282,7 @@ impl Planner<'_> {
         let census = self.predict_census(nodes.len());
         PlannedGroup {
             nodes: nodes.to_vec(),
-            seconds_a_sweep: within.seconds_a_sweep(&census),
+            rates: within.rates(&census),
             seconds_to_form: fetching.seconds_to_form(&census, ring.len()),
         }
     }

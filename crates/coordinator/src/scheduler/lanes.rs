@@ -5,9 +5,10 @@ use phantom_api::JobId;
 use phantom_format::jobs::Job;
 use phantom_layout::{Census, Mirroring};
 
-use super::cost;
+use super::cost::TimeLimit;
 use super::decision::{Grant, NewPass};
 use super::queue::Queued;
+use crate::effort::Effort;
 use crate::ids::LayoutId;
 use crate::runs::{Layout, memory};
 use crate::view::View;
@@ -67,9 +68,14 @@ pub struct Lanes<'a> {
 
 impl<'a> Lanes<'a> {
     /// The pass of `first` and as many of `companions`, in order, as can share it within `bytes`. It takes
-    /// no more of them than keep it to about so many `sweeps`.
-    pub fn fill(first: &'a Queued, companions: &[&'a Queued], room: &Room, bytes: u64, sweeps: f64) -> Self {
-        let longest = cost::longest_pass(first.sweeps, sweeps);
+    /// no more of them than keep it to the time `limit`, if there is one.
+    pub fn fill(
+        first: &'a Queued,
+        companions: &[&'a Queued],
+        room: &Room,
+        bytes: u64,
+        limit: Option<TimeLimit>,
+    ) -> Self {
         let mut lanes = vec![&first.job];
         let mut pass =
             Self { firsts: vec![first], jobs_by_lane: vec![vec![first.id]], grant: room.grant(&lanes) };
@@ -79,7 +85,9 @@ impl<'a> Lanes<'a> {
             };
             if let Some(lane) = pass.firsts.iter().position(is_same) {
                 pass.jobs_by_lane[lane].push(queued.id);
-            } else if pass.sweeps_with(queued) <= longest && room.algorithms.can_share(&lanes, &queued.job) {
+            } else if limit.is_none_or(|limit| limit.admits(first.sweeps, pass.effort().with(queued.sweeps)))
+                && room.algorithms.can_share(&lanes, &queued.job)
+            {
                 lanes.push(&queued.job);
                 let grant = room.grant_with(&lanes, pass.grant.copies);
                 if grant.bytes > bytes {
@@ -94,8 +102,8 @@ impl<'a> Lanes<'a> {
         pass
     }
 
-    fn sweeps_with(&self, another: &Queued) -> f64 {
-        cost::sweeps_of_pass(self.firsts.iter().map(|queued| queued.sweeps).chain([another.sweeps]))
+    fn effort(&self) -> Effort {
+        Effort::of(self.firsts.iter().map(|queued| queued.sweeps))
     }
 
     pub fn grant(&self) -> Grant {

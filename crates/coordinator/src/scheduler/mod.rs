@@ -33,12 +33,11 @@ use phantom_api::{BatchId, JobId};
 use phantom_format::jobs::Job;
 use phantom_protocol::RunId;
 
-pub use self::cost::sweeps_of_pass;
 use self::decision::{Candidate, Obstacle, Verdict, Wait};
 pub use self::decision::{Decision, Grant, NewPass};
 use self::dispatch::Dispatcher;
 use self::passes::Priority;
-use self::plan::{Offer, Plans};
+use self::plan::{Outlook, Plans};
 use self::queue::{Queue, Queued, User};
 use self::reservation::{Reservation, Ruling};
 use crate::runs::Work;
@@ -71,8 +70,8 @@ pub struct Round {
     kinds: BTreeSet<(User, String)>,
 }
 
-/// By snapshot, what its groups offer. It holds until the next decision.
-type Offers = BTreeMap<RunId, OnceCell<Vec<Offer>>>;
+/// By snapshot, how its groups and its queue stand. It holds until the next decision.
+type Outlooks = BTreeMap<RunId, OnceCell<Outlook>>;
 
 /// How a round goes on after an obstacle.
 enum Next {
@@ -112,10 +111,10 @@ impl Scheduler {
             self.take_jobs(view, &decision, None);
             return Some(decision);
         }
-        let mut offers = Offers::new();
+        let mut outlooks = Outlooks::new();
         loop {
             let candidate = self.next_candidate(view, round)?;
-            match self.consider(view, round, &candidate, &mut offers) {
+            match self.consider(view, round, &candidate, &mut outlooks) {
                 Ok(decision) | Err(Verdict::Do(decision)) => {
                     self.take_jobs(view, &decision, Some(&candidate));
                     return Some(decision);
@@ -242,18 +241,18 @@ impl Scheduler {
         view: View,
         round: &Round,
         candidate: &Candidate,
-        offers: &mut Offers,
+        outlooks: &mut Outlooks,
     ) -> Result<Decision, Verdict> {
         if let Candidate::Load(key) = candidate {
             return loads::start(view, &view.loads[key]);
         }
         let snapshot = snapshot_of(view, candidate);
-        let offers = offers.entry(snapshot).or_insert_with(|| {
+        let outlook = outlooks.entry(snapshot).or_insert_with(|| {
             self.plans.refresh(view, &self.queue, snapshot);
             OnceCell::new()
         });
         let dispatcher =
-            Dispatcher { view, queue: &self.queue, snapshot, plan: self.plans.of(snapshot), offers };
+            Dispatcher { view, queue: &self.queue, snapshot, plan: self.plans.of(snapshot), outlook };
         match *candidate {
             Candidate::Load(_) => unreachable!("a load has been dealt with"),
             Candidate::Pass(id) => dispatcher.resume(&view.passes[id]),

@@ -3,6 +3,7 @@
 use phantom_api::JobId;
 use phantom_protocol::memory::mebibytes;
 
+use super::cost::TimeLimit;
 use super::decision::{Decision, Grant, Need, Obstacle, Verdict, Wait};
 use super::lanes::{Lanes, Room};
 use super::queue::{Queue, Queued};
@@ -54,14 +55,14 @@ pub fn resume(view: View, pass: &Pass, layout: &Layout) -> Result<Decision, Verd
     Ok(Decision::ResumePass(record.id, grant))
 }
 
-/// Forms a pass of about so many `sweeps` at most around its first job.
+/// Forms a pass around its first job, within a time `limit` if there is one.
 pub fn form(
     view: View,
     queue: &Queue,
     first: &Queued,
     layout: &Layout,
     priority: Priority,
-    sweeps: f64,
+    limit: Option<TimeLimit>,
 ) -> Result<Decision, Verdict> {
     let room = Room::beside(view, layout);
     let alone = room.grant(&[&first.job]);
@@ -82,7 +83,7 @@ pub fn form(
     wait_for_memory(view, layout, alone)?;
 
     let companions = companions(view, queue, first);
-    let mut lanes = Lanes::fill(first, &companions, &room, room.bytes, sweeps);
+    let mut lanes = Lanes::fill(first, &companions, &room, room.bytes, limit);
     let has_no_slot = match priority {
         Priority::Overdue => false,
         _ if slots::is_wide(lanes.grant().bytes, &layout.censuses) => {
@@ -103,7 +104,7 @@ pub fn form(
         if free < room.bytes / 2 && slots::has_short_pass(view) && priority != Priority::Overdue {
             return Err(Obstacle::Imminent.into());
         }
-        lanes = Lanes::fill(first, &companions, &room, free, sweeps);
+        lanes = Lanes::fill(first, &companions, &room, free, limit);
     }
     let grant = lanes.grant();
     Ok(Decision::StartPass(lanes.into_pass(), grant))
@@ -112,7 +113,7 @@ pub fn form(
 /// A pass for this job alone, if it can start at once beside whatever is running.
 pub fn form_express(view: View, job: &Queued, layout: &Layout) -> Option<Decision> {
     wait_for_running_passes(view, layout, [job.id].into_iter(), true).ok()?;
-    let lanes = Lanes::fill(job, &[], &Room::beside(view, layout), 0, 0.0);
+    let lanes = Lanes::fill(job, &[], &Room::beside(view, layout), 0, None);
     let grant = Grant { is_express: true, ..lanes.grant() };
     (grant.bytes <= free_memory(view, layout)).then(|| Decision::StartPass(lanes.into_pass(), grant))
 }

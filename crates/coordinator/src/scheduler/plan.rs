@@ -11,10 +11,11 @@ use phantom_api::JobId;
 use phantom_protocol::RunId;
 use tracing::info;
 
-use super::cost::{self, Bundle, Capacity};
+use super::cost::{self, Bundle, Capacity, TimeLimit};
 use super::decision::PlannedGroup;
 use super::grouping::{self, Constraints, Division};
 use super::queue::{Queue, Queued};
+use crate::effort::Effort;
 use crate::ids::{LayoutId, NodeId};
 use crate::view::View;
 
@@ -24,7 +25,7 @@ const HORIZON: usize = 512;
 const GROWTH: f64 = 0.25;
 /// A plan that was made without all the facts is made again after this long.
 const PROVISIONAL: Duration = Duration::from_secs(5);
-/// A job is *long* if it would take a group this share of the whole forecast.
+/// A pass is *long* if it would take a group this share of the whole forecast.
 const LONG_SHARE: f64 = 0.2;
 /// A pass that will run for longer than this is as good as endless, and is counted as no longer.
 const LONGEST_BACKLOG_SECONDS: f64 = 3600.0;
@@ -59,10 +60,19 @@ struct Basis {
 #[derive(Clone, Copy)]
 pub struct Offer {
     pub layout: LayoutId,
-    /// How many more sweeps it can finish before the whole queue is expected to end.
-    pub sweeps: f64,
+    /// The time that it has left before the whole queue is expected to end.
+    pub limit: TimeLimit,
     /// In how many seconds its running passes are expected to end.
     pub backlog: f64,
+}
+
+/// How a snapshot's groups and its queue stand at one moment.
+pub struct Outlook {
+    /// The least busy first.
+    pub offers: Vec<Offer>,
+    /// The first jobs of the passes that are so long that the queue may end late unless they start early. The longest
+    /// comes first.
+    pub long: Vec<JobId>,
 }
 
 impl Plans {
@@ -73,7 +83,7 @@ impl Plans {
 
     pub fn note_arrival(&mut self, snapshot: RunId, sweeps: f64) {
         if let Some(plan) = self.by_snapshot.get_mut(&snapshot) {
-            plan.arrived_sweeps += cost::sweeps_of_pass([sweeps]);
+            plan.arrived_sweeps += sweeps;
         }
     }
 
@@ -122,7 +132,7 @@ impl Plans {
         *plan = Plan {
             basis,
             too_small: plan.too_small,
-            planned_sweeps: sweeps.map(|sweeps| cost::sweeps_of_pass([sweeps])).sum(),
+            planned_sweeps: sweeps.sum(),
             arrived_sweeps: 0.0,
             expires_at: (is_truncated || division.was_cramped).then_some(now + PROVISIONAL),
             is_repair,
@@ -162,37 +172,44 @@ impl Plan {
         self.basis.constraints.required.is_some() && !self.is_repair
     }
 
-    /// Whether a job is so long that the whole queue may end late unless it starts early.
-    pub fn is_long(&self, queued: &Queued) -> bool {
-        let seconds = |group: &PlannedGroup| queued.sweeps * group.seconds_a_sweep;
-        self.groups().first().is_some_and(|group| seconds(group) >= LONG_SHARE * self.division.seconds)
-    }
-
-    /// What each group that is ready should still take, the least busy first.
-    pub fn offers(&self, view: View, queue: &Queue, snapshot: RunId) -> Vec<Offer> {
+    pub fn outlook(&self, view: View, queue: &Queue, snapshot: RunId) -> Outlook {
         let mut capacities = Vec::new();
         let mut ready = Vec::new();
         for group in self.groups() {
             let layout = view.runs.layouts_of(snapshot).find(|layout| layout.group.nodes() == group.nodes);
             let forming = if layout.is_some() { 0.0 } else { time_to_form(view, snapshot, group) };
-            let capacity =
-                Capacity { free_in: forming + backlog(view, group), seconds_a_sweep: group.seconds_a_sweep };
+            let capacity = Capacity { free_in: forming + backlog(view, group), rates: group.rates };
             capacities.push(capacity);
             ready.extend(layout.map(|layout| (layout.id, capacity)));
         }
-        let end = cost::forecast(&capacities, &self.queued_bundles(queue, snapshot));
+        let mut bundles = Vec::new();
+        let mut long = Vec::new();
+        for (jobs, widest) in self.queued_bundles(queue, snapshot) {
+            let lanes: Vec<_> = jobs.iter().map(|queued| queued.sweeps).collect();
+            let seconds = capacities[0].rates.seconds(Effort::of(lanes.iter().copied().take(widest)));
+            if seconds >= LONG_SHARE * self.division.seconds {
+                let first = jobs.iter().max_by(|a, b| a.sweeps.total_cmp(&b.sweeps));
+                long.extend(first.map(|first| (seconds, first.id)));
+            }
+            bundles.push(Bundle { lanes, widest });
+        }
+        long.sort_by(|a, b| b.0.total_cmp(&a.0));
+
+        let end = cost::forecast(&capacities, &bundles);
         let offer = |(layout, capacity): (LayoutId, Capacity)| Offer {
             layout,
-            sweeps: capacity.sweeps_within(end),
+            limit: capacity.until(end),
             backlog: capacity.free_in,
         };
         let mut offers: Vec<_> = ready.into_iter().map(offer).collect();
-        offers.sort_by(|a, b| a.backlog.total_cmp(&b.backlog).then(b.sweeps.total_cmp(&a.sweeps)));
-        offers
+        let slowness = |offer: &Offer| offer.limit.rates.seconds_alone(1.0);
+        offers.sort_by(|a, b| a.backlog.total_cmp(&b.backlog).then(slowness(a).total_cmp(&slowness(b))));
+        Outlook { offers, long: long.into_iter().map(|(_, job)| job).collect() }
     }
 
-    /// What is left of the plan's bundles. A job that has come since counts as a bundle of its own.
-    fn queued_bundles(&self, queue: &Queue, snapshot: RunId) -> Vec<Bundle> {
+    /// What is left of the plan's bundles, each with how many of its jobs fit in a pass. A job that has come since is a
+    /// bundle of its own.
+    fn queued_bundles<'a>(&self, queue: &'a Queue, snapshot: RunId) -> Vec<(Vec<&'a Queued>, usize)> {
         let mut unbundled: BTreeMap<JobId, &Queued> =
             queue.on(snapshot).map(|queued| (queued.id, queued)).collect();
         let mut questions = BTreeSet::new();
@@ -200,13 +217,10 @@ impl Plan {
         for planned in &self.division.bundles {
             let jobs: Vec<_> = planned.jobs.iter().filter_map(|id| unbundled.remove(id)).collect();
             questions.extend(jobs.iter().map(|queued| queued.question));
-            bundles.push(Bundle {
-                lanes: jobs.iter().map(|queued| queued.sweeps).collect(),
-                widest: planned.widest,
-            });
+            bundles.push((jobs, planned.widest));
         }
         let newcomers = unbundled.into_values().filter(|queued| questions.insert(queued.question));
-        bundles.extend(newcomers.map(|queued| Bundle { lanes: vec![queued.sweeps], widest: 1 }));
+        bundles.extend(newcomers.map(|queued| (vec![queued], 1)));
         bundles
     }
 }
@@ -222,7 +236,7 @@ fn backlog(view: View, group: &PlannedGroup) -> f64 {
     let passes = view.computing_passes().filter(|(_, attempt)| attempt.group.overlaps(&group.nodes));
     let sharing = passes.clone().count() as f64;
     let left = passes.filter_map(|(_, attempt)| {
-        let predicted = attempt.pass()?.1.sweeps * group.seconds_a_sweep;
+        let predicted = group.rates.seconds(attempt.pass()?.1.effort);
         Some(remaining(predicted, (view.cx.now() - attempt.started_at).as_secs_f64() / sharing))
     });
     left.sum::<f64>().min(LONGEST_BACKLOG_SECONDS)

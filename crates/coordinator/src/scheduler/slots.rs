@@ -14,6 +14,8 @@ use crate::view::View;
 use crate::work::Pass;
 
 const SLOTS: usize = 3;
+/// On a layout whose passes mostly wait at barriers, there is room for more of them.
+const SLOTS_WHEN_WAITING: usize = 6;
 /// A pass that has run for this long no longer takes a slot from users who have nothing running.
 const LONG: Duration = Duration::from_secs(3);
 /// The most passes that compute at once, long ones included.
@@ -46,7 +48,8 @@ pub fn has_slot_on(view: View, nodes: &[NodeId], is_busy: bool) -> bool {
     let passes = view.computing_passes().filter(|(_, attempt)| attempt.group.overlaps(nodes));
     let computing = passes.clone().count();
     let short = passes.filter(|(_, attempt)| !is_long(view, attempt)).count();
-    computing < SLOTS || (!is_busy && short < SLOTS && computing < MOST_PASSES)
+    let slots = slots_on(view, nodes);
+    computing < slots || (!is_busy && short < slots && computing < MOST_PASSES)
 }
 
 /// Whether this user's express may start. One user never has more than one slot.
@@ -72,7 +75,14 @@ pub fn is_wide_slot_taken(view: View, nodes: &[NodeId], user: &User) -> bool {
 
 /// Whether just one slot is free, and no wide pass is computing.
 pub fn is_last_slot_fit_for_a_wide_pass(view: View) -> bool {
-    view.computing_passes().count() + 1 == SLOTS && wide_passes(view).next().is_none()
+    view.computing_passes().count() + 1 == slots_on(view, view.members.ring().nodes())
+        && wide_passes(view).next().is_none()
+}
+
+fn slots_on(view: View, nodes: &[NodeId]) -> usize {
+    let passes = view.computing_passes().filter(|(_, attempt)| attempt.group.overlaps(nodes));
+    let mut layouts = passes.filter_map(|(_, attempt)| attempt.layout()).map(|id| view.runs.layout(id));
+    if layouts.all(|layout| layout.is_bound_by_barriers()) { SLOTS_WHEN_WAITING } else { SLOTS }
 }
 
 fn is_long(view: View, attempt: &Attempt) -> bool {

@@ -24,6 +24,7 @@ use std::time::Duration;
 
 use phantom_api::{self as api, JobId, JobState, JobStatus, LoadRequest, Process, Submission};
 use phantom_catalogue::{Change, Contents};
+use phantom_format::pass::PassReport;
 use phantom_ingest::{ShardSummary, Summary};
 use phantom_layout::{Census, Mirroring};
 use phantom_protocol::{
@@ -94,6 +95,8 @@ struct Rig {
     census: Census,
     /// How many edges they say that the snapshots have which they load from now on.
     edges: u64,
+    /// What they say of the passes that they finish from now on.
+    report: PassReport,
     loads_hang: bool,
     /// The nodes that neither hear nor speak.
     silent: Range<usize>,
@@ -125,6 +128,7 @@ impl Rig {
             tasks: Vec::new(),
             census: census(),
             edges: 0,
+            report: PassReport::default(),
             loads_hang: false,
             silent: 0..0,
             versions: BTreeMap::new(),
@@ -357,7 +361,7 @@ impl Rig {
     fn finish_on(&mut self, node: usize, run: RunId, order: &Pass) {
         (0..order.jobs.len()).for_each(|lane| self.store(run.output(lane), 1, &order.routes));
         let answers = vec![Ok(Answer { rows: 1, sampled: Vec::new() }); order.jobs.len()];
-        self.tell(node, Report::Run(run, Event::Finished(answers, Default::default(), self.version(run))));
+        self.tell(node, Report::Run(run, Event::Finished(answers, self.report.clone(), self.version(run))));
     }
 
     fn version(&self, run: RunId) -> RouteVersion {

@@ -1,5 +1,7 @@
 //! Which jobs run, and when.
 
+use phantom_format::pass::Step;
+
 use super::*;
 
 fn bfs(source: usize) -> Value {
@@ -131,4 +133,18 @@ fn one_users_endless_passes_do_not_slow_the_others_to_a_trickle() {
         let (run, orders) = rig.passes.pop_last().unwrap();
         orders.iter().for_each(|(&node, order)| rig.finish_on(node, run, order));
     }
+}
+
+#[test]
+fn more_passes_overlap_once_they_turn_out_to_wait_at_barriers() {
+    let running_after = |barrier_micros| {
+        let mut rig = Rig::new(2, None);
+        rig.submit_to("g", (0..20).map(|number| lone(number, "ann")).collect(), 1);
+        let step = Step { supersteps: 1, nodes: 1, compute_micros: 100, barrier_micros, ..Step::default() };
+        rig.report = PassReport { timeline: vec![step], ..PassReport::default() };
+        rig.finish();
+        rig.running().len()
+    };
+    assert_eq!(running_after(100), 3);
+    assert_eq!(running_after(1000), 6);
 }
