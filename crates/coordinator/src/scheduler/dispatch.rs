@@ -79,8 +79,9 @@ impl<'a> Dispatcher<'a> {
     fn whole_layout(&self, options: Options) -> Result<Option<&'a Layout>, Verdict> {
         let Self { view, snapshot, plan, .. } = *self;
         layouts::check_storage(view, snapshot)?;
-        if !plan.satisfies(options.required_groups()) {
-            let reason = "older jobs on its snapshot run in another number of groups";
+        // Jobs that run one by one can do so in any group. Another user's queue may never end, so they do not wait for it.
+        if !plan.satisfies(options.groups.map(|groups| groups.get() as usize)) {
+            let reason = "older jobs on its snapshot run in another number of groups; without --groups it would run beside them";
             return Err(Obstacle::Own(Wait::for_time(reason)).into());
         }
         if !plan.has_groups() {

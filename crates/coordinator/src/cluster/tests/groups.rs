@@ -90,6 +90,17 @@ fn the_longest_job_of_a_batch_starts_first_although_it_was_submitted_last() {
 }
 
 #[test]
+fn a_batch_without_sharing_does_not_wait_for_another_users_groups_to_run_out_of_work() {
+    let mut rig = Rig::with_large_snapshot(4, None);
+    rig.submit_to("large", (0..40).map(|number| lone(number, "ann")).collect(), 4);
+    let jobs = vec![lone(100, "bob"), lone(101, "bob")];
+    let submission = Submission { graph: "large".into(), no_sharing: true, ..rig.submission(jobs) };
+    rig.act(|cluster| cluster.submit(submission)).unwrap();
+    rig.finish();
+    assert_eq!(rig.running().into_iter().filter(|&job| job > 40).count(), 1);
+}
+
+#[test]
 fn another_users_batch_does_not_wait_for_the_end_of_the_night() {
     let mut rig = Rig::with_large_snapshot(4, None);
     rig.submit_to("large", (0..40).map(|number| lone(number, "ann")).collect(), 4);
