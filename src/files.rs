@@ -16,7 +16,11 @@ pub fn read(path: &Path) -> Result<String> {
 /// Writes a private file that appears whole or not at all, and survives a power loss.
 pub fn replace_durably(path: &Path, bytes: &[u8]) -> Result<()> {
     let write = || {
-        let path = absolute(path)?;
+        // Renaming would put a plain file in the place of a link, or of a device such as `/dev/stdout`.
+        let path = fs::canonicalize(path).or_else(|_| absolute(path))?;
+        if fs::metadata(&path).is_ok_and(|metadata| !metadata.is_file()) {
+            return Err(io::Error::other("it is not a plain file"));
+        }
         let folder = path.parent().unwrap_or(&path);
         let mut draft = NamedTempFile::new_in(folder)?;
         draft.write_all(bytes)?;

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
-use clap::value_parser;
 use humantime::{format_duration, parse_duration};
 use phantom_algorithms::Registry;
 use phantom_catalogue::Catalogue;
@@ -53,8 +52,19 @@ pub struct Policy {
     #[arg(long = "load-root", value_name = "PATH", value_parser = parse_root)]
     load_roots: Vec<String>,
     /// Delete what an old or restored catalogue has forgotten; the refusal or the restore names the term
-    #[arg(long, value_name = "TERM", value_parser = value_parser!(u64).range(..1 << 31))]
+    #[arg(long, value_name = "TERM", value_parser = parse_past_term)]
     abandon_term: Option<u64>,
+}
+
+/// A term that is still to come would also give up what later restores forget, and could leave no terms to lead in.
+fn parse_past_term(text: &str) -> Result<u64, &'static str> {
+    /// For leaders that changed in quick succession, and for clocks that differ.
+    const SLACK: u64 = 100_000;
+    let latest = phantom_catalogue::term_of_clock(std::time::SystemTime::now()) + SLACK;
+    let term = text.parse().ok().filter(|&term| term <= latest);
+    term.ok_or(
+        "by this machine's clock, no such term has been; give the one that the restore or the log names",
+    )
 }
 
 impl Policy {

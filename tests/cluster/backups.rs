@@ -110,3 +110,27 @@ fn a_flipped_bit_in_the_catalogue_heals_and_a_lost_catalogue_is_restored() -> Re
     cluster.up()?;
     fixture.check_result("ranks", &sample().reference(), &job("ranks"))
 }
+
+#[test]
+fn a_term_that_is_still_to_come_cannot_be_abandoned() -> Result<()> {
+    let fixture = Fixture::start("--nodes 2 --threads 1")?;
+    fixture.load("g", &sample(), "")?;
+    fixture.cluster.down()?;
+    let up = fixture.command("up --abandon-term 2147483647").path("--dir", fixture.cluster.dir());
+    up.fail(&["no such term"])?;
+    fixture.cluster.up()?;
+    fixture.check("g", &sample().reference(), &[job("after")], "").map(drop)
+}
+
+#[test]
+fn a_backup_takes_the_place_of_a_plain_file_and_of_nothing_else() -> Result<()> {
+    let fixture = Fixture::start("--nodes 2 --threads 1")?;
+    let back_up = |name| fixture.command("catalogue backup").arg(fixture.path(name));
+    let _socket = std::os::unix::net::UnixListener::bind(fixture.path("socket"))?;
+    back_up("socket").fail(&["not a plain file"])?;
+
+    std::os::unix::fs::symlink(fixture.write("monday", "")?, fixture.path("latest"))?;
+    back_up("latest").succeed()?;
+    ensure!(fixture.path("latest").is_symlink() && fs::metadata(fixture.path("monday"))?.len() > 0);
+    Ok(())
+}

@@ -68,8 +68,7 @@ impl Backup {
 
     /// A term that no leader of this catalogue can have passed by the time `now`.
     pub(crate) fn spent_term(&self, now: SystemTime) -> u64 {
-        let clock = now.duration_since(UNIX_EPOCH + TERM_ORIGIN).unwrap_or_default().as_secs();
-        self.term.max(clock)
+        self.term.max(term_of_clock(now))
     }
 
     /// The contents that a restore in this term writes.
@@ -77,6 +76,11 @@ impl Backup {
         self.contents.insert(RESTORED.into(), term.to_string().into());
         self.contents
     }
+}
+
+/// The term that a restore at this time takes. Leaders change too seldom for any catalogue to be far past it.
+pub fn term_of_clock(now: SystemTime) -> u64 {
+    now.duration_since(UNIX_EPOCH + TERM_ORIGIN).unwrap_or_default().as_secs()
 }
 
 /// The term in which these contents were last restored from a backup, if they ever were. They may lack any
