@@ -45,6 +45,11 @@ fn describe(status: &Status) -> String {
     };
     let table = table(["ID", "MACHINE", "STATE", "PID", ""], coordinators.chain(nodes));
     let mut text = format!("{table}\n{up} of {} nodes are up, and {copies}.", status.nodes.len());
+    for node in &status.nodes {
+        if let Some(why) = &node.slow {
+            text += &format!("\n{} on {} is slow: {why}.", node.process.id, node.process.machine);
+        }
+    }
     for SetAside { record, reason } in &status.set_aside {
         text += &format!("\nThe catalogue's record {record} is set aside: {reason}.");
     }

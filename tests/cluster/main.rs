@@ -17,6 +17,7 @@ mod memory;
 mod privacy;
 mod repeats;
 mod samples;
+mod slow;
 mod snapshots;
 mod soak;
 mod upgrades;

@@ -67,6 +67,9 @@ pub struct NodeStatus {
     pub process: Process,
     /// Whether it is serving.
     pub state: ProcessState,
+    /// Why work is being kept from it, if it is up but far slower than the nodes on other machines.
+    #[serde(default)]
+    pub slow: Option<String>,
     /// Its resident memory at its latest heartbeat, in bytes.
     pub memory: u64,
     /// What it had allocated at that heartbeat by its own count, in bytes. That leaves out the program's code, and

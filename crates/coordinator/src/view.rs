@@ -1,6 +1,7 @@
 //! A read-only view of all the state, for the scheduler and for answering clients.
 
 use phantom_algorithms::Registry;
+use phantom_api::JobId;
 use phantom_protocol::RunId;
 
 use crate::context::Context;
@@ -48,6 +49,11 @@ impl<'a> View<'a> {
         [snapshot.ids(), snapshot.body()]
             .into_iter()
             .any(|object| self.replication.is_lost(object, self.members))
+    }
+
+    /// The jobs on a snapshot that have not ended.
+    pub fn open_jobs_on(self, snapshot: RunId) -> Vec<JobId> {
+        self.tables.jobs.open().filter(|job| job.snapshot == snapshot).map(|job| job.id).collect()
     }
 
     /// What to tell the user of a snapshot that lacks a shard.

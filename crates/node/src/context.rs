@@ -13,6 +13,7 @@ use phantom_storage::{Disk, Replicas, Store};
 use phantom_transport::{Address, Client, Mesh, MeshConfig, Network, Routing};
 
 use crate::cache::Cache;
+use crate::meter::MeteredDisk;
 use crate::running::{ComputingRuns, StoppedRuns};
 
 /// One node's settings.
@@ -44,9 +45,12 @@ pub struct Context {
     pub network: Network,
     /// For single requests to other nodes.
     pub client: Client,
+    /// For measuring the link. Giving up one of its calls must not close the connections of other requests.
+    pub padding_client: Client,
     /// For the messages of supersteps.
     pub mesh: Mesh,
-    /// This node's disk.
+    pub disk: Arc<MeteredDisk>,
+    /// The blobs on that disk.
     pub store: Store,
     /// All nodes' disks.
     pub replicas: Replicas,
@@ -67,7 +71,8 @@ impl Context {
         workers: Workers,
     ) -> phantom_storage::Result<Self> {
         let shares = Shares::of(config.memory);
-        let store = Store::open(disk, workers.clone()).await?;
+        let disk = Arc::new(MeteredDisk::new(disk));
+        let store = Store::open(disk.clone(), workers.clone()).await?;
         store.set_cache_limit(shares.tables as usize);
         let client = Client::new(network.clone());
         let mesh_config = MeshConfig { buffer_limit: shares.buffers as usize, routing: config.routing };
@@ -78,6 +83,8 @@ impl Context {
             computing_runs: ComputingRuns::default(),
             stopped_runs: StoppedRuns::default(),
             unreported_crash: Mutex::new(config.last_crash.clone()),
+            padding_client: Client::new(network.clone()),
+            disk,
             config,
             network,
             client,

@@ -13,18 +13,21 @@
 //!
 //! The `routes` of a pass say which nodes those are, and where it stores.
 //! `running` stops runs, `memory` holds them to the node's limit, and `upkeep` looks after the disk meanwhile.
+//! `health` measures the machine, so that the leader can find one that is slow.
 //!
 //! This crate must not know where replicas belong, which job runs next, or what HTTP is.
 
 mod cache;
 mod columns;
 mod context;
+mod health;
 mod inputs;
 mod leader;
 mod load;
 mod local_graph;
 mod lookup;
 mod memory;
+mod meter;
 mod pass;
 mod probe;
 mod reports;
@@ -62,7 +65,7 @@ pub async fn start(
 ) -> phantom_storage::Result<(Node, impl Future<Output = ()> + Send)> {
     let node = Arc::new(Context::open(config, network, disk, workers).await?);
     memory::shed_caches_under_pressure(&node);
-    let server = lookup::serve(&node, node.store.serve(Server::new().mesh(&node.mesh)));
+    let server = lookup::serve(&node, node.store.serve(health::serve(Server::new().mesh(&node.mesh))));
     let handle = Node(node.clone());
     let life = async move {
         tokio::select! {

@@ -14,10 +14,10 @@ use phantom_storage::{Kind, Object};
 use phantom_transport::Epoch;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
 use tracing::warn;
 
 use crate::context::Context;
+use crate::health::{self, Monitor};
 use crate::leader::{self, Connection};
 use crate::local_graph::{self, LocalGraph};
 use crate::probe::{self, probe};
@@ -69,7 +69,7 @@ pub async fn follow(node: &Arc<Context>, connection: Connection) -> Ending {
         biased;
         ending = receive_orders => ending,
         () = send_reports => Ending::Disconnected,
-        never = send_heartbeats(&queue, heartbeat(node.config.failure_timeout)) => never,
+        never = send_heartbeats(node, &queue, heartbeat(node.config.failure_timeout)) => never,
         never = report_damage(node, &queue) => never,
     };
     if !matches!(ending, Ending::Retired) {
@@ -78,10 +78,11 @@ pub async fn follow(node: &Arc<Context>, connection: Connection) -> Ending {
     ending
 }
 
-async fn send_heartbeats(reports: &ReportQueue, interval: Duration) -> ! {
+async fn send_heartbeats(node: &Context, reports: &ReportQueue, interval: Duration) -> ! {
+    let mut monitor = Monitor::new(node);
     loop {
-        reports.send(Report::Heartbeat(phantom_runtime::memory::usage()));
-        sleep(interval).await;
+        reports.send(Report::Heartbeat(monitor.take_vitals()));
+        monitor.sleep(interval).await;
     }
 }
 
@@ -111,6 +112,7 @@ struct Session {
 
 impl Session {
     fn new(node: Arc<Context>, reports: ReportQueue, epoch: Epoch) -> Self {
+        node.replicas.avoid(Arc::default());
         let (deletions, to_delete) = mpsc::unbounded_channel();
         let mut tasks = JoinSet::new();
         tasks.spawn(upkeep::delete(node.store.clone(), to_delete));
@@ -187,6 +189,10 @@ impl Session {
             Order::Probe(peer) => {
                 self.tasks.spawn(probe(self.node.clone(), self.reports.clone(), peer));
             }
+            Order::Measure(order) => {
+                self.tasks.spawn(health::measure(self.node.clone(), self.reports.clone(), order));
+            }
+            Order::Avoid(nodes) => self.node.replicas.avoid(nodes),
             Order::Retire => return Break(()),
         }
         Continue(())

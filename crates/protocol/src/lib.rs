@@ -8,6 +8,7 @@
 //! This crate holds the messages and the few rules that both sides must agree on. It decides nothing, and knows
 //! no algorithm. From `layout` and `ingest` it takes only the types that cross the wire.
 
+mod health;
 mod ids;
 mod liveness;
 pub mod memory;
@@ -15,6 +16,7 @@ mod order;
 mod report;
 mod snapshot;
 
+pub use health::{Measurement, Resource, Speed, Vitals};
 pub use ids::{ClusterId, RunId, Term};
 pub use liveness::{STRETCH, Silence, heartbeat};
 pub use order::{Build, Load, Order, Pass, Peers, RepairTask, Route, RouteVersion};

@@ -10,7 +10,7 @@ use phantom_storage::{Object, Want};
 use phantom_transport::{Address, Epoch};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, RunId, Snapshot};
+use crate::{ClusterId, Measurement, RunId, Snapshot};
 
 /// A message from the leading coordinator.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,6 +43,10 @@ pub enum Order {
     Stamp(RunId),
     /// Say whether another node can be reached.
     Probe(Address),
+    /// Find out how fast a part of the machine is.
+    Measure(Measurement),
+    /// These nodes are slow now, and are to be asked last for any blob.
+    Avoid(Arc<[Address]>),
     /// The node has been drained, and should exit.
     Retire,
 }

@@ -5,12 +5,11 @@ use phantom_format::jobs::Id;
 use phantom_format::pass::PassReport;
 use phantom_ingest::Summary;
 use phantom_layout::Census;
-use phantom_runtime::memory::Usage;
 use phantom_storage::{Error, Failure, Stock};
 use phantom_transport::{Address, Broken, Epoch};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, RouteVersion, RunId};
+use crate::{ClusterId, Resource, RouteVersion, RunId, Speed, Vitals};
 
 /// The first message of a session.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -49,8 +48,8 @@ pub struct NodeHello {
 pub enum Report {
     /// Opens the session.
     Hello(Box<Hello>),
-    /// A sign of life, with the memory of the process.
-    Heartbeat(Usage),
+    /// A sign of life, with what the node has observed of itself.
+    Heartbeat(Vitals),
     /// News of a run.
     Run(RunId, Event),
     /// Ends a [repair task](crate::RepairTask): all that is on the disk now, and what went wrong, if anything did.
@@ -59,6 +58,8 @@ pub enum Report {
     Damage,
     /// Whether another node answered a ping.
     Probed(Address, bool),
+    /// Answers the [measurement](crate::Measurement) of this round, with the speed if one could be found.
+    Measured(Resource, u64, Option<Speed>),
 }
 
 /// A step in one node's part of a run.

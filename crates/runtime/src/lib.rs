@@ -10,6 +10,7 @@ mod fork;
 pub mod memory;
 mod prefetch;
 pub mod private;
+mod processor;
 pub mod varint;
 pub mod version;
 mod workers;

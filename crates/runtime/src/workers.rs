@@ -38,6 +38,10 @@ impl Workers {
         Self { pool: None, simulated: true }
     }
 
+    pub(crate) fn is_simulated(&self) -> bool {
+        self.simulated
+    }
+
     /// How many tasks can run at once.
     pub fn threads(&self) -> usize {
         self.pool.as_ref().map_or(1, |pool| pool.current_num_threads() + 1)

@@ -16,6 +16,8 @@ function byMachine(nodes) {
 export function health({ nodes, under_replicated }) {
   const down = nodes.filter((node) => node.state === "down").length;
   if (down > 0) return dot("degraded", `${plural(down, "node")} down`);
+  const slow = nodes.filter((node) => node.slow).length;
+  if (slow > 0) return dot("degraded", `${plural(slow, "node")} slow`);
   return under_replicated > 0 ? dot("degraded", "Rebuilding copies") : dot("healthy", "Healthy");
 }
 
@@ -25,14 +27,16 @@ export function machines({ nodes }) {
   const highest = Math.max(1, ...nodes.map((node) => node.peak_memory));
   const named = groups.length <= MOST_NAMED_MACHINES;
   const cell = (node) => {
-    const used = node.state === "up" ? node.memory / (node.memory_limit ?? highest) : 1;
-    const tone = node.state === "up" && node.memory_limit && used > TIGHT ? "tight" : node.state;
+    const used = node.state === "up" && !node.slow ? node.memory / (node.memory_limit ?? highest) : 1;
+    const isTight = node.state === "up" && node.memory_limit && used > TIGHT;
+    const tone = node.slow ? "slow" : isTight ? "tight" : node.state;
+    const state = node.slow ? `slow, ${node.slow}` : node.state;
     const memory = size(node.memory) + (node.memory_limit ? ` of ${size(node.memory_limit)}` : "");
-    const title = `${node.id} on ${node.machine}: ${node.state}\n${memory}, peak ${size(node.peak_memory)}`;
+    const title = `${node.id} on ${node.machine}: ${state}\n${memory}, peak ${size(node.peak_memory)}`;
     return h(`.node.${tone}`, { title, style: { "--used": `${Math.round(100 * used)}%` } });
   };
   const machine = ([name, own]) => h(".machine", {}, named && h("small", {}, name), h(".nodes", {}, own.map(cell)));
-  const tones = [["up", "memory in use"], ["tight", "nearly full, or draining"], ["joining", "joining"], ["down", "down"]];
+  const tones = [["up", "memory in use"], ["tight", "nearly full, or draining"], ["slow", "slow"], ["joining", "joining"], ["down", "down"]];
   return [
     h(".heading", {},
       h("h2", {}, "Machines"),
@@ -52,6 +56,7 @@ export function recoveries({ nodes, coordinators }, jobs) {
   const job = ({ state, name, resumed_from }) => line(state, name, `resumed from superstep ${resumed_from.join(", ")}`);
   const lines = [
     ...coordinators.filter(({ state }) => state === "down").map(({ id }) => line("down", id, "is down")),
+    ...nodes.filter(({ slow }) => slow).map(({ id, machine, slow }) => line("slow", id, `on ${machine} is slow: ${slow}`)),
     ...byMachine(nodes.filter((node) => node.failures > 0 || node.state === "down")).map(machine),
     ...jobs.filter(({ resumed_from }) => resumed_from.length > 0).map(job),
   ];

@@ -70,6 +70,7 @@ fn add_nodes(gauges: &mut Gauges, nodes: &[NodeStatus]) {
         gauges.many(name, help, nodes.iter().filter_map(|node| Some((labels(node), value(node)?))));
     };
     add("node_up", "Whether a node is serving", |node| Some((node.state == ProcessState::Up).into()));
+    add("node_slow", "Whether a node is far slower than its peers", |node| Some(node.slow.is_some().into()));
     add("node_memory_bytes", "A node's resident memory", |node| Some(node.memory));
     add("node_allocated_memory_bytes", "What a node has allocated, by its own count", |node| {
         Some(node.allocated_memory)

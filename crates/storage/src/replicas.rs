@@ -4,12 +4,14 @@
 //! that has it, copies shards to this node, and deletes spare replicas once the others have been verified.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
+use parking_lot::Mutex;
 use phantom_transport::{Address, Client};
 use tokio::time::timeout;
 
@@ -27,12 +29,19 @@ pub struct Replicas {
     store: Store,
     address: Address,
     client: Client,
+    /// The holders that are asked last.
+    avoided: Arc<Mutex<Arc<[Address]>>>,
 }
 
 impl Replicas {
     /// `address` is the name under which `store` appears in lists of holders.
     pub fn new(store: Store, address: Address, client: Client) -> Self {
-        Self { store, address, client }
+        Self { store, address, client, avoided: Arc::default() }
+    }
+
+    /// From now on asks these nodes for a blob only after its other holders, in work that is under way too.
+    pub fn avoid(&self, nodes: Arc<[Address]>) {
+        *self.avoided.lock() = nodes;
     }
 
     /// Begins to store blobs on behalf of `epoch`.
@@ -46,7 +55,10 @@ impl Replicas {
             Ok(bytes) => return Ok(bytes),
             Err(error) => self.local_failure(error),
         };
-        let mut holders = holders.iter().filter(|&holder| *holder != self.address);
+        let avoided = self.avoided.lock().clone();
+        let mut holders: Vec<_> = holders.iter().filter(|&holder| *holder != self.address).collect();
+        holders.sort_by_key(|holder| avoided.contains(holder));
+        let mut holders = holders.into_iter();
         let mut asked = FuturesUnordered::new();
         loop {
             asked.extend(holders.next().map(|holder| self.ask(holder, Get(id), Vec::new())));

@@ -24,6 +24,7 @@ mod session;
 mod silence;
 mod sockets;
 mod tls;
+mod traffic;
 
 pub use address::Address;
 pub use connection_limit::{ConnectionLimit, Eviction, Place, party_at};
@@ -38,3 +39,4 @@ pub use server::Server;
 pub use session::{Receiver, Sender};
 pub use sockets::{Connection, Port, Sockets};
 pub use tls::Tls;
+pub use traffic::Traffic;

@@ -13,7 +13,7 @@ use tokio::time::timeout;
 
 use crate::silence::SilenceTimeout;
 use crate::sockets::{Connection, Port, Sockets, Tcp};
-use crate::{Address, Epoch, Receiver, Secret, Sender, Tls, frame, session};
+use crate::{Address, Epoch, Receiver, Secret, Sender, Tls, Traffic, frame, session};
 
 const DEFAULT_SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -45,6 +45,7 @@ pub struct Network {
     sockets: Arc<dyn Sockets>,
     secret: Arc<Secret>,
     tls: Option<Tls>,
+    traffic: Arc<Traffic>,
     pub(crate) silence_timeout: SilenceTimeout,
     pub(crate) max_strangers: usize,
 }
@@ -61,6 +62,7 @@ impl Network {
             sockets: Arc::new(sockets),
             secret: Arc::new(secret),
             tls: None,
+            traffic: Arc::default(),
             silence_timeout: SilenceTimeout::new(DEFAULT_SILENCE_TIMEOUT),
             max_strangers: DEFAULT_MAX_STRANGERS,
         }
@@ -93,6 +95,11 @@ impl Network {
         self.silence_timeout.at_present()
     }
 
+    /// The bytes on all of its connections, and on those of its clones.
+    pub fn traffic(&self) -> &Traffic {
+        &self.traffic
+    }
+
     /// Opens a session with a server that [accepts them](crate::Server::sessions).
     pub async fn session<Out, In>(&self, address: &Address) -> io::Result<(Sender<Out>, Receiver<In>)> {
         self.call(address, &Purpose::Session).await.map(session::halves)
@@ -108,7 +115,7 @@ impl Network {
     pub(crate) async fn call(&self, address: &Address, purpose: &Purpose) -> io::Result<Connection> {
         // Boxed so that a connection's long-lived task does not keep the room that a handshake needs.
         let open = Box::pin(async {
-            let mut connection = self.sockets.connect(address).await?;
+            let mut connection = self.traffic.count(self.sockets.connect(address).await?);
             if let Some(tls) = &self.tls {
                 connection = tls.call(connection).await?;
             }
@@ -127,7 +134,8 @@ impl Network {
     }
 
     /// Authenticates a connection that was accepted, and learns its purpose.
-    pub(crate) async fn answer(&self, mut connection: Connection) -> io::Result<(Connection, Purpose)> {
+    pub(crate) async fn answer(&self, connection: Connection) -> io::Result<(Connection, Purpose)> {
+        let mut connection = self.traffic.count(connection);
         let open = Box::pin(async {
             if let Some(tls) = &self.tls {
                 connection = tls.answer(connection).await?;

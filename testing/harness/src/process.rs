@@ -20,6 +20,9 @@ pub struct Process {
     pub machine: String,
     /// `up` when it is serving.
     pub state: String,
+    /// Why work is being kept from a node.
+    #[serde(default)]
+    pub slow: Option<String>,
     /// Its process id.
     pub pid: u32,
     /// What a node has allocated, by its own count.

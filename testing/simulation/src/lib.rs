@@ -6,7 +6,7 @@
 //! - The `world` holds every process, each a `host`, and advances their clocks in turn.
 //! - A `client` carries out a `workload`, while an adversary injects `faults`.
 //! - The `oracle` checks what the client is told against the reference implementation and against the disks.
-//! - `scenario` and `starvation` put these together into runs, and each run returns a `tally` of what happened.
+//! - `scenario`, `slowness` and `starvation` put these together into runs, and each run returns a `tally` of what happened.
 //!
 //! All randomness comes from the seed, so a change in the order of random draws changes what every seed does.
 //!
@@ -21,6 +21,7 @@ mod host;
 mod network;
 mod oracle;
 mod scenario;
+mod slowness;
 mod starvation;
 mod store;
 mod tally;
@@ -28,5 +29,6 @@ mod workload;
 mod world;
 
 pub use scenario::{Crash, crash_during_commits, grouped_storm, sparse_storm, storm};
+pub use slowness::{Ailment, slow_nodes_during};
 pub use starvation::setbacks_when_starved;
 pub use tally::Tally;

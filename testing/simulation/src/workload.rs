@@ -135,6 +135,12 @@ impl Workload {
         Ok(())
     }
 
+    /// The names of the nodes that count as slow.
+    pub fn slow_nodes(&mut self) -> Result<Vec<String>> {
+        let nodes = call!(self.status())??.nodes.into_iter();
+        Ok(nodes.filter(|node| node.slow.is_some()).map(|node| node.process.id).collect())
+    }
+
     pub fn epoch(&mut self) -> Result<u64> {
         Ok(call!(self.status())??.epoch)
     }

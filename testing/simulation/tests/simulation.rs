@@ -3,7 +3,8 @@
 use std::num::NonZeroU32;
 
 use phantom_simulation::{
-    Crash, Tally, crash_during_commits, grouped_storm, setbacks_when_starved, sparse_storm, storm,
+    Ailment, Crash, Tally, crash_during_commits, grouped_storm, setbacks_when_starved, slow_nodes_during,
+    sparse_storm, storm,
 };
 use rayon::prelude::*;
 
@@ -22,6 +23,24 @@ fn every_promise_holds_through_storms_of_faults() {
 fn a_starved_host_evicts_nobody_and_interrupts_no_job() {
     let setbacks: Vec<_> = (0..20).into_par_iter().map(|seed| setbacks_when_starved(seed).unwrap()).collect();
     assert_eq!(setbacks, [0; 20]);
+}
+
+#[test]
+fn a_slow_machine_is_named_once_and_taken_back_once() {
+    for (ailment, seeds) in [(Ailment::Stopped, 8), (Ailment::Link, 2)] {
+        (0..seeds).into_par_iter().for_each(|seed| {
+            let changes = slow_nodes_during(ailment, 1..2, seed).unwrap();
+            assert_eq!(changes, [vec!["1"], vec![]], "{ailment:?}, seed {seed}");
+        });
+    }
+}
+
+#[test]
+fn when_every_machine_is_slow_none_is_named() {
+    [Ailment::Stopped, Ailment::Link].into_par_iter().for_each(|ailment| {
+        let changes = slow_nodes_during(ailment, 0..5, 0).unwrap();
+        assert!(changes.is_empty(), "{ailment:?}: {changes:?}");
+    });
 }
 
 #[test]

@@ -11,6 +11,7 @@ use phantom_protocol::{self as protocol, Build, Event, Fault, Order, RunId};
 use phantom_storage::Object;
 use tracing::{info, warn};
 
+use super::slow::Need;
 use super::{Cluster, SETTLING};
 use crate::effort::Effort;
 use crate::ids::{LoadKey, NodeId, PassId};
@@ -54,6 +55,7 @@ impl Cluster {
                 self.runs.stop(run, self.members.roster(), &mut self.cx);
             }
             Decision::EnlargeGroups(snapshot, nodes) => self.scheduler.require_larger_groups(snapshot, nodes),
+            Decision::RecallSlowNodes(jobs) => self.recall_slow_nodes(jobs.into_iter().map(Need::Job)),
             Decision::DropCheckpoint(id) => self.replace_checkpoint(id, None),
             Decision::SplitPass(id) => self.split_pass(id),
             Decision::FailJob(id, reason) => self.withdraw(id, End::Failed(reason)),
@@ -321,6 +323,9 @@ impl Cluster {
                 self.recover_from(fault, node, &group);
             }
             (&Work::Pass(id), Fault::OutOfMemory(reason)) => self.narrow_pass(run, id, reason),
+            (_, Fault::OutOfMemory(_) | Fault::NoRoom(_)) if self.lacks_slow_nodes(&group) => {
+                self.retry_with_slow_nodes(run);
+            }
             _ if self.runs.count_fault(run, fault) => self.give_up(work, fault),
             (_, Fault::OutOfMemory(reason)) => {
                 warn!(%run, reason, "a run reached the memory limit beside other work, and will be tried again");
@@ -361,6 +366,9 @@ impl Cluster {
         if lanes == 1 && was_narrowed && attempt.has_run_alone {
             if !attempt.group.spans_ring() {
                 return self.enlarge_groups(run, pass.record.snapshot);
+            }
+            if self.lacks_slow_nodes(&attempt.group) {
+                return self.retry_with_slow_nodes(run);
             }
             return self.fail_pass(id, &format!("the job does not fit: {reason}"));
         }
@@ -418,8 +426,7 @@ impl Cluster {
     }
 
     fn fail_jobs_on(&mut self, snapshot: RunId, reason: &str) {
-        let jobs = self.tables.jobs.open().filter(|job| job.snapshot == snapshot);
-        for job in jobs.map(|job| job.id).collect::<Vec<_>>() {
+        for job in self.view().open_jobs_on(snapshot) {
             self.withdraw(job, End::Failed(reason.to_owned()));
         }
     }

@@ -5,6 +5,7 @@
 //!
 //! - [`requests`]: what clients ask for;
 //! - [`nodes`]: what nodes say, and their failures;
+//! - [`slow`]: when slow nodes are looked for, and when they are used all the same;
 //! - [`attempts`]: the scheduler's decisions, and how the attempts that they start come out.
 //!
 //! Events change the state and nothing else. [`Cluster::reconcile`] then starts whatever can start, and returns the
@@ -14,6 +15,7 @@
 mod attempts;
 mod nodes;
 mod requests;
+mod slow;
 #[cfg(test)]
 mod tests;
 
@@ -57,6 +59,8 @@ pub struct Cluster {
     reviewed_at: Duration,
     /// Whether a failure has spared some runs, and so has not ended the epoch.
     is_epoch_overdue: bool,
+    /// The work for which slow nodes have been taken back.
+    needing_slow_nodes: BTreeSet<slow::Need>,
 }
 
 impl Cluster {
@@ -87,6 +91,7 @@ impl Cluster {
             scheduler: Scheduler::default(),
             reviewed_at: now,
             is_epoch_overdue: false,
+            needing_slow_nodes: BTreeSet::new(),
         };
         cluster.list_stored_objects();
         cluster.reopen_work(rows.passes);
@@ -137,9 +142,13 @@ impl Cluster {
             self.fail_node(node);
         }
         self.consider_hedging();
+        if self.members.review_health(&mut self.cx) {
+            self.update_ring();
+        }
         if now >= self.reviewed_at + REVIEW {
             self.reviewed_at = now;
             self.members.probe_cuts(&mut self.cx);
+            self.release_slow_nodes();
             self.update_ring();
             self.end_overdue_epoch();
             self.loads.forget_old_failures(now);

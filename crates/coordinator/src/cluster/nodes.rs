@@ -44,7 +44,8 @@ impl Cluster {
             self.call_off_hedge();
         }
         match report {
-            Report::Heartbeat(memory) => self.members.note_memory(node, memory),
+            Report::Heartbeat(vitals) => self.members.note_vitals(node, vitals),
+            Report::Measured(resource, round, speed) => self.members.note_speed(node, resource, round, speed),
             Report::Run(run, event) => self.on_run_event(run, node, event),
             Report::Stock(stock, fault) => self.on_repair_done(node, &stock, fault),
             Report::Damage => self.replication.request_listing(node),

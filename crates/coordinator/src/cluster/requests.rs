@@ -28,6 +28,7 @@ impl Cluster {
         }
         self.tables.jobs.quotas().allow_jobs(&lines)?;
 
+        self.prepare_for_batch(snapshot, lines.len());
         let (batch, ids) = self.tables.root.draw_ids(lines.len(), &mut self.cx);
         let options = Options { checkpoint_every, sharing: !no_sharing, groups };
         let submitted_at = self.cx.timestamp();
@@ -189,8 +190,9 @@ impl Cluster {
             || ErrorKind::NotFound.because(format!("there is no node {name}; `phantom status` lists them"));
         let node = roster.named(name).ok_or_else(unknown)?;
         if roster.session_of(node).is_some() {
-            let others = self.members.ring().nodes().iter().filter(|&&other| other != node);
-            if roster.count_machines(others) < self.members.copies() {
+            let usable = self.members.ring().nodes().iter().copied().chain(roster.shunned());
+            let others: Vec<_> = usable.filter(|&other| other != node).collect();
+            if roster.count_machines(&others) < self.members.copies() {
                 let reason =
                     format!("without {name} too few machines are left to hold its copies; add one first");
                 return Err(ErrorKind::Refused.because(reason));

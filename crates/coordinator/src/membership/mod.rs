@@ -1,8 +1,8 @@
 //! Membership: which nodes exist, which are up, and which of those are given work.
 //!
 //! The [`Roster`] lists the nodes. The *ring* is those that take work and new copies, and [`Membership::update_ring`]
-//! is the one place that decides it, from the [failure detector](detector), the [cuts](cuts) between nodes, drains
-//! and quarantines. [`crashes`] finds out when it is the work that makes nodes fail.
+//! is the one place that decides it, from the [failure detector](detector), the [cuts](cuts) between nodes, drains,
+//! quarantines and the nodes' [`health`]. [`crashes`] finds out when it is the work that makes nodes fail.
 //!
 //! The *epoch* fences runs. It ends when a failure interrupts every run, and otherwise once the runs that were spared
 //! have ended. Nodes and their disks then refuse anything from the old epoch.
@@ -11,13 +11,14 @@ mod coordinators;
 mod crashes;
 mod cuts;
 mod detector;
+mod health;
 mod node;
 mod roster;
+mod slow;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use phantom_protocol::memory::Usage;
 use phantom_protocol::{ClusterId, NodeHello, Order};
 use phantom_transport::{Address, Epoch};
 use tracing::{info, warn};
@@ -26,6 +27,7 @@ pub use self::coordinators::Coordinators;
 pub use self::crashes::{CrashLog, Overlap, Suspect, Workload};
 use self::cuts::Cuts;
 use self::detector::FailureDetector;
+use self::health::Health;
 pub use self::roster::Roster;
 use crate::context::Context;
 use crate::ids::{NodeId, SessionId};
@@ -48,6 +50,9 @@ pub struct Membership {
     detector: FailureDetector,
     cuts: Cuts,
     crashes: CrashLog,
+    health: Health,
+    /// Whether slow nodes stay in the ring, because some work does not fit without them.
+    needs_slow_nodes: bool,
     ring: Ring,
     ring_changed_at: Duration,
     /// The nodes of a machine that is silent but has not failed, while the others work on without it.
@@ -113,7 +118,8 @@ impl Membership {
         let mut nodes = self.roster.iter();
         self.now < self.ring_changed_at + self.failure_timeout * PATIENCE
             && nodes.any(|(id, node)| {
-                node.address().is_none() || !(node.record.draining || self.ring.contains(id))
+                node.address().is_none()
+                    || !(node.record.draining || node.is_shunned() || self.ring.contains(id))
             })
     }
 
@@ -185,6 +191,8 @@ impl Membership {
             detector: FailureDetector::new(failure_timeout),
             cuts: Cuts::default(),
             crashes: CrashLog::default(),
+            health: Health::default(),
+            needs_slow_nodes: false,
             ring: Ring::default(),
             ring_changed_at: now,
             bypassed: BTreeSet::new(),
@@ -224,6 +232,7 @@ impl Membership {
         self.detector.watch(node);
         cx.send(session, Order::Welcome(id, self.epoch));
         cx.send(session, Order::Strained(self.detector.is_strained()));
+        self.tell_of_slow_nodes(session, cx);
         if !self.is_assembled {
             let down = self.roster.iter().filter(|(_, node)| node.session.is_none());
             let missing_machines: BTreeSet<_> = down.map(|(_, node)| node.machine()).collect();
@@ -267,10 +276,6 @@ impl Membership {
         self.detector.hear(node, self.now);
     }
 
-    pub fn note_memory(&mut self, node: NodeId, memory: Usage) {
-        self.roster.node_mut(node).memory = memory;
-    }
-
     /// Records that a node's session has ended, and whether that interrupted any work.
     pub fn note_failure(&mut self, id: NodeId, interrupted_work: bool) {
         let node = self.roster.node_mut(id);
@@ -279,6 +284,7 @@ impl Membership {
         node.interruptions += u32::from(interrupted_work);
         self.roster.disconnect(id);
         self.detector.unwatch(id);
+        self.health.forget(id);
         self.cuts.remove_node(id);
         self.crashes.note_failure(id, self.now.saturating_sub(self.failure_timeout));
     }
@@ -327,6 +333,7 @@ impl Membership {
         }
         self.roster.remove(node, cx);
         self.detector.unwatch(node);
+        self.health.forget(node);
         self.cuts.remove_node(node);
         self.crashes.take_incident(node);
     }
@@ -372,14 +379,18 @@ impl Membership {
         let able = self.roster.iter().filter(|(id, node)| {
             node.address().is_some() && !node.record.draining && !self.bypassed.contains(id)
         });
-        let sound = able.clone().filter(|(_, node)| !node.is_quarantined(self.now));
-        let mut ring = self.roster.ring_of(sound.map(|(id, _)| id));
+        let able: Vec<_> = able.collect();
+        let sound = able.iter().filter(|(_, node)| !node.is_quarantined(self.now));
+        let sound: Vec<_> = sound.map(|&(id, _)| id).collect();
+        let shunned = self.choose_shunned(&sound);
+        let mut ring = self.roster.ring_of(sound.into_iter().filter(|id| !shunned.contains(id)));
         if ring.machines() < self.copies {
             // Trying the bad disks again ends in success or in their error; waiting would end in neither.
-            ring = self.roster.ring_of(able.map(|(id, _)| id));
+            ring = self.roster.ring_of(able.iter().map(|&(id, _)| id));
         }
+        let has_shunning_changed = self.mark_shunned(&shunned);
         if ring == self.ring {
-            return RingChange::None;
+            return if has_shunning_changed { RingChange::Harmless } else { RingChange::None };
         }
         let earlier = std::mem::replace(&mut self.ring, ring);
         self.ring_changed_at = self.now;

@@ -7,6 +7,7 @@ use phantom_protocol::NodeHello;
 use phantom_protocol::memory::Usage;
 use phantom_transport::Address;
 
+use super::health::Finding;
 use crate::ids::SessionId;
 use crate::tables::records::NodeRecord;
 
@@ -35,11 +36,16 @@ pub(super) struct Node {
 pub(super) struct Session {
     pub id: SessionId,
     pub address: Address,
+    /// The compute threads that it can run at once, as of its last heartbeat.
     pub threads: usize,
     /// Whether a run of this epoch has depended on it, so that its failure may interrupt work.
     pub is_engaged: bool,
     /// Whether it is left out because it and another node cannot reach each other.
     pub is_cut_off: bool,
+    /// Why it counts as slow, if it does.
+    pub slow: Option<Finding>,
+    /// Whether that alone keeps it out of the ring.
+    pub is_shunned: bool,
     disk_faults: u32,
     quarantined_until: Duration,
 }
@@ -59,6 +65,8 @@ impl Node {
             threads: hello.threads,
             is_engaged: false,
             is_cut_off: false,
+            slow: None,
+            is_shunned: false,
             disk_faults: 0,
             quarantined_until: now + penalty,
         });
@@ -79,6 +87,14 @@ impl Node {
 
     pub fn is_engaged(&self) -> bool {
         self.session.as_ref().is_some_and(|session| session.is_engaged)
+    }
+
+    pub fn slow(&self) -> Option<Finding> {
+        self.session.as_ref()?.slow
+    }
+
+    pub fn is_shunned(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| session.is_shunned)
     }
 
     pub fn set_engaged(&mut self, is_engaged: bool) {
@@ -107,6 +123,10 @@ impl Node {
                 Some(_) if self.record.draining => ProcessState::Draining,
                 Some(_) => ProcessState::Up,
             },
+            slow: self.slow().map(|finding| match self.is_shunned() || self.record.draining {
+                true => finding.to_string(),
+                false => format!("{finding}; the others cannot do without it at present"),
+            }),
             memory: self.memory.resident,
             allocated_memory: self.memory.allocated,
             peak_memory: self.memory.peak_resident,

@@ -26,6 +26,8 @@ const BETWEEN_HOSTS: Link = Link { bytes_a_second: 250e6, round_trip_seconds: 2e
 pub struct Roster {
     nodes: BTreeMap<NodeId, Node>,
     sessions: BTreeMap<SessionId, NodeId>,
+    /// What a typical link between hosts carries, in bytes a second, once that has been measured.
+    pub(super) link_speed: Option<f64>,
 }
 
 /// What all parts may ask.
@@ -47,7 +49,7 @@ impl Roster {
         self.nodes[&node].record.memory
     }
 
-    /// A node's compute threads. One that is down has none.
+    /// How many compute threads a node can run at once. One that is down has none.
     pub fn threads(&self, node: NodeId) -> usize {
         self.nodes[&node].session.as_ref().map_or(0, |session| session.threads)
     }
@@ -56,7 +58,23 @@ impl Roster {
     pub fn link_among(&self, nodes: &[NodeId]) -> Link {
         let mut hosts = nodes.iter().filter_map(|node| Some(self.nodes[node].address()?.host()));
         let first = hosts.next();
-        if hosts.all(|host| Some(host) == first) { LOOPBACK } else { BETWEEN_HOSTS }
+        if hosts.all(|host| Some(host) == first) {
+            return LOOPBACK;
+        }
+        Link { bytes_a_second: self.link_speed.unwrap_or(BETWEEN_HOSTS.bytes_a_second), ..BETWEEN_HOSTS }
+    }
+
+    pub fn is_slow(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|node| node.slow().is_some())
+    }
+
+    /// Whether a node is out of the ring only because it is slow. Its copies are as sound as any.
+    pub fn is_shunned(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(Node::is_shunned)
+    }
+
+    pub fn shunned(&self) -> impl Iterator<Item = NodeId> {
+        self.iter().filter(|(_, node)| node.is_shunned()).map(|(id, _)| id)
     }
 
     pub fn is_draining(&self, node: NodeId) -> bool {
@@ -116,7 +134,7 @@ impl Roster {
     /// Every node is down until it says hello.
     pub(super) fn new(records: Vec<NodeRecord>) -> Self {
         let nodes = (0..).map(NodeId).zip(records.into_iter().map(Node::new)).collect();
-        Self { nodes, sessions: BTreeMap::new() }
+        Self { nodes, sessions: BTreeMap::new(), link_speed: None }
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = (NodeId, &Node)> + Clone {

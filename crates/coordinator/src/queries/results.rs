@@ -57,8 +57,11 @@ pub fn manifest(view: View, id: JobId, column: Option<&str>, with: &[String]) ->
     let of_ids = holders(snapshot.id.ids());
     let of_body = holders(snapshot.id.body());
     let blob = |id: BlobId, holders: &ByShard| {
-        let urls =
-            holders[id.shard as usize].iter().map(|&node| view.members.roster().process(node).url.clone());
+        let roster = view.members.roster();
+        let mut nodes = holders[id.shard as usize].clone();
+        // Clients ask the first holder first.
+        nodes.sort_by_key(|&node| roster.is_slow(node));
+        let urls = nodes.into_iter().map(|node| roster.process(node).url.clone());
         Blob { name: blob_name(id), holders: urls.collect() }
     };
     let part = |shard| {

@@ -23,6 +23,26 @@ pub fn is_body(object: Object) -> bool {
     object == RunId(object.run).body()
 }
 
+/// A shard's replicas, with a shunned node that has a `whole` copy in place of one that would have to fetch it. That
+/// copy is as safe as any, and moving all of a slow machine's would load the others when they are already short of one.
+fn keeping_slow_copies(replicas: &[NodeId], whole: &[NodeId], roster: &Roster) -> Vec<NodeId> {
+    let mut replicas = replicas.to_vec();
+    for &slow in whole.iter().filter(|&&node| roster.is_shunned(node)) {
+        let with_it_at = |position: usize| {
+            let mut changed = replicas.clone();
+            changed[position] = slow;
+            changed
+        };
+        let lacking = (0..replicas.len()).filter(|&position| !whole.contains(&replicas[position]));
+        if let Some(changed) =
+            lacking.map(with_it_at).find(|nodes| roster.count_machines(nodes) == nodes.len())
+        {
+            replicas = changed;
+        }
+    }
+    replicas
+}
+
 /// One node's share of a round.
 #[derive(Default)]
 pub struct PlannedTask {
@@ -64,6 +84,7 @@ impl RepairPlan {
                 pieces: entry.pieces[shard],
                 holders: roster.addresses(holders),
             };
+            let replicas = &keeping_slow_copies(replicas, &whole[shard], roster);
             let lacking: Vec<_> = replicas.iter().filter(|node| !whole[shard].contains(node)).collect();
             is_settled &= lacking.is_empty() && present[shard].len() == replicas.len();
             if lacking.is_empty() {

@@ -31,6 +31,8 @@ pub enum Decision {
     DropLayout(LayoutId),
     /// A job has not fitted in a group of so many nodes, so this snapshot's groups must be larger.
     EnlargeGroups(RunId, usize),
+    /// These jobs do not fit on the ring, so the nodes that were left out for being slow must join it again.
+    RecallSlowNodes(Vec<JobId>),
     /// Starts a new pass, whose jobs have been taken from the queue.
     StartPass(NewPass, Grant),
     /// Starts another attempt at a pass, from its checkpoint if it has one.

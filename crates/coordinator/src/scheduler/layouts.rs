@@ -137,6 +137,9 @@ fn build(view: View, snapshot: RunId, nodes: &[NodeId]) -> Verdict {
         if !spans_ring {
             return Decision::EnlargeGroups(snapshot, nodes.len()).into();
         }
+        if view.members.shuns_nodes() {
+            return Decision::RecallSlowNodes(view.open_jobs_on(snapshot)).into();
+        }
         let shortfall = memory::shortfall(memory, nodes, roster);
         let reason = format!("snapshot {} does not fit: {shortfall}", stored.graph.name);
         return fail_unless_nodes_return(view, snapshot, reason);

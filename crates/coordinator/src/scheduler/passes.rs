@@ -32,6 +32,9 @@ pub fn resume(view: View, pass: &Pass, layout: &Layout) -> Result<Decision, Verd
     if !fits && record.checkpoint.is_some() && !layout.group.spans_ring() {
         return Ok(enlarge(layout));
     }
+    if !fits && record.checkpoint.is_some() && may_fit_with_slow_nodes(view, layout, grant) {
+        return Ok(Decision::RecallSlowNodes(pass.jobs().collect()));
+    }
     wait_for_running_passes(view, layout, pass.jobs(), fits)?;
 
     let is_reachable = |checkpoint| view.replication.is_reachable(checkpoint, view.members.roster());
@@ -71,6 +74,9 @@ pub fn form(
         return Ok(enlarge(layout));
     }
     wait_for_running_passes(view, layout, [first.id].into_iter(), fits)?;
+    if !fits && may_fit_with_slow_nodes(view, layout, alone) {
+        return Ok(Decision::RecallSlowNodes(vec![first.id]));
+    }
     if !fits && view.members.expects_nodes() {
         return Err(wait_for_nodes(view, layout, alone));
     }
@@ -116,6 +122,17 @@ pub fn form_express(view: View, job: &Queued, layout: &Layout) -> Option<Decisio
     let lanes = Lanes::fill(job, &[], &Room::beside(view, layout), 0, None);
     let grant = Grant { is_express: true, ..lanes.grant() };
     (grant.bytes <= free_memory(view, layout)).then(|| Decision::StartPass(lanes.into_pass(), grant))
+}
+
+/// Whether a pass that is too large for the ring comes near enough to fitting for the shunned nodes to be worth a try.
+/// A job that is far too large must not bring them back for everyone.
+fn may_fit_with_slow_nodes(view: View, layout: &Layout, grant: Grant) -> bool {
+    const LEEWAY: f64 = 1.25;
+    let roster = view.members.roster();
+    let nodes = layout.group.nodes();
+    let share = nodes.len() as f64 / (nodes.len() + roster.shunned().count()) as f64;
+    share < 1.0
+        && (layout.memory() + grant.bytes) as f64 * share <= memory::budget(nodes, roster) as f64 * LEEWAY
 }
 
 fn enlarge(layout: &Layout) -> Decision {

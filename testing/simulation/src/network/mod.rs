@@ -29,6 +29,9 @@ pub type HostId = usize;
 /// A connection's number times two, plus one for the direction back to the caller.
 type PipeId = usize;
 
+/// A packet up to this size passes the queue of a limited link, as a connection's turn among the others would let it.
+const SMALL_PACKET: usize = 1500;
+
 /// The delays and repeats that the network has even when no fault is injected.
 #[derive(Clone, Copy, Debug)]
 pub struct NetworkModel {
@@ -52,6 +55,10 @@ pub struct State {
     pub work: u64,
     /// How many of those frames were repeats.
     pub replayed: u64,
+    /// The hosts whose links have a limit, and each limit in bytes a second, each way.
+    pub bandwidths: BTreeMap<HostId, f64>,
+    /// When each of those links will have passed all that is queued for it, outwards and inwards.
+    free_at: BTreeMap<HostId, [Duration; 2]>,
     pub random: SmallRng,
     pipes: BTreeMap<PipeId, Pipe>,
     /// The pipes with packets in flight.
@@ -103,6 +110,8 @@ impl Network {
             cuts: Vec::new(),
             work: 0,
             replayed: 0,
+            bandwidths: BTreeMap::new(),
+            free_at: BTreeMap::new(),
             random,
             pipes: BTreeMap::new(),
             busy: BTreeSet::new(),
@@ -233,9 +242,27 @@ impl State {
     }
 
     fn send(&mut self, id: PipeId, packet: Packet) {
-        let due = self.now + self.latency();
+        let queued_until = match &packet {
+            Packet::Data(bytes) if bytes.len() > SMALL_PACKET => self.occupy_links(id, bytes.len()),
+            _ => self.now,
+        };
+        let due = queued_until + self.latency();
         self.pipe(id).in_flight.push_back((due, packet));
         self.busy.insert(id);
+    }
+
+    /// Queues bytes on the links at both ends of a pipe, and returns when both will have passed them.
+    fn occupy_links(&mut self, id: PipeId, bytes: usize) -> Duration {
+        let Pipe { from, to, .. } = self.pipes[&id];
+        let mut passed_at = self.now;
+        for (direction, host) in [from, to].into_iter().enumerate() {
+            if let Some(bandwidth) = self.bandwidths.get(&host) {
+                let free_at = &mut self.free_at.entry(host).or_default()[direction];
+                *free_at = self.now.max(*free_at) + Duration::from_secs_f64(bytes as f64 / bandwidth);
+                passed_at = passed_at.max(*free_at);
+            }
+        }
+        passed_at
     }
 
     fn receive(&mut self, id: PipeId, packet: Packet) {

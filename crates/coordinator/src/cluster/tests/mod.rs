@@ -15,6 +15,7 @@ mod quotas;
 mod runs;
 mod set_aside;
 mod silence;
+mod slow;
 mod turns;
 
 use std::collections::BTreeMap;
@@ -28,7 +29,8 @@ use phantom_format::pass::PassReport;
 use phantom_ingest::{ShardSummary, Summary};
 use phantom_layout::{Census, Mirroring};
 use phantom_protocol::{
-    Answer, Event, Fault, Hello, NodeHello, Order, Pass, RepairTask, Report, Route, RouteVersion, RunId, Term,
+    Answer, Event, Fault, Hello, NodeHello, Order, Pass, RepairTask, Report, Resource, Route, RouteVersion,
+    RunId, Speed, Term, Vitals,
 };
 use phantom_storage::{Holding, Kind, Object, Stock};
 use phantom_transport::{Address, Epoch};
@@ -98,6 +100,8 @@ struct Rig {
     /// What they say of the passes that they finish from now on.
     report: PassReport,
     loads_hang: bool,
+    /// How many cores each node has.
+    cores: Vec<usize>,
     /// The nodes that neither hear nor speak.
     silent: Range<usize>,
     /// The passes that nodes are running, with each member's order.
@@ -130,6 +134,7 @@ impl Rig {
             edges: 0,
             report: PassReport::default(),
             loads_hang: false,
+            cores: vec![8; nodes],
             silent: 0..0,
             versions: BTreeMap::new(),
             passes,
@@ -214,6 +219,14 @@ impl Rig {
                     pass.routes = routes;
                 }
             }
+            Order::Measure(order) => {
+                let speed = Speed::exactly(self.cores_of(node) as f64);
+                return Some(Report::Measured(
+                    order.resource,
+                    order.round,
+                    Some(speed).filter(|_| order.resource == Resource::Processor),
+                ));
+            }
             Order::Stamp(stamp) => self.stamps[node] = self.stamps[node].max(Some(stamp)),
             Order::Epoch(_) => self.passes.clear(),
             Order::Stop(run) => drop(self.passes.remove(&run)),
@@ -253,6 +266,10 @@ impl Rig {
         }
     }
 
+    fn cores_of(&self, node: usize) -> usize {
+        self.cores.get(node).copied().unwrap_or(8)
+    }
+
     fn stock(&self, node: usize) -> Stock {
         self.disks[node]
             .iter()
@@ -261,7 +278,12 @@ impl Rig {
     }
 
     fn hello(&self, node: usize) -> NodeHello {
-        let process = Process { id: format!("n{node}"), machine: format!("m{node}"), ..Process::default() };
+        let process = Process {
+            id: format!("n{node}"),
+            machine: format!("m{node}"),
+            url: format!("url{node}"),
+            ..Process::default()
+        };
         let address = address(node);
         let stock = self.stock(node);
         NodeHello {
@@ -303,7 +325,8 @@ impl Rig {
         for _ in 0..seconds * 10 {
             self.now += Duration::from_millis(100);
             for node in (0..self.sessions.len()).filter(|node| !self.silent.contains(node)) {
-                self.cluster.hear(self.sessions[node], Report::Heartbeat(Default::default()));
+                let vitals = Vitals { cores: self.cores_of(node), ..Vitals::default() };
+                self.cluster.hear(self.sessions[node], Report::Heartbeat(vitals));
             }
             self.act(Cluster::tick);
         }

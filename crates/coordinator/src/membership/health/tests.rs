@@ -1,0 +1,228 @@
+//! The verdicts, on machines whose speeds the test decides.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use phantom_protocol::{Resource, Speed, Vitals};
+use phantom_transport::Address;
+
+use super::{Health, Peer};
+use crate::ids::NodeId;
+
+const TICK: Duration = Duration::from_millis(100);
+const RESOURCES: [Resource; 3] = [Resource::Processor, Resource::Link, Resource::Disk];
+
+fn healthy(resource: Resource) -> f64 {
+    match resource {
+        Resource::Processor => 8.0,
+        Resource::Link => 400e6,
+        Resource::Disk => 200e6,
+    }
+}
+
+struct Rig {
+    health: Health,
+    now: Duration,
+    machines: Vec<String>,
+    addresses: Vec<Address>,
+    /// Speeds as shares of the healthy one, where they differ from it.
+    speeds: BTreeMap<(usize, Resource), Speed>,
+    /// Whether every node's vitals make all its resources suspect.
+    is_busy: bool,
+    measurements: usize,
+    /// When any node became slow or well.
+    changes: Vec<Duration>,
+}
+
+impl Rig {
+    fn new(nodes: usize) -> Self {
+        Self {
+            health: Health::default(),
+            now: Duration::ZERO,
+            machines: (0..nodes).map(|node| format!("m{node}")).collect(),
+            addresses: (0..nodes).map(|node| Address::new(&format!("host{node}"), 1)).collect(),
+            speeds: BTreeMap::new(),
+            is_busy: true,
+            measurements: 0,
+            changes: Vec::new(),
+        }
+    }
+
+    fn set(&mut self, node: usize, resource: Resource, share: f64) {
+        self.speeds.insert((node, resource), Speed::exactly(share));
+    }
+
+    fn slow(&self) -> Vec<usize> {
+        (0..self.machines.len()).filter(|&node| self.health.finding(NodeId(node)).is_some()).collect()
+    }
+
+    fn vitals(&self) -> Vitals {
+        let idle = Vitals { cores: 8, seconds: 1.0, ..Vitals::default() };
+        let busy =
+            Vitals { was_stalled: true, received: 20_000_000, synced: 1_000_000, disk_wait: 0.9, ..idle };
+        if self.is_busy { busy } else { idle }
+    }
+
+    fn wait(&mut self, seconds: f64) {
+        for _ in 0..(seconds * 10.0).round() as u32 {
+            self.now += TICK;
+            if self.now.subsec_millis() == 0 {
+                (0..self.machines.len())
+                    .for_each(|node| self.health.note_vitals(NodeId(node), self.vitals(), self.now));
+            }
+            let before = self.slow();
+            self.tick();
+            if self.slow() != before {
+                self.changes.push(self.now);
+            }
+        }
+    }
+
+    fn tick(&mut self) {
+        let peer =
+            |node| Peer { id: NodeId(node), machine: &self.machines[node], address: &self.addresses[node] };
+        let peers: Vec<_> = (0..self.machines.len()).map(peer).collect();
+        for (node, order) in self.health.tick(&peers, self.now) {
+            let share = self.speeds.get(&(node.0, order.resource)).copied().unwrap_or(Speed::exactly(1.0));
+            let healthy = healthy(order.resource);
+            let speed = Speed { at_least: share.at_least * healthy, at_most: share.at_most * healthy };
+            self.health.note_speed(node, order.resource, order.round, Some(speed));
+            self.measurements += 1;
+        }
+    }
+}
+
+#[test]
+fn a_machine_that_slows_down_under_load_is_found_within_seconds_and_taken_back_when_it_recovers() {
+    for resource in RESOURCES {
+        let mut rig = Rig::new(16);
+        rig.wait(20.0);
+        rig.set(5, resource, 0.125);
+        rig.wait(5.0);
+        assert_eq!(rig.slow(), [5]);
+        assert_eq!(rig.health.finding(NodeId(5)).unwrap().resource, resource);
+        rig.wait(60.0);
+        rig.set(5, resource, 1.0);
+        rig.wait(12.0);
+        assert!(rig.slow().is_empty());
+        assert_eq!(rig.changes.len(), 2);
+    }
+}
+
+#[test]
+fn an_idle_cluster_measures_nothing_until_a_check_up_finds_what_no_vitals_show() {
+    let mut rig = Rig::new(16);
+    rig.is_busy = false;
+    rig.set(3, Resource::Link, 0.06);
+    rig.set(9, Resource::Disk, 0.05);
+    rig.wait(600.0);
+    assert_eq!(rig.measurements, 0);
+    rig.health.request_check_up();
+    rig.wait(1.5);
+    assert_eq!(rig.slow(), [3, 9]);
+}
+
+#[test]
+fn machines_that_differ_by_a_factor_of_three_are_all_well() {
+    let mut rig = Rig::new(16);
+    for resource in RESOURCES {
+        (0..4).for_each(|node| rig.set(node, resource, 0.34));
+    }
+    rig.wait(120.0);
+    assert_eq!(rig.changes, []);
+}
+
+#[test]
+fn when_all_or_most_slow_down_together_none_is_blamed() {
+    for affected in [9, 16] {
+        let mut rig = Rig::new(16);
+        rig.wait(20.0);
+        for resource in RESOURCES {
+            (0..affected).for_each(|node| rig.set(node, resource, 0.02));
+        }
+        rig.wait(120.0);
+        assert_eq!(rig.changes, [], "{affected}");
+    }
+}
+
+#[test]
+fn a_slow_machine_is_taken_back_once_the_others_are_no_faster() {
+    let mut rig = Rig::new(8);
+    rig.set(0, Resource::Link, 0.05);
+    rig.wait(10.0);
+    assert_eq!(rig.slow(), [0]);
+    rig.is_busy = false;
+    (0..8).for_each(|node| rig.set(node, Resource::Link, 0.05));
+    rig.wait(180.0);
+    assert!(rig.slow().is_empty());
+}
+
+#[test]
+fn a_machine_whose_own_work_hides_its_speed_is_given_the_benefit_of_the_doubt() {
+    let mut rig = Rig::new(8);
+    rig.speeds.insert((2, Resource::Disk), Speed { at_least: 0.0, at_most: 0.5 });
+    rig.wait(120.0);
+    assert_eq!(rig.changes, []);
+}
+
+#[test]
+fn nodes_that_share_a_link_are_not_blamed_for_each_others_traffic() {
+    let mut rig = Rig::new(12);
+    for node in 0..5 {
+        rig.machines[node] = "crowded".into();
+        rig.set(node, Resource::Link, 0.1);
+    }
+    rig.wait(60.0);
+    assert_eq!(rig.changes, []);
+}
+
+#[test]
+fn a_hiccup_changes_nothing() {
+    let mut rig = Rig::new(8);
+    for _ in 0..50 {
+        rig.set(1, Resource::Processor, 0.01);
+        rig.wait(0.8);
+        rig.set(1, Resource::Processor, 1.0);
+        rig.wait(1.5);
+    }
+    assert_eq!(rig.changes, []);
+}
+
+#[test]
+fn a_speed_that_hovers_about_the_threshold_changes_the_verdict_once() {
+    let mut rig = Rig::new(8);
+    for share in [0.25, 0.4].repeat(20) {
+        rig.set(1, Resource::Processor, share);
+        rig.wait(30.0);
+    }
+    assert_eq!(rig.changes.len(), 1);
+}
+
+#[test]
+fn a_machine_that_fails_whenever_it_is_used_stays_out_twice_as_long_each_time() {
+    let mut rig = Rig::new(8);
+    while rig.changes.len() < 10 {
+        rig.set(1, Resource::Disk, if rig.slow().is_empty() { 0.01 } else { 1.0 });
+        rig.wait(0.1);
+    }
+    for (episode, changes) in rig.changes.chunks(2).enumerate() {
+        assert!(changes[1] - changes[0] >= Duration::from_secs(10 << episode), "{:?}", rig.changes);
+    }
+}
+
+#[test]
+fn two_machines_cannot_tell_which_is_the_odd_one() {
+    let mut rig = Rig::new(2);
+    rig.set(0, Resource::Link, 0.01);
+    rig.wait(60.0);
+    assert_eq!(rig.measurements, 0);
+}
+
+#[test]
+fn a_thousand_suspects_are_measured_a_few_at_a_time_and_the_slow_ones_are_found() {
+    let mut rig = Rig::new(1000);
+    (500..520).for_each(|node| rig.set(node, Resource::Link, 0.05));
+    rig.wait(40.0);
+    assert_eq!(rig.slow(), Vec::from_iter(500..520));
+    assert!(rig.measurements < 40 * 3 * 60, "{}", rig.measurements);
+}

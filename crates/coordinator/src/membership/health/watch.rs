@@ -1,0 +1,276 @@
+//! Decides when one resource is measured, and on which nodes.
+//!
+//! Measurements are made in *rounds*, one at a time, so their cost does not grow with the cluster. There are two kinds:
+//!
+//! - A *screening* asks only whether suspects reach a speed that would be enough. Most do, almost at once.
+//! - A *comparison* measures those that did not in full, beside a majority of other nodes as controls. Only that can
+//!   change a [`Verdict`], so whatever slows all machines at the same time is held against none.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use phantom_protocol::{Resource, Speed};
+use tracing::debug;
+
+use super::verdict::{self, Finding, MARGIN, Verdict};
+use super::{Peer, share_a_host};
+use crate::ids::NodeId;
+
+/// From the start of one round to that of the next, so that a few rounds outlast a hiccup.
+const ROUND_INTERVAL: Duration = Duration::from_millis(400);
+/// A node that has not answered by then is left to the failure detector.
+const ROUND_TIMEOUT: Duration = Duration::from_millis(1500);
+const MOST_SUSPECTS: usize = 16;
+const CONTROLS: usize = 4;
+/// With fewer speeds from other machines than this, nobody can say which machine is the odd one.
+const FEWEST_CONTROLS: usize = 2;
+/// How long screenings rely on the typical speed that a comparison found.
+const TYPICAL_LIFETIME: Duration = Duration::from_secs(120);
+/// How many comparisons' typical speeds are remembered.
+const TYPICAL_SPEEDS: usize = 8;
+/// A slow node is measured again after a tenth of the time for which it has been slow, within these limits.
+const SOONEST_RETRY: Duration = Duration::from_secs(2);
+const LATEST_RETRY: Duration = Duration::from_secs(30);
+
+/// How much evidence is needed, and how much measuring is borne.
+struct Caution {
+    /// The low measurements in a row that make a node slow.
+    strikes: u32,
+    /// How long a node that was found to be well is not suspected.
+    respite: Duration,
+}
+
+const BETWEEN_HOSTS: Caution = Caution { strikes: 3, respite: Duration::from_secs(2) };
+/// Nodes on one host take resources from each other, so their measurements are far noisier.
+const ON_ONE_HOST: Caution = Caution { strikes: 6, respite: Duration::from_secs(5) };
+
+pub struct Watch {
+    resource: Resource,
+    cases: BTreeMap<NodeId, Case>,
+    round: Option<Round>,
+    rounds_begun: u64,
+    next_round_at: Duration,
+    /// What the latest comparisons found, the newest last.
+    typical_speeds: VecDeque<f64>,
+    compared_at: Duration,
+}
+
+/// What is known of one node.
+#[derive(Default)]
+struct Case {
+    verdict: Verdict,
+    /// When it is to be measured next, if at all.
+    due_at: Option<Duration>,
+    /// Whether a screening would not do for that.
+    needs_comparison: bool,
+    unsuspected_until: Duration,
+}
+
+struct Round {
+    /// For a screening.
+    enough: Option<f64>,
+    deadline: Duration,
+    /// Those that have yet to answer.
+    awaited: Vec<NodeId>,
+    speeds: BTreeMap<NodeId, Speed>,
+}
+
+/// What to order for a new round.
+pub struct Plan {
+    pub round: u64,
+    /// Positions among the peers.
+    pub subjects: Vec<usize>,
+    pub enough: Option<f64>,
+}
+
+impl Watch {
+    pub fn new(resource: Resource) -> Self {
+        Self {
+            resource,
+            cases: BTreeMap::new(),
+            round: None,
+            rounds_begun: 0,
+            next_round_at: Duration::ZERO,
+            typical_speeds: VecDeque::new(),
+            compared_at: Duration::ZERO,
+        }
+    }
+
+    pub fn finding(&self, node: NodeId) -> Option<Finding> {
+        self.cases.get(&node)?.verdict.finding()
+    }
+
+    /// The highest of the recent typical speeds, which is the one least lowered by load.
+    pub fn best_typical_speed(&self) -> Option<f64> {
+        self.typical_speeds.iter().copied().reduce(f64::max)
+    }
+
+    /// A node that is seen to reach this speed is not slow.
+    pub fn threshold(&self) -> f64 {
+        verdict::threshold(self.resource, self.best_typical_speed().unwrap_or(f64::INFINITY))
+    }
+
+    /// Has a node measured, unless it has just been found well or is due anyway. Says whether it did.
+    pub fn suspect(&mut self, node: NodeId, now: Duration) -> bool {
+        let case = self.cases.entry(node).or_default();
+        let is_new = case.due_at.is_none() && now >= case.unsuspected_until;
+        if is_new {
+            case.due_at = Some(now);
+        }
+        is_new
+    }
+
+    /// Has every node that counts as well measured in full. A screening would pass one whose throttle allows a burst.
+    pub fn examine_all(&mut self, peers: &[Peer], now: Duration) {
+        for peer in peers {
+            let case = self.cases.entry(peer.id).or_default();
+            if case.verdict.finding().is_none() {
+                case.due_at.get_or_insert(now);
+                case.needs_comparison = true;
+            }
+        }
+    }
+
+    pub fn forget(&mut self, node: NodeId) {
+        self.cases.remove(&node);
+        if let Some(round) = &mut self.round {
+            round.awaited.retain(|&other| other != node);
+            round.speeds.remove(&node);
+        }
+    }
+
+    /// Begins a round, if one is called for.
+    pub fn begin_round(&mut self, peers: &[Peer], now: Duration) -> Option<Plan> {
+        if self.round.is_some() || now < self.next_round_at {
+            return None;
+        }
+        let mut subjects = self.most_urgent(peers, now);
+        let first = &peers[*subjects.first()?];
+        if peers.iter().filter(|peer| peer.machine != first.machine).count() < FEWEST_CONTROLS {
+            return None;
+        }
+        self.rounds_begun += 1;
+        let is_typical_known = !self.typical_speeds.is_empty() && now < self.compared_at + TYPICAL_LIFETIME;
+        let is_screening = is_typical_known
+            && subjects.iter().all(|&position| !self.cases[&peers[position].id].needs_comparison);
+        if !is_screening {
+            subjects.extend(self.controls(peers, &subjects));
+        }
+        let enough = is_screening.then(|| self.threshold() * MARGIN);
+        let awaited = subjects.iter().map(|&position| peers[position].id).collect();
+        self.round = Some(Round { enough, deadline: now + ROUND_TIMEOUT, awaited, speeds: BTreeMap::new() });
+        self.next_round_at = now + ROUND_INTERVAL;
+        Some(Plan { round: self.rounds_begun, subjects, enough })
+    }
+
+    /// The positions of the nodes that are due, with those first whose verdict is about to change.
+    fn most_urgent(&self, peers: &[Peer], now: Duration) -> Vec<usize> {
+        let urgency = |(position, peer): (usize, &Peer)| {
+            let case = self.cases.get(&peer.id)?;
+            let due_at = case.due_at.filter(|&due_at| due_at <= now)?;
+            Some((!case.verdict.is_in_doubt(now), !case.needs_comparison, due_at, position))
+        };
+        let mut due: Vec<_> = peers.iter().enumerate().filter_map(urgency).collect();
+        due.sort();
+        due.into_iter().take(MOST_SUSPECTS).map(|(.., position)| position).collect()
+    }
+
+    /// Nodes that are well, spread over the cluster, and more of them than there are suspects if that can be.
+    fn controls(&self, peers: &[Peer], suspects: &[usize]) -> Vec<usize> {
+        let is_eligible =
+            |position: &usize| !suspects.contains(position) && self.finding(peers[*position].id).is_none();
+        let eligible: Vec<_> = (0..peers.len()).filter(is_eligible).collect();
+        let count = CONTROLS.max(suspects.len() + 1).min(eligible.len());
+        let pick = |number: usize| number * eligible.len() / count + self.rounds_begun as usize;
+        (0..count).map(|number| eligible[pick(number) % eligible.len()]).collect()
+    }
+
+    pub fn note_speed(&mut self, node: NodeId, round: u64, speed: Option<Speed>) {
+        let Some(open) = self.round.as_mut().filter(|_| round == self.rounds_begun) else { return };
+        if let Some(position) = open.awaited.iter().position(|&other| other == node) {
+            open.awaited.swap_remove(position);
+            open.speeds.extend(speed.map(|speed| (node, speed)));
+            self.cases.entry(node).or_default().due_at = None;
+        }
+    }
+
+    /// Ends the round if it is complete or overdue. `unseen` says how much of a node's resource others were using.
+    pub fn end_round(&mut self, peers: &[Peer], unseen: impl Fn(&Peer) -> f64, now: Duration) {
+        let Some(round) = self.round.take_if(|round| round.awaited.is_empty() || now >= round.deadline)
+        else {
+            return;
+        };
+        debug!(resource = ?self.resource, enough = round.enough, speeds = ?round.speeds, "nodes were measured");
+        let caution = if share_a_host(peers) { ON_ONE_HOST } else { BETWEEN_HOSTS };
+        let with_speed = |peer| {
+            let peer: &Peer = peer;
+            let speed = round.speeds.get(&peer.id)?;
+            Some((peer, Speed { at_most: speed.at_most + unseen(peer), ..*speed }))
+        };
+        let measured: Vec<_> = peers.iter().filter_map(with_speed).collect();
+        match round.enough {
+            Some(enough) => self.screen(&measured, enough),
+            None => self.compare(&measured, caution.strikes, now),
+        }
+        for node in &round.awaited {
+            self.cases.entry(*node).or_default().due_at = None;
+        }
+        let threshold = self.threshold();
+        for (node, case) in self.cases.iter_mut().filter(|(_, case)| case.due_at.is_none()) {
+            let speed = round.speeds.get(node);
+            case.needs_comparison &= speed.is_some();
+            case.schedule(now);
+            if speed.is_some_and(|speed| speed.at_least >= threshold) {
+                case.unsuspected_until = now + caution.respite;
+            }
+        }
+    }
+
+    /// Marks for a comparison the nodes whose speed does not fit their verdict.
+    fn screen(&mut self, measured: &[(&Peer, Speed)], enough: f64) {
+        for (peer, speed) in measured {
+            let case = self.cases.entry(peer.id).or_default();
+            case.needs_comparison = match case.verdict.finding() {
+                Some(_) => speed.at_least >= enough,
+                None => speed.at_least < enough / MARGIN,
+            };
+        }
+    }
+
+    fn compare(&mut self, measured: &[(&Peer, Speed)], strikes: u32, now: Duration) {
+        let well: Vec<_> = measured.iter().filter(|(peer, _)| self.finding(peer.id).is_none()).collect();
+        let typical_beside = |machine: Option<&str>| {
+            let others = well.iter().filter(|(peer, _)| Some(peer.machine) != machine);
+            let speeds: Vec<_> = others.map(|(_, speed)| speed.at_least).collect();
+            if speeds.len() < FEWEST_CONTROLS { None } else { verdict::median(speeds) }
+        };
+        for (peer, speed) in measured {
+            let case = self.cases.entry(peer.id).or_default();
+            let typical = typical_beside(Some(peer.machine));
+            if let Some(typical) = typical {
+                case.verdict.weigh(self.resource, *speed, typical, strikes, now);
+            }
+            case.needs_comparison = typical.is_some() && case.verdict.is_in_doubt(now);
+        }
+        if let Some(typical) = typical_beside(None) {
+            if self.typical_speeds.len() == TYPICAL_SPEEDS {
+                self.typical_speeds.pop_front();
+            }
+            self.typical_speeds.push_back(typical);
+            self.compared_at = now;
+        }
+    }
+}
+
+impl Case {
+    /// Decides when a node that is not due is to be measured next.
+    fn schedule(&mut self, now: Duration) {
+        if self.verdict.finding().is_some() {
+            let retry = (self.verdict.age(now) / 10).clamp(SOONEST_RETRY, LATEST_RETRY);
+            let pause = if self.needs_comparison { SOONEST_RETRY / 2 } else { retry };
+            self.due_at = Some(self.verdict.stands_until().max(now + pause));
+        } else if self.needs_comparison {
+            self.due_at = Some(now);
+        }
+    }
+}

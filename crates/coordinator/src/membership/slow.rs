@@ -1,0 +1,126 @@
+//! What follows from [`health`](super::health)'s verdicts: which slow nodes are *shunned*, that is, left out of the ring.
+//!
+//! A shunned node stays up and keeps its copies. It gets no work and no new copy, and is asked last for a blob.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use phantom_protocol::{Order, Resource, Speed, Vitals};
+use phantom_transport::Address;
+use tracing::{info, warn};
+
+use super::Membership;
+use super::health::Peer;
+use crate::context::Context;
+use crate::ids::{NodeId, SessionId};
+
+/// At most one node in this many is shunned.
+const ONE_IN: usize = 3;
+
+impl Membership {
+    pub fn note_vitals(&mut self, id: NodeId, vitals: Vitals) {
+        let node = self.roster.node_mut(id);
+        node.memory = vitals.memory;
+        if let Some(session) = node.session.as_mut().filter(|_| vitals.cores > 0) {
+            session.threads = vitals.cores;
+        }
+        self.health.note_vitals(id, vitals, self.now);
+    }
+
+    pub fn note_speed(&mut self, node: NodeId, resource: Resource, round: u64, speed: Option<Speed>) {
+        self.health.note_speed(node, resource, round, speed);
+    }
+
+    /// Has every link and disk measured soon.
+    pub fn request_check_up(&mut self) {
+        self.health.request_check_up();
+    }
+
+    /// Orders the measurements that are due, and says whether a node has become slow or well.
+    pub fn review_health(&mut self, cx: &mut Context) -> bool {
+        // While many nodes are late, a measurement would show the general strain and add to it.
+        if self.detector.is_strained() {
+            return false;
+        }
+        let peers = self.roster.iter().filter(|(id, _)| !self.bypassed.contains(id));
+        let peers = peers
+            .filter_map(|(id, node)| Some(Peer { id, machine: node.machine(), address: node.address()? }));
+        for (node, order) in self.health.tick(&peers.collect::<Vec<_>>(), self.now) {
+            self.roster.send(node, Order::Measure(order), cx);
+        }
+        self.roster.link_speed = self.health.link_speed();
+
+        let mut has_changed = false;
+        for (id, node) in self.roster.iter_mut() {
+            let finding = self.health.finding(id);
+            let Some(session) = node.session.as_mut().filter(|session| session.slow != finding) else {
+                continue;
+            };
+            session.slow = finding;
+            has_changed = true;
+            match finding {
+                Some(why) => warn!(node = node.name(), machine = node.machine(), %why, "a node is slow"),
+                None => info!(node = node.name(), machine = node.machine(), "a node is no longer slow"),
+            }
+        }
+        if has_changed {
+            let slow = self.slow_addresses();
+            self.roster.sessions().for_each(|session| cx.send(session, Order::Avoid(slow.clone())));
+        }
+        has_changed
+    }
+
+    /// Keeps slow nodes in the ring for the sake of their memory, or stops doing so.
+    pub fn set_needs_slow_nodes(&mut self, needs_them: bool) {
+        self.needs_slow_nodes = needs_them;
+    }
+
+    /// Whether the ring could be made larger at once, with slow nodes.
+    pub fn shuns_nodes(&self) -> bool {
+        self.roster.shunned().next().is_some()
+    }
+
+    pub(super) fn tell_of_slow_nodes(&self, session: SessionId, cx: &mut Context) {
+        let slow = self.slow_addresses();
+        if !slow.is_empty() {
+            cx.send(session, Order::Avoid(slow));
+        }
+    }
+
+    fn slow_addresses(&self) -> Arc<[Address]> {
+        let slow = self.roster.iter().filter(|(_, node)| node.slow().is_some());
+        slow.filter_map(|(_, node)| node.address().cloned()).collect()
+    }
+
+    /// The slow ones among the nodes that are otherwise `sound`, as far as the rest can do without them.
+    pub(super) fn choose_shunned(&self, sound: &[NodeId]) -> BTreeSet<NodeId> {
+        let mut shunned = BTreeSet::new();
+        if self.needs_slow_nodes {
+            return shunned;
+        }
+        let mut slow: Vec<_> =
+            sound.iter().filter_map(|&id| Some((id, self.roster.get(id)?.slow()?))).collect();
+        // Those that are shunned already come first, so that two slow nodes do not take turns.
+        slow.sort_by_key(|&(id, finding)| {
+            (!self.roster.is_shunned(id), (finding.speed / finding.typical * 1e6) as u64)
+        });
+        for (candidate, _) in slow {
+            let rest = sound.iter().filter(|&id| *id != candidate && !shunned.contains(id));
+            if shunned.len() < sound.len() / ONE_IN && self.roster.count_machines(rest) >= self.copies {
+                shunned.insert(candidate);
+            }
+        }
+        shunned
+    }
+
+    /// Says whether these differ from the nodes that were shunned before.
+    pub(super) fn mark_shunned(&mut self, shunned: &BTreeSet<NodeId>) -> bool {
+        let mut has_changed = false;
+        for (id, node) in self.roster.iter_mut() {
+            let Some(session) = &mut node.session else { continue };
+            has_changed |= session.is_shunned != shunned.contains(&id);
+            session.is_shunned = shunned.contains(&id);
+        }
+        has_changed
+    }
+}

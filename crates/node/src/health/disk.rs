@@ -1,0 +1,85 @@
+//! Measures the disk by writing and syncing one small file again and again.
+//!
+//! A sync may wait behind everything else that the node has written. So the lower bound counts only the bytes of this
+//! file, and the upper bound supposes that the disk also wrote the whole queue in that time.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use phantom_protocol::Speed;
+use phantom_runtime::Workers;
+use phantom_storage::Disk;
+use phantom_storage::disk::File;
+use tokio::time::timeout;
+
+use crate::meter::{Mark, MeteredDisk};
+
+/// The store deletes files with this ending when it opens, in case the node stops before this one is removed.
+const NAME: &str = "speed.draft";
+const BLOCK_BYTES: usize = 64 << 10;
+const STEP_BYTES: u64 = 2 << 20;
+const MOST_STEPS: usize = 8;
+const LONGEST: Duration = Duration::from_millis(400);
+/// A disk that has kept one call waiting for this long is measured by that call, and given nothing more to do.
+const STUCK: Duration = Duration::from_millis(400);
+
+/// The disk's speed, unless it refuses to write.
+pub async fn measure(disk: &Arc<MeteredDisk>, workers: &Workers, enough: f64) -> Option<Speed> {
+    if let Some(call) = disk.oldest_call().filter(|call| call.at.elapsed() >= STUCK) {
+        return Some(Speed { at_least: 0.0, at_most: most_since(disk, call) });
+    }
+    // One for the start of each step, of which all but the last are complete.
+    let mut marks = vec![disk.mark()];
+    let write = async {
+        let file = create(disk.clone(), workers).await?;
+        while marks.len() <= MOST_STEPS {
+            let started = marks[marks.len() - 1];
+            let file = file.clone();
+            workers.blocking(move || write_and_sync(&*file)).await?;
+            marks.push(disk.mark());
+            if rate_since(started, STEP_BYTES) >= enough {
+                break;
+            }
+        }
+        // Closing it frees its blocks, which may wait for the disk.
+        let workers = workers.clone();
+        tokio::spawn(async move { workers.blocking(move || drop(file)).await });
+        io::Result::Ok(())
+    };
+    if let Ok(outcome) = timeout(LONGEST, write).await {
+        outcome.ok()?;
+    }
+    // A throttled disk lets a first burst through, so the earlier half of the steps does not count.
+    let steps = marks.len() - 1;
+    let from = marks[steps / 2];
+    let at_least = rate_since(from, (steps - steps / 2) as u64 * STEP_BYTES);
+    Some(Speed { at_least, at_most: most_since(disk, from).max(at_least) })
+}
+
+async fn create(disk: Arc<MeteredDisk>, workers: &Workers) -> io::Result<Arc<dyn File>> {
+    let create = move || {
+        let file = disk.create(NAME)?;
+        disk.remove(NAME)?;
+        Ok(file.into())
+    };
+    workers.blocking(create).await
+}
+
+fn write_and_sync(file: &dyn File) -> io::Result<()> {
+    // Some disks do not write what they can compress.
+    let mut noise = blake3::Hasher::new().finalize_xof();
+    let mut block = vec![0; BLOCK_BYTES];
+    noise.fill(&mut block);
+    (0..STEP_BYTES).step_by(BLOCK_BYTES).try_for_each(|offset| file.write_at(offset, &block))?;
+    file.sync()
+}
+
+/// The speed at which the disk would by now have written all that was queued at `mark`, and all that came since.
+fn most_since(disk: &MeteredDisk, mark: Mark) -> f64 {
+    rate_since(mark, (disk.totals().written - mark.settled).max(STEP_BYTES))
+}
+
+fn rate_since(mark: Mark, bytes: u64) -> f64 {
+    bytes as f64 / mark.at.elapsed().as_secs_f64().max(1e-6)
+}

@@ -1,0 +1,146 @@
+//! Measures the link by filling it for a moment, first inwards and then outwards.
+//!
+//! The padding competes with whatever else the node is sending, so the speed is taken from the bytes on all of its
+//! connections. Several partners are used at once, so that one which is slow or busy does not limit the result.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use phantom_protocol::Speed;
+use phantom_transport::{Address, CallError, Request, Server};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout};
+
+use crate::context::Context;
+
+/// A direction is measured until this time has passed, or until this much padding has.
+const LONGEST: Duration = Duration::from_millis(200);
+const MOST_BYTES: u64 = 16 << 20;
+/// Each partner's calls double in size, so that a link which is plainly fast enough is left in peace early.
+const FIRST_CALL: usize = 128 << 10;
+const LARGEST_CALL: usize = 512 << 10;
+const CALLS_AT_ONCE: usize = 4;
+
+static ZEROS: [u8; 64 << 10] = [0; 64 << 10];
+
+/// Asks for so many bytes in return. Any that come with the request are dropped.
+#[derive(Serialize, Deserialize)]
+struct Padding(usize);
+
+impl Request for Padding {
+    const NAME: &str = "padding";
+    type Response = ();
+}
+
+fn padding(bytes: usize) -> Vec<Bytes> {
+    vec![Bytes::from_static(&ZEROS); bytes.min(LARGEST_CALL) / ZEROS.len()]
+}
+
+/// Answers other nodes' measurements.
+pub fn serve(server: Server) -> Server {
+    server.handle(|Padding(bytes), _| async move { ((), padding(bytes)) })
+}
+
+/// The speed of the slower direction, unless no partner can be reached.
+pub async fn measure(node: &Context, partners: &[Address], enough: f64) -> Option<Speed> {
+    let inward = Transfer::new(node, Direction::In).measure(partners, enough).await?;
+    let outward = Transfer::new(node, Direction::Out).measure(partners, enough).await?;
+    Some(Speed {
+        at_least: inward.at_least.min(outward.at_least),
+        at_most: inward.at_most.min(outward.at_most),
+    })
+}
+
+#[derive(Clone, Copy)]
+enum Direction {
+    In,
+    Out,
+}
+
+impl Direction {
+    fn total(self, node: &Context) -> u64 {
+        match self {
+            Self::In => node.network.traffic().received(),
+            Self::Out => node.network.traffic().sent(),
+        }
+    }
+}
+
+/// The measurement of one direction.
+struct Transfer<'a> {
+    node: &'a Context,
+    direction: Direction,
+    started_at: Instant,
+    total_at_start: u64,
+    /// The padding in calls that have been answered.
+    delivered: AtomicU64,
+    /// The padding in outward calls that have not. It counts as sent, but may only have reached the kernel.
+    unconfirmed: AtomicU64,
+    is_over: AtomicBool,
+}
+
+impl<'a> Transfer<'a> {
+    fn new(node: &'a Context, direction: Direction) -> Self {
+        Self {
+            node,
+            direction,
+            started_at: Instant::now(),
+            total_at_start: direction.total(node),
+            delivered: AtomicU64::new(0),
+            unconfirmed: AtomicU64::new(0),
+            is_over: AtomicBool::new(false),
+        }
+    }
+
+    async fn measure(&self, partners: &[Address], enough: f64) -> Option<Speed> {
+        let runnable_before = self.node.workers.runnable_time();
+        let streams = partners.iter().cycle().take(CALLS_AT_ONCE).map(|partner| self.stream(partner, enough));
+        let mut best: f64 = 0.0;
+        if let Ok(outcomes) = timeout(LONGEST, join_all(streams)).await {
+            best = outcomes.into_iter().flatten().reduce(f64::max)?;
+        }
+        let elapsed = self.started_at.elapsed();
+        let at_least = best.max(self.rate_over(elapsed));
+        // While this thread was busy or kept from running, the link may have been idle for want of it.
+        let runnable = self.node.workers.runnable_time().zip(runnable_before);
+        let runnable = runnable.map_or(Duration::ZERO, |(after, before)| after.saturating_sub(before));
+        Some(Speed { at_least, at_most: at_least.max(self.rate_over(elapsed.saturating_sub(runnable))) })
+    }
+
+    /// Calls one partner until the measurement is over, and returns the speed as of its last call. That leaves out the
+    /// time for which a slower partner is waited for afterwards.
+    async fn stream(&self, partner: &Address, enough: f64) -> Result<f64, CallError> {
+        let mut bytes = FIRST_CALL;
+        loop {
+            self.call(partner, bytes).await?;
+            let delivered = self.delivered.fetch_add(bytes as u64, Relaxed) + bytes as u64;
+            let rate = self.rate_over(self.started_at.elapsed());
+            if self.is_over.load(Relaxed) || rate >= enough || delivered >= MOST_BYTES {
+                self.is_over.store(true, Relaxed);
+                return Ok(rate);
+            }
+            bytes = LARGEST_CALL.min(bytes * 2);
+        }
+    }
+
+    async fn call(&self, partner: &Address, bytes: usize) -> Result<(), CallError> {
+        let client = &self.node.padding_client;
+        match self.direction {
+            Direction::In => client.call(partner, &Padding(bytes)).await,
+            Direction::Out => {
+                self.unconfirmed.fetch_add(bytes as u64, Relaxed);
+                let answer = client.call_bulk(partner, &Padding(0), &padding(bytes)).await;
+                self.unconfirmed.fetch_sub(bytes as u64, Relaxed);
+                answer.map(drop)
+            }
+        }
+    }
+
+    fn rate_over(&self, time: Duration) -> f64 {
+        let total = self.direction.total(self.node) - self.total_at_start;
+        let bytes = total.saturating_sub(self.unconfirmed.load(Relaxed)).max(self.delivered.load(Relaxed));
+        bytes as f64 / time.as_secs_f64().max(1e-6)
+    }
+}

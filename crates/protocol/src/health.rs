@@ -1,0 +1,69 @@
+//! What the leader learns of how fast a node's machine is.
+//!
+//! Every heartbeat carries [`Vitals`], which cost nothing to collect and can only raise a suspicion. To settle one,
+//! the leader orders a [`Measurement`] of the suspect and of a few of its peers, and each answers with a [`Speed`].
+
+use phantom_runtime::memory::Usage;
+use phantom_transport::Address;
+use serde::{Deserialize, Serialize};
+
+/// A part of a machine that can be slow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Resource {
+    /// Its speed is in cores.
+    Processor,
+    /// Its speed is in bytes a second, in the slower direction.
+    Link,
+    /// Its speed is in bytes a second that are written and synced.
+    Disk,
+}
+
+/// What a node has observed of itself since its last heartbeat.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Vitals {
+    /// The memory of the process.
+    pub memory: Usage,
+    /// How many of its compute threads its affinity and its quota let it run at once.
+    pub cores: usize,
+    /// Whether one of its timers was late, for whatever reason.
+    pub was_stalled: bool,
+    /// How long the period was, in seconds.
+    pub seconds: f64,
+    /// The bytes that it received from other processes of the cluster.
+    pub received: u64,
+    /// The bytes that it sent to them.
+    pub sent: u64,
+    /// The bytes that its disk made durable.
+    pub synced: u64,
+    /// For how many seconds something was waiting for its disk to write.
+    pub disk_wait: f64,
+}
+
+/// An order to measure a resource. It is answered within about half a second, however slow the resource is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Measurement {
+    /// What to measure.
+    pub resource: Resource,
+    /// Tells the answer from a late one to an earlier order.
+    pub round: u64,
+    /// A speed at which the node may stop early, if the leader only wants to know that it is reached.
+    pub enough: Option<f64>,
+    /// The nodes to exchange bytes with, for a link.
+    pub partners: Vec<Address>,
+}
+
+/// Bounds on a resource's speed. They lie apart where the node's own work makes the measurement uncertain.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Speed {
+    /// What the resource has been seen to do.
+    pub at_least: f64,
+    /// What it could have done, with every doubt in its favour.
+    pub at_most: f64,
+}
+
+impl Speed {
+    /// A speed of which there is no doubt.
+    pub fn exactly(speed: f64) -> Self {
+        Self { at_least: speed, at_most: speed }
+    }
+}

@@ -1,0 +1,82 @@
+//! A node that is up but far slower than its peers is named, worked around, and taken back.
+
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::{scope, sleep};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::json;
+
+use crate::fixture::{Fixture, eventually};
+use crate::samples::Sample;
+
+/// Waits until exactly these nodes are slow for want of a processor, and all are up.
+fn await_slow(fixture: &Fixture, expected: &[&str]) -> Result<()> {
+    eventually(|| {
+        let nodes = fixture.cluster.status()?.nodes;
+        let slow: Vec<_> = nodes.iter().filter(|node| node.slow.is_some()).collect();
+        ensure!(nodes.iter().all(|node| node.state == "up"), "{nodes:?}");
+        ensure!(slow.iter().map(|node| &node.id).eq(expected), "{slow:?}");
+        ensure!(
+            slow.iter().all(|node| node.slow.as_ref().is_some_and(|why| why.contains("processor"))),
+            "{slow:?}"
+        );
+        Ok(())
+    })
+}
+
+fn sample() -> Sample {
+    Sample::new([], (0..5000).map(|vertex| (vertex, vertex * 7 % 1000)))
+}
+
+fn pin(pid: u32, cores: &str) -> Result<()> {
+    let output = Command::new("taskset").args(["--all-tasks", "-pc", cores, &pid.to_string()]).output()?;
+    ensure!(output.status.success(), "{output:?}");
+    Ok(())
+}
+
+#[test]
+fn a_node_that_is_held_to_one_core_gets_no_work_until_it_is_let_go() -> Result<()> {
+    let fixture = Fixture::start("--nodes 4 --machines 4 --threads 4")?;
+    fixture.load("g", &sample(), "")?;
+    let node = fixture.cluster.status()?.nodes.remove(1);
+    let status = std::fs::read_to_string("/proc/self/status")?;
+    let allowed = status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:"));
+    let allowed = allowed.context("no affinity")?.trim();
+
+    pin(node.pid, allowed.split(['-', ',']).next().context("no core")?)?;
+    await_slow(&fixture, &[&node.id])?;
+    assert!(fixture.command("status").run()?.stdout.contains("is slow: its processor gives it"));
+    fixture.check("g", &sample().reference(), &[json!({"algorithm": "pagerank"})], "")?;
+
+    pin(node.pid, allowed)?;
+    await_slow(&fixture, &[])?;
+    fixture.check("g", &sample().reference(), &[json!({"algorithm": "cc"})], "")
+}
+
+#[test]
+fn a_node_that_is_stopped_most_of_the_time_is_named_and_its_job_goes_on_without_it() -> Result<()> {
+    let fixture = Fixture::start("--nodes 4 --machines 4 --threads 1")?;
+    fixture.load("g", &sample(), "")?;
+    let node = fixture.cluster.status()?.nodes.remove(2);
+    let pid = Pid::from_raw(node.pid as i32).context("no pid")?;
+    let job = json!({"algorithm": "pagerank", "iterations": 1000});
+    let is_over = AtomicBool::new(false);
+    scope(|threads| {
+        threads.spawn(|| {
+            while !is_over.load(Relaxed) && kill_process(pid, Signal::STOP).is_ok() {
+                sleep(Duration::from_millis(190));
+                let _ = kill_process(pid, Signal::CONT);
+                sleep(Duration::from_millis(10));
+            }
+        });
+        let outcome = fixture.check("g", &sample().reference(), &[job], "");
+        let outcome = outcome.and_then(|()| await_slow(&fixture, &[&node.id]));
+        is_over.store(true, Relaxed);
+        outcome
+    })?;
+    assert!(!fixture.job("j0")?.resumed_from.is_empty());
+    await_slow(&fixture, &[])
+}
