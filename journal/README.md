@@ -41,6 +41,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Keys, names, unreadable records, and work that waits for memory](hostile-users-and-the-scheduler.md)
 - [The coordinator as parts that own their state](parts-of-the-coordinator.md)
 - [Slow or dead, and what a lost machine costs](slow-or-dead.md)
+- [Finding a machine that limps](slow-machines.md)
 - [Simulation and fuzzing](simulation.md)
 - [The audit](audit.md)
 - [Auditing attacks, power losses and tight memory](audit-attacks.md)

@@ -100,7 +100,10 @@ class Cluster:
         raise NotFound(f"there is no job {id}")
 
     def status(self) -> dict[str, Any]:
-        """The cluster's processes and their health, as `phantom status --json` gives them."""
+        """The cluster's processes and their health, as `phantom status --json` gives them.
+
+        Each node's `slow` is None, or why work is being kept from it although it is up.
+        """
         return dict(self._command("status"))
 
     def quotas(self) -> list[dict[str, Any]]:

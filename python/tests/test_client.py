@@ -139,6 +139,7 @@ def test_a_file_that_panics_the_parquet_decoder_ends_no_node(cluster):
     with pytest.raises(phantom.InvalidInput, match="damaged.parquet: cannot be read as Parquet"):
         cluster.load("damaged", EDGES, Path(__file__).with_name("damaged.parquet"))
     assert [(node["state"], node["failures"]) for node in cluster.status()["nodes"]] == [("up", 0)] * 3
+    assert [node["slow"] for node in cluster.status()["nodes"]] == [None] * 3
 
 
 def test_a_user_connects_by_url_and_is_held_to_their_rights(cluster, known, tmp_path):

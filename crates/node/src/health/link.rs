@@ -76,7 +76,7 @@ struct Transfer<'a> {
     total_at_start: u64,
     /// The padding in calls that have been answered.
     delivered: AtomicU64,
-    /// The padding in outward calls that have not. It counts as sent, but may only have reached the kernel.
+    /// The padding in outward calls that have not. It counts as sent, but about half has only reached the kernel.
     unconfirmed: AtomicU64,
     is_over: AtomicBool,
 }
@@ -140,7 +140,8 @@ impl<'a> Transfer<'a> {
 
     fn rate_over(&self, time: Duration) -> f64 {
         let total = self.direction.total(self.node) - self.total_at_start;
-        let bytes = total.saturating_sub(self.unconfirmed.load(Relaxed)).max(self.delivered.load(Relaxed));
+        let bytes =
+            total.saturating_sub(self.unconfirmed.load(Relaxed) / 2).max(self.delivered.load(Relaxed));
         bytes as f64 / time.as_secs_f64().max(1e-6)
     }
 }

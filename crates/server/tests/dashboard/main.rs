@@ -65,7 +65,9 @@ async fn open(night: Arc<Night>, path: &str) -> String {
 async fn a_night_of_1000_nodes_and_200_jobs_is_all_there() {
     let page = open(Arc::new(Night::new()), "/#token=right").await;
     assert!(page.contains("<main>"), "{page}");
-    assert_eq!(page.matches(r#"class="node up""#).count(), 984);
+    assert_eq!(page.matches(r#"class="node up""#).count(), 983);
+    assert_eq!(page.matches(r#"class="node slow""#).count(), 1);
+    assert!(page.contains("on rack-3 is slow: its link carries 25.0 MB/s"));
     assert_eq!(page.matches(r#"class="node down""#).count(), 16);
     assert_eq!(page.matches("data-job=").count(), 200);
     assert_eq!(page.matches("supersteps from").count(), 95, "5,000 supersteps are drawn 53 to a column");

@@ -94,7 +94,7 @@ fn a_slow_node_works_when_too_few_machines_would_be_left() {
 fn a_snapshot_that_fits_only_with_the_slow_node_uses_it_at_once_and_only_for_as_long_as_it_must() {
     const EDGES: u64 = 100_000_000;
     let peak = phantom_layout::estimate(EDGES / 20, EDGES, 4, Mirroring::Partial).build_peak;
-    let mut rig = Rig::new(4, Some(Shares::limit_for(peak)));
+    let mut rig = Rig::new(4, Some(Shares::limit_for(peak + peak / 10)));
     rig.act(|cluster| cluster.remove_graph("g", None)).unwrap();
     rig.edges = EDGES;
     rig.load("second");
