@@ -69,10 +69,10 @@ async fn add_dependencies(mut graph: Graph, score: Field<f64>) -> Result<()> {
     let mailbox = search.into_mailbox();
     while graph.pop_set(&mut levels, &level) {
         graph.edge_map(Direction::In, &mailbox, &level).await?;
-        graph.vertex_map(&level, |v| {
+        graph.send(&mailbox, &level, |v| {
             let delta = (sigma.get(v) * mailbox.received(v)).to_f64();
             score.update(v, |score| score + delta);
-            mailbox.send(v, Real::new(1.0 + delta) / sigma.get(v));
+            Real::new(1.0 + delta) / sigma.get(v)
         });
     }
     Ok(())

@@ -39,6 +39,19 @@ impl Bits {
         self.test()(bit)
     }
 
+    /// As [`contains`](Self::contains), with a plain load that the compiler may move out of a loop. An atomic one would
+    /// keep every other load in the loop too.
+    ///
+    /// # Safety
+    /// The set must be of a pass that has lent this master to this thread.
+    #[inline(always)]
+    pub unsafe fn contains_lent(&self, master: usize) -> bool {
+        // SAFETY: a pass's sets have a bit for every master, and only the thread to which a word's vertices are lent
+        // writes that word.
+        let word = unsafe { self.words.get_unchecked(master / 64).as_ptr().read() };
+        word >> (master % 64) & 1 == 1
+    }
+
     /// The word that holds a bit.
     #[inline]
     pub fn word(&self, bit: usize) -> u64 {
@@ -97,6 +110,15 @@ impl Bits {
     #[inline]
     pub fn remove_word(&self, first: usize, bits: u64) {
         self.words[first / 64].store(self.word(first) & !bits, Relaxed);
+    }
+
+    /// Empties a [`BLOCK`], with the same care as [`insert_word`](Self::insert_word).
+    #[inline]
+    pub fn clear_block(&self, block: usize) {
+        if let noted @ 1.. = self.summary(block) {
+            ones(block * 64, noted).for_each(|word| self.words[word].store(0, Relaxed));
+            self.summary[block].store(0, Relaxed);
+        }
     }
 
     /// Adds the members that another set has in a range of whole blocks, which no other thread may change meanwhile.

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::ptr::NonNull;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use bytemuck::Pod;
 use parking_lot::Mutex;
@@ -12,26 +12,39 @@ use phantom_runtime::{Pages, Workers};
 /// How many random reads are started before the first is used: about what hides the wait for memory.
 pub(crate) const AHEAD: usize = 48;
 
+pub(crate) const CACHE_LINE: usize = 64;
+
 /// The masters that one task of a sweep visits before the next has its turn. Their mailbox rows fit in a core's cache.
 pub(crate) const RUN: usize = 128;
 
-/// Starts loading what a sweep will want in its next run, given what it wants now and the bytes for each master.
+/// Starts loading what a sweep will want in its next run, given what it wants now.
 ///
 /// The processor would not foresee it: a sweep for many tasks reads a little of each of very many arrays.
 #[inline(always)]
-pub(crate) fn prefetch_next_run<T>(item: NonNull<T>, stride: usize) {
+pub(crate) fn prefetch_next_run<T>(item: NonNull<T>) {
+    prefetch_far(item.as_ptr().wrapping_add(RUN).cast());
+}
+
+/// Starts loading any address into the second-level cache, which leaves the first to what is wanted sooner.
+#[inline(always)]
+pub(crate) fn prefetch_far(address: *const u8) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: a prefetch is only a hint, and may name any address.
     unsafe {
         use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T1>(item.as_ptr().wrapping_byte_add(RUN * stride).cast());
+        _mm_prefetch::<_MM_HINT_T1>(address.cast());
     }
     #[cfg(not(target_arch = "x86_64"))]
-    let _ = (item, stride);
+    let _ = address;
 }
 
 /// Arrays below this many bytes come from the heap. A pass has hundreds of them, and a mapping costs whole pages.
 const SMALLEST_MAPPING: usize = 64 << 10;
+
+/// Mapped arrays start at different places in their first page. A sweep reads dozens of arrays at the same index, and
+/// if all started alike, those reads would compete for one set of each cache.
+const STAGGER: usize = 2 * CACHE_LINE;
+const PAGE: usize = 4096;
 
 /// The bytes that one thread zeroes at a time.
 const ZEROED_TOGETHER: usize = 1 << 20;
@@ -83,14 +96,17 @@ impl<T: Pod> Cells<T> {
 
     /// As [`new`](Self::new), but it may reuse memory, and then only the first `resident` items are zero.
     pub fn pooled(len: usize, resident: usize, workers: &Workers, pool: &Pool) -> Self {
-        const { assert!(align_of::<T>() <= 4096, "a mapping is aligned only to a page") };
+        static MADE: AtomicUsize = AtomicUsize::new(0);
+        const { assert!(align_of::<T>() <= STAGGER, "an array is aligned only to its stagger") };
         assert!(resident <= len, "only items of the array can be resident");
         let bytes = len.checked_mul(size_of::<T>()).expect("the size of an array fits in the address space");
         if bytes < SMALLEST_MAPPING {
             let mut heap = bytemuck::zeroed_vec(len);
             return Self { items: NonNull::from(&mut *heap), _heap: heap, mapped: None };
         }
-        let resident_bytes = resident * size_of::<T>();
+        let start = MADE.fetch_add(5, Relaxed).wrapping_mul(STAGGER) % PAGE;
+        let bytes = bytes.saturating_add(PAGE);
+        let resident_bytes = start + resident * size_of::<T>();
         let mut pages = match pool.take(bytes) {
             Some(mut pages) => {
                 workers.map(pages[..resident_bytes].chunks_mut(ZEROED_TOGETHER), |chunk| chunk.fill(0));
@@ -98,7 +114,7 @@ impl<T: Pod> Cells<T> {
             }
             None => Pages::resident(bytes, resident_bytes, workers),
         };
-        let items = NonNull::slice_from_raw_parts(NonNull::from(&mut *pages).cast(), len);
+        let items = NonNull::slice_from_raw_parts(NonNull::from(&mut pages[start..]).cast(), len);
         Self { items, _heap: Vec::new(), mapped: Some((pages, pool.clone())) }
     }
 

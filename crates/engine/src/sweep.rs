@@ -3,17 +3,15 @@
 //! A sweep can serve several tasks at once. It then lets each of them visit a short run of vertices before it moves
 //! to the next run, so that the mailbox rows which the tasks share are read from memory only once.
 
+use std::cell::{RefCell, RefMut};
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use parking_lot::{Mutex, MutexGuard};
-
 use crate::bits::{BLOCK, Bits, ones};
-
 use crate::cells::RUN;
 use crate::channel::WORTH_FORKING;
 use crate::engine::Engine;
-use crate::vertex::{Context, Vertex};
+use crate::vertex::{Context, PassId, Vertex};
 
 /// One task's part in a sweep.
 #[derive(Clone, Copy)]
@@ -33,6 +31,11 @@ pub(crate) struct Run<'a> {
 }
 
 impl<'a> Run<'a> {
+    #[inline]
+    pub fn pass(&self) -> PassId {
+        self.context.pass
+    }
+
     /// Each word of `set` that may have members in the run: the number of its first bit, and those members.
     #[inline]
     pub fn words<'s>(&self, set: &'s Bits) -> impl Iterator<Item = (usize, u64)> + 's {
@@ -44,10 +47,11 @@ impl<'a> Run<'a> {
     /// The vertices of one such word.
     #[inline]
     pub fn vertices(&self, first: usize, bits: u64) -> impl Iterator<Item = Vertex<'a>> {
-        assert!(self.masters.start <= first && first + 64 <= self.masters.end, "the word is in the run");
+        let word = first / 64;
+        assert!(self.masters.start / 64 <= word && word < self.masters.end / 64, "the word is in the run");
         let context = self.context;
         // SAFETY: a sweep holds the pass's lock, and gives each run to one thread.
-        ones(first, bits).map(move |master| unsafe { Vertex::lend(context, master) })
+        ones(0, bits).map(move |bit| unsafe { Vertex::lend(context, word * 64 + bit % 64) })
     }
 
     /// Visits the members that `set` has in the run. `visit` may take the vertex that it is given out of the set.
@@ -61,25 +65,34 @@ impl<'a> Run<'a> {
     }
 }
 
-/// One value for each thread of a sweep.
-pub(crate) struct PerThread<T>(Vec<Padded<T>>);
+/// One value for each thread of a sweep. It has no lock, which would wait for all of the thread's stores to land.
+pub(crate) struct PerThread<T> {
+    values: Vec<Padded<T>>,
+    pass: PassId,
+}
 
 #[repr(align(128))]
-struct Padded<T>(Mutex<T>);
+struct Padded<T>(RefCell<T>);
+
+// SAFETY: a value is reached only through a run of its pass. A pass does one sweep at a time, in which each thread's
+// runs have a number of their own.
+unsafe impl<T: Send> Sync for PerThread<T> {}
 
 impl<T> PerThread<T> {
     pub fn new(context: &Context, start: impl Fn() -> T) -> Self {
-        Self((0..context.workers.threads()).map(|_| Padded(Mutex::new(start()))).collect())
+        let values = (0..context.workers.threads()).map(|_| Padded(RefCell::new(start()))).collect();
+        Self { values, pass: context.pass }
     }
 
     /// The value of the thread that has the run.
     #[inline]
-    pub fn of(&self, run: &Run) -> MutexGuard<'_, T> {
-        self.0[run.thread].0.lock()
+    pub fn of<'a>(&'a self, run: &'a Run) -> RefMut<'a, T> {
+        assert!(run.pass() == self.pass, "the run is of the same pass");
+        self.values[run.thread].0.borrow_mut()
     }
 
     pub fn into_values(self) -> impl Iterator<Item = T> {
-        self.0.into_iter().map(|Padded(value)| value.into_inner())
+        self.values.into_iter().map(|Padded(value)| value.into_inner())
     }
 }
 
@@ -91,7 +104,7 @@ impl Engine {
         }
         let context = &*self.context;
         let sets: Vec<&Bits> = visitors.iter().map(|visitor| visitor.set).collect();
-        for_each_block(context, &sets, |block, occupied, thread| {
+        for_each_block(context, &sets, Grain::Members, |block, occupied, thread| {
             let end = context.masters().min((block + 1) * BLOCK);
             // Cutting a block into runs costs calls, and gains nothing unless several tasks read many of its rows.
             let step = if visitors.len() > 1 && occupied.count_ones() > 8 { RUN } else { BLOCK };
@@ -102,6 +115,25 @@ impl Engine {
                     (visitor.visit)(Run { context, masters: masters.clone(), words, thread });
                 }
             }
+        });
+    }
+
+    /// Adds the members of one set to others. It does nothing in a replay.
+    pub fn copy_members(&mut self, from: &Bits, to: &[&Bits]) {
+        if self.is_replaying() {
+            return;
+        }
+        for_each_block(&self.context, &[from], Grain::Words, |block, occupied, _| {
+            for set in to {
+                words_of(block, occupied).for_each(|first| set.insert_word(first, from.word(first)));
+            }
+        });
+    }
+
+    /// Empties sets of masters.
+    pub fn clear(&mut self, sets: &[&Bits]) {
+        for_each_block(&self.context, sets, Grain::Words, |block, _, _| {
+            sets.iter().for_each(|set| set.clear_block(block));
         });
     }
 
@@ -122,17 +154,40 @@ impl Engine {
     }
 }
 
-/// Calls `work` for each [`BLOCK`] of masters in which any of the sets may have members, in parallel if those are
-/// many. It is given the block's number, which of its words those are, and a number for its thread.
-pub(crate) fn for_each_block(context: &Context, sets: &[&Bits], work: impl Fn(usize, u64, usize) + Sync) {
+/// What the time of some work on sets goes by.
+#[derive(Clone, Copy)]
+pub(crate) enum Grain {
+    Members,
+    Words,
+}
+
+/// The first master of each of a block's `occupied` words.
+#[inline]
+pub(crate) fn words_of(block: usize, occupied: u64) -> impl Iterator<Item = usize> {
+    ones(0, occupied).map(move |word| block * BLOCK + word * 64)
+}
+
+/// Calls `work` for each [`BLOCK`] of masters in which any of the sets may have members, in parallel if that is much
+/// work. It is given the block's number, which of its words those are, and a number for its thread.
+pub(crate) fn for_each_block(
+    context: &Context,
+    sets: &[&Bits],
+    grain: Grain,
+    work: impl Fn(usize, u64, usize) + Sync,
+) {
     let masters = context.masters();
     let blocks = masters.div_ceil(BLOCK);
     let threads = context.workers.threads();
-    let mut members = 0;
+    let mut amount = 0;
     let is_worth_forking = threads > 1
         && sets.iter().any(|set| {
-            members += set.count_up_to(0..masters, WORTH_FORKING);
-            members >= WORTH_FORKING
+            amount += match grain {
+                Grain::Members => set.count_up_to(0..masters, WORTH_FORKING),
+                Grain::Words => {
+                    (0..blocks).map(|block| set.summary(block).count_ones() as usize).sum::<usize>() / 4
+                }
+            };
+            amount >= WORTH_FORKING
         });
     // Eight words of a summary share a cache line, so threads take that many blocks at a time if there are enough.
     let together = if is_worth_forking { (blocks / 4 / threads).clamp(1, 8) } else { blocks.max(1) };

@@ -52,10 +52,10 @@ impl PowerIteration {
             let rank = self.rank(v);
             observe(v, rank);
             let out_degree = self.out_degree.get(v);
-            self.shares.send(v, Probability(rank / f64::from(out_degree.max(1))));
-            Sum(rank).only_if(out_degree == 0)
+            let share = Probability(rank / f64::from(out_degree.max(1)));
+            (share, Sum(rank).only_if(out_degree == 0))
         };
-        graph.aggregate(&self.dangling, &vertices, share_out).await?;
+        graph.send_and_aggregate(&self.shares, &self.dangling, &vertices, share_out).await?;
         graph.edge_map(Direction::Out, &self.shares, &vertices).await?;
         Ok(())
     }

@@ -77,7 +77,7 @@ impl Engine {
         note: impl Fn(usize, U::Wire) + Sync,
     ) -> Result<Bits, Broken> {
         let buffers = Buffers::<U>::new(&self.context);
-        gather(&buffers, self, sets);
+        let senders = gather(&buffers, self, sets).senders;
         let heard = Bits::new(self.plan.marks);
         let listener: &Listener<U> = &|marks, values| {
             let mut heard = heard.appender();
@@ -87,7 +87,6 @@ impl Engine {
             }
         };
         let no_targets = Bits::new(0);
-        let senders = buffers.sending.count(0..self.context.masters());
         let (mut step, channel) = Superstep::new(self, &buffers, &no_targets, EVERY_EDGE, senders);
         step.listener = Some(listener);
         channel.exchange::<Tally>(&RemoteHalf::prepare(&step), &[]).await?;

@@ -3,10 +3,14 @@
 //! A task keeps its senders and receivers as sets of its own, while the kernels want one update for each vertex.
 //! For 64 vertices and up to 64 lanes, going from one to the other is the transposition of a square of bits.
 
-use crate::bits::{BLOCK, Bits, ones, transpose};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use phantom_runtime::prefetch;
+
+use crate::bits::{Bits, ones, transpose};
 use crate::buffers::Buffers;
 use crate::engine::Engine;
-use crate::sweep::for_each_block;
+use crate::sweep::{Grain, for_each_block, words_of};
 use crate::update::Update;
 use crate::vertex::Context;
 
@@ -22,22 +26,34 @@ pub(crate) struct Participant<'a> {
     pub reached: &'a Bits,
 }
 
-/// Marks every master that sends in any lane, and empties its other lanes. Returns the lanes in which any sends.
+/// What [`gather`] found.
+pub(super) struct Gathered {
+    /// The lanes in which any master sends.
+    pub lanes: u64,
+    /// How many masters send.
+    pub senders: usize,
+}
+
+/// Marks every master that sends in any lane, and empties its other lanes.
 pub(super) fn gather<U: Update>(
     buffers: &Buffers<U>,
     engine: &mut Engine,
     sending: &[(usize, &Bits)],
-) -> u64 {
+) -> Gathered {
     let masters = engine.context.masters();
     let sending: Vec<_> = sending.iter().filter(|(_, set)| set.any(0..masters)).collect();
     let sets: Vec<&Bits> = sending.iter().map(|(_, set)| *set).collect();
-    for_each_block(&engine.context, &sets, |block, occupied, _| {
+    let count = AtomicUsize::new(0);
+    let grain = if U::LANES == 1 { Grain::Words } else { Grain::Members };
+    for_each_block(&engine.context, &sets, grain, |block, occupied, _| {
         // SAFETY: the pass's lock is held, and each block goes to one thread.
         let outbox = unsafe { buffers.outbox.share() };
         let write = |master: usize, lanes: u64| outbox[master].update(|written| U::outgoing(written, lanes));
-        for first in ones(0, occupied).map(|word| block * BLOCK + word * 64) {
+        let mut in_block = 0;
+        for first in words_of(block, occupied) {
             let senders = sets.iter().fold(0, |senders, set| senders | set.word(first));
             buffers.sending.insert_word(first, senders);
+            in_block += senders.count_ones() as usize;
             if U::LANES == 1 {
                 continue;
             }
@@ -50,31 +66,36 @@ pub(super) fn gather<U: Update>(
                 let mut square = [0; 64];
                 sending.iter().for_each(|(lane, set)| square[*lane] = set.word(first));
                 transpose(&mut square);
-                ones(0, senders).for_each(|bit| write(first + bit, square[bit]));
+                ones(0, senders).for_each(|bit| {
+                    prefetch(outbox, first + bit + 64);
+                    write(first + bit, square[bit]);
+                });
             }
         }
+        count.fetch_add(in_block, Relaxed);
     });
-    sending.iter().map(|(lane, _)| 1 << lane).sum()
+    Gathered { lanes: sending.iter().map(|(lane, _)| 1 << lane).sum(), senders: count.into_inner() }
 }
 
 /// The masters that are a target of any participant.
 pub(super) fn unite_targets(context: &Context, participants: &[Participant]) -> Bits {
     let united = Bits::new(context.masters());
     let sets: Vec<&Bits> = participants.iter().map(|participant| participant.targets).collect();
-    for_each_block(context, &sets, |block, occupied, _| {
-        for first in ones(0, occupied).map(|word| block * BLOCK + word * 64) {
+    for_each_block(context, &sets, Grain::Words, |block, occupied, _| {
+        for first in words_of(block, occupied) {
             united.insert_word(first, sets.iter().fold(0, |targets, set| targets | set.word(first)));
         }
     });
     united
 }
 
-/// Tells each participant which of its targets were reached. No mirror may be marked as reached any more.
+/// Tells each participant which of its targets were reached, and forgets that. No mirror may be marked as reached.
 pub(super) fn distribute<U: Update>(buffers: &Buffers<U>, engine: &mut Engine, participants: &[Participant]) {
-    for_each_block(&engine.context, &[&buffers.reached], |block, occupied, _| {
+    let grain = if U::LANES == 1 { Grain::Words } else { Grain::Members };
+    for_each_block(&engine.context, &[&buffers.reached], grain, |block, occupied, _| {
         // SAFETY: the pass's lock is held, and nothing writes the inboxes.
         let inbox = unsafe { buffers.inbox.share() };
-        for first in ones(0, occupied).map(|word| block * BLOCK + word * 64) {
+        for first in words_of(block, occupied) {
             let reached = buffers.reached.word(first);
             let tell = |participant: &Participant, reached: u64| {
                 if reached != 0 {
@@ -96,5 +117,6 @@ pub(super) fn distribute<U: Update>(buffers: &Buffers<U>, engine: &mut Engine, p
             }
             participants.iter().for_each(|participant| tell(participant, square[participant.lane]));
         }
+        buffers.reached.clear_block(block);
     });
 }

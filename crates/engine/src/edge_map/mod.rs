@@ -25,6 +25,7 @@ use futures::future::BoxFuture;
 use phantom_transport::Broken;
 
 pub(crate) use self::confine::Confine;
+use self::lanes::Gathered;
 pub(crate) use self::lanes::Participant;
 use self::remote::RemoteHalf;
 use self::step::Superstep;
@@ -72,10 +73,10 @@ impl<U: Update> Kernel for Buffers<U> {
             let context = engine.context.clone();
             let masters = context.masters();
             let sending: Vec<_> = participants.iter().map(|it| (it.lane, it.sending)).collect();
-            let tally = Tally { lanes: lanes::gather(self, engine, &sending), ..engine.tally() };
-            participants.iter().for_each(|participant| participant.sending.clear_from(0));
+            let Gathered { lanes, senders } = lanes::gather(self, engine, &sending);
+            let tally = Tally { lanes, ..engine.tally() };
+            engine.clear(&Vec::from_iter(participants.iter().map(|participant| participant.sending)));
 
-            let senders = self.sending.count(0..masters);
             let united;
             let targets = match participants {
                 [only] => only.targets,
@@ -90,10 +91,10 @@ impl<U: Update> Kernel for Buffers<U> {
             let total = channel.exchange(&RemoteHalf::prepare(&step), &[tally]).await?;
             self.reached.clear_from(masters);
             step.flows.iter().for_each(|&flow| step.deliver(flow));
-            self.sending.clear_from(0);
+            engine.clear(&[&self.sending]);
+            self.sending.clear_from(masters);
 
             lanes::distribute(self, engine, participants);
-            self.reached.clear_from(0);
             Ok(total[0])
         })
     }

@@ -23,11 +23,22 @@ impl Graph {
         mailbox: &Mailbox<M>,
         targets: &Vertices,
     ) -> Result<bool> {
-        mailbox.lane().reached.clear_from(0);
+        self.edge_map_clearing(direction, mailbox, targets, None).await
+    }
+
+    /// An [`edge_map`](Self::edge_map) that also empties a set, in one pass with those of the other tasks.
+    pub(super) async fn edge_map_clearing<M: Message>(
+        &mut self,
+        direction: Direction,
+        mailbox: &Mailbox<M>,
+        targets: &Vertices,
+        spent: Option<&VertexSet>,
+    ) -> Result<bool> {
         let edge_map = EdgeMap {
             lane: mailbox.lane().clone(),
             direction,
             targets: targets.bits.clone(),
+            spent: spent.map(|set| set.bits.clone()),
             subgraph: self.job.subgraph.clone(),
             confine: self.confine,
             levels_left: self.levels_left,
@@ -37,13 +48,9 @@ impl Graph {
 
     /// Calls `visit`, in parallel, on each vertex that received anything in the mailbox's last edge map.
     pub fn for_each_received<M: Message>(&mut self, mailbox: &Mailbox<M>, visit: impl Fn(Vertex, M) + Sync) {
-        let reached = &mailbox.lane().reached;
-        self.sweep(reached, |run| {
-            for (first, candidates) in run.words(reached) {
-                for v in run.vertices(first, mailbox.receivers(&run, first, candidates)) {
-                    visit(v, mailbox.received(v));
-                }
-            }
+        #[expect(clippy::redundant_closure, reason = "a reference to the closure is not inlined")]
+        self.sweep(&mailbox.lane().reached, |run| {
+            mailbox.for_receivers(&run, |receivers| receivers.for_each(|v, message| visit(v, message)));
         });
     }
 
@@ -83,7 +90,7 @@ impl Graph {
         if let Some(towards_me) = towards_me {
             self.confine = self.confine.max(Confine::Slots);
             let ones = self.brief_mailbox();
-            self.vertex_map(&vertices, |v| ones.send(v, Sum(1)));
+            self.send(&ones, &vertices, |_| Sum(1));
             self.edge_map(towards_me, &ones, &vertices).await?;
             self.vertex_map(&vertices, |v| degrees.set(v, ones.received(v).0));
         } else {

@@ -82,7 +82,11 @@ impl Graph {
 
     /// All its vertices.
     pub fn vertices(&self) -> Vertices {
-        Vertices { bits: self.job.subgraph.vertices.clone(), _charge: None }
+        Vertices {
+            bits: self.job.subgraph.vertices.clone(),
+            pass: self.job.session.context.pass,
+            _charge: None,
+        }
     }
 
     /// Shrinks the graph to the present members of a set, for the rest of the program. That saves sending to other
@@ -97,16 +101,14 @@ impl Graph {
     /// A new set, empty.
     pub fn set(&mut self) -> VertexSet {
         let bits = self.job.session.lock().containers.track(Bits::new(self.job.session.context.masters()));
-        VertexSet(Vertices { bits, _charge: Some(Arc::new(self.charge(Cost::bits(1)))) })
+        let pass = self.job.session.context.pass;
+        VertexSet(Vertices { bits, pass, _charge: Some(Arc::new(self.charge(Cost::bits(1)))) })
     }
 
     /// A new set, with the members of another.
     pub fn copy(&mut self, set: &Vertices) -> VertexSet {
         let copy = self.set();
-        let engine = self.job.session.lock();
-        if !engine.is_replaying() {
-            copy.bits.insert_all(&set.bits, 0..engine.context.masters());
-        }
+        self.job.session.lock().copy_members(&set.bits, &[&copy.bits]);
         copy
     }
 

@@ -4,6 +4,7 @@ use std::any::TypeId;
 
 use super::handle::Graph;
 use crate::error::Result;
+use crate::mailbox::{Mailbox, Message};
 use crate::merge::{Merge, Sum, merge_bytes};
 use crate::state::{Aggregator, Vertices};
 use crate::sweep::{PerThread, Run};
@@ -33,9 +34,27 @@ impl Graph {
         visit: impl Fn(Vertex) -> M + Sync,
     ) -> Result<()> {
         let here = self.merge_members(set, visit);
-        let total = self.merge_nodes(here, false).await?;
-        aggregator.set(&mut self.job.session.lock(), total);
-        Ok(())
+        self.merge_into(aggregator, here).await
+    }
+
+    /// Does a [`send`](Self::send) and an [`aggregate`](Self::aggregate) in one visit to each member of a set.
+    pub async fn send_and_aggregate<M: Message, A: Merge>(
+        &mut self,
+        mailbox: &Mailbox<M>,
+        aggregator: &Aggregator<A>,
+        set: &Vertices,
+        visit: impl Fn(Vertex) -> (M, A) + Sync,
+    ) -> Result<()> {
+        let here = self.merge_runs(set, |run| {
+            let mut total = A::NOTHING;
+            mailbox.send_from(run, &set.bits, |v| {
+                let (message, part) = visit(v);
+                total = total.merge(part);
+                message
+            });
+            total
+        });
+        self.merge_into(aggregator, here).await
     }
 
     /// How many members a set has.
@@ -45,14 +64,27 @@ impl Graph {
     }
 
     fn merge_members<M: Merge>(&mut self, set: &Vertices, visit: impl Fn(Vertex) -> M + Sync) -> M {
-        let totals = PerThread::new(&self.job.session.context, || M::NOTHING);
-        self.sweep(&set.bits, |run: Run| {
+        self.merge_runs(set, |run| {
             let mut total = M::NOTHING;
             run.for_each(&set.bits, |v| total = total.merge(visit(v)));
+            total
+        })
+    }
+
+    fn merge_runs<M: Merge>(&mut self, set: &Vertices, visit: impl Fn(&Run) -> M + Sync) -> M {
+        let totals = PerThread::new(&self.job.session.context, || M::NOTHING);
+        self.sweep(&set.bits, |run: Run| {
+            let total = visit(&run);
             let mut of_thread = totals.of(&run);
             *of_thread = of_thread.merge(total);
         });
         totals.into_values().fold(M::NOTHING, M::merge)
+    }
+
+    async fn merge_into<M: Merge>(&mut self, aggregator: &Aggregator<M>, here: M) -> Result<()> {
+        let total = self.merge_nodes(here, false).await?;
+        aggregator.set(&mut self.job.session.lock(), total);
+        Ok(())
     }
 
     async fn merge_nodes<M: Merge>(&mut self, here: M, is_recorded: bool) -> Result<M> {

@@ -52,25 +52,19 @@ impl<M: Message> Search<M> {
         graph: &mut Graph,
         visit: impl Fn(Vertex, M) + Sync,
     ) -> Result<bool> {
-        if !graph.edge_map(self.direction, &self.mailbox, &self.unseen).await? {
+        if !graph.edge_map_clearing(self.direction, &self.mailbox, &self.unseen, Some(&self.frontier)).await?
+        {
             return Ok(false);
         }
         self.depth += 1;
-        self.frontier.bits.clear_from(0);
         let Self { mailbox, unseen, frontier, .. } = &*self;
-        let lane = mailbox.lane();
-        graph.sweep(&lane.reached, |run| {
-            for (first, candidates) in run.words(&lane.reached) {
-                let found = mailbox.receivers(&run, first, candidates);
-                unseen.bits.remove_word(first, found);
-                frontier.bits.insert_word(first, found);
-                lane.sending.insert_word(first, found);
-                for v in run.vertices(first, found) {
-                    let message = mailbox.read(v, true);
-                    mailbox.write(v, message);
-                    visit(v, message);
-                }
-            }
+        graph.sweep(&mailbox.lane().reached, |run| {
+            mailbox.for_receivers(&run, |found| {
+                unseen.bits.remove_word(found.first, found.members);
+                frontier.bits.insert_word(found.first, found.members);
+                #[expect(clippy::redundant_closure, reason = "a reference to the closure is not inlined")]
+                found.pass_on(|v, message| visit(v, message));
+            });
         });
         Ok(true)
     }

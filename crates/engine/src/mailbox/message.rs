@@ -2,10 +2,11 @@
 
 use std::any::TypeId;
 
-use super::store::{Lane, Rounding, Shape, Side};
+use super::boxes::{Boxes, Side};
+use super::store::{Rounding, Shape};
 use crate::buffers::Buffers;
 use crate::edge_map::Kernel;
-use crate::merge::{Merge, Sum};
+use crate::merge::{Merge, Sum, mask_of};
 use crate::numbers::{Format, Narrow, Probability, Real, Wide};
 use crate::update::{Exact, Lanes, Mask, Signal, Update};
 use crate::vertex::{Context, Vertex};
@@ -40,19 +41,19 @@ pub trait Carried: Copy + Send + Sync + 'static {
     ///
     /// # Safety
     /// As for [`write`](Self::write).
-    unsafe fn holds_message(lane: &Lane, v: Vertex) -> bool;
+    unsafe fn holds_message(boxes: Boxes, v: Vertex) -> bool;
 
     /// Writes it into the vertex's outbox.
     ///
     /// # Safety
     /// The lane must have been made with this type's [`shape`](Self::shape).
-    unsafe fn write(self, lane: &Lane, v: Vertex);
+    unsafe fn write(self, boxes: Boxes, v: Vertex);
 
     /// Reads the vertex's inbox, or gives [`NOTHING`](Self::NOTHING) unless it `has_come`.
     ///
     /// # Safety
     /// As for [`write`](Self::write).
-    unsafe fn read(lane: &Lane, v: Vertex, has_come: bool) -> Self;
+    unsafe fn read(boxes: Boxes, v: Vertex, has_come: bool) -> Self;
 }
 
 /// The most bytes of one vertex's outbox: a cache line.
@@ -93,19 +94,30 @@ fn kernel_of<U: Update>(width: usize, context: &Context) -> Box<dyn Kernel> {
 /// # Safety
 /// One lane of the store must be a `U`.
 #[inline(always)]
-unsafe fn write<U: Update>(lane: &Lane, v: Vertex, wire: U::Wire) {
+unsafe fn write<U: Update>(boxes: Boxes, v: Vertex, wire: U::Wire) {
     // SAFETY: the type is right by the caller's promise, and the vertex is lent to this thread.
-    unsafe { lane.message(Side::Outbox, v).write(wire) }
+    unsafe { boxes.message(Side::Outbox, v).write(wire) }
 }
 
 /// # Safety
 /// One lane of the store must be a `U`.
 #[inline(always)]
-unsafe fn read<U: Update>(lane: &Lane, v: Vertex, has_come: bool) -> U {
+unsafe fn read<U: Update>(boxes: Boxes, v: Vertex, has_come: bool) -> U {
     // SAFETY: as in `write`. An inbox that nothing has come to holds some older bytes, and any are a valid `U`.
-    let stored = unsafe { lane.message::<U>(Side::Inbox, v).as_ref() };
+    let stored = unsafe { boxes.message::<U>(Side::Inbox, v).as_ref() };
     // Choosing between addresses takes no branch, as choosing between floats would.
     *std::hint::select_unpredictable(has_come, stored, &U::NOTHING)
+}
+
+/// As [`read`], for the `f64` with which the inbox of any real number starts. It takes no branch.
+///
+/// # Safety
+/// One lane of the store must be a [`Narrow`], a [`Double`] or a [`Wide`].
+#[inline(always)]
+unsafe fn read_float(boxes: Boxes, v: Vertex, has_come: bool) -> f64 {
+    // SAFETY: as in `read`.
+    let stored = unsafe { boxes.message::<u64>(Side::Inbox, v).read() };
+    f64::from_bits(stored & mask_of(has_come))
 }
 
 impl Carried for bool {
@@ -132,7 +144,7 @@ impl Carried for bool {
     }
 
     #[inline(always)]
-    unsafe fn holds_message(_: &Lane, _: Vertex) -> bool {
+    unsafe fn holds_message(_: Boxes, _: Vertex) -> bool {
         true
     }
 
@@ -142,10 +154,10 @@ impl Carried for bool {
     }
 
     #[inline(always)]
-    unsafe fn write(self, _: &Lane, _: Vertex) {}
+    unsafe fn write(self, _: Boxes, _: Vertex) {}
 
     #[inline(always)]
-    unsafe fn read(_: &Lane, _: Vertex, has_come: bool) -> Self {
+    unsafe fn read(_: Boxes, _: Vertex, has_come: bool) -> Self {
         has_come
     }
 }
@@ -160,21 +172,21 @@ impl<M: Merge> Carried for M {
     }
 
     #[inline(always)]
-    unsafe fn holds_message(lane: &Lane, v: Vertex) -> bool {
+    unsafe fn holds_message(boxes: Boxes, v: Vertex) -> bool {
         // SAFETY: the type is the shape's.
-        unsafe { Self::read(lane, v, true) != <M as Merge>::NOTHING }
+        unsafe { Self::read(boxes, v, true) != <M as Merge>::NOTHING }
     }
 
     #[inline(always)]
-    unsafe fn write(self, lane: &Lane, v: Vertex) {
+    unsafe fn write(self, boxes: Boxes, v: Vertex) {
         // SAFETY: the type is the shape's.
-        unsafe { write::<Exact<M>>(lane, v, self) }
+        unsafe { write::<Exact<M>>(boxes, v, self) }
     }
 
     #[inline(always)]
-    unsafe fn read(lane: &Lane, v: Vertex, has_come: bool) -> Self {
+    unsafe fn read(boxes: Boxes, v: Vertex, has_come: bool) -> Self {
         // SAFETY: the type is the shape's.
-        unsafe { read::<Exact<M>>(lane, v, has_come).0 }
+        unsafe { read::<Exact<M>>(boxes, v, has_come).0 }
     }
 }
 
@@ -192,31 +204,27 @@ impl Carried for Probability {
     }
 
     #[inline(always)]
-    unsafe fn holds_message(lane: &Lane, v: Vertex) -> bool {
+    unsafe fn holds_message(boxes: Boxes, v: Vertex) -> bool {
         // SAFETY: by the caller's promise.
-        unsafe { Self::read(lane, v, true).0 != 0.0 }
+        unsafe { Self::read(boxes, v, true).0 != 0.0 }
     }
 
     #[inline(always)]
-    unsafe fn write(self, lane: &Lane, v: Vertex) {
+    unsafe fn write(self, boxes: Boxes, v: Vertex) {
         // SAFETY: each format has the type that the shape gives it.
         unsafe {
-            match lane.shape.format {
-                Format::Narrow => write::<Narrow>(lane, v, Narrow::store(self.0, Self::BIAS)),
-                Format::Double | Format::Wide => write::<Double>(lane, v, Sum(self.0)),
+            match boxes.format {
+                Format::Narrow => write::<Narrow>(boxes, v, Narrow::store(self.0, Self::BIAS)),
+                Format::Double | Format::Wide => write::<Double>(boxes, v, Sum(self.0)),
             }
         }
     }
 
     #[inline(always)]
-    unsafe fn read(lane: &Lane, v: Vertex, has_come: bool) -> Self {
-        // SAFETY: as in `write`.
-        Self(unsafe {
-            match lane.shape.format {
-                Format::Narrow => read::<Narrow>(lane, v, has_come).to_f64(Self::BIAS),
-                Format::Double | Format::Wide => read::<Double>(lane, v, has_come).0.0,
-            }
-        })
+    unsafe fn read(boxes: Boxes, v: Vertex, has_come: bool) -> Self {
+        let scale = if boxes.format == Format::Narrow { Narrow::scale(Self::BIAS) } else { 1.0 };
+        // SAFETY: the type is the shape's.
+        Self(scale * unsafe { read_float(boxes, v, has_come) })
     }
 }
 
@@ -233,44 +241,36 @@ impl Carried for Real {
     }
 
     #[inline(always)]
-    unsafe fn holds_message(lane: &Lane, v: Vertex) -> bool {
-        // SAFETY: each format has the type that the shape gives it, and the first two are laid out as an `f64`.
-        unsafe {
-            match lane.shape.format {
-                Format::Narrow | Format::Double => read::<Double>(lane, v, true).0.0 != 0.0,
-                Format::Wide => read::<Wide>(lane, v, true).fraction != 0.0,
-            }
-        }
+    unsafe fn holds_message(boxes: Boxes, v: Vertex) -> bool {
+        // SAFETY: the type is the shape's.
+        unsafe { boxes.message::<u64>(Side::Inbox, v).read() != 0 }
     }
 
     #[inline(always)]
-    unsafe fn write(self, lane: &Lane, v: Vertex) {
+    unsafe fn write(self, boxes: Boxes, v: Vertex) {
         let accuracy = &v.context.accuracy;
         // SAFETY: each format has the type that the shape gives it.
         unsafe {
-            match lane.shape.format {
-                Format::Narrow => write::<Narrow>(lane, v, Narrow::store(accuracy.narrow(self), Self::BIAS)),
-                Format::Double => write::<Double>(lane, v, Sum(accuracy.double(self))),
-                Format::Wide => write::<Wide>(lane, v, self.to_wide()),
+            match boxes.format {
+                Format::Narrow => write::<Narrow>(boxes, v, Narrow::store(accuracy.narrow(self), Self::BIAS)),
+                Format::Double => write::<Double>(boxes, v, Sum(accuracy.double(self))),
+                Format::Wide => write::<Wide>(boxes, v, self.to_wide()),
             }
         }
     }
 
     #[inline(always)]
-    unsafe fn read(lane: &Lane, v: Vertex, has_come: bool) -> Self {
+    unsafe fn read(boxes: Boxes, v: Vertex, has_come: bool) -> Self {
         // Mirrors have stored parts of the sum on its way. No part is larger than the whole, so checking that will do.
         let accuracy = &v.context.accuracy;
         // SAFETY: as in `write`.
         unsafe {
-            match lane.shape.format {
+            match boxes.format {
                 Format::Narrow => {
-                    let sum = read::<Narrow>(lane, v, has_come).to_f64(Self::BIAS);
-                    Self::new(accuracy.narrow(Self::new(sum)))
+                    Self::new(accuracy.narrow_sum(Narrow::scale(Self::BIAS) * read_float(boxes, v, has_come)))
                 }
-                Format::Double => {
-                    Self::new(accuracy.double(Self::new(read::<Double>(lane, v, has_come).0.0)))
-                }
-                Format::Wide => Self::from_wide(read(lane, v, has_come)),
+                Format::Double => Self::new(accuracy.double(Self::new(read_float(boxes, v, has_come)))),
+                Format::Wide => Self::from_wide(read(boxes, v, has_come)),
             }
         }
     }

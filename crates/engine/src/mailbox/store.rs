@@ -6,20 +6,20 @@
 
 use std::any::TypeId;
 use std::cell::UnsafeCell;
-use std::ptr::NonNull;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 
+use super::boxes::{Boxes, SIDES, Side};
 use crate::bits::Bits;
 use crate::buffers::TOO_WIDE_TO_MERGE;
-use crate::cells::prefetch_next_run;
 use crate::checkpoint::Persist;
 use crate::edge_map::Kernel;
 use crate::engine::Engine;
 use crate::meter::Cost;
 use crate::numbers::Format;
 use crate::shard::Shard;
+use crate::sweep::Run;
 use crate::vertex::{Context, PassId, Vertex};
 
 /// How one type of message is stored in one format.
@@ -98,11 +98,11 @@ impl Store {
     }
 
     /// Gives a lane the first free place.
-    fn place(self: &Arc<Self>, lane: Weak<Lane>) -> Place {
+    fn place(self: &Arc<Self>, lane: Weak<Lane>, pass: PassId) -> Place {
         let mut lanes = self.lanes.lock();
         let position = lanes.iter().position(|lane| lane.strong_count() == 0).expect("the store has room");
         lanes[position] = lane;
-        Place { store: self.clone(), position, width: self.width, rows: self.kernel.rows() }
+        Place { store: self.clone(), boxes: Boxes::new(self, position, pass) }
     }
 }
 
@@ -134,25 +134,13 @@ pub struct Lane {
 /// Where a lane's messages are.
 struct Place {
     store: Arc<Store>,
-    position: usize,
-    /// Copied from the store, to save a load for each message.
-    width: usize,
-    rows: [NonNull<u8>; 2],
+    boxes: Boxes,
 }
 
 // SAFETY: `place` is guarded as it says, and its pointers lead into the store that it keeps alive.
 unsafe impl Send for Lane {}
 // SAFETY: as above. A message is touched only through its lent vertex, or with the pass's lock held.
 unsafe impl Sync for Lane {}
-
-/// One of a vertex's two boxes.
-#[derive(Clone, Copy)]
-pub(crate) enum Side {
-    Outbox,
-    Inbox,
-}
-
-const SIDES: [Side; 2] = [Side::Outbox, Side::Inbox];
 
 /// A lane's messages, copied out of its store.
 pub(crate) struct Contents([Vec<u8>; 2]);
@@ -166,7 +154,7 @@ impl Lane {
             shape: store.shape,
             sending: Bits::new(masters),
             reached: Bits::new(masters),
-            place: UnsafeCell::new(store.place(lane.clone())),
+            place: UnsafeCell::new(store.place(lane.clone(), engine.context.pass)),
         }))
     }
 
@@ -175,32 +163,31 @@ impl Lane {
         self.check(engine);
         // SAFETY: the pass's lock is held.
         let place = unsafe { &*self.place.get() };
-        (place.store.clone(), place.position)
+        (place.store.clone(), place.boxes.position)
     }
 
-    /// Where a vertex's message is. The pointer may be used for as long as the vertex is lent.
-    ///
-    /// # Safety
-    /// `T` must be the type of one lane on that side, as the lane's [`Shape`] has it.
-    #[inline]
-    pub(crate) unsafe fn message<T>(&self, side: Side, v: Vertex) -> NonNull<T> {
-        debug_assert_eq!(size_of::<T>(), self.shape.sizes[side as usize]);
-        // SAFETY: the vertex is of this pass, and is lent.
-        unsafe { self.locate(side, v.place_in(self.pass), size_of::<T>()).cast() }
+    /// Where its messages are, for as long as a vertex is lent.
+    #[inline(always)]
+    pub(crate) fn boxes_of(&self, v: Vertex) -> Boxes {
+        v.place_in(self.pass);
+        // SAFETY: a vertex of this pass is lent.
+        unsafe { self.boxes() }
+    }
+
+    /// Where its messages are, for as long as a run is lent.
+    #[inline(always)]
+    pub(crate) fn boxes_in(&self, run: &Run) -> Boxes {
+        assert!(run.pass() == self.pass, "a mailbox is used only in the pass that made it");
+        // SAFETY: vertices of this pass are lent.
+        unsafe { self.boxes() }
     }
 
     /// # Safety
-    /// `master` must be one of this pass's, `size` must be the shape's, and the caller must hold the pass's lock or
-    /// a lent vertex.
-    #[inline]
-    unsafe fn locate(&self, side: Side, master: usize, size: usize) -> NonNull<u8> {
-        // SAFETY: the store has a row of `width` messages for every master.
-        unsafe {
-            let place = &*self.place.get();
-            let message = place.rows[side as usize].add((master * place.width + place.position) * size);
-            prefetch_next_run(message, place.width * size);
-            message
-        }
+    /// The caller must hold the pass's lock or a lent vertex.
+    #[inline(always)]
+    unsafe fn boxes(&self) -> Boxes {
+        // SAFETY: nothing changes the place meanwhile.
+        unsafe { (*self.place.get()).boxes }
     }
 
     /// Calls `visit` with the bytes of each of some masters' messages.
@@ -213,14 +200,11 @@ impl Lane {
         mut masters: impl Iterator<Item = usize>,
         mut visit: impl FnMut(&mut [u8]) -> Option<()>,
     ) -> Option<()> {
-        let size = self.shape.sizes[side as usize];
-        if size == 0 {
+        if self.shape.sizes[side as usize] == 0 {
             return Some(());
         }
         // SAFETY: by the caller's promise.
-        masters.try_for_each(|master| unsafe {
-            visit(NonNull::slice_from_raw_parts(self.locate(side, master, size), size).as_mut())
-        })
+        masters.try_for_each(|master| unsafe { visit(self.boxes().bytes(side, master).as_mut()) })
     }
 
     fn members(&self, side: Side) -> &Bits {
@@ -261,7 +245,7 @@ impl Lane {
     pub(crate) fn move_to(self: &Arc<Self>, engine: &mut Engine, store: &Arc<Store>) {
         let contents = self.set_aside(engine);
         // SAFETY: the pass's lock is held, and no vertex is lent.
-        unsafe { *self.place.get() = store.place(Arc::downgrade(self)) };
+        unsafe { *self.place.get() = store.place(Arc::downgrade(self), self.pass) };
         self.put_back(engine, contents);
     }
 }

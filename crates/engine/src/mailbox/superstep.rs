@@ -19,6 +19,8 @@ pub(crate) struct EdgeMap {
     pub lane: Arc<Lane>,
     pub direction: Direction,
     pub targets: Arc<Bits>,
+    /// A set to empty.
+    pub spent: Option<Arc<Bits>>,
     pub subgraph: Subgraph,
     pub confine: Confine,
     /// How many levels the task has yet to pop from a stack.
@@ -28,6 +30,9 @@ pub(crate) struct EdgeMap {
 impl EdgeMap {
     /// Runs requests that have the same store and direction. Tells for each whether any vertex sent, on any node.
     pub async fn run(engine: &mut Engine, requests: &[Self]) -> Result<(Vec<bool>, Tally), Broken> {
+        let reached = requests.iter().map(|request| &request.lane.reached);
+        let spent = requests.iter().filter_map(|request| request.spent.as_deref());
+        engine.clear(&Vec::from_iter(reached.chain(spent)));
         narrow(engine, &requests[0].lane);
         let positions: Vec<usize> = requests.iter().map(|request| request.lane.place(engine).1).collect();
         let tally = match engine.begin().await {

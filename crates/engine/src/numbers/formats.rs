@@ -24,14 +24,22 @@ impl Narrow {
     /// quicker for a single number.
     #[inline(always)]
     pub fn store(value: f64, bias: u64) -> u32 {
-        let rounded = (value.to_bits() + (1 << (DROPPED_BITS - 1))) >> DROPPED_BITS;
-        let rebiased = rounded as i64 - ((1023 - bias as i64) << FRACTION_BITS);
-        select_unpredictable(rebiased < 1 << FRACTION_BITS, 0, rebiased.min(u32::MAX.into())) as u32
+        let most = Self::unpack(u32::MAX).to_f64(bias);
+        let value = if value < most { value } else { most };
+        let shift = (1 << (DROPPED_BITS - 1)) - ((1023 - bias as i64) << 52);
+        let stored = (value.to_bits() as i64).wrapping_add(shift) >> DROPPED_BITS;
+        select_unpredictable(stored < 1 << FRACTION_BITS, 0, stored as u32)
     }
 
     #[inline]
     pub fn to_f64(self, bias: u64) -> f64 {
-        self.0 * f64::from_bits(bias << 52).recip()
+        self.0 * Self::scale(bias)
+    }
+
+    /// What to multiply the held value by.
+    #[inline(always)]
+    pub fn scale(bias: u64) -> f64 {
+        f64::from_bits(bias << 52).recip()
     }
 }
 

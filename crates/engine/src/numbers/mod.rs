@@ -10,7 +10,6 @@
 
 mod formats;
 
-use std::hint::select_unpredictable;
 use std::ops::{Add, Div, Mul};
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
@@ -93,16 +92,23 @@ impl Real {
         Self { fraction, exponent }
     }
 
-    /// Multiplies or divides. Only a result that leaves the range of `f64` takes the slow way.
+    /// Whether its fraction is zero, or so near one that multiplying or dividing two such stays within `f64`.
+    #[inline(always)]
+    fn is_moderate(self) -> bool {
+        // Zeros are too common and too random for a branch of their own, so they are made to pass both tests.
+        let bits = self.fraction.to_bits();
+        bits.wrapping_sub(1) >= 1e-150f64.to_bits() && bits <= 1e150f64.to_bits()
+    }
+
+    /// Multiplies or divides.
     #[inline(always)]
     fn scale(self, other: Self, operation: impl Fn(f64, f64) -> f64, sign: i64) -> Self {
-        let fraction = operation(self.fraction, other.fraction);
-        // Zeros are too common and too random for a branch of their own.
-        let has_zero = self.is_zero() | other.is_zero();
-        if f64::from_bits(select_unpredictable(has_zero, 1f64.to_bits(), fraction.to_bits())).is_normal() {
-            return Self { fraction, exponent: self.exponent + sign * other.exponent };
+        let mut operands = [self, other];
+        if !(self.is_moderate() && other.is_moderate()) {
+            std::hint::cold_path();
+            operands = operands.map(|operand| Self::from_wide(operand.to_wide()));
         }
-        let [left, right] = [self, other].map(Self::to_wide);
+        let [left, right] = operands;
         Self {
             fraction: operation(left.fraction, right.fraction),
             exponent: left.exponent + sign * right.exponent,
@@ -163,15 +169,24 @@ impl Accuracy {
     /// Gives the value of a number that passes through the narrow format, and notes what that may do to it.
     #[inline(always)]
     pub fn narrow(&self, real: Real) -> f64 {
+        let value = real.fraction;
+        // A search's numbers are all exact up to some superstep, so each of these branches seldom changes its way.
+        let is_no_news = if self.flags() & Self::INEXACT == 0 { is_exact(value) } else { is_narrow(value) };
+        if is_no_news && real.exponent == 0 { value } else { self.note_narrow(real) }
+    }
+
+    /// As [`narrow`](Self::narrow), for a sum of numbers that have passed through it. Only its size can be news.
+    #[inline(always)]
+    pub fn narrow_sum(&self, sum: f64) -> f64 {
+        if sum < EXACT_BELOW { sum } else { self.narrow(Real::new(sum)) }
+    }
+
+    #[cold]
+    fn note_narrow(&self, real: Real) -> f64 {
         let value = real.to_f64();
-        // Positive floats are ordered as their bits are, so one comparison tests both ends of the range.
-        let [least, most] = [1e-18, 1e18].map(f64::to_bits);
-        let bits = value.to_bits();
-        let fits = select_unpredictable(real.is_zero(), 0, bits.wrapping_sub(least)) < most - least;
-        if !fits {
+        if !is_narrow(value) || (value == 0.0 && !real.is_zero()) {
             self.raise(Self::INEXACT | Self::OUT_OF_RANGE);
-        }
-        if self.flags() & Self::INEXACT == 0 && !(value < f64::from(1 << 26) && value == value.trunc()) {
+        } else if !is_exact(value) {
             self.raise(Self::INEXACT);
         }
         value
@@ -186,6 +201,21 @@ impl Accuracy {
         }
         value
     }
+}
+
+/// The narrow format holds the whole numbers below this exactly.
+const EXACT_BELOW: f64 = (1 << 26) as f64;
+
+#[inline(always)]
+fn is_exact(value: f64) -> bool {
+    value < EXACT_BELOW && value == value.trunc()
+}
+
+/// Whether a value is zero or well within the narrow format's range.
+#[inline(always)]
+fn is_narrow(value: f64) -> bool {
+    // Positive floats are ordered as their bits are.
+    value.to_bits().wrapping_sub(1) >= 1e-18f64.to_bits() && value.to_bits() < 1e18f64.to_bits()
 }
 
 #[cfg(test)]

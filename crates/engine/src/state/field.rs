@@ -166,7 +166,7 @@ impl Column {
         // SAFETY: the column has a value for every master of its pass, and this one is lent to this thread.
         unsafe {
             let cell = self.units.start().cast::<Cell<T>>().add(v.place_in(self.pass));
-            prefetch_next_run(cell, size_of::<T>());
+            prefetch_next_run(cell);
             cell.as_ref()
         }
     }

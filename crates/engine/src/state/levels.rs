@@ -6,7 +6,6 @@ use super::set::Vertices;
 use crate::bits::Bits;
 use crate::engine::Engine;
 use crate::meter::Charge;
-use crate::sweep::{Run, Visitor};
 use crate::vertex::Vertex;
 
 /// Disjoint sets of vertices, numbered from 0 as they are added, such as the levels of a search.
@@ -26,7 +25,8 @@ impl Levels {
 
     pub(crate) fn new(engine: &Engine, charge: Charge) -> Self {
         let bits = engine.containers.track(Bits::new(engine.context.masters()));
-        Self { members: Vertices { bits, _charge: Some(Arc::new(charge)) }, planes: Vec::new(), len: 0 }
+        let members = Vertices { bits, pass: engine.context.pass, _charge: Some(Arc::new(charge)) };
+        Self { members, planes: Vec::new(), len: 0 }
     }
 
     /// The vertices that are in any level.
@@ -37,22 +37,20 @@ impl Levels {
     /// The number of a member's level.
     #[inline]
     pub fn get(&self, v: Vertex) -> u32 {
-        self.planes.iter().rfold(0, |level, plane| level << 1 | u32::from(plane.contains(v.master)))
+        let master = v.place_in(self.members.pass);
+        // SAFETY: the vertex is of the planes' pass, and is lent.
+        let bit = |plane: &Bits| u32::from(unsafe { plane.contains_lent(master) });
+        self.planes.iter().rfold(0, |level, plane| level << 1 | bit(plane))
     }
 
-    pub(crate) fn add(&mut self, engine: &mut Engine, set: &Bits) {
+    /// Begins the next level, and gives the sets that its members must join.
+    pub(crate) fn add(&mut self, engine: &Engine) -> Vec<&Bits> {
         let level = self.len;
         self.len += 1;
         if level.is_power_of_two() {
             self.planes.push(engine.containers.track(Bits::new(engine.context.masters())));
         }
         let planes = self.planes.iter().enumerate().filter(|(bit, _)| level >> bit & 1 == 1);
-        let sets: Vec<&Bits> = planes.map(|(_, plane)| &**plane).chain([&*self.members.bits]).collect();
-        let visit = |run: Run| {
-            for (first, bits) in run.words(set) {
-                sets.iter().for_each(|set| set.insert_word(first, bits));
-            }
-        };
-        engine.sweep(&[Visitor { set, visit: &visit }]);
+        planes.map(|(_, plane)| &**plane).chain([&*self.members.bits]).collect()
     }
 }

@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use crate::bits::Bits;
 use crate::meter::Charge;
-use crate::vertex::Vertex;
+use crate::vertex::{PassId, Vertex};
 
 /// A set of vertices that can only be read. Visiting it costs in proportion to its members.
 #[derive(Clone)]
 pub struct Vertices {
     pub(crate) bits: Arc<Bits>,
+    pub(crate) pass: PassId,
     /// Absent if no task pays for the set, as with a job's subgraph.
     pub(crate) _charge: Option<Arc<Charge>>,
 }
@@ -19,7 +20,8 @@ impl Vertices {
     /// Whether the vertex is a member.
     #[inline]
     pub fn contains(&self, v: Vertex) -> bool {
-        self.bits.contains(v.master)
+        // SAFETY: the vertex is of the set's pass, and is lent.
+        unsafe { self.bits.contains_lent(v.place_in(self.pass)) }
     }
 }
 
@@ -30,13 +32,13 @@ impl VertexSet {
     /// Adds the vertex.
     #[inline]
     pub fn insert(&self, v: Vertex) {
-        self.bits.insert(v.master);
+        self.bits.insert(v.place_in(self.pass));
     }
 
     /// Takes the vertex out.
     #[inline]
     pub fn remove(&self, v: Vertex) {
-        self.bits.remove(v.master);
+        self.bits.remove(v.place_in(self.pass));
     }
 }
 

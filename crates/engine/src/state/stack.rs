@@ -46,27 +46,32 @@ impl Stack {
         self.len
     }
 
-    pub(crate) fn push(&mut self, engine: &Engine, set: &Bits) {
+    pub(crate) fn push(&mut self, engine: &mut Engine, set: &Bits) {
         let level = self.len;
         self.len += 1;
         if engine.is_replaying() {
             return;
         }
         let mut words = self.words.0.lock();
-        set.words(0..engine.context.masters()).for_each(|(first, bits)| {
+        // Whether a half has members is too random for a branch, so each is written, and then kept or not.
+        let mut len = words.len();
+        for (first, bits) in set.words(0..engine.context.masters()) {
+            words.resize(len + 2, Word::zeroed());
             for half in [0, 32] {
-                let word = Word { level, first: (first + half) as u32, members: (bits >> half) as u32 };
-                words.extend((word.members != 0).then_some(word));
+                words[len] = Word { level, first: (first + half) as u32, members: (bits >> half) as u32 };
+                len += usize::from(words[len].members != 0);
             }
-        });
+        }
+        words.truncate(len);
     }
 
     /// Replaces the members of `set` with those of the top set, unless the stack is empty.
-    pub(crate) fn pop(&mut self, set: &Bits) -> Option<()> {
+    pub(crate) fn pop(&mut self, engine: &mut Engine, set: &Bits) -> Option<()> {
         self.len = self.len.checked_sub(1)?;
-        set.clear_from(0);
+        engine.clear(&[set]);
         let mut words = self.words.0.lock();
-        while let Some(Word { first, members, .. }) = words.pop_if(|word| word.level == self.len) {
+        let below = words.partition_point(|word| word.level < self.len);
+        for Word { first, members, .. } in words.drain(below..) {
             set.insert_word(first as usize / 64 * 64, u64::from(members) << (first % 64));
         }
         Some(())
