@@ -5,6 +5,7 @@
 
 pub mod columns;
 pub mod graph;
+pub mod groups;
 pub mod jobs;
 pub mod json;
 pub mod pass;

@@ -2,9 +2,10 @@
 
 use parking_lot::Mutex;
 use phantom_format::graph::{ShardId, Topology, Way};
-use phantom_runtime::{Pages, Workers};
+use phantom_runtime::Workers;
 
 use crate::numbering::Numbering;
+use crate::runs::SHORTEST_RUN;
 
 /// How many neighbours a master has in the whole snapshot.
 #[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
@@ -25,29 +26,40 @@ impl Degree {
     }
 }
 
-/// The degree of every master.
-pub(crate) fn count(numbering: &Numbering, shards: &[Topology], workers: &Workers) -> Pages<Degree> {
-    let by_master = Mutex::new(Pages::zeroed(numbering.masters()));
-    workers.for_each(shards.len(), |local_shard| {
-        let by_index = count_shard(&shards[local_shard]);
+/// Writes the degrees of the masters of some shards.
+pub(crate) fn count(numbering: &Numbering, shards: &[Topology], by_master: &mut [Degree], workers: &Workers) {
+    let by_master = Mutex::new(by_master);
+    workers.map(shards, |shard| {
+        let by_index = count_shard(shard);
+        let (_, local_shard) = numbering.locate_shard(shard.shard());
         let mut by_master = by_master.lock();
-        for (index, &degree) in by_index.iter().enumerate() {
-            by_master[numbering.master(local_shard, index)] = degree;
+        for (run, degrees) in by_index.chunks(SHORTEST_RUN as usize).enumerate() {
+            let first = numbering.master(local_shard, run * SHORTEST_RUN as usize);
+            by_master[first..][..degrees.len()].copy_from_slice(degrees);
         }
     });
-    by_master.into_inner()
 }
 
-fn count_shard(shard: &Topology) -> Pages<Degree> {
-    let mut degrees = Pages::<Degree>::zeroed(shard.vertices() as usize);
+fn count_shard(shard: &Topology) -> Vec<Degree> {
+    let mut degrees = bytemuck::zeroed_vec::<Degree>(shard.vertices() as usize);
     for other in (0..shard.shards()).map(ShardId) {
-        shard.links(other, |here, there, way: Way| {
-            degrees[here as usize].add_neighbour(way.has_out());
-            // A pair within the shard is listed once, for both of its ends.
-            if other == shard.shard() {
-                degrees[there as usize].add_neighbour(way.has_in());
-            }
-        });
+        for segment in shard.segments(other) {
+            segment.visit(|links| {
+                add_neighbours(&mut degrees, links.rows, links.ways, Way::Out);
+                // A pair within the shard is listed once, for both of its ends.
+                if other == shard.shard() {
+                    add_neighbours(&mut degrees, links.columns, links.ways, Way::In);
+                }
+            });
+        }
     }
     degrees
+}
+
+/// Gives each of some vertices one more neighbour, which it points at if the link goes the way `outward`.
+#[inline]
+fn add_neighbours(degrees: &mut [Degree], indices: &[u32], ways: &[u32], outward: Way) {
+    for (&index, &way) in indices.iter().zip(ways) {
+        degrees[index as usize].add_neighbour(way & outward as u32 != 0);
+    }
 }

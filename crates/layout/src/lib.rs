@@ -16,20 +16,23 @@
 //! both directions. Masters and mirrors together are a node's *proxies*, and are numbered in one range.
 //!
 //! Both nodes hold the edges between them, and derive the same slots in the same order without talking, so no id ever
-//! travels. [`Layout::build`] takes these steps:
+//! travels. A [`Builder`] takes these steps:
 //!
-//! 1. `numbering` gives every vertex of the snapshot a node, and a master's number there.
+//! 1. `numbering` gives every vertex of the snapshot a node, and a master's number there, by `runs` of indices.
 //! 2. `cover` groups the edges to each peer into message slots, as the `rule` says.
-//! 3. `side` lists the slots and the local edges by master, once for each direction, as `lists` that `sort` fills.
+//! 3. `tables` says which edges and slots belong in which row, and `sort` puts them there, a few shards at a time.
+//! 4. `join` lays the rows end to end as `lists`. A [`Side`] has three of those, for one direction.
 //!
 //! `induce` copies the part of a layout that a job's filter keeps, whose masters are a `subset`.
 //! `limits` says how large a layout may be, and `census` counts or predicts what it holds. This crate knows nothing
 //! of the network or of algorithms.
 
+mod builder;
 mod census;
 mod cover;
 mod degrees;
 mod induce;
+mod join;
 mod layout;
 mod limits;
 mod lists;
@@ -37,10 +40,13 @@ mod numbering;
 mod offsets;
 mod packed;
 mod rule;
+mod runs;
 mod side;
 mod sort;
 mod subset;
+mod tables;
 
+pub use builder::Builder;
 pub use census::{Census, Estimate, count_width, estimate, estimate_stored};
 pub use degrees::Degree;
 pub use layout::Layout;

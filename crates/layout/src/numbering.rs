@@ -13,11 +13,10 @@
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
+use phantom_format::graph::ShardId;
 
+use crate::runs::{RunMap, SHORTEST_RUN};
 use crate::subset::Subset;
-
-/// Every run is a whole number of these, so that a run of a shard is whole words of a bit set over the masters.
-const SHORTEST_RUN: u32 = 64;
 
 /// Which node computes on each shard during one epoch.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -98,10 +97,15 @@ impl Interleaving {
 
     /// The inverse of [`master`](Self::master).
     #[inline]
-    fn split(self, master: u32) -> (u32, u32) {
+    pub fn split(self, master: u32) -> (u32, u32) {
         let (first, length) = self.run(master / self.shards);
         let offset = master - first * self.shards;
         (offset / length, first + offset % length)
+    }
+
+    /// The numbers that are set aside for a local shard.
+    pub fn run_map(self, local_shard: u32) -> RunMap {
+        RunMap::new(self.each, |index| self.master(local_shard, index))
     }
 }
 
@@ -250,6 +254,17 @@ impl Numbering {
     #[inline]
     pub(crate) fn interleaving(&self, rank: usize) -> Interleaving {
         self.interleavings[rank]
+    }
+
+    /// The rank of a shard's node, and which local shard it is there.
+    pub(crate) fn locate_shard(&self, shard: ShardId) -> (usize, usize) {
+        let ShardLocation { rank, local_shard } = self.locations[shard.index()];
+        (rank as usize, local_shard as usize)
+    }
+
+    /// The number of shards in the snapshot.
+    pub(crate) fn shard_count(&self) -> usize {
+        self.sizes.len()
     }
 
     pub(crate) fn shards_of(&self, rank: usize) -> &[u32] {

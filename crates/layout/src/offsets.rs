@@ -72,11 +72,6 @@ pub(crate) struct Offsets {
 }
 
 impl Offsets {
-    /// `short` and `anchors` must be of the same rows.
-    pub fn new(short: Pages<ShortOffset>, anchors: Anchors) -> Self {
-        Self { short, anchors }
-    }
-
     /// The offsets of `rows` rows that have the given lengths.
     pub fn from_lengths(rows: usize, lengths: impl Iterator<Item = ShortOffset>) -> Self {
         let mut short = Pages::zeroed(rows + 1);

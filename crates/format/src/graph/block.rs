@@ -5,19 +5,18 @@
 //!
 //! A link has three fields: its direction, the step from the previous link's row, and its column. Within a row the
 //! column is stored as a step too. Each group opens with two bytes that give the widths of the three fields, so the
-//! dense rows of hubs take a few bits a link, and only sparse rows pay for a whole index.
+//! dense rows of hubs take a few bits a link, and only sparse rows pay for a whole index. `cursor` reads them.
 
 use phantom_runtime::varint;
 
-use crate::graph::codec::{Malformed, Reader, ensure};
 use crate::graph::shard::INDEX_BITS;
 
 /// How many links share one set of field widths.
-const GROUP: usize = 32;
+pub(crate) const GROUP: usize = 32;
 
 /// The bytes of the widest group, and eight more so that a 64-bit access at its last bit stays inside. Offsets
 /// into the window are taken modulo 256 only so that the compiler can leave out the bounds checks.
-const WINDOW: usize = 256 + 8;
+pub(crate) const WINDOW: usize = 256 + 8;
 
 /// The direction of the edges between two vertices, seen from the first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -55,7 +54,7 @@ impl Way {
     }
 
     #[inline]
-    fn from_bits(bits: u64) -> Self {
+    pub(crate) fn from_bits(bits: u64) -> Self {
         match bits {
             1 => Self::Out,
             2 => Self::In,
@@ -147,52 +146,4 @@ pub fn pack_block(links: &[Link]) -> Vec<u8> {
     }
     out.shrink_to_fit();
     out
-}
-
-/// How many links a block says that it has.
-pub(crate) fn link_count(block: &[u8]) -> usize {
-    Reader::new(block).varint().unwrap_or(0) as usize
-}
-
-/// Calls `visit(row, column, way)` for each link of a packed block, in order. Whether the indices are in
-/// range is for the caller to check.
-#[inline]
-pub fn visit_block(block: &[u8], mut visit: impl FnMut(u32, u32, Way)) -> Result<(), Malformed> {
-    if block.is_empty() {
-        return Ok(());
-    }
-    let mut reader = Reader::new(block);
-    let mut left = reader.count(block.len() * GROUP)?;
-    let mut row = 0u32;
-    let mut column = 0u32;
-    let mut window = [0; WINDOW];
-    while left > 0 {
-        let header = u32::from(reader.byte()?) | u32::from(reader.byte()?) << 8;
-        let way_bits = header & 3;
-        let step_bits = header >> 2 & 31;
-        let column_bits = header >> 7;
-        ensure(way_bits <= 2 && step_bits.max(column_bits) <= INDEX_BITS, "a block's field is too wide")?;
-        let width = (way_bits + step_bits + column_bits) as usize;
-        let links = left.min(GROUP);
-        let rest = reader.rest;
-        let records = reader.take((links * width).div_ceil(8))?;
-        // Near the block's end a whole window is not left, so the group is copied into one.
-        let bytes: &[u8; WINDOW] = rest.first_chunk().unwrap_or_else(|| {
-            window[..records.len()].copy_from_slice(records);
-            &window
-        });
-        let low = |word: u64, bits: u32| word & ((1 << bits) - 1);
-        for link in 0..links {
-            let bit = link * width;
-            let word = u64::from_le_bytes(std::array::from_fn(|i| bytes[bit / 8 % 256 + i])) >> (bit % 8);
-            let step = low(word >> way_bits, step_bits) as u32;
-            // Whether the row changes is close to random, so a branch here would often be mispredicted.
-            let base = std::hint::select_unpredictable(step == 0, column, 0);
-            row = row.wrapping_add(step);
-            column = base.wrapping_add(low(word >> (way_bits + step_bits), column_bits) as u32);
-            visit(row, column, Way::from_bits(low(word, way_bits) + 1));
-        }
-        left -= links;
-    }
-    reader.finish()
 }

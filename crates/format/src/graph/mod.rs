@@ -4,8 +4,8 @@
 //! shards, where it is known by its *index*. The load chooses the shard and the index, with hubs first, and only the
 //! shard's list of keys records that choice.
 //!
-//! A shard is stored as a few [`Piece`]s: its `keys`, its [`Topology`] (one `block` of edges for each other shard),
-//! and chunks of its property columns. A job adds one [`Part`] to each shard. `codec` and `packed` are the encodings
+//! A shard is stored as a few [`Piece`]s: its `keys`, its [`Topology`] (one `block` of edges for each other shard,
+//! which is read in [`Segment`]s), and chunks of its property columns. A job adds one [`Part`] to each shard. `codec` and `packed` are the encodings
 //! that these share, and `build` makes shards in memory for tests.
 //!
 //! This module does no I/O and knows nothing of nodes. Its decoders return an error on any bad bytes.
@@ -13,18 +13,22 @@
 mod block;
 mod build;
 mod codec;
+mod cursor;
 mod keys;
 mod packed;
 mod part;
 mod piece;
+mod segment;
 mod shard;
 mod topology;
 
-pub use block::{Link, Way, pack_block, visit_block};
+pub use block::{Link, Way, pack_block};
 pub use build::{build_shards, link_shards};
 pub use codec::Malformed;
+pub use cursor::{LinkBatch, visit_block};
 pub use keys::{decode_keys, encode_keys};
 pub use part::{Part, Values};
 pub use piece::{Order, Piece, decode_column, read_column};
+pub use segment::Segment;
 pub use shard::{MAX_SHARD_VERTICES, ShardId, shard_of};
 pub use topology::Topology;

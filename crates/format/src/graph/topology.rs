@@ -10,8 +10,9 @@ use bytes::Bytes;
 use phantom_runtime::varint;
 use phantom_runtime::version::SHARD;
 
-use crate::graph::block::{Way, link_count, visit_block};
+use crate::graph::block::Way;
 use crate::graph::codec::{Malformed, Reader, ensure, put_version};
+use crate::graph::segment::Segment;
 use crate::graph::shard::{MAX_SHARD_VERTICES, ShardId};
 
 /// Every edge that touches one shard, in or out, still packed.
@@ -23,7 +24,9 @@ pub struct Topology {
     shard: ShardId,
     vertices: u32,
     bytes: Bytes,
-    /// Where each shard's block starts in `bytes`, and where the last one ends.
+    /// Of all blocks, each seen from this shard.
+    segments: Vec<Segment>,
+    /// Where each shard's block starts in `segments`, and where the last one ends.
     offsets: Vec<usize>,
 }
 
@@ -65,15 +68,20 @@ impl Topology {
         let shards = reader.count(bytes.len())?;
         ensure(shard.index() < shards, "a shard's number is out of range")?;
         let lengths = (0..shards).map(|_| reader.count(bytes.len())).collect::<Result<Vec<_>, _>>()?;
-        let mut offsets = vec![bytes.len() - reader.rest.len()];
+        let mut segments = Vec::new();
+        let mut offsets = vec![0];
         for (other, length) in lengths.into_iter().enumerate() {
             // The size of the other shard is not known here.
             let bound = |side: usize| if side == shard.index() { vertices } else { MAX_SHARD_VERTICES };
-            check(reader.take(length)?, bound(other.min(shard.index())), bound(other.max(shard.index())))?;
-            offsets.push(offsets[other] + length);
+            let rows = bound(other.min(shard.index()));
+            let columns = bound(other.max(shard.index()));
+            for segment in Segment::split(&bytes.slice_ref(reader.take(length)?), rows, columns)? {
+                segments.push(if other < shard.index() { segment.transposed() } else { segment });
+            }
+            offsets.push(segments.len());
         }
         reader.finish()?;
-        Ok(Self { shard, vertices, bytes, offsets })
+        Ok(Self { shard, vertices, bytes, segments, offsets })
     }
 
     /// Which shard this is.
@@ -96,9 +104,9 @@ impl Topology {
         &self.bytes
     }
 
-    /// How many times [`links`](Self::links) will call its visitor.
-    pub fn link_count(&self, other: ShardId) -> usize {
-        link_count(self.block(other))
+    /// The block between the two shards, in pieces that together visit what [`links`](Self::links) does.
+    pub fn segments(&self, other: ShardId) -> &[Segment] {
+        &self.segments[self.offsets[other.index()]..self.offsets[other.index() + 1]]
     }
 
     /// Calls `visit(index here, index in other, way)` for each linked pair between the two shards.
@@ -107,22 +115,8 @@ impl Topology {
     /// index. In a shard's own block a pair is visited once, with the smaller index first.
     #[inline]
     pub fn links(&self, other: ShardId, mut visit: impl FnMut(u32, u32, Way)) {
-        let outcome = if self.shard <= other {
-            visit_block(self.block(other), visit)
-        } else {
-            visit_block(self.block(other), |row, column, way| visit(column, row, way.reversed()))
-        };
-        outcome.expect("every block was checked when the shard was decoded");
+        for segment in self.segments(other) {
+            segment.visit(|batch| batch.iter().for_each(|(here, there, way)| visit(here, there, way)));
+        }
     }
-
-    fn block(&self, other: ShardId) -> &[u8] {
-        &self.bytes[self.offsets[other.index()]..self.offsets[other.index() + 1]]
-    }
-}
-
-/// Checks that a block decodes, and that its rows and columns are below these bounds.
-fn check(block: &[u8], rows: u32, columns: u32) -> Result<(), Malformed> {
-    let mut in_range = true;
-    visit_block(block, |row, column, _| in_range &= (row < rows) & (column < columns))?;
-    ensure(in_range, "a link names a vertex that its shard does not have")
 }

@@ -1,10 +1,14 @@
 //! Sweeps over the edges between this node and one peer, with a counter for each of their ends.
 
-use phantom_format::graph::{ShardId, Topology, Way};
-use phantom_runtime::Pages;
+use std::collections::VecDeque;
+
+use parking_lot::Mutex;
+use phantom_format::graph::{Link, LinkBatch, Segment, ShardId, Topology, Way};
+use phantom_runtime::{Pages, Workers};
 
 use crate::numbering::{Interleaving, Numbering};
 use crate::packed::Entry;
+use crate::runs::{RunMap, run_of};
 
 /// The two ends of a cut edge.
 pub const HERE: usize = 0;
@@ -15,7 +19,7 @@ pub const LEAVING: usize = 0;
 pub const ARRIVING: usize = 1;
 
 /// How many edges are unpacked at once.
-pub const BATCH: usize = 512;
+pub const BATCH: usize = 2 * LinkBatch::MAX;
 
 /// Counters are cleared one by one, and not all at once, if there are this many for each link.
 const SPARSE: usize = 64;
@@ -33,37 +37,48 @@ pub struct Counter {
 pub struct Counters {
     /// For [`HERE`] and [`THERE`], shard after shard.
     ends: [Pages<Counter>; 2],
+    /// Beside each counter for [`THERE`] that has a mirror, its [mirror index](super::Mirrors). The rest mean nothing.
+    mirror_indices: Pages<u32>,
     /// How many are set aside for each shard.
     stride: usize,
 }
 
 impl Counters {
     pub fn new(numbering: &Numbering) -> Self {
-        let stride = 2 * numbering.largest_shard();
+        let stride = 2 * numbering.largest_shard().max(1);
         let most_shards =
             (0..numbering.nodes()).map(|rank| numbering.shards_of(rank).len()).max().unwrap_or(0);
-        Self { ends: [(); 2].map(|()| Pages::zeroed(most_shards * stride)), stride }
+        let len = most_shards * stride;
+        Self { ends: [(); 2].map(|()| Pages::zeroed(len)), mirror_indices: Pages::zeroed(len), stride }
     }
 }
 
-/// A cut edge within its block.
+/// A cut edge within its block. For each end it holds four times the index in its shard, plus twice the edge's side,
+/// plus one if the edge is mutual.
 #[derive(Clone, Copy, Default)]
-pub struct Edge {
-    /// For each end, twice its index in its shard, plus the edge's side.
-    counters: [u32; 2],
-    mutual: bool,
-}
+#[repr(align(8))]
+pub struct Edge([u32; 2]);
 
 impl Edge {
     #[inline]
     fn new(here: u32, there: u32, side: usize, mutual: bool) -> Self {
-        Self { counters: [2 * here + side as u32, 2 * there + side as u32], mutual }
+        Self([here, there].map(|index| index << 2 | (side as u32) << 1 | u32::from(mutual)))
     }
 
     /// Which of its shard's counters belongs to one end.
     #[inline]
     pub fn counter(self, end: usize) -> usize {
-        self.counters[end] as usize
+        (self.0[end] >> 1) as usize
+    }
+
+    #[inline]
+    fn index(self, end: usize) -> u32 {
+        self.0[end] >> 2
+    }
+
+    #[inline]
+    fn mutual(self) -> bool {
+        self.0[HERE] & 1 == 1
     }
 
     /// [`LEAVING`] or [`ARRIVING`].
@@ -110,6 +125,10 @@ impl SortKey {
 /// The two shards that a batch of edges lies between. Its arrays are by end.
 pub struct Block<'a> {
     pub counters: [&'a mut [Counter]; 2],
+    pub peer_shard: ShardId,
+    /// Whether the block is stored with the peer's indices as its rows.
+    is_transposed: bool,
+    mirror_indices: &'a [u32],
     interleavings: [Interleaving; 2],
     local_shards: [u32; 2],
 }
@@ -123,15 +142,47 @@ impl Block<'_> {
     /// The number of one end's master, on its own node.
     #[inline]
     pub fn master(&self, edge: Edge, end: usize) -> u32 {
-        self.interleavings[end].master(self.local_shards[end], edge.counters[end] / 2)
+        self.interleavings[end].master(self.local_shards[end], edge.index(end))
     }
 
     /// The edge as a key that sorts by the given end, and then by the other.
     #[inline]
     pub fn sort_key(&self, edge: Edge, major_end: usize) -> SortKey {
-        let minor = Entry::new(self.master(edge, 1 - major_end) as usize, edge.mutual);
+        let minor = Entry::new(self.master(edge, 1 - major_end) as usize, edge.mutual());
         SortKey::new(self.master(edge, major_end), minor)
     }
+
+    /// A member's edge as a link between its index and the mirror index. Such links keep the order of the block's.
+    #[inline]
+    pub fn member_link(&self, edge: Edge) -> Link {
+        let member = edge.index(HERE);
+        let mirror = self.mirror_indices[edge.counter(THERE)];
+        let way = if edge.mutual() { Way::Both } else { Way::Out };
+        if self.is_transposed { Link::new(mirror, member, way) } else { Link::new(member, mirror, way) }
+    }
+
+    /// Packs [member links](Self::member_link), to be read with the members as rows.
+    pub fn pack(&self, links: &[Link]) -> Segment {
+        if self.is_transposed { Segment::pack(links).transposed() } else { Segment::pack(links) }
+    }
+}
+
+/// Calls `visit` with every edge of a segment, in batches of at most [`BATCH`].
+#[inline]
+pub fn for_batches(segment: &Segment, mut visit: impl FnMut(&[Edge])) {
+    let mut batch = [Edge::default(); BATCH];
+    segment.visit(|links| {
+        let mut len = 0;
+        for ((&here, &there), &way) in links.rows.iter().zip(links.columns).zip(links.ways) {
+            // Both edges of the pair are written, and only those that exist are counted.
+            let mutual = way == Way::Both as u32;
+            batch[len % BATCH] = Edge::new(here, there, LEAVING, mutual);
+            len += usize::from(way & Way::Out as u32 != 0);
+            batch[len % BATCH] = Edge::new(here, there, ARRIVING, mutual);
+            len += usize::from(way & Way::In as u32 != 0);
+        }
+        visit(&batch[..len]);
+    });
 }
 
 /// The edges between this node and one peer. There are none if the peer is this node.
@@ -140,6 +191,7 @@ pub struct Cut<'a> {
     peer_shards: &'a [u32],
     interleavings: [Interleaving; 2],
     counters: &'a mut Counters,
+    workers: &'a Workers,
 }
 
 impl<'a> Cut<'a> {
@@ -148,61 +200,92 @@ impl<'a> Cut<'a> {
         shards: &'a [Topology],
         peer: usize,
         counters: &'a mut Counters,
+        workers: &'a Workers,
     ) -> Self {
         let peer_shards = if peer == numbering.rank() { &[] } else { numbering.shards_of(peer) };
         let interleavings = [numbering.rank(), peer].map(|rank| numbering.interleaving(rank));
-        Self { shards, peer_shards, interleavings, counters }
+        Self { shards, peer_shards, interleavings, counters, workers }
     }
 
-    /// Calls `visit` with every edge, in batches of at most [`BATCH`].
-    pub fn sweep(&mut self, mut visit: impl FnMut(&mut Block, &[Edge])) {
-        let Counters { ends: [counters_here, counters_there], stride } = self.counters;
-        let mut batch = [Edge::default(); BATCH];
-        for (ours, shard) in self.shards.iter().enumerate() {
-            for (theirs, &other) in self.peer_shards.iter().enumerate() {
+    /// Calls `visit` with every segment of the cut, and returns what it has gathered for each local shard.
+    ///
+    /// A thread takes one local shard, and locks the counters of each of the peer's shards in turn. It puts off those
+    /// that another thread has.
+    pub fn sweep<T: Default + Send>(
+        &mut self,
+        visit: impl Fn(&mut T, &mut Block, &Segment) + Sync,
+    ) -> Vec<T> {
+        let Counters { ends: [counters_here, counters_there], mirror_indices, stride } = self.counters;
+        let counters_there = Vec::from_iter(counters_there.chunks_mut(*stride).map(Mutex::new));
+        let tasks = self.shards.iter().zip(counters_here.chunks_mut(*stride)).enumerate();
+        self.workers.map(tasks, |(ours, (shard, counters_here))| {
+            let mut gathered = T::default();
+            let mut left = VecDeque::from_iter(0..self.peer_shards.len());
+            left.rotate_left(ours % left.len().max(1));
+            let mut put_off = 0;
+            while let Some(theirs) = left.pop_front() {
+                let lock = &counters_there[theirs];
+                let Some(mut counters_there) =
+                    lock.try_lock().or_else(|| (put_off > left.len()).then(|| lock.lock()))
+                else {
+                    left.push_back(theirs);
+                    put_off += 1;
+                    continue;
+                };
+                put_off = 0;
+                let peer_shard = ShardId(self.peer_shards[theirs]);
                 let mut block = Block {
-                    counters: [&mut counters_here[ours * *stride..], &mut counters_there[theirs * *stride..]],
+                    counters: [&mut *counters_here, &mut counters_there],
+                    peer_shard,
+                    is_transposed: peer_shard < shard.shard(),
+                    mirror_indices: &mirror_indices[theirs * *stride..],
                     interleavings: self.interleavings,
                     local_shards: [ours as u32, theirs as u32],
                 };
-                let mut len = 0;
-                shard.links(ShardId(other), |here, there, way| {
-                    // Both edges of the pair are written, and only those that exist are counted.
-                    let mutual = way == Way::Both;
-                    batch[len % BATCH] = Edge::new(here, there, LEAVING, mutual);
-                    len += usize::from(way.has_out());
-                    batch[len % BATCH] = Edge::new(here, there, ARRIVING, mutual);
-                    len += usize::from(way.has_in());
-                    if len > BATCH - 2 {
-                        visit(&mut block, &batch[..len]);
-                        len = 0;
-                    }
-                });
-                if len > 0 {
-                    visit(&mut block, &batch[..len]);
+                for segment in shard.segments(peer_shard) {
+                    visit(&mut gathered, &mut block, segment);
                 }
             }
+            gathered
+        })
+    }
+
+    /// Numbers the mirrors, given the peer's masters that they stand for, by side and in order. Returns the
+    /// [`Mirrors`](super::Mirrors) of each of the peer's shards.
+    pub fn index_mirrors(&mut self, masters: &[Vec<u32>; 2]) -> Vec<[RunMap; 2]> {
+        let mut mirrors = vec![<[RunMap; 2]>::default(); self.peer_shards.len()];
+        for (side, masters) in masters.iter().enumerate() {
+            for (&master, mirror) in masters.iter().zip(0..) {
+                let (theirs, index) = self.interleavings[THERE].split(master);
+                let counter = theirs as usize * self.counters.stride + 2 * index as usize + side;
+                self.counters.mirror_indices[counter] =
+                    mirrors[theirs as usize][side].push(run_of(index), mirror);
+            }
         }
+        mirrors
     }
 
     /// Zeroes the counters for the next cut. In a large cluster, a cut touches few of them.
     pub fn clear_counters(mut self) {
-        let links_of = |shard: &Topology| -> usize {
-            self.peer_shards.iter().map(|&other| shard.link_count(ShardId(other))).sum()
-        };
-        let links: usize = self.shards.iter().map(links_of).sum();
+        let blocks = self
+            .shards
+            .iter()
+            .flat_map(|shard| self.peer_shards.iter().map(|&other| shard.segments(ShardId(other))));
+        let links: usize = blocks.flatten().map(Segment::links).sum();
         if links * SPARSE >= self.counters.ends[HERE].len() {
-            for counters in &mut self.counters.ends {
-                counters.fill(Counter::default());
-            }
+            let stride = self.counters.stride;
+            let shards = self.counters.ends.iter_mut().flat_map(|counters| counters.chunks_mut(stride));
+            self.workers.map(shards, |counters| counters.fill(Counter::default()));
             return;
         }
-        self.sweep(|block, edges| {
-            for (end, counters) in block.counters.iter_mut().enumerate() {
-                for edge in edges {
-                    counters[edge.counter(end)] = Counter::default();
+        self.sweep(|_: &mut (), block, segment| {
+            for_batches(segment, |edges| {
+                for (end, counters) in block.counters.iter_mut().enumerate() {
+                    for edge in edges {
+                        counters[edge.counter(end)] = Counter::default();
+                    }
                 }
-            }
+            });
         });
     }
 }

@@ -8,125 +8,133 @@
 //! 2. Each edge votes for a mirror of the end that has more. An end with enough votes gets one.
 //! 3. Each edge joins a mirror of one of its ends, or else is a phantom.
 //!
-//! `cut` has the sweep itself, and `slots` puts the outcome into the order on which both nodes agree.
-//!
-//! What happens to an edge is as hard to predict as a coin. So edges are handled in batches, by loops with no branch,
-//! in which the processor can work on many at once. That is why `&` and `|` stand where `&&` and `||` would be usual.
+//! `cut` takes threads over the edges, `sweeps` says what each sweep does with them, and `slots` puts the outcome into
+//! the order on which both nodes agree.
 
 mod cut;
 mod slots;
+mod sweeps;
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use phantom_format::graph::Topology;
 use phantom_runtime::Workers;
 
-use self::cut::{ARRIVING, BATCH, Counters, Cut, HERE, LEAVING, THERE};
-pub(crate) use self::slots::SlotEnds;
-use self::slots::UnsortedSlots;
+use self::cut::{ARRIVING, Counters, Cut, HERE, LEAVING, THERE};
+use self::slots::SlotEnds;
+pub(crate) use self::sweeps::MemberLinks;
+use crate::limits::{Limits, TooLarge};
 use crate::numbering::Numbering;
+use crate::packed::Packed;
 use crate::rule::Rule;
+use crate::runs::RunMap;
+use crate::side::PeerSlots;
 
-/// What an edge is on this node. If it is neither, it belongs to a mirror on the peer, and is not listed here.
-const MEMBER: u8 = 1;
-const PHANTOM: u8 = 2;
+/// The numbers of the mirrors of one shard's vertices, on each side.
+///
+/// Such a vertex is known by its *mirror index*: what its index would be if the mirrored vertices of its run were
+/// moved to the front of that run.
+pub(crate) type Mirrors = [RunMap; 2];
 
-/// The message slots with each rank, for the edges that leave this node and for those that arrive.
+/// The message slots of a node with all of its peers.
+pub(crate) struct Cover {
+    /// By side and rank.
+    pub peers: [Vec<PeerSlots>; 2],
+    /// By side.
+    pub terminals: [Packed; 2],
+    /// By shard of the snapshot.
+    pub mirrors: Vec<Mirrors>,
+    /// By local shard, and in order of the peers' ranks and shards.
+    pub members: Vec<Vec<MemberLinks>>,
+}
+
+/// The message slots with one peer.
+struct PeerCover {
+    /// By side.
+    ends: Vec<SlotEnds>,
+    /// By the peer's local shard, numbered from zero.
+    mirrors: Vec<Mirrors>,
+    /// By local shard.
+    members: Vec<Vec<MemberLinks>>,
+}
+
+/// Finds the message slots of a node, from all of its shards in order.
 pub(crate) fn cover(
     numbering: &Numbering,
     shards: &[Topology],
     rule: Rule,
+    limits: Limits,
     workers: &Workers,
-) -> [Vec<SlotEnds>; 2] {
-    let idle_counters = Mutex::new(Vec::new());
-    let by_peer = workers.map(0..numbering.nodes(), |peer| {
-        let idle = idle_counters.lock().pop();
-        let mut counters = idle.unwrap_or_else(|| Counters::new(numbering));
-        let mut cut = Cut::new(numbering, shards, peer, &mut counters);
-        let mut slots = [UnsortedSlots::default(), UnsortedSlots::default()];
-        // With no counts, every edge votes for its target.
-        if rule.two_sided {
-            count_edges(&mut cut);
+) -> Result<Cover, TooLarge> {
+    let by_peer = Vec::from_iter((0..numbering.nodes()).map(|_| Mutex::new(None)));
+    let next_peer = AtomicUsize::new(0);
+    // A cut has a task for each local shard, and needs counters of its own. So only as many are worked on at once as
+    // it takes to keep the threads busy.
+    workers.fork((2 * workers.threads()).div_ceil(shards.len().max(1)), || {
+        let mut counters = Counters::new(numbering);
+        while let peer = next_peer.fetch_add(1, Relaxed)
+            && peer < by_peer.len()
+        {
+            let cut = Cut::new(numbering, shards, peer, &mut counters, workers);
+            *by_peer[peer].lock() = Some(cover_cut(cut, rule, numbering.masters(), workers));
         }
-        vote(&mut cut, rule.threshold, &mut slots);
-        assign(&mut cut, rule.threshold, &mut slots);
-        cut.clear_counters();
-
-        let [leaving, arriving] = slots;
-        let masters = numbering.masters();
-        let sorted = (leaving.sort(LEAVING, masters), arriving.sort(ARRIVING, masters));
-        idle_counters.lock().push(counters);
-        sorted
     });
-    let (leaving, arriving) = by_peer.into_iter().unzip();
-    [leaving, arriving]
+    let by_peer = by_peer.into_iter().map(|cover| cover.into_inner().expect("every peer was taken"));
+    join(numbering, by_peer.collect(), limits)
 }
 
-fn count_edges(cut: &mut Cut) {
-    cut.sweep(|block, edges| {
-        for (end, counters) in block.counters.iter_mut().enumerate() {
-            for edge in edges {
-                let counter = &mut counters[edge.counter(end)];
-                counter.edges = counter.edges.saturating_add(1);
+fn cover_cut(mut cut: Cut, rule: Rule, masters: usize, workers: &Workers) -> PeerCover {
+    // With no counts, every edge votes for its target.
+    if rule.two_sided {
+        sweeps::count_edges(&mut cut);
+    }
+    let mut elected = sweeps::vote(&mut cut, rule.threshold);
+    workers.map(&mut elected[THERE], |masters| masters.sort_unstable());
+    let mirrors = cut.index_mirrors(&elected[THERE]);
+    let (members, mut phantoms) = sweeps::assign(&mut cut, rule.threshold);
+    cut.clear_counters();
+
+    let sides = [LEAVING, ARRIVING].map(|side| {
+        let mirrored = std::mem::take(&mut elected[HERE][side]);
+        (side, elected[THERE][side].len(), mirrored, std::mem::take(&mut phantoms[side]))
+    });
+    let ends = workers.map(sides, |(side, mirrors, mirrored, phantoms)| {
+        SlotEnds::new(side, mirrors, mirrored, phantoms, masters)
+    });
+    PeerCover { ends, mirrors, members }
+}
+
+/// Numbers the mirrors and the terminals of each side, peer after peer.
+fn join(numbering: &Numbering, by_peer: Vec<PeerCover>, limits: Limits) -> Result<Cover, TooLarge> {
+    let mirror_count = by_peer.iter().flat_map(|peer| &peer.ends).map(|ends| ends.mirrors).sum();
+    limits.check_proxies(numbering.masters(), mirror_count)?;
+    for side in [LEAVING, ARRIVING] {
+        limits.check_terminals(by_peer.iter().map(|peer| peer.ends[side].terminals.len()).sum())?;
+    }
+
+    let mut peers = [Vec::<PeerSlots>::new(), Vec::new()];
+    let mut terminals = [Vec::new(), Vec::new()];
+    let mut mirrors = vec![Mirrors::default(); numbering.shard_count()];
+    let mut members = Vec::from_iter(numbering.sizes().map(|_| Vec::new()));
+    for (rank, peer) in by_peer.into_iter().enumerate() {
+        for (side, ends) in peer.ends.into_iter().enumerate() {
+            let first_mirror = peers[side].last().map_or(0, |earlier| earlier.mirrors.end);
+            let first_terminal = peers[side].last().map_or(0, |earlier| earlier.phantoms.end);
+            peers[side].push(PeerSlots {
+                mirrors: first_mirror..first_mirror + ends.mirrors,
+                mirrored: first_terminal..first_terminal + ends.mirrored,
+                phantoms: first_terminal + ends.mirrored..first_terminal + ends.terminals.len(),
+            });
+            terminals[side].push(ends.terminals);
+            for (&shard, of_shard) in numbering.shards_of(rank).iter().zip(&peer.mirrors) {
+                mirrors[shard as usize][side] = of_shard[side].shifted(first_mirror);
             }
         }
-    });
-}
-
-/// Counts the votes, and notes each master here that the peer will mirror, when it reaches the threshold.
-fn vote(cut: &mut Cut, threshold: u16, slots: &mut [UnsortedSlots; 2]) {
-    let mut choices = [0u8; BATCH];
-    let mut selected = [0; BATCH];
-    cut.sweep(|block, edges| {
-        // Reading a counter just after a part of it was written would stall, so all reads come first.
-        for (&edge, choice) in edges.iter().zip(&mut choices) {
-            *choice = edge.preferred_end(block.counters_of(edge)) as u8;
+        for (all, more) in members.iter_mut().zip(peer.members) {
+            all.extend(more);
         }
-        let vote_and_elect_here = |i: usize| {
-            // The remainder changes nothing, but spares a bounds check.
-            let end = usize::from(choices[i]) % 2;
-            let votes = &mut block.counters[end][edges[i].counter(end)].votes;
-            let before = std::mem::replace(votes, votes.saturating_add(1));
-            (u16::from(before) + 1 == threshold) & (end == HERE)
-        };
-        for &i in select(edges.len(), vote_and_elect_here, &mut selected) {
-            let edge = edges[usize::from(i)];
-            slots[edge.side()].mirrored.push(block.master(edge, HERE));
-        }
-    });
-}
-
-/// Notes the edges that are members of a mirror here, and those that are phantoms.
-fn assign(cut: &mut Cut, threshold: u16, slots: &mut [UnsortedSlots; 2]) {
-    let mut kinds = [0u8; BATCH];
-    let mut selected = [0; BATCH];
-    cut.sweep(|block, edges| {
-        for (&edge, kind) in edges.iter().zip(&mut kinds) {
-            let counters = block.counters_of(edge);
-            let is_mirrored = |end: usize| u16::from(counters[end].votes) >= threshold;
-            // An edge whose preferred end got no mirror still joins a mirror of its other end, which costs nothing.
-            let is_member =
-                is_mirrored(THERE) & ((edge.preferred_end(counters) == THERE) | !is_mirrored(HERE));
-            let is_phantom = !is_mirrored(HERE) & !is_mirrored(THERE);
-            *kind = u8::from(is_member) * MEMBER + u8::from(is_phantom) * PHANTOM;
-        }
-        for &i in select(edges.len(), |i| kinds[i] == MEMBER, &mut selected) {
-            let edge = edges[usize::from(i)];
-            slots[edge.side()].members.push(block.sort_key(edge, THERE));
-        }
-        for &i in select(edges.len(), |i| kinds[i] == PHANTOM, &mut selected) {
-            let edge = edges[usize::from(i)];
-            slots[edge.side()].phantoms.push(block.sort_key(edge, edge.target_end()));
-        }
-    });
-}
-
-/// The numbers below `count` that pass `test`, found without a branch. Each is tested once, in order.
-#[inline]
-fn select(count: usize, mut test: impl FnMut(usize) -> bool, selected: &mut [u16; BATCH]) -> &[u16] {
-    let mut len = 0;
-    for i in 0..count.min(BATCH) {
-        selected[len % BATCH] = i as u16;
-        len += usize::from(test(i));
     }
-    &selected[..len]
+    let terminals = terminals.map(|parts| Packed::join(parts, numbering.masters()));
+    Ok(Cover { peers, terminals, mirrors, members })
 }

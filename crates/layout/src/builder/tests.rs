@@ -20,8 +20,11 @@ fn build_all(
         Assignment { ranks: (0..nodes as u32).collect(), sizes: vec![each as u32; nodes], nodes };
     let placement = (0..nodes).map(|rank| (rank * each..(rank + 1) * each).map(|key| key as i64).collect());
     let workers = Workers::new(2);
-    let build =
-        |(rank, shard)| Layout::build_within(limits, &assignment, rank, vec![shard], mode.into(), &workers);
+    let build = |(rank, shard)| {
+        let mut builder = Builder::within(limits, &assignment, rank, mode.into())?;
+        builder.add(vec![shard], &workers);
+        builder.finish(&workers)
+    };
     link_shards(placement.collect(), edges).into_iter().enumerate().map(build).collect()
 }
 

@@ -1,0 +1,76 @@
+//! A stretch of a block that can be read by itself.
+//!
+//! A block can only be decoded from its start, and after placement a shard's block with itself holds most of its
+//! edges. Checking a block reads all of it anyway, so the check notes where reading can resume. Threads can then share
+//! one block, and know beforehand how much each piece holds.
+
+use bytes::Bytes;
+
+use crate::graph::block::{GROUP, Link, pack_block};
+use crate::graph::codec::{Malformed, Reader, ensure};
+use crate::graph::cursor::{Cursor, LinkBatch};
+
+/// The most links in a segment of a stored block.
+const LINKS: usize = 512 * GROUP;
+
+/// Consecutive links of a block that has been checked. It shares the block's bytes.
+#[derive(Clone, Debug)]
+pub struct Segment {
+    /// From its first group to the end of the block.
+    groups: Bytes,
+    /// The row and the column of the link before its first.
+    previous: (u32, u32),
+    links: usize,
+    is_transposed: bool,
+}
+
+impl Segment {
+    /// Packs links that are sorted and [collapsed](Link::collapse).
+    pub fn pack(links: &[Link]) -> Self {
+        let block = Bytes::from(pack_block(links));
+        let (cursor, _) = Cursor::at_start(&block).expect("it was just packed");
+        Self {
+            groups: block.slice_ref(cursor.reader.rest),
+            previous: cursor.previous,
+            links: links.len(),
+            is_transposed: false,
+        }
+    }
+
+    /// Cuts a block into segments. It must decode, and its rows and columns must be below these bounds.
+    pub(crate) fn split(block: &Bytes, rows: u32, columns: u32) -> Result<Vec<Self>, Malformed> {
+        let (mut cursor, mut left) = Cursor::at_start(block)?;
+        let mut segments = Vec::new();
+        while left > 0 {
+            let groups = block.slice_ref(cursor.reader.rest);
+            let previous = cursor.previous;
+            let links = left.min(LINKS);
+            let mut in_range = true;
+            cursor.advance(links, false, |batch| {
+                let largest = |indices: &[u32]| indices.iter().fold(0, |largest, &index| index.max(largest));
+                in_range &= largest(batch.rows) < rows && largest(batch.columns) < columns;
+            })?;
+            ensure(in_range, "a link names a vertex that its shard does not have")?;
+            segments.push(Self { groups, previous, links, is_transposed: false });
+            left -= links;
+        }
+        cursor.reader.finish().map(|()| segments)
+    }
+
+    /// The same links in the same order, each seen from its other end.
+    pub fn transposed(self) -> Self {
+        Self { is_transposed: !self.is_transposed, ..self }
+    }
+
+    /// The number of links.
+    pub fn links(&self) -> usize {
+        self.links
+    }
+
+    /// Calls `visit` with all of its links, in order.
+    #[inline]
+    pub fn visit(&self, visit: impl FnMut(LinkBatch)) {
+        let mut cursor = Cursor { reader: Reader::new(&self.groups), previous: self.previous };
+        cursor.advance(self.links, self.is_transposed, visit).expect("a segment is checked when it is made");
+    }
+}
