@@ -168,10 +168,13 @@ pub fn estimate(vertices: u64, edges: u64, nodes: usize, mode: Mirroring) -> Est
         bytes: bytes as u64,
         mirror_bytes: mirror_bytes as u64,
     };
-    // The peak is either while the topologies are held beside the message slots, or while the last side is sorted
-    // from the list of local edges.
-    let covering =
-        held * 5.0 + (cut + phantoms + mirrors) * width(masters) + masters * 24.0 + cut / nodes * 32.0;
-    let assembling = bytes + (held - cut) * 2.0 * width(masters);
+    // While the topologies are held, so are keys and degrees, the members' links and the terminals. Beside those are
+    // either the counters and the phantoms of two cuts, or the pairs of one shard, of which a node has at least eight.
+    let slots = (cut - phantoms) * 2.5 + (mirrors + 2.0 * phantoms) * width(masters);
+    let cuts = if nodes > 1.0 { 2.0 * (masters * 16.0 + phantoms / (nodes - 1.0) * 32.0) } else { 0.0 };
+    let pairs = (2.0 * held - cut) * 8.0 / (32.0 / nodes).max(8.0);
+    let covering = held * 5.0 + masters * 16.0 + slots + cuts.max(pairs);
+    // The lists are joined a little ahead of freeing their parts, and a side's terminals are sorted all at once.
+    let assembling = bytes * 1.1 + (mirrors / 2.0 + phantoms) * 8.0;
     Estimate { census, build_peak: covering.max(assembling) as u64 }
 }

@@ -3,14 +3,17 @@
 //! A layout is never stored. It is derived from the keys and the topology of the shards that the node computes on,
 //! either straight after a load or after fetching them from their replicas.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::TryStreamExt;
 use phantom_engine::{Records, replicate_records};
 use phantom_format::columns::{Column, Value};
 use phantom_format::graph::{Malformed, Piece, Topology, decode_keys, read_column};
-use phantom_layout::{Assignment, Census, Layout, Mirroring};
+use phantom_layout::{Assignment, Builder, Census, Layout, Mirroring, TooLarge};
 use phantom_protocol::{Build, Fault, Peers, Route, ShardSize, Snapshot};
+use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 
 use crate::run::{Channel, Run};
 
@@ -26,42 +29,97 @@ pub struct LocalGraph {
     records: Option<Records>,
 }
 
-/// Reads the shards that this node owns, from whoever has them, and lays them out.
+/// A shard's stored keys and topology.
+type StoredShard = [Bytes; 2];
+
+/// Reads the shards that this node owns, from whoever has them, and lays them out while the rest are on their way.
 pub async fn build(run: &Run, order: Build) -> Result<LocalGraph, Fault> {
-    let mut blobs = Vec::new();
-    for route in &order.routes {
-        let pieces = [Piece::KEYS, Piece::TOPOLOGY];
-        blobs.extend(pieces.map(|piece| (Snapshot::blob(order.snapshot.id, route.shard, piece), route)));
-    }
-    let shards: Vec<[Bytes; 2]> = run.fetch(blobs).await?.as_chunks().0.to_vec();
-    let is_remote = |route: &Route| !route.sources.contains(&run.node.config.address);
-    let remote = shards.iter().zip(&order.routes).filter(|(_, route)| is_remote(route));
-    let fetched_bytes = remote.flat_map(|(pieces, _)| pieces).map(|piece| piece.len() as u64).sum();
-    let graph = LocalGraph { fetched_bytes, ..lay_out(run, &order, shards)? };
-    add_records(run, graph, &order.routes).await
+    let order = Arc::new(order);
+    // The channel holds no more than the node's shards, which it must have room for anyway.
+    let (arrived, arrivals) = mpsc::unbounded_channel();
+    // Laying out blocks its thread, so it gets one of its own, and this one goes on fetching.
+    let laying_out = run.node.workers.drive(lay_out_arrivals(run.clone(), order.clone(), arrivals));
+    let (fetched_bytes, graph) = futures::try_join!(fetch_shards(run, &order, arrived), laying_out)?;
+    add_records(run, LocalGraph { fetched_bytes, ..graph }, &order.routes).await
 }
 
-/// Derives the layout from each owned shard's stored keys and topology. Blocks until it is built.
-pub fn lay_out(run: &Run, order: &Build, shards: Vec<[Bytes; 2]>) -> Result<LocalGraph, Fault> {
-    let Build { snapshot, peers, .. } = order;
+/// Hands on each owned shard as it arrives, and returns how many bytes came from other nodes.
+async fn fetch_shards(run: &Run, order: &Build, arrived: UnboundedSender<StoredShard>) -> Result<u64, Fault> {
+    let fetch_one = |position: usize| async move {
+        let route = &order.routes[position];
+        let fetch = |piece| {
+            run.node.replicas.fetch(Snapshot::blob(order.snapshot.id, route.shard, piece), &route.sources)
+        };
+        let (keys, topology) = futures::try_join!(fetch(Piece::KEYS), fetch(Piece::TOPOLOGY))?;
+        let is_local = route.sources.contains(&run.node.config.address);
+        Ok::<_, Fault>((if is_local { 0 } else { keys.len() + topology.len() }, [keys, topology]))
+    };
+    let mut shards = pin!(run.fetch_each(order.routes.len(), fetch_one));
+    let mut fetched_bytes = 0;
+    while let Some((remote_bytes, shard)) = shards.try_next().await? {
+        fetched_bytes += remote_bytes as u64;
+        // If the other end has gone, it has failed, and says why.
+        let _ = arrived.send(shard);
+    }
+    Ok(fetched_bytes)
+}
+
+async fn lay_out_arrivals(
+    run: Run,
+    order: Arc<Build>,
+    mut arrivals: UnboundedReceiver<StoredShard>,
+) -> Result<LocalGraph, Fault> {
+    let mut builder = start(&order)?;
+    let mut missing = order.routes.len();
+    while missing > 0 {
+        // Whatever has arrived is added together. So the further this falls behind, the more threads it can use.
+        let mut shards = Vec::new();
+        if arrivals.recv_many(&mut shards, missing).await == 0 {
+            // The fetch has failed. It reports the cause, and then this is dropped.
+            return std::future::pending().await;
+        }
+        missing -= shards.len();
+        add(&run, &mut builder, shards)?;
+    }
+    finish(&run, &order, builder)
+}
+
+/// Derives the layout from all the shards that this node owns. Blocks until it is built.
+pub fn lay_out(run: &Run, order: &Build, shards: Vec<StoredShard>) -> Result<LocalGraph, Fault> {
+    let mut builder = start(order)?;
+    add(run, &mut builder, shards)?;
+    finish(run, order, builder)
+}
+
+fn start(Build { snapshot, peers, .. }: &Build) -> Result<Builder, Fault> {
+    let sizes = snapshot.shards.iter().map(|&ShardSize(vertices, _)| vertices).collect();
+    let assignment = Assignment { ranks: peers.ranks.to_vec(), sizes, nodes: peers.members.len() };
+    Builder::new(&assignment, peers.rank, snapshot.mirroring).map_err(no_room)
+}
+
+fn add(run: &Run, builder: &mut Builder, shards: Vec<StoredShard>) -> Result<(), Malformed> {
     let workers = &run.node.workers;
     let shards =
         workers.map(shards, |[keys, topology]| Ok((decode_keys(&keys)?, Topology::decode(topology)?)));
-    let shards = shards.into_iter().collect::<Result<_, Malformed>>()?;
-    let sizes = snapshot.shards.iter().map(|&ShardSize(vertices, _)| vertices).collect();
-    let assignment = Assignment { ranks: peers.ranks.to_vec(), sizes, nodes: peers.members.len() };
-    let layout = Layout::build(&assignment, peers.rank, shards, snapshot.mirroring, workers);
-    let layout = Arc::new(layout.map_err(|too_large| Fault::NoRoom(too_large.to_string()))?);
-    workers.release_memory();
-    let census = layout.census();
+    builder.add(shards.into_iter().collect::<Result<_, Malformed>>()?, workers);
+    Ok(())
+}
+
+fn finish(run: &Run, order: &Build, builder: Builder) -> Result<LocalGraph, Fault> {
+    let layout = Arc::new(builder.finish(&run.node.workers).map_err(no_room)?);
+    run.node.workers.release_memory();
     Ok(LocalGraph {
-        snapshot: snapshot.clone(),
-        peers: peers.clone(),
-        census,
+        snapshot: order.snapshot.clone(),
+        peers: order.peers.clone(),
+        census: layout.census(),
         layout,
         fetched_bytes: 0,
         records: None,
     })
+}
+
+fn no_room(too_large: TooLarge) -> Fault {
+    Fault::NoRoom(too_large.to_string())
 }
 
 /// Copies every mirrored vertex's properties to its mirrors, if the snapshot asks for that.

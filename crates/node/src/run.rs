@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use phantom_protocol::{Event, Fault, Peers, Report, Route, RunId};
 use phantom_storage::{BlobId, Object, Upload};
 use phantom_transport::{Epoch, Exchange};
@@ -71,20 +71,28 @@ impl Run {
 
     /// Reads blobs, each from this node's disk if it is there and otherwise by its route, and returns them in order.
     pub async fn fetch(&self, blobs: Vec<(BlobId, &Route)>) -> Result<Vec<Bytes>, Fault> {
+        let fetch_one = |position: usize| {
+            let (blob, route) = blobs[position];
+            async move { Ok::<_, Fault>((position, self.node.replicas.fetch(blob, &route.sources).await?)) }
+        };
+        let fetched: BTreeMap<_, _> = self.fetch_each(blobs.len(), fetch_one).try_collect().await?;
+        Ok(fetched.into_values().collect())
+    }
+
+    /// Runs `fetch_one(0)` to `fetch_one(count - 1)`, a few at a time, and yields what they return as it arrives.
+    pub fn fetch_each<F: Future>(
+        &self,
+        count: usize,
+        fetch_one: impl FnMut(usize) -> F,
+    ) -> impl Stream<Item = F::Output> {
         // Neighbouring shards have the same sources. Every node goes through them in an order of its own, so that
         // nodes which all want the same shards do not all ask one source at once.
-        let mut order = Vec::from_iter(0..blobs.len());
+        let mut order = Vec::from_iter(0..count);
         let own = self.node.config.address.as_str();
         order.sort_by_cached_key(|&position| {
             blake3::hash(format!("{own} {position}").as_bytes()).as_bytes().to_owned()
         });
-        let fetch_one = async |position: usize| {
-            let (blob, route) = blobs[position];
-            Ok::<_, Fault>((position, self.node.replicas.fetch(blob, &route.sources).await?))
-        };
-        let fetches = stream::iter(order).map(fetch_one).buffer_unordered(FETCHED_AT_ONCE);
-        let fetched: BTreeMap<_, _> = fetches.try_collect().await?;
-        Ok(fetched.into_values().collect())
+        stream::iter(order).map(fetch_one).buffer_unordered(FETCHED_AT_ONCE)
     }
 
     /// Reads the part that an object has for each routed shard.

@@ -1,11 +1,12 @@
 //! Layouts at their limits, scaled down: offsets have 16 bits in these tests, and the limits on ids are passed in.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use phantom_format::graph::link_shards;
 
 use super::*;
 use crate::offsets::ShortOffset;
+use crate::packed::Entry;
 use crate::rule::Mirroring;
 
 /// Builds every node's layout. Node `r` has one shard, with the `r`-th stretch of `each` keys.
@@ -32,7 +33,7 @@ fn build_all(
 fn slot_ends(layout: &Layout, side: usize, peer: usize, mirrors_first: bool) -> Vec<Vec<i64>> {
     let side = &layout.sides[side];
     let slots = &side.peers[peer];
-    let key = |entry: crate::Entry| layout.key(entry.number());
+    let key = |entry: Entry| layout.key(entry.number());
     let terminal = |terminal| vec![key(side.terminals.get(terminal))];
     let mirrors =
         Vec::from_iter(slots.mirrors.clone().map(|mirror| side.members.row(mirror).map(key).collect()));
@@ -75,6 +76,9 @@ fn assert_lists_by_master_agree(layout: &Layout, side: &Side) {
     let members = pairs(&side.members).into_iter().map(|(mirror, master)| (master, first_mirror + mirror));
     let mirrors = pairs(&side.neighbours).into_iter().filter(|&(_, proxy)| proxy >= masters);
     assert!(mirrors.eq(BTreeSet::from_iter(members)));
+    for lists in [&side.neighbours, &side.terminals_of, &side.members] {
+        assert!((0..lists.rows()).all(|row| lists.row(row).is_sorted_by(|a, b| a.number() < b.number())));
+    }
     let terminals =
         (0..side.terminal_count()).map(|terminal| (side.terminals.get(terminal).number(), terminal));
     assert!(pairs(&side.terminals_of) == BTreeSet::from_iter(terminals));
@@ -98,6 +102,93 @@ fn a_node_may_hold_more_edges_than_an_offset_can_count() {
                 assert!(side.neighbours.len() > 2 * usize::from(ShortOffset::MAX));
                 assert_lists_by_master_agree(layout, side);
             }
+        }
+    }
+}
+
+/// Uneven shards, with hubs and some mutual edges. The first shard's block with itself has several segments.
+fn skewed_graph() -> (Vec<Vec<i64>>, Vec<(i64, i64)>) {
+    const SIZES: [i64; 7] = [3000, 700, 0, 1, 1500, 64, 2100];
+    let key = |shard: usize, index: i64| shard as i64 * 10_000 + index;
+    let placement =
+        SIZES.iter().enumerate().map(|(shard, &size)| (0..size).map(|index| key(shard, index)).collect());
+    let mut state = 1u64;
+    let mut random = |limit: i64| {
+        state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
+        (state >> 33) as i64 % limit
+    };
+    let mut edges = BTreeSet::new();
+    while edges.len() < 200_000 {
+        let [source, target] = [(); 2].map(|()| {
+            let shard = [0, 0, 0, 0, 0, 1, 3, 4, 5, 6][random(10) as usize];
+            let limit = 1 + random(SIZES[shard]);
+            key(shard, random(limit))
+        });
+        if source != target {
+            edges.insert((source, target));
+            edges.extend((random(8) == 0).then_some((target, source)));
+        }
+    }
+    (placement.collect(), edges.into_iter().collect())
+}
+
+#[test]
+fn shards_that_arrive_in_any_order_give_every_edge_once_in_sorted_rows() {
+    let (placement, edges) = skewed_graph();
+    let sizes = Vec::from_iter(placement.iter().map(|keys| keys.len() as u32));
+    let shards = link_shards(placement, &edges);
+    let workers = Workers::new(4);
+    for (ranks, nodes) in [([0; 7], 1), ([0, 1, 1, 0, 0, 1, 1], 2), ([3, 0, 0, 1, 3, 0, 1], 4)] {
+        let assignment = Assignment { ranks: ranks.to_vec(), sizes: sizes.clone(), nodes };
+        for mode in [Mirroring::Partial, Mirroring::Full, Mirroring::None] {
+            let build = |rank: usize| {
+                let mut builder = Builder::new(&assignment, rank, mode).unwrap();
+                for arrivals in [&[6, 1][..], &[4], &[5, 0, 3, 2]] {
+                    let held = arrivals.iter().filter(|&&shard| ranks[shard] as usize == rank);
+                    builder.add(held.map(|&shard| shards[shard].clone()).collect(), &workers);
+                }
+                builder.finish(&workers).unwrap()
+            };
+            let layouts = Vec::from_iter((0..nodes).map(build));
+            assert!(edges_of(&layouts) == edges, "{nodes} nodes, {mode}");
+            for layout in &layouts {
+                layout.sides.iter().for_each(|side| assert_lists_by_master_agree(layout, side));
+                assert_local_edges_are_right(layout, &edges);
+            }
+        }
+    }
+}
+
+/// Checks the degrees, and the edges between masters on both sides, with their marks of being mutual.
+fn assert_local_edges_are_right(layout: &Layout, edges: &[(i64, i64)]) {
+    let mut masters = BTreeMap::new();
+    for (shard, size) in layout.numbering.sizes().enumerate() {
+        let numbers = (0..size).map(|index| layout.numbering.master(shard, index));
+        masters.extend(numbers.map(|master| (layout.key(master), master)));
+    }
+    let mut degrees = vec![(0, 0); layout.numbering.masters()];
+    let mut rows = [(); 2].map(|()| vec![BTreeSet::new(); degrees.len()]);
+    for &(source, target) in edges {
+        let mutual = edges.binary_search(&(target, source)).is_ok();
+        let ends = [masters.get(&source), masters.get(&target)];
+        if let Some(&source) = ends[0] {
+            degrees[source].0 += 1;
+            degrees[source].1 += 1;
+        }
+        if let Some(&target) = ends[1] {
+            degrees[target].1 += u32::from(!mutual);
+        }
+        if let [Some(&source), Some(&target)] = ends {
+            rows[0][source].insert(Entry::new(target, mutual));
+            rows[1][target].insert(Entry::new(source, mutual));
+        }
+    }
+    for (master, expected) in degrees.iter().enumerate() {
+        let degree = layout.degrees[master];
+        assert_eq!((degree.out, degree.undirected), *expected);
+        for (side, rows) in layout.sides.iter().zip(&rows) {
+            let local = side.neighbours.row(master).filter(|entry| entry.number() < degrees.len());
+            assert!(local.eq(rows[master].iter().copied()));
         }
     }
 }
