@@ -104,6 +104,11 @@ impl Topology {
         &self.bytes
     }
 
+    /// How many times [`links`](Self::links) will call its visitor.
+    pub fn link_count(&self, other: ShardId) -> usize {
+        self.segments(other).iter().map(Segment::links).sum()
+    }
+
     /// The block between the two shards, in pieces that together visit what [`links`](Self::links) does.
     pub fn segments(&self, other: ShardId) -> &[Segment] {
         &self.segments[self.offsets[other.index()]..self.offsets[other.index() + 1]]
