@@ -96,11 +96,9 @@ fn five(night: &[Job]) -> Result<Vec<Job>> {
         candidates.find_map(|job| job.sources.as_ref()?.first()).context("the night has no source")?;
     let job = |algorithm: &str| Job {
         name: algorithm.to_owned(),
-        user: None,
         algorithm: algorithm.to_owned(),
-        filter: None,
         sources: matches!(algorithm, "bfs" | "betweenness").then(|| vec![source.clone()]),
-        params: Default::default(),
+        ..Job::default()
     };
     Ok(["bfs", "cc", "kcore", "pagerank", "betweenness"].map(job).into())
 }

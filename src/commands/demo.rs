@@ -82,7 +82,15 @@ impl Args {
         let graph = request.name;
         let jobs = file.jobs();
         let batch = client
-            .submit(&Submission { key, graph, jobs, checkpoint_every: None, no_sharing: false, groups: None })
+            .submit(&Submission {
+                key,
+                graph,
+                jobs,
+                checkpoint_every: None,
+                no_sharing: false,
+                groups: None,
+                user: None,
+            })
             .await?;
         let batch = submit::follow(&client, batch, Some(&results), console).await?;
         file.report_failures(&batch)?;

@@ -28,7 +28,7 @@ pub struct List {
 impl List {
     pub async fn run(self, client: &Client, console: &Console) -> Result<()> {
         let mut jobs = match self.batch {
-            Some(batch) => client.batch(batch).await?.jobs,
+            Some(batch) => client.jobs_of(batch).await?,
             None => client.jobs().await?,
         };
         jobs.retain(|job| self.user.is_none() || job.user == self.user);
@@ -104,7 +104,15 @@ impl Selection {
         let lacks_result =
             |job: &JobStatus| job.state.has_ended() && (job.rows.is_none() || job.error.is_some());
         let ids = self.resolve(client, lacks_result).await?;
-        let jobs = for_each_job(&ids, |id| client.rerun(id)).await?;
+        // A job that uses a failed one would fail again at once, so it is queued after that one.
+        let mut pending = for_each_job(&ids, |id| client.job(id)).await?;
+        let mut jobs = Vec::new();
+        while !pending.is_empty() {
+            let ids: BTreeSet<_> = pending.iter().map(|job| job.id).collect();
+            let ready = pending.extract_if(.., |job| !job.uses.iter().any(|used| ids.contains(used)));
+            let ready: Vec<_> = ready.map(|job| job.id).collect();
+            jobs.extend(for_each_job(&ready, |id| client.rerun(id)).await?);
+        }
         console.answer(&jobs, describe(&jobs));
         Ok(())
     }

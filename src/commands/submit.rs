@@ -61,8 +61,9 @@ impl Args {
         let key = self.key.unwrap_or_else(fresh_key);
         let jobs = file.jobs();
         let Self { graph, checkpoint_every, no_sharing, groups, .. } = self;
-        let mut batch =
-            client.submit(&Submission { key, graph, jobs, checkpoint_every, no_sharing, groups }).await?;
+        let mut batch = client
+            .submit(&Submission { key, graph, jobs, checkpoint_every, no_sharing, groups, user: None })
+            .await?;
         let waits = self.wait || self.out.is_some();
         if waits {
             console.note(format!("Queued batch {}; it goes on if this command is stopped.", batch.id));

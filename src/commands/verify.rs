@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use phantom_format::jobs::Job;
-use phantom_reference::{Graph, check_each, prove, read_jobs, solve};
+use phantom_reference::{Graph, Used, check_each, prove, read_jobs, solve_using};
 use serde::Serialize;
 
 use super::source_flags::SourceFlags;
@@ -19,6 +19,9 @@ pub struct Args {
     /// The folder that `submit --out` wrote, with each result in DIR/<name>/
     #[arg(long, value_name = "DIR")]
     results: PathBuf,
+    /// Where the result of an earlier job was downloaded, for jobs that use it by its id; may be repeated
+    #[arg(long, value_name = "ID=DIR", value_parser = parse_used)]
+    used: Vec<(u64, PathBuf)>,
     /// Hold only the subgraph of the `where` that all the jobs share, for a graph too large to hold whole
     #[arg(long)]
     subgraph: bool,
@@ -27,6 +30,11 @@ pub struct Args {
     conditions: bool,
     #[command(flatten)]
     source: SourceFlags,
+}
+
+fn parse_used(text: &str) -> Result<(u64, PathBuf), &'static str> {
+    let parsed = text.split_once('=').and_then(|(id, folder)| Some((id.parse().ok()?, folder.into())));
+    parsed.ok_or("expected a job's id and a folder, such as 1234=results/cores")
 }
 
 #[derive(Serialize)]
@@ -61,9 +69,11 @@ impl Args {
         let read = if self.subgraph { Graph::read_subgraph } else { Graph::read };
         let graph = read(&self.source.for_reference()?, jobs)?;
         let bar = console.progress("Verifying", jobs.len() as u64);
+        let earlier = self.used.into_iter().collect();
         Ok(check_each(jobs, |job| {
             bar.inc(1);
-            solve(&graph, job)?.check_folder(&self.results.join(&job.name))
+            let used = Used::read(&graph, job, &self.results, &earlier)?;
+            solve_using(&graph, job, &used)?.check_folder(&self.results.join(&job.name))
         }))
     }
 }

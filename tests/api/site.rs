@@ -44,7 +44,8 @@ impl Site {
         let bob = issue("bob")?;
         cluster.command("load g").path("--edges", path("open/edges.csv")).succeed()?;
         let submit = cluster.command("submit g --wait").arg(path("jobs.jsonl")).env("PHANTOM_TOKEN", &ann);
-        let job = submit.json::<Value>()?["jobs"][0].take();
+        let mut job = submit.json::<Value>()?["jobs"][0].take();
+        job["spec"] = serde_json::json!({"name": "near", "user": "ann", "algorithm": "bfs", "sources": [1]});
 
         let status: Value = cluster.command("status").json()?;
         let url = status["coordinators"][0]["url"].as_str().context("no URL")?.to_owned();

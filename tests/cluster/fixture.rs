@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use phantom_format::jobs::Job;
 pub use phantom_harness::eventually;
 use phantom_harness::{Cluster, Command, JobStatus};
-use phantom_reference::{Graph, solve};
+use phantom_reference::{Graph, Used, solve, solve_using};
 use serde_json::Value as Json;
 use tempfile::TempDir;
 
@@ -69,7 +69,10 @@ impl Fixture {
         for (line, status) in named(jobs).zip(statuses) {
             let job: Job = serde_json::from_value(line.clone())?;
             let folder = out.path().join(&job.name);
-            let verdict = || match (solve(reference, &job), status.state.as_str()) {
+            let expected = || {
+                solve_using(reference, &job, &Used::read(reference, &job, out.path(), &Default::default())?)
+            };
+            let verdict = || match (expected(), status.state.as_str()) {
                 (Ok(answer), "done") => answer.check_folder(&folder),
                 (Err(_), "failed") if !folder.exists() => Ok(()),
                 (Ok(_), _) => bail!("it should be done, but is {status:?}"),

@@ -21,3 +21,4 @@ mod slow;
 mod snapshots;
 mod soak;
 mod upgrades;
+mod uses;

@@ -29,7 +29,7 @@ impl Entry {
             name,
             algorithm: TypeId::of::<A>(),
             check: check::<A>,
-            sweeps: |job| parameters::<A>(job).sweeps(job.sources.as_ref().map_or(0, Vec::len)),
+            sweeps: |job| parameters::<A>(job).sweeps(planned_sources(job)),
             is_alike: |job, other| parameters::<A>(job).is_alike(&parameters(other)),
             is_family: |jobs| A::is_family(&Vec::from_iter(jobs.iter().copied().map(parameters))),
             program: program::<A>,
@@ -37,14 +37,26 @@ impl Entry {
     }
 }
 
+/// How many sources to plan for. Nobody knows yet how many a filter will pick, so that counts as enough to fill any
+/// pass's lanes.
+pub fn planned_sources(job: &Job) -> usize {
+    const PICKED: usize = 64;
+    if job.sources_where.is_some() { PICKED } else { job.sources.as_ref().map_or(0, Vec::len) }
+}
+
 fn check<A: Algorithm>(job: &Job) -> Result<&'static [&'static str], String> {
     let algorithm: A = serde_path_to_error::deserialize(&job.params).map_err(plainly)?;
     let name = &job.algorithm;
     match (A::SOURCES, job.sources.as_deref()) {
         (Sources::Never, Some(_)) => return Err(format!("unknown field `sources`: {name} takes none")),
-        (Sources::Required, None) => return Err(format!("{name} needs `sources`, a list of vertex ids")),
+        (Sources::Never, None) if job.has_sources() => {
+            return Err(format!("unknown field `sources_where`: {name} takes no sources"));
+        }
+        (Sources::Required, None) if !job.has_sources() => {
+            return Err(format!("{name} needs `sources`, a list of vertex ids, or `sources_where`"));
+        }
         (_, Some([])) => return Err("`sources` is empty: name at least one vertex".into()),
-        _ => algorithm.check(job.sources.is_some())?,
+        _ => algorithm.check(job.has_sources())?,
     }
     match algorithm.columns() {
         columns @ ([] | [_]) => Ok(columns),

@@ -20,6 +20,8 @@ pub struct Input {
     pub selection: Option<Arc<Vec<Bitmap>>>,
     /// For each of its sources that lives on this node, its shard's position and its index there.
     pub sources: Vec<Found>,
+    /// The vertices that pass both its filter and its `sources_where`, if it has one, for each of the node's shards.
+    pub source_set: Option<Vec<Bitmap>>,
 }
 
 /// What a pass made on one node.
@@ -86,7 +88,9 @@ async fn run_distinct(
     for ((family, selection), sources) in families.iter().zip(selections).zip(sources) {
         match sources {
             Ok(sources) => {
-                work.push(Work { program: (entry.program)(&pick(&jobs, family)), selection, sources });
+                let (selection, source_set) = select_sources(runner, inputs[family[0]], selection).await?;
+                let program = (entry.program)(&pick(&jobs, family));
+                work.push(Work { program, selection, sources, source_set });
                 running.push(family);
             }
             Err(reason) => family.iter().for_each(|&job| answers[job] = Err(reason.clone())),
@@ -114,6 +118,21 @@ fn select(runner: &mut Runner, inputs: &[&Input]) -> Vec<Selection> {
         });
     }
     selections
+}
+
+/// A job's graph, and the sources that its `sources_where` picks. If no node has one, the result must have no rows
+/// whatever the algorithm, so the job's graph is then the empty one.
+async fn select_sources(
+    runner: &mut Runner,
+    input: &Input,
+    graph: Selection,
+) -> Result<(Selection, Option<Selection>), Broken> {
+    let Some(shards) = &input.source_set else { return Ok((graph, None)) };
+    let sources = runner.select(Some(shards));
+    let first_here =
+        shards.iter().enumerate().find_map(|(shard, set)| Some((shard, set.iter().next()? as u32)));
+    let has_any = runner.locate(&[(first_here, &sources)]).await?[0].is_some();
+    Ok((if has_any { graph } else { sources.clone() }, Some(sources)))
 }
 
 /// A job's distinct sources if it names any, or the message about the source that fails it.

@@ -12,7 +12,7 @@ use phantom_engine::{Copies, Demand, Footprint, Needs, rehearse};
 use phantom_format::jobs::{Id, Job};
 use phantom_layout::Census;
 
-use crate::entry::Entry;
+use crate::entry::{Entry, planned_sources};
 use crate::registry::Registry;
 
 /// A pass may have this many jobs even if it has fewer lanes, since families share those.
@@ -27,7 +27,7 @@ pub fn same(a: &Job, b: &Job) -> bool {
 }
 
 fn has_same_graph(a: &Job, b: &Job) -> bool {
-    a.filter == b.filter && a.sources == b.sources
+    a.filter == b.filter && a.sources == b.sources && a.sources_where == b.sources_where
 }
 
 fn distinct<'a>(jobs: &[&'a Job]) -> Vec<&'a Job> {
@@ -65,7 +65,7 @@ struct Planned {
 fn plan(entry: &Entry, jobs: &[&Job]) -> Vec<Planned> {
     let plan_family = |positions: Vec<usize>| {
         let family = pick(jobs, &positions);
-        let sources = family[0].sources.as_ref().map_or(0, Vec::len);
+        let sources = planned_sources(family[0]);
         Planned { needs: needs(entry, &family), sources, outputs: family.len() }
     };
     families(entry, jobs).into_iter().map(plan_family).collect()
@@ -82,7 +82,7 @@ fn needs(entry: &Entry, family: &[&Job]) -> Arc<Needs> {
     let parameters: Vec<_> = family.iter().map(|job| &job.params).collect();
     let parameters = serde_json::to_string(&parameters).expect("JSON can be written as JSON");
     let is_filtered = family[0].filter.is_some();
-    let has_sources = family[0].sources.is_some();
+    let has_sources = family[0].has_sources();
     let is_brief = parameters.len() <= LONGEST_KEY;
     let key = (entry.algorithm, parameters, is_filtered, has_sources);
     if let Some(needs) = REMEMBERED.lock().get(&key) {
@@ -103,7 +103,7 @@ fn needs(entry: &Entry, family: &[&Job]) -> Arc<Needs> {
 fn wording(job: &Job) -> u64 {
     let source = |id: &Id| 160 + if let Id::Text(text) = id { 3 * text.len() } else { 0 };
     let sources: usize = job.sources.iter().flatten().map(source).sum();
-    (sources + job.filter.as_ref().map_or(0, String::len)) as u64
+    (sources + job.filters().map(str::len).sum::<usize>()) as u64
 }
 
 /// Whether a pass has lanes for one more distinct job.
@@ -151,7 +151,10 @@ impl Registry {
             outputs: *outputs,
         });
         let footprint = Footprint::of(&Vec::from_iter(demands), census, copies);
-        Footprint { fixed: footprint.fixed + jobs.into_iter().map(wording).sum::<u64>(), ..footprint }
+        // A filter's verdicts, those of them that are in the job's graph, and the engine's copy of those.
+        let source_sets = jobs.iter().filter(|job| job.sources_where.is_some()).count() as u64;
+        let inputs = jobs.into_iter().map(wording).sum::<u64>() + source_sets * 3 * census.vertices / 8;
+        Footprint { fixed: footprint.fixed + inputs, ..footprint }
     }
 
     /// The most memory that a pass takes on a node, with a checkpoint or its outputs on their way to disk.

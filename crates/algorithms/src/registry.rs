@@ -49,6 +49,11 @@ impl Registry {
         (self.find(job).ok()?.check)(job).ok()?.first().copied()
     }
 
+    /// The names of a job's output columns beside `id`, or what is wrong with the job.
+    pub fn columns(self, job: &Job) -> Result<&'static [&'static str], String> {
+        (self.find(job)?.check)(job)
+    }
+
     /// About how many times a job visits every edge of its graph, if it runs alone. It is 0 for a job that is wrong.
     pub fn sweeps(self, job: &Job) -> f64 {
         self.checked(job).map_or(0.0, |entry| (entry.sweeps)(job))

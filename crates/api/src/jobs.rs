@@ -1,8 +1,10 @@
 //! Jobs and batches: what a client submits, and what it is told of their progress.
 
 use std::fmt;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
 macro_rules! id {
@@ -59,6 +61,10 @@ pub struct Submission {
     /// not that many nodes, or if groups so small could not hold a job. By default the scheduler chooses.
     #[schema(value_type = Option<u32>, minimum = 1)]
     pub groups: Option<std::num::NonZeroU32>,
+    /// The user whose token came with it, whose own results are the only earlier ones that its jobs may use. The
+    /// server sets it, and leaves it empty for the operator.
+    #[serde(skip)]
+    pub user: Option<String>,
 }
 
 /// A batch and its jobs.
@@ -155,4 +161,11 @@ pub struct JobStatus {
     pub started_at: Option<u64>,
     /// When it ended.
     pub ended_at: Option<u64>,
+    /// The jobs whose results it uses.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub uses: Vec<JobId>,
+    /// The job as it was submitted. It may be long, so the listing of a batch leaves it out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub spec: Option<Arc<RawValue>>,
 }

@@ -99,6 +99,11 @@ impl Client {
         self.get("/v1/jobs").await
     }
 
+    /// A batch's jobs, each with its spec.
+    pub async fn jobs_of(&self, batch: BatchId) -> Result<Vec<JobStatus>> {
+        self.get(&format!("/v1/jobs?batch={batch}")).await
+    }
+
     /// One job.
     pub async fn job(&self, id: JobId) -> Result<JobStatus> {
         self.get(&format!("/v1/jobs/{id}")).await

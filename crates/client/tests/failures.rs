@@ -76,6 +76,7 @@ async fn a_submission_whose_answer_was_lost_goes_unchanged_to_the_next_leader() 
     let second = leader_after(1, || Act::Answer(r#"{"id": 7, "graph": "g", "jobs": []}"#.into())).await;
 
     let request = Submission {
+        user: None,
         groups: None,
         key: "k".into(),
         graph: "g".into(),

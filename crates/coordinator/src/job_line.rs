@@ -70,6 +70,11 @@ impl JobLine {
         self.json.get()
     }
 
+    /// The same, for a client.
+    pub fn spec(&self) -> Arc<RawValue> {
+        self.json.clone()
+    }
+
     /// Reads the line as a job. This takes time in proportion to its length, but does not parse its filter.
     pub fn parse(&self) -> Result<Job, String> {
         parse_job(&serde_json::from_str(self.json()).map_err(|error| error.to_string())?)

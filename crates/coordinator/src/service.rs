@@ -82,8 +82,10 @@ impl Service for Coordinator {
     async fn submit(&self, request: Submission) -> Result<Batch> {
         let leadership = self.leadership()?;
         let snapshot = leadership.peek(|view| jobs::snapshot_for(view, &request));
+        let used = admission::ids_used_by(&request);
+        let earlier = leadership.peek(|view| jobs::readable(view, &used, request.user.as_deref()));
         let algorithms = self.algorithms;
-        let check = move || admission::check_batch(request, snapshot.as_deref(), algorithms);
+        let check = move || admission::check_batch(request, snapshot.as_deref(), &earlier, algorithms);
         let checked = self.workers.blocking(check).await?;
         let accept = |cluster: &mut Cluster| {
             let id = cluster.accept(checked)?;
@@ -120,11 +122,15 @@ impl Service for Coordinator {
 
     async fn rerun(&self, id: JobId) -> Result<JobStatus> {
         let leadership = self.leadership()?;
-        if let Some((line, snapshot)) = leadership.query(|view, _| jobs::prepare_rerun(view, id)).await? {
+        if let Some((line, uses, snapshot)) =
+            leadership.query(|view, _| jobs::prepare_rerun(view, id)).await?
+        {
             let checked_on = snapshot.id;
             let algorithms = self.algorithms;
-            let verdict =
-                self.workers.blocking(move || admission::check_job(&line, &snapshot, algorithms)).await;
+            let verdict = self
+                .workers
+                .blocking(move || admission::check_job(&line, &uses, &snapshot, algorithms))
+                .await;
             leadership.ask(|cluster| cluster.accept_rerun(id, checked_on, verdict)).await?;
         }
         self.job(id).await

@@ -40,6 +40,8 @@ pub struct Work {
     pub selection: Selection,
     /// Its distinct sources, all in its graph, if it names any.
     pub sources: Option<Vec<Address>>,
+    /// Its sources if a filter has picked them, all in its graph. They may be too many for any node to list.
+    pub source_set: Option<Selection>,
 }
 
 /// A vertex that a job names, as at most one node has found it: a shard's position, and an index in that shard.
@@ -87,8 +89,10 @@ impl Runner {
 
     /// Runs the programs together, and gives each one's outputs or the reason why it has none.
     pub async fn run(&mut self, work: &[Work]) -> Result<Vec<Result<Vec<Output>, String>>, Broken> {
-        let rehearse =
-            |work: &Work| rehearse(&work.program, !work.selection.0.is_whole, work.sources.is_some());
+        let rehearse = |work: &Work| {
+            let has_sources = work.sources.is_some() || work.source_set.is_some();
+            rehearse(&work.program, !work.selection.0.is_whole, has_sources)
+        };
         let needs: Vec<Needs> = work.iter().map(rehearse).collect();
         let first_format = needs.iter().map(|needs| needs.attempts[0].format).max();
         for format in Format::ALL.into_iter().filter(|&format| Some(format) >= first_format) {
@@ -100,6 +104,7 @@ impl Runner {
                     format,
                     subgraph: work.selection.0.clone(),
                     sources: work.sources.as_deref().map(Arc::from),
+                    source_set: work.source_set.as_ref().map(|Selection(set)| set.vertices.clone()),
                     allowance: Allowance::Limited { job: Arc::new(job.peak), source: Arc::new(source.peak) },
                     is_forked: false,
                 };
@@ -162,6 +167,7 @@ pub fn rehearse(program: &Program, is_filtered: bool, has_sources: bool) -> Need
             session: session.clone(),
             format,
             sources: has_sources.then(Arc::default),
+            source_set: None,
             allowance: Allowance::Measured { job: job.clone(), source: source.clone() },
             is_forked: false,
         };

@@ -60,8 +60,12 @@ where
 /// Runs programs that output counts, and gives each one's distinct counts.
 async fn run(runner: &mut Runner, programs: &[Program]) -> Vec<Result<Vec<u32>, String>> {
     let selection = runner.select(None);
-    let work =
-        |program: &Program| Work { program: program.clone(), selection: selection.clone(), sources: None };
+    let work = |program: &Program| Work {
+        program: program.clone(),
+        selection: selection.clone(),
+        sources: None,
+        source_set: None,
+    };
     let distinct = |outputs: Vec<Output>| {
         let values = outputs.iter().map(|output| Part::decode(&output.parts()[0].1).unwrap().values);
         let counts =

@@ -1,49 +1,19 @@
-//! Reads one shard's stored columns, to evaluate filters and to find string ids.
+//! Reads what is stored for one shard: its ids, its properties, and its part of any result.
 //!
-//! Properties are stored in chunks, in the order in which they arrived. Filters run on a few chunks at a time as they
-//! are, and only their verdicts, a bit each, are moved into the order of the vertices. The memory that this takes does
-//! not depend on how wide the columns are.
+//! Properties are stored in chunks, in the order in which they arrived, so whoever wants all of them goes chunk by
+//! chunk. The memory that this takes does not depend on how wide the columns are.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use phantom_format::columns::{Bitmap, Column, Value};
-use phantom_format::graph::{Order, Piece, decode_column, decode_keys};
-use phantom_io::filter::{self, Filter, Predicate};
+use phantom_format::graph::{Order, Part, Piece, ResultColumn, decode_column, decode_keys};
 use phantom_protocol::{Fault, Route, ShardSize, Snapshot};
+use phantom_storage::Object;
 
 use crate::cache::Key;
 use crate::context::Context;
-
-/// How many bytes of columns are gathered before the filters run on them.
-const WINDOW: usize = 2 << 20;
-
-/// Which of a shard's vertices pass a filter, or why the filter fails on one of its rows.
-pub type Verdicts = Result<Bitmap, String>;
-
-/// Some filters, ready to run on any shard of a snapshot.
-pub struct Filters<'a> {
-    texts: &'a [String],
-    predicates: Vec<Predicate>,
-    /// The columns that any of them reads.
-    columns: BTreeSet<String>,
-}
-
-impl<'a> Filters<'a> {
-    pub fn prepare(texts: &'a [String], snapshot: &Snapshot) -> Result<Self, Fault> {
-        let fields = snapshot.filterable();
-        let refused = |error: filter::Error| Fault::Input(error.to_string());
-        let mut columns = BTreeSet::new();
-        let mut predicates = Vec::new();
-        for text in texts {
-            let filter = Filter::parse(text).map_err(refused)?;
-            columns.extend(filter.columns().into_iter().map(str::to_owned));
-            predicates.push(filter.bind(&fields).map_err(refused)?);
-        }
-        Ok(Self { texts, predicates, columns })
-    }
-}
 
 /// One shard's columns. A piece that is not on this node's disk is fetched from the route's sources.
 pub struct ShardColumns<'a> {
@@ -52,12 +22,6 @@ pub struct ShardColumns<'a> {
     pub route: &'a Route,
     /// Whether to use the node's cache.
     pub sharing: bool,
-}
-
-/// Some vertices of one shard, and the columns that the filters name.
-struct Rows<'a> {
-    indices: &'a [u32],
-    columns: BTreeMap<&'a str, Arc<Column>>,
 }
 
 impl ShardColumns<'_> {
@@ -74,22 +38,6 @@ impl ShardColumns<'_> {
     pub fn keep_verdicts(&self, filter: &str, verdicts: &Bitmap) {
         let key = Key::Verdicts(self.route.shard, digest(filter));
         self.keep(key, verdicts.clone(), size_of_val(verdicts.words()));
-    }
-
-    /// Each filter's verdicts, from one reading of the columns.
-    pub async fn select(&self, filters: &Filters<'_>) -> Result<Vec<Verdicts>, Fault> {
-        let cached: Vec<_> = filters.texts.iter().map(|text| self.cached_verdicts(text)).collect();
-        let unknown = filters.predicates.iter().zip(&cached).filter(|(_, cached)| cached.is_none());
-        let unknown: Vec<_> = unknown.map(|(predicate, _)| predicate).collect();
-        let mut evaluated = self.evaluate(&unknown, &filters.columns).await?.into_iter();
-        let verdicts = filters.texts.iter().zip(cached).map(|(text, cached)| match cached {
-            Some(verdicts) => Ok(verdicts),
-            None => {
-                let verdicts = evaluated.next().expect("each filter that was not cached has been evaluated");
-                verdicts.inspect(|verdicts| self.keep_verdicts(text, verdicts))
-            }
-        });
-        Ok(verdicts.collect())
     }
 
     /// Finds those of the `wanted` string ids that are in this shard, as their positions in the list and their indices.
@@ -111,62 +59,41 @@ impl ShardColumns<'_> {
         if self.snapshot.text_ids {
             self.column(Piece::IDS).await
         } else {
-            Ok(Column::ints(decode_keys(&self.piece(Piece::KEYS).await?)?).into())
+            Ok(Column::ints(self.keys().await?).into())
         }
     }
 
-    /// The predicates read only the columns with these `names`.
-    async fn evaluate(
+    /// The vertices' keys, in index order.
+    pub async fn keys(&self) -> Result<Vec<i64>, Fault> {
+        Ok(decode_keys(&self.piece(Piece::KEYS).await?)?)
+    }
+
+    /// The shard's part of a job's output: which vertices have a row, and the job's columns.
+    pub async fn result(&self, output: Object) -> Result<(Bitmap, Vec<ResultColumn>), Fault> {
+        let bytes = self.node.replicas.fetch(output.blob(self.route.shard, 0), &self.route.sources).await?;
+        let (rows, columns) = Part::decode(&bytes)?.into_columns();
+        if rows.len() != self.vertices() {
+            return Err(Fault::Unreadable("a part of a result does not match its shard".into()));
+        }
+        Ok((rows, columns))
+    }
+
+    /// One property of the vertices in one of the [`chunks`](Self::chunks).
+    pub async fn property(
         &self,
-        predicates: &[&Predicate],
-        names: &BTreeSet<String>,
-    ) -> Result<Vec<Verdicts>, Fault> {
-        if predicates.is_empty() {
-            return Ok(Vec::new());
-        }
+        field: usize,
+        chunks: &[Vec<u32>],
+        chunk: usize,
+    ) -> Result<Arc<Column>, Fault> {
         let fields = &self.snapshot.fields;
-        let chunks = self.chunks().await?;
-        let mut verdicts = vec![Ok(vec![0; self.vertices().div_ceil(64)]); predicates.len()];
-        let mut ids = None;
-        let mut window = Vec::new();
-        let mut bytes = 0;
-        for (chunk, indices) in chunks.iter().enumerate() {
-            // The last chunk lists the vertices that have no row in the vertex table.
-            let is_last = chunk + 1 == chunks.len();
-            let mut columns = BTreeMap::new();
-            for name in names {
-                let column = match fields.iter().position(|field| field.name == *name) {
-                    Some(field) if is_last => Column::nulls(fields[field].kind, indices.len()).into(),
-                    Some(field) => self.column(Piece::chunk(chunk, field, fields.len())).await?,
-                    None => {
-                        let ids = match &ids {
-                            Some(ids) => ids,
-                            None => &*ids.insert(self.ids().await?),
-                        };
-                        ids.take(indices.iter().copied().map(Some)).into()
-                    }
-                };
-                bytes += Column::memory(&column);
-                columns.insert(name.as_str(), column);
-            }
-            window.push(Rows { indices, columns });
-            if bytes >= WINDOW || is_last {
-                self.node.workers.map(predicates.iter().zip(&mut verdicts), |(predicate, verdict)| {
-                    if let Ok(words) = verdict
-                        && let Err(error) = window.iter().try_for_each(|rows| rows.mark(predicate, words))
-                    {
-                        *verdict = Err(error.to_string());
-                    }
-                });
-                window.clear();
-                bytes = 0;
-            }
+        if chunk + 1 == chunks.len() {
+            return Ok(Column::nulls(fields[field].kind, chunks[chunk].len()).into());
         }
-        Ok(verdicts.into_iter().map(|words| Ok(Bitmap::from_words(words?, self.vertices()))).collect())
+        self.column(Piece::chunk(chunk, field, fields.len())).await
     }
 
-    /// The indices of the vertices in each chunk.
-    async fn chunks(&self) -> Result<Arc<Vec<Vec<u32>>>, Fault> {
+    /// The indices of the vertices in each chunk. The last lists those that have no row in the vertex table.
+    pub async fn chunks(&self) -> Result<Arc<Vec<Vec<u32>>>, Fault> {
         let key = Key::Order(self.route.shard);
         if let Some(chunks) = self.cached(key.clone()) {
             return Ok(chunks);
@@ -208,15 +135,4 @@ impl ShardColumns<'_> {
 /// Stands for a filter in the cache, where a long `IN` list would otherwise be kept once for each shard.
 fn digest(filter: &str) -> [u8; 32] {
     blake3::hash(filter.as_bytes()).into()
-}
-
-impl Rows<'_> {
-    /// Sets the bit of each of these vertices that passes, in the `words` of its shard.
-    fn mark(&self, predicate: &Predicate, words: &mut [u64]) -> Result<(), filter::Error> {
-        for row in predicate.select(self.indices.len(), |name| &self.columns[name])?.iter() {
-            let index = self.indices[row] as usize;
-            words[index / 64] |= 1 << (index % 64);
-        }
-        Ok(())
-    }
 }

@@ -1,15 +1,16 @@
-//! Turns what a job says in its user's terms, `where` and `sources`, into places in this node's shards.
+//! Turns what a job says in its user's terms, `where`, `sources` and `sources_where`, into places in this node's shards.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use phantom_algorithms::Input;
 use phantom_format::columns::{Bitmap, Value};
-use phantom_format::jobs::{Id, Job};
-use phantom_protocol::Fault;
+use phantom_format::jobs::{Id, Job, UsedResult};
+use phantom_protocol::{Directory, Fault};
 
 use crate::columns::ShardColumns;
 use crate::context::Context;
+use crate::filters::Condition;
 use crate::local_graph::LocalGraph;
 use crate::lookup::{Answer, Question};
 use crate::run::Routes;
@@ -28,6 +29,7 @@ pub struct InputReader<'a> {
     pub node: &'a Context,
     pub graph: &'a LocalGraph,
     pub routes: Routes,
+    pub directory: &'a Directory,
     /// Whether to use the nodes' caches.
     pub sharing: bool,
 }
@@ -38,20 +40,32 @@ impl InputReader<'_> {
     /// The other nodes do not know of such a failure, so the job still runs, on all of this node's vertices. Reporting
     /// the reason in place of its answer then fails that job alone.
     pub async fn inputs(&self, jobs: &[Job]) -> Result<(Vec<Input>, Vec<Option<String>>), Fault> {
-        let selections = self.select(jobs.iter().filter_map(|job| job.filter.as_deref()).collect()).await?;
+        let filters = jobs.iter().flat_map(|job| job.filters().map(|filter| (filter, &job.used[..])));
+        let selections = self.select(&filters.collect()).await?;
         let places = self.locate(jobs.iter().flat_map(|job| job.sources.iter().flatten()).collect()).await?;
         let everything = |_| {
             let shards = (0..self.routes.len()).map(|position| self.graph.layout.keys(position).len());
             Arc::new(shards.map(Bitmap::ones).collect())
         };
-        let failure = |job: &Job| selections[job.filter.as_deref()?].clone().err();
-        let input = |job: &Job| Input {
-            selection: job
-                .filter
-                .as_deref()
-                .map(|filter| selections[filter].clone().unwrap_or_else(everything)),
-            sources: job.sources.iter().flatten().map(|source| places.get(source).copied()).collect(),
-            job: job.clone(),
+        let failure = |job: &Job| job.filters().find_map(|filter| selections[filter].clone().err());
+        let source_set = |job: &Job, graph: Option<&Vec<Bitmap>>| {
+            let picked = selections[job.sources_where.as_deref()?].as_deref();
+            let within = |position: usize| match (picked, graph) {
+                (Ok(picked), Some(graph)) => Bitmap::intersection(&picked[position], &graph[position]),
+                (Ok(picked), None) => picked[position].clone(),
+                (Err(_), _) => Bitmap::zeros(self.graph.layout.keys(position).len()),
+            };
+            Some((0..self.routes.len()).map(within).collect())
+        };
+        let input = |job: &Job| {
+            let selection =
+                job.filter.as_deref().map(|filter| selections[filter].clone().unwrap_or_else(everything));
+            Input {
+                source_set: source_set(job, selection.as_deref()),
+                selection,
+                sources: job.sources.iter().flatten().map(|source| places.get(source).copied()).collect(),
+                job: job.clone(),
+            }
         };
         Ok(jobs.iter().map(|job| (input(job), failure(job))).unzip())
     }
@@ -77,10 +91,14 @@ impl InputReader<'_> {
         Ok(ids)
     }
 
-    async fn select<'f>(&self, filters: BTreeSet<&'f str>) -> Result<BTreeMap<&'f str, Selection>, Fault> {
+    async fn select<'f>(
+        &self,
+        filters: &BTreeMap<&'f str, &[UsedResult]>,
+    ) -> Result<BTreeMap<&'f str, Selection>, Fault> {
         let mut selections = BTreeMap::new();
-        for batch in in_batches(filters) {
-            let answers = self.ask(batch.iter().map(|&filter| filter.into()).collect(), [].into()).await?;
+        for batch in in_batches(filters.keys().copied().collect()) {
+            let condition = |&text: &&str| Condition { text: text.into(), used: filters[text].to_vec() };
+            let answers = self.ask(batch.iter().map(condition).collect(), [].into()).await?;
             for (number, filter) in batch.into_iter().enumerate() {
                 let shards = answers.iter().map(|answer| answer.verdicts[number].clone());
                 selections.insert(filter, shards.collect::<Result<_, _>>().map(Arc::new));
@@ -110,9 +128,14 @@ impl InputReader<'_> {
         Ok(places)
     }
 
-    async fn ask(&self, filters: Arc<[String]>, ids: Arc<[String]>) -> Result<Vec<Answer>, Fault> {
-        let question =
-            Question { snapshot: self.graph.snapshot.clone(), filters, ids, sharing: self.sharing };
+    async fn ask(&self, filters: Arc<[Condition]>, ids: Arc<[String]>) -> Result<Vec<Answer>, Fault> {
+        let question = Question {
+            snapshot: self.graph.snapshot.clone(),
+            filters,
+            directory: self.directory.clone(),
+            ids,
+            sharing: self.sharing,
+        };
         question.ask(self.node, &self.routes).await
     }
 

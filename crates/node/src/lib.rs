@@ -9,7 +9,8 @@
 //! - `load` turns tables into stored shards, and leaves a `local_graph`: this node's part of the graph, in memory.
 //! - A build makes the `local_graph` again from stored shards, after a failure or a restart.
 //! - A `pass` runs jobs on it. `inputs` finds their sources and filters' verdicts, by a `lookup` on whichever node
-//!   stores each shard's `columns`, through a `cache`.
+//!   stores each shard's `columns`, through a `cache`. `filters` may also read other jobs' results, whose string ids
+//!   are in the `directory`. `holders` sends such questions to the right nodes.
 //!
 //! The `routes` of a pass say which nodes those are, and where it stores.
 //! `running` stops runs, `memory` holds them to the node's limit, and `upkeep` looks after the disk meanwhile.
@@ -20,7 +21,10 @@
 mod cache;
 mod columns;
 mod context;
+mod directory;
+mod filters;
 mod health;
+mod holders;
 mod inputs;
 mod leader;
 mod load;
@@ -66,6 +70,7 @@ pub async fn start(
     let node = Arc::new(Context::open(config, network, disk, workers).await?);
     memory::shed_caches_under_pressure(&node);
     let server = lookup::serve(&node, node.store.serve(health::serve(Server::new().mesh(&node.mesh))));
+    let server = directory::serve(&node, server);
     let handle = Node(node.clone());
     let life = async move {
         tokio::select! {

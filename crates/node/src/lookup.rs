@@ -7,28 +7,22 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use phantom_format::columns::Bitmap;
-use phantom_protocol::{Fault, Route, Snapshot};
+use phantom_protocol::{Directory, Fault, Route, Snapshot};
 use phantom_transport::{Address, Request, Server};
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
 
-use crate::columns::{Filters, ShardColumns, Verdicts};
+use crate::columns::ShardColumns;
 use crate::context::Context;
-
-/// How many other nodes a node asks at once.
-const ASKED_AT_ONCE: usize = 16;
-
-/// How many questions of other nodes a node works on at once. Each takes a thread and a few chunks of columns.
-const ANSWERED_AT_ONCE: usize = 2;
+use crate::filters::{Condition, Filters, Verdicts};
+use crate::holders::{self, ask_holders};
 
 /// What a pass needs to know of every shard that it computes on.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Question {
     pub snapshot: Arc<Snapshot>,
-    pub filters: Arc<[String]>,
+    pub filters: Arc<[Condition]>,
+    pub directory: Directory,
     /// String ids to find.
     pub ids: Arc<[String]>,
     /// Whether the answer may come from a cache, and be kept in one.
@@ -64,22 +58,8 @@ impl Request for Lookup {
 
 /// Adds the handler through which other nodes ask this one.
 pub fn serve(node: &Arc<Context>, server: Server) -> Server {
-    let node = node.clone();
-    let turns = Arc::new(Semaphore::new(ANSWERED_AT_ONCE));
-    server.handle(move |lookup: Lookup, _| {
-        let node = node.clone();
-        let turns = turns.clone();
-        async move {
-            let _turn = turns.acquire().await;
-            let workers = node.workers.clone();
-            let address = node.config.address.clone();
-            let work = async move { lookup.question.answer_here(&node, &lookup.routes).await };
-            match workers.drive_within_budget(work).await {
-                Ok(Ok(answers)) => pack(answers),
-                Ok(Err(fault)) => (Err(fault), Vec::new()),
-                Err(error) => (Err(Fault::OutOfMemory(format!("at {address} {error}"))), Vec::new()),
-            }
-        }
+    holders::serve(node, server, |node, lookup: Lookup, _| async move {
+        lookup.question.answer_here(&node, &lookup.routes).await.map(pack)
     })
 }
 
@@ -102,7 +82,9 @@ impl Question {
             let answers = self.answer_here(node, &stored_here).await?;
             Ok(Vec::from_iter(stored_here.iter().map(|route| route.shard).zip(answers)))
         };
-        let (remote, local) = futures::try_join!(self.ask_sources(node, stored_elsewhere, 0), answer_here)?;
+        let ask_elsewhere =
+            ask_holders(stored_elsewhere, |source, routes| self.ask_source(node, source, routes));
+        let (remote, local) = futures::try_join!(ask_elsewhere, answer_here)?;
         answers.extend(remote.into_iter().chain(local));
         Ok(routes.iter().map(|route| answers.remove(&route.shard).expect("each shard was asked")).collect())
     }
@@ -116,7 +98,7 @@ impl Question {
             return None;
         }
         let columns = self.columns(node, route);
-        let verdicts = self.filters.iter().map(|filter| columns.cached_verdicts(filter).map(Ok));
+        let verdicts = self.filters.iter().map(|filter| columns.cached_verdicts(&filter.text).map(Ok));
         Some(Answer { verdicts: verdicts.collect::<Option<_>>()?, found: Vec::new() })
     }
 
@@ -124,56 +106,29 @@ impl Question {
         if routes.is_empty() {
             return Ok(Vec::new());
         }
-        let filters = Filters::prepare(&self.filters, &self.snapshot)?;
+        let filters = Filters::prepare(&self.filters, &self.snapshot, &self.directory)?;
         let mut answers = Vec::new();
         for route in routes {
             let columns = self.columns(node, route);
-            let verdicts = columns.select(&filters).await?;
+            let verdicts = filters.select(&columns).await?;
             let found = columns.locate(&self.ids).await?;
             answers.push(Answer { verdicts, found });
         }
         Ok(answers)
     }
 
-    /// Asks each shard's source at position `choice`, and the later ones if that fails.
-    fn ask_sources<'a>(
-        &'a self,
-        node: &'a Context,
-        routes: Vec<Route>,
-        choice: usize,
-    ) -> BoxFuture<'a, Result<Vec<(u32, Answer)>, Fault>> {
-        let mut by_source: BTreeMap<Option<Address>, Vec<Route>> = BTreeMap::new();
-        for route in routes {
-            by_source.entry(route.sources.get(choice).cloned()).or_default().push(route);
-        }
-        let ask_one = move |(source, routes): (Option<Address>, Vec<Route>)| async move {
-            let Some(source) = source else {
-                return Err(Fault::Unreadable(format!("no node has shard {}", routes[0].shard)));
-            };
-            match self.ask_source(node, &source, &routes).await {
-                Err(_) if routes.iter().all(|route| route.sources.len() > choice + 1) => {
-                    self.ask_sources(node, routes, choice + 1).await
-                }
-                outcome => outcome,
-            }
-        };
-        stream::iter(by_source).map(ask_one).buffer_unordered(ASKED_AT_ONCE).try_concat().boxed()
-    }
-
     async fn ask_source(
         &self,
         node: &Context,
-        source: &Address,
-        routes: &[Route],
+        source: Address,
+        routes: Vec<Route>,
     ) -> Result<Vec<(u32, Answer)>, Fault> {
-        let lookup = Lookup { question: self.clone(), routes: routes.to_vec() };
-        let reply = node.client.call_bulk(source, &lookup, &[]).await;
-        let (packed, bulk) =
-            reply.map_err(|error| Fault::Network(Some(source.clone()), error.to_string()))?;
-        let mut packed = packed?.into_iter();
+        let lookup = Lookup { question: self.clone(), routes: routes.clone() };
+        let (packed, bulk) = holders::call(node, &source, &lookup, &[]).await?;
+        let mut packed = packed.into_iter();
         let mut bulk = bulk.into_iter();
         let mut answers = Vec::new();
-        for route in routes {
+        for route in &routes {
             let columns = self.columns(node, route);
             let answer = packed.next().and_then(|packed| packed.unpack(&mut bulk, columns.vertices()));
             let answer = answer.filter(|answer| answer.verdicts.len() == self.filters.len());
@@ -181,7 +136,7 @@ impl Question {
                 answer.ok_or_else(|| Fault::Unreadable(format!("{source} sent a malformed answer")))?;
             for (filter, verdicts) in self.filters.iter().zip(&answer.verdicts) {
                 if let Ok(verdicts) = verdicts {
-                    columns.keep_verdicts(filter, verdicts);
+                    columns.keep_verdicts(&filter.text, verdicts);
                 }
             }
             answers.push((route.shard, answer));
@@ -190,7 +145,7 @@ impl Question {
     }
 }
 
-fn pack(answers: Vec<Answer>) -> (<Lookup as Request>::Response, Vec<Bytes>) {
+fn pack(answers: Vec<Answer>) -> (Vec<PackedAnswer>, Vec<Bytes>) {
     let mut packed = Vec::new();
     let mut bulk = Vec::new();
     for Answer { verdicts, found } in answers {
@@ -198,7 +153,7 @@ fn pack(answers: Vec<Answer>) -> (<Lookup as Request>::Response, Vec<Bytes>) {
         bulk.push(bitmaps.flat_map(Bitmap::words).flat_map(|word| word.to_le_bytes()).collect());
         packed.push(PackedAnswer { failures: verdicts.into_iter().map(Result::err).collect(), found });
     }
-    (Ok(packed), bulk)
+    (packed, bulk)
 }
 
 impl PackedAnswer {

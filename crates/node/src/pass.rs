@@ -27,12 +27,12 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Ends only by failing or by being stopped. Until the leader has committed the outputs, it may want them elsewhere.
 pub async fn run(run: &Run, graph: &LocalGraph, order: Pass, routes: LatestRoutes) -> Result<Event, Fault> {
-    let Pass { jobs, copies, checkpoint_every, sharing, resume, .. } = order;
+    let Pass { jobs, copies, checkpoint_every, sharing, resume, directory, .. } = order;
     // All members are at the same superstep, so only one reports progress.
     let reports_progress = graph.peers.rank == 0;
     // Opened first: a member whose inputs are slow to read must not look absent to the others.
     let exchange = run.exchange(&graph.peers, Channel::Work);
-    let reader = |routes| InputReader { node: &run.node, graph, routes, sharing };
+    let reader = |routes| InputReader { node: &run.node, graph, routes, directory: &directory, sharing };
     let ((inputs, failures), _) =
         routes.attempt(run, async |routes| reader(routes).inputs(&jobs).await).await?;
     let resume = match resume {

@@ -5,6 +5,7 @@
 
 use std::fmt;
 
+use phantom_format::jobs::UsedResult;
 use phantom_storage::{Kind, Object};
 use phantom_transport::Epoch;
 use serde::{Deserialize, Serialize};
@@ -65,6 +66,11 @@ impl RunId {
     pub fn checkpoint(self, superstep: u64) -> Object {
         Object { kind: Kind::Checkpoint, run: self.0, number: superstep }
     }
+}
+
+/// The output that a job has been bound to.
+pub fn used_output(used: &UsedResult) -> Object {
+    RunId(used.run).output(used.lane as usize)
 }
 
 impl fmt::Display for RunId {

@@ -17,9 +17,9 @@ mod report;
 mod snapshot;
 
 pub use health::{Measurement, Resource, Speed, Vitals};
-pub use ids::{ClusterId, RunId, Term};
+pub use ids::{ClusterId, RunId, Term, used_output};
 pub use liveness::{STRETCH, Silence, heartbeat};
-pub use order::{Build, Load, Order, Pass, Peers, RepairTask, Route, RouteVersion};
+pub use order::{Build, Directory, Load, Order, Pass, Peers, RepairTask, Route, RouteVersion};
 pub use phantom_format::pass::{PassReport, Step};
 pub use report::{Answer, Event, Fault, Hello, NodeHello, Report};
 pub use snapshot::{ShardSize, Snapshot, blob_name, parse_blob_name};

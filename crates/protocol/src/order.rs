@@ -73,6 +73,10 @@ pub struct Route {
     pub replicas: Vec<Address>,
 }
 
+/// A route to the string ids of every shard of a snapshot, for naming vertices in other nodes' shards. It is empty
+/// for work that needs none.
+pub type Directory = Arc<[Route]>;
+
 /// How many times a pass has been rerouted. What was stored counts only if its version is still the latest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RouteVersion(pub u32);
@@ -103,7 +107,7 @@ pub struct Build {
     pub routes: Vec<Route>,
 }
 
-/// One node's part in a pass. Its size does not grow with the cluster.
+/// One node's part in a pass. Only its directory grows with the cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Pass {
     /// The run that built the layout.
@@ -118,6 +122,8 @@ pub struct Pass {
     pub sharing: bool,
     /// The checkpoint to start from.
     pub resume: Option<Object>,
+    /// For filters that read other jobs' results on a snapshot with string ids.
+    pub directory: Directory,
     /// For each shard that the node owns, in order.
     pub routes: Vec<Route>,
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use phantom_api::{JobId, JobStatus, Result, Service};
+use phantom_api::{ErrorKind, JobId, JobStatus, Result, Service};
 
 use crate::since_1970;
 
@@ -27,8 +27,12 @@ async fn sweep(service: &dyn Service, keep: Duration) -> Result<()> {
         for listed in page.jobs.iter().filter(|job| expired(job)) {
             // The job may have been run again since it was listed.
             if expired(&service.job(listed.id).await?) {
-                service.remove_job(listed.id).await?;
-                tracing::info!(job = %listed.id, "removed an old result");
+                match service.remove_job(listed.id).await {
+                    Ok(()) => tracing::info!(job = %listed.id, "removed an old result"),
+                    // It is in use, and goes in a later sweep.
+                    Err(error) if error.kind == ErrorKind::Conflict => {}
+                    Err(error) => return Err(error),
+                }
             }
         }
         next = page.next;

@@ -9,7 +9,7 @@ use phantom_format::jobs::Job;
 
 use crate::algorithms::solve_on;
 use crate::subgraph::Subgraph;
-use crate::{Answer, Graph};
+use crate::{Answer, Graph, Used};
 
 /// A folder of the reference's own answers, each named by a hash of everything that it depends on.
 pub struct Archive<'g> {
@@ -29,7 +29,7 @@ impl<'g> Archive<'g> {
 
     /// As [`solve`](crate::solve), but each answer is worked out only once.
     pub fn solve(&self, job: &Job) -> Result<Answer<'g>> {
-        let subgraph = Subgraph::new(self.graph, job.filter.as_deref())?;
+        let (subgraph, job) = Subgraph::of(self.graph, job, &Used::default())?;
         let mut hash = self.graph_hash.clone();
         (&subgraph.selected, &job.algorithm, &job.sources, &job.params).hash(&mut hash);
         let file = self.folder.join(format!("{:016x}", hash.finish()));
@@ -38,7 +38,7 @@ impl<'g> Archive<'g> {
         if let Some(table) = fs::read(&file).ok().and_then(|bytes| postcard::from_bytes(&bytes).ok()) {
             return Ok(Answer { graph: self.graph, table });
         }
-        let answer = solve_on(&subgraph, job)?;
+        let answer = solve_on(&subgraph, &job)?;
         fs::write(file, postcard::to_stdvec(&answer.table)?)?;
         Ok(answer)
     }

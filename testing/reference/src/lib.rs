@@ -5,7 +5,7 @@
 //! textbook's. It is made fast enough by checking many jobs in parallel.
 //!
 //! - `source` and `input` read a whole `graph`, and `partial` reads only what one filter keeps.
-//! - `filter` evaluates a job's `where` over `value`s, which gives a `subgraph`.
+//! - `filter` evaluates a job's `where` over `value`s and the results that it `uses`, which gives a `subgraph`.
 //! - `algorithms` computes an `answer` on it, and `results` compares that with downloaded Parquet files.
 //! - `batch` checks many jobs in parallel, and `archive` keeps answers on disk for reuse.
 //! - `proof` checks results against conditions, for graphs whose edges do not fit in memory.
@@ -32,13 +32,15 @@ mod proof;
 mod results;
 mod source;
 mod subgraph;
+mod uses;
 mod value;
 
-pub use algorithms::solve;
+pub use algorithms::{solve, solve_using};
 pub use answer::{Answer, Cell};
 pub use archive::Archive;
 pub use batch::{check_each, read_jobs};
 pub use graph::Graph;
 pub use proof::prove;
 pub use source::Source;
+pub use uses::Used;
 pub use value::Value;

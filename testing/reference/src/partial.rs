@@ -97,7 +97,7 @@ mod tests {
         let [whole, part] =
             [Graph::read, Graph::read_subgraph].map(|read| read(&source, &job(filter)).unwrap());
         let lists = |graph| {
-            let subgraph = Subgraph::new(graph, Some(filter)).unwrap();
+            let (subgraph, _) = Subgraph::of(graph, &job(filter)[0], &Default::default()).unwrap();
             let id = |v: usize| graph.ids()[v].clone();
             subgraph
                 .vertices()

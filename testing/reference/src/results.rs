@@ -60,7 +60,7 @@ pub(crate) fn files_in(folder: &Path) -> Result<Vec<PathBuf>> {
     Ok(files)
 }
 
-fn ids(column: &dyn Array) -> Result<Vec<Id>> {
+pub(crate) fn ids(column: &dyn Array) -> Result<Vec<Id>> {
     if let Some(ids) = column.as_primitive_opt::<Int64Type>() {
         Ok(ids.values().iter().copied().map(Id::Int).collect())
     } else if let Some(ids) = column.as_string_opt::<i32>() {

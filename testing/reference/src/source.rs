@@ -35,7 +35,7 @@ impl Graph {
     }
 
     fn read_part(source: &Source, jobs: &[Job], within: Option<&str>) -> Result<Self> {
-        let filters: Vec<_> = jobs.iter().filter_map(|job| job.filter.as_deref()).collect();
+        let filters: Vec<_> = jobs.iter().flat_map(Job::filters).collect();
         let is_named = |name: &str| filters.iter().any(|filter| filter.contains(&name.replace('"', "\"\"")));
         match source {
             Source::Files(input) => {

@@ -2,10 +2,11 @@
 
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
-use phantom_format::jobs::Id;
+use phantom_format::jobs::{Id, Job};
 
 use crate::filter;
 use crate::graph::{Graph, Vertex};
+use crate::uses::Used;
 
 /// A view of a graph that hides the vertices filtered out, and their edges.
 pub(crate) struct Subgraph<'g> {
@@ -14,12 +15,27 @@ pub(crate) struct Subgraph<'g> {
 }
 
 impl<'g> Subgraph<'g> {
-    pub fn new(graph: &'g Graph, filter: Option<&str>) -> Result<Self> {
-        let selected = match filter {
-            Some(filter) => filter::select(graph, filter)?,
+    /// A job's graph, and the job with any `sources_where` spelled out as `sources`. If that picks none, the result must
+    /// have no rows, so the graph is the empty one.
+    pub fn of(graph: &'g Graph, job: &Job, used: &Used) -> Result<(Self, Job)> {
+        ensure!(job.sources.as_ref().is_none_or(|ids| !ids.is_empty()), "`sources` is empty");
+        let selected = match &job.filter {
+            Some(filter) => filter::select_using(graph, used, filter)?,
             None => vec![true; graph.ids().len()],
         };
-        Ok(Self { graph, selected })
+        let mut subgraph = Self { graph, selected };
+        let mut job = job.clone();
+        if let Some(filter) = job.sources_where.take() {
+            ensure!(job.sources.is_none(), "the job has both `sources` and `sources_where`");
+            let is_picked = filter::select_using(graph, used, &filter)?;
+            let sources: Vec<_> =
+                subgraph.vertices().filter(|&v| is_picked[v]).map(|v| graph.ids()[v].clone()).collect();
+            if sources.is_empty() {
+                subgraph.selected.fill(false);
+            }
+            job.sources = Some(sources);
+        }
+        Ok((subgraph, job))
     }
 
     /// One `value` for each vertex of the whole graph.
@@ -50,7 +66,6 @@ impl<'g> Subgraph<'g> {
 
     /// The distinct vertices that `ids` name.
     pub fn sources(&self, ids: &[Id]) -> Result<Vec<Vertex>> {
-        ensure!(!ids.is_empty(), "`sources` is empty");
         let find = |id| {
             let vertex = self.graph.numbering.find(id).with_context(|| format!("source {id} is unknown"))?;
             ensure!(self.contains(vertex), "source {id} is filtered out");

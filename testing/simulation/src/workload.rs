@@ -85,6 +85,7 @@ impl Workload {
     ) -> Result<()> {
         let lines = jobs.iter().map(serde_json::to_value).collect::<Result<_, _>>()?;
         let request = Submission {
+            user: None,
             key: self.key(),
             graph: GRAPH.into(),
             jobs: lines,

@@ -176,7 +176,12 @@ impl Rig {
                 .enumerate()
                 .find_map(|(at, keys)| Some((at, keys.iter().position(|&k| k == int(id))? as u32)))
         };
-        Input { job: job.clone(), selection, sources: job.sources.iter().flatten().map(find).collect() }
+        Input {
+            job: job.clone(),
+            selection,
+            sources: job.sources.iter().flatten().map(find).collect(),
+            source_set: None,
+        }
     }
 }
 

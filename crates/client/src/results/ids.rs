@@ -6,9 +6,9 @@ use std::collections::{HashMap, HashSet};
 
 use phantom_api::{Manifest, Result};
 use phantom_format::columns::{Column, ColumnBuilder, Kind, Value};
-use phantom_format::graph::decode_keys;
+use phantom_format::graph::{ResultColumn, decode_keys};
 
-use super::shard::{self, ValueColumn};
+use super::shard;
 use super::source::{Fetch, damaged};
 
 /// Looks keys up in the shards that hold them, and fetches each shard's ids at most once.
@@ -27,9 +27,9 @@ impl<'a, F: Fetch> IdLookup<'a, F> {
     }
 
     /// A job's own columns, as its user sees them.
-    pub async fn show(&mut self, values: Vec<ValueColumn>) -> Result<Vec<Column>> {
+    pub async fn show(&mut self, values: Vec<ResultColumn>) -> Result<Vec<Column>> {
         let mut shown = Vec::new();
-        for ValueColumn { column, holds_keys } in values {
+        for ResultColumn { column, holds_keys } in values {
             shown.push(if holds_keys { self.ids(column).await? } else { column });
         }
         Ok(shown)

@@ -1,35 +1,25 @@
 //! One shard's rows of a result, and their ids and properties.
-//!
-//! This is the only module that knows how a part stores its values. The rest sees a list of typed, nullable columns.
 
 use std::collections::BTreeMap;
 
 use futures::future::try_join_all;
 use phantom_api::{Blob, ManifestPart, Result};
 use phantom_format::columns::{Column, Value};
-use phantom_format::graph::{Order, Part, Values, decode_column, decode_keys};
+use phantom_format::graph::{Order, Part, ResultColumn, decode_column, decode_keys};
 
 use super::source::{Fetch, damaged};
-
-/// One of the columns that a job computed.
-pub struct ValueColumn {
-    pub column: Column,
-    /// Whether it names vertices by their keys, which the user must see as ids.
-    pub holds_keys: bool,
-}
 
 /// The rows that a result has in one shard.
 pub struct ShardRows {
     /// The rows' vertices, by their index in the shard.
     pub indices: Vec<u32>,
     pub keys: Vec<i64>,
-    pub values: Vec<ValueColumn>,
+    pub values: Vec<ResultColumn>,
 }
 
 impl ShardRows {
     pub async fn fetch(part: &ManifestPart, fetch: &impl Fetch) -> Result<Self> {
-        let Part { rows, values } = Part::decode(&fetch.fetch(&part.output).await?).map_err(damaged)?;
-        let values = value_columns(values);
+        let (rows, values) = Part::decode(&fetch.fetch(&part.output).await?).map_err(damaged)?.into_columns();
         let indices: Vec<u32> = rows.iter().map(|index| index as u32).collect();
         if indices.is_empty() {
             return Ok(Self { indices, keys: Vec::new(), values });
@@ -50,18 +40,6 @@ impl ShardRows {
         }
         Ok(ids.take_rows(&self.indices.clone().into()))
     }
-}
-
-/// Widens a part's stored values to the types that users see.
-fn value_columns(values: Values) -> Vec<ValueColumn> {
-    let holds_keys = matches!(values, Values::Keys(_));
-    let column = match values {
-        Values::None => return Vec::new(),
-        Values::Counts(counts) => Column::ints(counts.into_iter().map(i64::from).collect()),
-        Values::Reals(reals) => Column::floats(reals.into_iter().map(f64::from).collect()),
-        Values::Keys(keys) => Column::ints(keys),
-    };
-    vec![ValueColumn { column, holds_keys }]
 }
 
 /// A shard's string ids, in index order.

@@ -8,9 +8,10 @@ use std::collections::{BTreeMap, BinaryHeap};
 use futures::{StreamExt, TryStreamExt, stream};
 use phantom_api::{Manifest, Result};
 use phantom_format::columns::{Column, ColumnBuilder, Value};
+use phantom_format::graph::ResultColumn;
 
 use super::ids::IdLookup;
-use super::shard::{self, ShardRows, ValueColumn};
+use super::shard::{self, ShardRows};
 use super::source::{Fetch, SHARDS_AHEAD, damaged};
 use super::table::Table;
 
@@ -104,7 +105,7 @@ pub async fn top(manifest: &Manifest, with: &[String], fetch: &impl Fetch, count
     let best = best.into_sorted_vec();
     let values = schema.unwrap_or_default().into_iter().enumerate().map(|(number, (kind, holds_keys))| {
         let column = Column::from_values(kind, best.iter().map(|row| row.numbers[number].value()));
-        ValueColumn { column, holds_keys }
+        ResultColumn { column, holds_keys }
     });
     let values = values.collect();
     let mut lookup = IdLookup::new(manifest, fetch);

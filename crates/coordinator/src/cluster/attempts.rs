@@ -12,6 +12,7 @@ use phantom_storage::Object;
 use tracing::{info, warn};
 
 use super::slow::Need;
+use super::uses::used_outputs;
 use super::{Cluster, SETTLING};
 use crate::effort::Effort;
 use crate::ids::{LoadKey, NodeId, PassId};
@@ -22,7 +23,7 @@ use crate::runs::{
     Group, Launch, Layout, LayoutProgress, LoadProgress, Milestone, PassProgress, Progress, Work,
 };
 use crate::scheduler::{Decision, Grant, NewPass};
-use crate::tables::records::{End, GroupReport, PassRecord};
+use crate::tables::records::{End, GroupReport, JobRecord, PassRecord};
 
 /// Starting.
 impl Cluster {
@@ -89,7 +90,7 @@ impl Cluster {
         let launch = Launch {
             work: Work::Layout(snapshot),
             group: Arc::new(Group::new(assignment, &self.members)),
-            inputs: self.inputs(snapshot, None),
+            inputs: self.inputs(snapshot, []),
             replicas: self.replication.replicas(snapshot, &self.members),
             memory,
             progress: Progress::Layout(LayoutProgress::default()),
@@ -100,14 +101,18 @@ impl Cluster {
     }
 
     fn start_pass(&mut self, id: PassId, grant: Grant) {
+        if self.lacks_used_output(&self.passes[id].record) {
+            return self.split_pass(id);
+        }
         let pass = &self.passes[id];
+        let directory = self.directory_for(&pass.record);
         let PassRecord { snapshot, options, checkpoint, ref lanes, .. } = pass.record;
         let layout = self.runs.layout(grant.layout);
         let effort = Effort::of(lanes.iter().map(|job| self.algorithms.sweeps(job)));
         let launch = Launch {
             work: Work::Pass(id),
             group: layout.group.clone(),
-            inputs: self.inputs(snapshot, checkpoint),
+            inputs: self.inputs(snapshot, checkpoint.into_iter().chain(used_outputs(lanes))),
             replicas: self.replication.replicas(snapshot, &self.members),
             memory: grant.bytes,
             progress: Progress::Pass(PassProgress::new(layout, lanes.len(), effort, grant.is_express)),
@@ -120,6 +125,7 @@ impl Cluster {
                 checkpoint_every: options.checkpoint_every,
                 sharing: options.sharing,
                 resume: checkpoint,
+                directory: directory.clone(),
                 routes,
             };
             Order::Pass(run, order)
@@ -136,21 +142,27 @@ impl Cluster {
         let waiting =
             self.runs.awaiting_routes().filter_map(|attempt| Some((attempt.run, attempt.pass()?.0)));
         for (run, id) in waiting.collect::<Vec<_>>() {
-            let PassRecord { snapshot, checkpoint, .. } = self.passes[id].record;
-            if self.members.too_few_machines().is_some() || self.replication.lacks_shards(snapshot) {
+            let record = &self.passes[id].record;
+            let PassRecord { snapshot, checkpoint, ref lanes, .. } = *record;
+            // New routes do not replace a directory.
+            let cannot_read = self.lacks_used_output(record) || !self.directory_for(record).is_empty();
+            if self.members.too_few_machines().is_some()
+                || self.replication.lacks_shards(snapshot)
+                || cannot_read
+            {
                 self.runs.stop(run, self.members.roster(), &mut self.cx);
                 continue;
             }
             info!(%run, "a pass is rerouted");
-            let inputs = self.inputs(snapshot, checkpoint);
+            let inputs = self.inputs(snapshot, checkpoint.into_iter().chain(used_outputs(lanes)));
             let replicas = self.replication.replicas(snapshot, &self.members);
             self.runs.reroute(run, &inputs, replicas, &mut self.members, &mut self.cx);
         }
     }
 
-    /// The holders of a snapshot, and of a checkpoint on it.
-    fn inputs(&self, snapshot: RunId, checkpoint: Option<Object>) -> Vec<ByShard> {
-        let objects = [snapshot.body(), snapshot.ids()].into_iter().chain(checkpoint);
+    /// The holders of a snapshot, and of other objects beside it.
+    pub(super) fn inputs(&self, snapshot: RunId, others: impl IntoIterator<Item = Object>) -> Vec<ByShard> {
+        let objects = [snapshot.body(), snapshot.ids()].into_iter().chain(others);
         objects.filter_map(|object| self.replication.holders(object)).collect()
     }
 }
@@ -295,12 +307,14 @@ impl Cluster {
         let record = self.close_pass(id);
         for (lane, jobs) in record.lanes.iter().zip(record.jobs_by_lane) {
             for id in jobs {
-                // The jobs of a lane differ only in these two fields, so nothing has to be parsed again.
-                let line = &self.tables.jobs[id].line;
-                self.enqueue(
-                    id,
-                    Ok(Job { name: line.name.clone(), user: line.user.clone(), ..lane.clone() }),
-                );
+                // Unless they are bound to results, the jobs of a lane differ only in these two fields, and nothing
+                // has to be parsed again.
+                let JobRecord { line, uses, .. } = &self.tables.jobs[id];
+                let job = match uses.is_empty() && lane.uses.is_empty() {
+                    true => Ok(Job { name: line.name.clone(), user: line.user.clone(), ..lane.clone() }),
+                    false => line.parse(),
+                };
+                self.enqueue(id, job);
             }
         }
     }

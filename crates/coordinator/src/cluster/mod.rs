@@ -6,7 +6,8 @@
 //! - [`requests`]: what clients ask for;
 //! - [`nodes`]: what nodes say, and their failures;
 //! - [`slow`]: when slow nodes are looked for, and when they are used all the same;
-//! - [`attempts`]: the scheduler's decisions, and how the attempts that they start come out.
+//! - [`attempts`]: the scheduler's decisions, and how the attempts that they start come out;
+//! - [`uses`]: jobs that wait for other jobs' results.
 //!
 //! Events change the state and nothing else. [`Cluster::reconcile`] then starts whatever can start, and returns the
 //! [`Effects`]. Recovery is thus no separate path: a failure only takes attempts away, and the scheduler finds their
@@ -18,6 +19,7 @@ mod requests;
 mod slow;
 #[cfg(test)]
 mod tests;
+mod uses;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -36,7 +38,7 @@ use crate::scheduler::{Round, Scheduler};
 use crate::tables::Tables;
 use crate::tables::records::{End, PassRecord};
 use crate::view::View;
-use crate::work::{Loads, Passes};
+use crate::work::{Dependants, Loads, Passes};
 
 /// How often to look again at what only time can change.
 const REVIEW: Duration = Duration::from_secs(1);
@@ -54,6 +56,7 @@ pub struct Cluster {
     replication: Replication,
     loads: Loads,
     passes: Passes,
+    dependants: Dependants,
     runs: Runs,
     scheduler: Scheduler,
     reviewed_at: Duration,
@@ -87,6 +90,7 @@ impl Cluster {
             replication: Replication::default(),
             loads: Loads::default(),
             passes: Passes::default(),
+            dependants: Dependants::default(),
             runs: Runs::default(),
             scheduler: Scheduler::default(),
             reviewed_at: now,
@@ -152,6 +156,7 @@ impl Cluster {
             self.update_ring();
             self.end_overdue_epoch();
             self.loads.forget_old_failures(now);
+            self.dependants.wake_stranded();
             if !self.members.is_in_flux() {
                 self.replication.forget_departures();
             }
@@ -167,6 +172,10 @@ impl Cluster {
 
     /// Starts whatever can start, and says what must be done about everything since the last call.
     pub fn reconcile(&mut self) -> Effects {
+        // Before the nodes are back, every result would look lost.
+        if self.members.is_assembled() {
+            self.release_dependants();
+        }
         if self.members.is_steady() && self.cx.take_wakeup() {
             self.reroute_passes();
             let mut round = Round::default();
@@ -176,6 +185,7 @@ impl Cluster {
                     View { algorithms: *algorithms, cx, tables, members, replication, loads, passes, runs };
                 let Some(decision) = self.scheduler.decide(view, &mut round) else { break };
                 self.carry_out(decision);
+                self.release_dependants();
             }
         }
         let effects = self.cx.take_effects();

@@ -1,6 +1,7 @@
 //! The requests of clients that change something. Their checks are in [`queries`](crate::queries).
 
 use phantom_api::{BatchId, ErrorKind, JobId, QuotaChange, Result, Token};
+use phantom_format::jobs::Job;
 use phantom_layout::Mirroring;
 use phantom_protocol::RunId;
 
@@ -18,8 +19,17 @@ impl Cluster {
         if let Some(batch) = jobs::repeated_batch(self.view(), &checked)? {
             return Ok(batch);
         }
-        let CheckedBatch { key, graph, checkpoint_every, no_sharing, groups, jobs: lines, verdicts, .. } =
-            checked;
+        let CheckedBatch {
+            key,
+            graph,
+            checkpoint_every,
+            no_sharing,
+            groups,
+            jobs: lines,
+            verdicts,
+            uses,
+            ..
+        } = checked;
         let snapshot = self.tables.snapshots.named(&graph)?;
         let input = snapshot.input.clone();
         let snapshot = snapshot.id();
@@ -35,10 +45,12 @@ impl Cluster {
         let record = BatchRecord { id: batch, key, graph, input, jobs: ids.clone(), options, submitted_at };
         self.tables.jobs.insert_batch(record, &mut self.cx);
         self.stamp();
-        for ((id, line), verdict) in (ids.start.0..).map(JobId).zip(lines).zip(verdicts) {
-            self.tables.jobs.insert(JobRecord::new(id, batch, snapshot, line), &mut self.cx);
+        for (((id, line), verdict), uses) in (ids.start.0..).map(JobId).zip(lines).zip(verdicts).zip(uses) {
+            let uses = uses.iter().map(|planned| planned.in_batch_from(ids.start)).collect();
+            self.tables.jobs.insert(JobRecord::new(id, batch, snapshot, line, uses), &mut self.cx);
             self.enqueue(id, verdict);
         }
+        self.release_dependants();
         Ok(batch)
     }
 
@@ -51,12 +63,12 @@ impl Cluster {
 
     /// Queues a job afresh, with the verdict of checking it against the snapshot `checked_on`.
     pub fn accept_rerun(&mut self, id: JobId, checked_on: RunId, verdict: Verdict) -> Result<()> {
-        let Some((line, snapshot)) = jobs::prepare_rerun(self.view(), id)? else { return Ok(()) };
+        let Some((line, uses, snapshot)) = jobs::prepare_rerun(self.view(), id)? else { return Ok(()) };
         if snapshot.id != checked_on {
             return Err(outdated(&self.tables.snapshots[snapshot.id].graph.name));
         }
         let batch = self.delete_job(id);
-        self.tables.jobs.insert(JobRecord::new(id, batch, snapshot.id, line), &mut self.cx);
+        self.tables.jobs.insert(JobRecord::new(id, batch, snapshot.id, line, uses), &mut self.cx);
         self.enqueue(id, verdict);
         Ok(())
     }
@@ -65,6 +77,11 @@ impl Cluster {
         if self.tables.jobs.job(id)?.end.is_none() {
             return Err(ErrorKind::Conflict.because(format!("job {id} has not ended; cancel it first")));
         }
+        if let Some(dependant) = self.tables.jobs.dependants(id).next() {
+            let reason =
+                format!("job {dependant} uses the result of job {id}; wait for it, or cancel it first");
+            return Err(ErrorKind::Conflict.because(reason));
+        }
         let batch = self.delete_job(id);
         self.tables.jobs.remove_batch_if_empty(batch, &self.tables.set_aside, &mut self.cx);
         Ok(())
@@ -72,14 +89,18 @@ impl Cluster {
 
     /// Queues a job that is in no pass, or fails it if it cannot run.
     pub(super) fn enqueue(&mut self, id: JobId, verdict: Verdict) {
-        let record = &self.tables.jobs[id];
         match verdict {
-            Ok(job) => {
-                let sweeps = self.algorithms.sweeps(&job);
-                self.scheduler.enqueue(record, self.tables.jobs.batch_of(record), job, sweeps);
-            }
+            Ok(job) if job.uses.is_empty() => self.hand_to_scheduler(id, job),
+            Ok(job) => self.dependants.insert(id, job),
             Err(reason) => self.end_job(id, End::Failed(reason)),
         }
+    }
+
+    /// Queues a job that has nothing to wait for but its turn.
+    pub(super) fn hand_to_scheduler(&mut self, id: JobId, job: Job) {
+        let record = &self.tables.jobs[id];
+        let sweeps = self.algorithms.sweeps(&job);
+        self.scheduler.enqueue(record, self.tables.jobs.batch_of(record), job, sweeps);
         self.cx.wake_scheduler();
     }
 
@@ -99,6 +120,8 @@ impl Cluster {
         let end = if let End::Failed(reason) = end { End::Failed(shorten(reason)) } else { end };
         self.tables.jobs.end(id, end, &mut self.cx);
         self.members.crashes_mut().forget_job(id);
+        self.dependants.remove(id);
+        self.dependants.wake(self.tables.jobs.dependants(id));
     }
 
     /// Deletes a job that has ended, and whatever only it needed. Returns its batch.

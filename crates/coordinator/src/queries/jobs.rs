@@ -7,27 +7,41 @@ use phantom_api::{Batch, BatchId, ErrorKind, JobId, JobPage, JobState, JobStatus
 use phantom_protocol::Snapshot;
 
 use super::results;
-use crate::admission::CheckedBatch;
+use super::uses::{Lack, outputs_used_by};
+use crate::admission::{CheckedBatch, EarlierJobs};
 use crate::job_line::JobLine;
 use crate::runs::Work;
 use crate::scheduler::Scheduler;
-use crate::tables::records::{End, JobRecord};
+use crate::tables::records::{End, JobRecord, Use};
 use crate::view::View;
 
 /// How many jobs a listing looks at each time that it holds the leader's lock.
 const JOBS_PER_PAGE: usize = 2000;
 
+/// A page also ends with the job that brings the text of its jobs to so many bytes.
+const SPEC_BYTES_PER_PAGE: usize = 1 << 20;
+
 /// Those of the next [`JOBS_PER_PAGE`] jobs after `after` that are `user`'s, or all of them.
 pub fn page(view: View, scheduler: &Scheduler, user: Option<&str>, after: JobId) -> JobPage {
-    let mut rest = view.tables.jobs.after(after);
-    let page: Vec<_> = rest.by_ref().take(JOBS_PER_PAGE).collect();
-    let next = rest.next().and(page.last()).map(|job| job.id);
-    let listed = page.into_iter().filter(|job| user.is_none() || job.line.user.as_deref() == user);
-    JobPage { jobs: statuses(view, scheduler, listed), next }
+    let mut rest = view.tables.jobs.after(after).peekable();
+    let mut listed = Vec::new();
+    let mut last = None;
+    let mut spec_bytes = 0;
+    for job in rest.by_ref().take(JOBS_PER_PAGE) {
+        last = Some(job.id);
+        if user.is_none() || job.line.user.as_deref() == user {
+            listed.push(job);
+            spec_bytes += job.line.json().len();
+        }
+        if spec_bytes >= SPEC_BYTES_PER_PAGE {
+            break;
+        }
+    }
+    JobPage { jobs: statuses_with_specs(view, scheduler, &listed), next: rest.peek().and(last) }
 }
 
 pub fn status(view: View, scheduler: &Scheduler, id: JobId) -> Result<JobStatus> {
-    Ok(statuses(view, scheduler, [view.tables.jobs.job(id)?].into_iter()).remove(0))
+    Ok(statuses_with_specs(view, scheduler, &[view.tables.jobs.job(id)?]).remove(0))
 }
 
 pub fn batch_status(view: View, scheduler: &Scheduler, id: BatchId) -> Result<Batch> {
@@ -50,6 +64,13 @@ pub fn snapshot_for(view: View, submission: &Submission) -> Option<Arc<Snapshot>
     let is_new = view.tables.jobs.batch_with_key(&submission.key).is_none();
     let snapshot = view.tables.snapshots.named(&submission.graph).ok().filter(|_| is_new)?;
     Some(snapshot.shape.clone())
+}
+
+/// Those of these jobs that exist, and whose results `user` may read. With no user it is the operator who asks.
+pub fn readable(view: View, ids: &BTreeSet<JobId>, user: Option<&str>) -> EarlierJobs {
+    let jobs = ids.iter().filter_map(|&id| view.tables.jobs.job(id).ok());
+    let readable = jobs.filter(|job| user.is_none() || job.line.user.as_deref() == user);
+    readable.map(|job| (job.id, job.line.clone())).collect()
 }
 
 /// The batch of which a submission is a repeat. A key that was used for other jobs, or on another snapshot, is
@@ -80,9 +101,12 @@ pub fn repeated_batch(view: View, submitted: &CheckedBatch) -> Result<Option<Bat
     Ok(Some(batch.id))
 }
 
+/// A job, what it uses, and the snapshot to run it on.
+pub type Rerun = (JobLine, Vec<Use>, Arc<Snapshot>);
+
 /// The job to check and the snapshot to check it against, if it has ended and may run again. That is its own
 /// snapshot, or a later one with the same name and the same input.
-pub fn prepare_rerun(view: View, id: JobId) -> Result<Option<(JobLine, Arc<Snapshot>)>> {
+pub fn prepare_rerun(view: View, id: JobId) -> Result<Option<Rerun>> {
     let job = view.tables.jobs.job(id)?;
     if job.end.is_none() {
         return Ok(None);
@@ -107,7 +131,16 @@ pub fn prepare_rerun(view: View, id: JobId) -> Result<Option<(JobLine, Arc<Snaps
         return Err(ErrorKind::Lost.because(view.describe_loss(snapshot.id())));
     }
     view.tables.jobs.quotas().allow_rerun(&job.line)?;
-    Ok(Some((job.line.clone(), snapshot.shape.clone())))
+    Ok(Some((job.line.clone(), job.uses.clone(), snapshot.shape.clone())))
+}
+
+fn statuses_with_specs(view: View, scheduler: &Scheduler, jobs: &[&JobRecord]) -> Vec<JobStatus> {
+    let statuses = statuses(view, scheduler, jobs.iter().copied()).into_iter().zip(jobs);
+    statuses.map(|(status, job)| JobStatus { spec: Some(job.line.spec()), ..status }).collect()
+}
+
+fn why_waiting(view: View, scheduler: &Scheduler, job: &JobRecord) -> String {
+    outputs_used_by(view, job).map_or_else(Lack::into_reason, |_| scheduler.why_job_waits(view, job))
 }
 
 fn statuses<'a>(
@@ -139,7 +172,7 @@ fn statuses<'a>(
             resumed_from: job.resumed_from.clone(),
             stored_on: stored_on.unwrap_or_default(),
             error,
-            waiting: (state == JobState::Queued).then(|| scheduler.why_job_waits(view, job)),
+            waiting: (state == JobState::Queued).then(|| why_waiting(view, scheduler, job)),
             batch: batch.id,
             graph: batch.graph.clone(),
             user: job.line.user.clone(),
@@ -148,6 +181,8 @@ fn statuses<'a>(
             submitted_at: batch.submitted_at,
             started_at: job.started_at,
             ended_at: job.end.as_ref().map(|&(at, _)| at),
+            uses: job.uses.iter().map(|used| used.job).collect(),
+            spec: None,
         }
     };
     jobs.map(status).collect()

@@ -7,3 +7,4 @@ pub mod reports;
 pub mod results;
 pub mod snapshots;
 pub mod users;
+pub mod uses;

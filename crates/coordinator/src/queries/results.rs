@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use phantom_api::{Blob, ErrorKind, JobId, Manifest, ManifestPart, Result};
 use phantom_format::graph::Piece;
-use phantom_protocol::{Answer, Snapshot, blob_name};
+use phantom_protocol::{Answer, Route, Snapshot, blob_name};
 use phantom_storage::{BlobId, Object};
 
 use crate::placement::ByShard;
@@ -76,6 +76,30 @@ pub fn manifest(view: View, id: JobId, column: Option<&str>, with: &[String]) ->
     };
     let parts = (0..snapshot.shards.len() as u32).map(part).collect();
     Ok(Manifest { column: column.map(String::from), rows: answer.rows, parts })
+}
+
+/// For each shard, the nodes to ask for it. Those that hold the first object come first, and of them those that take
+/// work. Each of a shard's holders is first equally often.
+pub fn routes(view: View, objects: &[Object]) -> Vec<Route> {
+    let holders: Vec<_> = objects.iter().filter_map(|&object| view.replication.holders(object)).collect();
+    let route = |shard: usize| {
+        let mut sources = Vec::new();
+        for holders in &holders {
+            let mut holders = holders[shard].clone();
+            if shard % 2 == 1 {
+                holders.reverse();
+            }
+            holders.retain(|node| !sources.contains(node));
+            sources.extend(holders);
+        }
+        sources.sort_by_key(|&node| !view.members.ring().contains(node));
+        Route {
+            shard: shard as u32,
+            sources: view.members.roster().addresses(&sources),
+            replicas: Vec::new(),
+        }
+    };
+    (0..holders.first().map_or(0, Vec::len)).map(route).collect()
 }
 
 fn objects(job: &JobRecord) -> impl Iterator<Item = Object> {

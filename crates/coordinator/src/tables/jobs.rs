@@ -24,6 +24,8 @@ pub struct Jobs {
     batch_by_key: BTreeMap<String, BatchId>,
     /// The jobs that have not ended.
     open: BTreeSet<JobId>,
+    /// Each job whose result is in use, paired with each job that uses it and has not ended.
+    uses: BTreeSet<(JobId, JobId)>,
     /// How many jobs have each output as their result. Identical jobs share one.
     results_by_output: Counts<Object>,
     results_by_snapshot: Counts<RunId>,
@@ -43,6 +45,7 @@ impl Jobs {
             reports,
             quotas,
             open: BTreeSet::new(),
+            uses: BTreeSet::new(),
             results_by_output: Counts(BTreeMap::new()),
             results_by_snapshot: Counts(BTreeMap::new()),
         };
@@ -73,6 +76,11 @@ impl Jobs {
     /// The jobs that have not ended.
     pub fn open(&self) -> impl Iterator<Item = &JobRecord> {
         self.open.iter().map(|id| &self.jobs[id])
+    }
+
+    /// The jobs that use this one's result and have not ended.
+    pub fn dependants(&self, id: JobId) -> impl Iterator<Item = JobId> {
+        self.uses.range((id, JobId(0))..=(id, JobId(u64::MAX))).map(|&(_, dependant)| dependant)
     }
 
     pub fn batch(&self, id: BatchId) -> Result<&BatchRecord> {
@@ -200,6 +208,7 @@ impl Jobs {
         self.quotas.charge(job);
         if job.end.is_none() {
             self.open.insert(job.id);
+            self.uses.extend(job.uses.iter().map(|used| (used.job, job.id)));
         }
         if let Some((output, _)) = job.output() {
             self.results_by_output.increment(output);
@@ -210,6 +219,9 @@ impl Jobs {
     fn count_out(&mut self, job: &JobRecord) {
         self.quotas.release(job);
         self.open.remove(&job.id);
+        for used in &job.uses {
+            self.uses.remove(&(used.job, job.id));
+        }
         if let Some((output, _)) = job.output() {
             self.results_by_output.decrement(output);
             self.results_by_snapshot.decrement(job.snapshot);

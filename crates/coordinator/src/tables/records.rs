@@ -181,6 +181,8 @@ pub struct JobRecord {
     pub snapshot: RunId,
     /// As it was submitted, so that even a bad job has a name and a user.
     pub line: JobLine,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub uses: Vec<Use>,
     pub started_at: Option<u64>,
     pub superstep: u64,
     pub checkpointed_superstep: Option<u64>,
@@ -189,14 +191,25 @@ pub struct JobRecord {
     pub end: Option<(u64, End)>,
 }
 
+/// Another job whose result a job reads. Its user was allowed to when the job was submitted.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Use {
+    /// What the job's filters call it.
+    pub alias: String,
+    pub job: JobId,
+    /// The names of its columns beside `id`.
+    pub columns: Vec<String>,
+}
+
 impl JobRecord {
     /// A job that has not started.
-    pub fn new(id: JobId, batch: BatchId, snapshot: RunId, line: JobLine) -> Self {
+    pub fn new(id: JobId, batch: BatchId, snapshot: RunId, line: JobLine, uses: Vec<Use>) -> Self {
         Self {
             id,
             batch,
             snapshot,
             line,
+            uses,
             started_at: None,
             superstep: 0,
             checkpointed_superstep: None,

@@ -4,8 +4,10 @@
 //! [`Runs`](crate::runs::Runs) has an attempt at it. So a failure only takes attempts away, and the scheduler then
 //! finds the work waiting.
 
+mod dependants;
 mod loads;
 mod passes;
 
+pub use self::dependants::Dependants;
 pub use self::loads::{Load, Loads};
 pub use self::passes::{Pass, Passes};

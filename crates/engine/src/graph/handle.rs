@@ -47,6 +47,8 @@ pub(crate) struct JobSetup {
     pub subgraph: Subgraph,
     /// Absent if the job names none.
     pub sources: Option<Arc<[Address]>>,
+    /// The sources that a filter has picked. It counts only while `sources` is absent.
+    pub source_set: Option<Arc<Bits>>,
     pub allowance: Allowance,
     /// Whether this is the task for one source of a job.
     pub is_forked: bool,

@@ -7,17 +7,38 @@ use phantom_layout::Address;
 use super::handle::{Allowance, Graph, JobSetup};
 use crate::error::{Error, Result};
 use crate::merge::{Merge, Min};
-use crate::state::VertexSet;
+use crate::state::{VertexSet, Vertices};
 use crate::tasks::{Request, Starter};
 use crate::vertex::Vertex;
 
 impl Graph {
     /// A new set of the job's sources, or of all its vertices if it has none.
     pub fn sources(&mut self) -> VertexSet {
-        let Some(sources) = self.job.sources.clone() else { return self.copy(&self.vertices()) };
+        let Some(sources) = self.job.sources.clone() else {
+            return self.copy(&self.picked_sources().unwrap_or_else(|| self.vertices()));
+        };
         let set = self.set();
         sources.iter().for_each(|&source| self.at(source, |v| set.insert(v)));
         set
+    }
+
+    /// The job's sources, if a filter has picked them and they have not been listed.
+    fn picked_sources(&self) -> Option<Vertices> {
+        let bits = self.job.source_set.clone().filter(|_| self.job.sources.is_none())?;
+        Some(Vertices { bits, _charge: None })
+    }
+
+    /// Tells every node the address of each member of a set, in order. It takes a barrier for each.
+    async fn list(&mut self, set: &Vertices) -> Result<Vec<Address>> {
+        let mut members = Vec::new();
+        loop {
+            let last = members.last().copied();
+            let next = self.reduce(set, |v| Min(v.address().0).only_if(Some(v.address()) > last)).await?;
+            if next == Min::NOTHING {
+                return Ok(members);
+            }
+            members.push(Address(next.0));
+        }
     }
 
     /// Makes the job's sources the `count` vertices with the smallest hash of the seed and their key, or all vertices
@@ -67,6 +88,9 @@ impl Graph {
             return Err(Error::Failed("the algorithm calls `for_each_source` within itself".into()));
         }
         self.meter.note(|reading| reading.has_forked = true);
+        if let Some(picked) = self.picked_sources() {
+            self.job.sources = Some(self.list(&picked).await?.into());
+        }
         let sources = match self.job.allowance {
             // The empty graph has no source, but the rehearsal must see what the task for one holds.
             Allowance::Measured { .. } => Arc::from([Address(0)]),

@@ -27,7 +27,7 @@ pub use build::{build_shards, link_shards};
 pub use codec::Malformed;
 pub use cursor::{LinkBatch, visit_block};
 pub use keys::{decode_keys, encode_keys};
-pub use part::{Part, Values};
+pub use part::{Part, ResultColumn, Values};
 pub use piece::{Order, Piece, decode_column, read_column};
 pub use segment::Segment;
 pub use shard::{MAX_SHARD_VERTICES, ShardId, shard_of};

@@ -3,7 +3,7 @@
 use phantom_runtime::varint;
 use phantom_runtime::version::OUTPUT;
 
-use crate::columns::Bitmap;
+use crate::columns::{Bitmap, Column};
 use crate::graph::codec::{Malformed, Reader, ensure, put_version};
 use crate::graph::shard::MAX_SHARD_VERTICES;
 use crate::graph::{keys, packed};
@@ -30,7 +30,28 @@ pub enum Values {
     Reals(Vec<f32>),
 }
 
+/// One of the columns that a job computed, with a value for each row of its [`Part`].
+#[derive(Clone, Debug)]
+pub struct ResultColumn {
+    /// In the type that users see, except that vertices are named by their keys.
+    pub column: Column,
+    /// Whether it names vertices, which the user must see as ids.
+    pub holds_keys: bool,
+}
+
 impl Part {
+    /// Which vertices have a row, and the job's columns. All that reads a result goes through this.
+    pub fn into_columns(self) -> (Bitmap, Vec<ResultColumn>) {
+        let holds_keys = matches!(self.values, Values::Keys(_));
+        let column = match self.values {
+            Values::None => return (self.rows, Vec::new()),
+            Values::Counts(counts) => Column::ints(counts.into_iter().map(i64::from).collect()),
+            Values::Reals(reals) => Column::floats(reals.into_iter().map(f64::from).collect()),
+            Values::Keys(keys) => Column::ints(keys),
+        };
+        (self.rows, vec![ResultColumn { column, holds_keys }])
+    }
+
     /// The stored form.
     pub fn encode(&self) -> Vec<u8> {
         let mut out = Vec::new();

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use serde::Deserialize;
 use serde_json::Value;
 
-use crate::jobs::Job;
+use crate::jobs::{Job, uses};
 
 /// One job of a batch file.
 #[derive(Clone, Debug, PartialEq)]
@@ -86,7 +86,7 @@ fn parse_line(number: usize, text: &str) -> Result<Line, String> {
 /// Reads one line's value as a job.
 pub fn parse_job(value: &Value) -> Result<Job, String> {
     // Serde says what is wrong with a value, but not which field held it.
-    for field in ["user", "algorithm", "where"] {
+    for field in ["user", "algorithm", "where", "sources_where"] {
         if !(value[field].is_string() || value[field].is_null()) {
             return Err(format!("`{field}` must be a string"));
         }
@@ -97,6 +97,15 @@ pub fn parse_job(value: &Value) -> Result<Job, String> {
     let mut sources = value["sources"].as_array().into_iter().flatten();
     if let Some(source) = sources.find(|source| !source.is_i64() && !source.is_string()) {
         return Err(format!("the source {source} is neither an int64 nor a string"));
+    }
+    if !value["sources"].is_null() && !value["sources_where"].is_null() {
+        return Err("give either `sources` or `sources_where`, not both".to_owned());
+    }
+    if value.get("used").is_some() {
+        return Err("unknown field `used`; did you mean `uses`?".to_owned());
+    }
+    if !value["uses"].is_null() {
+        uses::check(&value["uses"])?;
     }
     Job::deserialize(value).map_err(|error| error.to_string())
 }
@@ -127,6 +136,11 @@ mod tests {
         for (fields, clue) in [
             (r#""where":"x""#, "algorithm"),
             (r#""algorithm":"cc","where":7"#, "`where`"),
+            (r#""algorithm":"bfs","sources":[1],"sources_where":"id = 1""#, "not both"),
+            (r#""algorithm":"cc","uses":["a"]"#, "`uses` must be an object"),
+            (r#""algorithm":"cc","uses":{"a\n":"a"}"#, "cannot be an alias"),
+            (r#""algorithm":"cc","uses":{"c":-1}"#, "a job's id"),
+            (r#""algorithm":"cc","used":[{"alias":"c","run":1,"lane":0,"columns":[]}]"#, "unknown field"),
             (r#""algorithm":"bfs","sources":[9223372036854775808]"#, "9223372036854775808"),
         ] {
             let lines = parse_batch("f", &format!("{{\"name\":\"b\",{fields}}}\n{GOOD}")).unwrap();

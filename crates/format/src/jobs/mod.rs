@@ -3,12 +3,15 @@
 //! This module knows no algorithm: each one reads its own parameters from [`Job::params`].
 
 mod batch;
+mod uses;
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
 pub use batch::{BatchError, Line, check_name, format_batch, parse_batch, parse_job};
+pub use uses::{MAX_USES, Target, UsedResult};
 
 /// A vertex as its user names it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -30,7 +33,7 @@ impl fmt::Display for Id {
 }
 
 /// One line of a batch. It serialises as that line, so it needs a self-describing format.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Job {
     /// Unique in its batch.
     pub name: String,
@@ -45,7 +48,28 @@ pub struct Job {
     /// The vertices that the algorithm starts from, if it takes any.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sources: Option<Vec<Id>>,
+    /// Instead of `sources`: a SQL boolean that picks them from the job's graph.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sources_where: Option<String>,
+    /// The jobs whose results its filters read, by the aliases that the filters give them.
+    #[serde(default, deserialize_with = "uses::or_none", skip_serializing_if = "BTreeMap::is_empty")]
+    pub uses: BTreeMap<String, Target>,
+    /// Where those results are stored. Only [`bind`](Self::bind) sets it, and no user can.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub used: Vec<UsedResult>,
     /// Every other field of the line.
     #[serde(flatten)]
     pub params: serde_json::Map<String, serde_json::Value>,
+}
+
+impl Job {
+    /// Its `where` and its `sources_where`, if it has them.
+    pub fn filters(&self) -> impl Iterator<Item = &str> {
+        self.filter.iter().chain(&self.sources_where).map(String::as_str)
+    }
+
+    /// Whether it says where to start, in either way.
+    pub fn has_sources(&self) -> bool {
+        self.sources.is_some() || self.sources_where.is_some()
+    }
 }

@@ -124,7 +124,7 @@ impl<'a> JobWriter<'a> {
             .map(|(src, dst)| Id::Int(self.graph.id(if backwards { dst } else { src })))
             .collect();
         let sources = (source_count > 0).then(|| sources.into_iter().collect());
-        Job { name: String::new(), user: None, algorithm: algorithm.to_owned(), filter, sources, params }
+        Job { algorithm: algorithm.to_owned(), filter, sources, params, ..Job::default() }
     }
 
     /// A filter, and the sampled edges that it keeps, of which there is at least one.

@@ -7,26 +7,49 @@ use std::sync::Arc;
 
 use axum::Extension;
 use axum::body::{Body, Bytes};
-use axum::extract::State;
+use axum::extract::{Query, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
-use phantom_api::{JobId, JobStatus, Result};
+use phantom_api::{BatchId, JobId, JobStatus, Result};
+use serde::Deserialize;
+use utoipa::IntoParams;
 
 use super::Shared;
+use super::jobs::own_batch;
 use crate::Server;
 use crate::access::Caller;
 use crate::budget::Lease;
 use crate::failure::Failure;
 
-/// The most that one page of jobs takes as JSON.
+/// The most that one page of jobs takes as JSON, unless a single job is longer.
 const PAGE_BYTES: usize = 4 << 20;
 
-/// The caller's jobs, oldest first. The operator sees everyone's.
-#[utoipa::path(get, path = "/v1/jobs", responses((status = OK, body = Vec<JobStatus>)))]
-pub async fn jobs(State(server): Shared, Extension(caller): Extension<Caller>) -> Result<Response, Failure> {
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Only {
+    /// Only this batch's jobs.
+    batch: Option<BatchId>,
+}
+
+/// The caller's jobs, oldest first, each with its `spec`. The operator sees everyone's.
+#[utoipa::path(get, path = "/v1/jobs", params(Only), responses((status = OK, body = Vec<JobStatus>)))]
+pub async fn jobs(
+    State(server): Shared,
+    Extension(caller): Extension<Caller>,
+    Query(only): Query<Only>,
+) -> Result<Response, Failure> {
+    let mut after = JobId::default();
+    let mut last = JobId(u64::MAX);
+    if let Some(batch) = only.batch {
+        // A batch's jobs have consecutive ids.
+        let jobs = own_batch(&server, &caller, batch).await?.jobs;
+        after = jobs.first().map_or(after, |first| JobId(first.id.0 - 1));
+        last = jobs.last().map_or(after, |last| last.id);
+    }
     let memory = server.limits.streamed_answer(&caller, PAGE_BYTES).await;
-    let mut listing = Listing { server, caller, next: Some(JobId::default()), listed: 0, _memory: memory };
+    let mut listing =
+        Listing { server, caller, next: Some(after), last, has_begun: false, listed: 0, _memory: memory };
     // Reading the first page before answering lets a standby refuse with a proper error.
     let first = listing.next_page().await?.unwrap_or_default();
     let body = match listing.next {
@@ -46,6 +69,9 @@ struct Listing {
     caller: Caller,
     /// The id after which the next page starts, until the last has been read.
     next: Option<JobId>,
+    /// No later job is listed.
+    last: JobId,
+    has_begun: bool,
     listed: usize,
     _memory: Lease,
 }
@@ -56,17 +82,17 @@ impl Listing {
         let Some(after) = self.next else { return Ok(None) };
         let page = self.server.service.job_page(self.caller.user(), after).await?;
         let mut text = Vec::new();
-        if after == JobId::default() {
+        if !std::mem::replace(&mut self.has_begun, true) {
             text.push(b'[');
         }
-        for job in &page.jobs {
+        for job in page.jobs.iter().filter(|job| job.id <= self.last) {
             if self.listed > 0 {
                 text.push(b',');
             }
             serde_json::to_writer(&mut text, job).expect("a job's status is plain JSON");
             self.listed += 1;
         }
-        self.next = page.next;
+        self.next = page.next.filter(|&next| next < self.last);
         if self.next.is_none() {
             text.push(b']');
         }

@@ -51,6 +51,7 @@ pub async fn submit(
         return Err(Invalid.because("checkpoint_every must be at least 1").into());
     }
     request.key = caller.scope(&request.key);
+    request.user = caller.user().map(str::to_owned);
     if let Caller::User(user) = &caller {
         request.jobs.iter_mut().try_for_each(|job| assign_to_user(job, user))?;
     }
@@ -110,7 +111,7 @@ pub async fn batch_report(
 }
 
 /// A batch as it is now, if all its jobs are the caller's.
-async fn own_batch(server: &Server, caller: &Caller, id: BatchId) -> Result<Batch> {
+pub(super) async fn own_batch(server: &Server, caller: &Caller, id: BatchId) -> Result<Batch> {
     let _turn = server.limits.listing(caller).await;
     let batch = server.service.batch(id, 0, Duration::ZERO).await?;
     batch.jobs.iter().try_for_each(|job| caller.must_own(job))?;

@@ -19,10 +19,17 @@ use serde::de::DeserializeOwned;
 use crate::answer::{Answer, Table, Values};
 use crate::graph::{Graph, Vertex};
 use crate::subgraph::Subgraph;
+use crate::uses::Used;
 
 /// The right answer to `job`, or the reason why the job must fail.
 pub fn solve<'g>(graph: &'g Graph, job: &Job) -> Result<Answer<'g>> {
-    solve_on(&Subgraph::new(graph, job.filter.as_deref())?, job)
+    solve_using(graph, job, &Used::default())
+}
+
+/// As [`solve`], for a job that uses other jobs' results.
+pub fn solve_using<'g>(graph: &'g Graph, job: &Job, used: &Used) -> Result<Answer<'g>> {
+    let (subgraph, job) = Subgraph::of(graph, job, used)?;
+    solve_on(&subgraph, &job)
 }
 
 pub(crate) fn solve_on<'g>(subgraph: &Subgraph<'g>, job: &Job) -> Result<Answer<'g>> {

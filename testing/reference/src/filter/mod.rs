@@ -10,6 +10,7 @@ use phantom_format::jobs::Id;
 use rayon::prelude::*;
 
 use crate::graph::{Graph, Vertex};
+use crate::uses::Used;
 use crate::value::Value;
 
 /// Which orders of its two sides make a comparison true.
@@ -30,8 +31,13 @@ enum Expression<'g> {
 
 /// For each vertex, whether `filter` is true of it.
 pub(crate) fn select(graph: &Graph, filter: &str) -> Result<Vec<bool>> {
+    select_using(graph, &Used::default(), filter)
+}
+
+/// As [`select`], for a filter that may also read other jobs' results.
+pub(crate) fn select_using(graph: &Graph, used: &Used, filter: &str) -> Result<Vec<bool>> {
     let select = || -> Result<_> {
-        let expression = parse::parse(graph, tokens::split(filter)?)?;
+        let expression = parse::parse(graph, used, tokens::split(filter)?)?;
         (0..graph.ids().len()).into_par_iter().map(|v| Ok(expression.truth(v)? == Some(true))).collect()
     };
     select().with_context(|| format!("in the filter {filter:?}"))

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use super::tokens::Token;
 use super::{Comparison, Expression};
 use crate::graph::Graph;
+use crate::uses::Used;
 use crate::value::{Value, parse_time};
 
 /// Deeper nesting than this could exhaust the stack.
@@ -25,8 +26,8 @@ const COMPARISONS: [(&str, Comparison); 8] = [
     (">=", Ordering::is_ge),
 ];
 
-pub(super) fn parse(graph: &Graph, tokens: Vec<Token>) -> Result<Expression<'_>> {
-    let mut parser = Parser { graph, tokens: tokens.into_iter().peekable(), depth: 0 };
+pub(super) fn parse<'g>(graph: &'g Graph, used: &'g Used, tokens: Vec<Token>) -> Result<Expression<'g>> {
+    let mut parser = Parser { graph, used, tokens: tokens.into_iter().peekable(), depth: 0 };
     let expression = parser.disjunction()?;
     match parser.tokens.next() {
         Some(token) => bail!("unexpected {token:?}"),
@@ -36,6 +37,7 @@ pub(super) fn parse(graph: &Graph, tokens: Vec<Token>) -> Result<Expression<'_>>
 
 struct Parser<'g> {
     graph: &'g Graph,
+    used: &'g Used,
     tokens: Peekable<vec::IntoIter<Token>>,
     depth: usize,
 }
@@ -112,8 +114,14 @@ impl<'g> Parser<'g> {
         Ok(Expression::Literal(value))
     }
 
-    fn column(&self, name: &str) -> Result<Expression<'g>> {
-        match self.graph.columns.get(name) {
+    fn column(&mut self, name: &str) -> Result<Expression<'g>> {
+        if self.eat(".") {
+            let Some(Token::Word(column) | Token::Quoted(column)) = self.tokens.next() else {
+                bail!("expected a column after `{name}.`");
+            };
+            return self.column(&format!("{name}.{column}"));
+        }
+        match self.graph.columns.get(name).or(self.used.0.get(name)) {
             Some(values) => Ok(Expression::Column(values)),
             None if name == "id" => Ok(Expression::Id(self.graph.ids())),
             None => bail!("there is no column {name:?}"),

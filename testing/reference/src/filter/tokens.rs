@@ -13,7 +13,7 @@ pub enum Token {
     Literal(Value),
 }
 
-const OPERATORS: [&str; 11] = ["<=", ">=", "<>", "!=", "==", "<", ">", "=", "(", ")", ","];
+const OPERATORS: [&str; 12] = ["<=", ">=", "<>", "!=", "==", "<", ">", "=", "(", ")", ",", "."];
 
 pub fn split(mut text: &str) -> Result<Vec<Token>> {
     let mut tokens = Vec::new();
@@ -29,6 +29,7 @@ pub fn split(mut text: &str) -> Result<Vec<Token>> {
                 quoted(text, '\'').map(|(text, rest)| (Token::Literal(text.as_str().into()), rest))?
             }
             Some('"') => quoted(text, '"').map(|(name, rest)| (Token::Quoted(name), rest))?,
+            Some('.') if !text[1..].starts_with(|c: char| c.is_ascii_digit()) => word(text)?,
             Some('0'..='9' | '.' | '-' | '+') => number(text)?,
             Some(_) => word(text)?,
         };

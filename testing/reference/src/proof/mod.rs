@@ -26,6 +26,9 @@ use crate::{Source, filter};
 
 /// Gives a verdict on each job's result in `folder/<name>/`. Ids must be integers, and all in the vertex table.
 pub fn prove(source: &Source, jobs: &[Job], folder: &Path) -> Result<Vec<Result<()>>> {
+    if let Some(job) = jobs.iter().find(|job| job.sources_where.is_some() || !job.uses.is_empty()) {
+        bail!("job {:?} has `uses` or `sources_where`, which only the whole reference can check", job.name);
+    }
     match source {
         Source::Files(input) => sweep(&input.plan()?, |split| split.read(), jobs, folder),
         Source::Generated(spec) => sweep(&spec.plan()?, |split| split.read(), jobs, folder),

@@ -13,12 +13,14 @@ use crate::source::Request;
 impl Cluster {
     pub fn submit(&mut self, submission: Submission) -> Result<BatchId> {
         let snapshot = jobs::snapshot_for(self.view(), &submission);
-        self.accept(admission::check_batch(submission, snapshot.as_deref(), self.algorithms)?)
+        let earlier =
+            jobs::readable(self.view(), &admission::ids_used_by(&submission), submission.user.as_deref());
+        self.accept(admission::check_batch(submission, snapshot.as_deref(), &earlier, self.algorithms)?)
     }
 
     pub fn rerun(&mut self, id: JobId) -> Result<()> {
-        let Some((line, snapshot)) = jobs::prepare_rerun(self.view(), id)? else { return Ok(()) };
-        self.accept_rerun(id, snapshot.id, admission::check_job(&line, &snapshot, self.algorithms))
+        let Some((line, uses, snapshot)) = jobs::prepare_rerun(self.view(), id)? else { return Ok(()) };
+        self.accept_rerun(id, snapshot.id, admission::check_job(&line, &uses, &snapshot, self.algorithms))
     }
 
     pub fn job_page(&self, user: Option<&str>, after: JobId) -> JobPage {

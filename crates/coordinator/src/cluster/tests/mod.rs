@@ -17,6 +17,7 @@ mod set_aside;
 mod silence;
 mod slow;
 mod turns;
+mod uses;
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
@@ -344,7 +345,15 @@ impl Rig {
 
     fn submission(&self, jobs: Vec<Value>) -> Submission {
         let key = self.root()["batches"].to_string();
-        Submission { key, graph: "g".into(), jobs, checkpoint_every: None, no_sharing: false, groups: None }
+        Submission {
+            key,
+            graph: "g".into(),
+            jobs,
+            checkpoint_every: None,
+            no_sharing: false,
+            groups: None,
+            user: None,
+        }
     }
 
     fn submit(&mut self, jobs: Vec<Value>) {

@@ -98,7 +98,9 @@ fn jobs_that_were_checked_against_a_replaced_snapshot_are_not_queued() {
     let mut rig = Rig::new(2, None);
     let submission = rig.submission(vec![lone(0, "ann")]);
     let snapshot = jobs::snapshot_for(rig.cluster.view(), &submission);
-    let checked = admission::check_batch(submission, snapshot.as_deref(), config().algorithms).unwrap();
+    let checked =
+        admission::check_batch(submission, snapshot.as_deref(), &Default::default(), config().algorithms)
+            .unwrap();
     rig.act(|cluster| cluster.remove_graph("g", None)).unwrap();
     rig.load("second");
     assert_eq!(rig.act(|cluster| cluster.accept(checked)).unwrap_err().kind, ErrorKind::Unavailable);

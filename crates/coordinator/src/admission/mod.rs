@@ -5,17 +5,21 @@
 //! on a blocking thread, and hands the verdicts back. The state machine accepts them only if the snapshot is
 //! still the one that they were checked against.
 
+mod uses;
+
 use std::collections::BTreeSet;
 use std::num::NonZeroU32;
 
 use phantom_algorithms::Registry;
-use phantom_api::{Error, ErrorKind, MAX_BATCH_JOBS, MAX_JOB_BYTES, Result, Submission};
+use phantom_api::{Error, ErrorKind, JobId, MAX_BATCH_JOBS, MAX_JOB_BYTES, Result, Submission};
 use phantom_format::jobs::{Id, Job, check_name};
-use phantom_io::filter::Filter;
 use phantom_protocol::{RunId, Snapshot};
 use serde_json::Value;
 
+pub use self::uses::{EarlierJobs, PlannedUse, ids_used_by};
+use self::uses::{Resolver, check_filter, refuse_circles};
 use crate::job_line::JobLine;
+use crate::tables::records::Use;
 
 /// A reason may quote its job, and is stored and listed with it. So it is cut to this many characters.
 const LONGEST_REASON: usize = 2000;
@@ -38,50 +42,66 @@ pub struct CheckedBatch {
     pub snapshot: Option<RunId>,
     /// One for each job, if there was a snapshot.
     pub verdicts: Vec<Verdict>,
+    /// What each of those jobs uses.
+    pub uses: Vec<Vec<PlannedUse>>,
 }
 
-/// Checks a batch. It is refused whole if it is too large, or if its jobs cannot be told apart.
+/// Checks a batch. It is refused whole if it is too large, if its jobs cannot be told apart, or if some
+/// of them wait for each other.
 pub fn check_batch(
     submission: Submission,
     snapshot: Option<&Snapshot>,
+    earlier: &EarlierJobs,
     algorithms: Registry,
 ) -> Result<CheckedBatch> {
-    let Submission { key, graph, jobs, checkpoint_every, no_sharing, groups } = submission;
+    let Submission { key, graph, jobs, checkpoint_every, no_sharing, groups, .. } = submission;
     let invalid = |reason: String| ErrorKind::Invalid.because(shorten(reason));
     check_names(&jobs).map_err(invalid)?;
     // Each tree of values is freed as soon as it has become text.
     let mut jobs =
         jobs.into_iter().map(|line| storable(&line)).collect::<Result<Vec<_>, _>>().map_err(invalid)?;
     jobs.iter().try_for_each(check_size).map_err(invalid)?;
-    let verdicts = match snapshot {
-        Some(snapshot) => {
-            let vertices = snapshot.vertices();
-            jobs.iter_mut().for_each(|line| line.limit_samples(vertices));
-            jobs.iter().map(|line| check_job(line, snapshot, algorithms)).collect()
+    let mut verdicts = Vec::new();
+    let mut uses = Vec::new();
+    if let Some(snapshot) = snapshot {
+        let vertices = snapshot.vertices();
+        jobs.iter_mut().for_each(|line| line.limit_samples(vertices));
+        let parsed: Vec<_> = jobs.iter().map(JobLine::parse).collect();
+        refuse_circles(&parsed).map_err(invalid)?;
+        let resolver = Resolver::new(&jobs, &parsed, earlier, algorithms);
+        for job in parsed {
+            let planned = job.as_ref().map_err(String::clone).and_then(|job| resolver.resolve(job));
+            let columns =
+                |planned: &[PlannedUse]| Vec::from_iter(planned.iter().map(|it| it.in_batch_from(JobId(0))));
+            let verdict = match &planned {
+                Ok(planned) => job.and_then(|job| check_parsed(job, &columns(planned), snapshot, algorithms)),
+                Err(reason) => Err(reason.clone()),
+            };
+            verdicts.push(verdict.map_err(shorten));
+            uses.push(planned.unwrap_or_default());
         }
-        None => Vec::new(),
-    };
+    }
     let snapshot = snapshot.map(|snapshot| snapshot.id);
-    Ok(CheckedBatch { key, graph, checkpoint_every, no_sharing, groups, jobs, snapshot, verdicts })
+    Ok(CheckedBatch { key, graph, checkpoint_every, no_sharing, groups, jobs, snapshot, verdicts, uses })
 }
 
 /// Reads a line of a batch, and checks all that can be checked without running it.
-pub fn check_job(line: &JobLine, snapshot: &Snapshot, algorithms: Registry) -> Verdict {
-    let check = || {
-        let job = line.parse()?;
-        algorithms.check(&job)?;
-        if let Some(filter) = &job.filter {
-            let checked = Filter::parse(filter).and_then(|filter| filter.check(&snapshot.filterable()));
-            checked.map_err(|error| error.to_string())?;
-        }
-        let is_foreign = |source: &&Id| matches!(source, Id::Text(_)) != snapshot.text_ids;
-        if let Some(source) = job.sources.iter().flatten().find(is_foreign) {
-            let ids = if snapshot.text_ids { "strings" } else { "integers" };
-            return Err(format!("the source {source} is unknown: ids here are {ids}"));
-        }
-        Ok(job)
-    };
-    check().map_err(shorten)
+pub fn check_job(line: &JobLine, uses: &[Use], snapshot: &Snapshot, algorithms: Registry) -> Verdict {
+    line.parse().and_then(|job| check_parsed(job, uses, snapshot, algorithms)).map_err(shorten)
+}
+
+fn check_parsed(job: Job, uses: &[Use], snapshot: &Snapshot, algorithms: Registry) -> Verdict {
+    algorithms.check(&job)?;
+    if uses.len() < job.uses.len() {
+        return Err("its `uses` was refused when it was submitted; correct that, and submit it again".into());
+    }
+    job.filters().try_for_each(|filter| check_filter(filter, uses, snapshot))?;
+    let is_foreign = |source: &&Id| matches!(source, Id::Text(_)) != snapshot.text_ids;
+    if let Some(source) = job.sources.iter().flatten().find(is_foreign) {
+        let ids = if snapshot.text_ids { "strings" } else { "integers" };
+        return Err(format!("the source {source} is unknown: ids here are {ids}"));
+    }
+    Ok(job)
 }
 
 /// The error for verdicts that no longer apply. Clients repeat the request, which is then checked afresh.

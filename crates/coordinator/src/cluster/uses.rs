@@ -1,0 +1,56 @@
+//! Jobs that use other jobs' results: when they join the queue, and what their passes read.
+//!
+//! Such a job waits among the [`Dependants`](crate::work::Dependants) until all that it uses is done. It is then bound
+//! to those outputs and queued like any other. If one of them can no longer be read when its pass is about to start,
+//! the pass is split, so that the job goes back to waiting and holds up no other.
+
+use std::collections::BTreeSet;
+
+use phantom_format::jobs::Job;
+use phantom_protocol::{Directory, used_output};
+use phantom_storage::Object;
+
+use super::Cluster;
+use crate::queries::results;
+use crate::queries::uses::{Lack, outputs_used_by};
+use crate::tables::records::{End, PassRecord};
+
+impl Cluster {
+    /// Queues or fails each waiting job whose fate is now known. A failure wakes further jobs, down any chain.
+    pub(super) fn release_dependants(&mut self) {
+        while let Some(id) = self.dependants.next_due() {
+            match outputs_used_by(self.view(), &self.tables.jobs[id]) {
+                Ok(outputs) => {
+                    let mut job = self.dependants.remove(id).expect("only a waiting job is due");
+                    job.bind(outputs);
+                    self.hand_to_scheduler(id, job);
+                }
+                Err(Lack::Unfinished(_)) => {}
+                Err(Lack::Unreachable(_)) => self.dependants.note_stranded(id),
+                Err(Lack::Permanent(reason)) => self.end_job(id, End::Failed(reason)),
+            }
+        }
+    }
+
+    /// Whether some output that a pass's filters read has been deleted, or has a part that no node can supply.
+    pub(super) fn lacks_used_output(&self, pass: &PassRecord) -> bool {
+        let is_readable = |&output: &Object| self.replication.is_reachable(output, self.members.roster());
+        !used_outputs(&pass.lanes).iter().all(is_readable)
+    }
+
+    /// Where a pass finds the string ids of the vertices that those outputs name.
+    pub(super) fn directory_for(&self, pass: &PassRecord) -> Directory {
+        let is_needed = self.tables.snapshots[pass.snapshot].shape.text_ids
+            && pass.lanes.iter().any(|job| !job.used.is_empty());
+        if is_needed {
+            results::routes(self.view(), &[pass.snapshot.ids()]).into()
+        } else {
+            Directory::default()
+        }
+    }
+}
+
+/// The outputs that these lanes' filters read.
+pub(super) fn used_outputs(lanes: &[Job]) -> BTreeSet<Object> {
+    lanes.iter().flat_map(|job| &job.used).map(used_output).collect()
+}

@@ -1,0 +1,115 @@
+//! Shows the vertices that a result names, such as components, by the ids that their user wrote.
+//!
+//! An int64 id is its own key. A string id has a number for a key, and only its shard holds the string. A key does not
+//! say which shard that is, so the keys that a node cannot name itself go to a holder of every shard.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use phantom_format::columns::{Column, Kind};
+use phantom_format::graph::{ResultColumn, decode_keys, encode_keys};
+use phantom_protocol::{Directory, Fault, Route, Snapshot};
+use phantom_transport::{Request, Server};
+use serde::{Deserialize, Serialize};
+
+use crate::columns::ShardColumns;
+use crate::context::Context;
+use crate::holders::{self, ask_holders};
+
+/// Asks for the string ids of the keys in the bulk, which ascend. For each shard, the answer's bulk has the keys that
+/// are in it and then their ids.
+#[derive(Serialize, Deserialize)]
+struct NameKeys {
+    snapshot: Snapshot,
+    routes: Vec<Route>,
+}
+
+impl Request for NameKeys {
+    const NAME: &str = "node.name_keys";
+    type Response = Result<(), Fault>;
+}
+
+/// Some keys, and the string id of each.
+type Named = (Vec<i64>, Column);
+
+/// Adds the handler through which other nodes ask this one.
+pub fn serve(node: &Arc<Context>, server: Server) -> Server {
+    holders::serve(node, server, |node, NameKeys { snapshot, routes }, bulk| async move {
+        let wanted = decode_keys(bulk.first().ok_or_else(malformed)?)?;
+        let mut answer = Vec::new();
+        for route in &routes {
+            let shard = ShardColumns { node: &node, snapshot: &snapshot, route, sharing: true };
+            let (keys, ids) = name_in_shard(&shard, &wanted).await?;
+            answer.extend([encode_keys(&keys), ids.encode()].map(Bytes::from));
+        }
+        Ok(((), answer))
+    })
+}
+
+/// A column of a result as its user sees it. The `shard` is the one in which its vertices are sought first.
+pub async fn show(
+    shard: &ShardColumns<'_>,
+    directory: &Directory,
+    result: ResultColumn,
+) -> Result<Column, Fault> {
+    match result.column {
+        Column::Int(keys) if result.holds_keys && shard.snapshot.text_ids => {
+            let mut wanted: Vec<_> = keys.iter().flatten().collect();
+            wanted.sort_unstable();
+            wanted.dedup();
+            let (found, ids): (Vec<_>, Vec<_>) = name(shard, directory, wanted).await?.into_iter().unzip();
+            let mut rows: Vec<(i64, u32)> = found.into_iter().flatten().zip(0..).collect();
+            rows.sort_unstable();
+            let row_of = |key| Some(rows[rows.binary_search_by_key(&key, |&(key, _)| key).ok()?].1);
+            let shown = Column::concat(Kind::Text, &ids).take(keys.iter().map(|key| key.and_then(row_of)));
+            let is_complete = shown.null_count() == Column::Int(keys).null_count();
+            is_complete
+                .then_some(shown)
+                .ok_or_else(|| Fault::Unreadable("a result names an unknown vertex".into()))
+        }
+        column => Ok(column),
+    }
+}
+
+/// Names the `wanted` keys, which ascend.
+async fn name(
+    shard: &ShardColumns<'_>,
+    directory: &Directory,
+    mut wanted: Vec<i64>,
+) -> Result<Vec<Named>, Fault> {
+    let own = name_in_shard(shard, &wanted).await?;
+    let mut own_keys = own.0.clone();
+    own_keys.sort_unstable();
+    wanted.retain(|key| own_keys.binary_search(key).is_err());
+    if wanted.is_empty() {
+        return Ok(vec![own]);
+    }
+
+    let bulk = &[Bytes::from(encode_keys(&wanted))];
+    let ask = |holder, routes| async move {
+        let request = NameKeys { snapshot: shard.snapshot.clone(), routes };
+        let ((), answer) = holders::call(shard.node, &holder, &request, bulk).await?;
+        answer.as_chunks().0.iter().map(|[keys, ids]| decode(keys, ids)).collect()
+    };
+    let mut named = ask_holders(directory.to_vec(), ask).await?;
+    named.push(own);
+    Ok(named)
+}
+
+async fn name_in_shard(shard: &ShardColumns<'_>, wanted: &[i64]) -> Result<Named, Fault> {
+    let (indices, keys): (Vec<u32>, Vec<i64>) =
+        (0..).zip(shard.keys().await?).filter(|(_, key)| wanted.binary_search(key).is_ok()).unzip();
+    let ids =
+        if keys.is_empty() { Column::new(Kind::Text) } else { shard.ids().await?.take_rows(&indices.into()) };
+    Ok((keys, ids))
+}
+
+fn decode(keys: &[u8], ids: &[u8]) -> Result<Named, Fault> {
+    let keys = decode_keys(keys)?;
+    let ids = Column::decode(ids).ok().filter(|ids| ids.kind() == Kind::Text && ids.len() == keys.len());
+    Ok((keys, ids.ok_or_else(malformed)?))
+}
+
+fn malformed() -> Fault {
+    Fault::Unreadable("a message about string ids is malformed".into())
+}

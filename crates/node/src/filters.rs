@@ -1,0 +1,205 @@
+//! Evaluates filters on one shard.
+//!
+//! Filters run on a few chunks of properties at a time as they are stored, and only their verdicts, a bit each, are
+//! moved into the order of the vertices. Those that read only the snapshot share one reading of it. One that also
+//! reads other jobs' results runs by itself, so that the node holds those of just one job at a time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use phantom_format::columns::{Bitmap, Column, Field};
+use phantom_format::jobs::UsedResult;
+use phantom_io::filter::{self, Filter, Predicate};
+use phantom_protocol::{Directory, Fault, Snapshot, used_output};
+use serde::{Deserialize, Serialize};
+
+use crate::columns::ShardColumns;
+use crate::directory;
+
+/// How many bytes of columns are gathered before the filters run on them.
+const WINDOW: usize = 2 << 20;
+
+/// Which of a shard's vertices pass a filter, or why the filter fails on one of its rows.
+pub type Verdicts = Result<Bitmap, String>;
+
+/// A filter, and the results that it may read. Its text alone tells it from any other: see
+/// [`Job::bind`](phantom_format::jobs::Job::bind).
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Condition {
+    pub text: String,
+    pub used: Vec<UsedResult>,
+}
+
+/// Some filters, ready to run on any shard of a snapshot.
+pub struct Filters<'a> {
+    conditions: &'a [Condition],
+    prepared: Vec<Prepared>,
+    directory: &'a Directory,
+    /// The columns that any of those on the snapshot alone reads.
+    columns: BTreeSet<String>,
+}
+
+enum Prepared {
+    OnSnapshot(Predicate),
+    /// Only a stored part says what types a result's columns have, so this is bound once that has been read.
+    OnResults(Filter),
+}
+
+/// Whole columns of a shard by name, with a row for each vertex in index order.
+type WholeColumns = BTreeMap<String, Arc<Column>>;
+
+/// Some vertices of one shard, and the columns that the filters name.
+struct Rows<'a> {
+    indices: &'a [u32],
+    columns: BTreeMap<&'a str, Arc<Column>>,
+}
+
+impl<'a> Filters<'a> {
+    pub fn prepare(
+        conditions: &'a [Condition],
+        snapshot: &Snapshot,
+        directory: &'a Directory,
+    ) -> Result<Self, Fault> {
+        let fields = snapshot.filterable();
+        let refused = |error: filter::Error| Fault::Input(error.to_string());
+        let mut columns = BTreeSet::new();
+        let mut prepared = Vec::new();
+        for Condition { text, used } in conditions {
+            let filter = Filter::parse(text).map_err(refused)?;
+            if used.is_empty() {
+                columns.extend(filter.columns().into_iter().map(str::to_owned));
+                prepared.push(Prepared::OnSnapshot(filter.bind(&fields).map_err(refused)?));
+            } else {
+                prepared.push(Prepared::OnResults(filter));
+            }
+        }
+        Ok(Self { conditions, prepared, directory, columns })
+    }
+
+    /// Each filter's verdicts.
+    pub async fn select(&self, shard: &ShardColumns<'_>) -> Result<Vec<Verdicts>, Fault> {
+        let cached: Vec<_> = self.conditions.iter().map(|it| shard.cached_verdicts(&it.text)).collect();
+        let unknown = self.prepared.iter().zip(&cached).filter_map(|pair| match pair {
+            (Prepared::OnSnapshot(predicate), None) => Some(predicate),
+            _ => None,
+        });
+        let unknown: Vec<_> = unknown.collect();
+        let mut evaluated = evaluate(shard, &unknown, &self.columns, WholeColumns::new()).await?.into_iter();
+
+        let mut all = Vec::new();
+        for ((condition, prepared), cached) in self.conditions.iter().zip(&self.prepared).zip(cached) {
+            let verdicts = match (cached, prepared) {
+                (Some(verdicts), _) => {
+                    all.push(Ok(verdicts));
+                    continue;
+                }
+                (None, Prepared::OnSnapshot(_)) => evaluated.next().expect("it was among the unknown"),
+                (None, Prepared::OnResults(filter)) => {
+                    self.on_results(shard, filter, &condition.used).await?
+                }
+            };
+            all.push(verdicts.inspect(|verdicts| shard.keep_verdicts(&condition.text, verdicts)));
+        }
+        Ok(all)
+    }
+
+    async fn on_results(
+        &self,
+        shard: &ShardColumns<'_>,
+        filter: &Filter,
+        used: &[UsedResult],
+    ) -> Result<Verdicts, Fault> {
+        let names: BTreeSet<_> = filter.columns().into_iter().map(str::to_owned).collect();
+        let mut whole = WholeColumns::new();
+        for result in used {
+            whole.extend(self.read_result(shard, result, &names).await?);
+        }
+        let mut fields = shard.snapshot.filterable();
+        fields.extend(whole.iter().map(|(name, column)| Field::new(name, column.kind())));
+        match filter.bind(&fields) {
+            Ok(predicate) => Ok(evaluate(shard, &[&predicate], &names, whole).await?.remove(0)),
+            Err(error) => Ok(Err(error.to_string())),
+        }
+    }
+
+    /// Those of a result's columns that are `wanted`. They are NULL for a vertex that has no row.
+    async fn read_result(
+        &self,
+        shard: &ShardColumns<'_>,
+        used: &UsedResult,
+        wanted: &BTreeSet<String>,
+    ) -> Result<WholeColumns, Fault> {
+        let name_if_wanted = |column: &str| wanted.get(&format!("{}.{column}", used.alias)).cloned();
+        let id_name = name_if_wanted("id");
+        let names: Vec<_> = used.columns.iter().map(|column| name_if_wanted(column)).collect();
+        let mut whole = WholeColumns::new();
+        if id_name.is_none() && names.iter().all(Option::is_none) {
+            return Ok(whole);
+        }
+        let (rows, columns) = shard.result(used_output(used)).await?;
+        if let Some(name) = id_name {
+            let indices = (0..rows.len()).map(|index| rows.get(index).then_some(index as u32));
+            whole.insert(name, shard.ids().await?.take(indices).into());
+        }
+        for (name, column) in names.into_iter().zip(columns) {
+            let Some(name) = name else { continue };
+            let column = directory::show(shard, self.directory, column).await?;
+            whole.insert(name, column.take(rows.ranks()).into());
+        }
+        Ok(whole)
+    }
+}
+
+/// The predicates read only the columns with these `names`: properties, `id`, and those that are `whole`.
+async fn evaluate(
+    shard: &ShardColumns<'_>,
+    predicates: &[&Predicate],
+    names: &BTreeSet<String>,
+    mut whole: WholeColumns,
+) -> Result<Vec<Verdicts>, Fault> {
+    if predicates.is_empty() {
+        return Ok(Vec::new());
+    }
+    if names.contains("id") {
+        whole.insert("id".into(), shard.ids().await?);
+    }
+    let chunks = shard.chunks().await?;
+    let mut verdicts = vec![Ok(vec![0; shard.vertices().div_ceil(64)]); predicates.len()];
+    let mut window = Vec::new();
+    let mut bytes = 0;
+    for (chunk, indices) in chunks.iter().enumerate() {
+        let mut columns = BTreeMap::new();
+        for name in names {
+            let column = match shard.snapshot.fields.iter().position(|field| field.name == *name) {
+                Some(field) => shard.property(field, &chunks, chunk).await?,
+                None => whole[name].take(indices.iter().copied().map(Some)).into(),
+            };
+            bytes += Column::memory(&column);
+            columns.insert(name.as_str(), column);
+        }
+        window.push(Rows { indices, columns });
+        if bytes >= WINDOW || chunk + 1 == chunks.len() {
+            shard.node.workers.map(predicates.iter().zip(&mut verdicts), |(predicate, verdict)| {
+                if let Ok(words) = verdict
+                    && let Err(error) = window.iter().try_for_each(|rows| rows.mark(predicate, words))
+                {
+                    *verdict = Err(error.to_string());
+                }
+            });
+            window.clear();
+            bytes = 0;
+        }
+    }
+    Ok(verdicts.into_iter().map(|words| Ok(Bitmap::from_words(words?, shard.vertices()))).collect())
+}
+
+impl Rows<'_> {
+    /// Sets the bit of each of these vertices that passes, in the `words` of its shard.
+    fn mark(&self, predicate: &Predicate, words: &mut [u64]) -> Result<(), filter::Error> {
+        for row in predicate.select(self.indices.len(), |name| &self.columns[name])?.iter() {
+            let index = self.indices[row] as usize;
+            words[index / 64] |= 1 << (index % 64);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,102 @@
+//! Puts a question about some shards to the nodes that store them, with one request for each node.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use phantom_protocol::{Fault, Route};
+use phantom_transport::{Address, Request, Server};
+use std::sync::Arc;
+use tokio::sync::Semaphore;
+
+use crate::context::Context;
+
+/// How many other nodes a node asks at once.
+const ASKED_AT_ONCE: usize = 16;
+
+/// How many requests of one kind a node works on at once. Each takes a thread and a few of a shard's columns.
+const ANSWERED_AT_ONCE: usize = 2;
+
+/// Calls `ask` for the first source of each route, and for the later ones if that fails. Returns all their answers,
+/// in no order.
+pub async fn ask_holders<T: Send, F>(
+    routes: Vec<Route>,
+    ask: impl Fn(Address, Vec<Route>) -> F + Sync,
+) -> Result<Vec<T>, Fault>
+where
+    F: Future<Output = Result<Vec<T>, Fault>> + Send,
+{
+    ask_sources(routes, &ask, 0).await
+}
+
+/// Asks each shard's source at position `choice`, and the later ones if that fails.
+fn ask_sources<'a, T: Send + 'a, F>(
+    routes: Vec<Route>,
+    ask: &'a (impl Fn(Address, Vec<Route>) -> F + Sync),
+    choice: usize,
+) -> BoxFuture<'a, Result<Vec<T>, Fault>>
+where
+    F: Future<Output = Result<Vec<T>, Fault>> + Send + 'a,
+{
+    let mut by_source: BTreeMap<Option<Address>, Vec<Route>> = BTreeMap::new();
+    for route in routes {
+        by_source.entry(route.sources.get(choice).cloned()).or_default().push(route);
+    }
+    let ask_one = move |(source, routes): (Option<Address>, Vec<Route>)| async move {
+        let Some(source) = source else {
+            return Err(Fault::Unreadable(format!("no node has shard {}", routes[0].shard)));
+        };
+        match ask(source, routes.clone()).await {
+            Err(_) if routes.iter().all(|route| route.sources.len() > choice + 1) => {
+                ask_sources(routes, ask, choice + 1).await
+            }
+            outcome => outcome,
+        }
+    };
+    stream::iter(by_source).map(ask_one).buffer_unordered(ASKED_AT_ONCE).try_concat().boxed()
+}
+
+/// Sends one request to a holder, and returns its answer with the bulk that came beside it.
+pub async fn call<R, T>(
+    node: &Context,
+    holder: &Address,
+    request: &R,
+    bulk: &[Bytes],
+) -> Result<(T, Vec<Bytes>), Fault>
+where
+    R: Request<Response = Result<T, Fault>>,
+{
+    let reply = node.client.call_bulk(holder, request, bulk).await;
+    let (answer, bulk) = reply.map_err(|error| Fault::Network(Some(holder.clone()), error.to_string()))?;
+    Ok((answer?, bulk))
+}
+
+/// Adds a handler that answers a few requests at a time, each on a driver and within the node's memory limit.
+pub fn serve<R, T, F>(
+    node: &Arc<Context>,
+    server: Server,
+    answer: fn(Arc<Context>, R, Vec<Bytes>) -> F,
+) -> Server
+where
+    R: Request<Response = Result<T, Fault>>,
+    T: Send + 'static,
+    F: Future<Output = Result<(T, Vec<Bytes>), Fault>> + Send + 'static,
+{
+    let node = node.clone();
+    let turns = Arc::new(Semaphore::new(ANSWERED_AT_ONCE));
+    server.handle(move |request: R, bulk| {
+        let node = node.clone();
+        let turns = turns.clone();
+        async move {
+            let _turn = turns.acquire().await;
+            match node.workers.drive_within_budget(answer(node.clone(), request, bulk)).await {
+                Ok(Ok((answer, bulk))) => (Ok(answer), bulk),
+                Ok(Err(fault)) => (Err(fault), Vec::new()),
+                Err(error) => {
+                    (Err(Fault::OutOfMemory(format!("at {} {error}", node.config.address))), Vec::new())
+                }
+            }
+        }
+    })
+}

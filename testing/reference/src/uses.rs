@@ -1,0 +1,74 @@
+//! The results that a job uses, as columns that its filters can name.
+//!
+//! They are read from the downloaded files, which are checked in their own right, and not computed again. A rank that is
+//! right to 1e-6 may lie on either side of a threshold, and the job was bound to follow the stored one.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+use arrow_array::Array;
+use arrow_array::cast::AsArray;
+use arrow_array::types::{Float64Type, Int64Type, TimestampMicrosecondType};
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use phantom_format::jobs::{Job, Target};
+
+use crate::results::{files_in, ids};
+use crate::{Graph, Value};
+
+/// Columns by their names, `alias.column`, with a value for every vertex.
+#[derive(Default)]
+pub struct Used(pub(crate) BTreeMap<String, Vec<Value>>);
+
+impl Used {
+    /// Reads what `job` uses: the jobs of its batch from `batch/<name>/`, and `earlier` ones from a folder each.
+    pub fn read(graph: &Graph, job: &Job, batch: &Path, earlier: &BTreeMap<u64, PathBuf>) -> Result<Self> {
+        let mut used = Self::default();
+        for (alias, target) in &job.uses {
+            let folder = match target {
+                Target::Name(name) => &batch.join(name),
+                Target::Id(id) => earlier
+                    .get(id)
+                    .with_context(|| format!("it uses job {id}; download that, and give --used {id}=DIR"))?,
+            };
+            files_in(folder)?.iter().try_for_each(|file| used.add(graph, alias, file))?;
+        }
+        Ok(used)
+    }
+
+    fn add(&mut self, graph: &Graph, alias: &str, file: &Path) -> Result<()> {
+        let reader = ParquetRecordBatchReaderBuilder::try_new(File::open(file)?)?;
+        let names: Vec<_> =
+            reader.schema().fields().iter().map(|field| format!("{alias}.{}", field.name())).collect();
+        for name in &names {
+            self.0.entry(name.clone()).or_insert_with(|| vec![Value::Null; graph.ids().len()]);
+        }
+        for batch in reader.build()? {
+            let batch = batch?;
+            for (row, id) in ids(batch.column(0))?.iter().enumerate() {
+                let vertex = graph.numbering.find(id).with_context(|| format!("{id} is not a vertex"))?;
+                for (name, column) in names.iter().zip(batch.columns()) {
+                    self.0.get_mut(name).expect("it was just added")[vertex] = value(column, row)?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn value(column: &dyn Array, row: usize) -> Result<Value> {
+    Ok(if column.is_null(row) {
+        Value::Null
+    } else if let Some(integers) = column.as_primitive_opt::<Int64Type>() {
+        Value::Int(integers.value(row))
+    } else if let Some(floats) = column.as_primitive_opt::<Float64Type>() {
+        Value::Float(floats.value(row))
+    } else if let Some(times) = column.as_primitive_opt::<TimestampMicrosecondType>() {
+        Value::Time(times.value(row))
+    } else if let Some(texts) = column.as_string_opt::<i32>() {
+        texts.value(row).into()
+    } else {
+        bail!("no job computes a column of {}", column.data_type())
+    })
+}

@@ -1,0 +1,158 @@
+//! Jobs that read other jobs' results, as filters and as sources.
+
+use anyhow::{Result, ensure};
+use phantom_format::jobs::Id;
+use serde_json::{Value as Json, json};
+
+use crate::fixture::{Fixture, eventually};
+use crate::samples::Sample;
+
+fn endless(name: &str) -> Json {
+    json!({"name": name, "algorithm": "pagerank", "iterations": 1_000_000_000})
+}
+
+/// A batch in which jobs come both before and after those that they use.
+fn investigation() -> Vec<Json> {
+    let inside =
+        |used: &str| json!({"algorithm": "pagerank", "uses": {"c": used}, "where": "c.id IS NOT NULL"});
+    let from = |algorithm: &str, filter: &str| json!({"algorithm": algorithm, "uses": {"r": "ranks", "c": "cores"}, "sources_where": filter, "where": "c.core >= 2"});
+    let mut jobs = vec![
+        inside("three"),
+        json!({"name": "three", "algorithm": "kcore", "k": 3}),
+        json!({"name": "six", "algorithm": "kcore", "k": 6}),
+        inside("six"),
+        json!({"name": "cores", "algorithm": "kcore"}),
+        json!({"name": "ranks", "algorithm": "pagerank", "uses": {"c": "cores"}, "where": "c.core >= 3 AND risk < 0.9"}),
+        json!({"name": "parts", "algorithm": "cc", "where": "risk > 0.7"}),
+        json!({"name": "labels", "algorithm": "communities", "where": "risk > 0.7"}),
+        json!({"algorithm": "kcore", "uses": {"p": "parts"}, "where": "p.component <> id"}),
+        json!({"algorithm": "cc", "uses": {"p": "parts", "l": "labels"}, "where": "p.component = l.community OR p.id IS NULL"}),
+        json!({"algorithm": "cc", "uses": {"first": "six"}}),
+        json!({"algorithm": "bfs", "sources_where": "risk > 0.99", "max_depth": 1}),
+        json!({"algorithm": "bfs", "sources_where": "risk < 0.01", "max_depth": 1}),
+    ];
+    for algorithm in ["bfs", "pagerank", "betweenness"] {
+        jobs.extend(
+            ["r.rank > 0.01", "r.rank > 0.02", "r.rank > 1", "c.core < 2"].map(|it| from(algorithm, it)),
+        );
+    }
+    jobs
+}
+
+#[test]
+fn filters_and_sources_read_other_results_in_any_number_of_groups() -> Result<()> {
+    let fixture = Fixture::start("--nodes 4 --threads 1")?;
+    let sample = Sample::skewed(2000, 10_000);
+    fixture.load("g", &sample, "")?;
+    for flags in ["--groups 1", "--groups 4", "--no-sharing --checkpoint-every 2"] {
+        fixture.check("g", &sample.reference(), &investigation(), flags)?;
+    }
+    let jobs = fixture.cluster.jobs()?;
+    ensure!(jobs.iter().all(|job| job.state == "done"), "{jobs:?}");
+    Ok(())
+}
+
+#[test]
+fn a_used_column_that_names_vertices_holds_their_string_ids() -> Result<()> {
+    let fixture = Fixture::start("--nodes 4 --threads 1")?;
+    let sample = Sample::skewed(2000, 10_000).renamed(|id| Id::Text(format!("account-{id}")));
+    fixture.load("g", &sample, "")?;
+    let mut jobs = investigation();
+    jobs.push(json!({"algorithm": "cc", "uses": {"p": "parts"}, "where": "p.component < 'account-11'"}));
+    for flags in ["--groups 1", "--groups 4"] {
+        fixture.check("g", &sample.reference(), &jobs, flags)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn answers_that_use_others_stay_right_while_a_node_is_killed() -> Result<()> {
+    let fixture = Fixture::start("--nodes 4 --threads 1")?;
+    let sample = Sample::skewed(2000, 10_000).renamed(|id| Id::Text(format!("account-{id}")));
+    fixture.load("g", &sample, "")?;
+    let victim = fixture.cluster.status()?.nodes.remove(1);
+    std::thread::scope(|scope| {
+        let kill = scope.spawn(|| {
+            fixture.await_job("cores", |job| job.state == "done").and_then(|_| victim.signal("KILL"))
+        });
+        fixture.check("g", &sample.reference(), &investigation(), "--checkpoint-every 2")?;
+        kill.join().expect("the kill does not panic")
+    })
+}
+
+#[test]
+fn a_mistake_in_uses_fails_that_job_and_its_dependants_alone() -> Result<()> {
+    let fixture = Fixture::start("--nodes 2 --threads 1")?;
+    fixture.load("g", &Sample::skewed(100, 500), "")?;
+    let reading = |filter: &str| json!({"algorithm": "cc", "uses": {"c": "cores"}, "where": filter});
+    let mistakes = [
+        (json!({"name": "astray", "algorithm": "bfs", "sources": [-5]}), "-5"),
+        (json!({"name": "next", "algorithm": "cc", "uses": {"a": "astray"}}), "\"astray\"), which failed"),
+        (json!({"algorithm": "cc", "uses": {"n": "next"}}), "\"next\"), which failed"),
+        (json!({"algorithm": "cc", "uses": {"c": "nobody"}}), "no job named \"nobody\""),
+        (json!({"algorithm": "cc", "uses": {"c": 999}}), "no job 999"),
+        (json!({"algorithm": "cc", "sources_where": "age > 1"}), "takes no sources"),
+        (json!({"algorithm": "bfs", "sources_where": "height > 1"}), "height"),
+        (reading("c.rank > 1"), "that result has id, core"),
+        (reading("d.core > 1 AND c.core > 1"), "no column `d.core`"),
+        (reading("c.core = 'high'"), "bad filter"),
+    ];
+    let mut jobs: Vec<_> = mistakes.iter().map(|(job, _)| job.clone()).collect();
+    jobs.extend([json!({"name": "cores", "algorithm": "kcore"}), reading("c.core > 1")]);
+    fixture.submit("g", &jobs)?.arg("--wait").fail(&[])?;
+    let statuses = fixture.cluster.jobs()?;
+    for (status, (_, clue)) in statuses.iter().zip(&mistakes) {
+        ensure!(
+            status.state == "failed" && status.error.iter().any(|error| error.contains(clue)),
+            "{status:?}"
+        );
+    }
+    ensure!(statuses[mistakes.len()..].iter().all(|job| job.state == "done"), "{statuses:?}");
+
+    let using = |name: &str, used: &str| json!({"name": name, "algorithm": "cc", "uses": {"u": used}});
+    let circle = [using("a", "b"), using("b", "c"), using("c", "b")];
+    fixture.submit("g", &circle)?.fail(&["circle", r#""b" uses "c" uses "b""#])?;
+    ensure!(fixture.cluster.jobs()?.len() == statuses.len());
+    Ok(())
+}
+
+#[test]
+fn an_earlier_result_is_used_by_its_id_and_stays_until_its_user_has_ended() -> Result<()> {
+    let fixture = Fixture::start("--nodes 2 --threads 1")?;
+    let sample = Sample::skewed(300, 2000);
+    fixture.load("g", &sample, "")?;
+    fixture.load("other", &sample, "")?;
+    fixture
+        .submit("g", &[json!({"name": "cores", "algorithm": "kcore"})])?
+        .path("--out", fixture.path("old"))
+        .succeed()?;
+    let cores = fixture.job("cores")?.id;
+
+    let job = json!({"name": "inner", "algorithm": "cc", "uses": {"c": cores}, "where": "c.core >= 4"});
+    fixture.submit("other", std::slice::from_ref(&job))?.arg("--wait").fail(&["another snapshot"])?;
+    fixture.submit("g", std::slice::from_ref(&job))?.path("--out", fixture.path("new")).succeed()?;
+    let verify = || {
+        let verify =
+            fixture.command("verify").arg(fixture.path("jobs.jsonl")).path("--results", fixture.path("new"));
+        verify.path("--edges", fixture.path("g-edges.csv")).path("--vertices", fixture.path("g-vertices.csv"))
+    };
+    verify().fail(&["--used"])?;
+    verify().arg(format!("--used={cores}={}", fixture.path("old/cores").display())).succeed()?;
+    for listing in ["jobs", "jobs --batch 3"] {
+        let listed: Vec<Json> = fixture.command(listing).json()?;
+        ensure!(listed.last().is_some_and(|last| last["spec"] == job), "{listed:?}");
+    }
+
+    let later = json!({"name": "later", "algorithm": "cc", "uses": {"c": cores, "s": "slow"}});
+    fixture.submit("g", &[later, endless("slow")])?.succeed()?;
+    fixture.cluster.down()?;
+    fixture.cluster.up()?;
+    fixture.command(&format!("rm {cores}")).fail(&["uses the result"])?;
+    fixture.command(&format!("cancel {}", fixture.job("slow")?.id)).succeed()?;
+    ensure!(fixture.job("later")?.error.is_some_and(|error| error.contains("was cancelled")));
+
+    fixture.command("rerun --batch 4").succeed()?;
+    ensure!(fixture.job("later")?.state == "queued");
+    fixture.command("cancel --batch 4").succeed()?;
+    eventually(|| fixture.command(&format!("rm {cores}")).succeed()).map(drop)
+}
