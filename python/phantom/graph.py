@@ -15,6 +15,7 @@ from .jobs import Batch, Job
 
 Id = int | str
 Sources = Id | Iterable[Id]
+Uses = Mapping[str, Job | int]
 
 
 @dataclass(frozen=True)
@@ -22,7 +23,8 @@ class Graph:
     """An immutable, simple, directed graph in a cluster.
 
     Each algorithm queues a job and returns at once. `where` is a SQL boolean over vertex columns: the job
-    runs on the subgraph of the vertices for which it is true.
+    runs on the subgraph of the vertices for which it is true. `sources_where` picks the sources in the same
+    way. With `uses={"c": job}`, both can read that job's result as `c.id`, `c.core` and so on.
     """
 
     name: str
@@ -42,26 +44,36 @@ class Graph:
 
     def bfs(
         self,
-        sources: Sources,
+        sources: Sources | None = None,
         *,
         max_depth: int | None = None,
         direction: Literal["out", "in", "both"] | None = None,
         where: str | None = None,
+        sources_where: str | None = None,
+        uses: Uses | None = None,
     ) -> Job:
         """`id` and `distance` to the nearest source, for the vertices reached."""
-        return self._run("bfs", sources=sources, max_depth=max_depth, direction=direction, where=where)
+        return self._run(
+            "bfs",
+            sources=sources,
+            max_depth=max_depth,
+            direction=direction,
+            where=where,
+            sources_where=sources_where,
+            uses=uses,
+        )
 
-    def cc(self, *, where: str | None = None) -> Job:
+    def cc(self, *, where: str | None = None, uses: Uses | None = None) -> Job:
         """`id` and weakly connected `component`, which is named by its smallest id."""
-        return self._run("cc", where=where)
+        return self._run("cc", where=where, uses=uses)
 
-    def scc(self, *, where: str | None = None) -> Job:
+    def scc(self, *, where: str | None = None, uses: Uses | None = None) -> Job:
         """`id` and strongly connected `component`, which is named by its smallest id."""
-        return self._run("scc", where=where)
+        return self._run("scc", where=where, uses=uses)
 
-    def kcore(self, k: int | None = None, *, where: str | None = None) -> Job:
+    def kcore(self, k: int | None = None, *, where: str | None = None, uses: Uses | None = None) -> Job:
         """The `id` of each member of the k-core; or, without `k`, `id` and `core` number for all."""
-        return self._run("kcore", k=k, where=where)
+        return self._run("kcore", k=k, where=where, uses=uses)
 
     def pagerank(
         self,
@@ -70,9 +82,19 @@ class Graph:
         iterations: int | None = None,
         sources: Sources | None = None,
         where: str | None = None,
+        sources_where: str | None = None,
+        uses: Uses | None = None,
     ) -> Job:
         """`id` and `rank`, personalised if there are `sources`. The defaults are 0.85 and 20."""
-        return self._run("pagerank", damping=damping, iterations=iterations, sources=sources, where=where)
+        return self._run(
+            "pagerank",
+            damping=damping,
+            iterations=iterations,
+            sources=sources,
+            where=where,
+            sources_where=sources_where,
+            uses=uses,
+        )
 
     def betweenness(
         self,
@@ -81,13 +103,25 @@ class Graph:
         samples: int | None = None,
         seed: int | None = None,
         where: str | None = None,
+        sources_where: str | None = None,
+        uses: Uses | None = None,
     ) -> Job:
         """`id` and `score`: Brandes' dependency, summed over `sources` or over that many `samples`."""
-        return self._run("betweenness", sources=sources, samples=samples, seed=seed, where=where)
+        return self._run(
+            "betweenness",
+            sources=sources,
+            samples=samples,
+            seed=seed,
+            where=where,
+            sources_where=sources_where,
+            uses=uses,
+        )
 
-    def communities(self, *, iterations: int | None = None, where: str | None = None) -> Job:
+    def communities(
+        self, *, iterations: int | None = None, where: str | None = None, uses: Uses | None = None
+    ) -> Job:
         """`id` and `community`, by label propagation."""
-        return self._run("communities", iterations=iterations, where=where)
+        return self._run("communities", iterations=iterations, where=where, uses=uses)
 
     def submit(
         self,
@@ -133,7 +167,9 @@ class Graph:
 
 
 def _plain(value: Any) -> Any:
-    """NumPy's and Arrow's scalars, and any collection, as what JSON can hold."""
+    """Jobs, NumPy's and Arrow's scalars, and any collection, as what JSON can hold."""
+    if isinstance(value, Job):
+        return value.id
     if hasattr(value, "as_py"):
         return value.as_py()
     if isinstance(value, Iterable):

@@ -43,6 +43,8 @@ class JobStatus:
     """Why it failed, or why it cannot start yet."""
     waiting: str | None = None
     """Why it has not started, for every job that is queued."""
+    spec: Mapping[str, Any] | None = None
+    """The job as it was submitted."""
 
     @property
     def ended(self) -> bool:
@@ -50,7 +52,7 @@ class JobStatus:
 
     @classmethod
     def _from_json(cls, job: Mapping[str, Any]) -> JobStatus:
-        return cls(**{field.name: job[field.name] for field in dataclasses.fields(cls)})
+        return cls(**{field.name: job.get(field.name) for field in dataclasses.fields(cls)})
 
     def _raise_if_unsuccessful(self) -> None:
         if self.state == "failed":
