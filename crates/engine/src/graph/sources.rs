@@ -25,7 +25,7 @@ impl Graph {
     /// The job's sources, if a filter has picked them and they have not been listed.
     fn picked_sources(&self) -> Option<Vertices> {
         let bits = self.job.source_set.clone().filter(|_| self.job.sources.is_none())?;
-        Some(Vertices { bits, _charge: None })
+        Some(Vertices { bits, ..self.vertices() })
     }
 
     /// Tells every node the address of each member of a set, in order. It takes a barrier for each.
