@@ -211,3 +211,24 @@ fn a_user_at_their_limit_of_requests_is_told_to_wait_until_one_ends() -> Result<
         Ok(())
     })
 }
+
+#[test]
+fn many_reruns_of_a_large_job_at_once_take_the_memory_of_few() -> Result<()> {
+    let site = Site::start("")?;
+    // It fails as soon as it has been parsed, which takes over 64 MiB.
+    let job = format!(r#"{{"name": "a", "algorithm": "cc", "colours": [{}1]}}"#, "1,".repeat(2 << 20));
+    let body = format!(r#"{{"key": "large", "graph": "g", "jobs": [{job}]}}"#);
+    let batch = site.send(Some(&site.bob), "POST", "/v1/batches", &body)?.json()?;
+    let path = format!("/v1/jobs/{}/rerun", batch["jobs"][0]["id"]);
+    let coordinator = &site.processes()?["coordinators"][0];
+    let before = peak_memory(coordinator)?;
+
+    thread::scope(|scope| {
+        for _ in 0..24 {
+            scope.spawn(|| assert_eq!(site.send(Some(&site.bob), "POST", &path, "").unwrap().status, 200));
+        }
+    });
+    let growth = peak_memory(coordinator)? - before;
+    ensure!(growth < 256 * MIB, "the coordinator grew by {} MiB", growth / MIB);
+    Ok(())
+}

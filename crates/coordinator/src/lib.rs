@@ -87,6 +87,8 @@ pub struct Coordinator {
     leader_url: Arc<Mutex<Option<String>>>,
     /// The loads whose input is being surveyed.
     plans: Arc<SingleFlight<Result<source::Planned, String>>>,
+    /// Held while a large job is checked and written again.
+    large_rerun: Arc<tokio::sync::Mutex<()>>,
     algorithms: Registry,
     workers: Workers,
 }
@@ -114,6 +116,7 @@ pub fn start(
         leadership: Arc::default(),
         leader_url: Arc::default(),
         plans: SingleFlight::new().into(),
+        large_rerun: Arc::default(),
         algorithms: config.algorithms,
         workers,
     };

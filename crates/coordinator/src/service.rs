@@ -19,6 +19,10 @@ use crate::{Coordinator, admission, sizing, source};
 /// How long one request waits for a load's plan, which finds most mistakes in the input. Clients wait longer.
 const PLANNING: Duration = Duration::from_secs(5);
 
+/// A request for a rerun is tiny however large its job is, so no budget for bodies bounds it. Jobs above this size
+/// are rerun one at a time.
+const LARGE_JOB_BYTES: usize = 64 << 10;
+
 #[async_trait]
 impl Service for Coordinator {
     async fn status(&self) -> Result<Status> {
@@ -127,10 +131,11 @@ impl Service for Coordinator {
         {
             let checked_on = snapshot.id;
             let algorithms = self.algorithms;
-            let verdict = self
-                .workers
-                .blocking(move || admission::check_job(&line, &uses, &snapshot, algorithms))
-                .await;
+            let is_large = line.json().len() > LARGE_JOB_BYTES;
+            let turn = if is_large { Some(self.large_rerun.clone().lock_owned().await) } else { None };
+            // The thread keeps the turn, because it goes on even if the client hangs up.
+            let check = move || (admission::check_job(&line, &uses, &snapshot, algorithms), turn);
+            let (verdict, _turn) = self.workers.blocking(check).await;
             leadership.ask(|cluster| cluster.accept_rerun(id, checked_on, verdict)).await?;
         }
         self.job(id).await

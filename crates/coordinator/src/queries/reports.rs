@@ -1,6 +1,7 @@
 //! What passes cost, by job and by batch.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use phantom_api::{BatchId, BatchReport, Cost, ErrorKind, JobId, JobReport, Result, Superstep};
 use phantom_protocol::{RunId, Step};
@@ -38,11 +39,7 @@ pub fn of_batch(view: View, id: BatchId) -> Result<BatchReport> {
     let costs = || passes.values().map(|pass| &pass.cost);
     let most = |of: fn(&Cost) -> u64| costs().map(of).max().unwrap_or(0);
 
-    // Passes overlap, so the peak of state is that of the fullest moment, which is some pass's start.
-    let state_at = |moment: u64| {
-        let running = passes.values().filter(|pass| (pass.started_at..=pass.ended_at).contains(&moment));
-        running.map(|pass| pass.cost.state_bytes).sum::<u64>()
-    };
+    let states = passes.values().map(|pass| (pass.started_at..=pass.ended_at, pass.cost.state_bytes));
     // A group that replaced a broken one did not work beside it.
     let layouts: BTreeMap<_, _> = passes.values().map(|pass| (pass.group.layout, &pass.cost)).collect();
     let most_at_once = passes.values().map(|pass| pass.group.among.max(1)).max().unwrap_or(0);
@@ -69,7 +66,7 @@ pub fn of_batch(view: View, id: BatchId) -> Result<BatchReport> {
             mirrors: in_all_groups(|cost| cost.mirrors),
             phantoms: in_all_groups(|cost| cost.phantoms),
             graph_bytes: in_all_groups(|cost| cost.graph_bytes),
-            state_bytes: passes.values().map(|pass| state_at(pass.started_at)).max().unwrap_or(0),
+            state_bytes: peak_of(states),
             buffer_bytes: most(|cost| cost.buffer_bytes) * u64::from(groups),
         },
         median_wait_seconds: percentile(50).unwrap_or_default(),
@@ -123,10 +120,37 @@ pub fn of_attempt(
     }
 }
 
+/// The most bytes that were held at any moment, given when each amount was held. A batch may have thousands of passes
+/// and this runs under the leader's lock, so it is one sweep over their starts and ends.
+fn peak_of(spans: impl Iterator<Item = (RangeInclusive<u64>, u64)>) -> u64 {
+    let mut changes = BTreeMap::<u64, i128>::new();
+    for (span, bytes) in spans.filter(|(span, _)| !span.is_empty()) {
+        *changes.entry(*span.start()).or_default() += i128::from(bytes);
+        *changes.entry(span.end() + 1).or_default() -= i128::from(bytes);
+    }
+    let held = changes.into_values().scan(0, |held, change| {
+        *held += change;
+        Some(*held as u64)
+    });
+    held.max().unwrap_or(0)
+}
+
 fn wait_of(view: View, job: &JobRecord) -> Option<f64> {
     Some(job.started_at?.saturating_sub(view.tables.jobs.batch_of(job).submitted_at) as f64 / 1e3)
 }
 
 fn seconds(micros: u64) -> f64 {
     micros as f64 / 1e6
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn passes_add_up_only_while_they_overlap() {
+        assert_eq!(peak_of([(0..=5, 1), (5..=9, 2), (10..=10, 2)].into_iter()), 3);
+        assert_eq!(peak_of((0..300_000).map(|start| (start..=start + 2, 1))), 3);
+        assert_eq!(peak_of(std::iter::empty()), 0);
+    }
 }
