@@ -26,7 +26,7 @@ mod superstep;
 pub use buckets::Buckets;
 pub use error::{Error, Result};
 pub use frame::{Frame, FrameReader};
-pub use reduce::{Gathered, Reduce, Sums};
+pub use reduce::{Gathered, Greatest, Reduce, Sums};
 pub use round::{Host, Outbox, Round, Rounds, Tasks};
 pub use shuffle::ShardMap;
 pub use spill::SpillBuffer;

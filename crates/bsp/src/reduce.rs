@@ -37,6 +37,16 @@ impl Reduce for Sums {
     }
 }
 
+/// The greatest of the nodes' numbers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Greatest(pub u64);
+
+impl Reduce for Greatest {
+    fn merge(&mut self, other: Self) {
+        self.0 = self.0.max(other.0);
+    }
+}
+
 /// Every node's items, one node after another. All nodes get all of them, so they must be few.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Gathered<T>(pub Vec<T>);

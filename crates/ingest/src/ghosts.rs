@@ -111,6 +111,30 @@ fn number_ghosts(
 }
 
 impl Ghosts {
+    /// Registers ghosts whose ordinals this node knows already. `ordinals` lists those in one shard.
+    pub async fn of_ordinals<I: ExactSizeIterator<Item = u32> + Clone>(
+        loader: &Loader,
+        rounds: &mut Rounds,
+        ordinals: impl Fn(usize) -> I + Sync,
+    ) -> Result<Self> {
+        let shards = &loader.shards;
+        let counts = Vec::from_iter((0..shards.count()).map(|shard| ordinals(shard).len()));
+        let registered = loader.budget.spill_buffer(Portion::Small);
+        let send = |turn, outbox: &Outbox| {
+            let shard = shards.in_turn(turn);
+            if counts[shard] == 0 {
+                Ok(())
+            } else {
+                shards.send(outbox, shard, |frame| frame.numbers(ordinals(shard)))
+            }
+        };
+        let receive = |from: usize, message: &mut FrameReader| {
+            registered.put(list(loader, from, shards.recipient(message)?), message.skip_numbers()?)
+        };
+        rounds.exchange(shards.count(), (), send, receive).await?;
+        Ok(Self { counts, registered, is_last_update: false })
+    }
+
     /// Sends every node the values of its ghosts, in one round whose barrier reduces `contribution`.
     ///
     /// `values` is by local shard and ordinal. `receive` is called once for each hash shard that has ghosts here, and
@@ -172,7 +196,7 @@ impl Ghosts {
         if message.is_empty() { Ok(()) } else { outbox.send(node, &message) }
     }
 
-    /// The last update. The ghosts' values wait in a spill buffer until the edges that need them are read.
+    /// The last [`fetch`](Self::fetch), which frees the registrations as it goes.
     pub async fn finish<V: Copy + Into<i64> + Sync>(
         mut self,
         loader: &Loader,
@@ -180,11 +204,21 @@ impl Ghosts {
         values: Vec<Vec<V>>,
     ) -> Result<EndValues<V>> {
         self.is_last_update = true;
+        self.fetch(loader, rounds, values).await
+    }
+
+    /// An update whose values wait in a spill buffer until the edges that need them are read.
+    pub async fn fetch<V: Copy + Into<i64> + Sync>(
+        &self,
+        loader: &Loader,
+        rounds: &mut Rounds,
+        values: Vec<Vec<V>>,
+    ) -> Result<EndValues<V>> {
         let far = loader.budget.spill_buffer(Portion::Small);
         let receive =
             |shard: usize, message: &mut FrameReader| far.put(shard as u64, message.skip_numbers()?);
         self.update(loader, rounds, &values, (), receive).await?;
-        Ok(EndValues { near: values, far, ghost_counts: self.counts })
+        Ok(EndValues { near: values, far, ghost_counts: self.counts.clone() })
     }
 }
 
@@ -198,13 +232,20 @@ pub struct EndValues<V> {
 }
 
 impl<V: TryFrom<i64>> EndValues<V> {
-    /// The values of the ghosts from one hash shard, by their numbers. They can be taken only once.
-    pub fn take_far(&self, shard: usize) -> Result<Vec<V>> {
-        let mut values = Vec::new();
-        self.far.take(shard as u64, |frame| {
+    /// The values of the ghosts from one hash shard, by their numbers.
+    pub fn read_far(&self, shard: usize) -> Result<Vec<V>> {
+        let mut values = Vec::with_capacity(self.ghost_counts[shard]);
+        self.far.read(shard as u64, |frame| {
             values.extend(frame.numbers()?.into_iter().filter_map(|value| V::try_from(value).ok()));
             Ok(())
         })?;
         if values.len() == self.ghost_counts[shard] { Ok(values) } else { Err(Error::malformed()) }
+    }
+
+    /// As [`read_far`](Self::read_far), and frees them.
+    pub fn take_far(&self, shard: usize) -> Result<Vec<V>> {
+        let values = self.read_far(shard);
+        self.far.remove(shard as u64);
+        values
     }
 }

@@ -11,6 +11,8 @@ use phantom_runtime::{Pages, Workers, prefetch};
 /// How many keys ahead of the one in hand have their cells fetched from memory.
 const LOOKAHEAD: usize = 16;
 
+const FEWEST_CELLS: usize = 256;
+
 /// Distinct keys, with linear probing. Its user must keep them fewer than 2^32.
 pub struct KeyTable {
     cells: Pages<KeyEntry>,
@@ -48,7 +50,7 @@ impl KeyEntry {
 
 impl Default for KeyTable {
     fn default() -> Self {
-        Self { cells: vacant_cells(256), len: 0 }
+        Self { cells: vacant_cells(FEWEST_CELLS), len: 0 }
     }
 }
 
@@ -64,6 +66,11 @@ impl KeyTable {
 
     pub fn memory(&self) -> usize {
         size_of_val(&self.cells[..])
+    }
+
+    /// The most memory that a table of so many keys takes, which is just after it has grown.
+    pub fn most_memory(keys: usize) -> usize {
+        size_of::<KeyEntry>() * (keys * 7 / 3).max(FEWEST_CELLS)
     }
 
     /// Adds those of `keys` that are new, and calls `visit(i, entry)` with the entry of each `keys[i]`.

@@ -6,8 +6,8 @@
 //! 1. `string_ids`: string ids, if there are any, are sorted to give each an integer key.
 //! 2. `edges`: each edge is shuffled to the hash shard of one of its ends.
 //! 3. `ghosts`: each node tells the hash shards of the other ends how many of its edges name them.
-//! 4. `placement`: if it would bring neighbours together, every vertex is given a shard and a position, and migrates
-//!    there with its edges. Otherwise vertices stay in their hash shards.
+//! 4. `partition` gives every vertex a shard and a position, if that would bring neighbours together, and `placement`
+//!    moves it there with its edges. Otherwise vertices stay in their hash shards.
 //! 5. `properties`: each row of the vertex table goes to its vertex's shard, and from there straight to disk.
 //! 6. `numbering`: every shard gives its vertices their indices.
 //! 7. `blocks`: the edges between each two shards are sorted, packed and given to both.
@@ -32,13 +32,13 @@
 mod blocks;
 mod budget;
 mod columns;
-mod communities;
 mod edges;
 mod ghosts;
 mod key_table;
 mod loader;
 mod numbering;
 mod output;
+mod partition;
 mod pipeline;
 mod placement;
 mod properties;

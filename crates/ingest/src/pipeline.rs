@@ -10,7 +10,7 @@ use crate::placement::{HashedGraph, Placement, migrate};
 use crate::string_ids::StringIds;
 use crate::summary::{ShardSummary, Summary};
 use crate::vertices::Vertices;
-use crate::{blocks, communities, ghosts, numbering, properties};
+use crate::{blocks, ghosts, numbering, partition, properties};
 
 /// Does this node's part of a load. Once it has returned `Ok` on any node, every node's sink has been given all its
 /// pieces. Unless the exchange breaks, a failure on one node ends the load on all, with one error.
@@ -45,7 +45,12 @@ async fn build_shards(loader: &Loader, rounds: &mut Rounds) -> Result<Summary> {
     let (edges, ghosts) = ghosts::register(loader, rounds, &vertices, edges).await?;
     let graph = HashedGraph { vertices, edges, ghosts, local_edges: counts.rows };
 
-    let placement = communities::place(loader, rounds, &graph).await?;
+    let placement = match partition::place(loader, rounds, &graph).await? {
+        Some(placement) if migrate::fits(loader, rounds, &graph.vertices, &placement).await? => {
+            Some(placement)
+        }
+        _ => None,
+    };
     let by_community = placement.is_some();
     let distinct_edges = match placement {
         Some(placement) => store_as_placed(loader, rounds, graph, placement, string_ids).await?,

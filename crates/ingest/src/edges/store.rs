@@ -83,11 +83,12 @@ impl EdgeStore {
     }
 
     /// Calls `visit` with the near and the far ends of one block's edges, some at a time.
-    pub fn read(&self, local: usize, other: usize, mut visit: impl FnMut(&[NearEnd], &[i64])) -> Result<()> {
-        let visit = |near: &[NearEnd], far: &[i64]| {
-            visit(near, far);
-            Ok(())
-        };
+    pub fn read(
+        &self,
+        local: usize,
+        other: usize,
+        visit: impl FnMut(&[NearEnd], &[i64]) -> Result<()>,
+    ) -> Result<()> {
         self.buffer.read(self.list(local, other), unpacking(visit))
     }
 

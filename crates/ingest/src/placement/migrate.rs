@@ -6,12 +6,14 @@
 use std::cmp::Reverse;
 
 use parking_lot::Mutex;
-use phantom_bsp::{Buckets, Error, FrameReader, Outbox, Result};
+use phantom_bsp::{Buckets, Error, FrameReader, Outbox, Result, Sums};
 
 use super::Placement;
 use super::directory::{Directory, location, shard_and_index};
+use crate::budget::Portion;
 use crate::edges::{Arrival, EdgeShuffler, EdgeStore, NearEnd};
 use crate::ghosts::Ghosts;
+use crate::key_table::KeyTable;
 use crate::loader::{Loader, Rounds};
 use crate::vertices::Vertices;
 
@@ -23,10 +25,31 @@ const DEGREE_SORTED_RUN: usize = 1 << 10;
 struct Migrant {
     key: i64,
     degree: u32,
-    position: u64,
+    position: u32,
     hash_shard: u32,
     /// Its ordinal in its hash shard.
     ordinal: u32,
+}
+
+/// Whether every shard can number, and every node can hold, the vertices that `placement` gives it beside its `hashed`
+/// ones. A load that fits by hash must not fail for having been placed.
+pub async fn fits(
+    loader: &Loader,
+    rounds: &mut Rounds,
+    hashed: &Vertices<'_>,
+    placement: &Placement,
+) -> Result<bool> {
+    let mut sizes = vec![0; loader.shards.count()];
+    placement.shards.iter().flatten().for_each(|&shard| sizes[shard as usize] += 1);
+    let Sums(sizes) = rounds.reduce(Sums(sizes)).await?;
+    let sizes = Vec::from_iter(loader.shards.local().iter().map(|&shard| sizes[shard] as usize));
+    let tables = sizes
+        .iter()
+        .enumerate()
+        .map(|(local, &size)| hashed.table(local).memory() + KeyTable::most_memory(size));
+    let is_too_full = tables.sum::<usize>() > loader.budget.of(Portion::Vertices)
+        || sizes.iter().any(|&size| size > loader.max_shard_vertices);
+    Ok(rounds.sum([is_too_full.into()]).await? == [0])
 }
 
 /// Moves the `hashed` vertices as `placement` says. Returns those that came to this node, and where its own went.
@@ -91,7 +114,7 @@ async fn send_vertices(
                 .numbers(ordinals.iter().copied())
                 .numbers(ordinals.iter().map(|&ordinal| keys[ordinal as usize]))
                 .numbers(ordinals.iter().map(|&ordinal| degrees[ordinal as usize]))
-                .numbers(ordinals.iter().map(|&ordinal| positions[ordinal as usize] as i64))
+                .numbers(ordinals.iter().map(|&ordinal| positions[ordinal as usize]))
         })
     };
     let migrants: Vec<Mutex<Vec<Migrant>>> = loader.for_each_local();
@@ -109,7 +132,7 @@ async fn send_vertices(
         migrants.extend((0..keys.len()).map(|i| Migrant {
             key: keys[i],
             degree: degrees[i] as u32,
-            position: positions[i] as u64,
+            position: positions[i] as u32,
             hash_shard,
             ordinal: ordinals[i] as u32,
         }));
@@ -121,7 +144,10 @@ async fn send_vertices(
 
 /// Hubs come first, by falling degree. The rest follow by position, and then by degree within short runs.
 fn sort_into_index_order(migrants: &mut [Migrant], hub_degree: u32) {
-    migrants.sort_unstable_by_key(|migrant| (Reverse(migrant.degree.max(hub_degree)), migrant.position));
+    migrants.sort_unstable_by_key(|migrant| {
+        let degree_if_hub = if migrant.degree > hub_degree { migrant.degree } else { 0 };
+        (Reverse(degree_if_hub), migrant.position, migrant.key)
+    });
     for run in migrants.chunks_mut(DEGREE_SORTED_RUN) {
         run.sort_unstable_by_key(|migrant| (Reverse(migrant.degree), migrant.key));
     }

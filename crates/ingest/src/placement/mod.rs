@@ -2,7 +2,7 @@
 //!
 //! A placement algorithm is a bulk-synchronous program. It reads a [`HashedGraph`], runs any rounds that it likes, and
 //! returns a [`Placement`], or nothing if vertices are as well off in their hash shards. It must return the same
-//! choice on every node. `communities::place` is the one in use.
+//! choice on every node. `partition::place` is the one in use.
 //!
 //! `migrate` then moves vertices and edges to their shards, and leaves a `directory` of where the vertices went.
 
@@ -29,8 +29,8 @@ pub struct HashedGraph<'a> {
 pub struct Placement {
     /// Each vertex's new shard.
     pub shards: Vec<Vec<u32>>,
-    /// Vertices of one shard lie near each other if their positions are near. No two in a shard may have the same.
-    pub positions: Vec<Vec<u64>>,
+    /// Vertices of one shard lie near each other if their positions are near.
+    pub positions: Vec<Vec<u32>>,
     /// Vertices of a greater degree come first in their shard whatever their position, since edges from everywhere
     /// read them.
     pub hub_degree: u32,

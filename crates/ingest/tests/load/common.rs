@@ -60,7 +60,7 @@ impl Cluster {
             let refuses = self.full_disk.filter(|&(rank, _)| rank == exchange.rank()).map(|(_, piece)| piece);
             let part = Load {
                 source: (*Arc::new(source.clone()).share(exchange.rank(), self.nodes)).clone(),
-                ranks: (0..self.shards).map(|shard| shard % self.nodes as u32).collect(),
+                ranks: (0..self.shards).map(|shard| shard * self.nodes as u32 / self.shards).collect(),
                 exchange,
                 workers: if self.threads == 0 { Workers::inline() } else { Workers::new(self.threads) },
                 memory: self.memory,

@@ -1,7 +1,7 @@
 //! A distributed load builds exactly the shards that one machine would.
 
 mod common;
-mod communities;
+mod placement;
 
 use std::collections::BTreeSet;
 

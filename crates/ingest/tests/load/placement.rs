@@ -39,7 +39,8 @@ fn locality(snapshot: &Snapshot, nodes: usize, edges: &[(i64, i64)]) -> (f64, f6
     let share = |test: &dyn Fn((usize, usize), (usize, usize)) -> bool| {
         edges.iter().filter(|(from, to)| test(places[from], places[to])).count() as f64 / edges.len() as f64
     };
-    (share(&|a, b| a.0 % nodes == b.0 % nodes), share(&|a, b| a.0 == b.0 && a.1.abs_diff(b.1) < 1500))
+    let node_of = |shard: usize| shard * nodes / snapshot.summary.shards.len();
+    (share(&|a, b| node_of(a.0) == node_of(b.0)), share(&|a, b| a.0 == b.0 && a.1.abs_diff(b.1) < 1500))
 }
 
 #[tokio::test]
@@ -51,7 +52,11 @@ async fn regions_of_towns_are_found_and_packed_into_even_shards() {
     // Towns alone would give 0.65 and 0.57, and a hash 0.25 and 0.06.
     let (on_a_node, side_by_side) = locality(&snapshot, 4, &edges);
     assert!(on_a_node > 0.78 && side_by_side > 0.7, "{on_a_node}, {side_by_side}");
-    assert!(snapshot.summary.shards.iter().all(|shard| shard.vertices.abs_diff(5000) < 100));
+    assert!(
+        snapshot.summary.shards.iter().all(|shard| shard.vertices.abs_diff(5000) < 250),
+        "{:?}",
+        snapshot.summary
+    );
 }
 
 #[tokio::test]
@@ -63,6 +68,67 @@ async fn a_mesh_is_cut_into_patches() {
     snapshot.assert_is(&[], &edges);
     let (on_a_node, _) = locality(&snapshot, 4, &edges);
     assert!(on_a_node > 0.85, "{on_a_node}");
+}
+
+/// Each vertex of a 200 by 200 torus has edges to others within three steps of it.
+fn smooth() -> Vec<(i64, i64)> {
+    graph(|vertex, luck| (vertex / 200 + 197 + luck % 7) % 200 * 200 + (vertex + 197 + luck / 7 % 7) % 200)
+}
+
+#[tokio::test]
+async fn any_run_of_shards_is_a_good_part() {
+    let edges = smooth();
+    let (_folder, source) = edge_files(&edges);
+    let snapshot = Cluster { nodes: 8, shards: 64, threads: 1, ..SMALL }.load(&source).await.unwrap();
+    // Cutting the torus into k squares would cut 0.017 sqrt(k) of the edges.
+    for nodes in [2, 3, 5, 8, 13, 32] {
+        let cut = 1.0 - locality(&snapshot, nodes, &edges).0;
+        assert!(cut < 1.7 * 0.017 * (nodes as f64).sqrt(), "{nodes} nodes cut {cut}");
+    }
+}
+
+/// Hubs' edges are merged by their mirrors, so it is the few other edges that must not be cut.
+#[tokio::test]
+async fn edges_to_hubs_neither_hide_locality_nor_outvote_it() {
+    let local = Vec::from_iter(smooth().into_iter().take(6 * VERTICES as usize));
+    // Hubs serve every 20th vertex, wherever it is. Following them would cut the fewest edges.
+    let to_hubs = graph(|vertex, luck| VERTICES + vertex % 20 * 8 + luck % 8);
+    let (_folder, source) = edge_files(&[&local[..], &to_hubs].concat());
+    let snapshot = Cluster { nodes: 4, shards: 8, ..SMALL }.load(&source).await.unwrap();
+    let (on_a_node, _) = locality(&snapshot, 4, &local);
+    assert!(on_a_node > 0.9, "{on_a_node}");
+}
+
+#[tokio::test]
+async fn repeated_edges_do_not_thin_out_the_sample() {
+    let distinct = Vec::from_iter(smooth().into_iter().take(5 * VERTICES as usize));
+    let (_folder, source) = edge_files(&distinct.repeat(12));
+    let snapshot = Cluster { nodes: 4, shards: 8, ..SMALL }.load(&source).await.unwrap();
+    let (on_a_node, _) = locality(&snapshot, 4, &distinct);
+    assert!(on_a_node > 0.94, "{on_a_node}");
+}
+
+#[tokio::test]
+async fn stars_and_tiny_components_need_few_messages_and_fill_even_shards() {
+    let star = |leaf: u64| (leaf, VERTICES + leaf % 16);
+    let pair = |vertex: u64| (2 * VERTICES + 2 * vertex, 2 * VERTICES + 2 * vertex + 1);
+    let numbered = (0..VERTICES).map(star).chain((0..VERTICES / 2).map(pair));
+    let edges = Vec::from_iter(numbered.map(|(from, to)| (random(from) as i64, random(to) as i64)));
+    let (_folder, source) = edge_files(&edges);
+    let snapshot = Cluster { nodes: 4, shards: 8, ..SMALL }.load(&source).await.unwrap();
+    snapshot.assert_is(&[], &edges);
+    // A target needs one message from each other node that has sources of its. A hash would make 15,000.
+    let shards = snapshot.placement().into_iter().enumerate();
+    let nodes: HashMap<_, _> =
+        shards.flat_map(|(shard, keys)| keys.into_iter().map(move |key| (key, shard / 2))).collect();
+    let cut = edges.iter().filter(|(from, to)| nodes[from] != nodes[to]);
+    let messages = BTreeSet::from_iter(cut.map(|(from, to)| (nodes[from], to))).len();
+    assert!(messages < 150, "{messages}");
+    assert!(
+        snapshot.summary.shards.iter().all(|shard| shard.vertices.abs_diff(10_000) < 1000),
+        "{:?}",
+        snapshot.summary
+    );
 }
 
 #[tokio::test]

@@ -1,0 +1,241 @@
+//! Label propagation with a bound on the clusters' weight (Meyerhenke, Sanders and Schulz, 2014).
+//!
+//! In each round every vertex asks to join the cluster to which it has the most weight, and a cluster admits as large
+//! a share of those who ask as it has room for. Keeping each cluster's weight would take two more exchanges a round.
+//! Instead, *witnesses* are drawn in proportion to their weight, and what they do rides on the barriers. That shows
+//! every node about what the heaviest clusters weigh, and the others do not matter.
+
+use hashbrown::HashTable;
+use phantom_bsp::{Gathered, Result, Sums};
+
+use super::level::Level;
+use super::votes::{ArcWeight, Draw, Tally, chance, scramble};
+use crate::loader::{Loader, Rounds};
+
+/// The name of a cluster.
+pub type Label = u32;
+
+/// What a vertex with no arcs asks for. It admits nobody.
+const NO_CLUSTER: Label = Label::MAX;
+
+/// The finest level needs the most rounds, because its arcs say the least.
+const FINEST_ROUNDS: usize = 7;
+const COARSER_ROUNDS: usize = 3;
+
+/// The next round is the last once a round encloses less than this much more weight, in proportion.
+const SETTLED: f64 = 0.15;
+
+/// On coarser levels this share waits in each round. Otherwise two that prefer each other would swap labels for ever.
+const WAITING: f32 = 0.3;
+
+const WITNESSES_A_FULL_CLUSTER: u64 = 8;
+
+/// How far a graph is coarsened.
+#[derive(Clone, Copy)]
+pub struct Limits {
+    cluster_weight: u64,
+    pub coarsest_vertices: u64,
+}
+
+impl Limits {
+    pub fn new(parts: usize, total_weight: u64) -> Self {
+        // There are 16 for each part, but fewer on many nodes, where the witnesses would fill the barriers.
+        let full_clusters = (16 * parts as u64).clamp(256, 4096);
+        Self { cluster_weight: total_weight.div_ceil(full_clusters), coarsest_vertices: 8 * full_clusters }
+    }
+}
+
+/// A vertex whose cluster all nodes hear of, and the weight that it stands for.
+#[derive(Clone, Copy)]
+struct Witness {
+    local: usize,
+    rank: usize,
+    weight: u64,
+}
+
+/// The estimated weight of the vertices with each label.
+struct Weights(HashTable<(Label, u64)>);
+
+impl Weights {
+    fn new(Gathered(witnessed): Gathered<(Label, u64)>) -> Self {
+        let mut table = HashTable::new();
+        for (label, weight) in witnessed {
+            let entry =
+                table.entry(Self::hash(label), |&(other, _)| other == label, |&(other, _)| Self::hash(other));
+            entry.or_insert((label, 0)).get_mut().1 += weight;
+        }
+        Self(table)
+    }
+
+    #[inline]
+    fn of(&self, label: Label) -> u64 {
+        self.0.find(Self::hash(label), |&(other, _)| other == label).map_or(0, |&(_, weight)| weight)
+    }
+
+    #[inline]
+    fn hash(label: Label) -> u64 {
+        u64::from(label).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32)
+    }
+}
+
+/// What one shard's vertices ask for in a round, by rank.
+struct Requests {
+    labels: Vec<Label>,
+    /// Whether the vertex is light, and none of its neighbours is in its cluster. It is set only in the last round.
+    is_stray: Vec<bool>,
+    /// The weight of the arcs that lie within clusters.
+    enclosed: u64,
+}
+
+/// Returns each vertex's cluster, by local shard and rank. The finest level has `depth` 0.
+pub async fn label(
+    loader: &Loader,
+    rounds: &mut Rounds,
+    level: &Level,
+    limits: Limits,
+    depth: usize,
+) -> Result<Vec<Vec<Label>>> {
+    let witnesses = draw_witnesses(loader, level, limits, depth);
+    let mut labels = level.map_ids(loader, first_label);
+    let mut fetched = level.halo.blank();
+    let mut last_round = if depth == 0 { FINEST_ROUNDS } else { COARSER_ROUNDS } - 1;
+    let mut enclosed_before = 0;
+    for number in 0.. {
+        let witnessed = witnesses.iter().map(|witness| (labels[witness.local][witness.rank], witness.weight));
+        let held =
+            level.halo.fetch(loader, rounds, &labels, &mut fetched, Gathered(witnessed.collect())).await?;
+        let round = Round {
+            loader,
+            level,
+            limits,
+            held: Weights::new(held),
+            depth,
+            number,
+            is_last: number == last_round,
+        };
+        let requests = loader.map_local(|local| round.request(local, &labels[local], &fetched));
+
+        let witnessed = witnesses.iter().filter_map(|&Witness { local, rank, weight }| {
+            let wanted = requests[local].labels[rank];
+            (wanted != labels[local][rank]).then_some((wanted, weight))
+        });
+        let enclosed = Sums(vec![requests.iter().map(|requests| requests.enclosed).sum()]);
+        let (asking, Sums(enclosed)) = rounds.reduce((Gathered(witnessed.collect()), enclosed)).await?;
+        let asking = Weights::new(asking);
+        let shards = labels.iter_mut().zip(requests).enumerate();
+        loader
+            .workers
+            .map(shards, |(local, (labels, requests))| round.admit(local, labels, &requests, &asking));
+
+        if round.is_last {
+            break;
+        }
+        let enclosed = enclosed.iter().sum();
+        if number >= 2 && (enclosed as f64) < (1.0 + SETTLED) * enclosed_before as f64 {
+            last_round = number + 1;
+        }
+        enclosed_before = enclosed;
+    }
+    Ok(labels)
+}
+
+/// No two ids have the same first label, since each step can be undone.
+fn first_label(id: u32) -> Label {
+    let mixed = (id ^ id >> 16).wrapping_mul(0x9e37_79b9);
+    (mixed ^ mixed >> 15).wrapping_mul(0x85eb_ca6b).rotate_left(16)
+}
+
+/// A heavy vertex is always a witness. A light one stands for more than its weight, and is drawn that much less often.
+fn draw_witnesses(loader: &Loader, level: &Level, limits: Limits, depth: usize) -> Vec<Witness> {
+    let least = limits.cluster_weight.div_ceil(WITNESSES_A_FULL_CLUSTER);
+    let by_shard = loader.map_local(|local| {
+        let first = level.first_id(loader, local);
+        let drawn = level.weights[local].iter().enumerate().filter(|&(rank, &weight)| {
+            let draw = scramble(first + rank as u32, Draw::Witness.seed(depth, 0));
+            (u64::from(draw) * least) >> 32 < u64::from(weight)
+        });
+        Vec::from_iter(drawn.map(|(rank, &weight)| Witness { local, rank, weight: least.max(weight.into()) }))
+    });
+    by_shard.concat()
+}
+
+struct Round<'a> {
+    loader: &'a Loader,
+    level: &'a Level,
+    limits: Limits,
+    /// What the clusters weigh as the round begins.
+    held: Weights,
+    depth: usize,
+    number: usize,
+    is_last: bool,
+}
+
+impl Round<'_> {
+    fn request(&self, local: usize, labels: &[Label], fetched: &[Label]) -> Requests {
+        let first = self.level.first_id(self.loader, local);
+        let mut requests =
+            Requests { labels: labels.to_vec(), is_stray: vec![false; labels.len()], enclosed: 0 };
+        let mut tally = Tally::new();
+        self.level.arcs[local].for_each_row(fetched, |rank, candidates: &[Label], weights: &[ArcWeight]| {
+            let own = labels[rank];
+            let weight = u64::from(self.level.weights[local][rank]);
+            let sum = tally.count(candidates, weights);
+            requests.enclosed += tally.votes(own);
+            if self.is_last && 4 * weight < self.limits.cluster_weight && !candidates.contains(&own) {
+                requests.is_stray[rank] = true;
+                requests.labels[rank] =
+                    tally.winner(candidates.iter().copied()).map_or(NO_CLUSTER, |best| best.1);
+            } else if 2 * tally.votes(own) < sum && !self.waits(first + rank as u32) {
+                // A vertex votes for its own cluster, with the weight of a mean arc.
+                let staying = (tally.votes(own) + sum / candidates.len() as u64, own);
+                requests.labels[rank] = self.best_with_room(&tally, candidates, staying, weight);
+            }
+            tally.clear(candidates);
+        });
+        requests
+    }
+
+    #[inline]
+    fn waits(&self, id: u32) -> bool {
+        self.depth > 0 && chance(id, Draw::WaitsToJoin.seed(self.depth, self.number)) < WAITING
+    }
+
+    /// The cluster with the most votes among those that have room for `weight`, unless it is no better than `staying`.
+    #[inline]
+    fn best_with_room(
+        &self,
+        tally: &Tally,
+        candidates: &[Label],
+        staying: (u64, Label),
+        weight: u64,
+    ) -> Label {
+        let has_room = |&label: &Label| self.held.of(label) + weight <= self.limits.cluster_weight;
+        let mut best = tally.winner(candidates.iter().copied()).filter(|&best| best > staying);
+        // Few clusters are full, so room is not looked up for the others unless the winner is one.
+        if best.is_some_and(|(_, label)| !has_room(&label)) {
+            best = tally.winner(candidates.iter().copied().filter(has_room)).filter(|&best| best > staying);
+        }
+        best.unwrap_or(staying).1
+    }
+
+    /// Strays that a cluster turns away form clusters among themselves (two-hop clustering: LaSalle and others, 2015).
+    /// Without that, a level with large stars or many small components would not shrink.
+    fn admit(&self, local: usize, labels: &mut [Label], requests: &Requests, asking: &Weights) {
+        let ids = self.level.first_id(self.loader, local)..;
+        for (rank, (id, label)) in ids.zip(labels).enumerate() {
+            let wanted = requests.labels[rank];
+            if wanted == *label {
+                continue;
+            }
+            let room = self.limits.cluster_weight.saturating_sub(self.held.of(wanted));
+            let asking = asking.of(wanted);
+            let draw = chance(id, Draw::Joins.seed(self.depth, self.number));
+            if wanted != NO_CLUSTER && draw * (asking as f32) < room as f32 {
+                *label = wanted;
+            } else if requests.is_stray[rank] {
+                let overflows = (2 * asking).div_ceil(self.limits.cluster_weight).max(1) as u32;
+                *label = scramble(wanted, scramble(id, Draw::Overflows.seed(self.depth, 0)) % overflows);
+            }
+        }
+    }
+}

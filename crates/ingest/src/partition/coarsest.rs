@@ -1,0 +1,216 @@
+//! Gathers the coarsest level on one node, and puts its vertices in order by recursive bisection.
+//!
+//! The first cuts separate the parts. Cutting goes on within each part, so that a shard, or any run of shards, is
+//! compact too. Each two halves are turned so that the one with more weight to what lies before them comes first.
+
+use std::ops::Range;
+
+use parking_lot::Mutex;
+use phantom_bsp::{Error, Frame, FrameReader, Outbox, Result};
+use phantom_runtime::Workers;
+
+use super::bisection::{Balance, SmallGraph, bisect};
+use super::level::Level;
+use super::line::Line;
+use crate::loader::{Loader, Rounds};
+
+/// A cut between parts is the best of this many attempts.
+const ATTEMPTS: u32 = 4;
+
+/// By what share of their joint weight two halves may miss their targets: between parts, and within one.
+const SLACK_BETWEEN_PARTS: f64 = 0.004;
+const SLACK_WITHIN_A_PART: f64 = 0.05;
+
+/// A vertex as it is sent: its id, its weight, and the head's id and the weight of each of its arcs.
+type Row = (u32, u32, Vec<(u32, u64)>);
+
+/// Returns a position for each vertex, by local shard and rank.
+pub async fn arrange(
+    loader: &Loader,
+    rounds: &mut Rounds,
+    level: &Level,
+    line: &Line,
+) -> Result<Vec<Vec<u32>>> {
+    let rows = gather(loader, rounds, level).await?;
+    let mut positions = Vec::new();
+    if loader.rank == 0 {
+        positions = order(&loader.workers, &undirected(&rows)?, line);
+    }
+
+    let placed = Vec::from_iter(rows.iter().map(|row| level.space.locate(row.0).0).zip(positions));
+    let send = |_, outbox: &Outbox| {
+        placed.chunk_by(|a, b| a.0 == b.0).try_for_each(|same| {
+            loader.shards.send(outbox, same[0].0, |frame| frame.numbers(same.iter().map(|&(_, at)| at)))
+        })
+    };
+    let positions = Vec::from_iter(level.weights.iter().map(|weights| Mutex::new(vec![0; weights.len()])));
+    let receive = |_, message: &mut FrameReader| {
+        let local = loader.shards.recipient(message)?;
+        message.numbers_into(&mut positions[local].lock())
+    };
+    rounds.exchange(1, (), send, receive).await?;
+    Ok(positions.into_iter().map(Mutex::into_inner).collect())
+}
+
+/// Returns every vertex in order of id on rank 0, and none elsewhere.
+async fn gather(loader: &Loader, rounds: &mut Rounds, level: &Level) -> Result<Vec<Row>> {
+    let ids = level.map_ids(loader, |id| id);
+    let mut fetched = level.halo.blank();
+    level.halo.fetch(loader, rounds, &ids, &mut fetched, ()).await?;
+    let send = |local: usize, outbox: &Outbox| {
+        let mut rows: Vec<Row> = Vec::new();
+        level.arcs[local].for_each_row(&fetched, |rank, heads, weights| {
+            let arcs = heads.iter().zip(weights).map(|(&head, weight)| (head, weight.value()));
+            rows.push((ids[local][rank], level.weights[local][rank], arcs.collect()));
+        });
+        outbox.send(0, &Frame::new(rows))
+    };
+    let rows = Mutex::new(Vec::new());
+    let receive = |_, message: &mut FrameReader| {
+        rows.lock().extend(message.value::<Vec<Row>>()?);
+        Ok(())
+    };
+    rounds.exchange(loader.local_shards(), (), send, receive).await?;
+    let mut rows = rows.into_inner();
+    rows.sort_unstable_by_key(|row| row.0);
+    Ok(rows)
+}
+
+/// The graph in which an edge weighs as much as its two arcs. A vertex's number is its place in `rows`.
+fn undirected(rows: &[Row]) -> Result<SmallGraph> {
+    let mut edges = vec![Vec::new(); rows.len()];
+    for (tail, (_, _, arcs)) in rows.iter().enumerate() {
+        for &(head, weight) in arcs {
+            let head = rows.binary_search_by_key(&head, |row| row.0).map_err(|_| Error::malformed())?;
+            edges[tail].push((head as u32, weight as i64));
+            edges[head].push((tail as u32, weight as i64));
+        }
+    }
+    let mut graph = SmallGraph::default();
+    for (&(_, weight, _), mut edges) in rows.iter().zip(edges) {
+        edges.sort_unstable();
+        let merged =
+            edges.chunk_by(|a, b| a.0 == b.0).map(|same| (same[0].0, same.iter().map(|edge| edge.1).sum()));
+        graph.push(weight.into(), merged);
+    }
+    Ok(graph)
+}
+
+/// A run of the order that is still to be cut, and the parts that it is for.
+struct Segment {
+    places: Range<usize>,
+    parts: Range<usize>,
+}
+
+/// An order of a graph's vertices, and its inverse.
+struct Order<'a> {
+    graph: &'a SmallGraph,
+    line: &'a Line,
+    vertices: Vec<u32>,
+    places: Vec<usize>,
+}
+
+/// Returns each vertex's position.
+fn order(workers: &Workers, graph: &SmallGraph, line: &Line) -> Vec<u32> {
+    let mut order = Order {
+        graph,
+        line,
+        vertices: Vec::from_iter(0..graph.len() as u32),
+        places: Vec::from_iter(0..graph.len()),
+    };
+    let mut parts = vec![0; graph.len()];
+    let mut segments = vec![Segment { places: 0..graph.len(), parts: 0..line.parts() }];
+    loop {
+        segments.retain(|segment| segment.places.len() > 1);
+        if segments.is_empty() {
+            return order.positions(&parts);
+        }
+        // The first cuts are few and large, so their attempts are what is done in parallel.
+        let halves = match segments.len() < ATTEMPTS as usize {
+            true => segments.iter().map(|segment| order.halve(workers, segment)).collect(),
+            false => workers.map(&segments, |segment| order.halve(&Workers::inline(), segment)),
+        };
+        for (segment, halves) in std::mem::take(&mut segments).into_iter().zip(halves) {
+            let mut next = segment.places.start;
+            for (vertices, half_parts) in halves.into_iter().zip(split(&segment.parts)) {
+                let places = next..next + vertices.len();
+                for (place, vertex) in places.clone().zip(vertices) {
+                    order.vertices[place] = vertex;
+                    order.places[vertex as usize] = place;
+                    parts[vertex as usize] = half_parts.start;
+                }
+                next = places.end;
+                segments.push(Segment { places, parts: half_parts });
+            }
+        }
+    }
+}
+
+/// The parts that the two halves of a segment are for.
+fn split(parts: &Range<usize>) -> [Range<usize>; 2] {
+    let middle = parts.start.midpoint(parts.end);
+    if parts.len() == 1 { [parts.clone(), parts.clone()] } else { [parts.start..middle, middle..parts.end] }
+}
+
+impl Order<'_> {
+    /// Divides a segment's vertices in two, of which neither is empty.
+    fn halve(&self, workers: &Workers, segment: &Segment) -> [Vec<u32>; 2] {
+        let vertices = &self.vertices[segment.places.clone()];
+        let mut induced = SmallGraph::default();
+        for &vertex in vertices {
+            let inside = self.edges_by_place(vertex).filter(|(place, _)| segment.places.contains(place));
+            let renumbered = inside.map(|(place, weight)| ((place - segment.places.start) as u32, weight));
+            induced.push(self.graph.weights[vertex as usize], renumbered);
+        }
+
+        let shares = split(&segment.parts).map(|parts| self.line.share(parts));
+        let (attempts, slack) =
+            if segment.parts.len() > 1 { (ATTEMPTS, SLACK_BETWEEN_PARTS) } else { (1, SLACK_WITHIN_A_PART) };
+        let weight = induced.weights.iter().sum::<i64>() as f64;
+        let target = weight * shares[0] / (shares[0] + shares[1]);
+        let balance = Balance { target: target as i64, slack: (slack * weight) as i64 };
+        let attempts = workers.map(0..attempts, |seed| bisect(&induced, balance, seed));
+        let best = attempts.into_iter().min_by_key(|attempt| attempt.cost).expect("there is an attempt");
+
+        let mut halves = [Vec::new(), Vec::new()];
+        vertices.iter().zip(best.sides).for_each(|(&vertex, side)| halves[usize::from(side)].push(vertex));
+        if halves.iter().any(Vec::is_empty) {
+            let (first, second) = vertices.split_at(vertices.len() / 2);
+            halves = [first.to_vec(), second.to_vec()];
+        }
+        if shares[0] == shares[1] && self.pull(&halves[0], segment) > self.pull(&halves[1], segment) {
+            halves.reverse();
+        }
+        halves
+    }
+
+    /// How much more weight some vertices have to what lies after their segment than to what lies before it.
+    fn pull(&self, vertices: &[u32], segment: &Segment) -> i64 {
+        let edges = vertices.iter().flat_map(|&vertex| self.edges_by_place(vertex));
+        let direction =
+            |place| i64::from(place >= segment.places.end) - i64::from(place < segment.places.start);
+        edges.map(|(place, weight)| direction(place) * weight).sum()
+    }
+
+    fn edges_by_place(&self, vertex: u32) -> impl Iterator<Item = (usize, i64)> {
+        self.graph.edges(vertex as usize).iter().map(|&(other, weight)| (self.places[other as usize], weight))
+    }
+
+    /// Spreads each part's vertices over its stretch of the line, in order. `parts` is by vertex.
+    fn positions(&self, parts: &[usize]) -> Vec<u32> {
+        let mut positions = vec![0; parts.len()];
+        let weight = |vertex: &u32| self.graph.weights[*vertex as usize] as u128;
+        for vertices in self.vertices.chunk_by(|&a, &b| parts[a as usize] == parts[b as usize]) {
+            let part = parts[vertices[0] as usize];
+            let stretch = self.line.stretch(part..part + 1);
+            let total: u128 = vertices.iter().map(weight).sum();
+            let mut before = 0;
+            for vertex in vertices {
+                let offset = before * u128::from(stretch.end - stretch.start) / total;
+                positions[*vertex as usize] = (stretch.start + offset as u64) as u32;
+                before += weight(vertex);
+            }
+        }
+        positions
+    }
+}

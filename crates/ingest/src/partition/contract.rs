@@ -1,0 +1,219 @@
+//! Makes each cluster a vertex of a coarser level, and later shares that vertex's stretch of the line among its members.
+//!
+//! A cluster goes to the shard that its label hashes to. Each shard reports to it once, for all its members together,
+//! and hears in reply the cluster's id and how much of the cluster's weight lies in lesser shards.
+
+use parking_lot::Mutex;
+use phantom_bsp::{Buckets, Error, Frame, FrameReader, Outbox, Result};
+
+use super::cluster::Label;
+use super::halo::{Halo, IdSpace};
+use super::level::{ArcBatch, ArcInbox, Level, Repeats};
+use super::line::Line;
+use crate::loader::{Loader, Rounds};
+
+/// How many arcs a vertex of a coarser level keeps.
+const MOST_ARCS: usize = 16;
+
+/// What is needed to go back from a coarser level to a finer one. Its lists are by the finer level's local shard and rank.
+pub struct Contraction {
+    halo: Halo,
+    /// Each vertex's cluster, as a place in `halo`.
+    parents: Vec<Vec<u32>>,
+    /// How far along the line each vertex lies from the start of its cluster.
+    offsets: Vec<Vec<u32>>,
+}
+
+/// A vertex of the finer level, as its label above its rank.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Member(u64);
+
+impl Member {
+    fn label(self) -> Label {
+        (self.0 >> 32) as Label
+    }
+
+    fn rank(self) -> usize {
+        self.0 as u32 as usize
+    }
+}
+
+fn clusters(members: &[Member]) -> impl Iterator<Item = &[Member]> {
+    members.chunk_by(|a, b| a.label() == b.label())
+}
+
+/// The weight of one shard's members in each of some clusters.
+struct Report {
+    from: usize,
+    labels: Vec<Label>,
+    weights: Vec<u32>,
+}
+
+/// Returns the coarser level whose vertices are the clusters that `labels` name.
+pub async fn contract(
+    loader: &Loader,
+    rounds: &mut Rounds,
+    finer: &Level,
+    labels: Vec<Vec<Label>>,
+    line: &Line,
+) -> Result<(Contraction, Level)> {
+    let members = loader.workers.map(labels, |labels| by_cluster(loader, &labels));
+    let reports = report(loader, rounds, finer, &members).await?;
+    let coarse_labels = loader.map_local(|local| {
+        let mut labels = Vec::from_iter(reports[local].iter().flat_map(|report| &report.labels).copied());
+        labels.sort_unstable();
+        labels.dedup();
+        labels.shrink_to_fit();
+        labels
+    });
+    // Clusters can be spread over the shards less evenly than their members, but only if those are few.
+    let space = IdSpace::agree(loader, rounds, coarse_labels.iter().map(Vec::len))
+        .await?
+        .ok_or_else(Error::malformed)?;
+
+    let weights: Vec<Mutex<Vec<u32>>> = loader.for_each_local();
+    let reply = |local: usize, outbox: &Outbox| {
+        let shard = loader.shards.local()[local];
+        let mut sums = vec![0u32; coarse_labels[local].len()];
+        for report in &reports[local] {
+            let ranks = ranks_among(&coarse_labels[local], &report.labels);
+            let before = Vec::from_iter(ranks.iter().map(|&rank| sums[rank as usize]));
+            for (&rank, &weight) in ranks.iter().zip(&report.weights) {
+                sums[rank as usize] = sums[rank as usize].saturating_add(weight);
+            }
+            let write =
+                |frame: Frame| frame.value(shard).numbers(ranks.into_iter()).numbers(before.into_iter());
+            loader.shards.send(outbox, report.from, write)?;
+        }
+        *weights[local].lock() = sums;
+        Ok(())
+    };
+    let blank = |weights: &Vec<u32>| Mutex::new((vec![0; weights.len()], vec![0; weights.len()]));
+    let parents_and_offsets = Vec::from_iter(finer.weights.iter().map(blank));
+    let take_reply = |_, message: &mut FrameReader| {
+        let local = loader.shards.recipient(message)?;
+        let shard = loader.shards.read_shard(message)?;
+        let replies = message.numbers()?.into_iter().zip(message.numbers()?);
+        let (parents, offsets) = &mut *parents_and_offsets[local].lock();
+        for (cluster, (rank, mut weight_before)) in clusters(members[local].get(shard)).zip(replies) {
+            for member in cluster {
+                parents[member.rank()] = space.first(shard) + rank as u32;
+                offsets[member.rank()] = line.length_of(weight_before as u64);
+                weight_before += i64::from(finer.weights[local][member.rank()]);
+            }
+        }
+        Ok(())
+    };
+    rounds.exchange(loader.local_shards(), (), reply, take_reply).await?;
+    drop((reports, coarse_labels, members));
+
+    let (mut parents, offsets): (Vec<_>, _) = parents_and_offsets.into_iter().map(Mutex::into_inner).unzip();
+    let inbox = send_arcs(loader, rounds, finer, &parents, space).await?;
+    let weights = weights.into_iter().map(Mutex::into_inner).collect();
+    let coarser = Level::build(loader, rounds, space, weights, inbox, Repeats::AddUp, MOST_ARCS).await?;
+    let halo =
+        Halo::register(loader, rounds, space, parents.iter_mut().map(|ids| &mut ids[..]).collect()).await?;
+    Ok((Contraction { halo, parents, offsets }, coarser))
+}
+
+/// One shard's vertices by their cluster's shard, and there by label.
+fn by_cluster(loader: &Loader, labels: &[Label]) -> Buckets<Member> {
+    let mut members =
+        Vec::from_iter(labels.iter().zip(0..).map(|(&label, rank)| Member(u64::from(label) << 32 | rank)));
+    members.sort_unstable();
+    let shards = Vec::from_iter(members.iter().map(|member| loader.hash_shard(member.label().into()) as u32));
+    Buckets::new(loader.shards.count(), &shards, members.into_iter())
+}
+
+/// Returns what each local shard heard of its clusters, in order of sender.
+async fn report(
+    loader: &Loader,
+    rounds: &mut Rounds,
+    finer: &Level,
+    members: &[Buckets<Member>],
+) -> Result<Vec<Vec<Report>>> {
+    let send = |local: usize, outbox: &Outbox| {
+        let weight = |sum: u32, member: &Member| sum.saturating_add(finer.weights[local][member.rank()]);
+        loader.shards.scatter(outbox, &members[local], |frame, members| {
+            let (labels, weights): (Vec<_>, Vec<_>) =
+                clusters(members).map(|cluster| (cluster[0].label(), cluster.iter().fold(0, weight))).unzip();
+            frame.value(loader.shards.local()[local]).numbers(labels.into_iter()).numbers(weights.into_iter())
+        })
+    };
+    let reports: Vec<Mutex<Vec<Report>>> = loader.for_each_local();
+    let receive = |_, message: &mut FrameReader| {
+        let local = loader.shards.recipient(message)?;
+        let from = loader.shards.read_shard(message)?;
+        let labels = Vec::from_iter(message.numbers()?.iter().map(|&label| label as Label));
+        let mut weights = vec![0; labels.len()];
+        message.numbers_into(&mut weights)?;
+        reports[local].lock().push(Report { from, labels, weights });
+        Ok(())
+    };
+    rounds.exchange(loader.local_shards(), (), send, receive).await?;
+    let mut reports = Vec::from_iter(reports.into_iter().map(Mutex::into_inner));
+    reports.iter_mut().for_each(|reports| reports.sort_unstable_by_key(|report| report.from));
+    Ok(reports)
+}
+
+/// The place of each of `some` among `all`, which is sorted.
+fn ranks_among(all: &[Label], some: &[Label]) -> Vec<u32> {
+    some.iter().map(|&label| all.partition_point(|&other| other < label) as u32).collect()
+}
+
+/// Sends each arc between two clusters to the shard of its tail's cluster. `parents` are ids in `space`.
+async fn send_arcs(
+    loader: &Loader,
+    rounds: &mut Rounds,
+    finer: &Level,
+    parents: &[Vec<u32>],
+    space: IdSpace,
+) -> Result<ArcInbox> {
+    let mut fetched = finer.halo.blank();
+    finer.halo.fetch(loader, rounds, parents, &mut fetched, ()).await?;
+    let send = |local: usize, outbox: &Outbox| {
+        let parents = &parents[local];
+        let shards = Vec::from_iter(parents.iter().map(|&parent| space.locate(parent).0 as u32));
+        let by_shard = Buckets::new(loader.shards.count(), &shards, 0u32..);
+        let mut batch = ArcBatch::default();
+        for shard in loader.shards.all_in_turn() {
+            for &rank in by_shard.get(shard) {
+                let parent = parents[rank as usize];
+                let (heads, weights) = finer.arcs[local].row(rank as usize);
+                let arcs = heads.iter().map(|&head| fetched[head as usize]).zip(weights);
+                for (head, &weight) in arcs.filter(|&(head, _)| head != parent) {
+                    batch.push(parent - space.first(shard), head, weight);
+                }
+                if batch.is_full() {
+                    batch.send(loader, outbox, shard)?;
+                }
+            }
+            batch.send(loader, outbox, shard)?;
+        }
+        Ok(())
+    };
+    let inbox = ArcInbox::new(loader);
+    let receive = |_, message: &mut FrameReader| inbox.receive(loader, message);
+    rounds.exchange(loader.local_shards(), (), send, receive).await?;
+    Ok(inbox)
+}
+
+impl Contraction {
+    /// The positions of the finer level's vertices, given those of the coarser level's.
+    pub async fn project(
+        mut self,
+        loader: &Loader,
+        rounds: &mut Rounds,
+        coarser: &[Vec<u32>],
+        line: &Line,
+    ) -> Result<Vec<Vec<u32>>> {
+        let mut fetched = self.halo.blank();
+        self.halo.fetch(loader, rounds, coarser, &mut fetched, ()).await?;
+        loader.workers.map(self.offsets.iter_mut().zip(&self.parents), |(offsets, parents)| {
+            for (offset, &parent) in offsets.iter_mut().zip(parents) {
+                *offset = line.advance(fetched[parent as usize], *offset);
+            }
+        });
+        Ok(self.offsets)
+    }
+}

@@ -1,0 +1,131 @@
+//! How the vertices of one level are named, and how a node reads values of those that it refers to.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use phantom_bsp::{Error, FrameReader, Greatest, Reduce, Result};
+use phantom_runtime::Pages;
+
+use crate::ghosts::Ghosts;
+use crate::loader::{Loader, Rounds};
+
+/// Ids are marked in a bitmap this many words at a time at least, and in one word for every so many references.
+const FEWEST_WORDS: usize = 1 << 10;
+const REFERENCES_A_WORD: usize = 8;
+
+/// The ids of one level's vertices. Each shard has a range of equal length, and uses it from its start. A vertex's
+/// place in that range is its *rank*.
+#[derive(Clone, Copy)]
+pub struct IdSpace {
+    stride: u32,
+}
+
+impl IdSpace {
+    /// Room for the vertices of every node's shards, of which this node's have `sizes`. Returns nothing if they do
+    /// not fit in 32 bits.
+    pub async fn agree(
+        loader: &Loader,
+        rounds: &mut Rounds,
+        sizes: impl Iterator<Item = usize>,
+    ) -> Result<Option<Self>> {
+        let Greatest(stride) = rounds.reduce(Greatest(sizes.max().unwrap_or(0).max(1) as u64)).await?;
+        let fits = stride * loader.shards.count() as u64 <= u64::from(u32::MAX);
+        Ok(fits.then_some(Self { stride: stride as u32 }))
+    }
+
+    /// The id of a shard's first vertex.
+    #[inline]
+    pub fn first(self, shard: usize) -> u32 {
+        shard as u32 * self.stride
+    }
+
+    /// A vertex's shard and its rank there.
+    #[inline]
+    pub fn locate(self, id: u32) -> (usize, u32) {
+        ((id / self.stride) as usize, id % self.stride)
+    }
+}
+
+/// The vertices of a level that this node refers to, on any node, in order of id.
+pub struct Halo(Ghosts);
+
+impl Halo {
+    /// Takes lists of ids, and replaces each id with its vertex's place in the halo.
+    pub async fn register(
+        loader: &Loader,
+        rounds: &mut Rounds,
+        space: IdSpace,
+        mut references: Vec<&mut [u32]>,
+    ) -> Result<Self> {
+        let ids = number_distinct(loader, space.first(loader.shards.count()) as usize, &mut references);
+        let start = |shard| ids.partition_point(|&id| id < space.first(shard));
+        let ranks = |shard| ids[start(shard)..start(shard + 1)].iter().map(move |id| id - space.first(shard));
+        Ok(Self(Ghosts::of_ordinals(loader, rounds, ranks).await?))
+    }
+
+    /// Room for one value for each vertex of the halo.
+    pub fn blank(&self) -> Pages<u32> {
+        Pages::zeroed(self.0.counts.iter().sum())
+    }
+
+    /// Fills `fetched`, in one round whose barrier reduces `contribution`. `values` is by local shard and rank.
+    pub async fn fetch<T: Reduce>(
+        &self,
+        loader: &Loader,
+        rounds: &mut Rounds,
+        values: &[Vec<u32>],
+        mut fetched: &mut [u32],
+        contribution: T,
+    ) -> Result<T> {
+        let by_shard =
+            Vec::from_iter(self.0.counts.iter().map(|&count| fetched.split_off_mut(..count).map(Mutex::new)));
+        let receive = |shard: usize, message: &mut FrameReader| {
+            message.numbers_into(&mut by_shard[shard].as_ref().ok_or_else(Error::malformed)?.lock())
+        };
+        self.0.update(loader, rounds, values, contribution, receive).await
+    }
+}
+
+/// Returns the distinct ids in `references`, ascending, and replaces each reference with its id's place among them.
+///
+/// A bitmap of all `id_count` ids would be sized by the whole graph, so it covers one window of them at a time. A place
+/// is never greater than its id, so a reference that has been replaced does not fall into a later window.
+fn number_distinct(loader: &Loader, id_count: usize, references: &mut [&mut [u32]]) -> Vec<u32> {
+    let reference_count: usize = references.iter().map(|list| list.len()).sum();
+    let words = (reference_count / REFERENCES_A_WORD).max(FEWEST_WORDS).min(id_count.div_ceil(64));
+    let mut distinct = Vec::new();
+    for first in (0..id_count).step_by(64 * words) {
+        let word_and_bit = |id: u32| {
+            let offset = (id as usize).wrapping_sub(first);
+            (offset / 64, 1u64 << (offset % 64))
+        };
+        let marked = Vec::from_iter((0..words).map(|_| AtomicU64::new(0)));
+        loader.workers.map(references.iter(), |list| {
+            for (word, bit) in list.iter().map(|&id| word_and_bit(id)) {
+                if let Some(word) = marked.get(word).filter(|word| word.load(Relaxed) & bit == 0) {
+                    word.fetch_or(bit, Relaxed);
+                }
+            }
+        });
+
+        let marked = Vec::from_iter(marked.into_iter().map(AtomicU64::into_inner));
+        distinct.reserve_exact(marked.iter().map(|word| word.count_ones() as usize).sum());
+        let mut places = Vec::with_capacity(words);
+        for (word, mut bits) in marked.iter().copied().enumerate() {
+            places.push(distinct.len() as u32);
+            while bits != 0 {
+                distinct.push((first + 64 * word) as u32 + bits.trailing_zeros());
+                bits &= bits - 1;
+            }
+        }
+        loader.workers.map(references.iter_mut(), |list| {
+            for reference in list.iter_mut() {
+                let (word, bit) = word_and_bit(*reference);
+                if let Some(bits) = marked.get(word) {
+                    *reference = places[word] + (bits & (bit - 1)).count_ones();
+                }
+            }
+        });
+    }
+    distinct
+}

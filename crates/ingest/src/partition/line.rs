@@ -1,0 +1,204 @@
+//! The line on which vertices are placed, and how it is cut into shards.
+//!
+//! A position is any `u32`. The line is divided evenly into *cells* of a few thousand vertices, and a *part* is the run
+//! of cells that is meant for one node. Refinement leaves some cells fuller than others, so shards are cut by weight
+//! at the end.
+
+use std::ops::Range;
+
+use phantom_bsp::{Result, Sums};
+
+use crate::loader::Rounds;
+
+const LENGTH: u64 = 1 << 32;
+
+/// A cell's state fits a core's own caches.
+const VERTICES_A_CELL: u64 = 4096;
+const FEWEST_CELLS_A_SHARD: u64 = 8;
+/// Every cell's weight goes through one barrier.
+const MOST_CELLS: u64 = 1 << 15;
+
+/// What the heaviest part may weigh at the end, against its even share.
+const MOST_IMBALANCE: f64 = 1.04;
+
+pub struct Line {
+    shards: usize,
+    parts: usize,
+    cells_a_shard: usize,
+    /// By cell.
+    part_of_cell: Vec<u32>,
+    total_weight: u64,
+}
+
+impl Line {
+    pub fn new(shards: usize, nodes: usize, vertices: u64, total_weight: u64) -> Self {
+        let cells = (vertices / VERTICES_A_CELL).min(MOST_CELLS);
+        let cells_a_shard = (cells / shards as u64).max(FEWEST_CELLS_A_SHARD) as usize;
+        let parts = nodes.min(shards);
+        let part_of_cell =
+            (0..shards * cells_a_shard).map(|cell| (cell / cells_a_shard * parts / shards) as u32);
+        Self { shards, parts, cells_a_shard, part_of_cell: part_of_cell.collect(), total_weight }
+    }
+
+    pub fn parts(&self) -> usize {
+        self.parts
+    }
+
+    pub fn cells(&self) -> usize {
+        self.part_of_cell.len()
+    }
+
+    pub fn total_weight(&self) -> u64 {
+        self.total_weight
+    }
+
+    #[inline]
+    pub fn cell_at(&self, position: u32) -> u32 {
+        ((u64::from(position) * self.cells() as u64) >> 32) as u32
+    }
+
+    #[inline]
+    pub fn part_of(&self, cell: u32) -> u32 {
+        self.part_of_cell[cell as usize]
+    }
+
+    /// The positions of some parts.
+    pub fn stretch(&self, parts: Range<usize>) -> Range<u64> {
+        let start = |part| self.cell_start(self.first_shard(part) * self.cells_a_shard);
+        start(parts.start)..start(parts.end)
+    }
+
+    /// The share of the whole weight that some parts should have.
+    pub fn share(&self, parts: Range<usize>) -> f64 {
+        (self.first_shard(parts.end) - self.first_shard(parts.start)) as f64 / self.shards as f64
+    }
+
+    /// How much of the line some weight takes.
+    #[inline]
+    pub fn length_of(&self, weight: u64) -> u32 {
+        (weight as f64 / self.total_weight as f64 * LENGTH as f64) as u32
+    }
+
+    /// The position at some distance after another. What would pass the end of the part turns back from there.
+    #[inline]
+    pub fn advance(&self, position: u32, distance: u32) -> u32 {
+        let part = self.part_of(self.cell_at(position)) as usize;
+        let further = u64::from(position) + u64::from(distance);
+        if further < LENGTH && self.part_of(self.cell_at(further as u32)) as usize == part {
+            return further as u32;
+        }
+        let stretch = self.stretch(part..part + 1);
+        (stretch.end - 1 - (further - stretch.end) % (stretch.end - stretch.start)) as u32
+    }
+
+    /// The position that lies as far into `cell` as `position` does into its own.
+    #[inline]
+    pub fn moved_to(&self, cell: u32, position: u32) -> u32 {
+        let offset = u64::from(position) - self.cell_start(self.cell_at(position) as usize);
+        (self.cell_start(cell as usize) + offset).min(self.cell_start(cell as usize + 1) - 1) as u32
+    }
+
+    fn cell_start(&self, cell: usize) -> u64 {
+        (cell as u64 * LENGTH).div_ceil(self.cells() as u64)
+    }
+
+    fn first_shard(&self, part: usize) -> usize {
+        (part * self.shards).div_ceil(self.parts)
+    }
+
+    /// Chooses where each shard begins. Both lists are by local shard and rank.
+    pub async fn cut_into_shards(
+        &self,
+        rounds: &mut Rounds,
+        positions: &[Vec<u32>],
+        weights: &[Vec<u32>],
+    ) -> Result<ShardCuts> {
+        let mut by_cell = vec![0; self.cells()];
+        for (&position, &weight) in positions.iter().flatten().zip(weights.iter().flatten()) {
+            by_cell[self.cell_at(position) as usize] += u64::from(weight);
+        }
+        Ok(self.cut(&rounds.reduce(Sums(by_cell)).await?.0))
+    }
+
+    fn cut(&self, weight_by_cell: &[u64]) -> ShardCuts {
+        let mut before_cell = vec![0.0];
+        for &weight in weight_by_cell {
+            before_cell.push(before_cell[before_cell.len() - 1] + weight as f64);
+        }
+        // Within a cell, the weight is taken to lie evenly.
+        let position_after = |weight: f64| {
+            let cell = before_cell.partition_point(|&before| before <= weight).clamp(1, self.cells()) - 1;
+            let fraction =
+                (weight - before_cell[cell]) / (before_cell[cell + 1] - before_cell[cell]).max(1.0);
+            let start = self.cell_start(cell);
+            start + (fraction * (self.cell_start(cell + 1) - start) as f64) as u64
+        };
+
+        let before_part = self
+            .even_out((0..=self.parts).map(|part| before_cell[self.first_shard(part) * self.cells_a_shard]));
+        let mut starts = Vec::with_capacity(self.shards);
+        for (part, ends) in before_part.windows(2).enumerate() {
+            let shards = self.first_shard(part + 1) - self.first_shard(part);
+            let each = (ends[1] - ends[0]) / shards as f64;
+            starts.extend((0..shards).map(|shard| position_after(ends[0] + shard as f64 * each)));
+        }
+        ShardCuts { starts }
+    }
+
+    /// Takes the weight before each part, and moves those borders no further than it must to leave no part too heavy.
+    /// A border that moves cuts through whatever lies there, so one that need not stays where refinement left it.
+    fn even_out(&self, before_part: impl Iterator<Item = f64>) -> Vec<f64> {
+        let mut borders = Vec::from_iter(before_part);
+        let most = |part| MOST_IMBALANCE * self.share(part..part + 1) * self.total_weight as f64;
+        for part in 0..self.parts - 1 {
+            borders[part + 1] = borders[part + 1].min(borders[part] + most(part));
+        }
+        for part in (1..self.parts).rev() {
+            borders[part] = borders[part].max(borders[part + 1] - most(part));
+        }
+        borders
+    }
+}
+
+/// The position at which each shard begins.
+pub struct ShardCuts {
+    starts: Vec<u64>,
+}
+
+impl ShardCuts {
+    #[inline]
+    pub fn shard_at(&self, position: u32) -> u32 {
+        self.starts[1..].partition_point(|&start| start <= u64::from(position)) as u32
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_position_stays_in_its_part_however_far_it_advances() {
+        let line = Line::new(10, 3, 1 << 20, 1 << 24);
+        let part_at = |position| line.part_of(line.cell_at(position));
+        for part in 0..3 {
+            let stretch = line.stretch(part..part + 1);
+            for position in [stretch.start as u32, (stretch.end - 1) as u32] {
+                for distance in [0, 1, 1 << 30, u32::MAX] {
+                    assert_eq!(part_at(line.advance(position, distance)), part as u32);
+                }
+                assert!(
+                    (0..line.cells() as u32).all(|cell| line.cell_at(line.moved_to(cell, position)) == cell)
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn only_the_borders_of_a_part_that_is_too_heavy_move() {
+        let line = Line::new(4, 4, 0, 400);
+        let even_out = |borders: [f64; 5]| line.even_out(borders.into_iter());
+        assert_eq!(even_out([0.0, 103.0, 200.0, 298.0, 400.0]), [0.0, 103.0, 200.0, 298.0, 400.0]);
+        assert_eq!(even_out([0.0, 120.0, 200.0, 280.0, 400.0]), [0.0, 104.0, 200.0, 296.0, 400.0]);
+        assert_eq!(even_out([0.0, 0.0, 0.0, 0.0, 400.0]), [0.0, 88.0, 192.0, 296.0, 400.0]);
+    }
+}

@@ -1,0 +1,224 @@
+//! Moves each vertex to the part to which it has the most weight, and there to the cell to which it has the most.
+//!
+//! All vertices decide at once. A part admits as large a share of those who ask as keeps it near its even weight,
+//! counting on those who are about to leave it.
+
+use phantom_bsp::{Reduce, Result, Sums};
+
+use super::level::Level;
+use super::line::Line;
+use super::votes::{ArcWeight, Draw, Tally, chance};
+use crate::loader::{Loader, Rounds};
+
+const FINEST_ROUNDS: usize = 4;
+const COARSER_ROUNDS: usize = 2;
+
+/// Refinement ends once a round would gain less than this share of the weight that is cut.
+const SETTLED: f64 = 0.03;
+
+/// This share waits in each round. Otherwise two neighbours would swap parts for ever.
+const WAITING: f32 = 0.15;
+
+/// What a part may weigh, against its even share.
+const MOST_IMBALANCE: f64 = 1.02;
+
+/// The shares of the arcs' weight that lie within a part and within a cell, of what chance would leave outside.
+#[derive(Clone, Copy, Default, Debug)]
+pub struct Locality {
+    pub within_parts: f64,
+    pub within_cells: f64,
+}
+
+/// A vertex that asks to go to another cell.
+struct Move {
+    rank: u32,
+    cell: u32,
+}
+
+/// Sums of the weights of one shard's arcs.
+#[derive(Default)]
+struct ArcSums {
+    all: u64,
+    within_parts: u64,
+    within_cells: u64,
+    /// What the moves would add to `within_parts`, if each were the only one.
+    gain: u64,
+}
+
+/// Improves `positions`, which are by local shard and rank. The finest level has `depth` 0.
+///
+/// Returns the locality that the last round began with.
+pub async fn refine(
+    loader: &Loader,
+    rounds: &mut Rounds,
+    level: &Level,
+    line: &Line,
+    positions: &mut [Vec<u32>],
+    depth: usize,
+) -> Result<Locality> {
+    let mut locality = Locality::default();
+    let mut fetched = level.halo.blank();
+    for number in 0..if depth == 0 { FINEST_ROUNDS } else { COARSER_ROUNDS } {
+        let cells = loader.map_local(|local| positions[local].iter().map(|&at| line.cell_at(at)).collect());
+        level.halo.fetch(loader, rounds, &cells, &mut fetched, ()).await?;
+        let round = Round { loader, level, line, cells, depth, number };
+        let (moves, sums): (Vec<_>, Vec<_>) =
+            loader.map_local(|local| round.request(local, &fetched)).into_iter().unzip();
+
+        let sum = |field: fn(&ArcSums) -> u64| sums.iter().map(field).sum();
+        let sums = [sum(|s| s.all), sum(|s| s.within_parts), sum(|s| s.within_cells), sum(|s| s.gain)];
+        let [all, within_parts, within_cells, gain] = rounds.sum(sums).await?.map(|sum| sum as f64);
+        let beyond_chance = |within: f64, places: usize| {
+            let by_chance = all / places as f64;
+            (within - by_chance) / (all - by_chance).max(1.0)
+        };
+        locality = Locality {
+            within_parts: beyond_chance(within_parts, line.parts()),
+            within_cells: beyond_chance(within_cells, line.cells()),
+        };
+
+        let admitted = round.admitted_shares(rounds, &moves).await?;
+        let shards = positions.iter_mut().enumerate();
+        loader
+            .workers
+            .map(shards, |(local, positions)| round.carry_out(local, &moves[local], &admitted, positions));
+        if number > 0 && gain <= SETTLED * (all - within_parts) {
+            break;
+        }
+    }
+    Ok(locality)
+}
+
+struct Round<'a> {
+    loader: &'a Loader,
+    level: &'a Level,
+    line: &'a Line,
+    /// Each vertex's cell as the round begins, by local shard and rank.
+    cells: Vec<Vec<u32>>,
+    depth: usize,
+    number: usize,
+}
+
+impl Round<'_> {
+    fn request(&self, local: usize, fetched: &[u32]) -> (Vec<Move>, ArcSums) {
+        let line = self.line;
+        let first = self.level.first_id(self.loader, local);
+        let mut moves = Vec::new();
+        let mut sums = ArcSums::default();
+        let mut tally = Tally::new();
+        let mut parts = Vec::new();
+        self.level.arcs[local].for_each_row(fetched, |rank, cells: &[u32], weights: &[ArcWeight]| {
+            let own_cell = self.cells[local][rank];
+            let own_part = line.part_of(own_cell);
+            parts.clear();
+            parts.extend(cells.iter().map(|&cell| line.part_of(cell)));
+            let mut all = 0;
+            let mut in_part = 0;
+            let mut in_cell = 0;
+            for ((&cell, &part), weight) in cells.iter().zip(&parts).zip(weights) {
+                all += weight.value();
+                in_part += u64::from(part == own_part) * weight.value();
+                in_cell += u64::from(cell == own_cell) * weight.value();
+            }
+            sums.all += all;
+            sums.within_parts += in_part;
+            sums.within_cells += in_cell;
+            let draw = chance(first + rank as u32, Draw::WaitsToMove.seed(self.depth, self.number));
+            if 2 * in_cell >= all || draw < WAITING {
+                return;
+            }
+
+            let mut part = own_part;
+            if 2 * in_part < all {
+                tally.count(&parts, weights);
+                if let Some((votes, better)) =
+                    tally.winner(parts.iter().copied()).filter(|best| best.0 > in_part)
+                {
+                    sums.gain += votes - in_part;
+                    part = better;
+                }
+                tally.clear(&parts);
+            }
+            // A cluster may span several cells, so it changes its cell only with its part.
+            if part == own_part && self.depth > 0 {
+                return;
+            }
+            tally.count(cells, weights);
+            let in_that_part =
+                cells.iter().zip(&parts).filter(|&(_, &other)| other == part).map(|(&cell, _)| cell);
+            let is_better = |votes: u64| part != own_part || votes > in_cell + all / cells.len() as u64;
+            if let Some((_, cell)) = tally.winner(in_that_part).filter(|best| is_better(best.0)) {
+                moves.push(Move { rank: rank as u32, cell });
+            }
+            tally.clear(cells);
+        });
+        (moves, sums)
+    }
+
+    /// By part, the share of the vertices that ask to enter it which it admits.
+    async fn admitted_shares(&self, rounds: &mut Rounds, moves: &[Vec<Move>]) -> Result<Vec<f32>> {
+        let parts = self.line.parts();
+        let held = self.sum_by_part(|local, sums| {
+            for (&cell, &weight) in self.cells[local].iter().zip(&self.level.weights[local]) {
+                sums[self.line.part_of(cell) as usize] += u64::from(weight);
+            }
+        });
+        let entering = self.sum_by_part(|local, sums| {
+            self.crossings(local, &moves[local]).for_each(|(_, to, weight)| sums[to] += u64::from(weight));
+        });
+        let leaving = |admitted: &[f32]| {
+            self.sum_by_part(|local, sums| {
+                for (from, to, weight) in self.crossings(local, &moves[local]) {
+                    sums[from] += (weight as f32 * admitted[to]).round() as u64;
+                }
+            })
+        };
+        let ((held, entering), may_leave) =
+            rounds.reduce(((held, entering), leaving(&vec![1.0; parts]))).await?;
+        let shares = |Sums(leaving): Sums| {
+            let share = |part: usize| {
+                let most = MOST_IMBALANCE * self.line.share(part..part + 1) * self.line.total_weight() as f64;
+                let room = most - held.0[part] as f64 + leaving[part] as f64;
+                (room / entering.0[part].max(1) as f64).clamp(0.0, 1.0) as f32
+            };
+            Vec::from_iter((0..parts).map(share))
+        };
+        // Fewer leave a part than ask to, which leaves it less room.
+        let will_leave = rounds.reduce(leaving(&shares(may_leave))).await?;
+        Ok(shares(will_leave))
+    }
+
+    /// Adds up what `add` adds for each local shard.
+    fn sum_by_part(&self, add: impl Fn(usize, &mut [u64]) + Sync) -> Sums {
+        let mut total = Sums(vec![0; self.line.parts()]);
+        let by_shard = self.loader.map_local(|local| {
+            let mut sums = vec![0; self.line.parts()];
+            add(local, &mut sums);
+            Sums(sums)
+        });
+        by_shard.into_iter().for_each(|sums| total.merge(sums));
+        total
+    }
+
+    /// The part that it leaves, the part that it enters and the vertex's weight, for each move between two parts.
+    fn crossings(&self, local: usize, moves: &[Move]) -> impl Iterator<Item = (usize, usize, u32)> {
+        let crossing = move |&Move { rank, cell }: &Move| {
+            let from = self.line.part_of(self.cells[local][rank as usize]) as usize;
+            let to = self.line.part_of(cell) as usize;
+            (from != to).then(|| (from, to, self.level.weights[local][rank as usize]))
+        };
+        moves.iter().filter_map(crossing)
+    }
+
+    fn carry_out(&self, local: usize, moves: &[Move], admitted: &[f32], positions: &mut [u32]) {
+        let first = self.level.first_id(self.loader, local);
+        for &Move { rank, cell } in moves {
+            let part = self.line.part_of(cell);
+            let stays_in_part = part == self.line.part_of(self.cells[local][rank as usize]);
+            let draw = chance(first + rank, Draw::Moves.seed(self.depth, self.number));
+            if stays_in_part || draw < admitted[part as usize] {
+                positions[rank as usize] = self.line.moved_to(cell, positions[rank as usize]);
+            }
+        }
+    }
+}

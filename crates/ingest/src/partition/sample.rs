@@ -1,0 +1,255 @@
+//! Makes the finest level: a sample of each vertex's edges, weighed by the messages that cutting them would cost.
+//!
+//! The two-sided rule gives a cut edge to its busier end, whose mirror on a node serves all its edges there with one
+//! message. So an edge weighs 1 if both ends are ordinary, and otherwise in inverse proportion to the greater degree.
+//! Hubs are not left out: on the web, a hub is often all that holds a site's pages together.
+
+use phantom_bsp::{FrameReader, Greatest, Outbox, Result};
+
+use super::halo::IdSpace;
+use super::level::{ArcBatch, ArcInbox, Level, Repeats};
+use super::votes::{ArcWeight, chance};
+use crate::ghosts::EndValues;
+use crate::key_table::KeyTable;
+use crate::loader::{Loader, Rounds};
+use crate::placement::HashedGraph;
+
+/// About how many arcs a busy vertex keeps, if memory allows, and the fewest that are worth keeping.
+const MOST_ARCS: u64 = 16;
+const FEWEST_ARCS: u64 = 6;
+
+/// Degrees, as multiples of the mean: the greatest at which edges weigh in full, and the greatest that is not a hub's.
+const ORDINARY: f32 = 2.0;
+const HUB: f32 = 32.0;
+
+/// The value of an edge that weighs in full.
+const FULL_WEIGHT: f32 = 4096.0;
+
+/// What a vertex weighs for its state, and again for each mean degree's worth of edges. So half of a graph's weight
+/// stands for memory, and half for work.
+const VERTEX_WEIGHT: f32 = 8.0;
+
+/// Repeated edges are looked for in one block in this many, and no pair counts as more than so many rows.
+const REPEATS_ONE_IN: usize = 64;
+const MOST_REPEATS: u32 = 256;
+
+/// Totals over the whole graph.
+pub struct Survey {
+    pub space: IdSpace,
+    pub vertices: u64,
+    /// With repeats, as degrees are.
+    pub edges: u64,
+    pub mean_degree: f32,
+    /// About how many edges there are for each pair of neighbours.
+    pub repeats: f32,
+}
+
+/// What is known of one end of an edge: its rank, which is its place in its hash shard's order of keys, and its degree.
+/// Unlike an ordinal, a rank does not depend on the order in which the edges arrived.
+#[derive(Clone, Copy, Default)]
+pub struct End(i64);
+
+impl End {
+    #[inline]
+    pub fn rank(self) -> u32 {
+        (self.0 >> 8) as u32
+    }
+
+    /// To within an eighth.
+    #[inline]
+    pub fn degree(self) -> f32 {
+        ArcWeight(self.0 as u8).value() as i64 as f32 / 4.0
+    }
+}
+
+impl From<i64> for End {
+    fn from(bits: i64) -> Self {
+        Self(bits)
+    }
+}
+
+impl From<End> for i64 {
+    fn from(end: End) -> Self {
+        end.0
+    }
+}
+
+impl Survey {
+    /// Returns nothing if the graph has too many vertices to name in 32 bits.
+    pub async fn take(loader: &Loader, rounds: &mut Rounds, graph: &HashedGraph<'_>) -> Result<Option<Self>> {
+        let sizes = loader.map_local(|local| graph.vertices.table(local).len());
+        let Some(space) = IdSpace::agree(loader, rounds, sizes.iter().copied()).await? else {
+            return Ok(None);
+        };
+        let mut rows = 0;
+        let mut pairs = 0;
+        for counts in loader.map_local(|local| count_repeats(loader, graph, local)) {
+            let counts = counts?;
+            rows += counts.0;
+            pairs += counts.1;
+        }
+        let [vertices, edges, rows, pairs] =
+            rounds.sum([sizes.iter().sum::<usize>() as u64, graph.local_edges, rows, pairs]).await?;
+        let mean_degree = (2.0 * edges as f32 / vertices.max(1) as f32).max(1.0);
+        Ok(Some(Self {
+            space,
+            vertices,
+            edges,
+            mean_degree,
+            repeats: rows.max(1) as f32 / pairs.max(1) as f32,
+        }))
+    }
+
+    pub fn hub_degree(&self) -> u32 {
+        (HUB * self.mean_degree) as u32
+    }
+
+    /// How many arcs a vertex can keep within every node's memory, unless that is too few.
+    pub async fn affordable_arcs(&self, loader: &Loader, rounds: &mut Rounds) -> Result<Option<u64>> {
+        let room = loader.budget.for_placement(loader.workers.threads()) as u64;
+        let fitting = (FEWEST_ARCS..=MOST_ARCS).rfind(|&arcs| self.memory(loader, arcs) <= room).unwrap_or(0);
+        let Greatest(lacking) = rounds.reduce(Greatest(MOST_ARCS - fitting)).await?;
+        Ok((lacking < MOST_ARCS).then_some(MOST_ARCS - lacking))
+    }
+
+    /// About the most that the search holds on this node, beside its spill buffers, if vertices keep so many arcs.
+    fn memory(&self, loader: &Loader, arcs_a_vertex: u64) -> u64 {
+        let vertices = self.vertices * loader.local_shards() as u64 / loader.shards.count() as u64;
+        let arcs = vertices * arcs_a_vertex.min((self.mean_degree / self.repeats).ceil() as u64);
+        // The key table and the arrays of all levels, the arcs of all levels, and one value for each vertex of a halo.
+        100 * vertices + 8 * arcs + 4 * arcs.min(self.vertices)
+    }
+}
+
+/// How many edges some of a shard's blocks have, and between how many pairs of vertices.
+fn count_repeats(loader: &Loader, graph: &HashedGraph<'_>, local: usize) -> Result<(u64, u64)> {
+    let shard = loader.shards.local()[local];
+    let mut rows = 0;
+    let mut pairs = 0;
+    for other in (0..loader.shards.count()).filter(|other| (shard + 5 * other).is_multiple_of(REPEATS_ONE_IN))
+    {
+        let mut table = KeyTable::default();
+        graph.edges.read(local, other, |near_ends, far_ends| {
+            let ends = near_ends.iter().zip(far_ends).map(|(near, &far)| (near.vertex() as i64) << 32 | far);
+            table.add(&Vec::from_iter(ends), |_, pair| pair.add(1));
+            Ok(())
+        })?;
+        rows += table.entries().map(|pair| u64::from(pair.count.min(MOST_REPEATS))).sum::<u64>();
+        pairs += table.len() as u64;
+    }
+    Ok((rows, pairs))
+}
+
+/// Tells every node about the far ends of its edges.
+pub async fn describe_ends(
+    loader: &Loader,
+    rounds: &mut Rounds,
+    graph: &HashedGraph<'_>,
+) -> Result<EndValues<End>> {
+    let ends = loader.map_local(|local| {
+        let table = graph.vertices.table(local);
+        let mut sorted = Vec::with_capacity(table.len());
+        sorted.extend(table.entries());
+        sorted.sort_unstable_by_key(|vertex| vertex.key);
+        let mut ends = vec![End::default(); sorted.len()];
+        for (rank, vertex) in (0i64..).zip(sorted) {
+            let degree = ArcWeight::nearest(4 * u64::from(vertex.count));
+            ends[vertex.ordinal() as usize] = End(rank << 8 | i64::from(degree.0));
+        }
+        ends
+    });
+    graph.ghosts.fetch(loader, rounds, ends).await
+}
+
+/// Returns the finest level, and each vertex's rank in it by local shard and ordinal.
+pub async fn finest_level(
+    loader: &Loader,
+    rounds: &mut Rounds,
+    graph: &HashedGraph<'_>,
+    survey: &Survey,
+    ends: EndValues<End>,
+    arcs_a_vertex: u64,
+) -> Result<(Level, Vec<Vec<u32>>)> {
+    let sampler = Sampler {
+        sampled_degree: arcs_a_vertex as f32 * survey.repeats,
+        ordinary_degree: ORDINARY * survey.mean_degree,
+    };
+    let send = |turn, outbox: &Outbox| {
+        let other = loader.shards.in_turn(turn);
+        let far = ends.take_far(other)?;
+        let far_first = survey.space.first(other);
+        let mut pairs = Vec::new();
+        let mut from_near = ArcBatch::default();
+        let mut from_far = ArcBatch::default();
+        for (local, &shard) in loader.shards.local().iter().enumerate() {
+            let near = &ends.near[local];
+            let near_first = survey.space.first(shard);
+            graph.edges.read(local, other, |near_ends, far_ends| {
+                // Looking the ends up in a loop of their own lets their cache misses overlap.
+                pairs.clear();
+                pairs.extend(
+                    near_ends.iter().zip(far_ends).map(|(a, &b)| (near[a.vertex()], far[b as usize])),
+                );
+                sampler.sample(&pairs, [near_first, far_first], [&mut from_near, &mut from_far]);
+                if from_near.is_full() {
+                    from_near.send(loader, outbox, shard)?;
+                }
+                if from_far.is_full() { from_far.send(loader, outbox, other) } else { Ok(()) }
+            })?;
+            from_near.send(loader, outbox, shard)?;
+        }
+        from_far.send(loader, outbox, other)
+    };
+    let inbox = ArcInbox::new(loader);
+    let receive = |_, message: &mut FrameReader| inbox.receive(loader, message);
+    rounds.exchange(loader.shards.count(), (), send, receive).await?;
+
+    let (ranks, weights) =
+        loader.map_local(|local| ranks_and_weights(survey, &ends.near[local])).into_iter().unzip();
+    drop(ends);
+    let most_arcs = 2 * arcs_a_vertex as usize;
+    let level =
+        Level::build(loader, rounds, survey.space, weights, inbox, Repeats::CountOnce, most_arcs).await?;
+    Ok((level, ranks))
+}
+
+/// One shard's ranks by ordinal, and its weights by rank. Other nodes do most of a hub's work.
+fn ranks_and_weights(survey: &Survey, ends: &[End]) -> (Vec<u32>, Vec<u32>) {
+    let mut weights = vec![0; ends.len()];
+    for end in ends {
+        let work = (end.degree() / survey.mean_degree).min(HUB);
+        weights[end.rank() as usize] = (VERTEX_WEIGHT * (1.0 + work)).round() as u32;
+    }
+    (ends.iter().map(|end| end.rank()).collect(), weights)
+}
+
+struct Sampler {
+    /// A vertex of a greater degree keeps about this many of its edges.
+    sampled_degree: f32,
+    ordinary_degree: f32,
+}
+
+impl Sampler {
+    /// Adds the arcs that the near ends of some edges keep to one batch, and the far ends' to the other. An arc weighs
+    /// for those that were passed over as well. `firsts` has the first id of each end's shard.
+    #[inline]
+    fn sample(&self, edges: &[(End, End)], firsts: [u32; 2], mut batches: [&mut ArcBatch; 2]) {
+        for &(near, far) in edges {
+            let ranks = [near.rank(), far.rank()];
+            let ids = [firsts[0] + ranks[0], firsts[1] + ranks[1]];
+            let degrees = [near.degree(), far.degree()];
+            let draw = chance(ids[0].min(ids[1]), ids[0].max(ids[1]));
+            let weight = FULL_WEIGHT * (self.ordinary_degree / degrees[0].max(degrees[1])).min(1.0);
+            for (tail, batch) in batches.iter_mut().enumerate() {
+                let one_in = (degrees[tail] / self.sampled_degree).max(1.0);
+                if draw * one_in < 1.0 {
+                    batch.push(
+                        ranks[tail],
+                        ids[1 - tail],
+                        ArcWeight::nearest((weight * one_in) as i64 as u64),
+                    );
+                }
+            }
+        }
+    }
+}
