@@ -40,6 +40,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [A job that crashes its nodes](crashes.md)
 - [Keys, names, unreadable records, and work that waits for memory](hostile-users-and-the-scheduler.md)
 - [The coordinator as parts that own their state](parts-of-the-coordinator.md)
+- [Groups: moving the graph instead of the messages](groups.md)
 - [Slow or dead, and what a lost machine costs](slow-or-dead.md)
 - [Finding a machine that limps](slow-machines.md)
 - [Simulation and fuzzing](simulation.md)
