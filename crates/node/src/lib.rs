@@ -7,7 +7,7 @@
 //! Three orders start a `run`, which all the nodes of a team carry out together:
 //!
 //! - `load` turns tables into stored shards, and leaves a `local_graph`: this node's part of the graph, in memory.
-//! - A build makes the `local_graph` again from stored shards, after a failure or a restart.
+//! - A build makes the `local_graph` again from the stored `topology`, after a failure or to form a group.
 //! - A `pass` runs jobs on it. `inputs` finds their sources and filters' verdicts, by a `lookup` on whichever node
 //!   stores each shard's `columns`, through a `cache`. `filters` may also read other jobs' results, whose string ids
 //!   are in the `directory`. `holders` sends such questions to the right nodes.
@@ -39,6 +39,7 @@ mod routes;
 mod run;
 mod running;
 mod session;
+mod topology;
 mod upkeep;
 
 use std::sync::Arc;
@@ -70,6 +71,7 @@ pub async fn start(
     let node = Arc::new(Context::open(config, network, disk, workers).await?);
     memory::shed_caches_under_pressure(&node);
     let server = lookup::serve(&node, node.store.serve(health::serve(Server::new().mesh(&node.mesh))));
+    let server = topology::serve(&node, server);
     let server = directory::serve(&node, server);
     let handle = Node(node.clone());
     let life = async move {

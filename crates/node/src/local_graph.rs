@@ -3,19 +3,17 @@
 //! A layout is never stored. It is derived from the keys and the topology of the shards that the node computes on,
 //! either straight after a load or after fetching them from their replicas.
 
-use std::pin::pin;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use futures::TryStreamExt;
 use phantom_engine::{Records, replicate_records};
 use phantom_format::columns::{Column, Value};
-use phantom_format::graph::{Malformed, Piece, Topology, decode_keys, read_column};
+use phantom_format::graph::{Malformed, Topology, decode_keys, read_column};
 use phantom_layout::{Assignment, Builder, Census, Layout, Mirroring, TooLarge};
 use phantom_protocol::{Build, Fault, Peers, Route, ShardSize, Snapshot};
-use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
+use tokio::sync::mpsc::{self, UnboundedReceiver};
 
 use crate::run::{Channel, Run};
+use crate::topology::{self, StoredShard};
 
 /// A layout, with what a pass needs to know about where it came from.
 pub struct LocalGraph {
@@ -29,9 +27,6 @@ pub struct LocalGraph {
     records: Option<Records>,
 }
 
-/// A shard's stored keys and topology.
-type StoredShard = [Bytes; 2];
-
 /// Reads the shards that this node owns, from whoever has them, and lays them out while the rest are on their way.
 pub async fn build(run: &Run, order: Build) -> Result<LocalGraph, Fault> {
     let order = Arc::new(order);
@@ -39,29 +34,11 @@ pub async fn build(run: &Run, order: Build) -> Result<LocalGraph, Fault> {
     let (arrived, arrivals) = mpsc::unbounded_channel();
     // Laying out blocks its thread, so it gets one of its own, and this one goes on fetching.
     let laying_out = run.node.workers.drive(lay_out_arrivals(run.clone(), order.clone(), arrivals));
-    let (fetched_bytes, graph) = futures::try_join!(fetch_shards(run, &order, arrived), laying_out)?;
+    // If the other end has gone, it has failed, and says why.
+    let fetching =
+        topology::fetch(run, &order.snapshot, &order.routes, move |shard| drop(arrived.send(shard)));
+    let (fetched_bytes, graph) = futures::try_join!(fetching, laying_out)?;
     add_records(run, LocalGraph { fetched_bytes, ..graph }, &order.routes).await
-}
-
-/// Hands on each owned shard as it arrives, and returns how many bytes came from other nodes.
-async fn fetch_shards(run: &Run, order: &Build, arrived: UnboundedSender<StoredShard>) -> Result<u64, Fault> {
-    let fetch_one = |position: usize| async move {
-        let route = &order.routes[position];
-        let fetch = |piece| {
-            run.node.replicas.fetch(Snapshot::blob(order.snapshot.id, route.shard, piece), &route.sources)
-        };
-        let (keys, topology) = futures::try_join!(fetch(Piece::KEYS), fetch(Piece::TOPOLOGY))?;
-        let is_local = route.sources.contains(&run.node.config.address);
-        Ok::<_, Fault>((if is_local { 0 } else { keys.len() + topology.len() }, [keys, topology]))
-    };
-    let mut shards = pin!(run.fetch_each(order.routes.len(), fetch_one));
-    let mut fetched_bytes = 0;
-    while let Some((remote_bytes, shard)) = shards.try_next().await? {
-        fetched_bytes += remote_bytes as u64;
-        // If the other end has gone, it has failed, and says why.
-        let _ = arrived.send(shard);
-    }
-    Ok(fetched_bytes)
 }
 
 async fn lay_out_arrivals(

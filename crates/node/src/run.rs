@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use phantom_protocol::{Event, Fault, Peers, Report, Route, RunId};
 use phantom_storage::{BlobId, Object, Upload};
 use phantom_transport::{Epoch, Exchange};
@@ -20,7 +20,7 @@ use crate::reports::ReportQueue;
 use crate::running::{Hold, Holders};
 
 /// Enough to fill a link, and few enough that each blob arrives before its next source would be asked as well.
-const FETCHED_AT_ONCE: usize = 8;
+pub const FETCHED_AT_ONCE: usize = 8;
 
 /// One route for each shard that the node computes on.
 pub type Routes = Arc<[Route]>;
@@ -75,16 +75,16 @@ impl Run {
             let (blob, route) = blobs[position];
             async move { Ok::<_, Fault>((position, self.node.replicas.fetch(blob, &route.sources).await?)) }
         };
-        let fetched: BTreeMap<_, _> = self.fetch_each(blobs.len(), fetch_one).try_collect().await?;
+        let fetched: BTreeMap<_, _> = stream::iter(self.fetch_order(blobs.len()))
+            .map(fetch_one)
+            .buffer_unordered(FETCHED_AT_ONCE)
+            .try_collect()
+            .await?;
         Ok(fetched.into_values().collect())
     }
 
-    /// Runs `fetch_one(0)` to `fetch_one(count - 1)`, a few at a time, and yields what they return as it arrives.
-    pub fn fetch_each<F: Future>(
-        &self,
-        count: usize,
-        fetch_one: impl FnMut(usize) -> F,
-    ) -> impl Stream<Item = F::Output> {
+    /// The order in which to fetch so many things, which are listed by shard.
+    pub fn fetch_order(&self, count: usize) -> Vec<usize> {
         // Neighbouring shards have the same sources. Every node goes through them in an order of its own, so that
         // nodes which all want the same shards do not all ask one source at once.
         let mut order = Vec::from_iter(0..count);
@@ -92,7 +92,7 @@ impl Run {
         order.sort_by_cached_key(|&position| {
             blake3::hash(format!("{own} {position}").as_bytes()).as_bytes().to_owned()
         });
-        stream::iter(order).map(fetch_one).buffer_unordered(FETCHED_AT_ONCE)
+        order
     }
 
     /// Reads the part that an object has for each routed shard.

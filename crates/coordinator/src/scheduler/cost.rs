@@ -62,7 +62,9 @@ impl Hardware {
         let edges = census.edges as f64;
         let stored_elsewhere = 1.0 - self.nodes as f64 / ring_size as f64;
         let cut = 1.0 - 1.0 / self.nodes as f64;
-        let fetching = edges * STORED_BYTES_AN_EDGE * stored_elsewhere / self.bytes_a_second;
+        // The blocks between two of a member's own shards are fetched once.
+        let bytes = edges * STORED_BYTES_AN_EDGE * (1.0 + cut) / 2.0;
+        let fetching = bytes * stored_elsewhere / self.bytes_a_second;
         let building = edges * (BUILD_SECONDS_AN_EDGE + cut * BUILD_SECONDS_A_CUT_EDGE) / self.threads as f64;
         BUILD_SECONDS + fetching + building
     }

@@ -61,6 +61,11 @@ impl<'a> Reader<'a> {
         self.rest.split_off(..length).ok_or(Malformed::Invalid("it ends early"))
     }
 
+    /// How many bytes are left.
+    pub fn remaining(&self) -> usize {
+        self.rest.len()
+    }
+
     pub fn byte(&mut self) -> Result<u8, Malformed> {
         Ok(self.take(1)?[0])
     }

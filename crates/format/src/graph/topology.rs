@@ -30,6 +30,28 @@ pub struct Topology {
     offsets: Vec<usize>,
 }
 
+/// What a stored topology opens with.
+pub(super) struct Header {
+    shard: ShardId,
+    vertices: u32,
+    /// Of the block with each shard.
+    pub lengths: Vec<usize>,
+    /// Of the header itself.
+    pub size: usize,
+}
+
+impl Header {
+    pub fn read(bytes: &[u8]) -> Result<Self, Malformed> {
+        let mut reader = Reader::of_blob(bytes, SHARD)?;
+        let shard = ShardId(reader.count(u32::MAX as usize)? as u32);
+        let vertices = reader.count(MAX_SHARD_VERTICES as usize)? as u32;
+        let shards = reader.count(bytes.len())?;
+        ensure(shard.index() < shards, "a shard's number is out of range")?;
+        let lengths = (0..shards).map(|_| reader.count(isize::MAX as usize)).collect::<Result<_, _>>()?;
+        Ok(Self { shard, vertices, lengths, size: bytes.len() - reader.remaining() })
+    }
+}
+
 impl Topology {
     /// The stored form of a shard with the given [packed blocks](crate::graph::pack_block), one for each shard.
     pub fn encode(shard: ShardId, vertices: u32, blocks: &[impl AsRef<[u8]>]) -> Vec<u8> {
@@ -62,12 +84,8 @@ impl Topology {
 
     /// Checks a stored shard, and keeps its bytes.
     pub fn decode(bytes: Bytes) -> Result<Self, Malformed> {
-        let mut reader = Reader::of_blob(&bytes, SHARD)?;
-        let shard = ShardId(reader.count(u32::MAX as usize)? as u32);
-        let vertices = reader.count(MAX_SHARD_VERTICES as usize)? as u32;
-        let shards = reader.count(bytes.len())?;
-        ensure(shard.index() < shards, "a shard's number is out of range")?;
-        let lengths = (0..shards).map(|_| reader.count(bytes.len())).collect::<Result<Vec<_>, _>>()?;
+        let Header { shard, vertices, lengths, size } = Header::read(&bytes)?;
+        let mut reader = Reader::new(&bytes[size..]);
         let mut segments = Vec::new();
         let mut offsets = vec![0];
         for (other, length) in lengths.into_iter().enumerate() {

@@ -1,0 +1,174 @@
+//! Fetches the keys and the topology of the shards that a node is to lay out.
+//!
+//! Forming a group is bound by the network, and half of a group's topology repeats the other half: the block between two
+//! shards is stored in both. So the node puts its shards in an order, and asks for each without the blocks that it shares
+//! with earlier ones.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use phantom_format::graph::{Malformed, Piece, ShardId, block_ranges, omit_blocks, restore_blocks};
+use phantom_protocol::{Fault, Route, ShardSize, Snapshot};
+use phantom_storage::BlobId;
+use phantom_transport::{Request, Server};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+use tokio::time::sleep;
+
+use crate::context::Context;
+use crate::run::{FETCHED_AT_ONCE, Run};
+
+/// How long a shard's first source has before another is asked as well, and how much longer for each vertex.
+const PATIENCE: Duration = Duration::from_secs(1);
+const PATIENCE_A_VERTEX: Duration = Duration::from_micros(4);
+
+/// How many excerpts a node cuts at once. Each holds its whole shard in memory meanwhile.
+const CUT_AT_ONCE: usize = 4;
+
+/// A shard's stored keys and topology.
+pub type StoredShard = [Bytes; 2];
+
+/// Asks for a stored topology without its blocks with these shards, which are in ascending order. The bulk of the
+/// response is that excerpt.
+#[derive(Serialize, Deserialize)]
+struct Excerpt {
+    blob: BlobId,
+    omitted: Vec<u32>,
+}
+
+impl Request for Excerpt {
+    const NAME: &str = "node.excerpt";
+    type Response = Result<(), String>;
+}
+
+/// Adds the handler through which other nodes fetch this one's shards.
+pub fn serve(node: &Arc<Context>, server: Server) -> Server {
+    let node = node.clone();
+    let turns = Arc::new(Semaphore::new(CUT_AT_ONCE));
+    server.handle(move |request: Excerpt, _| {
+        let node = node.clone();
+        let turns = turns.clone();
+        async move {
+            let _turn = turns.acquire().await;
+            match cut(&node, request).await {
+                Ok(excerpt) => (Ok(()), vec![excerpt]),
+                Err(reason) => (Err(reason), Vec::new()),
+            }
+        }
+    })
+}
+
+async fn cut(node: &Context, Excerpt { blob, omitted }: Excerpt) -> Result<Bytes, String> {
+    let stored = node.store.get(blob).await.map_err(|error| error.to_string())?;
+    let cut = move || omit_blocks(&stored, |other| omitted.binary_search(&other.0).is_ok());
+    Ok(node.workers.blocking(cut).await.map_err(|error| error.to_string())?.into())
+}
+
+/// A topology as it arrived.
+enum Fetched {
+    Whole(Bytes),
+    /// Without its blocks with the shards that come before it.
+    Excerpt(Bytes),
+}
+
+/// Passes each routed shard to `deliver` as soon as it is whole, and returns how many bytes came from other nodes.
+pub async fn fetch(
+    run: &Run,
+    snapshot: &Snapshot,
+    routes: &[Route],
+    deliver: impl Fn(StoredShard),
+) -> Result<u64, Fault> {
+    let routes: Vec<_> =
+        run.fetch_order(routes.len()).into_iter().map(|position| &routes[position]).collect();
+    let routes = &routes;
+    let fetch_one = |turn: usize| async move {
+        let keys = Snapshot::blob(snapshot.id, routes[turn].shard, Piece::KEYS);
+        let keys = async { Ok(run.node.replicas.fetch(keys, &routes[turn].sources).await?) };
+        let topology = fetch_topology(&run.node, snapshot, routes[turn], &routes[..turn]);
+        Ok::<_, Fault>((turn, futures::try_join!(keys, topology)?))
+    };
+    let mut arrivals = pin!(stream::iter(0..routes.len()).map(fetch_one).buffer_unordered(FETCHED_AT_ONCE));
+    let mut shared = SharedBlocks::among(routes);
+    let mut early = BTreeMap::new();
+    let mut next_turn = 0;
+    let mut fetched_bytes = 0;
+    while let Some((turn, (keys, topology))) = arrivals.try_next().await? {
+        if !is_local(&run.node, routes[turn]) {
+            let (Fetched::Whole(bytes) | Fetched::Excerpt(bytes)) = &topology;
+            fetched_bytes += (keys.len() + bytes.len()) as u64;
+        }
+        early.insert(turn, (keys, topology));
+        while let Some((keys, topology)) = early.remove(&next_turn) {
+            deliver([keys, shared.complete(ShardId(routes[next_turn].shard), topology)?]);
+            next_turn += 1;
+        }
+    }
+    Ok(fetched_bytes)
+}
+
+fn is_local(node: &Context, route: &Route) -> bool {
+    route.sources.contains(&node.config.address)
+}
+
+/// Asks a shard's first source for an excerpt. If that fails or is slow, any source may supply the whole instead.
+async fn fetch_topology(
+    node: &Context,
+    snapshot: &Snapshot,
+    route: &Route,
+    earlier: &[&Route],
+) -> Result<Fetched, Fault> {
+    let blob = Snapshot::blob(snapshot.id, route.shard, Piece::TOPOLOGY);
+    let Some((first, others)) = route.sources.split_first().filter(|_| !is_local(node, route)) else {
+        return Ok(Fetched::Whole(node.replicas.fetch(blob, &route.sources).await?));
+    };
+    let mut omitted: Vec<_> = earlier.iter().map(|route| route.shard).collect();
+    omitted.sort_unstable();
+    let mut excerpt = pin!(async {
+        let (outcome, mut bulk) = node.client.call_bulk(first, &Excerpt { blob, omitted }, &[]).await.ok()?;
+        outcome.ok().and(bulk.pop()).map(Fetched::Excerpt)
+    });
+    let sources = [others, std::slice::from_ref(first)].concat();
+    let whole = async { Ok(Fetched::Whole(node.replicas.fetch(blob, &sources).await?)) };
+
+    let ShardSize(vertices, _) = snapshot.shards[route.shard as usize];
+    tokio::select! {
+        biased;
+        excerpt = &mut excerpt => match excerpt {
+            Some(excerpt) => Ok(excerpt),
+            None => whole.await,
+        },
+        () = sleep(PATIENCE + PATIENCE_A_VERTEX * vertices) => tokio::select! {
+            biased;
+            Some(excerpt) = excerpt => Ok(excerpt),
+            whole = whole => whole,
+        },
+    }
+}
+
+/// For each shard that has yet to be completed, its blocks with those that have been.
+struct SharedBlocks(BTreeMap<ShardId, BTreeMap<ShardId, Vec<u8>>>);
+
+impl SharedBlocks {
+    fn among(routes: &[&Route]) -> Self {
+        Self(routes.iter().map(|route| (ShardId(route.shard), BTreeMap::new())).collect())
+    }
+
+    /// Makes the next shard whole, and keeps copies of the blocks that it shares with later ones.
+    fn complete(&mut self, shard: ShardId, topology: Fetched) -> Result<Bytes, Malformed> {
+        let mut omitted = self.0.remove(&shard).expect("a shard is routed once");
+        let stored = match topology {
+            Fetched::Whole(stored) => stored,
+            Fetched::Excerpt(excerpt) => restore_blocks(&excerpt, |other| omitted.remove(&other))?.into(),
+        };
+        for (other, range) in block_ranges(&stored)? {
+            if let Some(blocks) = self.0.get_mut(&other) {
+                blocks.insert(shard, stored[range].to_vec());
+            }
+        }
+        Ok(stored)
+    }
+}
