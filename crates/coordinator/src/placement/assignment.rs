@@ -9,7 +9,8 @@ use std::collections::VecDeque;
 
 use super::{ByShard, NodeId, Ring};
 
-/// Gives each shard a node to compute on it, which holds it unless balance forbids that.
+/// Gives each shard a node to compute on it, which holds it unless balance forbids that. Every node gets one, if there are
+/// enough.
 pub fn assign(held: &ByShard, ring: &Ring) -> Vec<NodeId> {
     let shards = held.len();
     let nodes = ring.nodes.len();
@@ -27,6 +28,7 @@ pub fn assign(held: &ByShard, ring: &Ring) -> Vec<NodeId> {
             .expect("there is a node")
             .push(shard);
     }
+    matching.employ_idle();
     let mut assignment = vec![NodeId(0); shards];
     for (assigned, &node) in matching.assigned.iter().zip(&ring.nodes) {
         assigned.iter().for_each(|&shard| assignment[shard] = node);
@@ -67,6 +69,18 @@ impl Matching {
             }
         }
         false
+    }
+
+    /// Gives a shard to each position that has none, such as a node with an empty disk that the others could do without.
+    /// A group that lacked a node of the ring would not be the one that was asked for, and would be asked for again.
+    fn employ_idle(&mut self) {
+        for position in 0..self.assigned.len() {
+            if self.assigned[position].is_empty() {
+                let fullest = self.assigned.iter_mut().max_by_key(|assigned| assigned.len());
+                let shard = fullest.filter(|assigned| assigned.len() > 1).and_then(Vec::pop);
+                self.assigned[position].extend(shard);
+            }
+        }
     }
 
     fn hand_over(&mut self, last: usize, offers: &[Option<(usize, Option<usize>)>]) {

@@ -23,11 +23,28 @@ pub type ByShard = Vec<Vec<NodeId>>;
 /// How many places along the ring, each way, a machine's partners reach.
 const REACH: usize = 2;
 
+/// A large ring leaves room for the loss of one node in this many.
+const NODES_PER_SPARE: usize = 64;
+
 /// How many shards a snapshot gets: enough for a dead node's to be dealt out evenly, and few enough that
 /// the blocks between them stay large.
-pub fn shard_count(nodes: usize) -> usize {
-    let each = if nodes < 256 { 8 } else { 4 };
-    nodes * 32usize.div_ceil(nodes).max(each)
+///
+/// If every node had the same number, any loss would give some node one more, and all would wait for it. So a large
+/// ring gets the shards of a slightly smaller one. A few nodes then have one fewer than the rest, and take up the loss.
+pub fn shard_count(ring: &Ring) -> usize {
+    let nodes = ring.nodes.len();
+    let each = 32usize.div_ceil(nodes).max(if nodes < 256 { 8 } else { 4 });
+    let machine = ring.machines.iter().map(Range::len).max().unwrap_or(1);
+    let excess = |shards: usize, lost: usize| {
+        let survivors = (nodes - lost).max(1);
+        (shards.div_ceil(survivors) * survivors) as f64 / shards as f64 - 1.0
+    };
+    // The whole ring is the usual case, so its imbalance counts double.
+    let cost = |&shards: &usize| 2.0 * excess(shards, 0) + excess(shards, 1).max(excess(shards, machine));
+    let few = nodes.div_ceil(NODES_PER_SPARE);
+    let spares = [0, few, few.max(machine)].into_iter().filter(|&spares| spares * 16 <= nodes);
+    let counts = spares.map(|spares| (nodes - spares) * each);
+    counts.min_by(|a, b| cost(a).total_cmp(&cost(b))).expect("there may always be no spares")
 }
 
 /// The nodes that can take work, with their machines in a circle by name. A machine shares copies only with

@@ -12,7 +12,8 @@ fn ring(nodes: impl IntoIterator<Item = usize>, machines: usize) -> Ring {
 }
 
 fn fresh(nodes: usize, machines: usize) -> ByShard {
-    replicas(&vec![Vec::new(); shard_count(nodes)], &ring(0..nodes, machines), 2)
+    let ring = ring(0..nodes, machines);
+    replicas(&vec![Vec::new(); shard_count(&ring)], &ring, 2)
 }
 
 fn counts<'a>(nodes: impl IntoIterator<Item = &'a NodeId>) -> BTreeMap<NodeId, usize> {
@@ -53,7 +54,8 @@ fn a_machine_shares_copies_with_at_most_four_others() {
 #[test]
 fn a_dead_machines_work_spreads_evenly_over_nodes_that_hold_it() {
     for (nodes, machines) in SHAPES {
-        let held = fresh(nodes, machines);
+        let whole = ring(0..nodes, machines);
+        let held = replicas(&vec![Vec::new(); shard_count(&whole).next_multiple_of(nodes)], &whole, 2);
         let survivors = ring((0..nodes).filter(|i| i % machines != 1), machines);
         let assignment = assign(&held, &survivors);
         let busiest = *counts(&assignment).values().max().unwrap();
@@ -62,6 +64,37 @@ fn a_dead_machines_work_spreads_evenly_over_nodes_that_hold_it() {
             assignment.iter().zip(&held).all(|(node, held)| held.contains(node) && node.0 % machines != 1)
         );
     }
+}
+
+#[test]
+fn the_busiest_node_has_little_more_than_the_mean_before_and_after_a_loss_at_any_size() {
+    let one_a_machine = [2, 5, 8, 16, 24, 32, 64, 100, 255, 256, 300, 1000].map(|nodes| (nodes, nodes));
+    for (nodes, machines) in one_a_machine.into_iter().chain([(256, 16), (256, 64), (1000, 50)]) {
+        let held = fresh(nodes, machines);
+        for lost in [0..0, 1..2] {
+            let survivors = ring((0..nodes).filter(|i| !lost.contains(&(i % machines))), machines);
+            let assignment = assign(&held, &survivors);
+            let busiest = *counts(&assignment).values().max().unwrap();
+            let excess = (busiest * survivors.nodes().len()) as f64 / held.len() as f64 - 1.0;
+            println!(
+                "{nodes} on {machines}, {} lost: {} shards, {:.1}%",
+                lost.len(),
+                held.len(),
+                excess * 100.0
+            );
+            assert!(excess <= if machines >= 64 { 0.035 } else { 0.1 }, "{nodes} on {machines}: {excess}");
+            // The room that a whole machine's shards need is further away than its partners can always pass them.
+            let fetched = assignment.iter().zip(&held).filter(|(node, held)| !held.contains(node)).count();
+            assert!(fetched <= if nodes == machines { 0 } else { held.len() / 200 }, "{nodes} on {machines}");
+        }
+    }
+}
+
+#[test]
+fn a_node_that_holds_nothing_computes_even_if_the_others_could_share_all_shards() {
+    let assignment = assign(&fresh(16, 16), &ring(0..17, 17));
+    assert_eq!(counts(&assignment).len(), 17);
+    assert_eq!(counts(&assignment).values().max(), Some(&8));
 }
 
 #[test]

@@ -42,7 +42,7 @@ pub fn start(view: View, load: &Load) -> Result<Decision, Verdict> {
         let need = Need { nodes: nodes.to_vec(), bytes: Some(least), layout: None };
         return Err(Obstacle::Own(Wait { reason, need: Some(need) }).into());
     }
-    let unplaced = vec![Vec::new(); placement::shard_count(nodes.len())];
+    let unplaced = vec![Vec::new(); placement::shard_count(members.ring())];
     Ok(Decision::StartLoad {
         load: load.key.clone(),
         replicas: placement::replicas(&unplaced, members.ring(), members.copies()),
