@@ -29,7 +29,7 @@ pub fn raise_file_limit() -> Result<()> {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     // Some systems refuse their own maximum; what matters is the limit that results.
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let limit = descriptors();
     ensure!(
         limit >= FEWEST_FILES,
         "only {limit} files may be open; raise that with `ulimit -n {FEWEST_FILES}`"
@@ -42,6 +42,15 @@ pub fn raise_file_limit() -> Result<()> {
 /// The two ports then hold at most four times as many connections that are not members': a quarter of the
 /// descriptors, and at 100 KiB each a twentieth of the memory.
 pub fn max_strangers(memory: u64) -> usize {
-    let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    (memory / (8 << 20)).min(descriptors / 16).clamp(16, 1024) as usize
+    (memory / (8 << 20)).min(descriptors() / 16).clamp(16, 1024) as usize
+}
+
+/// With how many other nodes a node may have links. Two that dial each other at once have two, so links then take at
+/// most half of the descriptors.
+pub fn most_peers() -> usize {
+    (descriptors() / 4) as usize
+}
+
+fn descriptors() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }

@@ -66,6 +66,7 @@ impl Args {
             coordinators: self.join,
             memory: Some(limit),
             routing: self.routing,
+            most_peers: host::most_peers(),
             failure_timeout,
             algorithms,
             last_crash: crash_record::open(&self.common.dir),

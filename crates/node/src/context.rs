@@ -29,6 +29,8 @@ pub struct Config {
     pub memory: Option<u64>,
     /// How work messages travel. It must be the same on all nodes.
     pub routing: Routing,
+    /// With how many other nodes it may exchange work messages directly, for want of descriptors.
+    pub most_peers: usize,
     /// The cluster's measure of silence, from which the node's own limits follow.
     pub failure_timeout: Duration,
     /// The algorithms that it can run. They must be the same in all processes.
@@ -75,7 +77,12 @@ impl Context {
         let store = Store::open(disk.clone(), workers.clone()).await?;
         store.set_cache_limit(shares.tables as usize);
         let client = Client::new(network.clone());
-        let mesh_config = MeshConfig { buffer_limit: shares.buffers as usize, routing: config.routing };
+        let mesh_config = MeshConfig {
+            buffer_limit: shares.buffers as usize,
+            direct_limit: shares.direct_buffers as usize,
+            most_peers: config.most_peers,
+            routing: config.routing,
+        };
         Ok(Self {
             mesh: Mesh::new(network.clone(), mesh_config),
             replicas: Replicas::new(store.clone(), config.address.clone(), client.clone()),

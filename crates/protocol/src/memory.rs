@@ -16,6 +16,8 @@ pub const PROCESS: u64 = 24 * MIB;
 pub struct Shares {
     /// Work messages in flight.
     pub buffers: u64,
+    /// The same when a node sends directly to hundreds of others. What exceeds `buffers` comes out of the slack.
+    pub direct_buffers: u64,
     /// Columns and selections kept for later jobs.
     pub cache: u64,
     /// The tables that locate blobs on the disk. They come out of the slack.
@@ -34,7 +36,14 @@ impl Shares {
         let cache = (limit / 32).min(1024 * MIB);
         let slack = 8 * MIB + limit / 16;
         let tables = (limit / 128).clamp(MIB, 1024 * MIB);
-        Self { buffers, cache, tables, slack, work: limit.saturating_sub(PROCESS + buffers + cache + slack) }
+        Self {
+            buffers,
+            direct_buffers: limit / 16,
+            cache,
+            tables,
+            slack,
+            work: limit.saturating_sub(PROCESS + buffers + cache + slack),
+        }
     }
 
     /// The least limit, in whole mebibytes, that leaves `work` bytes for work.

@@ -37,7 +37,7 @@ async fn flood(exchange: &Exchange, each: usize, len: usize) -> Result<Vec<usize
 #[tokio::test]
 async fn a_flood_is_delivered_within_the_buffer_limit() {
     for (routing, neighbours, len) in [(Routing::Direct, 6, 64 << 10), (Routing::Grid, 4, 128 << 10)] {
-        let config = MeshConfig { buffer_limit: 2 << 20, routing };
+        let config = MeshConfig { buffer_limit: 2 << 20, routing, ..MeshConfig::default() };
         let member = |exchange: Exchange| {
             move || {
                 for _ in 0..3 {

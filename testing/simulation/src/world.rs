@@ -177,6 +177,7 @@ impl World {
             coordinators: self.coordinators().map(Endpoint::address).collect(),
             memory: None,
             routing: self.shape.routing,
+            most_peers: usize::MAX,
             failure_timeout: FAILURE_TIMEOUT,
             algorithms: phantom_algorithms::Registry::standard(),
             last_crash: None,

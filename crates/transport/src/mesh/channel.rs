@@ -14,11 +14,12 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use super::config::MeshConfig;
 use super::link::Link;
 use super::liveness::{CHECKS_PER_TIMEOUT, Liveness};
 use super::pool::Pool;
 use super::protocol::Protocol;
-use super::route::{Router, Routing};
+use super::route::Router;
 use super::wire::{Frame, Header, Kind};
 use super::{Broken, ExchangeStats};
 use crate::Address;
@@ -74,12 +75,12 @@ impl Channel {
         id: u64,
         members: Arc<[Address]>,
         rank: usize,
-        routing: Routing,
+        config: &MeshConfig,
         pool: Arc<Pool>,
         dial: Dial,
     ) -> Arc<Self> {
         let state = Mutex::new(State {
-            protocol: Protocol::new(id, rank, Router::new(&members, routing, id), pool.clone()),
+            protocol: Protocol::new(id, rank, Router::new(&members, config, id), pool.clone()),
             links: BTreeMap::new(),
             liveness: Liveness::default(),
             bytes_sent: 0,

@@ -12,6 +12,7 @@
 
 mod barrier;
 mod channel;
+mod config;
 mod exchange;
 mod flow;
 mod hops;
@@ -32,10 +33,10 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 
+pub use self::config::{MeshConfig, Routing};
 pub use self::exchange::{Broken, Exchange, ExchangeStats, MAX_BATCH, Merge, Received};
 use self::multiplexer::Multiplexer;
 use self::pool::Pool;
-pub use self::route::Routing;
 use crate::sockets::Connection;
 use crate::{Address, Network, Secret, Server};
 
@@ -46,21 +47,6 @@ pub struct Epoch(pub u64);
 impl fmt::Display for Epoch {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(f)
-    }
-}
-
-/// A node's settings for its exchanges. All nodes of a cluster should have the same.
-#[derive(Clone, Copy, Debug)]
-pub struct MeshConfig {
-    /// The bytes of buffers that all exchanges share. Each may overdraw by a batch for each neighbour.
-    pub buffer_limit: usize,
-    /// How batches travel.
-    pub routing: Routing,
-}
-
-impl Default for MeshConfig {
-    fn default() -> Self {
-        Self { buffer_limit: 12 << 20, routing: Routing::Auto }
     }
 }
 

@@ -58,7 +58,7 @@ impl Multiplexer {
     pub fn channel(self: &Arc<Self>, id: u64, members: Arc<[Address]>, rank: usize) -> Arc<Channel> {
         let multiplexer = self.clone();
         let dial = Box::new(move |caller: &Address, peer: &Address| multiplexer.link(caller, peer));
-        Channel::new(id, members, rank, self.config.routing, self.pool.clone(), dial)
+        Channel::new(id, members, rank, &self.config, self.pool.clone(), dial)
     }
 
     /// Opens a channel, unless its id has been used.

@@ -61,13 +61,18 @@ impl Pool {
     /// Half of the limit goes to receiving, a quarter to the backlog and a quarter to bundling. Every node
     /// has the same limit and about the same exchanges, so a sender can size the receiver's window itself.
     pub fn shares(&self, neighbours: usize) -> Shares {
-        let share = self.limit / self.exchanges.load(Relaxed).max(1);
+        let share = self.limit / self.exchanges();
         let per_neighbour = share / neighbours.max(1);
         Shares {
             window: (per_neighbour / 2).max(2 * CREDIT_STEP),
             backlog: (share / 4).max(1),
             bundle: (per_neighbour / 4).clamp(8 << 10, 64 << 10),
         }
+    }
+
+    /// How many exchanges share the pool. One that asks counts, even before it has been opened.
+    pub fn exchanges(&self) -> usize {
+        self.exchanges.load(Relaxed).max(1)
     }
 
     pub fn exchange_opened(&self) {

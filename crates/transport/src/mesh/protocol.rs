@@ -142,12 +142,12 @@ impl Protocol {
         assert!(!self.current.reduction.has_arrived(), "a batch is sent before arriving");
         wire::append_trailer(&mut batch, rank, to);
 
-        let Superstep { unrouted, sent, .. } = &mut self.current;
-        if sent.is_empty() && unrouted.len() + batch.len() <= self.router.light_bytes() {
+        let Superstep { unrouted, first_leg, .. } = &mut self.current;
+        if first_leg.is_none() && unrouted.len() + batch.len() <= self.router.light_bytes() {
             unrouted.extend_from_slice(&batch);
             return;
         }
-        let leg = self.route_held_batches(|router, _| router.heavy_leg());
+        let leg = self.route_held_batches(|router, _, exchanges| router.heavy_leg(exchanges));
         let hop = self.count_route(to, leg);
         let bundle = self.hops.pool.adopt(batch);
         self.hops.send(hop, bundle, self.shares());
@@ -175,9 +175,11 @@ impl Protocol {
 
     /// Ends this member's sending, and adds `value` to the barrier's reduction.
     pub fn arrive(&mut self, value: Vec<u8>, merge: Merge) {
-        let leg = self.route_held_batches(|router, held| match held {
-            [] => router.heavy_leg(),
-            _ => router.light_leg(|| held.iter().map(|batch| batch.to).collect::<BTreeSet<_>>().len()),
+        let leg = self.route_held_batches(|router, held, exchanges| {
+            let bytes = held.last().map_or(0, |batch| batch.with_trailer().end);
+            router.light_leg(bytes, exchanges, || {
+                held.iter().map(|batch| batch.to).collect::<BTreeSet<_>>().len()
+            })
         });
         let rank = self.hops.rank;
         let counts = std::mem::take(&mut self.current.sent);
@@ -215,12 +217,16 @@ impl Protocol {
         self.router.first_hop(self.hops.rank, to, leg)
     }
 
-    /// Sends the batches that were held back on the first leg that `choose` picks for them, and returns that leg.
-    /// All of a member's batches in a superstep begin on the same leg, which keeps them in order.
-    fn route_held_batches(&mut self, choose: fn(&Router, &[BatchSpan]) -> Leg) -> Leg {
+    /// Returns this superstep's first leg. If it has none yet, `choose` picks one from the batches that were held back
+    /// and the number of open exchanges, and those batches are sent on it.
+    fn route_held_batches(&mut self, choose: fn(&Router, &[BatchSpan], usize) -> Leg) -> Leg {
+        if let Some(leg) = self.current.first_leg {
+            return leg;
+        }
         let held = std::mem::take(&mut self.current.unrouted);
         let batches = wire::batches(&held, self.router.size()).expect("this member wrote the bundle");
-        let leg = choose(&self.router, &batches);
+        let leg = choose(&self.router, &batches, self.hops.pool.exchanges());
+        self.current.first_leg = Some(leg);
         let shares = self.shares();
         for batch in batches {
             let hop = self.count_route(batch.to.into(), leg);

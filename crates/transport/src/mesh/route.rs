@@ -13,19 +13,30 @@
 //! more hops it takes. A superstep in which it sends at most [`Router::light_bytes`] is *light*, and any other is
 //! *heavy*. Each member chooses for itself.
 //!
+//! A heavy superstep crosses the network once. It goes by relays where each row is one machine, and otherwise
+//! directly, unless the member cannot afford a connection and buffers for every other.
+//!
 //! `journal/routing.md` has the measurements behind the constants.
 
+#[cfg(test)]
+mod tests;
+
 use std::ops::Range;
-use std::str::FromStr;
 
-use serde::{Deserialize, Serialize};
-
+use super::config::{MeshConfig, Routing};
 use crate::Address;
 
-/// Beyond this many members, [`Routing::Auto`] always takes the grid.
-const MOST_DIRECT_MEMBERS: usize = 64;
+/// Up to this many members an exchange is *small*: it has no hubs, and can always afford to send directly.
+const MOST_SMALL_MEMBERS: usize = 64;
 
-/// Below that, a superstep is light if a member sends no more than this for each member.
+/// What an exchange may hold for each member that it sends to directly, however small its share of the pool: the
+/// narrowest window, the batch that overdraws it, an open bundle, and the connection.
+const BYTES_PER_DIRECT_PEER: usize = 128 << 10;
+
+/// How many connections the members on one machine may have in all, if they send directly.
+const MOST_LINKS_PER_MACHINE: usize = 1 << 16;
+
+/// Where a member may send directly, a superstep is light if a member sends no more than this for each member.
 const LIGHT_BYTES_PER_MEMBER: usize = 2 << 10;
 
 /// How many writes a light superstep must save for a relay to be worth its delay.
@@ -43,34 +54,6 @@ const IN_FLIGHT_PER_MACHINE: usize = 16 << 20;
 
 /// No hop's part of that is less than this.
 const NARROWEST_WINDOW: usize = 64 << 10;
-
-/// How batches reach their destination. Every node of a cluster must use the same.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Routing {
-    /// The grid in a large exchange. In a small one, direct, unless a node has a few bytes for most others.
-    #[default]
-    Auto,
-    /// One hop, with a connection to every member.
-    Direct,
-    /// Along the origin's row of a grid, then along the destination's column. A node has about
-    /// 2√n neighbours, and a relay bundles its whole row's batches for each destination. A superstep with very
-    /// few bytes goes by one hub in each row instead.
-    Grid,
-}
-
-impl FromStr for Routing {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        match text {
-            "auto" => Ok(Self::Auto),
-            "direct" => Ok(Self::Direct),
-            "grid" => Ok(Self::Grid),
-            _ => Err(format!("unknown routing `{text}`: use auto, direct or grid")),
-        }
-    }
-}
 
 /// The kinds of hop, in order. A route begins with any of them, and takes all the later ones.
 ///
@@ -103,10 +86,13 @@ pub(super) struct Router {
     pub widest_window: usize,
     /// Which member of each row is its hub.
     hub_column: usize,
+    /// Up to this many bytes, a superstep goes by hubs.
+    hub_bytes: usize,
     light_bytes: usize,
+    direct_limit: usize,
     /// How many others share a member's row or column, at most.
     grid_neighbours: usize,
-    /// As it was asked for, except that `Auto` has become `Grid` in a large exchange.
+    /// As it was asked for, except that `Auto` has become `Grid` in a large exchange that is never to send directly.
     routing: Routing,
 }
 
@@ -144,14 +130,28 @@ fn widest_window(members: &[Address], neighbours: usize) -> usize {
     (IN_FLIGHT_PER_MACHINE / (on_one_machine * remote_neighbours).max(1)).max(NARROWEST_WINDOW)
 }
 
+/// Whether a large exchange, whose grid has rows of these `lengths`, gains by direct routing and has room for it.
+fn may_send_directly(members: &[Address], lengths: &[usize], config: &MeshConfig) -> bool {
+    let machines = machine_sizes(members);
+    let (_, on_one_machine) = extremes(&machines);
+    let are_relays_local = machines == lengths;
+    !are_relays_local
+        && members.len() <= config.most_peers
+        && members.len() * BYTES_PER_DIRECT_PEER <= config.direct_limit
+        && members.len() * on_one_machine <= MOST_LINKS_PER_MACHINE
+}
+
 impl Router {
     /// The `channel` picks the hubs, so that exchanges that run at once share out that work.
-    pub fn new(members: &[Address], routing: Routing, channel: u64) -> Self {
+    pub fn new(members: &[Address], config: &MeshConfig, channel: u64) -> Self {
         let size = members.len();
-        let is_large = size > MOST_DIRECT_MEMBERS;
-        let routing = if routing == Routing::Auto && is_large { Routing::Grid } else { routing };
-
         let lengths = row_lengths(members);
+        let is_large = size > MOST_SMALL_MEMBERS;
+        let routing = match config.routing {
+            Routing::Auto if is_large && !may_send_directly(members, &lengths, config) => Routing::Grid,
+            routing => routing,
+        };
+
         let (shortest, longest) = extremes(&lengths);
         let grid_neighbours = (lengths.len() - 1) + (longest - 1);
         let mut rows = Vec::with_capacity(size);
@@ -162,19 +162,23 @@ impl Router {
         }
 
         let hub_is_local = members[0].host() == members[lengths[0] - 1].host();
-        let light_bytes = match routing {
-            Routing::Grid if hub_is_local => LIGHT_BYTES_WITH_LOCAL_HUB,
-            Routing::Grid => LIGHT_BYTES_WITH_REMOTE_HUB,
-            Routing::Auto if size > grid_neighbours + WRITES_WORTH_A_HOP => LIGHT_BYTES_PER_MEMBER * size,
-            // There is only one route, so nothing need be held back.
-            _ => 0,
+        let has_hubs = routing == Routing::Grid || (routing == Routing::Auto && is_large);
+        let hub_bytes = match (has_hubs, hub_is_local) {
+            (false, _) => 0,
+            (true, true) => LIGHT_BYTES_WITH_LOCAL_HUB,
+            (true, false) => LIGHT_BYTES_WITH_REMOTE_HUB,
         };
+        let has_light_relays = routing == Routing::Auto && size > grid_neighbours + WRITES_WORTH_A_HOP;
+        let light_bytes =
+            if has_light_relays { hub_bytes.max(LIGHT_BYTES_PER_MEMBER * size) } else { hub_bytes };
         let neighbours = if routing == Routing::Grid { grid_neighbours } else { size };
         Self {
             rows,
             widest_window: widest_window(members, neighbours),
             hub_column: channel as usize % shortest,
+            hub_bytes,
             light_bytes,
+            direct_limit: config.direct_limit,
             grid_neighbours,
             routing,
         }
@@ -195,18 +199,27 @@ impl Router {
         self.light_bytes
     }
 
-    /// The first leg in a light superstep in which this member sends to `destinations()` others.
-    pub fn light_leg(&self, destinations: impl FnOnce() -> usize) -> Leg {
-        match self.routing {
-            Routing::Grid => Leg::ToHub,
-            _ if destinations() >= self.grid_neighbours + WRITES_WORTH_A_HOP => Leg::ToRelay,
-            _ => Leg::ToDestination,
+    /// The first leg in a light superstep in which this member sends so many `bytes` to `destinations()` others.
+    pub fn light_leg(&self, bytes: usize, exchanges: usize, destinations: impl FnOnce() -> usize) -> Leg {
+        if bytes <= self.hub_bytes {
+            Leg::ToHub
+        } else if destinations() >= self.grid_neighbours + WRITES_WORTH_A_HOP {
+            Leg::ToRelay
+        } else {
+            self.heavy_leg(exchanges)
         }
     }
 
-    /// The first leg in a heavy superstep.
-    pub fn heavy_leg(&self) -> Leg {
-        if self.routing == Routing::Grid { Leg::ToRelay } else { Leg::ToDestination }
+    /// The first leg in a heavy superstep, while the node has so many `exchanges` open.
+    pub fn heavy_leg(&self, exchanges: usize) -> Leg {
+        let size = self.size();
+        let has_room =
+            size <= MOST_SMALL_MEMBERS || size * BYTES_PER_DIRECT_PEER * exchanges <= self.direct_limit;
+        match self.routing {
+            Routing::Direct => Leg::ToDestination,
+            Routing::Auto if has_room => Leg::ToDestination,
+            Routing::Auto | Routing::Grid => Leg::ToRelay,
+        }
     }
 
     /// The first hop of a route that begins with `leg`.
@@ -240,62 +253,5 @@ impl Router {
 
     fn hub_of(&self, rank: usize) -> usize {
         self.rows[rank].start as usize + self.hub_column
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::collections::BTreeSet;
-
-    use super::*;
-
-    fn members(machines: usize, size: usize) -> Vec<Address> {
-        (0..size).map(|rank| Address::new(&format!("host-{}", rank * machines / size), rank as u16)).collect()
-    }
-
-    #[test]
-    fn a_node_of_the_grid_receives_from_no_more_neighbours_than_its_buffers_are_shared_among() {
-        let shapes = (1..70).flat_map(|size| [(1, size), (size, size), (size.min(6), size)]);
-        for (machines, size) in shapes.chain([(1, 1000), (8, 1000), (64, 1000), (1000, 1000)]) {
-            let grid = Router::new(&members(machines, size), Routing::Grid, 7);
-            let mut sends_to = vec![BTreeSet::new(); size];
-            let mut receives_from = vec![BTreeSet::new(); size];
-            for (from, to) in (0..size * size).map(|i| (i / size, i % size)).filter(|(a, b)| a != b) {
-                for leg in [Leg::ToHub, Leg::ToRelay] {
-                    let stops = [from].into_iter().chain(grid.route(from, to, leg).map(|hop| hop.neighbour));
-                    for pair in stops.collect::<Vec<_>>().windows(2).filter(|pair| pair[0] != pair[1]) {
-                        sends_to[pair[0]].insert(pair[1]);
-                        receives_from[pair[1]].insert(pair[0]);
-                    }
-                }
-            }
-            // Rows that follow machines may be further from a square.
-            let sides = if machines == 1 || machines == size { 2 } else { 3 };
-            assert!(grid.neighbours() <= sides * ((size - 1).isqrt() + 1) - 2, "{size} on {machines}");
-            for (rank, row) in grid.rows.iter().enumerate() {
-                assert!(receives_from[rank].len() <= grid.neighbours(), "{rank} of {size} on {machines}");
-                // A node of a short row may answer for a second column of each longer one.
-                let longer =
-                    grid.rows.chunk_by(PartialEq::eq).filter(|other| other.len() > row.len()).count();
-                assert!(sends_to[rank].len() <= grid.neighbours() + longer, "{rank} of {size} on {machines}");
-            }
-        }
-    }
-
-    #[test]
-    fn a_relay_is_on_the_machine_of_the_origin() {
-        let members = members(64, 1000);
-        let grid = Router::new(&members, Routing::Auto, 7);
-        for (from, to) in (0..1000).flat_map(|from| (0..1000).map(move |to| (from, to))) {
-            for leg in [Leg::ToHub, Leg::ToRelay] {
-                assert_eq!(members[grid.first_hop(from, to, leg).neighbour].host(), members[from].host());
-            }
-        }
-    }
-
-    #[test]
-    fn nodes_that_share_a_machine_share_what_it_may_have_in_flight() {
-        let window = |machines, size| Router::new(&members(machines, size), Routing::Auto, 0).widest_window;
-        assert_eq!(window(2, 32) * 16 * 16, window(2, 2));
     }
 }

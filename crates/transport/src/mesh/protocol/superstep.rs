@@ -34,6 +34,8 @@ pub struct Transit {
 pub struct Superstep {
     /// The batches that have been sent so far, as one bundle, while they are too few to decide their route.
     pub unrouted: Vec<u8>,
+    /// The leg on which all of this member's batches begin, once it has been chosen. That keeps them in order.
+    pub first_leg: Option<Leg>,
     /// How many of this member's batches each hop's far end will get.
     pub sent: Counts,
     pub inbox: VecDeque<Delivery>,

@@ -6,7 +6,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::*;
-use crate::{Address, Routing};
+use crate::{Address, MeshConfig, Routing};
 
 const SUPERSTEPS: u64 = 4;
 
@@ -34,7 +34,7 @@ fn batches(size: usize, from: usize, superstep: u64) -> Vec<(usize, Vec<u8>)> {
 }
 
 fn router(size: usize, routing: Routing) -> Router {
-    Router::new(&vec![Address::new("host", 0); size], routing, 0)
+    Router::new(&vec![Address::new("host", 0); size], &MeshConfig { routing, ..MeshConfig::default() }, 0)
 }
 
 fn concatenate(value: &mut Vec<u8>, more: &[u8]) {
@@ -137,6 +137,26 @@ fn every_batch_arrives_once_and_in_its_superstep_despite_delays_and_replays() {
 #[test]
 fn light_and_heavy_senders_may_take_different_routes_in_one_superstep() {
     (0..4).for_each(|seed| World::new(26, Routing::Auto, seed).run());
+}
+
+#[test]
+fn hubs_relays_and_direct_routes_may_mix_in_one_superstep_of_a_large_exchange() {
+    let world = World::new(70, Routing::Auto, 0);
+    // These have no room to send directly.
+    for Member { protocol, .. } in world.members.iter().step_by(2) {
+        (0..100).for_each(|_| protocol.hops.pool.exchange_opened());
+    }
+    world.run();
+}
+
+#[test]
+fn a_heavy_superstep_keeps_its_route_when_more_exchanges_open() {
+    let pool = Pool::new(1 << 30);
+    let mut protocol = Protocol::new(0, 0, router(100, Routing::Auto), pool.clone());
+    (0..3).for_each(|_| protocol.send(99, vec![0; 100_000]));
+    (0..100).for_each(|_| pool.exchange_opened());
+    protocol.send(99, vec![0; 100_000]);
+    assert!(protocol.take_frames().map(|(to, _)| to).eq([99; 4]));
 }
 
 #[test]
