@@ -13,7 +13,7 @@
 //! more hops it takes. A superstep in which it sends at most [`Router::light_bytes`] is *light*, and any other is
 //! *heavy*. Each member chooses for itself.
 //!
-//! A heavy superstep crosses the network once. It goes by relays where each row is one machine, and otherwise
+//! A heavy superstep crosses the network once. It goes by relays where each row lies within one machine, and otherwise
 //! directly, unless the member cannot afford a connection and buffers for every other.
 //!
 //! `journal/routing.md` has the measurements behind the constants.
@@ -106,21 +106,23 @@ fn extremes(lengths: &[usize]) -> (usize, usize) {
     lengths.iter().fold((usize::MAX, 0), |(least, most), &length| (least.min(length), most.max(length)))
 }
 
-/// Gives each machine a row, if that makes a grid of reasonable shape. The first hop then stays inside the machine,
-/// and each byte crosses the network once. Otherwise the grid is as nearly square as it can be.
-fn row_lengths(members: &[Address]) -> Vec<usize> {
-    let size = members.len();
-    let side = (size - 1).isqrt() + 1;
-    let machines = machine_sizes(members);
-    let (shortest, longest) = extremes(&machines);
-    let has_few_neighbours = machines.len() + longest <= 3 * side;
-    let is_even = longest <= 2 * shortest;
-    let has_two_dimensions = shortest > 1 && longest < size;
-    if has_few_neighbours && is_even && has_two_dimensions {
-        return machines;
-    }
-    let rows = size.div_ceil(side);
-    (0..rows).map(|row| size / rows + usize::from(row < size % rows)).collect()
+/// Cuts so many members into rows of about equal length, none longer than `longest`.
+fn even_rows(members: usize, longest: usize) -> impl Iterator<Item = usize> {
+    let rows = members.div_ceil(longest);
+    (0..rows).map(move |row| members / rows + usize::from(row < members % rows))
+}
+
+/// Gives each of several machines a row, or a few rows if it has many members, if that makes a grid of reasonable shape.
+/// The first hop then stays inside the machine, and each byte crosses the network once.
+fn rows_within_machines(machines: &[usize], side: usize) -> Option<Vec<usize>> {
+    let is_reasonable = |lengths: &Vec<usize>| {
+        let (shortest, longest) = extremes(lengths);
+        let has_few_neighbours = lengths.len() + longest <= 3 * side;
+        let is_even = longest <= 2 * shortest;
+        has_few_neighbours && is_even && shortest > 1 && machines.len() > 1
+    };
+    let divided = machines.iter().flat_map(|&members| even_rows(members, side)).collect();
+    [machines.to_vec(), divided].into_iter().find(is_reasonable)
 }
 
 /// Divides what a machine may have in flight among its members and their neighbours on other machines.
@@ -130,13 +132,10 @@ fn widest_window(members: &[Address], neighbours: usize) -> usize {
     (IN_FLIGHT_PER_MACHINE / (on_one_machine * remote_neighbours).max(1)).max(NARROWEST_WINDOW)
 }
 
-/// Whether a large exchange, whose grid has rows of these `lengths`, gains by direct routing and has room for it.
-fn may_send_directly(members: &[Address], lengths: &[usize], config: &MeshConfig) -> bool {
-    let machines = machine_sizes(members);
-    let (_, on_one_machine) = extremes(&machines);
-    let are_relays_local = machines == lengths;
-    !are_relays_local
-        && members.len() <= config.most_peers
+/// Whether a member has room for a link to every other, with the buffers of at least one exchange.
+fn can_afford_direct(members: &[Address], config: &MeshConfig) -> bool {
+    let (_, on_one_machine) = extremes(&machine_sizes(members));
+    members.len() <= config.most_peers
         && members.len() * BYTES_PER_DIRECT_PEER <= config.direct_limit
         && members.len() * on_one_machine <= MOST_LINKS_PER_MACHINE
 }
@@ -145,10 +144,16 @@ impl Router {
     /// The `channel` picks the hubs, so that exchanges that run at once share out that work.
     pub fn new(members: &[Address], config: &MeshConfig, channel: u64) -> Self {
         let size = members.len();
-        let lengths = row_lengths(members);
+        let side = (size - 1).isqrt() + 1;
+        let local_rows = rows_within_machines(&machine_sizes(members), side);
+        let are_relays_local = local_rows.is_some();
+        // Otherwise the grid is as nearly square as it can be.
+        let lengths = local_rows.unwrap_or_else(|| even_rows(size, side).collect());
         let is_large = size > MOST_SMALL_MEMBERS;
         let routing = match config.routing {
-            Routing::Auto if is_large && !may_send_directly(members, &lengths, config) => Routing::Grid,
+            Routing::Auto if is_large && (are_relays_local || !can_afford_direct(members, config)) => {
+                Routing::Grid
+            }
             routing => routing,
         };
 

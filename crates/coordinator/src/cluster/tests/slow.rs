@@ -1,7 +1,5 @@
 //! A slow node gets no work and no new copy, keeps the copies that it has, and is used when nothing else will do.
 
-use phantom_protocol::memory::Shares;
-
 use super::*;
 
 impl Rig {
@@ -92,16 +90,27 @@ fn a_slow_node_works_when_too_few_machines_would_be_left() {
 
 #[test]
 fn a_snapshot_that_fits_only_with_the_slow_node_uses_it_at_once_and_only_for_as_long_as_it_must() {
-    const EDGES: u64 = 100_000_000;
-    let peak = phantom_layout::estimate(EDGES / 20, EDGES, 4, Mirroring::Partial).build_peak;
-    let mut rig = Rig::new(4, Some(Shares::limit_for(peak + peak / 10)));
-    rig.act(|cluster| cluster.remove_graph("g", None)).unwrap();
-    rig.edges = EDGES;
-    rig.load("second");
+    let job = || vec![json!({"name": "components", "algorithm": "cc"})];
+    let loaded_within = |limit: u64| {
+        let mut rig = Rig::new(4, Some(limit));
+        rig.act(|cluster| cluster.remove_graph("g", None)).unwrap();
+        rig.edges = 400_000_000;
+        rig.load("second");
+        rig
+    };
+    let is_enough = |&limit: &u64| {
+        let mut rig = loaded_within(limit);
+        rig.change_leader();
+        (0..4).for_each(|node| rig.start(node));
+        rig.submit(job());
+        !rig.running().is_empty()
+    };
+    let mut limits = std::iter::successors(Some(512 << 20), |limit| Some(limit + limit / 10));
+    let mut rig = loaded_within(limits.find(is_enough).unwrap());
     rig.slow_down(1);
     assert!(rig.cluster.members.shuns_nodes());
 
-    rig.submit(vec![json!({"name": "search", "algorithm": "cc"})]);
+    rig.submit(job());
     assert_eq!(rig.members_of_pass(), [0, 1, 2, 3]);
     rig.wait(30);
     assert_eq!(rig.job(1).resumed_from, [0u64; 0]);

@@ -156,7 +156,7 @@ fn a_heavy_superstep_keeps_its_route_when_more_exchanges_open() {
     (0..3).for_each(|_| protocol.send(99, vec![0; 100_000]));
     (0..100).for_each(|_| pool.exchange_opened());
     protocol.send(99, vec![0; 100_000]);
-    assert!(protocol.take_frames().map(|(to, _)| to).eq([99; 4]));
+    assert_eq!(protocol.take_frames().map(|(to, _)| to).collect::<BTreeSet<_>>(), [99].into());
 }
 
 #[test]
