@@ -54,6 +54,9 @@ fn describe_job(report: &JobReport) -> String {
     text += &format!("  compute      {}\n", time(report.compute_seconds));
     text += &format!("  checkpoints  {}\n", count(report.checkpoints));
     text += &format!("  wait         {}\n", time(report.wait_seconds));
+    if let Some(iterations) = report.iterations {
+        text += &format!("  iterations   {}\n", count(iterations));
+    }
     if !report.sources.is_empty() {
         text += &format!("  sources      {}\n", serde_json::Value::from(report.sources.clone()));
     }

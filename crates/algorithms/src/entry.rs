@@ -3,7 +3,7 @@
 use std::any::TypeId;
 use std::sync::Arc;
 
-use phantom_engine::Program;
+use phantom_engine::{Error, Program};
 use phantom_format::jobs::Job;
 
 use crate::algorithm::{Algorithm, Sources};
@@ -58,10 +58,7 @@ fn check<A: Algorithm>(job: &Job) -> Result<&'static [&'static str], String> {
         (_, Some([])) => return Err("`sources` is empty: name at least one vertex".into()),
         _ => algorithm.check(job.has_sources())?,
     }
-    match algorithm.columns() {
-        columns @ ([] | [_]) => Ok(columns),
-        _ => Err(format!("{name} has several columns, and a stored result holds only one")),
-    }
+    Ok(algorithm.columns())
 }
 
 /// Serde names Rust's types, which mean nothing to a job's user.
@@ -79,10 +76,19 @@ fn program<A: Algorithm>(jobs: &[&Job]) -> Program {
     Arc::new(move |mut graph| {
         let jobs = jobs.clone();
         Box::pin(async move {
-            match &jobs[..] {
-                [job] => Ok(vec![job.run(&mut graph).await?]),
-                family => A::run_family(family, &mut graph).await,
+            let outputs = match &jobs[..] {
+                [job] => vec![job.run(&mut graph).await?],
+                family => A::run_family(family, &mut graph).await?,
+            };
+            for (job, output) in jobs.iter().zip(&outputs) {
+                if output.columns != job.columns().len() {
+                    let names = job.columns();
+                    let reason =
+                        format!("the algorithm names the columns {names:?}, but gives {}", output.columns);
+                    return Err(Error::Failed(reason));
+                }
             }
+            Ok(outputs)
         })
     })
 }

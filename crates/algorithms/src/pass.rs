@@ -41,12 +41,19 @@ pub struct Answer {
     pub rows: u64,
     /// The keys of the sources that the job chose for itself.
     pub sampled: Vec<i64>,
+    /// How many iterations ran, if the job left that open.
+    pub iterations: Option<u64>,
 }
 
 impl From<&Output> for Answer {
     fn from(output: &Output) -> Self {
         let (rows, parts): (Vec<u64>, _) = output.parts().into_iter().unzip();
-        Self { parts, rows: rows.iter().sum(), sampled: output.sampled.clone() }
+        Self {
+            parts,
+            rows: rows.iter().sum(),
+            sampled: output.sampled.clone(),
+            iterations: output.iterations,
+        }
     }
 }
 

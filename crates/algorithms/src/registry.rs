@@ -44,9 +44,9 @@ impl Registry {
         (self.find(job)?.check)(job).map(|_| ())
     }
 
-    /// The name of a job's output column beside `id`, if it has one.
-    pub fn column(self, job: &Job) -> Option<&'static str> {
-        (self.find(job).ok()?.check)(job).ok()?.first().copied()
+    /// The names of a job's output columns beside `id`, or what is wrong with the job.
+    pub fn columns(self, job: &Job) -> Result<&'static [&'static str], String> {
+        (self.find(job)?.check)(job)
     }
 
     /// The names of a job's output columns beside `id`, or what is wrong with the job.

@@ -46,6 +46,8 @@ pub struct JobReport {
     pub jobs_in_pass: u32,
     /// The sources that `samples` chose.
     pub sources: Vec<serde_json::Value>,
+    /// How many iterations ran, for a `pagerank` with a `tolerance`.
+    pub iterations: Option<u64>,
     /// Where the time went.
     pub timeline: Vec<Superstep>,
 }

@@ -9,8 +9,8 @@ pub const CHECKSUM_HEADER: &str = "phantom-crc32c";
 /// The blobs that make up one job's result.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Manifest {
-    /// The name of the column beside `id`, if there is one.
-    pub column: Option<String>,
+    /// The names of the columns beside `id`.
+    pub columns: Vec<String>,
     /// How many rows the result has.
     pub rows: u64,
     /// One for each shard, in order.

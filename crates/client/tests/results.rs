@@ -48,7 +48,10 @@ fn result(
     let mut parts = Vec::new();
     for (shard, (keys, _)) in build_shards(&Vec::from_iter(0..VERTICES), &[], 4).into_iter().enumerate() {
         let present: Vec<_> = keys.iter().copied().filter(|&key| has_row(key)).collect();
-        let part = Part { rows: keys.iter().map(|&key| has_row(key)).collect(), values: values(&present) };
+        let part = Part {
+            rows: keys.iter().map(|&key| has_row(key)).collect(),
+            columns: vec![values(&present).into()],
+        };
         let described = keys.iter().filter(|&&key| key < 190);
         let order = Order::new(&vec![1; described.clone().count()], (0..keys.len() as u32).collect());
         let mut double = vec![blobs.put(format!("order-{shard}"), order.encode())];
@@ -64,7 +67,7 @@ fn result(
         });
     }
     let rows = (0..VERTICES).filter(|&key| has_row(key)).count() as u64;
-    (Manifest { column: column.map(Into::into), rows, parts }, blobs)
+    (Manifest { columns: column.into_iter().map(Into::into).collect(), rows, parts }, blobs)
 }
 
 fn with() -> [String; 1] {

@@ -149,8 +149,8 @@ impl Service for Coordinator {
         let leadership = self.leadership()?;
         let line = leadership.peek(|view| view.tables.jobs.job(id).map(|job| job.line.clone()));
         let algorithms = self.algorithms;
-        let column = self.workers.blocking(move || algorithms.column(&line.ok()?.parse().ok()?)).await;
-        leadership.query(|view, _| results::manifest(view, id, column, with)).await
+        let columns = self.workers.blocking(move || algorithms.columns(&line.ok()?.parse().ok()?).ok()).await;
+        leadership.query(|view, _| results::manifest(view, id, columns.unwrap_or_default(), with)).await
     }
 
     async fn job_report(&self, id: JobId) -> Result<JobReport> {

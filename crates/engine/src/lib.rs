@@ -88,7 +88,7 @@ mod wire;
 pub use direction::Direction;
 pub use error::{Error, Result};
 pub use footprint::{Demand, Footprint, Needs};
-pub use graph::{Graph, Key, Output, OutputRow, Search};
+pub use graph::{Graph, Key, Output, OutputCell, OutputRow, OutputValue, Search};
 pub use mailbox::{Mailbox, Message};
 pub use merge::{Max, Merge, Min, Sum};
 pub use numbers::{Probability, Real};

@@ -67,7 +67,8 @@ async fn run(runner: &mut Runner, programs: &[Program]) -> Vec<Result<Vec<u32>, 
         source_set: None,
     };
     let distinct = |outputs: Vec<Output>| {
-        let values = outputs.iter().map(|output| Part::decode(&output.parts()[0].1).unwrap().values);
+        let columns = outputs.iter().flat_map(|output| Part::decode(&output.parts()[0].1).unwrap().columns);
+        let values = columns.map(|column| column.values);
         let counts =
             values.flat_map(|values| if let Values::Counts(counts) = values { counts } else { Vec::new() });
         counts.collect::<std::collections::BTreeSet<_>>().into_iter().collect()

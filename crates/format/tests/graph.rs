@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use phantom_format::columns::Bitmap;
+use phantom_format::columns::{Bitmap, Value};
 use phantom_format::graph::*;
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -15,20 +15,28 @@ fn index() -> impl Strategy<Value = u32> {
     prop_oneof![0u32..8, 0u32..5000, 0..MAX_SHARD_VERTICES]
 }
 
+/// A column of one of four kinds. For the kinds from 4 on, multiples of three stand for NULL.
+fn column(numbers: &[i64], kind: usize) -> PartColumn {
+    let is_present = |number: i64| kind < 4 || number % 3 != 0;
+    let values = numbers.iter().copied().filter(|&number| is_present(number));
+    let values = match kind % 4 {
+        0 => Values::Integers(values.collect()),
+        1 => Values::Counts(values.map(|value| value as u32).collect()),
+        2 => Values::Keys(values.collect()),
+        _ => Values::Reals(values.map(|value| value.max(0) as f32 / 7.0).collect()),
+    };
+    PartColumn { present: (kind >= 4).then(|| Bitmap::matching(numbers, is_present)), values }
+}
+
 fn part() -> impl Strategy<Value = Part> {
     let density = prop_oneof![Just(0.0), Just(0.03), Just(0.5), Just(0.995), Just(1.0)];
     let row = |density| (prop::bool::weighted(density), key());
-    (density.prop_flat_map(move |density| vec(row(density), 0..700)), 0..4).prop_map(|(rows, kind)| {
-        let word = |rows: &[(bool, i64)]| rows.iter().rfold(0, |word, row| word << 1 | u64::from(row.0));
-        let values = rows.iter().filter(|row| row.0).map(|row| row.1);
+    let rows = density.prop_flat_map(move |density| vec(row(density), 0..700));
+    (rows, vec(0..8usize, 0..4)).prop_map(|(rows, kinds)| {
+        let numbers: Vec<_> = rows.iter().filter(|row| row.0).map(|row| row.1).collect();
         Part {
-            rows: Bitmap::from_words(rows.chunks(64).map(word).collect(), rows.len()),
-            values: match kind {
-                0 => Values::None,
-                1 => Values::Counts(values.map(|value| value as u32).collect()),
-                2 => Values::Keys(values.collect()),
-                _ => Values::Reals(values.map(|value| value.max(0) as f32 / 7.0).collect()),
-            },
+            rows: rows.iter().map(|row| row.0).collect(),
+            columns: kinds.into_iter().map(|kind| column(&numbers, kind)).collect(),
         }
     })
 }
@@ -115,6 +123,14 @@ proptest! {
             }
         }
     }
+}
+
+#[test]
+fn a_column_is_shown_with_its_nulls_in_their_rows() {
+    let part = Part { rows: Bitmap::ones(4), columns: vec![column(&[3, -5, 6, 1 << 40], 4)] };
+    let (_, columns) = part.into_columns();
+    let expected = [Value::Null, Value::Int(-5), Value::Null, Value::Int(1 << 40)];
+    assert!(columns[0].column.iter().eq(expected));
 }
 
 #[test]

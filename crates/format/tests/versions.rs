@@ -1,7 +1,7 @@
 //! The encoders write the same bytes for as long as their format keeps its version.
 
 use phantom_format::columns::{Bitmap, Column};
-use phantom_format::graph::{Order, Part, Values, build_shards, encode_keys};
+use phantom_format::graph::{Order, Part, PartColumn, Values, build_shards, encode_keys};
 use phantom_runtime::checksum;
 use phantom_runtime::version::{NODE_FOLDER, OUTPUT, SHARD};
 
@@ -19,7 +19,7 @@ fn shards_are_encoded_as_their_version_says() {
     bytes.extend(Column::ints(vec![1, -70_000, 3]).encode());
     bytes.extend(Column::floats(vec![0.5, -1e300]).encode());
     bytes.extend(Column::texts(["", "é", "three"]).encode());
-    assert_eq!((NODE_FOLDER.current, SHARD.current, checksum(&bytes)), (1, 1, 2_594_503_322), "{ADVICE}");
+    assert_eq!((NODE_FOLDER.current, SHARD.current, checksum(&bytes)), (2, 1, 2_594_503_322), "{ADVICE}");
 }
 
 #[test]
@@ -28,14 +28,17 @@ fn outputs_are_encoded_as_their_version_says() {
     for step in [1, 3, 40] {
         let rows = Bitmap::matching(&Vec::from_iter(0..300), |row| row % step == 0);
         let numbers = || rows.iter().map(|row| row % 5 * row);
-        for values in [
-            Values::None,
-            Values::Counts(numbers().map(|number| number as u32).collect()),
-            Values::Keys(numbers().map(|number| number as i64).collect()),
-            Values::Reals(numbers().map(|number| number as f32).collect()),
-        ] {
-            bytes.extend(Part { rows: rows.clone(), values }.encode());
+        let present = Bitmap::matching(&Vec::from_iter(numbers()), |number| number != 0);
+        let integers = numbers().filter(|&number| number != 0).map(|number| (number as i64) << 28);
+        let columns = [
+            Values::Counts(numbers().map(|number| number as u32).collect()).into(),
+            Values::Keys(numbers().map(|number| number as i64).collect()).into(),
+            Values::Reals(numbers().map(|number| number as f32).collect()).into(),
+            PartColumn { present: Some(present), values: Values::Integers(integers.collect()) },
+        ];
+        for count in 0..=columns.len() {
+            bytes.extend(Part { rows: rows.clone(), columns: columns[..count].to_vec() }.encode());
         }
     }
-    assert_eq!((NODE_FOLDER.current, OUTPUT.current, checksum(&bytes)), (1, 1, 712_463_505), "{ADVICE}");
+    assert_eq!((NODE_FOLDER.current, OUTPUT.current, checksum(&bytes)), (2, 2, 712_463_505), "{ADVICE}");
 }

@@ -86,7 +86,7 @@ pub async fn run(run: &Run, graph: &LocalGraph, order: Pass, routes: LatestRoute
                 outputs.push((run.id.output(lane), answer.parts));
                 let find_ids = async |routes| reader(routes).ids_of(&answer.sampled).await;
                 let (sampled, _) = routes.attempt(run, find_ids).await?;
-                Ok(Answer { rows: answer.rows, sampled })
+                Ok(Answer { rows: answer.rows, sampled, iterations: answer.iterations })
             }
             Err(reason) => Err(reason),
         });

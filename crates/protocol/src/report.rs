@@ -93,6 +93,9 @@ pub struct Answer {
     pub rows: u64,
     /// The sources that the algorithm sampled.
     pub sampled: Vec<Id>,
+    /// How many iterations ran, if the job left that open. Every node says the same.
+    #[serde(default)]
+    pub iterations: Option<u64>,
 }
 
 /// Why a node gave up.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::executor::block_on;
 use phantom_format::columns::{Bitmap, Column, Kind, Value};
 use phantom_format::graph::{
-    Order, Part, ShardId, Topology, Values, build_shards, decode_keys, encode_keys, read_column,
+    Order, Part, PartColumn, ShardId, Topology, Values, build_shards, decode_keys, encode_keys, read_column,
 };
 use phantom_harness::fuzz::fuzz;
 use phantom_runtime::Workers;
@@ -44,13 +44,16 @@ fn outputs() {
     let examples = [1, 3, 40].into_iter().flat_map(|step| {
         let rows = Bitmap::matching(&(0..300).collect::<Vec<_>>(), |row| row % step == 0);
         let numbers = || rows.iter().map(|row| row % 5 * row);
-        let values = [
-            Values::None,
-            Values::Counts(numbers().map(|n| n as u32).collect()),
-            Values::Keys(numbers().map(|n| n as i64).collect()),
-            Values::Reals(numbers().map(|n| n as f32).collect()),
+        let nulls =
+            PartColumn { present: Some(Bitmap::zeros(rows.count())), values: Values::Keys(Vec::new()) };
+        let columns = [
+            vec![],
+            vec![Values::Counts(numbers().map(|n| n as u32).collect()).into()],
+            vec![Values::Keys(numbers().map(|n| n as i64).collect()).into()],
+            vec![Values::Reals(numbers().map(|n| n as f32).collect()).into()],
+            vec![nulls, Values::Integers(numbers().map(|n| n as i64).collect()).into()],
         ];
-        values.map(|values| Part { rows: rows.clone(), values }.encode())
+        columns.map(|columns| Part { rows: rows.clone(), columns }.encode())
     });
     fuzz(examples, |bytes| {
         let Some(Ok(part)) = (!claims_a_large_shard(bytes)).then(|| Part::decode(bytes)) else {

@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
+use phantom_format::columns::Value as StoredValue;
 use phantom_format::jobs::Id;
 use serde::{Deserialize, Serialize};
 
@@ -10,25 +11,39 @@ use crate::graph::{Graph, Vertex};
 /// The promised accuracy of ranks and scores.
 const RELATIVE_ERROR: f64 = 1e-6;
 
-/// What a row of a result holds beside its id.
+/// What a row of a result holds in one of the columns beside its id.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Cell {
-    /// Nothing: the row only says that the vertex is a member.
-    Member,
-    /// A distance or a core number.
+    /// NULL.
+    Null,
+    /// A distance, a core number or any other count.
     Count(u64),
-    /// The vertex that names a component or a community.
+    /// A vertex, such as the one that names a component.
     Label(Id),
     /// A rank or a score.
     Real(f64),
 }
 
-/// An algorithm's output, by vertex.
+impl Cell {
+    /// A value of a stored result on a graph with integer ids, from a column that may name vertices.
+    pub fn of_stored(value: StoredValue, is_label: bool) -> Self {
+        match value {
+            StoredValue::Null => Self::Null,
+            StoredValue::Int(id) if is_label => Self::Label(Id::Int(id)),
+            StoredValue::Int(count) => Self::Count(count as u64),
+            StoredValue::Float(real) => Self::Real(real),
+            StoredValue::String(_) => unreachable!("results store no strings"),
+        }
+    }
+}
+
+/// One column of an algorithm's output, by vertex.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Values {
-    Members,
     Counts(Vec<u32>),
+    LargeCounts(Vec<u64>),
     Labels(Vec<Vertex>),
+    LabelsOrNulls(Vec<Option<Vertex>>),
     /// Errors are relative to the value, or to `floor` where that is larger.
     Reals {
         values: Vec<f64>,
@@ -45,22 +60,27 @@ pub struct Answer<'g> {
 /// The rows of an answer, apart from their graph so that they can be archived.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Table {
-    /// The name of the column beside `id`, if there is one.
-    pub column: Option<String>,
+    /// The columns beside `id`, with their names.
+    pub columns: Vec<(String, Values)>,
     /// Which vertices have a row.
     pub present: Vec<bool>,
-    pub values: Values,
+    pub iterations: Option<u64>,
 }
 
 impl Answer<'_> {
+    /// How many iterations ran, if the job left that open.
+    pub fn iterations(&self) -> Option<u64> {
+        self.table.iterations
+    }
+
     /// Every row, by ascending id.
-    pub fn rows(&self) -> impl Iterator<Item = (Id, Cell)> {
+    pub fn rows(&self) -> impl Iterator<Item = (Id, Vec<Cell>)> {
         let vertices = (0..self.table.present.len()).filter(|&vertex| self.table.present[vertex]);
-        vertices.map(|vertex| (self.graph.ids()[vertex].clone(), self.cell(vertex)))
+        vertices.map(|vertex| (self.graph.ids()[vertex].clone(), self.cells(vertex)))
     }
 
     /// Checks that `rows`, in any order, are this answer: none missing, extra, repeated or wrong.
-    pub fn check(&self, rows: impl IntoIterator<Item = (Id, Cell)>) -> Result<()> {
+    pub fn check(&self, rows: impl IntoIterator<Item = (Id, Vec<Cell>)>) -> Result<()> {
         let mut unseen = self.table.present.clone();
         // Looking up many ids before using any lets their cache misses overlap.
         for chunk in &rows.into_iter().chunks(1024) {
@@ -73,7 +93,7 @@ impl Answer<'_> {
                 ensure!(
                     self.accepts(vertex, &found),
                     "vertex {id} has {found:?}, not {:?}",
-                    self.cell(vertex)
+                    self.cells(vertex)
                 );
             }
         }
@@ -84,22 +104,29 @@ impl Answer<'_> {
         Ok(())
     }
 
-    fn cell(&self, vertex: Vertex) -> Cell {
-        match &self.table.values {
-            Values::Members => Cell::Member,
+    fn cells(&self, vertex: Vertex) -> Vec<Cell> {
+        self.table.columns.iter().map(|(_, values)| self.cell(values, vertex)).collect()
+    }
+
+    fn cell(&self, values: &Values, vertex: Vertex) -> Cell {
+        let label = |label: Vertex| Cell::Label(self.graph.ids()[label].clone());
+        match values {
             Values::Counts(counts) => Cell::Count(counts[vertex].into()),
-            Values::Labels(labels) => Cell::Label(self.graph.ids()[labels[vertex]].clone()),
+            Values::LargeCounts(counts) => Cell::Count(counts[vertex]),
+            Values::Labels(labels) => label(labels[vertex]),
+            Values::LabelsOrNulls(labels) => labels[vertex].map_or(Cell::Null, label),
             Values::Reals { values, .. } => Cell::Real(values[vertex]),
         }
     }
 
-    /// Whether a value is right: within the promised error for reals, and equal otherwise.
-    fn accepts(&self, vertex: Vertex, found: &Cell) -> bool {
-        match (&self.table.values, found) {
+    /// Whether a row is right: within the promised error for reals, and equal otherwise.
+    fn accepts(&self, vertex: Vertex, found: &[Cell]) -> bool {
+        let is_right = |((_, values), found): (&(String, Values), &Cell)| match (values, found) {
             (Values::Reals { values, floor }, Cell::Real(found)) => {
                 (found - values[vertex]).abs() <= RELATIVE_ERROR * values[vertex].max(*floor)
             }
-            _ => *found == self.cell(vertex),
-        }
+            _ => *found == self.cell(values, vertex),
+        };
+        found.len() == self.table.columns.len() && self.table.columns.iter().zip(found).all(is_right)
     }
 }

@@ -16,7 +16,7 @@
 //!
 //! let graph = Graph::from_edges(&[], &[(7, 8), (8, 9), (5, 7)]);
 //! let job = serde_json::from_str(r#"{"name": "near", "algorithm": "bfs", "sources": [8]}"#)?;
-//! solve(&graph, &job)?.check([(Id::Int(9), Cell::Count(1)), (Id::Int(8), Cell::Count(0))])?;
+//! solve(&graph, &job)?.check([(Id::Int(9), vec![Cell::Count(1)]), (Id::Int(8), vec![Cell::Count(0)])])?;
 //! # anyhow::Ok(())
 //! ```
 

@@ -27,29 +27,38 @@ impl Answer<'_> {
     fn open(&self, file: &Path) -> Result<ParquetRecordBatchReader> {
         let reader = ParquetRecordBatchReaderBuilder::try_new(File::open(file)?)?;
         let found: Vec<_> = reader.schema().fields().iter().map(|field| field.name().as_str()).collect();
-        let expected: Vec<_> = ["id"].into_iter().chain(self.table.column.as_deref()).collect();
+        let names = self.table.columns.iter().map(|(name, _)| name.as_str());
+        let expected: Vec<_> = ["id"].into_iter().chain(names).collect();
         ensure!(found == expected, "{} has the columns {found:?}, not {expected:?}", file.display());
         Ok(reader.build()?)
     }
 
-    fn rows_of(&self, batch: &RecordBatch) -> Result<impl Iterator<Item = (Id, Cell)> + use<>> {
-        ensure!(batch.columns().iter().all(|column| column.null_count() == 0), "the result holds a NULL");
-        let cells = match self.table.values {
-            Values::Members => vec![Cell::Member; batch.num_rows()],
-            Values::Labels(_) => ids(batch.column(1))?.into_iter().map(Cell::Label).collect(),
-            Values::Counts(_) => {
-                let counts =
-                    batch.column(1).as_primitive_opt::<Int64Type>().context("counts are not int64")?;
-                counts.values().iter().map(|&count| Cell::Count(count as u64)).collect()
-            }
-            Values::Reals { .. } => {
-                let reals =
-                    batch.column(1).as_primitive_opt::<Float64Type>().context("values are not doubles")?;
-                reals.values().iter().copied().map(Cell::Real).collect()
-            }
-        };
-        Ok(ids(batch.column(0))?.into_iter().zip(cells))
+    fn rows_of(&self, batch: &RecordBatch) -> Result<impl Iterator<Item = (Id, Vec<Cell>)> + use<>> {
+        let ids: Option<Vec<Id>> = ids(batch.column(0))?.into_iter().collect();
+        let mut columns = Vec::new();
+        for ((_, values), column) in self.table.columns.iter().zip(&batch.columns()[1..]) {
+            columns.push(cells(values, column)?.into_iter());
+        }
+        let row = move |id| (id, columns.iter_mut().flat_map(Iterator::next).collect());
+        Ok(ids.context("an id is NULL")?.into_iter().map(row))
     }
+}
+
+/// Reads a column, which must have the type of the `expected` values.
+fn cells(expected: &Values, column: &dyn Array) -> Result<Vec<Cell>> {
+    Ok(match expected {
+        Values::Labels(_) | Values::LabelsOrNulls(_) => {
+            ids(column)?.into_iter().map(|id| id.map_or(Cell::Null, Cell::Label)).collect()
+        }
+        Values::Counts(_) | Values::LargeCounts(_) => {
+            let counts = column.as_primitive_opt::<Int64Type>().context("counts are not int64")?;
+            counts.iter().map(|count| count.map_or(Cell::Null, |count| Cell::Count(count as u64))).collect()
+        }
+        Values::Reals { .. } => {
+            let reals = column.as_primitive_opt::<Float64Type>().context("values are not doubles")?;
+            reals.iter().map(|real| real.map_or(Cell::Null, Cell::Real)).collect()
+        }
+    })
 }
 
 pub(crate) fn files_in(folder: &Path) -> Result<Vec<PathBuf>> {
@@ -60,11 +69,11 @@ pub(crate) fn files_in(folder: &Path) -> Result<Vec<PathBuf>> {
     Ok(files)
 }
 
-pub(crate) fn ids(column: &dyn Array) -> Result<Vec<Id>> {
+pub(crate) fn ids(column: &dyn Array) -> Result<Vec<Option<Id>>> {
     if let Some(ids) = column.as_primitive_opt::<Int64Type>() {
-        Ok(ids.values().iter().copied().map(Id::Int).collect())
+        Ok(ids.iter().map(|id| id.map(Id::Int)).collect())
     } else if let Some(ids) = column.as_string_opt::<i32>() {
-        Ok(ids.iter().flatten().map(|id| Id::Text(id.to_owned())).collect())
+        Ok(ids.iter().map(|id| id.map(|id| Id::Text(id.to_owned()))).collect())
     } else {
         bail!("ids are {}, neither int64 nor strings", column.data_type())
     }

@@ -18,12 +18,12 @@ fn int(id: &Id) -> i64 {
 }
 
 fn answer(graph: &Graph, job: &Job) -> Rows {
-    let number = |cell| match cell {
-        Cell::Count(count) => count as i64,
-        Cell::Label(id) => int(&id),
+    let number = |cells: Vec<Cell>| match &cells[..] {
+        [Cell::Count(count)] => *count as i64,
+        [Cell::Label(id)] => int(id),
         _ => 0,
     };
-    solve(graph, job).unwrap().rows().map(|(id, cell)| (int(&id), number(cell))).collect()
+    solve(graph, job).unwrap().rows().map(|(id, cells)| (int(&id), number(cells))).collect()
 }
 
 fn is_accepted(source: &Source, job: &Job, rows: &Rows) -> bool {

@@ -10,14 +10,15 @@ fn answer(graph: &Graph, mut job: serde_json::Value) -> anyhow::Result<Answer<'_
 }
 
 fn cells(graph: &Graph, job: serde_json::Value) -> Vec<Cell> {
-    answer(graph, job).unwrap().rows().map(|(_, cell)| cell).collect()
+    answer(graph, job).unwrap().rows().flat_map(|(_, cells)| cells).collect()
 }
 
 #[test]
 fn a_result_with_a_missing_extra_repeated_or_wrong_row_is_rejected() {
     let graph = Graph::from_edges(&[3], &[(1, 2)]);
     let answer = answer(&graph, json!({"algorithm": "bfs", "sources": [1]})).unwrap();
-    let check = |rows: &[(i64, u64)]| answer.check(rows.iter().map(|&(id, n)| (Id::Int(id), Cell::Count(n))));
+    let check =
+        |rows: &[(i64, u64)]| answer.check(rows.iter().map(|&(id, n)| (Id::Int(id), vec![Cell::Count(n)])));
     check(&[(2, 1), (1, 0)]).unwrap();
     for (rows, complaint) in [
         (&[(1, 0)][..], "missing"),
@@ -34,7 +35,7 @@ fn a_result_with_a_missing_extra_repeated_or_wrong_row_is_rejected() {
 fn ranks_are_checked_to_a_relative_tolerance() {
     let graph = Graph::from_edges(&(0..1000).collect::<Vec<_>>(), &[]);
     let answer = answer(&graph, json!({"algorithm": "pagerank"})).unwrap();
-    let check = |rank| answer.check((0..1000).map(|id| (Id::Int(id), Cell::Real(rank))));
+    let check = |rank| answer.check((0..1000).map(|id| (Id::Int(id), vec![Cell::Real(rank)])));
     assert!(check(0.001 * (1.0 + 0.9e-6)).is_ok());
     assert!(check(0.001 * (1.0 + 1.1e-6)).is_err());
     assert!(check(f64::NAN).is_err());

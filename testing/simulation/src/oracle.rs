@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::FutureExt;
 use phantom_api::{JobId, Manifest};
-use phantom_format::graph::{Part, Values, decode_keys};
+use phantom_format::graph::{Part, decode_keys};
 use phantom_format::jobs::{Id, Job};
 use phantom_protocol::parse_blob_name;
 use phantom_reference::{Cell, Graph, solve};
@@ -86,14 +86,10 @@ impl Oracle {
     }
 }
 
-fn read_rows(keys: &[u8], output: &[u8]) -> Result<Vec<(Id, Cell)>> {
-    let (keys, Part { rows, values }) = (decode_keys(keys)?, Part::decode(output)?);
+fn read_rows(keys: &[u8], output: &[u8]) -> Result<Vec<(Id, Vec<Cell>)>> {
+    let keys = decode_keys(keys)?;
+    let (rows, columns) = Part::decode(output)?.into_columns();
     ensure!(rows.len() == keys.len(), "an output does not line up with its shard");
-    let cell = |row: usize| match &values {
-        Values::None => Cell::Member,
-        Values::Counts(counts) => Cell::Count(counts[row].into()),
-        Values::Keys(keys) => Cell::Label(Id::Int(keys[row])),
-        Values::Reals(reals) => Cell::Real(reals[row].into()),
-    };
-    Ok(rows.iter().enumerate().map(|(row, index)| (Id::Int(keys[index]), cell(row))).collect())
+    let cells = |row| columns.iter().map(|it| Cell::of_stored(it.column.get(row), it.holds_keys)).collect();
+    Ok(rows.iter().enumerate().map(|(row, index)| (Id::Int(keys[index]), cells(row))).collect())
 }

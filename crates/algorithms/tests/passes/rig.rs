@@ -8,7 +8,7 @@ use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use phantom_algorithms::{Cadence, Copies, Footprint, Input, Keeper, Outcome, Pass, PassReport, Registry};
 use phantom_format::columns::Bitmap;
-use phantom_format::graph::{Part, Values, build_shards};
+use phantom_format::graph::{Part, build_shards};
 use phantom_format::jobs::{Id, Job};
 use phantom_layout::{Assignment, Census, Layout, Mirroring};
 use phantom_reference::{Cell, Graph, Value, solve};
@@ -124,6 +124,7 @@ impl Rig {
                 outcomes.iter().map(|outcome| outcome.answers[i].as_ref()).collect();
             match (solve(&self.reference, job), answers) {
                 (Ok(expected), Ok(answers)) => {
+                    answers.iter().for_each(|it| assert_eq!(it.iterations, expected.iterations(), "{job:?}"));
                     let parts =
                         self.nodes.iter().zip(answers).flat_map(|(node, a)| node.shards.iter().zip(&a.parts));
                     let checked =
@@ -190,13 +191,8 @@ fn int(id: &Id) -> i64 {
     *id
 }
 
-fn rows(keys: &[i64], part: &[u8]) -> Vec<(Id, Cell)> {
-    let Part { rows, values } = Part::decode(part).expect("a part decodes");
-    let cell = |row: usize| match &values {
-        Values::None => Cell::Member,
-        Values::Counts(counts) => Cell::Count(counts[row].into()),
-        Values::Keys(keys) => Cell::Label(Id::Int(keys[row])),
-        Values::Reals(reals) => Cell::Real(reals[row].into()),
-    };
-    rows.iter().enumerate().map(|(row, index)| (Id::Int(keys[index]), cell(row))).collect()
+fn rows(keys: &[i64], part: &[u8]) -> Vec<(Id, Vec<Cell>)> {
+    let (rows, columns) = Part::decode(part).expect("a part decodes").into_columns();
+    let cells = |row| columns.iter().map(|it| Cell::of_stored(it.column.get(row), it.holds_keys)).collect();
+    rows.iter().enumerate().map(|(row, index)| (Id::Int(keys[index]), cells(row))).collect()
 }

@@ -24,8 +24,7 @@ impl Table {
     }
 
     pub(super) fn new(manifest: &Manifest, with: &[String], columns: Vec<Column>) -> Result<Self> {
-        let names =
-            ["id"].into_iter().chain(manifest.column.as_deref()).chain(with.iter().map(String::as_str));
+        let names = ["id"].into_iter().chain(manifest.columns.iter().chain(with).map(String::as_str));
         if names.clone().count() != columns.len() {
             return Err(damaged("its columns are not those of its manifest"));
         }

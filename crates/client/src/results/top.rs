@@ -68,12 +68,12 @@ fn rank(value: Value, is_ascending: bool) -> i128 {
 }
 
 /// The first `count` rows of a result, by the job's first column: the highest ranks, scores and cores, the shortest
-/// distances, or the first components. Ties go to the smaller id.
+/// distances and lengths, or the first components. Ties go to the smaller id.
 ///
 /// `with` names the property columns that `manifest` was asked for. Only the chunks of them that hold a
 /// leading row are fetched.
 pub async fn top(manifest: &Manifest, with: &[String], fetch: &impl Fetch, count: usize) -> Result<Table> {
-    let is_distance = manifest.column.as_deref() == Some("distance");
+    let is_distance = manifest.columns.first().is_some_and(|name| name == "distance" || name == "length");
     let mut shards = stream::iter(0..manifest.parts.len())
         .map(|shard| async move {
             ShardRows::fetch(&manifest.parts[shard], fetch).await.map(|rows| (shard, rows))

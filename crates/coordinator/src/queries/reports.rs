@@ -26,6 +26,7 @@ pub fn of_job(view: View, id: JobId) -> Result<JobReport> {
         checkpoints: report.checkpoints,
         jobs_in_pass: report.jobs,
         sources: answer.sampled.iter().map(|id| serde_json::json!(id)).collect(),
+        iterations: answer.iterations,
         timeline: report.timeline.clone(),
     })
 }

@@ -35,14 +35,14 @@ pub fn output_of(job: &JobRecord) -> Result<(Object, &Answer)> {
     Err(ErrorKind::Conflict.because(format!("job {} {state}", job.id)))
 }
 
-/// The blobs of a job's result, and of the properties named in `with`. Its algorithm calls its output `column`.
-pub fn manifest(view: View, id: JobId, column: Option<&str>, with: &[String]) -> Result<Manifest> {
+/// The blobs of a job's result, and of the properties named in `with`. Its algorithm names its `columns`.
+pub fn manifest(view: View, id: JobId, columns: &[&str], with: &[String]) -> Result<Manifest> {
     let job = view.tables.jobs.job(id)?;
     let (output, answer) = output_of(job)?;
     if is_missing(view, job) {
         return Err(absence(is_lost(view, job)).because(format!("job {id}: {LOST}")));
     }
-    let mut names = BTreeSet::from_iter(["id"].into_iter().chain(column));
+    let mut names = BTreeSet::from_iter(["id"].iter().chain(columns).copied());
     if let Some(name) = with.iter().find(|name| !names.insert(name.as_str())) {
         return Err(
             ErrorKind::Invalid.because(format!("the result already has a column {name}; leave it out"))
@@ -75,7 +75,7 @@ pub fn manifest(view: View, id: JobId, column: Option<&str>, with: &[String]) ->
         }
     };
     let parts = (0..snapshot.shards.len() as u32).map(part).collect();
-    Ok(Manifest { column: column.map(String::from), rows: answer.rows, parts })
+    Ok(Manifest { columns: columns.iter().map(|&name| name.into()).collect(), rows: answer.rows, parts })
 }
 
 /// For each shard, the nodes to ask for it. Those that hold the first object come first, and of them those that take

@@ -235,6 +235,7 @@ impl PassProgress {
             match (merged, answer) {
                 (Ok(merged), Ok(answer)) => {
                     merged.rows += answer.rows;
+                    merged.iterations = answer.iterations;
                     merged.sampled.extend(answer.sampled);
                     merged.sampled.sort();
                 }

@@ -9,11 +9,13 @@ mod edges;
 mod handle;
 mod output;
 mod reduce;
+mod row;
 mod search;
 mod sources;
 mod vertex_map;
 
 pub use self::handle::Graph;
 pub(crate) use self::handle::{Allowance, JobSetup};
-pub use self::output::{Key, Output, OutputRow};
+pub use self::output::Output;
+pub use self::row::{Key, OutputCell, OutputRow, OutputValue};
 pub use self::search::Search;

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use phantom_format::columns::Bitmap;
-use phantom_format::graph::{Part, Values};
+use phantom_format::graph::Part;
 
 use super::handle::Graph;
+use super::row::OutputRow;
 use crate::bits::Bits;
 use crate::checkpoint::{Persist, take};
 use crate::shard::Shard;
@@ -19,6 +20,10 @@ pub struct Output {
     parts: Arc<Parts>,
     /// The keys of the sources that the job sampled.
     pub sampled: Vec<i64>,
+    /// How many columns it has beside `id`.
+    pub columns: usize,
+    /// How many iterations ran, for the job's report. A program sets it if its parameters leave that open.
+    pub iterations: Option<u64>,
 }
 
 impl Output {
@@ -47,53 +52,6 @@ impl Persist for Parts {
     }
 }
 
-/// A value that names a vertex by its [key](Vertex::key). Users see its id.
-#[derive(Clone, Copy, Debug)]
-pub struct Key(pub i64);
-
-/// What a row of output holds beside its vertex's id.
-pub trait OutputRow: Copy + Send {
-    /// About the most bytes that one takes once its output is packed.
-    const PACKED_BYTES: usize;
-
-    /// Turns one shard's rows into its stored values.
-    fn values(rows: Vec<Self>) -> Values;
-}
-
-impl OutputRow for () {
-    const PACKED_BYTES: usize = 1;
-
-    fn values(_: Vec<()>) -> Values {
-        Values::None
-    }
-}
-
-impl OutputRow for u32 {
-    // Counts are packed into as few bits as the largest needs.
-    const PACKED_BYTES: usize = 2;
-
-    fn values(rows: Vec<u32>) -> Values {
-        Values::Counts(rows)
-    }
-}
-
-/// Stored as an `f32`, which the bound of 1e-6 allows for.
-impl OutputRow for f64 {
-    const PACKED_BYTES: usize = size_of::<f32>();
-
-    fn values(rows: Vec<f64>) -> Values {
-        Values::Reals(rows.into_iter().map(|row| row as f32).collect())
-    }
-}
-
-impl OutputRow for Key {
-    const PACKED_BYTES: usize = size_of::<i64>();
-
-    fn values(rows: Vec<Key>) -> Values {
-        Values::Keys(rows.into_iter().map(|Key(key)| key).collect())
-    }
-}
-
 impl Graph {
     /// Makes an output with a row for each member of a set.
     pub fn output<R: OutputRow>(&mut self, set: &Vertices, row: impl Fn(Vertex) -> R + Sync) -> Output {
@@ -104,7 +62,12 @@ impl Graph {
             true => Default::default(),
             false => encode(shard, &set.bits, &row),
         });
-        Output { parts: engine.containers.track(Parts(Mutex::new(parts))), sampled: self.sampled.clone() }
+        Output {
+            parts: engine.containers.track(Parts(Mutex::new(parts))),
+            sampled: self.sampled.clone(),
+            columns: R::COLUMNS,
+            iterations: None,
+        }
     }
 }
 
@@ -113,5 +76,5 @@ fn encode<R: OutputRow>(shard: Shard, set: &Bits, row: impl Fn(Vertex) -> R) -> 
     let members = Bitmap::from_words(shard.bitmap(set), shard.len);
     let mut rows = Vec::with_capacity(members.count());
     shard.members(set).for_each(|v| rows.push(row(v)));
-    (rows.len() as u64, Part { rows: members, values: R::values(rows) }.encode().into())
+    (rows.len() as u64, Part { rows: members, columns: R::columns(rows) }.encode().into())
 }

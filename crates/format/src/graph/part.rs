@@ -1,4 +1,8 @@
 //! One job's output for one shard. It holds no ids: its rows line up with the shard's keys.
+//!
+//! A part is the set of its rows, the number of its columns, and each column as a tag and its values. A column that may
+//! hold NULLs has the set of its other rows between those. Version 1 had at most one column and no NULL: its tag stood
+//! in place of the number, and was 0 if there was none.
 
 use phantom_runtime::varint;
 use phantom_runtime::version::OUTPUT;
@@ -8,26 +12,45 @@ use crate::graph::codec::{Malformed, Reader, ensure, put_version};
 use crate::graph::shard::MAX_SHARD_VERTICES;
 use crate::graph::{keys, packed};
 
+/// The most columns that a part may have.
+const MAX_COLUMNS: usize = 16;
+
+const COUNTS: u8 = 1;
+const KEYS: u8 = 2;
+const REALS: u8 = 3;
+const INTEGERS: u8 = 4;
+/// Is added to the tag of a column that may hold NULLs.
+const NULLABLE: u8 = 0x80;
+
 /// One job's output for one shard.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Part {
     /// Which of the shard's vertices have a row.
     pub rows: Bitmap,
-    /// One value for each row, in index order.
+    /// There are none if the output is only a set of vertices.
+    pub columns: Vec<PartColumn>,
+}
+
+/// One column of a [`Part`], as it is stored.
+#[derive(Clone, Debug, PartialEq)]
+pub struct PartColumn {
+    /// Which of the part's rows are not NULL, if any may be.
+    pub present: Option<Bitmap>,
+    /// One value for each row that is not NULL, in index order.
     pub values: Values,
 }
 
-/// The value column of a [`Part`].
+/// The values of a [`PartColumn`].
 #[derive(Clone, Debug, PartialEq)]
 pub enum Values {
-    /// The output is a set of vertices.
-    None,
-    /// Distances or core numbers.
+    /// Distances, degrees or core numbers.
     Counts(Vec<u32>),
     /// The key of a vertex, which users see as its id.
     Keys(Vec<i64>),
     /// Ranks or scores, which users see as `f64`.
     Reals(Vec<f32>),
+    /// Whole numbers that may not fit in 32 bits.
+    Integers(Vec<i64>),
 }
 
 /// One of the columns that a job computed, with a value for each row of its [`Part`].
@@ -42,36 +65,18 @@ pub struct ResultColumn {
 impl Part {
     /// Which vertices have a row, and the job's columns. All that reads a result goes through this.
     pub fn into_columns(self) -> (Bitmap, Vec<ResultColumn>) {
-        let holds_keys = matches!(self.values, Values::Keys(_));
-        let column = match self.values {
-            Values::None => return (self.rows, Vec::new()),
-            Values::Counts(counts) => Column::ints(counts.into_iter().map(i64::from).collect()),
-            Values::Reals(reals) => Column::floats(reals.into_iter().map(f64::from).collect()),
-            Values::Keys(keys) => Column::ints(keys),
-        };
-        (self.rows, vec![ResultColumn { column, holds_keys }])
+        (self.rows, self.columns.into_iter().map(PartColumn::widen).collect())
     }
 
     /// The stored form.
     pub fn encode(&self) -> Vec<u8> {
+        assert!(self.columns.len() <= MAX_COLUMNS, "a part has at most {MAX_COLUMNS} columns");
         let mut out = Vec::new();
         put_version(&mut out, OUTPUT);
         varint::put(&mut out, self.rows.len() as u64);
         let rows = put_set(&mut out, &self.rows);
-        let (tag, values) = match &self.values {
-            Values::None => (0, rows),
-            Values::Counts(counts) => (1, counts.len()),
-            Values::Keys(keys) => (2, keys.len()),
-            Values::Reals(reals) => (3, reals.len()),
-        };
-        assert_eq!(values, rows, "a part has one value for each row");
-        out.push(tag);
-        match &self.values {
-            Values::None => {}
-            Values::Counts(counts) => packed::put(&mut out, counts),
-            Values::Keys(keys) => put_around_mode(&mut out, keys, keys::put),
-            Values::Reals(reals) => put_around_mode(&mut out, bytemuck::cast_slice(reals), packed::put),
-        }
+        varint::put(&mut out, self.columns.len() as u64);
+        self.columns.iter().for_each(|column| column.put(&mut out, rows));
         out.shrink_to_fit();
         out
     }
@@ -81,14 +86,75 @@ impl Part {
         let mut reader = Reader::of_blob(bytes, OUTPUT)?;
         let len = reader.count(MAX_SHARD_VERTICES as usize)?;
         let (rows, count) = read_set(&mut reader, len)?;
-        let values = match reader.byte()? {
-            0 => Values::None,
-            1 => Values::Counts(packed::read(&mut reader, count)?),
-            2 => Values::Keys(read_around_mode(&mut reader, count, |reader, _| keys::read(reader))?),
-            3 => Values::Reals(bytemuck::cast_vec(read_around_mode(&mut reader, count, packed::read)?)),
+        let has_a_number = reader.version > 1 || reader.rest.first() == Some(&0);
+        let columns = if has_a_number { reader.count(MAX_COLUMNS)? } else { 1 };
+        let columns = (0..columns).map(|_| PartColumn::read(&mut reader, count)).collect::<Result<_, _>>()?;
+        reader.finish().map(|()| Self { rows, columns })
+    }
+}
+
+impl From<Values> for PartColumn {
+    fn from(values: Values) -> Self {
+        Self { present: None, values }
+    }
+}
+
+impl PartColumn {
+    fn widen(self) -> ResultColumn {
+        let holds_keys = matches!(self.values, Values::Keys(_));
+        let mut column = match self.values {
+            Values::Counts(counts) => Column::ints(counts.into_iter().map(i64::from).collect()),
+            Values::Reals(reals) => Column::floats(reals.into_iter().map(f64::from).collect()),
+            Values::Keys(numbers) | Values::Integers(numbers) => Column::ints(numbers),
+        };
+        if let Some(present) = self.present {
+            let mut positions = 0..;
+            column = column.take((0..present.len()).map(|row| present.get(row).then(|| positions.next())?));
+        }
+        ResultColumn { column, holds_keys }
+    }
+
+    fn put(&self, out: &mut Vec<u8>, rows: usize) {
+        let (tag, len) = match &self.values {
+            Values::Counts(counts) => (COUNTS, counts.len()),
+            Values::Keys(keys) => (KEYS, keys.len()),
+            Values::Reals(reals) => (REALS, reals.len()),
+            Values::Integers(integers) => (INTEGERS, integers.len()),
+        };
+        if let Some(present) = &self.present {
+            out.push(tag | NULLABLE);
+            let size = put_set(out, present);
+            assert_eq!((present.len(), size), (rows, len), "a column has a value or a NULL for each row");
+        } else {
+            out.push(tag);
+            assert_eq!(len, rows, "a column has a value for each row");
+        }
+        match &self.values {
+            Values::Counts(counts) => packed::put(out, counts),
+            Values::Keys(keys) => put_around_mode(out, keys, keys::put),
+            Values::Reals(reals) => put_around_mode(out, bytemuck::cast_slice(reals), packed::put),
+            // The high halves are mostly zero, and then pack into almost nothing.
+            Values::Integers(integers) => [0, 32].into_iter().for_each(|shift| {
+                packed::put(out, &Vec::from_iter(integers.iter().map(|integer| (integer >> shift) as u32)));
+            }),
+        }
+    }
+
+    fn read(reader: &mut Reader, rows: usize) -> Result<Self, Malformed> {
+        let tag = reader.byte()?;
+        let present = if tag & NULLABLE == 0 { None } else { Some(read_set(reader, rows)?.0) };
+        let count = present.as_ref().map_or(rows, Bitmap::count);
+        let values = match tag & !NULLABLE {
+            COUNTS => Values::Counts(packed::read(reader, count)?),
+            KEYS => Values::Keys(read_around_mode(reader, count, |reader, _| keys::read(reader))?),
+            REALS => Values::Reals(bytemuck::cast_vec(read_around_mode(reader, count, packed::read)?)),
+            INTEGERS => {
+                let halves = packed::read(reader, count)?.into_iter().zip(packed::read(reader, count)?);
+                Values::Integers(halves.map(|(low, high)| i64::from(high) << 32 | i64::from(low)).collect())
+            }
             _ => return Err(Malformed::Invalid("a part's values are of no known kind")),
         };
-        reader.finish().map(|()| Self { rows, values })
+        Ok(Self { present, values })
     }
 }
 

@@ -34,7 +34,7 @@ pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Result<Answer<
     for source in sources {
         add_dependencies(graph, source, &mut score);
     }
-    Ok(super::answer(graph, graph.vertices(), Some("score"), Values::Reals { values: score, floor: 1.0 }))
+    Ok(super::answer(graph, graph.vertices(), [("score", Values::Reals { values: score, floor: 1.0 })]))
 }
 
 /// Adds each vertex's dependency on `source` to its score: shortest paths are counted in the order of a

@@ -36,7 +36,7 @@ pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Result<Answer<
         Direction::In => search(graph, sources, max_depth, |v| graph.predecessors(v)),
         Direction::Both => search(graph, sources, max_depth, |v| graph.neighbours(v)),
     };
-    Ok(super::answer(graph, order.into_iter(), Some("distance"), Values::Counts(distance)))
+    Ok(super::answer(graph, order.into_iter(), [("distance", Values::Counts(distance))]))
 }
 
 /// The vertices reached, nearest first, and every vertex's distance.

@@ -21,7 +21,7 @@ pub fn solve<'g>(graph: &Subgraph<'g>, _: Parameters) -> Answer<'g> {
         }
     }
     let components = (0..parent.len()).map(|v| root(&mut parent, v)).collect();
-    super::answer(graph, graph.vertices(), Some("component"), Values::Labels(components))
+    super::answer(graph, graph.vertices(), [("component", Values::Labels(components))])
 }
 
 /// Finds the root of `v`, and halves the path to it on the way.

@@ -22,7 +22,7 @@ pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Answer<'g> {
         let next = |v| commonest_label(graph, &label, v).unwrap_or(label[v]);
         label = (0..label.len()).into_par_iter().map(next).collect();
     }
-    super::answer(graph, graph.vertices(), Some("community"), Values::Labels(label))
+    super::answer(graph, graph.vertices(), [("community", Values::Labels(label))])
 }
 
 /// The smallest of the labels most often seen around `v`. A neighbour linked both ways votes twice.

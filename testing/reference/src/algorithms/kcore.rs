@@ -16,10 +16,10 @@ pub struct Parameters {
 pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Answer<'g> {
     let core = core_numbers(graph);
     match parameters.k {
-        None => super::answer(graph, graph.vertices(), Some("core"), Values::Counts(core)),
+        None => super::answer(graph, graph.vertices(), [("core", Values::Counts(core))]),
         Some(k) => {
             let members = graph.vertices().filter(|&v| u64::from(core[v]) >= k);
-            super::answer(graph, members, None, Values::Members)
+            super::answer(graph, members, [])
         }
     }
 }

@@ -58,10 +58,10 @@ fn parameters<P: DeserializeOwned>(job: &Job) -> Result<P> {
 fn answer<'g>(
     subgraph: &Subgraph<'g>,
     rows: impl Iterator<Item = Vertex>,
-    column: Option<&'static str>,
-    values: Values,
+    columns: impl IntoIterator<Item = (&'static str, Values)>,
 ) -> Answer<'g> {
     let mut present = subgraph.array(false);
     rows.for_each(|vertex| present[vertex] = true);
-    Answer { graph: subgraph.graph, table: Table { column: column.map(str::to_owned), present, values } }
+    let columns = columns.into_iter().map(|(name, values)| (name.to_owned(), values)).collect();
+    Answer { graph: subgraph.graph, table: Table { columns, present, iterations: None } }
 }

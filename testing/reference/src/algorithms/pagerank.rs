@@ -39,5 +39,5 @@ pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Result<Answer<
         });
     }
     let floor = 1.0 / graph.vertices().count() as f64;
-    Ok(super::answer(graph, graph.vertices(), Some("rank"), Values::Reals { values: rank, floor }))
+    Ok(super::answer(graph, graph.vertices(), [("rank", Values::Reals { values: rank, floor })]))
 }

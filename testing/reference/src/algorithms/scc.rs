@@ -26,7 +26,7 @@ pub fn solve<'g>(graph: &Subgraph<'g>, _: Parameters) -> Answer<'g> {
         let least = members.iter().copied().fold(root, Vertex::min);
         members.into_iter().for_each(|member| component[member] = least);
     }
-    super::answer(graph, graph.vertices(), Some("component"), Values::Labels(component))
+    super::answer(graph, graph.vertices(), [("component", Values::Labels(component))])
 }
 
 /// The vertices, in the order in which a depth-first search leaves them.

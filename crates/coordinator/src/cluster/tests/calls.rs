@@ -35,8 +35,8 @@ impl Cluster {
         jobs::status(self.view(), &self.scheduler, id)
     }
 
-    pub fn manifest(&self, id: JobId, column: Option<&str>, with: &[String]) -> Result<Manifest> {
-        results::manifest(self.view(), id, column, with)
+    pub fn manifest(&self, id: JobId, columns: &[&str], with: &[String]) -> Result<Manifest> {
+        results::manifest(self.view(), id, columns, with)
     }
 
     pub fn job_report(&self, id: JobId) -> Result<JobReport> {

@@ -73,7 +73,7 @@ fn a_count_of_rows_beyond_32_bits_is_added_up_and_kept() {
     let (run, orders) = rig.pass();
     for (&node, order) in &orders {
         rig.store(run.output(0), 1, &order.routes);
-        let answers = vec![Ok(Answer { rows: 3_000_000_000, sampled: Vec::new() })];
+        let answers = vec![Ok(Answer { rows: 3_000_000_000, ..Answer::default() })];
         rig.tell(
             node,
             Report::Run(run, Event::Finished(answers, Default::default(), RouteVersion::default())),
@@ -82,7 +82,7 @@ fn a_count_of_rows_beyond_32_bits_is_added_up_and_kept() {
     rig.change_leader();
     (0..4).for_each(|node| rig.start(node));
     assert_eq!(rig.job(1).rows, Some(12_000_000_000));
-    assert_eq!(rig.cluster.manifest(JobId(1), None, &[]).unwrap().rows, 12_000_000_000);
+    assert_eq!(rig.cluster.manifest(JobId(1), &[], &[]).unwrap().rows, 12_000_000_000);
 }
 
 #[test]
@@ -204,7 +204,7 @@ fn an_output_that_a_restored_catalogue_has_forgotten_is_not_taken_for_a_new_one(
         (0..4).for_each(|node| rig.start(node));
         rig.submit(vec![lone(0, "a")]);
         rig.finish();
-        rig.cluster.manifest(JobId(1), None, &[]).unwrap().parts.remove(0).output.name
+        rig.cluster.manifest(JobId(1), &[], &[]).unwrap().parts.remove(0).output.name
     };
     assert_ne!(output_in_term_two(0x9e37_79b9_7f4a_7c15), output_in_term_two(0xbf58_476d_1ce4_e5b9));
 }

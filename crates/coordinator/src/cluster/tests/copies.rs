@@ -107,7 +107,7 @@ fn when_both_holders_are_wiped_the_loss_is_told_and_a_reload_allows_a_rerun() {
     }
     rig.submit(vec![lone(1, "a")]);
     rig.wait(1);
-    assert_eq!(rig.cluster.manifest(JobId(1), None, &[]).unwrap_err().kind, api::ErrorKind::Lost);
+    assert_eq!(rig.cluster.manifest(JobId(1), &[], &[]).unwrap_err().kind, api::ErrorKind::Lost);
     assert!(rig.job(2).state == JobState::Failed && rig.job(2).error.unwrap().contains("load g again"));
     rig.load("second");
     rig.act(|cluster| cluster.rerun(JobId(1))).unwrap();
@@ -123,7 +123,7 @@ fn a_result_keeps_its_snapshots_ids_until_it_is_removed() {
     (0..4).for_each(|node| rig.start(node));
     assert!(
         rig.cluster
-            .manifest(JobId(1), None, &[])
+            .manifest(JobId(1), &[], &[])
             .unwrap()
             .parts
             .iter()
@@ -158,7 +158,7 @@ fn nothing_is_called_lost_while_its_holders_may_only_be_reconnecting() {
     let mut rig = one_job_done(4);
     (0..4).for_each(|node| rig.kill(node));
     let verdicts = |rig: &Rig| {
-        let refusal = rig.cluster.manifest(JobId(1), None, &[]).unwrap_err().kind;
+        let refusal = rig.cluster.manifest(JobId(1), &[], &[]).unwrap_err().kind;
         (rig.job(1).error.is_some(), rig.cluster.graphs()[0].lost, refusal)
     };
     assert_eq!(verdicts(&rig), (false, false, api::ErrorKind::Unavailable));

@@ -40,7 +40,7 @@ fn a_job_that_was_finished_without_the_machine_is_not_finished_again() {
     let (mut rig, first, orders) = stalled(None);
     let (second, others) = rig.passes.pop_last().unwrap();
     others.iter().for_each(|(&node, order)| rig.finish_on(node, second, order));
-    let output = |rig: &Rig| rig.cluster.manifest(JobId(1), None, &[]).unwrap().parts.remove(0).output.name;
+    let output = |rig: &Rig| rig.cluster.manifest(JobId(1), &[], &[]).unwrap().parts.remove(0).output.name;
     let before = output(&rig);
     rig.hush(0..0, 1);
     assert!(rig.passes.is_empty());

@@ -392,7 +392,7 @@ impl Rig {
 
     fn finish_on(&mut self, node: usize, run: RunId, order: &Pass) {
         (0..order.jobs.len()).for_each(|lane| self.store(run.output(lane), 1, &order.routes));
-        let answers = vec![Ok(Answer { rows: 1, sampled: Vec::new() }); order.jobs.len()];
+        let answers = vec![Ok(Answer { rows: 1, ..Answer::default() }); order.jobs.len()];
         self.tell(node, Report::Run(run, Event::Finished(answers, self.report.clone(), self.version(run))));
     }
 
