@@ -48,16 +48,18 @@ class Graph:
         *,
         max_depth: int | None = None,
         direction: Literal["out", "in", "both"] | None = None,
+        paths: bool | None = None,
         where: str | None = None,
         sources_where: str | None = None,
         uses: Uses | None = None,
     ) -> Job:
-        """`id` and `distance` to the nearest source, for the vertices reached."""
+        """`id` and `distance` to the nearest source, for the vertices reached. `paths` adds `parent`."""
         return self._run(
             "bfs",
             sources=sources,
             max_depth=max_depth,
             direction=direction,
+            paths=paths,
             where=where,
             sources_where=sources_where,
             uses=uses,
@@ -71,6 +73,10 @@ class Graph:
         """`id` and strongly connected `component`, which is named by its smallest id."""
         return self._run("scc", where=where, uses=uses)
 
+    def degree(self, *, where: str | None = None, uses: Uses | None = None) -> Job:
+        """`id`, `in_degree`, `out_degree`, `in_rows` and `out_rows`."""
+        return self._run("degree", where=where, uses=uses)
+
     def kcore(self, k: int | None = None, *, where: str | None = None, uses: Uses | None = None) -> Job:
         """The `id` of each member of the k-core; or, without `k`, `id` and `core` number for all."""
         return self._run("kcore", k=k, where=where, uses=uses)
@@ -80,16 +86,21 @@ class Graph:
         *,
         damping: float | None = None,
         iterations: int | None = None,
+        tolerance: float | None = None,
         sources: Sources | None = None,
         where: str | None = None,
         sources_where: str | None = None,
         uses: Uses | None = None,
     ) -> Job:
-        """`id` and `rank`, personalised if there are `sources`. The defaults are 0.85 and 20."""
+        """`id` and `rank`, personalised if there are `sources`. The defaults are 0.85 and 20.
+
+        It stops early once an iteration changes the ranks by less than `tolerance` in all.
+        """
         return self._run(
             "pagerank",
             damping=damping,
             iterations=iterations,
+            tolerance=tolerance,
             sources=sources,
             where=where,
             sources_where=sources_where,

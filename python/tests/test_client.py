@@ -82,6 +82,20 @@ def test_every_algorithm_agrees_with_networkx(known):
     assert answer(graph.communities(iterations=2)).keys() == set(whole)
 
 
+def test_results_of_several_columns_keep_their_nulls_and_report_their_iterations(cluster, name):
+    graph = cluster.load(name, nx.DiGraph([("a", "b"), ("b", "c"), ("c", "a"), ("c", "d")]))
+    assert graph.bfs("b", paths=True).to_arrow(top=2).to_pylist() == [
+        {"id": "b", "distance": 0, "parent": None},
+        {"id": "c", "distance": 1, "parent": "b"},
+    ]
+    degrees = graph.degree().to_pandas().set_index("id").loc["c"]
+    assert dict(degrees) == {"in_degree": 1, "out_degree": 2, "in_rows": 1, "out_rows": 2}
+    # On a cycle the start vector is already the answer.
+    assert graph.pagerank(tolerance=1e-9, where="id <> 'd'").wait().report()["iterations"] == 1
+    with pytest.raises(phantom.PhantomError, match="weight: it names an edge column"):
+        graph.submit([{"name": "sums", "algorithm": "degree", "weight": "amount"}])["sums"].wait()
+
+
 def test_the_leading_rows_come_with_their_properties(known):
     whole, graph = known
     job = graph.pagerank(where="risk > 0")

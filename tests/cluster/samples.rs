@@ -74,12 +74,14 @@ impl Sample {
         let mut jobs = vec![
             json!({"algorithm": "cc"}),
             json!({"algorithm": "scc"}),
+            json!({"algorithm": "degree"}),
             json!({"algorithm": "kcore"}),
             json!({"algorithm": "kcore", "k": 0}),
             json!({"algorithm": "kcore", "k": 2}),
             json!({"algorithm": "kcore", "k": 1_000_000}),
             json!({"algorithm": "pagerank"}),
             json!({"algorithm": "pagerank", "iterations": 0}),
+            json!({"algorithm": "pagerank", "iterations": 50, "tolerance": 1e-4}),
             json!({"algorithm": "pagerank", "damping": 0, "iterations": 3}),
             json!({"algorithm": "betweenness", "samples": 3, "seed": 7}),
             json!({"algorithm": "communities", "iterations": 4}),
@@ -88,6 +90,7 @@ impl Sample {
             let far = &self.edges[self.edges.len() - 1].1;
             jobs.extend([
                 json!({"algorithm": "bfs", "sources": [src]}),
+                json!({"algorithm": "bfs", "sources": [src], "direction": "both", "paths": true}),
                 json!({"algorithm": "bfs", "sources": [src], "max_depth": 0}),
                 json!({"algorithm": "bfs", "sources": [dst], "direction": "in", "max_depth": 2}),
                 json!({"algorithm": "bfs", "sources": [dst, far, dst], "direction": "both"}),

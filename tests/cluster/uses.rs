@@ -59,6 +59,10 @@ fn a_used_column_that_names_vertices_holds_their_string_ids() -> Result<()> {
     fixture.load("g", &sample, "")?;
     let mut jobs = investigation();
     jobs.push(json!({"algorithm": "cc", "uses": {"p": "parts"}, "where": "p.component < 'account-11'"}));
+    jobs.extend([
+        json!({"name": "paths", "algorithm": "bfs", "sources_where": "risk > 0.9", "paths": true}),
+        json!({"algorithm": "degree", "uses": {"p": "paths"}, "where": "p.parent IS NULL OR p.parent < 'account-2'"}),
+    ]);
     for flags in ["--groups 1", "--groups 4"] {
         fixture.check("g", &sample.reference(), &jobs, flags)?;
     }

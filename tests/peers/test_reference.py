@@ -25,45 +25,61 @@ FILTERS = [
 ]
 
 
-def bfs(graph, sources, direction="out", max_depth=None):
-    view = {"out": graph, "in": graph.reverse(), "both": graph.to_undirected()}[direction]
-    return "distance", nx.multi_source_dijkstra_path_length(view, set(sources), cutoff=max_depth)
+# Each algorithm below gives its columns by name, and each column its values by vertex.
+
+
+def bfs(graph, sources, direction="out", max_depth=None, paths=False):
+    view = {"out": graph, "in": graph.reverse(), "both": graph.to_undirected().to_directed()}[direction]
+    distance = nx.multi_source_dijkstra_path_length(view, set(sources), cutoff=max_depth)
+    nearer = {v: [u for u in view.predecessors(v) if distance.get(u) == distance[v] - 1] for v in distance}
+    parent = {v: min(choices, default=None) for v, choices in nearer.items()}
+    return {"distance": distance} | ({"parent": parent} if paths else {})
+
+
+def degree(graph):
+    peer = igraph.Graph.from_networkx(graph)
+    counts = {way: dict(zip(graph, peer.degree(mode=way), strict=True)) for way in ("in", "out")}
+    return {f"{way}_{what}": counts[way] for what in ("degree", "rows") for way in counts}
 
 
 def cc(graph):
-    return "component", {v: min(part) for part in nx.weakly_connected_components(graph) for v in part}
+    return {"component": {v: min(part) for part in nx.weakly_connected_components(graph) for v in part}}
 
 
 def scc(graph):
     peer = igraph.Graph.from_networkx(graph)
     parts = [peer.vs[part]["_nx_name"] for part in peer.connected_components("strong")]
-    return "component", {v: min(part) for part in parts for v in part}
+    return {"component": {v: min(part) for part in parts for v in part}}
 
 
 def kcore(graph, k=None):
     if k is not None:
-        return None, dict.fromkeys(nx.k_core(graph.to_undirected(), k))
+        return {"id": {v: v for v in nx.k_core(graph.to_undirected(), k)}}
     peer = igraph.Graph.from_networkx(graph.to_undirected())
-    return "core", dict(zip(peer.vs["_nx_name"], peer.coreness(), strict=True))
+    return {"core": dict(zip(peer.vs["_nx_name"], peer.coreness(), strict=True))}
 
 
-def pagerank(graph, iterations, damping=0.85, sources=None):
+def pagerank(graph, iterations, damping=0.85, sources=None, tolerance=None):
     """igraph solves for the limit, which many iterations reach; a few are run on NetworkX's matrix."""
     reset = [float(sources is None or v in sources) for v in graph]
-    if iterations >= 200:
+    if tolerance is not None:
+        # NetworkX runs the same iteration on SciPy, and multiplies its tolerance by the number of vertices.
+        start = dict(zip(graph, reset, strict=True))
+        ranks = nx.pagerank(graph, damping, start, iterations, tolerance / len(graph), start).values()
+    elif iterations >= 200:
         ranks = igraph.Graph.from_networkx(graph).personalized_pagerank(damping=damping, reset=reset)
     else:
         matrix = nx.google_matrix(graph, damping, personalization=dict(zip(graph, reset, strict=True)))
         ranks = [weight / sum(reset) for weight in reset]
         for _ in range(iterations):
             ranks = ranks @ matrix
-    return "rank", dict(zip(graph, map(float, ranks), strict=True))
+    return {"rank": dict(zip(graph, map(float, ranks), strict=True))}
 
 
 def betweenness(graph, sources):
     peer = igraph.Graph.from_networkx(graph)
     scores = peer.betweenness(sources=[n for n, v in enumerate(graph) if v in sources])
-    return "score", dict(zip(graph, scores, strict=True))
+    return {"score": dict(zip(graph, scores, strict=True))}
 
 
 def communities(graph, iterations):
@@ -76,13 +92,17 @@ def communities(graph, iterations):
     label = {v: v for v in graph}
     for _ in range(iterations):
         label = {v: vote(v) for v in graph}
-    return "community", label
+    return {"community": label}
 
 
 def questions(sources):
     yield bfs, {"sources": sources[:1]}
     yield bfs, {"sources": sources, "direction": "in", "max_depth": 2}
     yield bfs, {"sources": sources, "direction": "both"}
+    yield bfs, {"sources": sources, "paths": True}
+    yield bfs, {"sources": sources, "paths": True, "direction": "in", "max_depth": 2}
+    yield bfs, {"sources": sources, "paths": True, "direction": "both"}
+    yield degree, {}
     yield cc, {}
     yield scc, {}
     yield kcore, {}
@@ -90,6 +110,8 @@ def questions(sources):
     yield pagerank, {"iterations": 300}
     yield pagerank, {"iterations": 300, "damping": 0.5, "sources": sources}
     yield pagerank, {"iterations": 3, "sources": sources}
+    yield pagerank, {"iterations": 100, "tolerance": 0.01}
+    yield pagerank, {"iterations": 100, "tolerance": 1e-3, "sources": sources}
     yield betweenness, {"sources": sources}
     yield communities, {"iterations": 5}
 
@@ -124,13 +146,14 @@ def induce(graph, folder, condition):
 
 
 def verify(binary, folder, answers):
-    """Runs `phantom verify` on (job, column, values) triples, and returns the jobs that it rejects."""
-    for job, column, values in answers:
+    """Runs `phantom verify` on (job, columns) pairs, and returns the jobs that it rejects."""
+    for job, columns in answers:
         result = folder / "results" / job["name"]
         result.mkdir(parents=True, exist_ok=True)
-        columns = {"id": list(values)} | ({column: list(values.values())} if column else {})
-        pq.write_table(pa.table(columns), result / "part.parquet")
-    (folder / "jobs.jsonl").write_text("".join(json.dumps(job) + "\n" for job, _, _ in answers))
+        ids = list(next(iter(columns.values())))
+        table = {"id": ids} | {name: [values[v] for v in ids] for name, values in columns.items()}
+        pq.write_table(pa.table(table), result / "part.parquet")
+    (folder / "jobs.jsonl").write_text("".join(json.dumps(job) + "\n" for job, _ in answers))
     flags = "--edges edges.parquet --vertices vertices.parquet --results results --json"
     run = subprocess.run([binary, "verify", "jobs.jsonl", *flags.split()], cwd=folder, capture_output=True)
     assert run.stdout, run.stderr
@@ -140,11 +163,11 @@ def verify(binary, folder, answers):
 
 
 def spoil(column, values, graph):
-    """The same answer with one row slightly wrong."""
+    """The same column with one row slightly wrong."""
     (v, value), *rest = values.items()
-    if column is None:
+    if column == "id":
         return dict(rest)
-    if column in ("component", "community"):
+    if column in ("component", "community", "parent"):
         return values | {v: next(w for w in graph if w != value)}
     return values | {v: value + (1 if isinstance(value, int) else 3e-6 * max(value, 1))}
 
@@ -160,8 +183,12 @@ def test_verify_accepts_the_peers_answers_and_nothing_else(binary, tmp_path, see
         for algorithm, parameters in questions(sources):
             job = {"name": f"job-{len(answers)}", "algorithm": algorithm.__name__, **parameters}
             job |= {"where": condition} if condition else {}
-            answers.append((job, *algorithm(subgraph, **parameters)))
+            answers.append((job, algorithm(subgraph, **parameters)))
 
     assert verify(binary, tmp_path, answers) == {}
-    spoilt = [(job, column, spoil(column, values, graph)) for job, column, values in answers]
-    assert len(verify(binary, tmp_path, spoilt)) == len(answers)
+    spoilt = [
+        (job | {"name": f"{job['name']}-{column}"}, columns | {column: spoil(column, values, graph)})
+        for job, columns in answers
+        for column, values in columns.items()
+    ]
+    assert len(verify(binary, tmp_path, spoilt)) == len(spoilt)

@@ -1,6 +1,7 @@
-//! Breadth-first search: each reached vertex's distance to the nearest source.
+//! Breadth-first search: each reached vertex's distance to the nearest source, and with `paths` its parent.
 
-use phantom_engine::{Direction, Graph, Output, Result, Search};
+use bytemuck::{Pod, Zeroable};
+use phantom_engine::{Direction, Graph, Key, Levels, Merge, Output, Result, Search};
 use serde::Deserialize;
 
 use crate::algorithm::{Algorithm, Sources};
@@ -11,13 +12,15 @@ pub struct Bfs {
     max_depth: Option<u64>,
     #[serde(default)]
     direction: Direction,
+    #[serde(default)]
+    paths: bool,
 }
 
 impl Algorithm for Bfs {
     const SOURCES: Sources = Sources::Required;
 
     fn columns(&self) -> &'static [&'static str] {
-        &["distance"]
+        if self.paths { &["distance", "parent"] } else { &["distance"] }
     }
 
     async fn run(&self, graph: &mut Graph) -> Result<Output> {
@@ -29,19 +32,61 @@ impl Algorithm for Bfs {
         while Some(search.depth()) != self.max_depth && search.advance(graph).await? {
             graph.add_level(&mut distance, search.frontier());
         }
+        if self.paths {
+            drop(search);
+            return self.with_parents(graph, &distance).await;
+        }
         Ok(graph.output(distance.members(), |v| distance.get(v)))
     }
 
     fn sweeps(&self, _: usize) -> f64 {
         // A skewed graph is mostly reached within four hops, and a bottom-up step leaves most rows early.
-        match self.max_depth {
+        let search = match self.max_depth {
             Some(..=2) => 0.02,
             Some(3) => 0.2,
             _ => 0.5,
-        }
+        };
+        if self.paths { 4.0 * search } else { search }
     }
 
     fn is_alike(&self, other: &Self) -> bool {
-        self.direction == other.direction
+        self.direction == other.direction && self.paths == other.paths
+    }
+}
+
+impl Bfs {
+    /// Finds all parents in one more superstep, so that the search itself still takes one bit a message. Of a vertex's
+    /// neighbours, none is more than one step nearer, so the nearest with the smallest id is its parent.
+    async fn with_parents(&self, graph: &mut Graph, distance: &Levels) -> Result<Output> {
+        graph.alone().await?;
+        let reached = distance.members();
+        let offers = graph.mailbox();
+        graph.vertex_map(reached, |v| {
+            let distance = distance.get(v);
+            if Some(u64::from(distance)) != self.max_depth {
+                offers.send(v, Parent { distance, key: v.key() });
+            }
+        });
+        graph.edge_map(self.direction, &offers, reached).await?;
+        Ok(graph.output(reached, |v| {
+            let distance = distance.get(v);
+            (distance, (distance > 0).then(|| Key(offers.received(v).key)))
+        }))
+    }
+}
+
+/// A vertex that offers to be its neighbours' parent. The nearest wins, and then the one with the smallest id.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
+#[repr(C, packed)]
+struct Parent {
+    distance: u32,
+    key: i64,
+}
+
+impl Merge for Parent {
+    const NOTHING: Self = Self { distance: u32::MAX, key: i64::MAX };
+
+    fn merge(self, other: Self) -> Self {
+        self.min(other)
     }
 }

@@ -11,6 +11,8 @@ mod betweenness;
 mod bfs;
 mod cc;
 mod communities;
+mod degree;
+mod edge_column;
 mod entry;
 mod kcore;
 mod pagerank;

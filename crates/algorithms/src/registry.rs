@@ -13,6 +13,7 @@ const STANDARD: &[Entry] = &[
     Entry::of::<crate::betweenness::Betweenness>("betweenness"),
     Entry::of::<crate::communities::Communities>("communities"),
     Entry::of::<crate::scc::StrongComponents>("scc"),
+    Entry::of::<crate::degree::Degrees>("degree"),
 ];
 
 /// A set of named algorithms. A process builds one when it starts, and keeps it until it ends.
@@ -42,11 +43,6 @@ impl Registry {
     /// Refuses a job whose algorithm, fields or parameters are wrong, with a message for its user.
     pub fn check(self, job: &Job) -> Result<(), String> {
         (self.find(job)?.check)(job).map(|_| ())
-    }
-
-    /// The names of a job's output columns beside `id`, or what is wrong with the job.
-    pub fn columns(self, job: &Job) -> Result<&'static [&'static str], String> {
-        (self.find(job)?.check)(job)
     }
 
     /// The names of a job's output columns beside `id`, or what is wrong with the job.

@@ -76,6 +76,8 @@ pub(crate) struct Reading {
     pub samples: Option<u64>,
     /// Whether it ran a task for each source.
     pub has_forked: bool,
+    /// The narrowest format that it accepts, if it has said.
+    pub narrowest_format: Option<Format>,
     /// The widest format that the numbers which it stored may come to need.
     pub widest_format: Option<Format>,
     /// Whether it had message slots remember which lanes they lead to.

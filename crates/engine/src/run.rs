@@ -173,7 +173,9 @@ pub fn rehearse(program: &Program, is_filtered: bool, has_sources: bool) -> Need
         };
         let scheduler = Scheduler::new(session, [starter(program.clone(), setup, Outcome::default())], 1);
         let ending = scheduler.run(REHEARSED_TURNS).now_or_never();
-        if ending.expect("a program waits only for its graph") == Ok(Ending::TooCoarse) {
+        if ending.expect("a program waits only for its graph") == Ok(Ending::TooCoarse)
+            || Some(format) < job.reading().narrowest_format
+        {
             continue;
         }
         let attempt = Attempt { format, job: job.reading(), source: source.reading() };

@@ -47,6 +47,7 @@ impl Used {
         for batch in reader.build()? {
             let batch = batch?;
             for (row, id) in ids(batch.column(0))?.iter().enumerate() {
+                let id = id.as_ref().context("an id is NULL")?;
                 let vertex = graph.numbering.find(id).with_context(|| format!("{id} is not a vertex"))?;
                 for (name, column) in names.iter().zip(batch.columns()) {
                     self.0.get_mut(name).expect("it was just added")[vertex] = value(column, row)?;

@@ -1,27 +1,31 @@
 //! PageRank by power iteration, personalised if a job names sources (Page et al., 1999).
 //!
 //! The start vector, the teleport and the rank of vertices with no out-edge all go evenly to the sources, or to every
-//! vertex if there are none.
+//! vertex if there are none. With a `tolerance` it stops once an iteration changes the ranks by less, in L1.
 
 mod family;
 mod power;
 
-use phantom_engine::{Graph, Output, Result};
+use phantom_engine::{Graph, Output, Result, Sum};
 use serde::Deserialize;
 
 use self::power::PowerIteration;
 use crate::algorithm::{Algorithm, Sources};
+use crate::edge_column::EdgeColumn;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct PageRank {
     damping: f64,
     iterations: u64,
+    tolerance: Option<f64>,
+    #[serde(rename = "weight")]
+    _weight: Option<EdgeColumn>,
 }
 
 impl Default for PageRank {
     fn default() -> Self {
-        Self { damping: 0.85, iterations: 20 }
+        Self { damping: 0.85, iterations: 20, tolerance: None, _weight: None }
     }
 }
 
@@ -33,6 +37,9 @@ impl Algorithm for PageRank {
     }
 
     async fn run(&self, graph: &mut Graph) -> Result<Output> {
+        if let Some(tolerance) = self.tolerance {
+            return self.converge(graph, tolerance).await;
+        }
         let power = PowerIteration::start(graph, self.damping).await?;
         for _ in 0..self.iterations {
             power.iterate(graph, |_, _| ()).await?;
@@ -41,6 +48,9 @@ impl Algorithm for PageRank {
     }
 
     fn check(&self, _: bool) -> Result<(), String> {
+        if let Some(tolerance @ ..0.0) = self.tolerance {
+            return Err(format!("`tolerance` is {tolerance}: it must be at least 0"));
+        }
         match self.damping {
             0.0..1.0 => Ok(()),
             damping => Err(format!("`damping` is {damping}: it must be at least 0 and below 1")),
@@ -48,19 +58,47 @@ impl Algorithm for PageRank {
     }
 
     fn sweeps(&self, _: usize) -> f64 {
-        self.iterations as f64
+        // Each iteration changes the ranks by at most `damping` times as much as the last, and the first by at most 2.
+        let enough =
+            self.tolerance.map_or(f64::INFINITY, |tolerance| 1.0 + (tolerance / 2.0).log(self.damping));
+        enough.min(self.iterations as f64).max(0.0)
     }
 
     /// No job waits for a pass that is many times as long as its own would be.
     fn is_alike(&self, other: &Self) -> bool {
-        self.iterations.max(other.iterations) / 3 <= self.iterations.min(other.iterations)
+        let [mine, theirs] = [self, other].map(|job| job.sweeps(0));
+        self.tolerance.is_some() == other.tolerance.is_some()
+            && (mine.max(theirs) / 3.0).floor() <= mine.min(theirs)
     }
 
-    fn is_family(_: &[Self]) -> bool {
-        true
+    fn is_family(jobs: &[Self]) -> bool {
+        jobs.iter().all(|job| job.tolerance.is_none())
     }
 
     async fn run_family(jobs: &[Self], graph: &mut Graph) -> Result<Vec<Output>> {
         family::run(graph, jobs.iter().map(|job| (job.damping, job.iterations)).collect()).await
+    }
+}
+
+impl PageRank {
+    async fn converge(&self, graph: &mut Graph, tolerance: f64) -> Result<Output> {
+        // The change is a difference of nearly equal ranks, which the engine's bound on errors does not cover.
+        graph.keep_full_precision();
+        let vertices = graph.vertices();
+        let power = PowerIteration::start(graph, self.damping).await?;
+        let previous = graph.field();
+        let mut iterations = 0;
+        while iterations < self.iterations {
+            power.iterate(graph, |v, rank| previous.set(v, rank)).await?;
+            iterations += 1;
+            let Sum(change) =
+                graph.reduce(&vertices, |v| Sum((power.rank(v) - previous.get(v)).abs())).await?;
+            if change < tolerance {
+                break;
+            }
+        }
+        let mut output = graph.output(&vertices, |v| power.rank(v));
+        output.iterations = Some(iterations);
+        Ok(output)
     }
 }

@@ -100,6 +100,16 @@ fn passes() -> Vec<Vec<Job>> {
     passes.push(lanes(3, &|i| json!({"algorithm": "betweenness", "samples": 3, "seed": i})));
     passes.push(lanes(6, &|_| json!({"algorithm": "cc"})));
     passes.push(lanes(3, &|_| json!({"algorithm": "scc"})));
+    passes.push(lanes(3, &|_| json!({"algorithm": "degree"})));
+    for (count, direction) in [(1, "out"), (3, "in"), (9, "both")] {
+        let bfs = |i: usize| json!({"algorithm": "bfs", "sources": [i * 5, 0], "direction": direction, "max_depth": 8 - i, "paths": true});
+        passes.push(lanes(count, &bfs));
+    }
+    // The last tolerance is below what ranks in 32 bits could show, and the one before it is never reached.
+    for (count, tolerance, iterations) in [(1, 1e-2, 30), (3, 1e-3, 30), (2, 1e-12, 4), (1, 1e-9, 30)] {
+        let rank = |i| json!({"algorithm": "pagerank", "damping": 0.45, "tolerance": tolerance, "iterations": iterations, "sources": if i > 1 { json!([0]) } else { Value::Null }});
+        passes.push(lanes(count, &rank));
+    }
     passes.push(lanes(7, &|i| json!({"algorithm": "kcore", "k": 2 * i})));
     for i in [0, 1] {
         let alone = |jobs: &[Value]| pass(jobs.iter().map(|job| filtered(job.clone(), i)));

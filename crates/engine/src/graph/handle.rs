@@ -173,6 +173,11 @@ impl Graph {
         Table::new(&mut self.job.session.lock(), &self.job.subgraph.vertices, len, charge)
     }
 
+    /// Has real numbers stored and sent in 64 bits or more, as a program that subtracts them needs. Call it first.
+    pub fn keep_full_precision(&mut self) {
+        self.meter.note(|reading| reading.narrowest_format = Some(Format::Double));
+    }
+
     /// Waits until the pass's other jobs have ended, or wait here too, and then runs the rest of the program alone.
     ///
     /// Call it before a phase that holds much state and gains little from sharing supersteps. That state is then

@@ -1,4 +1,4 @@
-//! Breadth-first search: each vertex's distance from the nearest source.
+//! Breadth-first search: each vertex's distance from the nearest source, and with `paths` its parent.
 
 use anyhow::Result;
 use phantom_format::jobs::Id;
@@ -17,6 +17,8 @@ pub struct Parameters {
     max_depth: Option<u64>,
     #[serde(default)]
     direction: Direction,
+    #[serde(default)]
+    paths: bool,
 }
 
 #[derive(Default, Deserialize)]
@@ -36,7 +38,20 @@ pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Result<Answer<
         Direction::In => search(graph, sources, max_depth, |v| graph.predecessors(v)),
         Direction::Both => search(graph, sources, max_depth, |v| graph.neighbours(v)),
     };
-    Ok(super::answer(graph, order.into_iter(), [("distance", Values::Counts(distance))]))
+    let parents = parameters.paths.then(|| {
+        let mut parent = graph.array(None);
+        for &v in order.iter().filter(|&&v| distance[v] > 0) {
+            let is_nearer = |&u: &Vertex| distance[u] == distance[v] - 1;
+            parent[v] = match parameters.direction {
+                Direction::Out => graph.predecessors(v).filter(is_nearer).min(),
+                Direction::In => graph.successors(v).filter(is_nearer).min(),
+                Direction::Both => graph.neighbours(v).filter(is_nearer).min(),
+            };
+        }
+        ("parent", Values::LabelsOrNulls(parent))
+    });
+    let columns = [("distance", Values::Counts(distance))].into_iter().chain(parents);
+    Ok(super::answer(graph, order.into_iter(), columns))
 }
 
 /// The vertices reached, nearest first, and every vertex's distance.

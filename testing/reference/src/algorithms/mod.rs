@@ -7,6 +7,7 @@ mod betweenness;
 mod bfs;
 mod cc;
 mod communities;
+mod degree;
 mod kcore;
 mod pagerank;
 mod scc;
@@ -38,6 +39,7 @@ pub(crate) fn solve_on<'g>(subgraph: &Subgraph<'g>, job: &Job) -> Result<Answer<
         "bfs" => bfs::solve(subgraph, parameters(job)?),
         "cc" => Ok(cc::solve(subgraph, parameters(job)?)),
         "communities" => Ok(communities::solve(subgraph, parameters(job)?)),
+        "degree" => Ok(degree::solve(subgraph, parameters(job)?)),
         "kcore" => Ok(kcore::solve(subgraph, parameters(job)?)),
         "pagerank" => pagerank::solve(subgraph, parameters(job)?),
         "scc" => Ok(scc::solve(subgraph, parameters(job)?)),

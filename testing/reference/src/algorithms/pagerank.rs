@@ -13,12 +13,14 @@ use crate::subgraph::Subgraph;
 pub struct Parameters {
     damping: Option<f64>,
     iterations: Option<u64>,
+    tolerance: Option<f64>,
     sources: Option<Vec<Id>>,
 }
 
 pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Result<Answer<'g>> {
     let damping = parameters.damping.unwrap_or(0.85);
     ensure!((0.0..1.0).contains(&damping), "`damping` is out of range");
+    ensure!(parameters.tolerance.is_none_or(|tolerance| tolerance >= 0.0), "`tolerance` is negative");
     let sources = match parameters.sources {
         Some(ids) => graph.sources(&ids)?,
         None => graph.vertices().collect(),
@@ -29,7 +31,9 @@ pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Result<Answer<
     graph.vertices().for_each(|v| degree[v] = graph.successors(v).count());
 
     let mut rank = teleport.clone();
-    for _ in 0..parameters.iterations.unwrap_or(20) {
+    let mut iterations = 0;
+    while iterations < parameters.iterations.unwrap_or(20) {
+        let previous = parameters.tolerance.map(|tolerance| (tolerance, rank.clone()));
         let dangling: f64 = graph.vertices().filter(|&v| degree[v] == 0).map(|v| rank[v]).sum();
         let share: Vec<f64> = (0..rank.len()).map(|v| rank[v] / degree[v].max(1) as f64).collect();
         rank.par_iter_mut().enumerate().filter(|&(v, _)| graph.contains(v)).for_each(|(v, rank)| {
@@ -37,7 +41,16 @@ pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Result<Answer<
             let received: f64 = graph.graph.predecessors.of(v).map(|u| share[u]).sum();
             *rank = damping * (received + dangling * teleport[v]) + (1.0 - damping) * teleport[v];
         });
+        iterations += 1;
+        if let Some((tolerance, previous)) = previous
+            && rank.iter().zip(previous).map(|(new, old)| (new - old).abs()).sum::<f64>() < tolerance
+        {
+            break;
+        }
     }
     let floor = 1.0 / graph.vertices().count() as f64;
-    Ok(super::answer(graph, graph.vertices(), [("rank", Values::Reals { values: rank, floor })]))
+    let mut answer =
+        super::answer(graph, graph.vertices(), [("rank", Values::Reals { values: rank, floor })]);
+    answer.table.iterations = parameters.tolerance.map(|_| iterations);
+    Ok(answer)
 }

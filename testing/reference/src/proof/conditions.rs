@@ -45,6 +45,9 @@ impl Conditions {
         let find =
             |id: &Id| if let Id::Int(id) = id { slots.find(*id) } else { bail!("{id} is not an integer") };
         Ok(match job.algorithm.as_str() {
+            "bfs" if job.params.get("paths").is_some_and(|paths| paths == true) => {
+                bail!("one sweep cannot check the parents of a search")
+            }
             "bfs" => Self::Levels {
                 sources: job.sources.iter().flatten().map(find).collect::<Result<_>>()?,
                 max_depth: number("max_depth").unwrap_or(u64::MAX),
