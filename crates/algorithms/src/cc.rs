@@ -27,7 +27,7 @@ impl Algorithm for Components {
     }
 
     async fn run(&self, graph: &mut Graph) -> Result<Output> {
-        let hub = graph.reduce(&graph.vertices(), |v| Min(v.address())).await?;
+        let hub = graph.smallest_address(&graph.vertices()).await?;
         let start = graph.set();
         graph.at(hub.0, |v| start.insert(v));
         let mut search = Search::new(graph, &start, Direction::Both);

@@ -82,7 +82,7 @@ impl Protocol for Vote {
         false
     }
 
-    fn column(&self, voter: Voter, _: i64) -> u32 {
-        voter.votes
+    fn column(&self, voter: Voter, _: i64) -> Option<u32> {
+        Some(voter.votes)
     }
 }

@@ -3,6 +3,8 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use phantom_runtime::Workers;
+
 use crate::cells::Words;
 
 /// The bits that one word of the summary stands for.
@@ -16,7 +18,15 @@ pub(crate) struct Bits {
 
 impl Bits {
     pub fn new(len: usize) -> Self {
-        Self { words: Words::zeroed(len.div_ceil(64)), summary: Words::zeroed(len.div_ceil(BLOCK)) }
+        Self::with_workers(len, &Workers::inline())
+    }
+
+    /// As [`new`](Self::new), with help in faulting its memory in.
+    pub fn with_workers(len: usize, workers: &Workers) -> Self {
+        Self {
+            words: Words::zeroed(len.div_ceil(64), workers),
+            summary: Words::zeroed(len.div_ceil(BLOCK), workers),
+        }
     }
 
     pub fn size(&self) -> usize {
@@ -119,11 +129,6 @@ impl Bits {
             ones(block * 64, noted).for_each(|word| self.words[word].store(0, Relaxed));
             self.summary[block].store(0, Relaxed);
         }
-    }
-
-    /// Adds the members that another set has in a range of whole blocks, which no other thread may change meanwhile.
-    pub fn insert_all(&self, other: &Self, range: Range<usize>) {
-        other.words(range).for_each(|(first, bits)| self.insert_word(first, bits));
     }
 
     /// Which words of a [`BLOCK`] may hold members.

@@ -1,5 +1,6 @@
 //! The memory that a superstep along the edges works in.
 
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use crate::bits::Bits;
@@ -21,6 +22,8 @@ pub(crate) struct Buffers<U: Update> {
     pub inbox: Cells<U>,
     /// The proxies whose inbox counts. After those, each side's terminals that have something to send.
     pub reached: Bits,
+    /// The masters that are a target in any lane, once a superstep has needed that.
+    pub targets: OnceLock<Bits>,
     /// For each side, how many mirrors have used their outbox.
     pub mirrors_copying: [AtomicUsize; 2],
     /// For each side, how many mirrors have used their inbox.
@@ -37,10 +40,11 @@ impl<U: Update> Buffers<U> {
         let masters = context.masters();
         let terminals = context.layout.sides.iter().map(|side| side.terminal_count()).sum::<usize>();
         Self {
-            outbox: Cells::pooled(proxies, masters, &context.workers, &context.pool),
-            sending: Bits::new(proxies),
-            inbox: Cells::pooled(proxies, masters, &context.workers, &context.pool),
-            reached: Bits::new(proxies + terminals),
+            outbox: Cells::unzeroed(proxies, masters, &context.workers, &context.pool),
+            sending: Bits::with_workers(proxies, &context.workers),
+            inbox: Cells::unzeroed(proxies, masters, &context.workers, &context.pool),
+            reached: Bits::with_workers(proxies + terminals, &context.workers),
+            targets: OnceLock::new(),
             mirrors_copying: Default::default(),
             mirrors_merging: Default::default(),
             masters,

@@ -47,7 +47,7 @@ const STAGGER: usize = 2 * CACHE_LINE;
 const PAGE: usize = 4096;
 
 /// The bytes that one thread zeroes at a time.
-const ZEROED_TOGETHER: usize = 1 << 20;
+const ZEROED_TOGETHER: usize = 1 << 19;
 
 /// The mappings that a pass has freed, kept for its next containers of the same size.
 ///
@@ -96,6 +96,23 @@ impl<T: Pod> Cells<T> {
 
     /// As [`new`](Self::new), but it may reuse memory, and then only the first `resident` items are zero.
     pub fn pooled(len: usize, resident: usize, workers: &Workers, pool: &Pool) -> Self {
+        Self::reusing(len, resident, workers, pool, |bytes| {
+            workers.map(bytes.chunks_mut(ZEROED_TOGETHER), |chunk| chunk.fill(0));
+        })
+    }
+
+    /// As [`pooled`](Self::pooled), but items may hold any bytes.
+    pub fn unzeroed(len: usize, resident: usize, workers: &Workers, pool: &Pool) -> Self {
+        Self::reusing(len, resident, workers, pool, |_| ())
+    }
+
+    fn reusing(
+        len: usize,
+        resident: usize,
+        workers: &Workers,
+        pool: &Pool,
+        clean: impl FnOnce(&mut [u8]),
+    ) -> Self {
         static MADE: AtomicUsize = AtomicUsize::new(0);
         const { assert!(align_of::<T>() <= STAGGER, "an array is aligned only to its stagger") };
         assert!(resident <= len, "only items of the array can be resident");
@@ -109,7 +126,7 @@ impl<T: Pod> Cells<T> {
         let resident_bytes = start + resident * size_of::<T>();
         let mut pages = match pool.take(bytes) {
             Some(mut pages) => {
-                workers.map(pages[..resident_bytes].chunks_mut(ZEROED_TOGETHER), |chunk| chunk.fill(0));
+                clean(&mut pages[..resident_bytes]);
                 pages
             }
             None => Pages::resident(bytes, resident_bytes, workers),
@@ -143,8 +160,8 @@ impl<T: Pod> Cells<T> {
 pub(crate) struct Words(Cells<u64>);
 
 impl Words {
-    pub fn zeroed(len: usize) -> Self {
-        Self(Cells::new(len, len, &Workers::inline()))
+    pub fn zeroed(len: usize, workers: &Workers) -> Self {
+        Self(Cells::new(len, len, workers))
     }
 }
 

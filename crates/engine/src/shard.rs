@@ -41,6 +41,25 @@ impl<'a> Shard<'a> {
         masters.map(move |master| unsafe { Vertex::lend(self.context, master) })
     }
 
+    /// Maps its [`members`](Self::members). The loops are written out, which makes them several times as quick.
+    #[inline]
+    pub fn map_members<R>(self, set: &Bits, len: usize, mut map: impl FnMut(Vertex<'a>) -> R) -> Vec<R> {
+        let mut results = Vec::with_capacity(len);
+        for run in self.runs() {
+            for (first, bits) in set.words(run.masters) {
+                let mut left = bits;
+                // Knowing the count beforehand spares each result a check for room.
+                results.extend((0..bits.count_ones()).map(|_| {
+                    let master = first / 64 * 64 + left.trailing_zeros() as usize % 64;
+                    left &= left.wrapping_sub(1);
+                    // SAFETY: as in `members`.
+                    map(unsafe { Vertex::lend(self.context, master) })
+                }));
+            }
+        }
+        results
+    }
+
     /// A bit for each of its indices, which says whether that vertex is in `set`.
     pub fn bitmap(self, set: &Bits) -> Vec<u64> {
         let numbering = self.numbering();

@@ -61,6 +61,11 @@ impl Context {
         self.layout.numbering.masters()
     }
 
+    /// A new set of masters, empty.
+    pub fn new_set(&self) -> Bits {
+        Bits::with_workers(self.masters(), &self.workers)
+    }
+
     /// The master that has a number in the whole layout, if it is one of the [`vertices`](Self::vertices).
     #[inline]
     pub fn find(&self, whole_number: usize) -> Option<usize> {

@@ -45,6 +45,7 @@ impl Layout {
     }
 
     /// The key of a master.
+    #[inline]
     pub fn key(&self, master: usize) -> i64 {
         let (local_shard, index) = self.numbering.split(master);
         self.keys[local_shard][index]

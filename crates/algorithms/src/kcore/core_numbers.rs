@@ -61,7 +61,7 @@ pub async fn core_numbers(graph: &mut Graph) -> Result<Table<Bound, Counters>> {
         }
         let few = degrees / BUSY / u64::from(ceiling);
         let budget = if floor < LOWEST_TO_WAIT { u64::MAX } else { few };
-        let announcements = Announcements { ceiling };
+        let announcements = Announcements { floor, ceiling };
         let pushed = graph.sparse_push(&announcements, &bounds, &frontier, &undecided, budget).await?;
         if pushed.frontier > 0 {
             floor = announcements.level_at(pushed.urgency);
@@ -96,6 +96,8 @@ struct Fall {
 
 /// One superstep of announcements.
 struct Announcements {
+    /// No bound falls below it, so no histogram needs a count for it. That spares most announcements a second read.
+    floor: u32,
     ceiling: u32,
 }
 
@@ -117,7 +119,7 @@ impl Protocol for Announcements {
     fn send(&self, bound: &mut Bound, histogram: Row<Counters>) -> Fall {
         let old_level = bound.level;
         bound.level = old_level.min(self.ceiling).min(histogram.columns());
-        while bound.support < bound.level {
+        while bound.support < bound.level && bound.level > self.floor {
             bound.level -= 1;
             bound.support += histogram.get(bound.level);
         }
@@ -126,7 +128,7 @@ impl Protocol for Announcements {
     }
 
     /// Moves the neighbours within the histogram, or into it, and then the vertex may have lost its support.
-    #[inline]
+    #[inline(always)]
     fn receive(&self, bound: &mut Bound, histogram: Row<Counters>, fall: Fall, neighbours: u32) -> bool {
         let to = self.level_at(fall.depth);
         let from = if fall.length == 0 { UNANNOUNCED } else { to + u32::from(fall.length) };
@@ -134,7 +136,9 @@ impl Protocol for Announcements {
         if to >= own {
             return false;
         }
-        histogram.add(to, neighbours as i32);
+        if to > self.floor {
+            histogram.add(to, neighbours as i32);
+        }
         if from < own {
             histogram.add(from, -(neighbours as i32));
             return false;
@@ -144,8 +148,8 @@ impl Protocol for Announcements {
     }
 
     #[inline]
-    fn column(&self, _: Bound, fall: Fall) -> u32 {
-        self.level_at(fall.depth)
+    fn column(&self, _: Bound, fall: Fall) -> Option<u32> {
+        Some(self.level_at(fall.depth)).filter(|&level| level > self.floor)
     }
 
     #[inline]

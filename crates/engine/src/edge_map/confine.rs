@@ -51,7 +51,7 @@ impl Engine {
             return Ok(());
         }
         let sets: Vec<_> = subgraphs.iter().map(|(lane, subgraph)| (*lane, &*subgraph.vertices)).collect();
-        let lanes = by_lane.then(|| Words::zeroed(self.plan.marks.div_ceil(4)));
+        let lanes = by_lane.then(|| Words::zeroed(self.plan.marks.div_ceil(4), &self.context.workers));
         let heard = match &lanes {
             Some(lanes) => {
                 let note = |mark: usize, wanted: u16| {

@@ -12,7 +12,6 @@ use crate::buffers::Buffers;
 use crate::engine::Engine;
 use crate::sweep::{Grain, for_each_block, words_of};
 use crate::update::Update;
-use crate::vertex::Context;
 
 /// Up to this many vertices of a word are handled one by one, which is quicker than transposing all 64.
 const FEW: u32 = 4;
@@ -78,10 +77,15 @@ pub(super) fn gather<U: Update>(
 }
 
 /// The masters that are a target of any participant.
-pub(super) fn unite_targets(context: &Context, participants: &[Participant]) -> Bits {
-    let united = Bits::new(context.masters());
+pub(super) fn unite_targets<'a, U: Update>(
+    buffers: &'a Buffers<U>,
+    engine: &mut Engine,
+    participants: &[Participant],
+) -> &'a Bits {
+    let united = buffers.targets.get_or_init(|| engine.context.new_set());
+    engine.clear(&[united]);
     let sets: Vec<&Bits> = participants.iter().map(|participant| participant.targets).collect();
-    for_each_block(context, &sets, Grain::Words, |block, occupied, _| {
+    for_each_block(&engine.context, &sets, Grain::Words, |block, occupied, _| {
         for first in words_of(block, occupied) {
             united.insert_word(first, sets.iter().fold(0, |targets, set| targets | set.word(first)));
         }

@@ -73,15 +73,24 @@ impl<U: Update> Superstep<'_, U> {
         let mut marks = reached.appender();
         let wanted = self.targets.test();
         let was_reached = reached.test();
-        self.pull(neighbours, piece, rows, flow, all, |master, total| {
-            if wanted(master) {
-                let lock = piece.partial.then(|| hubs.lock());
+        self.pull(
+            neighbours,
+            piece,
+            rows,
+            flow,
+            all,
+            #[inline(always)]
+            |master, total| {
+                if !wanted(master) {
+                    return;
+                }
+                let turn = piece.partial.then(|| hubs.lock());
                 inbox[master].set(if was_reached(master) { inbox[master].get().merge(total) } else { total });
-                match lock {
+                match turn {
                     Some(_held) => reached.appender().insert(master),
                     None => marks.insert(master),
                 }
-            }
-        });
+            },
+        );
     }
 }

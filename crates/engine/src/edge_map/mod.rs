@@ -77,14 +77,10 @@ impl<U: Update> Kernel for Buffers<U> {
             let tally = Tally { lanes, ..engine.tally() };
             engine.clear(&Vec::from_iter(participants.iter().map(|participant| participant.sending)));
 
-            let united;
             let targets = match participants {
                 [only] => only.targets,
                 _ if senders * TOO_FEW_TO_AIM < masters => &context.vertices,
-                _ => {
-                    united = lanes::unite_targets(&context, participants);
-                    &united
-                }
+                _ => lanes::unite_targets(self, engine, participants),
             };
 
             let (step, channel) = Superstep::new(engine, self, targets, direction.flows(), senders);

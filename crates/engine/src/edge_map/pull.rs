@@ -194,23 +194,23 @@ impl<'a, U: Update, F: FnMut(usize, U)> Chunk<'a, U, F> {
         let proxies = &self.entries;
         proxies[..AHEAD].iter().for_each(|proxy| prefetch(outbox, proxy.number()));
         let mut next = 0;
-        let mut open = self.open.take();
-        for (i, &(row, end)) in self.ends[..self.rows].iter().enumerate() {
-            let mut total = U::NOTHING;
-            if i == 0
-                && let Some((earlier, sum)) = open.take()
-            {
-                if earlier == row { total = sum } else { (self.emit)(earlier as usize, sum) }
+        if let Some(&(first_row, _)) = self.ends[..self.rows].first() {
+            let (mut open_row, mut total) = self.open.unwrap_or((first_row, U::NOTHING));
+            for &(row, end) in &self.ends[..self.rows] {
+                if row != open_row {
+                    (self.emit)(open_row as usize, total);
+                    open_row = row;
+                    total = U::NOTHING;
+                }
+                let end = end as usize;
+                for (&proxy, &later) in proxies[next..end].iter().zip(&proxies[next + AHEAD..end + AHEAD]) {
+                    prefetch(outbox, later.number());
+                    total = total.merge(U::unpack(outbox[proxy.number()].get()));
+                }
+                next = end;
             }
-            let end = end as usize;
-            for (&proxy, &later) in proxies[next..end].iter().zip(&proxies[next + AHEAD..end + AHEAD]) {
-                prefetch(outbox, later.number());
-                total = total.merge(U::unpack(outbox[proxy.number()].get()));
-            }
-            next = end;
-            if i + 1 < self.rows { (self.emit)(row as usize, total) } else { open = Some((row, total)) }
+            self.open = Some((open_row, total));
         }
-        self.open = open;
         self.len = 0;
         self.rows = 0;
     }

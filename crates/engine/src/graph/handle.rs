@@ -102,7 +102,7 @@ impl Graph {
 
     /// A new set, empty.
     pub fn set(&mut self) -> VertexSet {
-        let bits = self.job.session.lock().containers.track(Bits::new(self.job.session.context.masters()));
+        let bits = self.job.session.lock().containers.track(self.job.session.context.new_set());
         let pass = self.job.session.context.pass;
         VertexSet(Vertices { bits, pass, _charge: Some(Arc::new(self.charge(Cost::bits(1)))) })
     }

@@ -74,7 +74,6 @@ impl Graph {
 /// One shard's part of an output, with its number of rows.
 fn encode<R: OutputRow>(shard: Shard, set: &Bits, row: impl Fn(Vertex) -> R) -> (u64, Bytes) {
     let members = Bitmap::from_words(shard.bitmap(set), shard.len);
-    let mut rows = Vec::with_capacity(members.count());
-    shard.members(set).for_each(|v| rows.push(row(v)));
+    let rows = shard.map_members(set, members.count(), row);
     (rows.len() as u64, Part { rows: members, columns: R::columns(rows) }.encode().into())
 }

@@ -2,10 +2,12 @@
 
 use std::any::TypeId;
 
+use phantom_layout::Address;
+
 use super::handle::Graph;
 use crate::error::Result;
 use crate::mailbox::{Mailbox, Message};
-use crate::merge::{Merge, Sum, merge_bytes};
+use crate::merge::{Merge, Min, Sum, merge_bytes};
 use crate::state::{Aggregator, Vertices};
 use crate::sweep::{PerThread, Run};
 use crate::tasks::{Reduction, Request};
@@ -55,6 +57,15 @@ impl Graph {
             total
         });
         self.merge_into(aggregator, here).await
+    }
+
+    /// The smallest address in a set, which is that of a hub. It costs much less than a [`reduce`](Self::reduce).
+    pub async fn smallest_address(&mut self, set: &Vertices) -> Result<Min<Address>> {
+        let numbering = &self.job.session.context.layout.numbering;
+        let first_in = |shard| numbering.runs(shard).find_map(|run| set.bits.iter(run.masters).next());
+        let firsts = (0..numbering.sizes().len()).filter_map(first_in);
+        let here = firsts.map(|master| Min(numbering.address(master))).fold(Min::NOTHING, Min::merge);
+        self.merge_nodes(here, true).await
     }
 
     /// How many members a set has.

@@ -148,12 +148,11 @@ pub(crate) struct Contents([Vec<u8>; 2]);
 impl Lane {
     /// A new lane in a store that has room.
     pub(crate) fn new(engine: &mut Engine, store: &Arc<Store>) -> Arc<Self> {
-        let masters = engine.context.masters();
         engine.containers.track(Arc::new_cyclic(|lane| Self {
             pass: engine.context.pass,
             shape: store.shape,
-            sending: Bits::new(masters),
-            reached: Bits::new(masters),
+            sending: engine.context.new_set(),
+            reached: engine.context.new_set(),
             place: UnsafeCell::new(store.place(lane.clone(), engine.context.pass)),
         }))
     }

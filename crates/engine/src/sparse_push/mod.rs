@@ -2,9 +2,10 @@
 //!
 //! Messages travel as they are, and only equal ones on one message slot become one, with a count. Mirrors store
 //! nothing. The frontier's [`senders`] are listed first. If they are few, their messages are delivered on this node
-//! at once, which may make more senders: a *local cascade*. Then [`traffic`] [`walk`]s the senders' rows, [`sort`]s
+//! ([`local`]) at once, which may make more senders: a *local cascade*. Then [`traffic`] [`walk`]s the senders' rows, [`sort`]s
 //! their messages by slot and sends them, and hands those that arrive to the [`receivers`].
 
+mod local;
 mod protocol;
 mod receivers;
 mod senders;
@@ -14,10 +15,11 @@ mod walk;
 
 use phantom_transport::Broken;
 
+use self::local::deliver_locally;
 pub use self::protocol::{Edges, Protocol, Pushed};
 use self::receivers::Receivers;
-use self::senders::{Sender, least_urgency_to_send, tasks};
-use self::traffic::{PushTraffic, deliver_locally};
+use self::senders::{Sender, WEIGHT, least_urgency_to_send, tasks};
+use self::traffic::PushTraffic;
 use crate::bits::Bits;
 use crate::confinement::Subgraph;
 use crate::edge_map::Confine;
@@ -66,20 +68,28 @@ impl<P: Protocol> SparsePush<'_, P> {
         };
         let budget = self.budget / context.layout.numbering.nodes() as u64;
         let mut tally = engine.tally();
+        let is_only_node = context.layout.numbering.nodes() == 1;
         let mut cascaded = Vec::new();
         let mut edges_left = BETWEEN_BARRIERS;
         let senders = loop {
             let senders = self.take_senders(engine, budget, &mut tally);
             let cost: usize = senders.iter().flatten().map(Sender::cost).sum();
-            if cost == 0 || cost > edges_left || u64::from(tally.frontier) > budget {
+            let is_last = cost == 0 || cost > edges_left || u64::from(tally.frontier) > budget;
+            if is_last && !is_only_node {
+                // One walk over their rows serves both this node and the others.
                 break senders;
             }
+            deliver_locally(&senders, cost, self.targets, &receivers, &engine.stripes);
+            if is_last {
+                break Vec::new();
+            }
             edges_left -= cost;
-            let earlier = cascaded.len();
-            cascaded.extend(senders.into_iter().flatten());
-            deliver_locally(&cascaded[earlier..], self.targets, &receivers);
+            if !is_only_node {
+                cascaded.extend(senders.into_iter().flatten());
+            }
         };
 
+        let new_here = senders.iter().flat_map(|list| tasks(list, WEIGHT, true));
         let traffic = PushTraffic {
             layout: &context.layout,
             plan: &engine.plan,
@@ -87,7 +97,7 @@ impl<P: Protocol> SparsePush<'_, P> {
             confinement: &engine.confinement,
             targets: self.targets,
             receivers: &receivers,
-            tasks: tasks(&senders, &cascaded),
+            tasks: new_here.chain(tasks(&cascaded, WEIGHT, false)).collect(),
         };
         let total = engine.channel.exchange(&traffic, &[tally]).await?;
         Ok(engine.end(total[0]))
@@ -125,7 +135,7 @@ impl<P: Protocol> SparsePush<'_, P> {
         });
         if least_urgency == 0 {
             // Removing leaves the set's summary as it was, and later scans would pay for that.
-            frontier.clear_from(0);
+            engine.clear(&[frontier]);
         }
         let urgencies = senders.iter().flatten().map(|sender| u16::from(protocol.urgency(sender.message)));
         tally.urgency = urgencies.fold(tally.urgency, u16::max);

@@ -33,8 +33,8 @@ pub trait Protocol: Sync {
         copies: u32,
     ) -> bool;
 
-    /// Which column of a row receiving a message works on, so that it can be loaded ahead.
-    fn column(&self, state: Self::State, message: Self::Message) -> u32;
+    /// Which column of a row receiving a message works on, if any, so that it can be loaded ahead.
+    fn column(&self, state: Self::State, message: Self::Message) -> Option<u32>;
 
     /// When a frontier is too large, those with the less urgent messages wait.
     fn urgency(&self, _message: Self::Message) -> u8 {

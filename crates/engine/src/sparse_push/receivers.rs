@@ -26,35 +26,33 @@ pub(super) struct Receivers<'a, P: Protocol> {
 }
 
 impl<P: Protocol> Receivers<'_, P> {
-    /// A way to give masters any of `messages`, by its position. Without `stripes`, no other thread may be at work.
-    pub fn staging<'a>(
+    /// A way to give masters any `message`, by its position. Without `stripes`, no other thread may be at work.
+    pub fn staging<'a, F: Fn(u32) -> Repeated<P::Message> + Copy>(
         &'a self,
-        messages: &'a [Repeated<P::Message>],
+        message: F,
         stripes: Option<&'a Stripes>,
-    ) -> Staging<'a, Delivery<'a, P>> {
-        Staging::to(Delivery { receivers: self, messages }, stripes)
+    ) -> Staging<'a, Delivery<'a, P, F>> {
+        Staging::to(Delivery { receivers: self, message }, stripes)
     }
 }
 
-pub(super) struct Delivery<'a, P: Protocol> {
+pub(super) struct Delivery<'a, P: Protocol, F> {
     receivers: &'a Receivers<'a, P>,
-    messages: &'a [Repeated<P::Message>],
+    message: F,
 }
 
-impl<P: Protocol> Sink for Delivery<'_, P> {
+impl<P: Protocol, F: Fn(u32) -> Repeated<P::Message> + Copy> Sink for Delivery<'_, P, F> {
     #[inline]
     fn apply<Guard>(&self, updates: &[(u32, u32)], lock: impl FnOnce() -> Guard) {
         let Receivers { context, rows, frontier, protocol } = *self.receivers;
-        let messages = self.messages;
+        let message_at = self.message;
         // SAFETY: only these masters are read or changed, and with their stripe locked or no other thread at work.
         let rows = unsafe { rows.share(context) };
         let join_frontier = frontier.inserter();
         // A row is found through its head, so heads are loaded twice as far ahead as rows.
         let load_head = |&(master, _): &(u32, u32)| rows.prefetch_head(master as usize);
         let load_item = |&(master, position): &(u32, u32)| {
-            rows.prefetch_item(master as usize, |state| {
-                protocol.column(state, messages[position as usize].message)
-            });
+            rows.prefetch_item(master as usize, |state| protocol.column(state, message_at(position).message));
         };
         updates.iter().take(AHEAD).for_each(load_head);
         let _lock = lock();
@@ -62,7 +60,7 @@ impl<P: Protocol> Sink for Delivery<'_, P> {
         for (i, &(master, position)) in updates.iter().enumerate() {
             updates.get(i + AHEAD).into_iter().for_each(load_head);
             updates.get(i + AHEAD / 2).into_iter().for_each(load_item);
-            let Repeated { message, repeats } = messages[position as usize];
+            let Repeated { message, repeats } = message_at(position);
             let copies = u32::from(repeats) + 1;
             if rows.change(master as usize, |state, row| protocol.receive(state, row, message, copies)) {
                 join_frontier(master as usize);

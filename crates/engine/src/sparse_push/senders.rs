@@ -1,11 +1,13 @@
 //! The vertices that send in a sparse push, and how their rows are shared out among threads.
 
+use std::ops::Range;
+
 use phantom_layout::Lists;
 
 use crate::vertex::Vertex;
 
 /// Entries in one task. More would let more equal messages meet, but sorting them would not stay in a core's own cache.
-const WEIGHT: usize = 1 << 16;
+pub(super) const WEIGHT: usize = 1 << 16;
 
 #[derive(Clone, Copy)]
 pub(super) struct Sender<M> {
@@ -50,6 +52,8 @@ pub(super) fn least_urgency_to_send(urgencies: &[[u64; 256]], budget: u64) -> u8
 /// Some senders, or one of several equal parts of a hub's rows.
 pub(super) struct Task<'a, M> {
     pub senders: &'a [Sender<M>],
+    /// Where they are in the list that was cut.
+    pub first: usize,
     pub part: usize,
     pub parts: usize,
     pub weight: usize,
@@ -57,30 +61,39 @@ pub(super) struct Task<'a, M> {
     pub is_new_here: bool,
 }
 
-/// Cuts the senders into tasks. The messages of those that `cascaded` have been delivered on this node.
-pub(super) fn tasks<'a, M>(lists: &'a [Vec<Sender<M>>], cascaded: &'a [Sender<M>]) -> Vec<Task<'a, M>> {
+impl<M> Task<'_, M> {
+    /// Its part of a sender's row.
+    #[inline]
+    pub fn part_of(&self, row: Range<usize>) -> Range<usize> {
+        let cut = |part| row.start + row.len() * part / self.parts;
+        if self.parts > 1 { cut(self.part)..cut(self.part + 1) } else { row }
+    }
+}
+
+/// Cuts senders into tasks of at most `most` entries.
+pub(super) fn tasks<M>(senders: &[Sender<M>], most: usize, is_new_here: bool) -> Vec<Task<'_, M>> {
     let mut tasks = Vec::new();
-    for (mut rest, is_new_here) in lists.iter().map(|list| (&list[..], true)).chain([(cascaded, false)]) {
-        while let Some(first) = rest.first() {
-            let mut weight = first.weight as usize;
-            let mut count = 1;
-            while let Some(next) = rest.get(count)
-                && weight + next.weight as usize <= WEIGHT
-            {
-                weight += next.weight as usize;
-                count += 1;
-            }
-            let (senders, later) = rest.split_at(count);
-            let parts = weight.div_ceil(WEIGHT);
-            tasks.extend((0..parts).map(|part| Task {
-                senders,
-                part,
-                parts,
-                weight: weight / parts,
-                is_new_here,
-            }));
-            rest = later;
+    let mut first = 0;
+    while let Some(sender) = senders.get(first) {
+        let mut weight = sender.weight as usize;
+        let mut end = first + 1;
+        while let Some(next) = senders.get(end)
+            && weight + next.weight as usize <= most
+        {
+            weight += next.weight as usize;
+            end += 1;
         }
+        let senders = &senders[first..end];
+        let parts = weight.div_ceil(most);
+        tasks.extend((0..parts).map(|part| Task {
+            senders,
+            first,
+            part,
+            parts,
+            weight: weight / parts,
+            is_new_here,
+        }));
+        first = end;
     }
     tasks
 }

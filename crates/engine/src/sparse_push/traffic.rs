@@ -8,11 +8,12 @@ use bytemuck::{Pod, Zeroable};
 use phantom_layout::{Entry, Layout, Lists, Side};
 use phantom_transport::Exchange;
 
+use super::local::stage;
 use super::protocol::Protocol;
 use super::receivers::{Receivers, Repeated};
 use super::senders::{Sender, Task};
 use super::sort::{Note, sort};
-use super::walk::{Block, Walk};
+use super::walk::Walk;
 use crate::bits::Bits;
 use crate::cells::AHEAD;
 use crate::channel::{Traffic, WORTH_FORKING};
@@ -21,33 +22,6 @@ use crate::direction::Flow;
 use crate::plan::{Plan, Stretch};
 use crate::scatter::{Sink, Staging, Stripes};
 use crate::wire::Batch;
-
-/// Gives the senders' messages to the targets on this node only. No other thread may be at work.
-pub(super) fn deliver_locally<P: Protocol>(
-    senders: &[Sender<P::Message>],
-    targets: &Bits,
-    receivers: &Receivers<P>,
-) {
-    let masters = receivers.context.masters();
-    let messages: Vec<_> =
-        senders.iter().map(|sender| Repeated { message: sender.message, repeats: 0 }).collect();
-    let mut staging = receivers.staging(&messages, None);
-    for flow in P::EDGES.flows() {
-        let neighbours = &receivers.context.layout.sides[flow.side].neighbours;
-        let mut walk = Walk::new(|block| {
-            stage(block, block.below(masters) & block.within(targets, flow.skip_mutual), &mut staging)
-        });
-        let master = |sender: &Sender<P::Message>| sender.master as usize;
-        neighbours.for_rows(senders, master, |i, row| walk.add(&neighbours.entries, row, i as u32));
-        walk.flush();
-    }
-}
-
-/// Stages the message of each of a block's entries that `chosen` has a bit for.
-#[inline]
-fn stage(block: Block, chosen: u64, staging: &mut Staging<impl Sink>) {
-    block.pick(chosen).for_each(|(master, message)| staging.add(true, master.number(), message as usize));
-}
 
 /// A sparse push's traffic.
 pub(super) struct PushTraffic<'a, P: Protocol> {
@@ -100,10 +74,7 @@ thread_local! {
 #[inline]
 fn for_rows<M>(task: &Task<M>, rows: &[(u32, u32)], lists: &Lists, mut visit: impl FnMut(Range<usize>, u32)) {
     let master = |&(master, _): &(u32, u32)| master as usize;
-    lists.for_rows(rows, master, |i, row| {
-        let cut = |part| row.start + row.len() * part / task.parts;
-        visit(if task.parts > 1 { cut(task.part)..cut(task.part + 1) } else { row }, rows[i].1);
-    });
+    lists.for_rows(rows, master, |i, row| visit(task.part_of(row), rows[i].1));
 }
 
 impl<P: Protocol> PushTraffic<'_, P> {
@@ -226,7 +197,7 @@ impl<P: Protocol> Traffic for PushTraffic<'_, P> {
         let task = &self.tasks[task];
         scratch.number(task.senders);
         let Scratch { batch, messages, rows, .. } = scratch;
-        let mut staging = self.receivers.staging(messages, Some(self.stripes));
+        let mut staging = self.receivers.staging(|position| messages[position as usize], Some(self.stripes));
         let mut notes = NOTES.take();
         // Each of a hub's rows may round its part up, and a note is written before it is known to count.
         notes.resize(notes.len().max(2 * (task.weight + 8)), Note::default());
@@ -243,7 +214,9 @@ impl<P: Protocol> Traffic for PushTraffic<'_, P> {
         let flow = P::EDGES.flows()[batch.tag];
         let side = &self.layout.sides[1 - flow.side];
         let is_target = self.targets.test();
-        let mut staging = self.receivers.staging(&batch.values, (!alone).then_some(self.stripes));
+        let values = &batch.values[..];
+        let mut staging =
+            self.receivers.staging(|position| values[position as usize], (!alone).then_some(self.stripes));
         for stretch in Stretch::split(&batch.slots, &side.peers[from]) {
             let first = stretch.positions.start;
             let slots = &batch.slots[stretch.positions.clone()];

@@ -24,7 +24,7 @@ impl Levels {
     pub(crate) const VERTEX_BITS: usize = 1 + 8;
 
     pub(crate) fn new(engine: &Engine, charge: Charge) -> Self {
-        let bits = engine.containers.track(Bits::new(engine.context.masters()));
+        let bits = engine.containers.track(engine.context.new_set());
         let members = Vertices { bits, pass: engine.context.pass, _charge: Some(Arc::new(charge)) };
         Self { members, planes: Vec::new(), len: 0 }
     }
@@ -48,7 +48,7 @@ impl Levels {
         let level = self.len;
         self.len += 1;
         if level.is_power_of_two() {
-            self.planes.push(engine.containers.track(Bits::new(engine.context.masters())));
+            self.planes.push(engine.containers.track(engine.context.new_set()));
         }
         let planes = self.planes.iter().enumerate().filter(|(bit, _)| level >> bit & 1 == 1);
         planes.map(|(_, plane)| &**plane).chain([&*self.members.bits]).collect()

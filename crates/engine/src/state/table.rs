@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytemuck::{Pod, Zeroable};
-use phantom_layout::count_width;
+use phantom_layout::{Degree, count_width};
 use phantom_runtime::prefetch;
 
 use crate::bits::Bits;
@@ -190,9 +190,11 @@ impl<T: Pod + Send, I: Items> Table<T, I> {
         charge: Charge,
     ) -> Self {
         let context = engine.context.clone();
-        let longest_rows =
-            context.layout.degrees.iter().map(|degree| row_bytes::<I>(longest::<I>(degree.undirected)));
-        let unit = unit_for(longest_rows.clone().sum());
+        let longest_row = |degree: &Degree| row_bytes::<I>(longest::<I>(degree.undirected));
+        let longest_rows = context.layout.degrees.iter().map(longest_row);
+        let sum_part = |part: &[Degree]| part.iter().map(longest_row).sum::<usize>();
+        let unit =
+            unit_for(context.workers.map(context.layout.degrees.chunks(1 << 16), sum_part).into_iter().sum());
         let mut rows = Rows::<T, I> {
             heads: Cells::pooled(context.masters(), context.masters(), &context.workers, &context.pool),
             bytes: Cells::new(0, 0, &context.workers),
@@ -203,8 +205,8 @@ impl<T: Pod + Send, I: Items> Table<T, I> {
             _charge: charge,
         };
         // `len` may change the set, and rows must never overlap, so the sweep goes over a copy.
-        let copy = Bits::new(context.masters());
-        copy.insert_all(set, 0..context.masters());
+        let copy = context.new_set();
+        engine.copy_members(set, &[&copy]);
         let set = &copy;
         let lay_out = |run: Run| {
             let mut size = 0;
@@ -279,12 +281,11 @@ impl<'a, T: Pod, I: Items> View<'a, T, I> {
 
     /// Starts loading a master's row at the column that its value points to, or at its end if it is shorter.
     #[inline]
-    pub fn prefetch_item(&self, master: usize, column: impl FnOnce(T) -> u32) {
+    pub fn prefetch_item(&self, master: usize, column: impl FnOnce(T) -> Option<u32>) {
         let Head { value, first_unit, len } = self.heads[master].get();
-        prefetch(
-            self.bytes,
-            first_unit as usize * self.unit + column(value).min(len) as usize * I::width(len),
-        );
+        if let Some(column) = column(value) {
+            prefetch(self.bytes, first_unit as usize * self.unit + column.min(len) as usize * I::width(len));
+        }
     }
 }
 

@@ -11,6 +11,9 @@ use crate::Workers;
 
 const HUGE_PAGE: usize = 2 << 20;
 
+/// The bytes of small pages that one thread makes resident at a time.
+const SMALL_PAGES_TOGETHER: usize = 256 << 10;
+
 /// A zeroed array that costs memory only where it is touched, and gives all of it back when dropped.
 ///
 /// Graph work reads at random, so it asks for huge pages: with small ones most reads also miss the TLB.
@@ -62,9 +65,15 @@ impl<T: Pod> Pages<T> {
         #[cfg(target_os = "linux")]
         {
             let map = &pages.map;
-            workers.for_each(bytes.div_ceil(HUGE_PAGE), |page| {
-                let start = page * HUGE_PAGE;
-                let length = HUGE_PAGE.min(bytes - start);
+            // What lies beyond the last huge page has small ones, which take several times as long to fault in.
+            let huge = bytes.min(len * size_of::<T>() / HUGE_PAGE * HUGE_PAGE);
+            let huge_pages = huge.div_ceil(HUGE_PAGE);
+            workers.for_each(huge_pages + (bytes - huge).div_ceil(SMALL_PAGES_TOGETHER), |task| {
+                let (start, most) = match task.checked_sub(huge_pages) {
+                    None => (task * HUGE_PAGE, HUGE_PAGE),
+                    Some(later) => (huge + later * SMALL_PAGES_TOGETHER, SMALL_PAGES_TOGETHER),
+                };
+                let length = most.min(bytes - start);
                 // Other work may be taking the same room meanwhile.
                 let _room = stop::reserve(length);
                 // Only advice, which old kernels refuse.
