@@ -23,6 +23,6 @@ mod scc;
 
 pub use algorithm::{Algorithm, Sources};
 pub use pass::{Answer, Input, Outcome};
-pub use phantom_engine::{Cadence, Copies, Footprint, Keeper, Pass, PassReport, Step};
-pub use plan::same;
+pub use phantom_engine::{Budget, Cadence, Copies, Footprint, Keeper, Pass, PassReport, Prices, Step};
+pub use plan::{WIDTHS, same};
 pub use registry::Registry;

@@ -9,7 +9,7 @@ use phantom_format::columns::Bitmap;
 use phantom_format::jobs::Job;
 
 use crate::entry::Entry;
-use crate::plan::{families, pick, same};
+use crate::plan::{families, input_bytes, pick, same};
 use crate::registry::Registry;
 
 /// A job, with what this node has looked up for it.
@@ -59,8 +59,7 @@ impl From<&Output> for Answer {
 
 impl Registry {
     /// Runs a pass of jobs that [can share](Self::can_share) one, on this node.
-    pub async fn run(self, pass: Pass, inputs: Vec<Input>) -> Result<Outcome, Broken> {
-        let mut runner = Runner::new(pass);
+    pub async fn run(self, mut pass: Pass, inputs: Vec<Input>) -> Result<Outcome, Broken> {
         let mut distinct: Vec<&Input> = Vec::new();
         let mut positions = Vec::new();
         for input in &inputs {
@@ -68,7 +67,10 @@ impl Registry {
             positions.push(earlier.unwrap_or(distinct.len()));
             distinct.extend(earlier.is_none().then_some(input));
         }
-        let answers = match self.checked_all(&Vec::from_iter(distinct.iter().map(|input| &input.job))) {
+        let jobs: Vec<&Job> = distinct.iter().map(|input| &input.job).collect();
+        pass.budget.bytes = pass.budget.bytes.saturating_sub(input_bytes(&jobs, &pass.budget.census));
+        let mut runner = Runner::new(pass);
+        let answers = match self.checked_all(&jobs) {
             Ok(entry) => run_distinct(&mut runner, entry, &distinct).await?,
             Err(reason) => vec![Err(reason); distinct.len()],
         };
@@ -96,8 +98,10 @@ async fn run_distinct(
         match sources {
             Ok(sources) => {
                 let (selection, source_set) = select_sources(runner, inputs[family[0]], selection).await?;
-                let program = (entry.program)(&pick(&jobs, family));
-                work.push(Work { program, selection, sources, source_set });
+                let jobs = pick(&jobs, family);
+                let sweeps = jobs.iter().map(|job| (entry.sweeps)(job)).fold(0.0, f64::max);
+                let program = (entry.program)(&jobs);
+                work.push(Work { program, selection, sources, source_set, outputs: jobs.len(), sweeps });
                 running.push(family);
             }
             Err(reason) => family.iter().for_each(|&job| answers[job] = Err(reason.clone())),

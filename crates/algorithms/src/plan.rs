@@ -21,6 +21,16 @@ const JOBS_IN_FAMILIES: usize = 32;
 /// The most that the filters and sources of a shared pass may take, which also travel to each node as one message.
 const MOST_WORDING: u64 = 64 << 20;
 
+/// The widths at which a pass can run, widest first. Stores have no others that would save much memory.
+pub const WIDTHS: [usize; 6] = [64, 32, 16, 8, 4, 1];
+
+/// A pass is not widened beyond this much state for each vertex, even where memory is plentiful. Doubling that would
+/// double the night's peak for a few percent of its time.
+const ROOMY_STATE_A_VERTEX: u64 = 176;
+
+/// State of less than this on a node is never worth more barriers.
+const NEGLIGIBLE_STATE: u64 = 32 << 20;
+
 /// Whether two jobs are sure to have the same answer.
 pub fn same(a: &Job, b: &Job) -> bool {
     a.algorithm == b.algorithm && a.params == b.params && has_same_graph(a, b)
@@ -106,6 +116,13 @@ fn wording(job: &Job) -> u64 {
     (sources + job.filters().map(str::len).sum::<usize>()) as u64
 }
 
+/// What the inputs of some distinct jobs take on a node, apart from the engine's sets of their subgraphs.
+pub(crate) fn input_bytes(jobs: &[&Job], census: &Census) -> u64 {
+    // A filter's verdicts, those of them that are in the job's graph, and the engine's copy of those.
+    let source_sets = jobs.iter().filter(|job| job.sources_where.is_some()).count() as u64;
+    jobs.iter().map(|job| wording(job)).sum::<u64>() + source_sets * 3 * census.vertices / 8
+}
+
 /// Whether a pass has lanes for one more distinct job.
 fn has_room(entry: &Entry, pass: &[&Job], job: &Job) -> bool {
     let jobs = [pass, &[job]].concat();
@@ -140,8 +157,21 @@ impl Registry {
                 && has_room(entry, &distinct(pass), job))
     }
 
-    /// The parts of a pass's memory on a node.
-    pub fn footprint(self, pass: &[&Job], census: &Census, copies: Copies) -> Footprint {
+    /// How many tasks of a pass of jobs like this one run at once, unless memory is short.
+    pub fn width(self, job: &Job, census: &Census) -> usize {
+        let Ok(entry) = self.checked_all(&[job]) else { return 1 };
+        let needs = needs(entry, &[job]);
+        // Mirrors are left out, so that every mirroring mode runs the same passes.
+        let masters = Census { mirrors: 0, phantoms: 0, ..*census };
+        let is_roomy = |&width: &usize| {
+            let state = Footprint::of_wave(&needs, &masters, width).state;
+            state <= NEGLIGIBLE_STATE.max(census.vertices * ROOMY_STATE_A_VERTEX)
+        };
+        WIDTHS.into_iter().filter(|&width| width <= needs.lanes()).find(is_roomy).unwrap_or(1)
+    }
+
+    /// The parts of a pass's memory on a node, if at most `width` of its tasks run at once.
+    pub fn footprint(self, pass: &[&Job], census: &Census, copies: Copies, width: usize) -> Footprint {
         let Ok(entry) = self.checked_all(pass) else { return Footprint::default() };
         let jobs = distinct(pass);
         let programs = plan(entry, &jobs);
@@ -150,15 +180,14 @@ impl Registry {
             sources: *sources,
             outputs: *outputs,
         });
-        let footprint = Footprint::of(&Vec::from_iter(demands), census, copies);
-        // A filter's verdicts, those of them that are in the job's graph, and the engine's copy of those.
-        let source_sets = jobs.iter().filter(|job| job.sources_where.is_some()).count() as u64;
-        let inputs = jobs.into_iter().map(wording).sum::<u64>() + source_sets * 3 * census.vertices / 8;
-        Footprint { fixed: footprint.fixed + inputs, ..footprint }
+        let footprint = Footprint::of(&Vec::from_iter(demands), census, copies, width);
+        Footprint { fixed: footprint.fixed + input_bytes(&jobs, census), ..footprint }
     }
 
-    /// The most memory that a pass takes on a node, with a checkpoint or its outputs on their way to disk.
+    /// The most memory that a pass takes on a node at its usual [`width`](Self::width), with a checkpoint or its outputs
+    /// on their way to disk.
     pub fn memory(self, pass: &[&Job], census: &Census, copies: Copies) -> u64 {
-        self.footprint(pass, census, copies).total()
+        let width = pass.first().map_or(1, |first| self.width(first, census));
+        self.footprint(pass, census, copies, width).total()
     }
 }

@@ -52,7 +52,9 @@ impl State {
     fn send(&self, orders: Vec<(SessionId, Order)>) {
         for (session, order) in orders {
             // A session that has just ended is about to say so.
-            let _ = self.outboxes.get(&session).map(|outbox| outbox.send(order));
+            if let Some(outbox) = self.outboxes.get(&session) {
+                outbox.send(order).ok();
+            }
         }
     }
 }

@@ -57,6 +57,10 @@ const ZEROED_TOGETHER: usize = 1 << 19;
 pub(crate) struct Pool(Arc<Mutex<Vec<Pages<u8>>>>);
 
 impl Pool {
+    pub fn clear(&self) {
+        self.0.lock().clear();
+    }
+
     fn take(&self, bytes: usize) -> Option<Pages<u8>> {
         let mut free = self.0.lock();
         let position = free.iter().position(|pages| pages.len() == bytes);

@@ -31,6 +31,8 @@ pub(crate) struct Engine {
     pub confinement: Confinement,
     /// How many mailbox stores the pass has made.
     pub stores_made: u64,
+    /// The size of its layout, if that is a compact copy that the pass made.
+    copy_bytes: u64,
 }
 
 /// What the barrier of a superstep merges.
@@ -65,19 +67,49 @@ impl Merge for Tally {
 
 impl Engine {
     pub fn new(context: Context, driver: Option<Driver>, checkpoints: Checkpoints, copies: Copies) -> Self {
+        Self::with_containers(context, Channel::new(driver), checkpoints, copies, Arc::default())
+    }
+
+    /// An engine for another context of the same pass. It can do nothing until it has been [given](Self::trade_pass) the
+    /// pass.
+    pub fn beside(&self, context: Context) -> Self {
+        let checkpoints = Checkpoints::rehearsal();
+        Self::with_containers(context, Channel::new(None), checkpoints, self.copies, self.containers.clone())
+    }
+
+    /// Tells it that its layout is a compact copy of so many bytes, in which every message slot leads to a vertex.
+    pub fn on_copy(mut self, bytes: u64) -> Self {
+        self.copy_bytes = bytes;
+        self.confinement.subgraphs.push((0, Arc::downgrade(&self.context.vertices)));
+        self
+    }
+
+    /// Swaps the pass's connection and checkpoints with those of an engine [`beside`](Self::beside) this one.
+    pub fn trade_pass(&mut self, other: &mut Self) {
+        std::mem::swap(&mut self.channel, &mut other.channel);
+        std::mem::swap(&mut self.checkpoints, &mut other.checkpoints);
+    }
+
+    fn with_containers(
+        context: Context,
+        channel: Channel,
+        checkpoints: Checkpoints,
+        copies: Copies,
+        containers: Arc<Containers>,
+    ) -> Self {
         let threads = context.workers.threads();
-        let containers = Arc::new(Containers::default());
         containers.track::<Accuracy>(context.accuracy.clone());
         Self {
             plan: Plan::new(&context.layout, threads),
             context: Arc::new(context),
             containers,
             copies,
-            channel: Channel::new(driver),
+            channel,
             checkpoints,
             stripes: Stripes::new(threads),
             confinement: Confinement::default(),
             stores_made: 0,
+            copy_bytes: 0,
         }
     }
 
@@ -139,7 +171,7 @@ impl Engine {
         // Measuring visits every container, which would take longer than the supersteps of a deep search.
         if report.supersteps < 64 || report.supersteps.is_multiple_of(64) {
             let state_bytes = self.containers.size() + self.confinement.size();
-            report.state_bytes = report.state_bytes.max(state_bytes as u64);
+            report.state_bytes = report.state_bytes.max(state_bytes as u64 + self.copy_bytes);
         }
         self.checkpoints.report_progress(report.supersteps);
         let result = Tally { is_unready: 0, ..total };

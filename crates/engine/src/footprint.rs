@@ -61,6 +61,7 @@ impl Needs {
 }
 
 /// One program of a pass, as far as memory goes.
+#[derive(Clone, Copy)]
 pub struct Demand<'a> {
     /// What its rehearsal found.
     pub needs: &'a Needs,
@@ -84,11 +85,11 @@ pub struct Footprint {
 }
 
 impl Footprint {
-    /// The footprint of a pass on a node with the given layout.
-    pub fn of(pass: &[Demand], census: &Census, copies: Copies) -> Self {
+    /// The footprint of a pass on a node with the given layout, if at most `width` of its tasks run at once.
+    pub fn of(pass: &[Demand], census: &Census, copies: Copies, width: usize) -> Self {
         let attempts = || pass.iter().flat_map(|demand| &demand.needs.attempts);
         let is_possible = |format: &Format| attempts().any(|attempt| attempt.format == *format);
-        let costs = Format::ALL.into_iter().filter(is_possible).map(|format| cost_in(pass, format));
+        let costs = Format::ALL.into_iter().filter(is_possible).map(|format| cost_in(pass, format, width));
         let cost = costs.fold(Cost::default(), |most, cost| most.combine(cost, u64::max));
         let readings = || attempts().flat_map(|attempt| [&attempt.job, &attempt.source]);
 
@@ -105,12 +106,34 @@ impl Footprint {
 
         let scratch_bytes = readings().map(|reading| reading.scratch_bytes).max().unwrap_or(0);
         let scratch = census.vertices * scratch_bytes as u64;
+        // The outputs of earlier waves are held while the last runs, and are in its checkpoints too.
+        let outputs: u64 = pass.iter().map(output_bytes).sum();
+        let last_wave =
+            pass.len().min(lanes_in(pass.iter().map(|demand| demand.needs), Format::Narrow, width));
+        let held = outputs - pass.iter().map(output_bytes).min().unwrap_or(0) * last_wave as u64;
+        let held = if last_wave < pass.len() { held } else { 0 };
+        // A row takes its full size until its output is packed.
+        let packing = census.vertices * (outputs + WIDEST_ROW as u64);
         Self {
             state: of_masters + of_mirrors + of_slots,
             scratch,
-            leaving: of_masters.max(census.vertices * output_bytes(pass)),
-            fixed: census.vertices * (pass.len() as u64 + 1) / 8 + HISTORY_BYTES,
+            leaving: packing.max(of_masters + 2 * census.vertices * held),
+            fixed: Self::fixed(pass.len(), census),
         }
+    }
+
+    /// The footprint of a pass that has just enough programs like one, or sources of it, to fill a width.
+    pub fn of_wave(needs: &Needs, census: &Census, width: usize) -> Self {
+        let mut needs = needs.clone();
+        needs.attempts.iter_mut().for_each(|attempt| attempt.job.samples = None);
+        let programs = if needs.tasks_for_sources(width).is_some() { 1 } else { width };
+        let pass = vec![Demand { needs: &needs, sources: width, outputs: 1 }; programs];
+        Self::of(&pass, census, Copies::Stored, width)
+    }
+
+    /// What a pass of so many programs holds from its start to its end.
+    pub(crate) fn fixed(programs: usize, census: &Census) -> u64 {
+        census.vertices * (programs as u64 + 1) / 8 + HISTORY_BYTES
     }
 
     /// All of it.
@@ -119,15 +142,21 @@ impl Footprint {
     }
 }
 
-/// How many tasks of a pass run at once in a format.
-pub(crate) fn lanes_in<'a>(pass: impl Iterator<Item = &'a Needs>, format: Format) -> usize {
-    pass.map(|needs| needs.attempt(format).lanes()).min().unwrap_or(1)
+/// How many tasks of a pass run at once in a format, if `width` may in the format that it starts in.
+pub(crate) fn lanes_in<'a>(
+    pass: impl Iterator<Item = &'a Needs> + Clone,
+    format: Format,
+    width: usize,
+) -> usize {
+    let at_first = pass.clone().map(Needs::lanes).min().unwrap_or(1);
+    let in_format = pass.map(|needs| needs.attempt(format).lanes()).min().unwrap_or(1);
+    (in_format * width.min(at_first) / at_first).max(1)
 }
 
 /// The most that a pass's tasks hold together in a format.
-fn cost_in(pass: &[Demand], format: Format) -> Cost {
+fn cost_in(pass: &[Demand], format: Format, width: usize) -> Cost {
     let add = |total: Cost, more: Cost| total.combine(more, |total, more| total + more);
-    let lanes = lanes_in(pass.iter().map(|demand| demand.needs), format);
+    let lanes = lanes_in(pass.iter().map(|demand| demand.needs), format, width);
     let mut jobs = Cost::default();
     let mut most_for_a_job = Usage::default();
     let mut most_for_a_source = Usage::default();
@@ -139,6 +168,7 @@ fn cost_in(pass: &[Demand], format: Format) -> Cost {
         most_for_a_source = most_for_a_source.combine(attempt.source.peak, u64::max);
         sources = sources.saturating_add(demand.needs.tasks_for_sources(demand.sources).unwrap_or(0));
     }
+    let jobs = jobs.combine(most_for_a_job.own, |all, most| all.min(most * lanes as u64));
     let shared =
         |usage: Usage, tasks: usize| usage.shared[WIDTHS.partition_point(|&width| width < tasks.min(lanes))];
     let for_sources =
@@ -148,9 +178,7 @@ fn cost_in(pass: &[Demand], format: Format) -> Cost {
         .fold(jobs, add)
 }
 
-/// The bytes of all outputs for each vertex. A row takes its full size until its output is packed.
-fn output_bytes(pass: &[Demand]) -> u64 {
-    let bytes =
-        |demand: &Demand| demand.outputs * demand.needs.attempts[0].job.row_bytes.unwrap_or(WIDEST_ROW);
-    (pass.iter().map(bytes).sum::<usize>() + WIDEST_ROW) as u64
+/// The bytes of a program's outputs for each vertex.
+fn output_bytes(demand: &Demand) -> u64 {
+    (demand.outputs * demand.needs.attempts[0].job.row_bytes.unwrap_or(WIDEST_ROW)) as u64
 }

@@ -45,10 +45,10 @@
 //!
 //! # How the parts fit
 //!
-//! - `run` starts a pass's programs, and `graph` is what they call.
+//! - `run` starts a pass's programs, in `stages` of like subgraphs, and `graph` is what they call.
 //! - `tasks` runs them in lockstep, and serves their like requests with one barrier.
-//! - `state` and `mailbox` are the containers. `numbers` chooses how real numbers are stored, `meter` and `footprint`
-//!   derive the memory that a pass needs, and `checkpoint` saves and replays it.
+//! - `state` and `mailbox` are the containers. `numbers` chooses how real numbers are stored, `rehearsal`, `meter` and
+//!   `footprint` derive the memory that a pass needs, and `checkpoint` saves and replays it.
 //! - `edge_map`, `sparse_push` and `addressed` are the supersteps, over `scatter`, `wire` and `channel`.
 //! - `sweep`, `shard` and `vertex` lend vertices to threads, under the lock that guards `engine`.
 
@@ -71,11 +71,14 @@ mod meter;
 mod numbers;
 mod pass;
 mod plan;
+mod program;
 mod records;
+mod rehearsal;
 mod run;
 mod scatter;
 mod shard;
 mod sparse_push;
+mod stages;
 mod state;
 mod sweep;
 mod tasks;
@@ -92,12 +95,14 @@ pub use graph::{Graph, Key, Output, OutputCell, OutputRow, OutputValue, Search};
 pub use mailbox::{Mailbox, Message};
 pub use merge::{Max, Merge, Min, Sum};
 pub use numbers::{Probability, Real};
-pub use pass::{Cadence, Keeper, Pass};
+pub use pass::{Budget, Cadence, Keeper, Pass, Prices};
 pub use phantom_format::pass::{Copies, PassReport, Step};
 pub use phantom_layout::{Address, Degree};
 pub use phantom_transport::Broken;
+pub use program::Program;
 pub use records::{Records, replicate_records};
-pub use run::{Found, Program, Runner, Selection, Work, rehearse};
+pub use rehearsal::rehearse;
+pub use run::{Found, Runner, Selection, Work};
 pub use sparse_push::{Edges, Protocol, Pushed};
 pub use state::{
     Aggregator, Counters, Field, Items, Levels, List, Row, Stack, Table, Value, VertexSet, Vertices,

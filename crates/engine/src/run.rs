@@ -1,32 +1,28 @@
-//! Running programs: in earnest on a node, or in a rehearsal that finds out what they need.
+//! Running a pass's programs on a node, one [stage](crate::stages) after another.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
-use futures::FutureExt;
-use futures::future::BoxFuture;
-use parking_lot::Mutex;
 use phantom_bsp::Driver;
 use phantom_format::columns::Bitmap;
-use phantom_format::pass::{Copies, PassReport};
-use phantom_layout::{Address, Assignment, Layout, Mirroring};
-use phantom_runtime::Workers;
+use phantom_format::pass::PassReport;
+use phantom_layout::Address;
 use phantom_transport::Broken;
 
+use crate::bits::Bits;
 use crate::checkpoint::Checkpoints;
 use crate::confinement::Subgraph;
 use crate::engine::Engine;
-use crate::error::{Error, Result};
-use crate::footprint::{Attempt, Needs, lanes_in};
-use crate::graph::{Allowance, Graph, JobSetup, Output};
+use crate::error::Result;
+use crate::footprint::{Attempt, Demand, Footprint, Needs, lanes_in};
+use crate::graph::{Allowance, JobSetup, Output};
 use crate::merge::Max;
-use crate::meter::Meter;
 use crate::numbers::Format;
-use crate::pass::Pass;
-use crate::tasks::{Ending, Scheduler, Session, Starter};
+use crate::pass::{Budget, Pass};
+use crate::program::{Outcome, Program, starter};
+use crate::rehearsal::rehearse;
+use crate::stages::{Candidate, Planner, StageMemory, renumber};
+use crate::tasks::{Ending, Scheduler, Session};
 use crate::vertex::Context;
-
-/// A program with its parameters. It gives one output for each job that it answers, and may be run more than once.
-pub type Program = Arc<dyn Fn(Graph) -> BoxFuture<'static, Result<Vec<Output>>> + Send + Sync>;
 
 /// The vertices that pass a job's filter.
 #[derive(Clone)]
@@ -42,13 +38,24 @@ pub struct Work {
     pub sources: Option<Vec<Address>>,
     /// Its sources if a filter has picked them, all in its graph. They may be too many for any node to list.
     pub source_set: Option<Selection>,
+    /// How many outputs it makes.
+    pub outputs: usize,
+    /// About how many times it visits every edge of its graph. This decides only how quickly it runs.
+    pub sweeps: f64,
 }
+
+/// A program's outputs, or the reason why it has none.
+type Answers = Result<Vec<Output>, String>;
 
 /// A vertex that a job names, as at most one node has found it: a shard's position, and an index in that shard.
 pub type Found = Option<(usize, u32)>;
 
 /// One node's side of a pass. Every node must make the same calls in the same order.
-pub struct Runner(Arc<Session>);
+pub struct Runner {
+    /// On the whole layout.
+    session: Arc<Session>,
+    budget: Budget,
+}
 
 impl Runner {
     /// Joins a pass.
@@ -56,13 +63,15 @@ impl Runner {
         let driver = Driver::new(pass.exchange, pass.workers.clone());
         let checkpoints = Checkpoints::new(pass.keeper, pass.cadence, pass.resume);
         let context = Context::new(pass.layout, pass.workers);
-        Self(Session::new(Engine::new(context, Some(driver), checkpoints, pass.copies)))
+        let session = Session::new(Engine::new(context, Some(driver), checkpoints, pass.copies));
+        Self { session, budget: pass.budget }
     }
 
     /// The vertices that one bitmap for each of the node's shards chooses, or else all of them.
     pub fn select(&mut self, chosen: Option<&[Bitmap]>) -> Selection {
-        let mut engine = self.0.lock();
-        let vertices = chosen.map_or_else(|| self.0.context.vertices.clone(), |chosen| engine.select(chosen));
+        let mut engine = self.session.lock();
+        let vertices =
+            chosen.map_or_else(|| self.session.context.vertices.clone(), |chosen| engine.select(chosen));
         Selection(Subgraph { vertices, is_whole: chosen.is_none() })
     }
 
@@ -72,7 +81,7 @@ impl Runner {
         found: &[(Found, &Selection)],
     ) -> Result<Vec<Option<(Address, bool)>>, Broken> {
         // The answers never change, so they are asked for again on resuming rather than kept in checkpoints.
-        let numbering = &self.0.context.layout.numbering;
+        let numbering = &self.session.context.layout.numbering;
         let encode = |&(place, Selection(subgraph)): &(Found, &Selection)| {
             let Some((position, index)) = place else { return Max(0) };
             let master = numbering.master(position, index as usize);
@@ -82,118 +91,170 @@ impl Runner {
         let mut located = Vec::new();
         for chunk in found.chunks(4096) {
             let codes: Vec<_> = chunk.iter().map(encode).collect();
-            located.extend(self.0.lock().channel.reduce(&codes).await?.into_iter().map(decode));
+            located.extend(self.session.lock().channel.reduce(&codes).await?.into_iter().map(decode));
         }
         Ok(located)
     }
 
-    /// Runs the programs together, and gives each one's outputs or the reason why it has none.
-    pub async fn run(&mut self, work: &[Work]) -> Result<Vec<Result<Vec<Output>, String>>, Broken> {
+    /// Runs the programs, and gives each one's outputs or the reason why it has none.
+    pub async fn run(&mut self, work: &[Work]) -> Result<Vec<Answers>, Broken> {
+        if work.is_empty() {
+            return Ok(Vec::new());
+        }
         let rehearse = |work: &Work| {
             let has_sources = work.sources.is_some() || work.source_set.is_some();
             rehearse(&work.program, !work.selection.0.is_whole, has_sources)
         };
         let needs: Vec<Needs> = work.iter().map(rehearse).collect();
-        let first_format = needs.iter().map(|needs| needs.attempts[0].format).max();
-        for format in Format::ALL.into_iter().filter(|&format| Some(format) >= first_format) {
-            let results: Vec<Outcome> = work.iter().map(|_| Outcome::default()).collect();
-            let jobs = work.iter().zip(&needs).zip(&results).map(|((work, needs), result)| {
-                let Attempt { job, source, .. } = needs.attempt(format);
-                let setup = JobSetup {
-                    session: self.0.clone(),
-                    format,
-                    subgraph: work.selection.0.clone(),
-                    sources: work.sources.as_deref().map(Arc::from),
-                    source_set: work.source_set.as_ref().map(|Selection(set)| set.vertices.clone()),
-                    allowance: Allowance::Limited { job: Arc::new(job.peak), source: Arc::new(source.peak) },
-                    is_forked: false,
-                };
-                starter(work.program.clone(), setup, result.clone())
-            });
-            let scheduler = Scheduler::new(self.0.clone(), jobs, lanes_in(needs.iter(), format));
-            if scheduler.run(u64::MAX).await? == Ending::Finished {
-                return Ok(results
-                    .iter()
-                    .map(|result| result.lock().take().expect("every job has ended"))
-                    .collect());
-            }
+        let candidates = work.iter().zip(&needs).map(|(work, needs)| Candidate {
+            subgraph: &work.selection.0,
+            demand: Demand {
+                needs,
+                sources: work.sources.as_ref().map_or(0, Vec::len),
+                outputs: work.outputs,
+            },
+            sweeps: work.sweeps,
+        });
+        let candidates: Vec<Candidate> = candidates.collect();
+        let mut memory = StageMemory {
+            candidates: &candidates,
+            copies: self.session.lock().copies,
+            width: needs.iter().map(Needs::lanes).fold(self.budget.width, usize::min).max(1),
+            room: self.budget.bytes.saturating_sub(Footprint::fixed(work.len(), &self.budget.census)),
+        };
+        let planner = Planner { candidates: &candidates, budget: &self.budget, memory: &memory };
+        let plan = self.session.lock().plan_stages(&planner).await?;
+        memory.width = plan.width;
+
+        let stages = Stages { work, needs: &needs, width: plan.width };
+        let mut answers = Vec::new();
+        for (number, stage) in plan.stages.iter().enumerate() {
+            let members = &stage.members;
+            let subgraphs: Vec<_> = members.iter().map(|&member| work[member].selection.0.clone()).collect();
+            self.session.lock().checkpoints.enter_stage(number);
+            let of_stage = if stage.wants_copy {
+                let (session, subgraphs) = self.open_own_session(members, subgraphs, &memory).await?;
+                let of_stage = stages.run(&session, members, &subgraphs).await?;
+                self.session.lock().trade_pass(&mut session.lock());
+                of_stage
+            } else {
+                stages.run(&self.session, members, &subgraphs).await?
+            };
+            answers.extend(members.iter().zip(of_stage));
         }
-        unreachable!("the widest format holds every number")
+        answers.sort_by_key(|&(member, _)| member);
+        Ok(answers.into_iter().map(|(_, answers)| answers).collect())
+    }
+
+    /// Hands the pass to a session that has only the subgraphs' vertices, on a compact copy if there is room for one.
+    /// Also gives the subgraphs as they are numbered there.
+    async fn open_own_session(
+        &self,
+        members: &[usize],
+        mut subgraphs: Vec<Subgraph>,
+        memory: &StageMemory<'_>,
+    ) -> Result<(Arc<Session>, Vec<Subgraph>), Broken> {
+        let mut engine = self.session.lock();
+        let whole = &self.session.context;
+        whole.pool.clear();
+        let union = unite(&subgraphs, whole.masters());
+        let copy = match engine.checkpoints.is_stage_over() {
+            true => None,
+            false => engine.copy_layout(&union, members, memory).await?,
+        };
+        let mut own = match copy {
+            Some((layout, bytes)) => {
+                let context = Context::new(layout, whole.workers.clone());
+                subgraphs = move_to_copy(&subgraphs, &union, &context);
+                engine.beside(context).on_copy(bytes)
+            }
+            None => engine.beside(Context::for_vertices(whole.layout.clone(), union, whole.workers.clone())),
+        };
+        engine.trade_pass(&mut own);
+        Ok((Session::new(own), subgraphs))
     }
 
     /// Leaves the pass, and tells what it cost this node.
     pub fn finish(self) -> PassReport {
-        self.0.lock().channel.finish()
+        self.session.lock().channel.finish()
     }
 
     #[cfg(test)]
     pub(crate) fn session(&self) -> Arc<Session> {
-        self.0.clone()
+        self.session.clone()
     }
 }
 
-/// Where a job's task leaves its outputs, or the reason why it has none.
-type Outcome = Arc<Mutex<Option<Result<Vec<Output>, String>>>>;
-
-fn starter(program: Program, setup: JobSetup, outcome: Outcome) -> Starter {
-    Box::new(move |task| {
-        Box::pin(async move {
-            let result = match program(Graph::new(setup, task)).await {
-                Ok(outputs) => Ok(outputs),
-                Err(Error::Failed(reason)) => Err(reason),
-                Err(broken @ Error::Broken(_)) => return Err(broken),
-            };
-            *outcome.lock() = Some(result);
-            Ok(())
-        })
-    })
+/// What all the stages of a pass go by.
+struct Stages<'a> {
+    work: &'a [Work],
+    needs: &'a [Needs],
+    width: usize,
 }
 
-/// A rehearsal is cut short after this many turns. That is more than the narrow format lasts for in a loop that
-/// takes three turns a superstep.
-const REHEARSED_TURNS: u64 = 128;
+impl Stages<'_> {
+    /// Runs some of the programs in a session, in the narrowest number format that turns out to be good enough.
+    async fn run(
+        &self,
+        session: &Arc<Session>,
+        members: &[usize],
+        subgraphs: &[Subgraph],
+    ) -> Result<Vec<Answers>, Broken> {
+        let is_on_copy = !session.context.layout.numbering.is_whole();
+        let first_format = members.iter().map(|&member| self.needs[member].attempts[0].format).max();
+        for format in Format::ALL.into_iter().filter(|&format| Some(format) >= first_format) {
+            let outcomes: Vec<Outcome> = members.iter().map(|_| Outcome::default()).collect();
+            let jobs = members.iter().zip(subgraphs).zip(&outcomes).map(|((&member, subgraph), outcome)| {
+                let work = &self.work[member];
+                let source_set = work.source_set.as_ref().map(|Selection(set)| match is_on_copy {
+                    true => Arc::new(renumber(&set.vertices, &session.context)),
+                    false => set.vertices.clone(),
+                });
+                let Attempt { job, source, .. } = self.needs[member].attempt(format);
+                let setup = JobSetup {
+                    session: session.clone(),
+                    format,
+                    subgraph: subgraph.clone(),
+                    sources: work.sources.as_deref().map(Arc::from),
+                    source_set,
+                    allowance: Allowance::Limited { job: Arc::new(job.peak), source: Arc::new(source.peak) },
+                    is_forked: false,
+                };
+                starter(work.program.clone(), setup, outcome.clone())
+            });
+            let lanes = lanes_in(self.needs.iter(), format, self.width);
+            if Scheduler::new(session.clone(), jobs, lanes).run(u64::MAX).await? == Ending::Finished {
+                let take = |outcome: &Outcome| outcome.lock().take().expect("every job has ended");
+                return Ok(outcomes.iter().map(take).collect());
+            }
+        }
+        unreachable!("the widest format holds every number")
+    }
+}
 
-/// Finds out what a program needs, by running it on the empty graph and watching which containers it makes.
-///
-/// It takes microseconds and no network. The program is then held to what it was seen to use.
-pub fn rehearse(program: &Program, is_filtered: bool, has_sources: bool) -> Needs {
-    let mut attempts = Vec::new();
-    for format in Format::ALL {
-        let job = Meter::default();
-        let source = Meter::default();
-        let session = Session::new(empty_engine());
-        let setup = JobSetup {
-            subgraph: Subgraph { vertices: session.context.vertices.clone(), is_whole: !is_filtered },
-            session: session.clone(),
-            format,
-            sources: has_sources.then(Arc::default),
-            source_set: None,
-            allowance: Allowance::Measured { job: job.clone(), source: source.clone() },
-            is_forked: false,
+/// The masters that are in any of the subgraphs. If those are all the same, it is that very set.
+fn unite(subgraphs: &[Subgraph], masters: usize) -> Arc<Bits> {
+    let first = &subgraphs[0].vertices;
+    if subgraphs.iter().all(|subgraph| Arc::ptr_eq(&subgraph.vertices, first)) {
+        return first.clone();
+    }
+    let union = Bits::new(masters);
+    subgraphs.iter().for_each(|subgraph| union.insert_all(&subgraph.vertices, 0..masters));
+    Arc::new(union)
+}
+
+/// The same subgraphs in a copy of their union. Those that were one set still are, which the engine relies on for speed.
+fn move_to_copy(subgraphs: &[Subgraph], union: &Arc<Bits>, copy: &Context) -> Vec<Subgraph> {
+    let mut moved: Vec<Subgraph> = Vec::new();
+    for (position, subgraph) in subgraphs.iter().enumerate() {
+        let earlier =
+            subgraphs[..position].iter().position(|it| Arc::ptr_eq(&it.vertices, &subgraph.vertices));
+        let vertices = match earlier {
+            Some(earlier) => moved[earlier].vertices.clone(),
+            None if Arc::ptr_eq(&subgraph.vertices, union) => copy.vertices.clone(),
+            None => Arc::new(renumber(&subgraph.vertices, copy)),
         };
-        let scheduler = Scheduler::new(session, [starter(program.clone(), setup, Outcome::default())], 1);
-        let ending = scheduler.run(REHEARSED_TURNS).now_or_never();
-        if ending.expect("a program waits only for its graph") == Ok(Ending::TooCoarse)
-            || Some(format) < job.reading().narrowest_format
-        {
-            continue;
-        }
-        let attempt = Attempt { format, job: job.reading(), source: source.reading() };
-        let widest_format = attempt.job.widest_format.max(attempt.source.widest_format);
-        attempts.push(attempt);
-        if widest_format <= Some(format) {
-            break;
-        }
+        moved.push(Subgraph { vertices, ..*subgraph });
     }
-    Needs { attempts }
-}
-
-fn empty_engine() -> Engine {
-    static EMPTY: LazyLock<Arc<Layout>> = LazyLock::new(|| {
-        let assignment = Assignment { ranks: Vec::new(), sizes: Vec::new(), nodes: 1 };
-        let layout = Layout::build(&assignment, 0, Vec::new(), Mirroring::None, &Workers::inline());
-        Arc::new(layout.expect("the empty graph is not too large"))
-    });
-    let context = Context::new(EMPTY.clone(), Workers::inline());
-    Engine::new(context, None, Checkpoints::rehearsal(), Copies::Stored)
+    moved
 }

@@ -35,8 +35,10 @@ async fn ring(cadence: Cadence, resume: Option<Vec<Bytes>>, saved: &Arc<Saved>) 
     let shards = build_shards(&[], &Vec::from_iter((0..VERTICES).map(|v| (v, (v + 1) % VERTICES))), 1);
     let assignment = Assignment { ranks: vec![0], sizes: vec![VERTICES as u32], nodes: 1 };
     let workers = Workers::inline();
+    let layout = Layout::build(&assignment, 0, shards, Mirroring::Partial, &workers).unwrap();
     Runner::new(Pass {
-        layout: Arc::new(Layout::build(&assignment, 0, shards, Mirroring::Partial, &workers).unwrap()),
+        budget: Budget { width: usize::MAX, bytes: 0, census: layout.census(), prices: Prices::default() },
+        layout: Arc::new(layout),
         exchange: phantom_transport::loopback(1).await.remove(0),
         workers,
         copies: Copies::Stored,
@@ -65,6 +67,8 @@ async fn run(runner: &mut Runner, programs: &[Program]) -> Vec<Result<Vec<u32>, 
         selection: selection.clone(),
         sources: None,
         source_set: None,
+        outputs: 1,
+        sweeps: 1.0,
     };
     let distinct = |outputs: Vec<Output>| {
         let columns = outputs.iter().flat_map(|output| Part::decode(&output.parts()[0].1).unwrap().columns);

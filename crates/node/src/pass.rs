@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use phantom_engine::{Cadence, Keeper};
+use phantom_engine::{Budget, Cadence, Keeper, Prices};
 use phantom_protocol::{Answer, Event, Fault, Pass};
 use phantom_runtime::version::BuildId;
 use tokio::sync::{mpsc, oneshot};
@@ -27,6 +27,8 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Ends only by failing or by being stopped. Until the leader has committed the outputs, it may want them elsewhere.
 pub async fn run(run: &Run, graph: &LocalGraph, order: Pass, routes: LatestRoutes) -> Result<Event, Fault> {
+    let prices = Prices { barriers: order.barrier_cost, ..Prices::default() };
+    let budget = Budget { width: order.width, bytes: order.memory, census: order.census, prices };
     let Pass { jobs, copies, checkpoint_every, sharing, resume, directory, .. } = order;
     // All members are at the same superstep, so only one reports progress.
     let reports_progress = graph.peers.rank == 0;
@@ -65,6 +67,7 @@ pub async fn run(run: &Run, graph: &LocalGraph, order: Pass, routes: LatestRoute
         exchange,
         workers: run.node.workers.clone(),
         copies,
+        budget,
         cadence: checkpoint_every.map_or(Cadence::Adaptive, Cadence::Every),
         resume,
         keeper: Arc::new(keeper),

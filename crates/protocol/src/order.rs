@@ -5,7 +5,7 @@ use std::sync::Arc;
 use phantom_format::jobs::Job;
 use phantom_format::pass::Copies;
 use phantom_ingest::Source;
-use phantom_layout::Mirroring;
+use phantom_layout::{Census, Mirroring};
 use phantom_storage::{Object, Want};
 use phantom_transport::{Address, Epoch};
 use serde::{Deserialize, Serialize};
@@ -116,6 +116,14 @@ pub struct Pass {
     pub jobs: Arc<[Job]>,
     /// Whether mirrors hold values.
     pub copies: Copies,
+    /// The most tasks that may run at once.
+    pub width: usize,
+    /// The memory that it was promised on each node.
+    pub memory: u64,
+    /// What the layout's fullest node holds.
+    pub census: Census,
+    /// How long the barriers of a dense superstep are expected to take, as a multiple of the rest of it.
+    pub barrier_cost: f64,
     /// Supersteps between checkpoints, unless the interval is to adapt.
     pub checkpoint_every: Option<u64>,
     /// Whether columns and selections may come from earlier passes, and be kept for later ones.

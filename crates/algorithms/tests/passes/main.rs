@@ -1,6 +1,7 @@
 //! Whole passes, checked against the reference.
 
 mod rig;
+mod stages;
 
 use std::sync::Arc;
 
@@ -9,11 +10,19 @@ use phantom_algorithms::{Cadence, Copies, Registry};
 use phantom_format::jobs::Job;
 use phantom_layout::Mirroring;
 use phantom_transport::Routing;
-use rig::{Rig, Saved, Shape};
+use rig::{Copying, Rig, Saved, Shape};
 use serde_json::{Value, json};
 
 const fn shape(nodes: usize, threads: usize, mirroring: Mirroring, copies: Copies) -> Shape {
-    Shape { nodes, threads, mirroring, copies, routing: Routing::Auto }
+    Shape {
+        nodes,
+        threads,
+        mirroring,
+        copies,
+        routing: Routing::Auto,
+        width: usize::MAX,
+        copying: Copying::Never,
+    }
 }
 
 const USUAL: Shape = shape(4, 2, Mirroring::Partial, Copies::Stored);

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
-use phantom_algorithms::{Cadence, Copies, Footprint, Input, Keeper, Outcome, Pass, PassReport, Registry};
+use phantom_algorithms::{
+    Budget, Cadence, Copies, Footprint, Input, Keeper, Outcome, Pass, PassReport, Prices, Registry,
+};
 use phantom_format::columns::Bitmap;
 use phantom_format::graph::{Part, build_shards};
 use phantom_format::jobs::{Id, Job};
@@ -18,7 +20,7 @@ use phantom_transport::{MeshConfig, Routing, loopback_with};
 const SHARDS: u32 = 12;
 
 /// Filters are `bucket < N`, which keeps about N tenths of the vertices and always vertex 0.
-fn bucket(id: i64) -> i64 {
+pub fn bucket(id: i64) -> i64 {
     ((id as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40) as i64 % 10
 }
 
@@ -29,6 +31,22 @@ pub struct Shape {
     pub mirroring: Mirroring,
     pub copies: Copies,
     pub routing: Routing,
+    /// The most tasks at once.
+    pub width: usize,
+    pub copying: Copying,
+}
+
+/// What a pass may do about compact copies of the layout.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Copying {
+    /// It has no memory for any.
+    Never,
+    /// It has only the memory of its footprint.
+    WithinFootprint,
+    /// It has so many bytes for each stage and its copy, however many its footprint would have.
+    WithinBytes(u64),
+    /// It has plenty of memory and copying is free, so that even a search runs on a copy.
+    Eagerly,
 }
 
 /// Each checkpoint's parts, by superstep and then by shard.
@@ -93,12 +111,14 @@ impl Rig {
     ) -> Vec<Outcome> {
         let config = MeshConfig { routing: self.shape.routing, ..MeshConfig::default() };
         let exchanges = loopback_with(self.nodes.len(), config).await;
+        let budget = self.budget(jobs);
         let runs = self.nodes.iter().zip(exchanges).map(|(node, exchange)| {
             let pass = Pass {
                 layout: node.layout.clone(),
                 exchange,
                 workers: node.workers.clone(),
                 copies: self.shape.copies,
+                budget,
                 cadence,
                 resume: resume.map(|parts| node.shards.iter().map(|shard| parts[shard].clone()).collect()),
                 keeper: Arc::new(Recorder { shards: node.shards.clone(), saved: saved.clone() }),
@@ -142,6 +162,9 @@ impl Rig {
             // The levels of a deep search may also use the room that is kept for checkpoints.
             let is_deep = outcome.report.supersteps > 100;
             let reserved = footprint.state + output_bytes + if is_deep { footprint.leaving } else { 0 };
+            // Where a pass may copy the layout, the copy counts as state and may use all that the pass was promised.
+            let reserved =
+                if self.shape.copying == Copying::Never { reserved } else { self.budget(jobs).bytes };
             let used = outcome.report.state_bytes;
             // Containers take a few bytes even on a node with no vertex.
             assert!(
@@ -161,8 +184,25 @@ impl Rig {
     }
 
     fn footprint(&self, layout: &Layout, jobs: &[Job]) -> Footprint {
-        let census = Census { vertices: layout.numbering.masters() as u64, ..layout.census() };
-        Registry::standard().footprint(&Vec::from_iter(jobs), &census, self.shape.copies)
+        self.footprint_for(&census_of(layout), jobs)
+    }
+
+    fn footprint_for(&self, census: &Census, jobs: &[Job]) -> Footprint {
+        Registry::standard().footprint(&Vec::from_iter(jobs), census, self.shape.copies, self.shape.width)
+    }
+
+    pub fn budget(&self, jobs: &[Job]) -> Budget {
+        let censuses = self.nodes.iter().map(|node| census_of(&node.layout));
+        let census = censuses.fold(Census::default(), |most, census| most.combine(census, u64::max));
+        let (bytes, prices) = match self.shape.copying {
+            Copying::Never => (0, Prices::default()),
+            Copying::WithinFootprint => (self.footprint_for(&census, jobs).total(), Prices::default()),
+            Copying::WithinBytes(bytes) => {
+                (self.footprint_for(&census, jobs).fixed + bytes, Prices::default())
+            }
+            Copying::Eagerly => (u64::MAX, Prices { barriers: 0.0, copy: 0.0 }),
+        };
+        Budget { width: self.shape.width, bytes, census, prices }
     }
 
     fn input(&self, node: &Node, job: &Job) -> Input {
@@ -184,6 +224,10 @@ impl Rig {
             source_set: None,
         }
     }
+}
+
+fn census_of(layout: &Layout) -> Census {
+    Census { vertices: layout.numbering.masters() as u64, ..layout.census() }
 }
 
 fn int(id: &Id) -> i64 {

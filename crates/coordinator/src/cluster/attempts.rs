@@ -22,7 +22,7 @@ use crate::queries::{reports, snapshots};
 use crate::runs::{
     Group, Launch, Layout, LayoutProgress, LoadProgress, Milestone, PassProgress, Progress, Work,
 };
-use crate::scheduler::{Decision, Grant, NewPass};
+use crate::scheduler::{Decision, Grant, Hardware, NewPass};
 use crate::tables::records::{End, GroupReport, JobRecord, PassRecord};
 
 /// Starting.
@@ -45,6 +45,7 @@ impl Cluster {
                     options,
                     lanes,
                     jobs_by_lane,
+                    width: None,
                     checkpoint: None,
                 });
                 self.start_pass(id, grant);
@@ -104,6 +105,7 @@ impl Cluster {
         if self.lacks_used_output(&self.passes[id].record) {
             return self.split_pass(id);
         }
+        self.passes.note_width(id, grant.width);
         let pass = &self.passes[id];
         let directory = self.directory_for(&pass.record);
         let PassRecord { snapshot, options, checkpoint, ref lanes, .. } = pass.record;
@@ -117,11 +119,17 @@ impl Cluster {
             memory: grant.bytes,
             progress: Progress::Pass(PassProgress::new(layout, lanes.len(), effort, grant.is_express)),
         };
+        let census = layout.censuses.most;
+        let barrier_cost = Hardware::of(layout.group.nodes(), self.members.roster()).barrier_cost(&census);
         let order = |run, _, routes| {
             let order = protocol::Pass {
                 layout: grant.layout.0,
                 jobs: lanes.clone(),
                 copies: grant.copies,
+                width: grant.width,
+                memory: grant.bytes,
+                census,
+                barrier_cost,
                 checkpoint_every: options.checkpoint_every,
                 sharing: options.sharing,
                 resume: checkpoint,
@@ -133,7 +141,7 @@ impl Cluster {
         let run = self.runs.start(launch, order, &mut self.members, &mut self.cx);
         let resumed_at = checkpoint.map(|checkpoint| checkpoint.number);
         let superstep = resumed_at.unwrap_or(0);
-        info!(%run, algorithm = lanes[0].algorithm, lanes = lanes.len(), superstep, memory = grant.bytes, layout = %grant.layout.0, "a pass starts");
+        info!(%run, algorithm = lanes[0].algorithm, lanes = lanes.len(), width = grant.width, superstep, memory = grant.bytes, layout = %grant.layout.0, "a pass starts");
         pass.jobs().for_each(|job| self.tables.jobs.note_start(job, resumed_at, &mut self.cx));
     }
 

@@ -6,6 +6,8 @@
 use phantom_layout::Census;
 
 use crate::effort::Effort;
+use crate::ids::NodeId;
+use crate::membership::Roster;
 
 /// One thread's time for one edge in a sweep.
 const SECONDS_AN_EDGE: f64 = 5.5e-9;
@@ -41,17 +43,38 @@ pub struct Hardware {
 }
 
 impl Hardware {
+    pub fn of(nodes: &[NodeId], roster: &Roster) -> Self {
+        let link = roster.link_among(nodes);
+        Self {
+            nodes: nodes.len(),
+            threads: nodes.iter().map(|&node| roster.threads(node)).min().unwrap_or(1).max(1),
+            bytes_a_second: link.bytes_a_second,
+            round_trip_seconds: link.round_trip_seconds,
+        }
+    }
+
+    /// How long the barriers of one job's sweep take, as a multiple of its computing.
+    pub fn barrier_cost(self, census: &Census) -> f64 {
+        self.seconds_at_barriers() / self.seconds_computing(census)
+    }
+
+    fn seconds_computing(self, census: &Census) -> f64 {
+        let walking = (census.edges + census.vertices).max(1) as f64 * SECONDS_AN_EDGE / self.threads as f64;
+        walking * (1.0 + STRAGGLING * (self.nodes as f64).log2())
+    }
+
+    fn seconds_at_barriers(self) -> f64 {
+        (self.nodes as f64).log2() * ROUND_TRIPS_A_SWEEP * self.round_trip_seconds
+    }
+
     /// What passes cost, given what each member's layout holds.
     pub fn rates(self, census: &Census) -> Rates {
-        let doublings = (self.nodes as f64).log2();
-        let walking = (census.edges + census.vertices).max(1) as f64 * SECONDS_AN_EDGE / self.threads as f64;
-        let computing = walking * (1.0 + STRAGGLING * doublings);
+        let computing = self.seconds_computing(census);
         let share_of_link = ((self.nodes as f64 - 1.0) / CONNECTIONS_TO_FILL_A_LINK).clamp(0.5, 1.0);
         let sending =
             (census.mirrors + census.phantoms) as f64 * BYTES_A_SLOT / (self.bytes_a_second * share_of_link);
-        let barriers = doublings * ROUND_TRIPS_A_SWEEP * self.round_trip_seconds;
         Rates {
-            longest: (1.0 - SHARED_SWEEP) * computing + barriers,
+            longest: (1.0 - SHARED_SWEEP) * computing + self.seconds_at_barriers(),
             total: SHARED_SWEEP * computing + sending,
             jobs: SWEEPS_A_JOB * computing,
         }

@@ -60,6 +60,8 @@ pub struct NewPass {
 pub struct Grant {
     pub layout: LayoutId,
     pub copies: Copies,
+    /// The most of its tasks that run at once.
+    pub width: usize,
     pub bytes: u64,
     /// Whether it is let in ahead of the queue.
     pub is_express: bool,

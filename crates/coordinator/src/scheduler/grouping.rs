@@ -265,16 +265,7 @@ impl Planner<'_> {
 
     fn describe(&self, nodes: &[NodeId]) -> PlannedGroup {
         let members = self.view.members;
-        let hardware = |nodes: &[NodeId]| {
-            let link = members.roster().link_among(nodes);
-            Hardware {
-                nodes: nodes.len(),
-                threads: nodes.iter().map(|&node| members.roster().threads(node)).min().unwrap_or(1).max(1),
-                bytes_a_second: link.bytes_a_second,
-                round_trip_seconds: link.round_trip_seconds,
-            }
-        };
-        let within = hardware(nodes);
+        let within = Hardware::of(nodes, members.roster());
         // Topology is fetched from the whole ring.
         let ring = members.ring().nodes();
         let fetching =

@@ -1,6 +1,6 @@
 //! How much memory a pass needs on a layout, and filling a new pass with the jobs that can share it.
 
-use phantom_algorithms::{Copies, Registry};
+use phantom_algorithms::{Copies, Registry, WIDTHS};
 use phantom_api::JobId;
 use phantom_format::jobs::Job;
 use phantom_layout::{Census, Mirroring};
@@ -12,6 +12,9 @@ use crate::effort::Effort;
 use crate::ids::LayoutId;
 use crate::runs::{Layout, memory};
 use crate::view::View;
+
+/// A job of fewer sweeps would not win back the time for a compact copy of its subgraph.
+const WORTH_COPYING: f64 = 4.0;
 
 /// What a layout leaves for passes when nothing else is on its nodes.
 #[derive(Clone, Copy)]
@@ -38,22 +41,39 @@ impl Room {
         }
     }
 
-    /// What a pass with these lanes needs. If it cannot fit otherwise, its mirrors hold no values.
+    /// What a pass with these lanes needs. If it cannot fit at its usual width it runs narrower, down to one task at a
+    /// time. If even that does not fit, the result says what it would take.
     pub fn grant(&self, lanes: &[&Job]) -> Grant {
-        let stored = self.grant_with(lanes, Copies::Stored);
+        let usual = self.algorithms.width(lanes[0], &self.census);
+        let mut grants =
+            WIDTHS.into_iter().filter(|&width| width <= usual).map(|it| self.grant_at(lanes, it));
+        grants.find(|grant| grant.bytes <= self.bytes).unwrap_or_else(|| self.grant_at(lanes, 1))
+    }
+
+    /// What it needs at one width. If it cannot fit otherwise, its mirrors hold no values.
+    pub fn grant_at(&self, lanes: &[&Job], width: usize) -> Grant {
+        let stored = self.grant_with(lanes, Copies::Stored, width);
         if stored.bytes > self.bytes && self.may_stream {
-            self.grant_with(lanes, Copies::Streamed)
+            self.grant_with(lanes, Copies::Streamed, width)
         } else {
             stored
         }
     }
 
-    fn grant_with(&self, lanes: &[&Job], copies: Copies) -> Grant {
+    /// Raises a small grant so that its pass can copy a filter's subgraph, if that leaves most of the `free` bytes.
+    pub fn with_room_to_copy(&self, grant: Grant, lanes: &[&Job], free: u64) -> Grant {
+        let would_gain = |job: &&Job| job.filter.is_some() && self.algorithms.sweeps(job) >= WORTH_COPYING;
+        let wanted = if lanes.iter().any(would_gain) { self.census.bytes.min(free / 3) } else { 0 };
+        Grant { bytes: grant.bytes.max(wanted), ..grant }
+    }
+
+    fn grant_with(&self, lanes: &[&Job], copies: Copies, width: usize) -> Grant {
         Grant {
             layout: self.layout,
             copies,
+            width,
             is_express: false,
-            bytes: self.algorithms.memory(lanes, &self.census, copies),
+            bytes: self.algorithms.footprint(lanes, &self.census, copies, width).total(),
         }
     }
 }
@@ -89,7 +109,7 @@ impl<'a> Lanes<'a> {
                 && room.algorithms.can_share(&lanes, &queued.job)
             {
                 lanes.push(&queued.job);
-                let grant = room.grant_with(&lanes, pass.grant.copies);
+                let grant = room.grant_with(&lanes, pass.grant.copies, pass.grant.width);
                 if grant.bytes > bytes {
                     lanes.pop();
                     continue;
@@ -108,6 +128,11 @@ impl<'a> Lanes<'a> {
 
     pub fn grant(&self) -> Grant {
         self.grant
+    }
+
+    /// What each lane computes.
+    pub fn jobs(&self) -> Vec<&'a Job> {
+        self.firsts.iter().map(|queued| &queued.job).collect()
     }
 
     /// The first job of each lane.

@@ -27,7 +27,11 @@ pub enum Priority {
 pub fn resume(view: View, pass: &Pass, layout: &Layout) -> Result<Decision, Verdict> {
     let record = &pass.record;
     let room = Room::beside(view, layout);
-    let grant = room.grant(&record.lanes.iter().collect::<Vec<_>>());
+    let lanes: Vec<_> = record.lanes.iter().collect();
+    let grant = match record.checkpoint.and(record.width) {
+        Some(width) => room.grant_at(&lanes, width),
+        None => room.grant(&lanes),
+    };
     let fits = grant.bytes <= room.bytes;
     if !fits && record.checkpoint.is_some() && !layout.group.spans_ring() {
         return Ok(enlarge(layout));
@@ -55,7 +59,7 @@ pub fn resume(view: View, pass: &Pass, layout: &Layout) -> Result<Decision, Verd
         return Ok(Decision::DropCheckpoint(record.id));
     }
     wait_for_memory(view, layout, grant)?;
-    Ok(Decision::ResumePass(record.id, grant))
+    Ok(Decision::ResumePass(record.id, room.with_room_to_copy(grant, &lanes, free_memory(view, layout))))
 }
 
 /// Forms a pass around its first job, within a time `limit` if there is one.
@@ -112,7 +116,7 @@ pub fn form(
         }
         lanes = Lanes::fill(first, &companions, &room, free, limit);
     }
-    let grant = lanes.grant();
+    let grant = room.with_room_to_copy(lanes.grant(), &lanes.jobs(), free);
     Ok(Decision::StartPass(lanes.into_pass(), grant))
 }
 
@@ -140,7 +144,9 @@ fn enlarge(layout: &Layout) -> Decision {
 }
 
 /// The queued jobs that may join `first` in a pass: everyone's first, then everyone's second, and so on. Those with
-/// its own parameters go before the rest, because their lanes will end together.
+/// its own filter go before the rest, because they can share a compact copy of its subgraph. Next come those that have
+/// a filter if it has one, since one job without would need the whole graph. Last, lanes with the same parameters end
+/// together.
 fn companions<'a>(view: View, queue: &'a Queue, first: &Queued) -> Vec<&'a Queued> {
     let crashes = view.members.crashes();
     if !first.options.sharing || crashes.is_isolated(first.id) {
@@ -154,7 +160,16 @@ fn companions<'a>(view: View, queue: &'a Queue, first: &Queued) -> Vec<&'a Queue
     };
     let users = queue.in_turn(&slots::busy_users(view)).into_iter();
     let mut ranked: Vec<_> = users.flat_map(|(_, jobs)| jobs.front().filter(may_join).enumerate()).collect();
-    ranked.sort_by_cached_key(|&(position, other)| (other.job.params != first.job.params, position));
+    ranked.sort_by_cached_key(|&(position, other)| {
+        let job = &other.job;
+        let has_other_filter = job.filter != first.job.filter;
+        (
+            has_other_filter,
+            job.filter.is_some() != first.job.filter.is_some(),
+            job.params != first.job.params,
+            position,
+        )
+    });
     ranked.into_iter().map(|(_, queued)| queued).collect()
 }
 

@@ -247,6 +247,9 @@ pub struct PassRecord {
     /// still computed.
     #[serde(rename = "riders")]
     pub jobs_by_lane: Vec<Vec<JobId>>,
+    /// The most tasks that its latest attempt ran at once. Its checkpoint resumes only at that width.
+    #[serde(default)]
+    pub width: Option<usize>,
     pub checkpoint: Option<Object>,
 }
 

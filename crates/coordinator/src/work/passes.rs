@@ -83,6 +83,11 @@ impl Passes {
         earlier
     }
 
+    /// This needs no write: the width changes only while the pass has no checkpoint, and is stored with its first.
+    pub fn note_width(&mut self, id: PassId, width: usize) {
+        self.pass_mut(id).record.width = Some(width);
+    }
+
     pub fn note_suspension(&mut self, id: PassId) {
         self.pass_mut(id).suspensions += 1;
     }

@@ -45,6 +45,8 @@ pub(crate) struct Checkpoints {
     cadence: Cadence,
     history: History,
     mode: Mode,
+    /// The number of the stage that is running.
+    stage: usize,
     last_superstep: u64,
     began: Instant,
     /// Known once a save has been timed.
@@ -60,6 +62,8 @@ enum Mode {
     Replaying {
         parts: Vec<Bytes>,
         cursor: Cursor,
+        /// The stage in which the checkpoint was made.
+        stage: usize,
     },
     /// A replay that never ends, in which every barrier answers as it would on the empty graph.
     Rehearsing,
@@ -67,13 +71,21 @@ enum Mode {
 
 impl Checkpoints {
     pub fn new(keeper: Arc<dyn Keeper>, cadence: Cadence, resume: Option<Vec<Bytes>>) -> Self {
-        let read =
-            |parts: &Vec<Bytes>| read_section(&mut &parts[0][..]).and_then(History::read).expect(MATCHES);
+        let read = |parts: &Vec<Bytes>| {
+            let mut part = &parts[0][..];
+            let stage = take::<u32>(&mut part)?;
+            Some((stage as usize, History::read(read_section(&mut part)?)?))
+        };
+        let (stage, history) = resume.as_ref().map(|parts| read(parts).expect(MATCHES)).unwrap_or_default();
         Self {
             keeper: Some(keeper),
             cadence,
-            history: resume.as_ref().map(read).unwrap_or_default(),
-            mode: resume.map_or(Mode::Live, |parts| Mode::Replaying { parts, cursor: Cursor::default() }),
+            history,
+            mode: resume.map_or(Mode::Live, |parts| Mode::Replaying {
+                parts,
+                cursor: Cursor::default(),
+                stage,
+            }),
             ..Self::rehearsal()
         }
     }
@@ -84,6 +96,7 @@ impl Checkpoints {
             cadence: Cadence::Adaptive,
             history: History::default(),
             mode: Mode::Rehearsing,
+            stage: 0,
             last_superstep: 0,
             began: Instant::now(),
             due_at: None,
@@ -95,6 +108,15 @@ impl Checkpoints {
     /// Whether per-vertex work and barriers are being skipped.
     pub fn is_replaying(&self) -> bool {
         !matches!(self.mode, Mode::Live)
+    }
+
+    pub fn enter_stage(&mut self, stage: usize) {
+        self.stage = stage;
+    }
+
+    /// Whether the stage had ended when the checkpoint was made, so that all of it will be replayed.
+    pub fn is_stage_over(&self) -> bool {
+        matches!(self.mode, Mode::Replaying { stage, .. } if stage > self.stage)
     }
 
     /// While replaying, what the next barrier returned the first time. `empty` is what it returns on the empty graph.
@@ -133,7 +155,7 @@ impl Checkpoints {
     ///
     /// The checkpoints are behind the pass's lock, so whoever can call this holds it.
     pub async fn boundary(&mut self, superstep: u64, context: &Context, containers: &Containers) -> bool {
-        if let Mode::Replaying { parts, cursor } = &self.mode
+        if let Mode::Replaying { parts, cursor, .. } = &self.mode
             && self.history.ends_at(cursor)
         {
             self.restore(parts, context, containers);
@@ -161,8 +183,9 @@ impl Checkpoints {
 
     fn save(&self, history: &[u8], context: &Context, containers: &Containers) -> Vec<Bytes> {
         let containers = containers.live();
+        let stage = self.stage as u32;
         let save_shard = |shard: Shard| {
-            let mut part = Vec::new();
+            let mut part = Vec::from(stage.to_ne_bytes());
             let mut plain = Vec::new();
             write_section(&mut part, history);
             for container in &containers {
@@ -181,10 +204,11 @@ impl Checkpoints {
         let history = self.history.bytes();
         let shards = context.layout.numbering.sizes().len();
         assert_eq!(parts.len(), shards, "a checkpoint has a part for each of the node's shards");
+        let stage = self.stage as u32;
         let restore_shard = |shard: Shard| {
             let mut part = &parts[shard.position][..];
             assert!(
-                read_section(&mut part).as_deref() == history,
+                take(&mut part) == Some(stage) && read_section(&mut part).as_deref() == history,
                 "a checkpoint's parts are of one superstep"
             );
             for container in &containers {

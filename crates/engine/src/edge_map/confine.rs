@@ -70,6 +70,15 @@ impl Engine {
         Ok(())
     }
 
+    /// The marks of the message slots that have a member of a set at their far end.
+    pub async fn slots_into(&mut self, set: &Bits) -> Result<Bits, Broken> {
+        self.confinement = Confinement::default();
+        if self.context.layout.numbering.nodes() == 1 {
+            return Ok(Bits::new(self.plan.marks));
+        }
+        self.listen::<Signal>(&[(0, set)], |_, Signal| ()).await
+    }
+
     /// Has the sets' members signal down their message slots only, and returns the slots on which a signal came.
     async fn listen<U: Update>(
         &mut self,
