@@ -73,7 +73,9 @@ struct Node {
 }
 
 pub struct Rig {
-    shape: Shape,
+    pub shape: Shape,
+    /// What a barrier is said to cost.
+    pub barriers: f64,
     reference: Graph,
     keys: Vec<Vec<i64>>,
     nodes: Vec<Node>,
@@ -94,7 +96,7 @@ impl Rig {
             Node { shards: mine, layout, workers }
         };
         let reference = Graph::from_edges(&[], edges).with_column("bucket", |id| Value::Int(bucket(int(id))));
-        Self { shape, reference, nodes: (0..shape.nodes).map(node).collect(), keys }
+        Self { shape, barriers: 0.0, reference, nodes: (0..shape.nodes).map(node).collect(), keys }
     }
 
     pub fn census(&self) -> Vec<Census> {
@@ -194,15 +196,15 @@ impl Rig {
     pub fn budget(&self, jobs: &[Job]) -> Budget {
         let censuses = self.nodes.iter().map(|node| census_of(&node.layout));
         let census = censuses.fold(Census::default(), |most, census| most.combine(census, u64::max));
-        let (bytes, prices) = match self.shape.copying {
-            Copying::Never => (0, Prices::default()),
-            Copying::WithinFootprint => (self.footprint_for(&census, jobs).total(), Prices::default()),
-            Copying::WithinBytes(bytes) => {
-                (self.footprint_for(&census, jobs).fixed + bytes, Prices::default())
-            }
-            Copying::Eagerly => (u64::MAX, Prices { barriers: 0.0, copy: 0.0 }),
+        let footprint = self.footprint_for(&census, jobs);
+        let bytes = match self.shape.copying {
+            Copying::Never => 0,
+            Copying::WithinFootprint => footprint.total(),
+            Copying::WithinBytes(bytes) => footprint.fixed + bytes,
+            Copying::Eagerly => u64::MAX,
         };
-        Budget { width: self.shape.width, bytes, census, prices }
+        let copy = if self.shape.copying == Copying::Eagerly { 0.0 } else { Prices::default().copy };
+        Budget { width: self.shape.width, bytes, census, prices: Prices { barriers: self.barriers, copy } }
     }
 
     fn input(&self, node: &Node, job: &Job) -> Input {

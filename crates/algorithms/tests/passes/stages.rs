@@ -89,37 +89,35 @@ async fn a_job_that_keeps_a_fifth_of_the_vertices_holds_under_half_of_the_state_
 }
 
 #[tokio::test]
-async fn jobs_with_small_subgraphs_leave_those_with_large_ones_unless_memory_is_short() {
+async fn jobs_with_small_subgraphs_leave_those_with_large_ones_unless_barriers_are_slow() {
     let edges = skewed(50_000, 500_000);
     let rank = |(i, tenths): (usize, usize)| json!({"algorithm": "pagerank", "where": format!("bucket < {}{tenths}", "0".repeat(i))});
     let pass = pass([1, 10, 10, 1, 10, 1, 1, 10].into_iter().enumerate().map(rank));
-    let run = async |copying| {
-        Rig::new(&edges, Shape { copying, ..SHAPES[0] }).check(&pass, Cadence::Adaptive, None).await.0
-    };
-    let together = run(Copying::Never).await;
-    let apart = run(Copying::WithinFootprint).await;
+    let mut rig = Rig::new(&edges, Shape { copying: Copying::WithinFootprint, ..SHAPES[0] });
+    let (apart, _) = rig.check(&pass, Cadence::Adaptive, None).await;
+    rig.barriers = 10.0;
+    let (together, _) = rig.check(&pass, Cadence::Adaptive, None).await;
     assert_eq!(apart.supersteps, 2 * together.supersteps);
     assert!(apart.state_bytes < together.state_bytes * 6 / 10);
 }
 
 #[tokio::test]
-async fn a_copy_that_turns_out_too_large_on_one_node_is_given_up_by_all() {
-    // The filter keeps a tenth of the vertices, whose edges all stay among them. The planner takes the two ends of an
-    // edge to be independent, and so expects a far smaller copy.
-    let is_kept = |v: &i64| rig::bucket(*v) < 1;
-    let kept: Vec<i64> = (0..4000).filter(is_kept).collect();
-    let others: Vec<i64> = (0..4000).filter(|v| !is_kept(v)).collect();
-    let within = |vertices: &[i64], degree: usize| {
-        let edges = (0..vertices.len()).flat_map(move |v| (1..=degree).map(move |step| (v, v + step)));
+async fn a_copy_that_does_not_fit_on_one_node_is_given_up_by_all() {
+    // The vertices that the filter keeps have edges only among themselves. The planner takes the two ends of an edge to
+    // be independent, and so expects a far smaller copy.
+    let (kept, others): (Vec<i64>, Vec<i64>) = (0..30_000).partition(|&v| rig::bucket(v) < 1);
+    let ring = |vertices: &[i64]| {
+        let edges = (0..vertices.len()).flat_map(|v| (1..=20).map(move |step| (v, v + step)));
         Vec::from_iter(edges.map(|(v, w)| (vertices[v], vertices[w % vertices.len()])))
     };
-    let edges = [within(&kept, 20), within(&others, 20)].concat();
-    let pass = pass([json!({"algorithm": "pagerank", "where": "bucket < 1"})]);
+    // Of five nodes, two have three shards and the rest have two.
+    let mut rig = Rig::new(&[ring(&kept), ring(&others)].concat(), SHAPES[2]);
+    let pass = pass([json!({"algorithm": "pagerank", "iterations": 5, "where": "bucket < 1"})]);
     let mut states = Vec::new();
-    for spare in (0..40_000).step_by(500) {
-        let rig = Rig::new(&edges, Shape { copying: Copying::WithinBytes(spare), ..USUAL });
+    for bytes in (0..600_000).step_by(20_000) {
+        rig.shape.copying = Copying::WithinBytes(bytes);
         states.push(rig.check(&pass, Cadence::Adaptive, None).await.0.state_bytes);
     }
     states.dedup();
-    assert_eq!(states.len(), 2, "it runs on the whole layout or on all the copies: {states:?}");
+    assert_eq!(states.len(), 2, "it runs either on the whole layout or on all the copies: {states:?}");
 }

@@ -106,30 +106,19 @@ impl Planner<'_> {
     }
 
     fn cost(&self, members: &[usize], union: Share, is_copied: bool) -> f64 {
-        let prices = self.budget.prices;
-        let listed = if is_copied { union.edges() } else { union.ends };
-        let sweep = |tasks: usize| {
-            let further_lanes = (WIDTHS[WIDTHS.partition_point(|&width| width < tasks)] - 1) as f64;
-            // Rows are read along edges, and also written and cleared vertex by vertex.
-            let rows = (union.edges() + union.vertices) / 2.0;
-            prices.barriers
-                + READING_LISTS * listed
-                + (1.0 - READING_LISTS) * union.edges()
-                + A_LANE * further_lanes * rows
-        };
-
         let mut tasks = 0usize;
-        let mut longest_task: f64 = 0.0;
+        let mut supersteps: f64 = 0.0;
         for Candidate { demand, sweeps, .. } in members.iter().map(|&member| &self.candidates[member]) {
             let own = demand.needs.tasks_for_sources(demand.sources).unwrap_or(1).max(1);
             tasks = tasks.saturating_add(own);
-            longest_task = longest_task.max(sweeps / own as f64);
+            // A job's sweeps allow for the sharing among its own tasks.
+            let alone = in_waves(own, demand.needs.lanes(), |lanes| superstep(lanes, Share::WHOLE, false));
+            supersteps = supersteps.max(sweeps / alone);
         }
-        let lanes = self.memory.width;
-        let full_waves = (tasks / lanes) as f64 * sweep(lanes);
-        let last_wave = if tasks.is_multiple_of(lanes) { 0.0 } else { sweep(tasks % lanes) };
+        let prices = self.budget.prices;
+        let shared = |lanes| prices.barriers + superstep(lanes, union, is_copied);
         let copying = if is_copied { prices.copy * union.ends } else { 0.0 };
-        A_STAGE + copying + longest_task * (full_waves + last_wave)
+        A_STAGE + copying + supersteps * in_waves(tasks, self.memory.width, shared)
     }
 
     /// Predicts whether the fullest node will have room for a stage's copy. Making it finds out for sure.
@@ -149,4 +138,19 @@ impl Planner<'_> {
         // A copy takes half as much again while it is made.
         copy.bytes * 3 / 2 <= self.memory.room && self.memory.fits(members, &copy, 0)
     }
+}
+
+/// What a dense superstep costs for some tasks on the union of their subgraphs, apart from the work for each task alone.
+fn superstep(tasks: usize, union: Share, is_copied: bool) -> f64 {
+    let listed = if is_copied { union.edges() } else { union.ends };
+    let further_lanes = WIDTHS[WIDTHS.partition_point(|&width| width < tasks)] - 1;
+    // Rows are read along edges, and also written vertex by vertex.
+    let rows = (union.edges() + union.vertices) / 2.0;
+    READING_LISTS * listed + (1.0 - READING_LISTS) * union.edges() + A_LANE * further_lanes as f64 * rows
+}
+
+/// Adds up the cost of each wave that some tasks take, given how many tasks are in it.
+fn in_waves(tasks: usize, width: usize, cost: impl Fn(usize) -> f64) -> f64 {
+    let last = if tasks.is_multiple_of(width) { 0.0 } else { cost(tasks % width) };
+    (tasks / width) as f64 * cost(width) + last
 }

@@ -24,6 +24,8 @@ pub(crate) struct Share {
 }
 
 impl Share {
+    pub const WHOLE: Self = Self { vertices: 1.0, ends: 1.0 };
+
     /// The part of the edges that have both ends in the set, if the two are independent.
     pub fn edges(self) -> f64 {
         self.ends * self.ends
