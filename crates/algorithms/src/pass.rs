@@ -8,7 +8,7 @@ use phantom_engine::{Address, Broken, Found, Output, Pass, PassReport, Runner, S
 use phantom_format::columns::Bitmap;
 use phantom_format::jobs::Job;
 
-use crate::entry::Entry;
+use crate::entry::{Entry, planned_sources};
 use crate::plan::{families, input_bytes, pick, same};
 use crate::registry::Registry;
 
@@ -99,9 +99,15 @@ async fn run_distinct(
             Ok(sources) => {
                 let (selection, source_set) = select_sources(runner, inputs[family[0]], selection).await?;
                 let jobs = pick(&jobs, family);
-                let sweeps = jobs.iter().map(|job| (entry.sweeps)(job)).fold(0.0, f64::max);
-                let program = (entry.program)(&jobs);
-                work.push(Work { program, selection, sources, source_set, outputs: jobs.len(), sweeps });
+                work.push(Work {
+                    program: (entry.program)(&jobs),
+                    selection,
+                    sources,
+                    source_set,
+                    planned_sources: planned_sources(jobs[0]),
+                    outputs: jobs.len(),
+                    sweeps: jobs.iter().map(|job| (entry.sweeps)(job)).fold(0.0, f64::max),
+                });
                 running.push(family);
             }
             Err(reason) => family.iter().for_each(|&job| answers[job] = Err(reason.clone())),

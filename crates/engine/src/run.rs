@@ -38,6 +38,8 @@ pub struct Work {
     pub sources: Option<Vec<Address>>,
     /// Its sources if a filter has picked them, all in its graph. They may be too many for any node to list.
     pub source_set: Option<Selection>,
+    /// How many sources its footprint was worked out for.
+    pub planned_sources: usize,
     /// How many outputs it makes.
     pub outputs: usize,
     /// About how many times it visits every edge of its graph. This decides only how quickly it runs.
@@ -108,11 +110,7 @@ impl Runner {
         let needs: Vec<Needs> = work.iter().map(rehearse).collect();
         let candidates = work.iter().zip(&needs).map(|(work, needs)| Candidate {
             subgraph: &work.selection.0,
-            demand: Demand {
-                needs,
-                sources: work.sources.as_ref().map_or(0, Vec::len),
-                outputs: work.outputs,
-            },
+            demand: Demand { needs, sources: work.planned_sources, outputs: work.outputs },
             sweeps: work.sweeps,
         });
         let candidates: Vec<Candidate> = candidates.collect();

@@ -67,6 +67,7 @@ async fn run(runner: &mut Runner, programs: &[Program]) -> Vec<Result<Vec<u32>, 
         selection: selection.clone(),
         sources: None,
         source_set: None,
+        planned_sources: 0,
         outputs: 1,
         sweeps: 1.0,
     };

@@ -14,7 +14,7 @@ use crate::bits::{BLOCK, Bits, ones};
 use crate::engine::Engine;
 use crate::footprint::{Demand, Footprint};
 use crate::merge::Max;
-use crate::sweep::for_each_block;
+use crate::sweep::{Grain, for_each_block};
 use crate::vertex::Context;
 
 /// The memory that a pass has for each of its stages in turn.
@@ -84,7 +84,7 @@ fn census_for_state(copy: &Layout) -> Census {
 pub(crate) fn renumber(set: &Bits, copy: &Context) -> Bits {
     let renumbered = Bits::new(copy.masters());
     let is_member = |master: usize| set.contains(copy.layout.numbering.whole_number(master));
-    for_each_block(copy, &[&copy.vertices], |block, _, _| {
+    for_each_block(copy, &[&copy.vertices], Grain::Members, |block, _, _| {
         for (first, masters) in copy.vertices.words(block * BLOCK..copy.masters().min((block + 1) * BLOCK)) {
             let members = ones(0, masters).map(|bit| u64::from(is_member(first + bit)) << bit);
             renumbered.insert_word(first, members.sum());

@@ -18,6 +18,7 @@ mod silence;
 mod slow;
 mod turns;
 mod uses;
+mod widths;
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;

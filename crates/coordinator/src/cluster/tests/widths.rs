@@ -1,0 +1,63 @@
+//! How wide a pass runs, and which jobs are put together.
+
+use phantom_protocol::memory::Shares;
+
+use super::*;
+
+fn betweenness() -> Value {
+    json!({"name": "b", "algorithm": "betweenness", "samples": 16})
+}
+
+/// The least `--memory` with which the job runs at a width.
+fn limit_at(width: usize) -> u64 {
+    let job = phantom_format::jobs::parse_job(&betweenness()).unwrap();
+    let footprint = config().algorithms.footprint(&[&job], &census(), Default::default(), width);
+    Shares::limit_for(census().bytes + footprint.total())
+}
+
+fn width(rig: &Rig) -> usize {
+    rig.pass().1[&0].width
+}
+
+#[test]
+fn a_job_runs_narrower_as_memory_shrinks_and_is_refused_only_below_one_source_at_a_time() {
+    for expected in [8, 4, 1] {
+        let mut rig = Rig::new(2, Some(limit_at(expected)));
+        rig.submit(vec![betweenness()]);
+        assert_eq!(width(&rig), expected);
+    }
+    let mut rig = Rig::new(2, Some(limit_at(1) - (1 << 20)));
+    rig.submit(vec![betweenness()]);
+    assert!(rig.job(1).error.unwrap().contains(&format!("needs {} MiB", limit_at(1) >> 20)));
+}
+
+#[test]
+fn a_pass_resumes_at_the_width_of_its_checkpoint_although_it_could_now_be_wider() {
+    let mut rig = Rig::new(3, Some(limit_at(4)));
+    rig.submit(vec![betweenness()]);
+    rig.checkpoint(5, 0..3);
+    rig.census.vertices /= 4;
+    rig.kill(2);
+    rig.wait(60);
+    assert_eq!((rig.job(1).resumed_from, width(&rig)), (vec![5], 4));
+}
+
+#[test]
+fn a_pass_whose_width_no_longer_fits_starts_again_narrower_instead_of_failing() {
+    let mut rig = Rig::new(3, Some(limit_at(8)));
+    rig.submit(vec![betweenness()]);
+    rig.checkpoint(5, 0..3);
+    rig.census.vertices += rig.census.vertices / 2;
+    rig.kill(2);
+    rig.wait(600);
+    assert_eq!((rig.running(), width(&rig)), (vec![1], 4));
+}
+
+#[test]
+fn a_pass_takes_the_jobs_that_have_its_own_filter_before_older_ones() {
+    let job = |(source, filter): (usize, &str)| json!({"name": format!("j{source}"), "algorithm": "betweenness", "where": filter, "sources": Vec::from_iter(source..source + 8)});
+    let mut rig = Rig::new(2, None);
+    rig.submit(["id > 1", "id > 2", "id > 1"].into_iter().enumerate().map(job).collect());
+    let (_, orders) = rig.pass();
+    assert_eq!(Vec::from_iter(orders[&0].jobs.iter().map(|job| &job.name)), ["j0", "j2"]);
+}
