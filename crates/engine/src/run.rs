@@ -237,7 +237,8 @@ fn unite(subgraphs: &[Subgraph], masters: usize) -> Arc<Bits> {
         return first.clone();
     }
     let union = Bits::new(masters);
-    subgraphs.iter().for_each(|subgraph| union.insert_all(&subgraph.vertices, 0..masters));
+    let words = subgraphs.iter().flat_map(|subgraph| subgraph.vertices.words(0..masters));
+    words.for_each(|(first, bits)| union.insert_word(first, bits));
     Arc::new(union)
 }
 

@@ -53,7 +53,7 @@ impl Engine {
     ) -> Result<Option<(Arc<Layout>, u64)>, Broken> {
         let context = self.context.clone();
         let marks = self.slots_into(vertices).await?;
-        marks.insert_all(vertices, 0..context.masters());
+        vertices.words(0..context.masters()).for_each(|(first, bits)| marks.insert_word(first, bits));
         let kept = marks.as_words().iter().map(|word| word.load(Relaxed)).collect();
         drop(marks);
 
