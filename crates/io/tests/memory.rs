@@ -266,3 +266,23 @@ fn a_page_that_inflates_to_more_than_its_header_says_is_refused_within_the_allow
         assert!(peak <= MOST_MEMORY + file.len(), "{codec} took {peak} bytes");
     }
 }
+
+#[test]
+fn delta_strings_are_read_unless_they_count_more_lengths_than_rows() {
+    let notes: Vec<_> = (0..3000).map(note).collect();
+    for encoding in [Encoding::DELTA_LENGTH_BYTE_ARRAY, Encoding::DELTA_BYTE_ARRAY] {
+        let properties = || one_page().set_column_encoding("c0".into(), encoding);
+        for version in [WriterVersion::PARQUET_1_0, WriterVersion::PARQUET_2_0] {
+            let column = Arc::new(StringArray::from(notes.clone()));
+            let file = parquet(properties().set_writer_version(version), vec![column]);
+            assert_eq!(read(&file, |row, _, value| assert_eq!(value, text(&notes[row]))).unwrap().0, 3000);
+        }
+
+        let mut file = parquet(properties(), vec![Arc::new(StringArray::from(vec![""; 1000]))]);
+        // A run opens with the size of a block, its miniblocks and a count. The last run becomes one block of 2^24 zeros.
+        let run = file.windows(5).rposition(|start| start == [0x80, 1, 4, 0xe8, 7]).unwrap();
+        file[run..run + 12].copy_from_slice(&[0x80, 0x80, 0x80, 8, 1, 0x80, 0x80, 0x80, 8, 0, 0, 0]);
+        let error = read(&file, |_, _, _| {}).unwrap_err().to_string();
+        assert!(error.contains("more strings than it has rows"), "{error}");
+    }
+}

@@ -14,6 +14,7 @@
 mod column;
 mod contain;
 mod convert;
+mod delta;
 mod footer;
 mod inflate;
 mod layout;

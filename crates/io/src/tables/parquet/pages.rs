@@ -11,6 +11,7 @@ use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
 use parquet::file::serialized_reader::SerializedPageReader;
 
+use super::delta;
 use super::inflate::Inflater;
 use super::layout::{Layout, Levels, PageSpan};
 use super::slicer::Slicer;
@@ -79,6 +80,9 @@ impl ColumnChunk {
         let mut read = read.ok_or_else(|| ParquetError::General("a page is empty".into()))?;
         if is_unbounded {
             inflate_page(&mut read, codec, page.uncompressed)?;
+        }
+        if !delta::has_honest_counts(&read, self.layout.chunk.column_descr().max_def_level() > 0) {
+            return Err(ParquetError::General("a page lists more strings than it has rows".into()));
         }
         Ok(read)
     }
