@@ -45,6 +45,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Finding a machine that limps](slow-machines.md)
 - [Simulation and fuzzing](simulation.md)
 - [The audit](audit.md)
+- [A second attack on the mended cluster](second-attack.md)
 - [Auditing attacks, power losses and tight memory](audit-attacks.md)
 
 **Users**
