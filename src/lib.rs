@@ -66,6 +66,8 @@ enum Command {
     Jobs(jobs::List),
     /// Download a job's result
     Result(result::Args),
+    /// Have the nodes write results to a shared folder or to S3
+    Export(export::Args),
     /// Cancel jobs, or a load
     Cancel(jobs::Cancel),
     /// Queue again jobs that failed, were cancelled or lost their output
@@ -146,6 +148,7 @@ async fn run(Cli { command, target, .. }: Cli, algorithms: Registry, console: &C
         Command::Submit(args) => args.run(&target.connect()?, console).await,
         Command::Jobs(args) => args.run(&target.connect()?, console).await,
         Command::Result(args) => args.run(&target.connect()?, console).await,
+        Command::Export(args) => args.run(&target.connect()?, console).await,
         Command::Cancel(args) => args.run(&target.connect()?, console).await,
         Command::Rerun(args) => args.rerun(&target.connect()?, console).await,
         Command::Rm(args) => args.run(&target.connect()?, console).await,

@@ -112,8 +112,7 @@ class Job:
         `top` keeps only that many leading rows, in order. `with_columns` adds vertex properties.
         `_SUCCESS` is written last, and an earlier download in `out` is removed even if this job fails.
         """
-        columns = [with_columns] if isinstance(with_columns, str) else list(with_columns)
-        options = {"out": out, "top": top, "with": columns}
+        options = {"out": out, "top": top, "with": _names(with_columns)}
         try:
             self.wait()
         except (JobFailed, JobCancelled):
@@ -122,6 +121,10 @@ class Job:
                 self._command("result", self.id, **options)
             raise
         self._command("result", self.id, **options)
+
+    def export(self, to: StrPath, *, with_columns: str | Sequence[str] = ()) -> None:
+        """Waits, then has the nodes write the result to `to/<name>/`, in a folder that they share or in S3."""
+        self._command("export", self.id, to=to, **{"with": _names(with_columns)})
 
     def to_arrow(self, *, top: int | None = None, with_columns: str | Sequence[str] = ()) -> pa.Table:
         """Waits, then downloads the result. The arguments are those of `save`."""
@@ -171,6 +174,14 @@ class Batch(Mapping[str, Job]):
             raise NotFound(f"job {min(removed)!r} of batch {self.id} has been removed")
         return self
 
+    def export(self, to: StrPath, *, join: bool = False, with_columns: str | Sequence[str] = ()) -> None:
+        """Has the nodes write each result to `to/<name>/` as its job ends, in a folder that they share or in S3.
+
+        With `join` they write one table into `to`, with a row for every vertex and the columns of all the jobs.
+        `_SUCCESS` is written last in each folder, and calling this again is safe.
+        """
+        self._command("export", batch=self.id, to=to, join=join, **{"with": _names(with_columns)})
+
     def cancel(self) -> None:
         """Cancels the jobs that have not ended."""
         self._command("cancel", batch=self.id)
@@ -178,6 +189,10 @@ class Batch(Mapping[str, Job]):
     def report(self) -> dict[str, Any]:
         """What the batch has cost so far, as `phantom report --json` gives it."""
         return dict(self._command("report", batch=self.id))
+
+
+def _names(columns: str | Sequence[str]) -> list[str]:
+    return [columns] if isinstance(columns, str) else list(columns)
 
 
 def _statuses(command: Command, batch: int) -> list[JobStatus]:

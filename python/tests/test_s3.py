@@ -5,6 +5,7 @@ import json
 import urllib.request
 
 import boto3
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from moto.server import ThreadedMotoServer
@@ -70,6 +71,24 @@ def test_a_graph_in_s3_gives_the_same_result_back_to_s3(s3, cluster, tmp_path):
     )
     expected = cluster.load("disk", files.edges, files.vertices).kcore(where="risk > 0.01")
     assert exported.sort_by("id") == expected.to_arrow(with_columns="padding").sort_by("id")
+
+
+def test_the_nodes_export_to_s3_and_a_later_export_replaces_the_table(s3, cluster, tmp_path):
+    # With its padding each shard's file is large enough to be uploaded in parts.
+    files = phantom.generate(tmp_path, edges=200_000, pad_bytes=6000)
+    graph = cluster.load("wide", files.edges, files.vertices)
+    s3.put_object(Bucket="graphs", Key="features/cores/notes.txt", Body=b"mine")
+    for where, columns in [(None, ["padding"]), ("risk > 0.5", []), ("risk > 0.5", [])]:
+        batch = graph.submit([{"name": "cores", "algorithm": "kcore", "where": where}])
+        batch.export("s3://graphs/features/", with_columns=columns)
+        marker, notes, *parts = keys(s3, "features/")
+        assert (marker, notes) == ("features/cores/_SUCCESS", "features/cores/notes.txt")
+        bodies = [s3.get_object(Bucket="graphs", Key=key)["Body"].read() for key in parts]
+        assert (max(map(len, bodies)) > 5 << 20) == bool(columns)
+        exported = pa.concat_tables(pq.read_table(io.BytesIO(body)) for body in bodies)
+        assert exported.sort_by("id") == batch["cores"].to_arrow(with_columns=columns).sort_by("id")
+    with pytest.raises(phantom.InvalidInput, match="no such bucket"):
+        batch.export("s3://nowhere/features")
 
 
 def test_a_large_csv_object_is_read_in_ranges_and_blamed_by_line(s3, cluster):

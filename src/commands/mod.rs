@@ -11,6 +11,7 @@ pub mod cluster;
 pub mod demo;
 mod download;
 pub mod estimate;
+pub mod export;
 pub mod generate;
 pub mod jobs;
 pub mod load;

@@ -51,6 +51,10 @@ pub struct Policy {
     /// A folder or s3:// prefix that users may load from; the operator may load anything
     #[arg(long = "load-root", value_name = "PATH", value_parser = parse_root)]
     load_roots: Vec<String>,
+    /// A folder or s3:// prefix that users may export to; the operator may export anywhere
+    #[arg(long = "export-root", value_name = "PATH", value_parser = parse_root)]
+    #[serde(default)]
+    export_roots: Vec<String>,
     /// Delete what an old or restored catalogue has forgotten; the refusal or the restore names the term
     #[arg(long, value_name = "TERM", value_parser = parse_past_term)]
     abandon_term: Option<u64>,
@@ -74,6 +78,7 @@ impl Policy {
             failure_timeout: self.failure_timeout.or(old.failure_timeout),
             keep_results: self.keep_results.or(old.keep_results),
             load_roots: if self.load_roots.is_empty() { old.load_roots } else { self.load_roots },
+            export_roots: if self.export_roots.is_empty() { old.export_roots } else { self.export_roots },
             abandon_term: self.abandon_term.or(old.abandon_term),
         }
     }
@@ -83,6 +88,7 @@ impl Policy {
         let times =
             times.into_iter().filter_map(|(flag, time)| Some(format!("--{flag}={}", format_duration(time?))));
         let roots = self.load_roots.iter().map(|root| format!("--load-root={root}"));
+        let roots = roots.chain(self.export_roots.iter().map(|root| format!("--export-root={root}")));
         times.chain(roots).chain(self.abandon_term.map(|term| format!("--abandon-term={term}")))
     }
 }
@@ -118,8 +124,14 @@ impl Args {
             phantom_coordinator::start(config, catalogue, network, peers, Workers::new(1));
         let service = Arc::new(coordinator);
         let roots = Roots(self.policy.load_roots);
-        let server =
-            Server { service: service.clone(), operator_token, signer, roots, limits: Limits::default() };
+        let server = Server {
+            service: service.clone(),
+            operator_token,
+            signer,
+            roots,
+            export_roots: Roots(self.policy.export_roots),
+            limits: Limits::default(),
+        };
         let api = api_runtime()?;
         if let Some(keep) = self.policy.keep_results {
             api.spawn(expire_results(service, keep));

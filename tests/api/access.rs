@@ -18,6 +18,7 @@ fn aim(site: &Site, path: &str) -> (String, String) {
         "/v1/graphs" => {
             json!({"key": "k", "name": "h", "source": {"files": {"edges": site.path("jobs.jsonl")}}})
         }
+        "/v1/exports" => json!({"key": "k", "jobs": [id], "to": site.path("exports/bob")}),
         "/v1/quotas" => json!({"user": "bob", "limits": {"queued_jobs": 1_000_000}}),
         _ => json!({"graph": "g"}),
     };
@@ -146,4 +147,27 @@ fn no_secret_is_in_a_log_a_process_list_or_the_catalogue() -> Result<()> {
         }
     }
     Ok(())
+}
+
+#[test]
+fn users_export_only_into_the_roots_and_the_operator_anywhere() -> Result<()> {
+    let site = Site::start("")?;
+    let export = |token: &str, to: &str| site.command(token, "export 1").path("--to", site.path(to));
+    export(&site.ann, "exports/tonight").succeed()?;
+    assert!(site.path("exports/tonight/near/_SUCCESS").exists());
+    export(&site.bob, "exports/bob").fail(&["another user's"])?;
+
+    fs::create_dir_all(site.path("exports/trap"))?;
+    fs::create_dir(site.path("private"))?;
+    for link in ["exports/link", "exports/trap/near"] {
+        std::os::unix::fs::symlink(site.path("private"), site.path(link))?;
+    }
+    std::os::unix::fs::symlink(site.path("private/new"), site.path("exports/dangling"))?;
+    for to in ["private", "open", "exports-not", "exports/link", "exports/link/new", "exports/dangling"] {
+        export(&site.ann, to).fail(&["--export-root"])?;
+    }
+    export(&site.ann, "exports/../private").fail(&["`..`"])?;
+    export(&site.ann, "exports/trap").fail(&["link"])?;
+    assert_eq!(fs::read_dir(site.path("private"))?.count(), 0);
+    export(site.operator.trim(), "private").succeed().map(drop)
 }

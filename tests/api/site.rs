@@ -27,7 +27,7 @@ pub struct Site {
 }
 
 impl Site {
-    /// Users may load from `open/`, which holds `edges.csv`; it is loaded as `g`.
+    /// Users may load from `open/`, which holds `edges.csv`; it is loaded as `g`. They may export to `exports/`.
     pub fn start(flags: &str) -> Result<Self> {
         let folder = TempDir::new()?;
         let path = |name| folder.path().join(name);
@@ -37,6 +37,7 @@ impl Site {
 
         let nodes = if flags.contains("--nodes") { "" } else { "--nodes 2" };
         let flags = format!("{nodes} --threads 1 --load-root {} {flags}", path("open").display());
+        let flags = format!("{flags} --export-root {}", path("exports").display());
         let cluster = Cluster::start(BINARY, path("cluster"), &flags)?;
         let issue =
             |user| anyhow::Ok(cluster.command("token issue").arg(user).succeed()?.stdout.trim().to_owned());

@@ -10,6 +10,7 @@ mod dates;
 mod disks;
 mod downloads;
 mod estimate;
+mod exports;
 mod fixture;
 mod groups;
 mod large_values;

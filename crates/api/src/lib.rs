@@ -6,6 +6,7 @@
 mod access;
 mod cluster;
 mod error;
+mod exports;
 mod graphs;
 mod jobs;
 mod limits;
@@ -20,6 +21,7 @@ pub use async_trait::async_trait;
 use bytes::Bytes;
 pub use cluster::*;
 pub use error::*;
+pub use exports::*;
 pub use graphs::*;
 pub use jobs::*;
 pub use limits::*;
@@ -103,6 +105,10 @@ pub trait Service: Send + Sync {
 
     /// Where a done job's output is, together with the named vertex columns.
     async fn manifest(&self, id: JobId, with: &[String]) -> Result<Manifest>;
+
+    /// Starts an export, or follows the one with the same key, and waits at most `timeout` for its end. The jobs must
+    /// be those of the request's user, if it has one.
+    async fn export(&self, request: ExportRequest, timeout: Duration) -> Result<Export>;
 
     /// What a job cost.
     async fn job_report(&self, id: JobId) -> Result<JobReport>;

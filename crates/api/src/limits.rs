@@ -12,3 +12,9 @@ pub const MAX_JOB_BYTES: usize = 8 << 20;
 
 /// The most bytes in the body of a request for a load.
 pub const MAX_LOAD_REQUEST_BYTES: usize = 2 << 20;
+
+/// The most bytes in the body of a request for an export.
+pub const MAX_EXPORT_REQUEST_BYTES: usize = 512 << 10;
+
+/// The most columns in an exported table.
+pub const MAX_EXPORT_COLUMNS: usize = 2000;

@@ -86,12 +86,17 @@ impl Client {
             if batch.ended() == batch.jobs.len() {
                 return Ok(batch);
             }
-            // Each answer lists the whole batch, so a large one is followed in strides.
-            let ended = batch.ended().saturating_sub(removed) + batch.jobs.len().div_ceil(50);
-            let latest: Batch = self.get(&format!("/v1/batches/{}?ended={ended}&wait=1", batch.id)).await?;
+            let latest = self.batch_after(&batch, batch.ended().saturating_sub(removed)).await?;
             removed = batch.jobs.len().saturating_sub(latest.jobs.len());
             update(&mut batch.jobs, latest.jobs);
         }
+    }
+
+    /// A batch once more than `ended` of its jobs have ended, or after a second.
+    pub async fn batch_after(&self, batch: &Batch, ended: usize) -> Result<Batch> {
+        // Each answer lists the whole batch, so a large one is followed in strides.
+        let ended = ended + batch.jobs.len().div_ceil(50);
+        self.get(&format!("/v1/batches/{}?ended={ended}&wait=1", batch.id)).await
     }
 
     /// The caller's jobs, oldest first.
@@ -132,6 +137,19 @@ impl Client {
     /// One blob of a manifest, from whichever holder answers.
     pub async fn blob(&self, blob: &Blob) -> Result<Bytes> {
         self.nodes.fetch(blob).await
+    }
+
+    /// Has the nodes write results, and waits until they have. It reports progress from 0 to 1, and why it waits.
+    pub async fn export(
+        &self,
+        request: &ExportRequest,
+        mut watch: impl FnMut(f64, Option<String>),
+    ) -> Result<()> {
+        self.learn_standbys().await?;
+        while let Export::Running { progress, waiting } = self.post("/v1/exports?wait=1", request).await? {
+            watch(progress, waiting);
+        }
+        Ok(())
     }
 
     /// What a job cost.

@@ -39,3 +39,7 @@ impl From<&str> for LoadKey {
         Self(key.into())
     }
 }
+
+/// An export, through all its attempts: the idempotency key of its request.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ExportKey(pub Arc<str>);

@@ -123,9 +123,14 @@ impl Leadership {
 
     /// Waits until `is_over` holds, as jobs and loads end, or for `patience`.
     pub async fn wait(&self, patience: Duration, is_over: impl Fn(View) -> bool) {
+        self.wait_for(patience, |cluster| is_over(cluster.view())).await;
+    }
+
+    /// As [`Self::wait`], for what no view shows.
+    pub async fn wait_for(&self, patience: Duration, is_over: impl Fn(&Cluster) -> bool) {
         let mut news = self.news.subscribe();
         let over = async {
-            while !self.act(|cluster| is_over(cluster.view())) {
+            while !self.act(|cluster| is_over(cluster)) {
                 tokio::select! { biased; _ = news.changed() => {}, _ = self.leader.deposed() => return }
             }
         };

@@ -5,12 +5,12 @@
 //!
 //! | module | is |
 //! |---|---|
-//! | `service`, `sessions`, `leader` | the I/O: clients' calls, nodes' connections, and one term as leader |
+//! | `service`, `exporter`, `sessions`, `leader` | the I/O: clients' calls, exports' folders, nodes' connections, and one term as leader |
 //! | `cluster` | the state machine, which passes each event to the parts that it concerns |
 //! | `queries` | the state as clients see it |
 //! | `scheduler` | the queue, and the policies that decide what runs next from a read-only `view` |
 //! | `runs` | attempts, with one life cycle for every kind; the layouts on the nodes; each node's memory |
-//! | `work` | the loads and passes that have not ended |
+//! | `work` | the loads, passes and exports that have not ended |
 //! | `replication` | where copies are, where they belong, and repair |
 //! | `membership` | which nodes are up and take work: the failure detector, epochs and crash attribution |
 //! | `tables` | the catalogue's snapshots, jobs, tokens and quotas |
@@ -22,6 +22,8 @@ mod admission;
 mod cluster;
 mod context;
 mod effort;
+mod export_plan;
+mod exporter;
 mod fingerprint;
 mod ids;
 mod job_line;

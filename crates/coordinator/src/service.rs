@@ -6,15 +6,15 @@
 use std::time::Duration;
 
 use phantom_api::{
-    Batch, BatchId, BatchReport, ErrorKind, Estimate, EstimateRequest, Graph, JobId, JobPage, JobReport,
-    JobStatus, Load, LoadRequest, LoadStatus, Manifest, Quota, QuotaChange, Result, Service, Status,
-    Submission, Token, async_trait,
+    Batch, BatchId, BatchReport, ErrorKind, Estimate, EstimateRequest, Export, ExportRequest, Graph, JobId,
+    JobPage, JobReport, JobStatus, Load, LoadRequest, LoadStatus, Manifest, Quota, QuotaChange, Result,
+    Service, Status, Submission, Token, async_trait,
 };
 
 use crate::cluster::Cluster;
 use crate::queries::{jobs, reports, results, snapshots, users};
 use crate::view::View;
-use crate::{Coordinator, admission, sizing, source};
+use crate::{Coordinator, admission, exporter, sizing, source};
 
 /// How long one request waits for a load's plan, which finds most mistakes in the input. Clients wait longer.
 const PLANNING: Duration = Duration::from_secs(5);
@@ -151,6 +151,10 @@ impl Service for Coordinator {
         let algorithms = self.algorithms;
         let columns = self.workers.blocking(move || algorithms.columns(&line.ok()?.parse().ok()?).ok()).await;
         leadership.query(|view, _| results::manifest(view, id, columns.unwrap_or_default(), with)).await
+    }
+
+    async fn export(&self, request: ExportRequest, patience: Duration) -> Result<Export> {
+        exporter::export(self.leadership()?, &self.workers, request, patience).await
     }
 
     async fn job_report(&self, id: JobId) -> Result<JobReport> {

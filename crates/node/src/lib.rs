@@ -12,6 +12,8 @@
 //!   stores each shard's `columns`, through a `cache`. `filters` may also read other jobs' results, whose string ids
 //!   are in the `directory`. `holders` sends such questions to the right nodes.
 //!
+//! An `export` is a run too, in which each node works alone.
+//!
 //! The `routes` of a pass say which nodes those are, and where it stores.
 //! `running` stops runs, `memory` holds them to the node's limit, and `upkeep` looks after the disk meanwhile.
 //! `health` measures the machine, so that the leader can find one that is slow.
@@ -22,6 +24,7 @@ mod cache;
 mod columns;
 mod context;
 mod directory;
+mod export;
 mod filters;
 mod health;
 mod holders;

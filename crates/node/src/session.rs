@@ -25,7 +25,7 @@ use crate::reports::ReportQueue;
 use crate::routes::{LatestRoutes, RouteUpdates};
 use crate::run::Run;
 use crate::running::RunHandle;
-use crate::{load, memory, pass, upkeep};
+use crate::{export, load, memory, pass, upkeep};
 
 /// How a session ended.
 pub enum Ending {
@@ -163,6 +163,7 @@ impl Session {
                 self.routes.insert(id, updates);
                 self.start(id, |run| async move { pass::run(&run, &graph, order, routes).await });
             }
+            Order::Export(id, order) => self.start(id, |run| async move { export::run(&run, order).await }),
             Order::Reroute(id, version, routes) => {
                 if let Some(updates) = self.routes.get(&id) {
                     updates.send_replace((version, routes.into()));

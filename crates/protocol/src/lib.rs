@@ -8,18 +8,22 @@
 //! This crate holds the messages and the few rules that both sides must agree on. It decides nothing, and knows
 //! no algorithm. From `layout` and `ingest` it takes only the types that cross the wire.
 
+mod export;
 mod health;
 mod ids;
 mod liveness;
 pub mod memory;
 mod order;
 mod report;
+mod route;
 mod snapshot;
 
+pub use export::{Export, ExportFile, ExportPlan, ExportTable, ExportedResult};
 pub use health::{Measurement, Resource, Speed, Vitals};
 pub use ids::{ClusterId, RunId, Term, used_output};
 pub use liveness::{STRETCH, Silence, heartbeat};
-pub use order::{Build, Directory, Load, Order, Pass, Peers, RepairTask, Route, RouteVersion};
+pub use order::{Build, Load, Order, Pass, Peers, RepairTask, RouteVersion};
 pub use phantom_format::pass::{PassReport, Step};
 pub use report::{Answer, Event, Fault, Hello, NodeHello, Report};
+pub use route::{Directory, Route};
 pub use snapshot::{ShardSize, Snapshot, blob_name, parse_blob_name};

@@ -10,7 +10,7 @@ use phantom_storage::{Object, Want};
 use phantom_transport::{Address, Epoch};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, Measurement, RunId, Snapshot};
+use crate::{ClusterId, Directory, Export, Measurement, Route, RunId, Snapshot};
 
 /// A message from the leading coordinator.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,6 +31,8 @@ pub enum Order {
     Build(RunId, Build),
     /// Run a pass.
     Pass(RunId, Pass),
+    /// Stage some files of an export.
+    Export(RunId, Export),
     /// Store what a pass has not yet had committed on other replicas, and ask other sources. The pass goes on.
     Reroute(RunId, RouteVersion, Vec<Route>),
     /// Abandon a run, and drop its layout if it built one.
@@ -61,21 +63,6 @@ pub struct Peers {
     /// The receiver's rank.
     pub rank: usize,
 }
-
-/// Where the node that computes on a shard reads and writes.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Route {
-    /// The shard.
-    pub shard: u32,
-    /// The nodes to ask for the snapshot's pieces, or a checkpoint's.
-    pub sources: Vec<Address>,
-    /// The nodes that must all have what the run stores.
-    pub replicas: Vec<Address>,
-}
-
-/// A route to the string ids of every shard of a snapshot, for naming vertices in other nodes' shards. It is empty
-/// for work that needs none.
-pub type Directory = Arc<[Route]>;
 
 /// How many times a pass has been rerouted. What was stored counts only if its version is still the latest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

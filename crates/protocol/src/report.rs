@@ -9,7 +9,7 @@ use phantom_storage::{Error, Failure, Stock};
 use phantom_transport::{Address, Broken, Epoch};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, Resource, RouteVersion, RunId, Speed, Vitals};
+use crate::{ClusterId, ExportFile, Resource, RouteVersion, RunId, Speed, Vitals};
 
 /// The first message of a session.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -82,6 +82,10 @@ pub enum Event {
     Finished(Vec<Result<Answer, String>>, PassReport, RouteVersion),
     /// A node outside the group has let a pass down, which now waits to be [rerouted](crate::Order::Reroute).
     Hindered(Fault, RouteVersion),
+    /// A file of an export is staged.
+    Staged(ExportFile),
+    /// The node has staged all its files.
+    Exported,
     /// The node has given up its part.
     Failed(Fault),
 }

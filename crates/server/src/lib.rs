@@ -44,6 +44,8 @@ pub struct Server {
     pub signer: Signer,
     /// Where users may load from.
     pub roots: Roots,
+    /// Where users may export to.
+    pub export_roots: Roots,
     /// What its requests have in use.
     pub limits: Limits,
 }

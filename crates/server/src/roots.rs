@@ -1,4 +1,4 @@
-//! Where users may load from.
+//! Where users may load from, and export to.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -22,12 +22,16 @@ impl Roots {
                 .and_then(|path| path.to_str().map(str::to_owned)),
         };
         admitted.ok_or_else(|| {
-            let allowed = if self.0.is_empty() { "none".to_owned() } else { self.0.join(", ") };
+            let allowed = self.describe();
             ErrorKind::Forbidden.because(format!(
                 "{path} is missing or outside the roots that users may load from ({allowed}); \
                  the operator adds one with --load-root"
             ))
         })
+    }
+
+    fn describe(&self) -> String {
+        if self.0.is_empty() { "none".to_owned() } else { self.0.join(", ") }
     }
 
     fn holds_object(&self, url: &str) -> bool {
@@ -49,6 +53,42 @@ impl Roots {
         }
         Some(path)
     }
+}
+
+/// The one spelling of a folder that an export writes to, which need not exist yet. If `roots` are given, it must lie
+/// under one of them once its links are resolved. Blocks on the disk.
+pub(crate) fn destination(path: &str, roots: Option<&Roots>) -> Result<String> {
+    const LONGEST: usize = 1024;
+    if path.len() > LONGEST || path.split('/').any(|segment| segment == "..") {
+        return Err(
+            ErrorKind::Invalid.because(format!("a destination has at most {LONGEST} bytes, and no `..`"))
+        );
+    }
+    let admitted = if path.starts_with("s3://") {
+        roots.is_none_or(|roots| roots.holds_object(path)).then(|| path.trim_end_matches('/').to_owned())
+    } else {
+        let is_allowed = |path: &PathBuf| {
+            let is_under =
+                |root: &String| resolve_new(Path::new(root)).is_some_and(|root| path.starts_with(root));
+            roots.is_none_or(|roots| roots.0.iter().any(is_under))
+        };
+        resolve_new(Path::new(path)).filter(is_allowed).and_then(|path| path.to_str().map(str::to_owned))
+    };
+    admitted.ok_or_else(|| match roots {
+        None => ErrorKind::Invalid.because(format!("cannot write to {path}: it leads through a broken link")),
+        Some(roots) => ErrorKind::Forbidden.because(format!(
+            "{path} is outside the roots that users may export to ({}); the operator adds one with --export-root",
+            roots.describe()
+        )),
+    })
+}
+
+/// A path with the links resolved in as much of it as exists.
+fn resolve_new(path: &Path) -> Option<PathBuf> {
+    let existing = path.ancestors().find(|ancestor| ancestor.symlink_metadata().is_ok())?;
+    let mut resolved = existing.canonicalize().ok()?;
+    resolved.extend(path.strip_prefix(existing).ok()?);
+    Some(resolved)
 }
 
 #[cfg(test)]

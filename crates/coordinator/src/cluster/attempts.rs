@@ -191,6 +191,7 @@ impl Cluster {
         };
         if let Some((work, milestone)) = self.runs.hear(run, node, event) {
             match (work, milestone) {
+                (Work::Export(key), milestone) => self.on_export_milestone(run, &key, milestone),
                 (work, Milestone::Failed(fault)) => self.on_fault(run, work, node, &fault),
                 (work, Milestone::Hindered(fault)) => self.on_hindrance(run, work, &fault),
                 (Work::Load(key), Milestone::Complete) => self.commit_load(run, &key),
@@ -410,6 +411,7 @@ impl Cluster {
             }
             Work::Layout(snapshot) => self.fail_build(snapshot, &fault.to_string()),
             Work::Pass(id) => self.fail_pass(id, &fault.to_string()),
+            Work::Export(_) => unreachable!("an export counts its own faults"),
         }
     }
 

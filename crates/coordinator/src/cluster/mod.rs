@@ -7,6 +7,7 @@
 //! - [`nodes`]: what nodes say, and their failures;
 //! - [`slow`]: when slow nodes are looked for, and when they are used all the same;
 //! - [`attempts`]: the scheduler's decisions, and how the attempts that they start come out;
+//! - [`exports`]: the attempts that write results out;
 //! - [`uses`]: jobs that wait for other jobs' results.
 //!
 //! Events change the state and nothing else. [`Cluster::reconcile`] then starts whatever can start, and returns the
@@ -14,6 +15,7 @@
 //! work waiting.
 
 mod attempts;
+mod exports;
 mod nodes;
 mod requests;
 mod slow;
@@ -38,7 +40,7 @@ use crate::scheduler::{Round, Scheduler};
 use crate::tables::Tables;
 use crate::tables::records::{End, PassRecord};
 use crate::view::View;
-use crate::work::{Dependants, Loads, Passes};
+use crate::work::{Dependants, Exports, Loads, Passes};
 
 /// How often to look again at what only time can change.
 const REVIEW: Duration = Duration::from_secs(1);
@@ -57,6 +59,7 @@ pub struct Cluster {
     loads: Loads,
     passes: Passes,
     dependants: Dependants,
+    exports: Exports,
     runs: Runs,
     scheduler: Scheduler,
     reviewed_at: Duration,
@@ -91,6 +94,7 @@ impl Cluster {
             loads: Loads::default(),
             passes: Passes::default(),
             dependants: Dependants::default(),
+            exports: Exports::default(),
             runs: Runs::default(),
             scheduler: Scheduler::default(),
             reviewed_at: now,
@@ -157,6 +161,7 @@ impl Cluster {
             self.end_overdue_epoch();
             self.loads.forget_old_failures(now);
             self.dependants.wake_stranded();
+            self.exports.forget_old_outcomes(now);
             if !self.members.is_in_flux() {
                 self.replication.forget_departures();
             }
@@ -178,6 +183,7 @@ impl Cluster {
         }
         if self.members.is_steady() && self.cx.take_wakeup() {
             self.reroute_passes();
+            self.start_exports();
             let mut round = Round::default();
             loop {
                 let Self { algorithms, cx, tables, members, replication, loads, passes, runs, .. } = self;

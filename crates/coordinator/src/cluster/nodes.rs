@@ -286,6 +286,8 @@ fn workload(view: View, attempts: &[&Attempt]) -> Workload {
             Work::Load(key) => suspects.push(Suspect::Load(key.clone())),
             Work::Layout(snapshot) => suspects.push(Suspect::Layout(*snapshot)),
             Work::Pass(id) => suspects.extend(view.passes[*id].jobs().map(Suspect::Job)),
+            // One that crashes its nodes stages nothing, and is given up for that.
+            Work::Export(_) => {}
         }
     }
     let passes: Vec<_> =

@@ -77,6 +77,11 @@ impl Cluster {
         if self.tables.jobs.job(id)?.end.is_none() {
             return Err(ErrorKind::Conflict.because(format!("job {id} has not ended; cancel it first")));
         }
+        if self.exports.iter().any(|(_, export)| export.jobs.contains(&id)) {
+            return Err(
+                ErrorKind::Conflict.because(format!("job {id} is being exported; wait for that to end"))
+            );
+        }
         if let Some(dependant) = self.tables.jobs.dependants(id).next() {
             let reason =
                 format!("job {dependant} uses the result of job {id}; wait for it, or cancel it first");

@@ -2,11 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use phantom_api::{Blob, ErrorKind, JobId, Manifest, ManifestPart, Result};
+use phantom_api::{
+    Blob, ErrorKind, ExportRequest, JobId, MAX_BATCH_JOBS, MAX_EXPORT_COLUMNS, Manifest, ManifestPart, Result,
+};
 use phantom_format::graph::Piece;
 use phantom_protocol::{Answer, Route, Snapshot, blob_name};
 use phantom_storage::{BlobId, Object};
 
+use crate::export_plan::{EndedJob, Subject};
 use crate::placement::ByShard;
 use crate::tables::records::{End, JobRecord, SnapshotRecord};
 use crate::view::View;
@@ -76,6 +79,47 @@ pub fn manifest(view: View, id: JobId, columns: &[&str], with: &[String]) -> Res
     };
     let parts = (0..snapshot.shards.len() as u32).map(part).collect();
     Ok(Manifest { columns: columns.iter().map(|&name| name.into()).collect(), rows: answer.rows, parts })
+}
+
+/// The jobs that an export names, if its user may read them and they can go into one export.
+pub fn export_subject(view: View, request: &ExportRequest) -> Result<Subject> {
+    let invalid = |reason: &str| Err(ErrorKind::Invalid.because(reason));
+    if !(1..=MAX_BATCH_JOBS).contains(&request.jobs.len()) || request.with.len() > MAX_EXPORT_COLUMNS {
+        return invalid(&format!(
+            "an export has 1 to {MAX_BATCH_JOBS} jobs, and {MAX_EXPORT_COLUMNS} columns at most"
+        ));
+    }
+    let mut jobs = Vec::new();
+    let mut snapshots = BTreeSet::new();
+    for &id in &request.jobs {
+        let job = view.tables.jobs.job(id)?;
+        if request.user.is_some() && job.line.user != request.user {
+            return Err(ErrorKind::Forbidden.because(format!("job {id} is another user's")));
+        }
+        let output = match output_of(job) {
+            Err(error) if request.join || job.end.is_none() => return Err(error),
+            outcome => outcome.ok().map(|(output, _)| output),
+        };
+        if is_lost(view, job) {
+            return Err(ErrorKind::Lost.because(format!("job {id}: {LOST}")));
+        }
+        snapshots.extend(output.map(|_| job.snapshot));
+        jobs.push(EndedJob { id, line: job.line.clone(), output });
+    }
+    if snapshots.len() > 1 {
+        return invalid("the jobs of one export must be on one snapshot");
+    }
+    // Jobs that have no result may have outlived their snapshot.
+    let record = snapshots.first().map(|&id| &view.tables.snapshots[id]);
+    let properties =
+        record.iter().flat_map(|record| request.with.iter().map(|name| property(view, record, name)));
+    Ok(Subject {
+        cluster: view.tables.root.cluster(),
+        graph: record.map(|record| record.graph.name.clone()).unwrap_or_default(),
+        properties: properties.collect::<Result<_>>()?,
+        snapshot: record.map(|record| record.shape.clone()),
+        jobs,
+    })
 }
 
 /// For each shard, the nodes to ask for it. Those that hold the first object come first, and of them those that take

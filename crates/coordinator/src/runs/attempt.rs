@@ -1,4 +1,4 @@
-//! One attempt at a load, a layout or a pass, and what its members have reported so far.
+//! One attempt at a load, a layout, a pass or an export, and what its members have reported so far.
 //!
 //! Something counts only when *every* member of *one* attempt has reported it. A member reports its part of a
 //! snapshot, checkpoint or output once that is fsynced on all its replicas, so the last report allows the commit.
@@ -8,12 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use phantom_ingest::Summary;
-use phantom_protocol::{Answer, Event, Fault, PassReport, RouteVersion, RunId};
+use phantom_protocol::{Answer, Event, ExportFile, Fault, PassReport, RouteVersion, RunId};
 
 use super::group::Group;
 use super::layout::{Censuses, Layout, RecentPasses};
 use crate::effort::Effort;
-use crate::ids::{LayoutId, LoadKey, NodeId, PassId};
+use crate::ids::{ExportKey, LayoutId, LoadKey, NodeId, PassId};
 use crate::placement::ByShard;
 
 /// What an attempt is an attempt at.
@@ -23,6 +23,7 @@ pub enum Work {
     /// A layout of this snapshot.
     Layout(RunId),
     Pass(PassId),
+    Export(ExportKey),
 }
 
 pub struct Attempt {
@@ -53,6 +54,8 @@ pub enum Progress {
     Load(LoadProgress),
     Layout(LayoutProgress),
     Pass(PassProgress),
+    /// Each file of an export counts by itself, so there is nothing to merge.
+    Export,
 }
 
 #[derive(Default)]
@@ -96,6 +99,8 @@ pub enum Milestone {
     Checkpoint(u64),
     /// A pass has stopped computing, and leaves room for another.
     Computed,
+    /// A file of an export is staged.
+    Staged(ExportFile),
     /// Every member has done its part, and the result can be committed.
     Complete,
     /// A node outside the group has let a pass down, and it needs new routes.
@@ -178,6 +183,8 @@ impl Attempt {
                 layout.fetched_bytes += fetched_bytes;
             }
             (Progress::Pass(pass), Event::Finished(answers, report, _)) => pass.merge(answers, &report),
+            (Progress::Export, Event::Staged(file)) => return Some(Milestone::Staged(file)),
+            (Progress::Export, Event::Exported) => {}
             _ => return None,
         }
         self.unfinished.remove(&node);

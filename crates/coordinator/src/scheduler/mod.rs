@@ -11,11 +11,14 @@
 //! - [`passes`]: whether a pass resumes, and which jobs form a new one, using [`lanes`] and [`slots`];
 //! - [`layouts`]: which layouts are built and dropped.
 //!
+//! [`exports`] take no turn, so the cluster consults that policy by itself before each round.
+//!
 //! Obstacles are kept until the next round, so that clients can be told why their work waits.
 
 mod cost;
 mod decision;
 mod dispatch;
+pub mod exports;
 mod grouping;
 mod lanes;
 mod layouts;

@@ -5,9 +5,11 @@
 //! finds the work waiting.
 
 mod dependants;
+mod exports;
 mod loads;
 mod passes;
 
 pub use self::dependants::Dependants;
+pub use self::exports::{Export, Exports};
 pub use self::loads::{Load, Loads};
 pub use self::passes::{Pass, Passes};

@@ -21,6 +21,7 @@ mod parquet;
 mod plan;
 mod s3;
 mod split;
+pub mod staging;
 mod survey;
 mod warnings;
 
@@ -29,7 +30,7 @@ use std::collections::BTreeMap;
 use phantom_format::columns::{Column, Field, Kind, Strings};
 use serde::{Deserialize, Serialize};
 
-pub use self::parquet::ParquetWriter;
+pub use self::parquet::{ColumnwiseWriter, ParquetWriter, RowGroup};
 pub use error::Error;
 pub use s3::{export, is_s3};
 pub use split::Split;

@@ -20,7 +20,7 @@ pub const DRAFT_SUFFIX_LENGTH: usize = 6;
 /// The key, in a result file's footer, of the label that says which download the file is.
 pub const LABEL_KEY: &str = "phantom.result";
 
-/// Removes an earlier download from `folder`, unless its label is `keep`. The folder need not exist.
+/// Removes an earlier download or export from `folder`, unless its label is `keep`. The folder need not exist.
 ///
 /// It then fails if the folder holds a table that Phantom did not write, since readers would take the two for one.
 pub fn clear(folder: &str, keep: Option<&str>) -> Result<(), Error> {
@@ -29,10 +29,14 @@ pub fn clear(folder: &str, keep: Option<&str>) -> Result<(), Error> {
     let mut ours: Vec<_> = files.iter().filter(|file| is_draft(file.below(folder))).collect();
     let mut kept = Vec::new();
 
+    let mut exported = Vec::new();
+    for file in files.iter().filter(|file| exported_part(file.below(folder)).is_some()) {
+        exported.extend(parquet::result_label(file)?.map(|_| file));
+    }
     let label = named(RESULT_FILE).map(parquet::result_label).transpose()?.flatten();
     // A marker that stands alone was left when someone moved the result away.
     let marker_stands_alone = files.len() == ours.len() + 1;
-    if label.is_some() || marker_stands_alone {
+    if label.is_some() || marker_stands_alone || !exported.is_empty() {
         // The marker goes first, so that it never stands beside a missing result.
         let download = [SUCCESS_FILE, RESULT_FILE].into_iter().filter_map(named);
         let download = download.filter(|file| label.is_some() || file.below(folder) == SUCCESS_FILE);
@@ -42,13 +46,12 @@ pub fn clear(folder: &str, keep: Option<&str>) -> Result<(), Error> {
             ours.extend(download);
         }
     }
+    ours.extend(exported);
     for file in &ours {
         remove(file)
             .map_err(|error| Error::at(file, format!("cannot remove this earlier result: {error}")))?;
     }
 
-    let is_table =
-        |name: &str| name == SUCCESS_FILE || (name.ends_with(".parquet") && !name.starts_with('.'));
     let mut others = files.iter().filter(|file| !ours.contains(file) && !kept.contains(file));
     match others.find(|file| is_table(file.below(folder))) {
         None => Ok(()),
@@ -60,14 +63,32 @@ pub fn clear(folder: &str, keep: Option<&str>) -> Result<(), Error> {
     }
 }
 
-fn is_draft(name: &str) -> bool {
+/// Whether readers of a folder would take a file of this name for part of its table, or for its marker.
+pub(super) fn is_table(name: &str) -> bool {
+    name == SUCCESS_FILE || (name.ends_with(".parquet") && !name.starts_with('.'))
+}
+
+/// The version and the shard in the name of a file of an [export](super::staging).
+pub(super) fn exported_part(name: &str) -> Option<(&str, u32)> {
+    version_and_shard(name.strip_prefix("part-")?.strip_suffix(".parquet")?)
+}
+
+/// Reads `VERSION-SHARD`, where the version is sixteen hexadecimal digits.
+pub(super) fn version_and_shard(text: &str) -> Option<(&str, u32)> {
+    let (version, shard) = text.split_once('-')?;
+    let is_version = version.len() == 16 && version.bytes().all(|byte| byte.is_ascii_hexdigit());
+    let number = shard.parse().ok().filter(|number| format!("{number:05}") == shard)?;
+    is_version.then_some((version, number))
+}
+
+pub(super) fn is_draft(name: &str) -> bool {
     name.strip_prefix(DRAFT_PREFIX).is_some_and(|suffix| {
         suffix.len() == DRAFT_SUFFIX_LENGTH && suffix.bytes().all(|byte| byte.is_ascii_alphanumeric())
     })
 }
 
 /// The entries directly in `folder`.
-fn files_in(folder: &str) -> io::Result<Vec<File>> {
+pub(super) fn files_in(folder: &str) -> io::Result<Vec<File>> {
     if s3::is_s3(folder) {
         return Ok(s3::children(folder)?
             .into_iter()
@@ -87,6 +108,6 @@ fn files_in(folder: &str) -> io::Result<Vec<File>> {
     Ok(files)
 }
 
-fn remove(file: &File) -> io::Result<()> {
+pub(super) fn remove(file: &File) -> io::Result<()> {
     if s3::is_s3(&file.path) { s3::Object::at(&file.path)?.delete() } else { fs::remove_file(&file.path) }
 }

@@ -20,6 +20,8 @@ use tokio::io::AsyncWriteExt;
 
 use crate::tables::Error;
 
+/// The least that S3 takes as one part of an upload.
+const PART_BYTES: usize = 5 << 20;
 const SCHEME: &str = "s3://";
 /// The empty file that is written last. Schedulers and Spark take it to mean that a folder is complete.
 pub const SUCCESS_FILE: &str = "_SUCCESS";
@@ -116,6 +118,21 @@ impl Object {
         wait(async move { self.store.delete(&self.key).await.map_err(explain) })
     }
 
+    /// Makes the object, with no bytes.
+    pub fn create_empty(self) -> io::Result<()> {
+        wait(async move { self.store.put(&self.key, Bytes::new().into()).await.map(drop).map_err(explain) })
+    }
+
+    /// Moves the object within its bucket. S3 copies the bytes itself.
+    pub fn rename(self, to: Self) -> io::Result<()> {
+        wait(async move { self.store.rename(&self.key, &to.key).await.map_err(explain) })
+    }
+
+    /// Begins to write the object, which appears whole or not at all.
+    pub fn writer(self) -> Writer {
+        Writer(Some(BufWriter::with_capacity(self.store, self.key, PART_BYTES).with_max_concurrency(1)))
+    }
+
     async fn upload(self, files: Vec<PathBuf>) -> io::Result<()> {
         let marker = self.key.clone().join(SUCCESS_FILE);
         if self.store.head(&marker).await.is_ok() {
@@ -140,6 +157,41 @@ impl Object {
         let mut target = BufWriter::new(self.store.clone(), key);
         tokio::io::copy_buf(&mut source, &mut target).await?;
         target.shutdown().await
+    }
+}
+
+/// An object that is being written, a part at a time. Dropping it abandons the upload.
+pub(crate) struct Writer(Option<BufWriter>);
+
+impl Writer {
+    pub fn finish(mut self) -> io::Result<()> {
+        let mut writer = self.0.take().expect("only finishing takes it for good");
+        let outcome = wait(async move { writer.shutdown().await });
+        outcome.map_err(|error| error.downcast().map_or_else(|other| other, explain))
+    }
+}
+
+impl io::Write for Writer {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let mut writer = self.0.take().expect("only finishing takes it for good");
+        let piece = Bytes::copy_from_slice(&bytes[..bytes.len().min(PART_BYTES)]);
+        let written = piece.len();
+        let (outcome, writer) = wait(async move { (writer.put(piece).await, writer) });
+        self.0 = Some(writer);
+        outcome.map(|()| written).map_err(explain)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Drop for Writer {
+    fn drop(&mut self) {
+        if let Some(mut writer) = self.0.take() {
+            // If this fails too, the parts are left to the bucket's rule for incomplete uploads.
+            let _ = wait(async move { writer.abort().await });
+        }
     }
 }
 

@@ -47,7 +47,7 @@ pub async fn load(
 }
 
 /// A relative path would mean something else in each process.
-fn check_absolute(path: &str) -> Result<()> {
+pub(super) fn check_absolute(path: &str) -> Result<()> {
     let refusal =
         || ErrorKind::Invalid.because(format!("{path:?} is neither an absolute path nor s3://BUCKET/PREFIX"));
     (path.starts_with('/') || path.starts_with("s3://")).then_some(()).ok_or_else(refusal)

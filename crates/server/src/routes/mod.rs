@@ -1,6 +1,7 @@
 //! The coordinator's routes. The OpenAPI file is made from the same list that serves them.
 
 mod cluster;
+mod exports;
 mod graphs;
 mod job_list;
 mod jobs;
@@ -60,6 +61,7 @@ fn guarded() -> OpenApiRouter<Arc<Server>> {
         .routes(routes!(jobs::rerun))
         .routes(routes!(jobs::result))
         .routes(routes!(jobs::job_report))
+        .routes(routes!(exports::export))
 }
 
 /// The routes that need none.

@@ -32,6 +32,7 @@ async fn open(night: Arc<Night>, path: &str) -> String {
         operator_token: "right".into(),
         signer: Signer::new(b""),
         roots: Roots::default(),
+        export_roots: Roots::default(),
         limits: Default::default(),
     };
     let page_with = |script: &str| {

@@ -165,6 +165,10 @@ impl Service for Night {
         unused()
     }
 
+    async fn export(&self, _: phantom_api::ExportRequest, _: Duration) -> Result<phantom_api::Export> {
+        unused()
+    }
+
     async fn batch_report(&self, _: BatchId) -> Result<BatchReport> {
         unused()
     }

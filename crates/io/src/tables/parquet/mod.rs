@@ -26,4 +26,4 @@ mod write;
 
 pub use footer::{result_label, survey};
 pub use read::Reader;
-pub use write::ParquetWriter;
+pub use write::{ColumnwiseWriter, ParquetWriter, RowGroup};

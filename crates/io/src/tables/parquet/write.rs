@@ -6,9 +6,11 @@ use std::sync::Arc;
 use arrow_array::RecordBatch;
 use arrow_schema::{Schema, SchemaRef};
 use parquet::arrow::ArrowWriter;
+use parquet::arrow::arrow_writer::{ArrowColumnWriter, ArrowRowGroupWriterFactory, compute_leaves};
 use parquet::basic::Compression;
 use parquet::file::metadata::KeyValue;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
+use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter};
 use parquet::schema::types::ColumnPath;
 use phantom_format::columns::{Column, Field, Kind};
 
@@ -56,10 +58,62 @@ impl<W: Write + Send> ParquetWriter<W> {
         Ok(self.writer.write(&batch.map_err(io::Error::other)?)?)
     }
 
+    /// Goes on a column at a time.
+    pub fn columnwise(self) -> io::Result<ColumnwiseWriter<W>> {
+        let (file, encoders) = self.writer.into_serialized_writer()?;
+        Ok(ColumnwiseWriter { schema: self.schema, file, encoders })
+    }
+
     /// Writes the footer, and returns the output, flushed but not synced.
     pub fn finish(self) -> io::Result<W> {
         let mut out = self.writer.into_inner()?;
         out.flush()?;
         Ok(out)
+    }
+}
+
+/// Writes a file while holding only one column of one row group, however many columns there are.
+pub struct ColumnwiseWriter<W: Write + Send> {
+    schema: SchemaRef,
+    file: SerializedFileWriter<W>,
+    encoders: ArrowRowGroupWriterFactory,
+}
+
+/// Some rows of a file, of which each column is given in turn.
+pub struct RowGroup<'a, W: Write + Send> {
+    group: SerializedRowGroupWriter<'a, W>,
+    fields: std::slice::Iter<'a, arrow_schema::FieldRef>,
+    encoders: std::vec::IntoIter<ArrowColumnWriter>,
+}
+
+impl<W: Write + Send> ColumnwiseWriter<W> {
+    /// Starts the next row group.
+    pub fn row_group(&mut self) -> io::Result<RowGroup<'_, W>> {
+        let encoders = self.encoders.create_column_writers(self.file.flushed_row_groups().len())?.into_iter();
+        Ok(RowGroup { group: self.file.next_row_group()?, fields: self.schema.fields().iter(), encoders })
+    }
+
+    /// Writes the footer, and returns the output.
+    pub fn finish(self) -> io::Result<W> {
+        Ok(self.file.into_inner()?)
+    }
+}
+
+impl<W: Write + Send> RowGroup<'_, W> {
+    /// Encodes the next field's column, and writes it out.
+    pub fn write(&mut self, column: Column) -> io::Result<()> {
+        let next = self.fields.next().zip(self.encoders.next());
+        let (field, mut encoder) =
+            next.ok_or_else(|| io::Error::other("a row group has too many columns"))?;
+        let array = convert::to_arrow(column).map_err(io::Error::other)?;
+        for leaf in compute_leaves(field, &array)? {
+            encoder.write(&leaf)?;
+        }
+        Ok(encoder.close()?.append_to_row_group(&mut self.group)?)
+    }
+
+    /// Fails unless every field has been given a column.
+    pub fn finish(self) -> io::Result<()> {
+        Ok(self.group.close().map(drop)?)
     }
 }

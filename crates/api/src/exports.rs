@@ -1,0 +1,42 @@
+//! Exports: the nodes write results to a shared folder or to S3 themselves.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::JobId;
+
+/// Asks for results to be written as Parquet.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ExportRequest {
+    /// Chosen at random by the client, so that a repeated request follows the same export.
+    pub key: String,
+    /// Jobs on one snapshot that have ended. For one without a result, an earlier table under its name is removed.
+    pub jobs: Vec<JobId>,
+    /// An absolute path that all nodes and coordinators share, or `s3://BUCKET/PREFIX`.
+    pub to: String,
+    /// Vertex columns to add to each table.
+    #[serde(default)]
+    pub with: Vec<String>,
+    /// Writes one table with a row for every vertex, instead of one for each job in a folder of its name.
+    #[serde(default)]
+    pub join: bool,
+    /// The user whose token came with it. The server sets it, and leaves it empty for the operator.
+    #[serde(skip)]
+    pub user: Option<String>,
+}
+
+/// How far an export has come. One that failed is an error.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "state", rename_all = "snake_case")]
+pub enum Export {
+    /// It has not ended.
+    Running {
+        /// From 0 to 1.
+        progress: f64,
+        /// Why no node is writing, if something keeps them from it.
+        waiting: Option<String>,
+    },
+    /// Every table is whole, and has its `_SUCCESS`.
+    Done,
+}

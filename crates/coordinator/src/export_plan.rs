@@ -1,0 +1,113 @@
+//! Turns a request for an export into tables, and refuses one that could not be written.
+//!
+//! It reads each job's line to learn its columns, so like [admission](crate::admission) it runs outside the leader's lock.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use phantom_algorithms::Registry;
+use phantom_api::{ErrorKind, ExportRequest, JobId, MAX_EXPORT_COLUMNS, Result};
+use phantom_io::tables::staging::Folder;
+use phantom_protocol::{ClusterId, ExportPlan, ExportTable, ExportedResult, RunId, Snapshot};
+use phantom_storage::Object;
+use serde_json::json;
+
+use crate::fingerprint::Fingerprint;
+use crate::job_line::JobLine;
+
+/// Every node is sent every table's label, so a longer job is named there and not quoted.
+const LONGEST_QUOTED_JOB: usize = 1024;
+
+/// What the leader knows of the jobs that a request names.
+pub struct Subject {
+    pub cluster: ClusterId,
+    pub graph: String,
+    /// Absent if none of the jobs has a result.
+    pub snapshot: Option<Arc<Snapshot>>,
+    /// The positions of the properties that were asked for.
+    pub properties: Vec<usize>,
+    pub jobs: Vec<EndedJob>,
+}
+
+pub struct EndedJob {
+    pub id: JobId,
+    pub line: JobLine,
+    /// Absent if it failed or was cancelled.
+    pub output: Option<Object>,
+}
+
+pub fn plan(request: &ExportRequest, subject: Subject, algorithms: Registry) -> Result<ExportPlan> {
+    // With no result there is no file to write, so no node will look at the snapshot.
+    let no_snapshot = || Snapshot {
+        id: RunId(0),
+        fields: Vec::new(),
+        text_ids: false,
+        mirroring: Default::default(),
+        shards: Vec::new(),
+    };
+    let snapshot = subject.snapshot.clone().unwrap_or_else(|| no_snapshot().into());
+    let table = |path: String, jobs: &[EndedJob]| {
+        let results = jobs.iter().filter_map(|job| Some(result(job, job.output?, request.join, algorithms)));
+        let results = results.collect::<Result<Vec<_>, String>>()?;
+        check_names(results.iter().flat_map(|result| &result.names).chain(&request.with))?;
+        let version = Fingerprint::of(&(subject.cluster, &results, &request.with, request.join));
+        let shards = if results.is_empty() { 0 } else { snapshot.shards.len() as u32 };
+        let folder = Folder { path, version: version.as_str()[..16].to_owned(), shards };
+        Ok(ExportTable { folder, label: label(request, &subject, jobs), results })
+    };
+    let tables = if request.join {
+        table(request.to.clone(), &subject.jobs).map(|table| vec![table])
+    } else {
+        let own_table =
+            |job: &EndedJob| table(format!("{}/{}", request.to, job.line.name), std::slice::from_ref(job));
+        check_folders(&subject.jobs).and_then(|()| subject.jobs.iter().map(own_table).collect())
+    };
+    let tables = tables.map_err(|reason| ErrorKind::Invalid.because(reason))?;
+    Ok(ExportPlan { snapshot, properties: subject.properties, is_joined: request.join, tables })
+}
+
+fn result(
+    job: &EndedJob,
+    output: Object,
+    is_joined: bool,
+    algorithms: Registry,
+) -> Result<ExportedResult, String> {
+    let name = &job.line.name;
+    let names = match algorithms.columns(&job.line.parse()?)? {
+        [] if is_joined => vec![name.clone()],
+        columns if is_joined => columns.iter().map(|column| format!("{name}_{column}")).collect(),
+        columns => columns.iter().map(|&column| column.to_owned()).collect(),
+    };
+    Ok(ExportedResult { output, names })
+}
+
+/// Spark and DuckDB ignore the case of a column's name, so names that differ only in that collide too.
+fn check_names<'a>(names: impl Iterator<Item = &'a String>) -> Result<(), String> {
+    let mut seen = BTreeSet::from(["id".to_owned()]);
+    for name in names {
+        if !seen.insert(name.to_lowercase()) {
+            return Err(format!("the table would have two columns called `{name}`; leave one out"));
+        }
+        if seen.len() > MAX_EXPORT_COLUMNS {
+            return Err(format!("a table has at most {MAX_EXPORT_COLUMNS} columns; export fewer at a time"));
+        }
+    }
+    Ok(())
+}
+
+fn check_folders(jobs: &[EndedJob]) -> Result<(), String> {
+    let mut names = BTreeSet::new();
+    match jobs.iter().find(|job| !names.insert(&job.line.name)) {
+        Some(job) => Err(format!("two of the jobs are named {:?}, and would share a folder", job.line.name)),
+        None => Ok(()),
+    }
+}
+
+fn label(request: &ExportRequest, subject: &Subject, jobs: &[EndedJob]) -> String {
+    let describe = |EndedJob { id, line, .. }: &EndedJob| {
+        let spec = (line.json().len() <= LONGEST_QUOTED_JOB).then_some(line);
+        json!({"job": id, "name": line.name, "spec": spec})
+    };
+    json!({"graph": subject.graph, "jobs": Vec::from_iter(jobs.iter().map(describe)), "with": request.with})
+        .to_string()
+}

@@ -1,0 +1,120 @@
+//! Sees an export through: prepares its folders, waits until the nodes have staged every file, and publishes them.
+//!
+//! Only names and footers pass through the coordinator. [`staging`] says why each step may be interrupted and repeated.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use phantom_api::{ErrorKind, Export, ExportRequest, Result};
+use phantom_io::tables::staging::{self, Folder};
+use phantom_protocol::{ExportFile, ExportPlan};
+use phantom_runtime::Workers;
+use tracing::info;
+
+use crate::cluster::Cluster;
+use crate::export_plan;
+use crate::ids::ExportKey;
+use crate::leader::Leadership;
+use crate::queries::results;
+
+/// How many folders are worked on between two proofs that this coordinator still leads.
+const FOLDERS_AT_ONCE: usize = 16;
+
+/// Starts an export or follows it, and waits at most `patience` for its end.
+pub async fn export(
+    leadership: Arc<Leadership>,
+    workers: &Workers,
+    request: ExportRequest,
+    patience: Duration,
+) -> Result<Export> {
+    let key = ExportKey(blake3::hash(format!("{request:?}").as_bytes()).to_hex().as_str().into());
+    if leadership.act(|cluster| cluster.follow_export(&key)).is_none() {
+        let subject = leadership.query(|view, _| results::export_subject(view, &request)).await?;
+        let algorithms = leadership.peek(|view| view.algorithms);
+        let own_request = request.clone();
+        let plan = workers.blocking(move || export_plan::plan(&own_request, subject, algorithms));
+        let plan = Arc::new(plan.await?);
+        match leadership.act(|cluster| cluster.begin_export(&key, &request, plan.clone())) {
+            Ok(true) => {
+                let workers = workers.clone();
+                let exporter = Exporter { leadership: leadership.clone(), workers, key: key.clone(), plan };
+                tokio::spawn(exporter.run(request.to));
+            }
+            Ok(false) => {}
+            Err(reason) => {
+                tokio::time::sleep(patience.min(Duration::from_secs(1))).await;
+                return Ok(Export::Running { progress: 0.0, waiting: Some(reason.into()) });
+            }
+        }
+    }
+    leadership.wait_for(patience, |cluster| cluster.exports().get(&key).is_none()).await;
+    let forgotten =
+        || Err(ErrorKind::Unavailable.because("the export has been forgotten; repeat the request"));
+    leadership.ask(|cluster| cluster.follow_export(&key).unwrap_or_else(forgotten)).await
+}
+
+struct Exporter {
+    leadership: Arc<Leadership>,
+    workers: Workers,
+    key: ExportKey,
+    plan: Arc<ExportPlan>,
+}
+
+impl Exporter {
+    /// It goes on without its client, and ends with the leader's term.
+    async fn run(self, destination: String) {
+        let outcome = match self.stage(destination.clone()).await {
+            Ok(()) => self.for_each_folder(Folder::publish).await.map(drop),
+            Err(error) => {
+                let discard = |folder: &Folder| {
+                    folder.discard();
+                    Ok(())
+                };
+                self.for_each_folder(discard).await.and(Err(error))
+            }
+        };
+        let error = outcome.as_ref().err().map(ToString::to_string);
+        info!(destination, tables = self.plan.tables.len(), error, "an export has ended");
+        self.leadership.act(|cluster| cluster.end_export(&self.key, outcome));
+    }
+
+    async fn stage(&self, destination: String) -> Result<()> {
+        self.workers.blocking(move || staging::create_destination(&destination)).await.map_err(invalid)?;
+        let missing = self.for_each_folder(Folder::prepare).await?;
+        let of_table = |(table, shards): (u32, Vec<u32>)| {
+            shards.into_iter().map(move |shard| ExportFile { table, shard })
+        };
+        let unstaged = (0..).zip(missing).flat_map(of_table).collect();
+        self.leadership.act(|cluster| cluster.note_export_prepared(&self.key, unstaged));
+
+        let outcome = |cluster: &Cluster| cluster.exports().staging_outcome(&self.key);
+        loop {
+            self.leadership.wait_for(Duration::from_secs(60), |cluster| outcome(cluster).is_some()).await;
+            if let Some(outcome) = self.leadership.ask(|cluster| Ok(outcome(cluster))).await? {
+                return outcome;
+            }
+        }
+    }
+
+    /// Stops at the first failure, once no call is under way. A coordinator that has been deposed touches no more.
+    async fn for_each_folder<T: Send + 'static>(
+        &self,
+        call: fn(&Folder) -> Result<T, phantom_io::tables::Error>,
+    ) -> Result<Vec<T>> {
+        let mut outcomes = Vec::new();
+        for tables in self.plan.tables.chunks(FOLDERS_AT_ONCE) {
+            self.leadership.confirm().await?;
+            let folders = tables.iter().map(|table| table.folder.clone());
+            let calls: Vec<_> = folders.map(|folder| self.workers.blocking(move || call(&folder))).collect();
+            for outcome in join_all(calls).await {
+                outcomes.push(outcome.map_err(invalid)?);
+            }
+        }
+        Ok(outcomes)
+    }
+}
+
+fn invalid(error: phantom_io::tables::Error) -> phantom_api::Error {
+    ErrorKind::Invalid.because(error)
+}

@@ -1,0 +1,118 @@
+//! Policy for exports: when an attempt starts, which node writes each shard, and with how much memory.
+//!
+//! An export needs no layout and little memory, so it runs beside the passes and takes no slot.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use phantom_api::{Error, ErrorKind};
+use phantom_protocol::{ExportPlan, Fault, ShardSize};
+
+use super::decision::Decision;
+use super::layouts;
+use crate::ids::NodeId;
+use crate::runs::memory;
+use crate::view::View;
+use crate::work::Export;
+
+/// After so many attempts that staged nothing, an export is given up. Fewer show that its destination is at fault.
+const FRUITLESS_ATTEMPTS: u32 = 10;
+const REFUSED_ATTEMPTS: u32 = 3;
+
+/// An export that cannot run is given up when its client has not asked for so long.
+const ABANDONED: Duration = Duration::from_secs(60);
+
+const MIB: u64 = 1 << 20;
+
+pub enum Step {
+    /// Each shard is written by its node of the `assignment`, which has `memory` for so many files at once.
+    Start {
+        assignment: Vec<NodeId>,
+        writers: usize,
+        memory: u64,
+    },
+    /// Something must be done first.
+    MakeRoom(Decision),
+    Wait(String),
+    Fail(Error),
+}
+
+/// What to do about an export that has files to stage, and no attempt.
+pub fn next_step(view: View, export: &Export) -> Step {
+    match try_to_start(view, export) {
+        Step::Wait(reason) if view.cx.now() > export.asked_at + ABANDONED => {
+            Step::Fail(ErrorKind::Refused.because(format!("the export was given up, because {reason}")))
+        }
+        step => step,
+    }
+}
+
+fn try_to_start(view: View, export: &Export) -> Step {
+    let members = view.members;
+    let may_heal = members.expects_nodes() || members.is_forming();
+    let fault = export.last_fault.as_ref().map_or("its nodes failed".into(), Fault::to_string);
+    if matches!(export.last_fault, Some(Fault::Input(_))) && export.fruitless_attempts >= REFUSED_ATTEMPTS {
+        return Step::Fail(ErrorKind::Invalid.because(fault));
+    }
+    if export.fruitless_attempts >= FRUITLESS_ATTEMPTS && !may_heal {
+        return Step::Fail(ErrorKind::Refused.because(format!("the export makes no progress: {fault}")));
+    }
+    if view.cx.now() < export.not_before {
+        return Step::Wait(format!("it will be tried again: {fault}"));
+    }
+
+    let objects = export.objects();
+    if !objects.iter().all(|&object| view.replication.lists(object)) {
+        return Step::Fail(
+            ErrorKind::Conflict.because("a result or its snapshot was removed during the export"),
+        );
+    }
+    let is_reachable = |&object: &_| view.replication.is_reachable(object, members.roster());
+    if let Some(&object) = objects.iter().find(|object| !is_reachable(object)) {
+        let reason = "both copies of a part of a result or its snapshot are lost or down";
+        return match view.replication.is_lost(object, members) && !may_heal {
+            true => Step::Fail(ErrorKind::Lost.because(reason)),
+            false => Step::Wait(reason.into()),
+        };
+    }
+    let Some(assignment) = assign(view, &export.plan) else { return Step::Wait("no node takes work".into()) };
+
+    let nodes = members.ring().nodes();
+    let roster = members.roster();
+    // The estimate is generous, and a node stops an export that does not fit, so a tight limit is no reason to refuse.
+    let each = writer_bytes(&export.plan).min(memory::budget(nodes, roster) / 2).max(1);
+    match layouts::make_room(view, nodes, each, None) {
+        Err(decision) => Step::MakeRoom(decision),
+        Ok(false) => Step::Wait("it waits for memory that running work holds".into()),
+        Ok(true) => {
+            let threads = nodes.iter().map(|&node| roster.threads(node)).max().unwrap_or(1);
+            let has_run_short = matches!(export.last_fault, Some(Fault::OutOfMemory(_)));
+            let spare = if has_run_short { 0 } else { view.runs.ledger().free(nodes, roster) / 2 };
+            let writers = (spare / each).clamp(1, threads.max(1) as u64);
+            Step::Start { assignment, writers: writers as usize, memory: writers * each }
+        }
+    }
+}
+
+/// Gives each shard to the less busy of the nodes that hold it, or to any node if neither takes work.
+fn assign(view: View, plan: &ExportPlan) -> Option<Vec<NodeId>> {
+    let ring = view.members.ring();
+    let mut shards_of = BTreeMap::<NodeId, usize>::new();
+    let choose = |mut holders: Vec<NodeId>| {
+        holders.retain(|&node| ring.contains(node));
+        let candidates = if holders.is_empty() { ring.nodes() } else { &holders };
+        let node = *candidates.iter().min_by_key(|node| shards_of.get(node))?;
+        *shards_of.entry(node).or_default() += 1;
+        Some(node)
+    };
+    view.replication.holders(plan.snapshot.id.ids())?.into_iter().map(choose).collect()
+}
+
+/// About the most that writing one file takes: a shard's ids, one result, one encoded column, and buffers.
+fn writer_bytes(plan: &ExportPlan) -> u64 {
+    let vertices = plan.snapshot.shards.iter().map(|&ShardSize(vertices, _)| u64::from(vertices)).max();
+    let vertex_bytes = if plan.snapshot.text_ids { 256 } else { 80 };
+    let properties = if plan.properties.is_empty() { 0 } else { 16 * MIB };
+    let is_upload = plan.tables.iter().any(|table| phantom_io::tables::is_s3(&table.folder.path));
+    vertices.unwrap_or(0) * vertex_bytes + properties + if is_upload { 16 * MIB } else { 2 * MIB }
+}

@@ -1,0 +1,132 @@
+//! Exports, from their request until a while after their end.
+//!
+//! None is in the catalogue. The destination shows which files are whole, and the client repeats its request, so a new
+//! leader goes on where the last one stopped.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use phantom_api::{JobId, Result};
+use phantom_protocol::{ExportFile, ExportPlan, Fault};
+use phantom_storage::Object;
+
+use crate::ids::ExportKey;
+
+/// How long an outcome is kept for its client. One that asks later has the export checked and finished again.
+const REMEMBERED: Duration = Duration::from_secs(60);
+
+/// The pause after an attempt that staged nothing, which doubles with each further one.
+const FIRST_BACKOFF: Duration = Duration::from_millis(100);
+const LONGEST_BACKOFF: Duration = Duration::from_secs(4);
+
+pub struct Export {
+    pub user: Option<String>,
+    /// The jobs whose results it reads.
+    pub jobs: BTreeSet<JobId>,
+    pub plan: Arc<ExportPlan>,
+    /// The files that have yet to be staged. It is empty before the destination is prepared, and while it is published.
+    pub unstaged: BTreeSet<ExportFile>,
+    pub is_prepared: bool,
+    /// How many attempts have started since a file was last staged.
+    pub fruitless_attempts: u32,
+    pub last_fault: Option<Fault>,
+    /// When its next attempt may start.
+    pub not_before: Duration,
+    /// When its client last asked about it.
+    pub asked_at: Duration,
+    /// Why it has no attempt.
+    pub waiting: Option<String>,
+}
+
+impl Export {
+    pub fn new(user: Option<String>, jobs: &[JobId], plan: Arc<ExportPlan>, now: Duration) -> Self {
+        Self {
+            user,
+            jobs: jobs.iter().copied().collect(),
+            plan,
+            unstaged: BTreeSet::new(),
+            is_prepared: false,
+            fruitless_attempts: 0,
+            last_fault: None,
+            not_before: now,
+            asked_at: now,
+            waiting: None,
+        }
+    }
+
+    /// From 0 to 1.
+    pub fn progress(&self) -> f64 {
+        let files: usize = self.plan.tables.iter().map(|table| table.folder.shards as usize).sum();
+        if self.is_prepared { 1.0 - self.unstaged.len() as f64 / files.max(1) as f64 } else { 0.0 }
+    }
+
+    /// All that its nodes read.
+    pub fn objects(&self) -> Vec<Object> {
+        let snapshot = self.plan.snapshot.id;
+        let outputs = self.plan.tables.iter().flat_map(|table| &table.results).map(|result| result.output);
+        let body = (!self.plan.properties.is_empty()).then_some(snapshot.body());
+        [snapshot.ids()].into_iter().chain(body).chain(outputs).collect()
+    }
+
+    pub fn shares_a_folder_with(&self, plan: &ExportPlan) -> bool {
+        let folders: BTreeSet<_> = self.plan.tables.iter().map(|table| &table.folder.path).collect();
+        plan.tables.iter().any(|table| folders.contains(&table.folder.path))
+    }
+
+    pub fn note_fault(&mut self, fault: &Fault, now: Duration) {
+        self.last_fault = Some(fault.clone());
+        self.not_before = now + (FIRST_BACKOFF * (1 << self.fruitless_attempts.min(8))).min(LONGEST_BACKOFF);
+    }
+}
+
+#[derive(Default)]
+pub struct Exports {
+    open: BTreeMap<ExportKey, Export>,
+    /// Why these open ones have failed. They keep their folders until what they staged has been removed.
+    failures: BTreeMap<ExportKey, phantom_api::Error>,
+    /// When and how these ended.
+    ended: BTreeMap<ExportKey, (Duration, Result<()>)>,
+}
+
+impl Exports {
+    pub fn get(&self, key: &ExportKey) -> Option<&Export> {
+        self.open.get(key)
+    }
+
+    pub fn get_mut(&mut self, key: &ExportKey) -> Option<&mut Export> {
+        self.open.get_mut(key)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&ExportKey, &Export)> {
+        self.open.iter()
+    }
+
+    /// How staging has come out, once it is over.
+    pub fn staging_outcome(&self, key: &ExportKey) -> Option<Result<()>> {
+        let is_staged = self.get(key).is_some_and(|export| export.is_prepared && export.unstaged.is_empty());
+        self.failures.get(key).cloned().map(Err).or(is_staged.then_some(Ok(())))
+    }
+
+    pub fn outcome(&self, key: &ExportKey) -> Option<&Result<()>> {
+        self.ended.get(key).map(|(_, outcome)| outcome)
+    }
+
+    pub fn insert(&mut self, key: ExportKey, export: Export) {
+        self.open.insert(key, export);
+    }
+
+    pub fn fail_staging(&mut self, key: &ExportKey, error: phantom_api::Error) {
+        self.failures.insert(key.clone(), error);
+    }
+
+    pub fn end(&mut self, key: &ExportKey, outcome: Result<()>, now: Duration) {
+        self.open.remove(key);
+        self.failures.remove(key);
+        self.ended.insert(key.clone(), (now, outcome));
+    }
+
+    pub fn forget_old_outcomes(&mut self, now: Duration) {
+        self.ended.retain(|_, (ended_at, _)| now < *ended_at + REMEMBERED);
+    }
+}

@@ -1,0 +1,183 @@
+//! This node's part in an export: it joins results with their shard's ids and properties, and stages the Parquet files.
+//!
+//! A file is written one row group at a time, and each of those one column at a time. So a table of hundreds of results
+//! takes no more memory than one of a single result. If properties are wanted, rows go in the order in which those are
+//! stored, so that each chunk is read once.
+
+use std::io::{self, BufWriter};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use futures::future::try_join_all;
+use phantom_format::columns::{Bitmap, Column, Field, Kind};
+use phantom_format::graph::ResultColumn;
+use phantom_io::tables::output::LABEL_KEY;
+use phantom_io::tables::staging::StagedFile;
+use phantom_io::tables::{ColumnwiseWriter, ParquetWriter};
+use phantom_protocol::{Event, Export, ExportFile, ExportTable, Fault};
+use phantom_storage::Object;
+
+use crate::columns::ShardColumns;
+use crate::directory;
+use crate::run::Run;
+
+/// A row group ends at so many rows, or once its properties take so many bytes.
+const GROUP_ROWS: usize = 1 << 19;
+const GROUP_PROPERTY_BYTES: usize = 4 << 20;
+
+type Writer = ColumnwiseWriter<BufWriter<StagedFile>>;
+
+/// Stages the node's files, several at once, and reports each.
+pub async fn run(run: &Run, order: Export) -> Result<Event, Fault> {
+    let order = Arc::new(order);
+    let next = Arc::new(AtomicUsize::new(0));
+    let writer = |_| {
+        let own_run = run.clone();
+        let order = order.clone();
+        let next = next.clone();
+        run.node.workers.drive(async move {
+            while let Some(&file) = order.files.get(next.fetch_add(1, Relaxed)) {
+                stage(&own_run, &order, file).await?;
+                own_run.report(Event::Staged(file));
+            }
+            Ok::<_, Fault>(())
+        })
+    };
+    try_join_all((0..order.writers.min(run.node.workers.threads()).max(1)).map(writer)).await?;
+    Ok(Event::Exported)
+}
+
+async fn stage(run: &Run, order: &Export, file: ExportFile) -> Result<(), Fault> {
+    let route = order.routes.iter().find(|route| route.shard == file.shard).expect("each file has a route");
+    let shard = ShardColumns { node: &run.node, snapshot: &order.plan.snapshot, route, sharing: false };
+    let table = &order.plan.tables[file.table as usize];
+    let mut rows = Rows { order, table, ids: shard.ids().await?, shard, latest: None };
+
+    let fields = rows.fields().await?;
+    let open = || {
+        let out = BufWriter::with_capacity(1 << 20, table.folder.stage(file.shard, run.id.0)?);
+        let mut writer = ParquetWriter::new(out, &fields)?;
+        writer.annotate(LABEL_KEY, &table.label);
+        writer.columnwise()
+    };
+    let mut writer = open().map_err(|error| rows.cannot_write(error))?;
+    rows.write_all(&mut writer).await?;
+    let commit = || writer.finish()?.into_inner()?.commit();
+    commit().map_err(|error| rows.cannot_write(error))
+}
+
+/// One shard's rows of one table.
+struct Rows<'a> {
+    order: &'a Export,
+    table: &'a ExportTable,
+    shard: ShardColumns<'a>,
+    ids: Arc<Column>,
+    /// The result that was read last. Most tables have only one, which is then decoded once.
+    latest: Option<Arc<ShardResult>>,
+}
+
+/// A shard's part of one result.
+struct ShardResult {
+    output: Object,
+    has_row: Bitmap,
+    /// For each vertex that has a row, which that is.
+    row_of: Vec<u32>,
+    columns: Vec<ResultColumn>,
+}
+
+impl Rows<'_> {
+    async fn fields(&mut self) -> Result<Vec<Field>, Fault> {
+        let snapshot = self.shard.snapshot;
+        let mut fields = vec![Field::new("id", self.ids.kind())];
+        for exported in &self.table.results {
+            let result = self.result(exported.output).await?;
+            let kind = |it: &ResultColumn| if it.holds_keys { self.ids.kind() } else { it.column.kind() };
+            let kinds = result.columns.iter().map(kind).chain([Kind::Bool]);
+            fields.extend(exported.names.iter().zip(kinds).map(|(name, kind)| Field::new(name, kind)));
+        }
+        fields.extend(self.order.plan.properties.iter().map(|&field| snapshot.fields[field].clone()));
+        Ok(fields)
+    }
+
+    async fn write_all(&mut self, writer: &mut Writer) -> Result<(), Fault> {
+        let plan = &self.order.plan;
+        let has_row = match plan.is_joined {
+            true => Bitmap::ones(self.shard.vertices()),
+            false => self.result(self.table.results[0].output).await?.has_row.clone(),
+        };
+        if plan.properties.is_empty() {
+            let indices: Vec<_> = has_row.iter().map(|index| index as u32).collect();
+            for group in indices.chunks(GROUP_ROWS) {
+                self.write_group(writer, group, Vec::new()).await?;
+            }
+            return Ok(());
+        }
+
+        let chunks = self.shard.chunks().await?;
+        let mut indices = Vec::new();
+        let mut properties = vec![Vec::new(); plan.properties.len()];
+        for (chunk, members) in chunks.iter().enumerate() {
+            let wanted = Bitmap::matching(members, |index| has_row.get(index as usize));
+            if wanted.count() > 0 {
+                indices.extend(wanted.iter().map(|row| members[row]));
+                for (&field, pieces) in plan.properties.iter().zip(&mut properties) {
+                    pieces.push(self.shard.property(field, &chunks, chunk).await?.filter(&wanted));
+                }
+            }
+            let bytes: usize = properties.iter().flatten().map(Column::memory).sum();
+            let is_full = bytes >= GROUP_PROPERTY_BYTES || indices.len() >= GROUP_ROWS;
+            if !indices.is_empty() && (is_full || chunk + 1 == chunks.len()) {
+                let pieces = properties.iter_mut().map(std::mem::take);
+                let columns = pieces.map(|pieces| Column::concat(pieces[0].kind(), &pieces)).collect();
+                self.write_group(writer, &std::mem::take(&mut indices), columns).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes the rows of the vertices at `indices`, which have these `properties`.
+    async fn write_group(
+        &mut self,
+        writer: &mut Writer,
+        indices: &[u32],
+        properties: Vec<Column>,
+    ) -> Result<(), Fault> {
+        let mut group = writer.row_group().map_err(|error| self.cannot_write(error))?;
+        let ids = self.ids.take_rows(&indices.to_vec().into());
+        group.write(ids).map_err(|error| self.cannot_write(error))?;
+        for exported in &self.table.results {
+            let result = self.result(exported.output).await?;
+            let has_row = |index: u32| result.has_row.get(index as usize);
+            if result.columns.is_empty() && self.order.plan.is_joined {
+                let is_member = Bitmap::matching(indices, has_row).as_arrow().clone();
+                group.write(Column::Bool(is_member.into())).map_err(|error| self.cannot_write(error))?;
+                continue;
+            }
+            let rows = indices
+                .iter()
+                .map(|&index| has_row(index).then_some(result.row_of[index as usize]))
+                .collect();
+            for &ResultColumn { ref column, holds_keys } in &result.columns {
+                let taken = ResultColumn { column: column.take_rows(&rows), holds_keys };
+                let shown = directory::show(&self.shard, &self.order.directory, taken).await?;
+                group.write(shown).map_err(|error| self.cannot_write(error))?;
+            }
+        }
+        let written = properties.into_iter().try_for_each(|column| group.write(column));
+        written.and_then(|()| group.finish()).map_err(|error| self.cannot_write(error))
+    }
+
+    async fn result(&mut self, output: Object) -> Result<Arc<ShardResult>, Fault> {
+        if let Some(latest) = self.latest.take().filter(|latest| latest.output == output) {
+            return Ok(self.latest.insert(latest).clone());
+        }
+        let (has_row, columns) = self.shard.result(output).await?;
+        let row_of = has_row.ranks().map(Option::unwrap_or_default).collect();
+        Ok(self.latest.insert(Arc::new(ShardResult { output, has_row, row_of, columns })).clone())
+    }
+
+    fn cannot_write(&self, error: io::Error) -> Fault {
+        let node = &self.shard.node.config.process.id;
+        Fault::Input(format!("{node} cannot write to {}: {error}", self.table.folder.path))
+    }
+}

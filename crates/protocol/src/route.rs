@@ -1,0 +1,21 @@
+//! Which nodes to ask for a shard, and which to store it on.
+
+use std::sync::Arc;
+
+use phantom_transport::Address;
+use serde::{Deserialize, Serialize};
+
+/// Where the node that computes on a shard reads and writes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Route {
+    /// The shard.
+    pub shard: u32,
+    /// The nodes to ask for the snapshot's pieces, or a checkpoint's.
+    pub sources: Vec<Address>,
+    /// The nodes that must all have what the run stores.
+    pub replicas: Vec<Address>,
+}
+
+/// A route to the string ids of every shard of a snapshot, for naming vertices in other nodes' shards. It is empty
+/// for work that needs none.
+pub type Directory = Arc<[Route]>;

@@ -1,0 +1,36 @@
+//! The route for exports.
+
+use axum::extract::{Query, State};
+use axum::{Extension, Json};
+use phantom_api::{Export, ExportRequest, MAX_EXPORT_REQUEST_BYTES};
+
+use super::graphs::check_absolute;
+use super::{Reply, Shared, Wait};
+use crate::access::Caller;
+use crate::body::Parsed;
+
+/// Has the nodes write results as Parquet.
+///
+/// Repeat the request, with the same key, until its state is `done`. Users may export only their own results, and only
+/// into the roots that the operator allows.
+#[utoipa::path(post, path = "/v1/exports", params(Wait), request_body = ExportRequest,
+    responses((status = OK, body = Export)))]
+pub async fn export(
+    State(server): Shared,
+    Extension(caller): Extension<Caller>,
+    Query(wait): Query<Wait>,
+    body: Parsed<ExportRequest, MAX_EXPORT_REQUEST_BYTES>,
+) -> Reply<Export> {
+    let mut request = body.value;
+    check_absolute(&request.to)?;
+    request.key = caller.scope(&request.key);
+    request.user = caller.user().map(str::to_owned);
+    let export = async move {
+        let roots = request.user.is_some().then(|| server.export_roots.clone());
+        let to = request.to;
+        let admit = tokio::task::spawn_blocking(move || crate::roots::destination(&to, roots.as_ref()));
+        request.to = admit.await.expect("resolving a path does not panic")?;
+        server.service.export(request, wait.duration()).await
+    };
+    Ok(Json(body.memory.spend_on(export).await?))
+}

@@ -1,0 +1,49 @@
+"""A batch as one feature table, against the same join made by DuckDB from the downloaded results."""
+
+import duckdb
+import pandas as pd
+import pyarrow.parquet as pq
+import pytest
+
+import phantom
+
+JOBS = [
+    {"name": "ranks", "algorithm": "pagerank", "where": "risk > 0.3"},
+    {"name": "parts", "algorithm": "cc", "where": "risk > 0.6"},
+    {"name": "dense", "algorithm": "kcore", "k": 3},
+]
+
+
+@pytest.mark.parametrize("name_of", [int, "account-{}".format])
+def test_a_joined_table_has_every_vertex_and_each_jobs_columns(name_of, tmp_path):
+    edges = pd.DataFrame(
+        [(name_of(i % 5000), name_of(i * i % 4999)) for i in range(12_000)], columns=["src", "dst"]
+    )
+    # Some vertices have no row here, and the notes are wide enough to fill several row groups in a shard.
+    vertices = pd.DataFrame(
+        [(name_of(i), i * 37 % 100 / 100, f"{i:04}" * 4000) for i in range(300, 5200)],
+        columns=["id", "risk", "notes"],
+    )
+    with phantom.local(nodes=2, threads=2) as cluster:
+        graph = cluster.load("g", edges, vertices)
+        batch = graph.submit(JOBS)
+        batch.export(tmp_path / "features", join=True, with_columns=["risk", "notes"])
+        batch["parts"].export(tmp_path / "each", with_columns="notes")
+        downloaded = batch["parts"].to_arrow(with_columns="notes")
+        database = duckdb.connect()
+        for name, job in batch.items():
+            database.register(name, job.to_arrow())
+
+    database.register("edges", edges)
+    database.register("vertices", vertices)
+    expected = database.sql("""
+        SELECT id, rank AS ranks_rank, component AS parts_component, dense.id IS NOT NULL AS dense, risk, notes
+        FROM (SELECT src AS id FROM edges UNION SELECT dst FROM edges UNION SELECT id FROM vertices)
+        LEFT JOIN ranks USING (id) LEFT JOIN parts USING (id) LEFT JOIN dense USING (id)
+        LEFT JOIN vertices USING (id) ORDER BY id""")
+    found = database.sql(f"SELECT * FROM '{tmp_path}/features/*.parquet' ORDER BY id")
+    assert found.columns == expected.columns
+    assert found.fetchall() == expected.fetchall()
+    assert max(pq.read_metadata(file).num_row_groups for file in tmp_path.glob("features/*.parquet")) > 1
+    assert (tmp_path / "features/_SUCCESS").exists()
+    assert pq.read_table(tmp_path / "each/parts").sort_by("id") == downloaded.sort_by("id")

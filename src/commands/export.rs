@@ -1,0 +1,138 @@
+//! `export`: has the nodes write results to a shared folder or to S3.
+//!
+//! Jobs that have not ended are waited for. Unless one table is to hold them all, those that end are exported while the
+//! rest still run.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, bail, ensure};
+use phantom_api::{BatchId, ErrorKind, ExportRequest, JobId, JobState, JobStatus};
+use phantom_client::{Client, fresh_key};
+use serde_json::json;
+
+use crate::console::Console;
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("jobs").required(true))]
+pub struct Args {
+    /// The jobs' ids, as `jobs` shows them
+    #[arg(value_name = "ID", group = "jobs")]
+    ids: Vec<JobId>,
+    /// Every job of this batch
+    #[arg(long, value_name = "ID", group = "jobs")]
+    batch: Option<BatchId>,
+    /// A folder that all nodes and coordinators share, or s3://BUCKET/PREFIX; each result goes to DIR/<name>/
+    #[arg(long, value_name = "DIR")]
+    to: String,
+    /// Vertex properties to add, separated by commas
+    #[arg(long, value_name = "COLUMNS", value_delimiter = ',')]
+    with: Vec<String>,
+    /// Write one table into DIR, with a row for every vertex and the columns of all the jobs
+    #[arg(long)]
+    join: bool,
+}
+
+impl Args {
+    pub async fn run(mut self, client: &Client, console: &Console) -> Result<()> {
+        if !phantom_io::tables::is_s3(&self.to) {
+            self.to = std::path::absolute(&self.to)?.display().to_string();
+        }
+        let wanted = self.wanted(client).await?;
+        let mut by_batch = BTreeMap::<BatchId, BTreeSet<JobId>>::new();
+        for job in &wanted {
+            by_batch.entry(job.batch).or_default().insert(job.id);
+        }
+
+        let bar = console.progress("Exporting", 1000);
+        let export = async |jobs: Vec<JobId>, before: usize| {
+            let share = jobs.len() as f64;
+            let Self { to, with, join, .. } = &self;
+            let request = ExportRequest {
+                key: fresh_key(),
+                jobs,
+                to: to.clone(),
+                with: with.clone(),
+                join: *join,
+                user: None,
+            };
+            let watch = |progress: f64, waiting: Option<String>| {
+                bar.set_position((1000.0 * (before as f64 + progress * share) / wanted.len() as f64) as u64);
+                bar.set_message(waiting.unwrap_or_default());
+            };
+            client.export(&request, watch).await
+        };
+        let mut ended = Vec::new();
+        for (batch, mut pending) in by_batch {
+            while !pending.is_empty() {
+                let jobs = next_to_end(client, batch, &mut pending).await?;
+                if !self.join {
+                    export(jobs.iter().map(|job| job.id).collect(), ended.len()).await?;
+                }
+                ended.extend(jobs);
+            }
+        }
+        if self.join {
+            export(wanted.iter().map(|job| job.id).collect(), 0).await?;
+        }
+        drop(bar);
+        self.report(ended, console)
+    }
+
+    /// The jobs to export, each once.
+    async fn wanted(&self, client: &Client) -> Result<Vec<JobStatus>> {
+        let mut jobs = match self.batch {
+            Some(batch) => client.batch(batch).await?.jobs,
+            None => Vec::new(),
+        };
+        let mut names = BTreeMap::new();
+        for &id in &self.ids {
+            let job = client.job(id).await?;
+            match names.insert(job.name.clone(), id) {
+                None => jobs.push(job),
+                Some(other) if other == id || self.join => jobs.extend((other != id).then_some(job)),
+                Some(other) => {
+                    let reason = format!(
+                        "jobs {other} and {id} are both named {:?}, and would share a folder",
+                        job.name
+                    );
+                    bail!(ErrorKind::Invalid.because(reason));
+                }
+            }
+        }
+        Ok(jobs)
+    }
+
+    fn report(&self, ended: Vec<JobStatus>, console: &Console) -> Result<()> {
+        let (done, others): (Vec<_>, Vec<_>) = ended.into_iter().partition(|job| job.state == JobState::Done);
+        if let Some(JobStatus { name, state, error, .. }) = others.first() {
+            bail!(ErrorKind::Conflict.because(format!(
+                "{} results were exported, and {} jobs have none; the first is {name:?}: {}",
+                done.len(),
+                others.len(),
+                error.clone().unwrap_or_else(|| state.to_string())
+            )));
+        }
+        let ids: Vec<_> = done.iter().map(|job| job.id).collect();
+        let shape = if self.join { " as one table" } else { "" };
+        let text = format!("Exported {} results{shape} to {}.", ids.len(), self.to);
+        console.answer(&json!({ "jobs": ids, "to": self.to }), text);
+        Ok(())
+    }
+}
+
+/// Waits until some of a batch's `pending` jobs have ended, and takes those out.
+async fn next_to_end(client: &Client, id: BatchId, pending: &mut BTreeSet<JobId>) -> Result<Vec<JobStatus>> {
+    let mut batch = client.batch(id).await?;
+    loop {
+        let mut listed: Vec<_> = batch.jobs.iter().filter(|job| pending.contains(&job.id)).cloned().collect();
+        ensure!(
+            listed.len() == pending.len(),
+            ErrorKind::NotFound.because(format!("a job of batch {id} has been removed"))
+        );
+        listed.retain(|job| job.state.has_ended() && pending.remove(&job.id));
+        if !listed.is_empty() {
+            return Ok(listed);
+        }
+        batch = client.batch_after(&batch, batch.ended()).await?;
+    }
+}
