@@ -123,7 +123,7 @@ class Job:
         self._command("result", self.id, **options)
 
     def export(self, to: StrPath, *, with_columns: str | Sequence[str] = ()) -> None:
-        """Waits, then has the nodes write the result to `to/<name>/`, in a folder that they share or in S3."""
+        """Waits, then has the nodes write the result to `to/<name>/`, on a shared disk or in S3."""
         self._command("export", self.id, to=to, **{"with": _names(with_columns)})
 
     def to_arrow(self, *, top: int | None = None, with_columns: str | Sequence[str] = ()) -> pa.Table:
@@ -175,9 +175,9 @@ class Batch(Mapping[str, Job]):
         return self
 
     def export(self, to: StrPath, *, join: bool = False, with_columns: str | Sequence[str] = ()) -> None:
-        """Has the nodes write each result to `to/<name>/` as its job ends, in a folder that they share or in S3.
+        """Has the nodes write each result to `to/<name>/` as its job ends, on a shared disk or in S3.
 
-        With `join` they write one table into `to`, with a row for every vertex and the columns of all the jobs.
+        With `join` they write one table into `to`, with a row for every vertex and every job's columns.
         `_SUCCESS` is written last in each folder, and calling this again is safe.
         """
         self._command("export", batch=self.id, to=to, join=join, **{"with": _names(with_columns)})

@@ -37,7 +37,8 @@ def test_a_joined_table_has_every_vertex_and_each_jobs_columns(name_of, tmp_path
     database.register("edges", edges)
     database.register("vertices", vertices)
     expected = database.sql("""
-        SELECT id, rank AS ranks_rank, component AS parts_component, dense.id IS NOT NULL AS dense, risk, notes
+        SELECT id, rank AS ranks_rank, component AS parts_component,
+            dense.id IS NOT NULL AS dense, risk, notes
         FROM (SELECT src AS id FROM edges UNION SELECT dst FROM edges UNION SELECT id FROM vertices)
         LEFT JOIN ranks USING (id) LEFT JOIN parts USING (id) LEFT JOIN dense USING (id)
         LEFT JOIN vertices USING (id) ORDER BY id""")
