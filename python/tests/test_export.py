@@ -21,7 +21,7 @@ def test_a_joined_table_has_every_vertex_and_each_jobs_columns(name_of, tmp_path
     )
     # Some vertices have no row here, and the notes are wide enough to fill several row groups in a shard.
     vertices = pd.DataFrame(
-        [(name_of(i), i * 37 % 100 / 100, f"{i:04}" * 4000) for i in range(300, 5200)],
+        [(name_of(i), i * 37 % 100 / 100, f"{i:04}" * 9000) for i in range(300, 5200)],
         columns=["id", "risk", "notes"],
     )
     with phantom.local(nodes=2, threads=2) as cluster:

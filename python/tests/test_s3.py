@@ -75,7 +75,7 @@ def test_a_graph_in_s3_gives_the_same_result_back_to_s3(s3, cluster, tmp_path):
 
 def test_the_nodes_export_to_s3_and_a_later_export_replaces_the_table(s3, cluster, tmp_path):
     # With its padding each shard's file is large enough to be uploaded in parts.
-    files = phantom.generate(tmp_path, edges=200_000, pad_bytes=6000)
+    files = phantom.generate(tmp_path, edges=200_000, pad_bytes=18_000)
     graph = cluster.load("wide", files.edges, files.vertices)
     s3.put_object(Bucket="graphs", Key="features/cores/notes.txt", Body=b"mine")
     for where, columns in [(None, ["padding"]), ("risk > 0.5", []), ("risk > 0.5", [])]:

@@ -125,7 +125,15 @@ fn pages_list_each_of_a_users_jobs_once() {
 fn what_is_listed_of_a_job_is_short_whatever_it_said() {
     let mut rig = Rig::new(2, None);
     rig.submit(vec![json!({"name": "a", "algorithm": "x".repeat(1 << 20)})]);
-    assert!(serde_json::to_string(&rig.job(1)).unwrap().len() < 4096);
+    assert!(serde_json::to_string(&JobStatus { spec: None, ..rig.job(1) }).unwrap().len() < 4096);
+    // Only the spec repeats the job. A batch's listing leaves it out, and a page of jobs ends with a long one.
+    rig.submit(vec![lone(0, "ann")]);
+    let view = rig.cluster.view();
+    let scheduler = rig.cluster.scheduler();
+    let batch = crate::queries::jobs::batch_status(view, scheduler, rig.job(1).batch).unwrap();
+    assert!(serde_json::to_string(&batch).unwrap().len() < 4096);
+    let page = crate::queries::jobs::page(view, scheduler, None, JobId(0));
+    assert_eq!((page.jobs.len(), page.next), (1, Some(JobId(1))));
     let huge = json!({"name": "a", "algorithm": "x".repeat(api::MAX_JOB_BYTES)});
     assert_eq!(rig.try_submit(vec![huge]), Err(ErrorKind::Invalid));
     let many = (0..=api::MAX_BATCH_JOBS).map(|number| lone(number, "eve")).collect();
