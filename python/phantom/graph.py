@@ -77,6 +77,29 @@ class Graph:
         """`id`, `in_degree`, `out_degree`, `in_rows` and `out_rows`."""
         return self._run("degree", where=where, uses=uses)
 
+    def triangles(self, *, where: str | None = None, uses: Uses | None = None) -> Job:
+        """`id`, its number of `triangles`, and its local clustering coefficient `lcc`."""
+        return self._run("triangles", where=where, uses=uses)
+
+    def cycles(
+        self,
+        max_length: int,
+        *,
+        sources: Sources | None = None,
+        where: str | None = None,
+        sources_where: str | None = None,
+        uses: Uses | None = None,
+    ) -> Job:
+        """`id` and `length` of the shortest cycle, for each source on one. By default all are sources."""
+        return self._run(
+            "cycles",
+            max_length=max_length,
+            sources=sources,
+            where=where,
+            sources_where=sources_where,
+            uses=uses,
+        )
+
     def kcore(self, k: int | None = None, *, where: str | None = None, uses: Uses | None = None) -> Job:
         """The `id` of each member of the k-core; or, without `k`, `id` and `core` number for all."""
         return self._run("kcore", k=k, where=where, uses=uses)

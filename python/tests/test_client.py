@@ -90,6 +90,8 @@ def test_results_of_several_columns_keep_their_nulls_and_report_their_iterations
     ]
     degrees = graph.degree().to_pandas().set_index("id").loc["c"]
     assert dict(degrees) == {"in_degree": 1, "out_degree": 2, "in_rows": 1, "out_rows": 2}
+    assert answer(graph.cycles(3, sources=["a", "d"])) == {"a": 3}
+    assert graph.triangles().to_arrow(top=1).to_pylist() == [{"id": "a", "triangles": 1, "lcc": 0.5}]
     # On a cycle the start vector is already the answer.
     assert graph.pagerank(tolerance=1e-9, where="id <> 'd'").wait().report()["iterations"] == 1
     with pytest.raises(phantom.PhantomError, match="weight: it names an edge column"):

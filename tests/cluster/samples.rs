@@ -75,6 +75,8 @@ impl Sample {
             json!({"algorithm": "cc"}),
             json!({"algorithm": "scc"}),
             json!({"algorithm": "degree"}),
+            json!({"algorithm": "triangles"}),
+            json!({"algorithm": "cycles", "max_length": 5}),
             json!({"algorithm": "kcore"}),
             json!({"algorithm": "kcore", "k": 0}),
             json!({"algorithm": "kcore", "k": 2}),
@@ -89,6 +91,7 @@ impl Sample {
         for (src, dst) in self.edges.iter().step_by(self.edges.len() / 2 + 1) {
             let far = &self.edges[self.edges.len() - 1].1;
             jobs.extend([
+                json!({"algorithm": "cycles", "sources": [src, dst], "max_length": 10}),
                 json!({"algorithm": "bfs", "sources": [src]}),
                 json!({"algorithm": "bfs", "sources": [src], "direction": "both", "paths": true}),
                 json!({"algorithm": "bfs", "sources": [src], "max_depth": 0}),

@@ -5,6 +5,7 @@ reject them once one value is changed. DuckDB evaluates the filters.
 """
 
 import json
+import math
 import random
 import subprocess
 from collections import Counter
@@ -52,6 +53,28 @@ def scc(graph):
     return {"component": {v: min(part) for part in parts for v in part}}
 
 
+def triangles(graph):
+    peer = igraph.Graph.from_networkx(graph)
+    counts = Counter(v for triangle in peer.as_undirected().list_triangles() for v in triangle)
+    around = [peer.induced_subgraph(set(peer.neighbors(v))) for v in peer.vs]
+    return {
+        "triangles": {v: counts[n] for n, v in enumerate(graph)},
+        "lcc": {
+            v: near.density() if near.vcount() > 1 else 0.0 for v, near in zip(graph, around, strict=True)
+        },
+    }
+
+
+def cycles(graph, max_length, sources=None):
+    peer = igraph.Graph.from_networkx(graph)
+    distance = peer.distances()
+    length = {
+        v: 1 + min((distance[w][n] for w in peer.successors(n)), default=math.inf)
+        for n, v in enumerate(graph)
+    }
+    return {"length": {v: length[v] for v in sources or graph if length[v] <= max_length}}
+
+
 def kcore(graph, k=None):
     if k is not None:
         return {"id": {v: v for v in nx.k_core(graph.to_undirected(), k)}}
@@ -95,7 +118,7 @@ def communities(graph, iterations):
     return {"community": label}
 
 
-def questions(sources):
+def questions(graph, sources):
     yield bfs, {"sources": sources[:1]}
     yield bfs, {"sources": sources, "direction": "in", "max_depth": 2}
     yield bfs, {"sources": sources, "direction": "both"}
@@ -105,6 +128,10 @@ def questions(sources):
     yield degree, {}
     yield cc, {}
     yield scc, {}
+    yield triangles, {}
+    yield cycles, {"max_length": 4}
+    yield cycles, {"max_length": 10}
+    yield cycles, {"max_length": 7, "sources": sorted(graph)[::2]}
     yield kcore, {}
     yield kcore, {"k": 2}
     yield pagerank, {"iterations": 300}
@@ -164,6 +191,8 @@ def verify(binary, folder, answers):
 
 def spoil(column, values, graph):
     """The same column with one row slightly wrong."""
+    if not values:
+        return {min(graph): 2}
     (v, value), *rest = values.items()
     if column == "id":
         return dict(rest)
@@ -180,7 +209,7 @@ def test_verify_accepts_the_peers_answers_and_nothing_else(binary, tmp_path, see
     for condition in FILTERS:
         subgraph = induce(graph, tmp_path, condition)
         sources = rng.sample([v for v in subgraph if subgraph.out_degree(v)], 4)
-        for algorithm, parameters in questions(sources):
+        for algorithm, parameters in questions(subgraph, sources):
             job = {"name": f"job-{len(answers)}", "algorithm": algorithm.__name__, **parameters}
             job |= {"where": condition} if condition else {}
             answers.append((job, algorithm(subgraph, **parameters)))

@@ -11,6 +11,7 @@ mod betweenness;
 mod bfs;
 mod cc;
 mod communities;
+mod cycles;
 mod degree;
 mod edge_column;
 mod entry;
@@ -20,6 +21,7 @@ mod pass;
 mod plan;
 mod registry;
 mod scc;
+mod triangles;
 
 pub use algorithm::{Algorithm, Sources};
 pub use pass::{Answer, Input, Outcome};

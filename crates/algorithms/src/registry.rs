@@ -14,6 +14,8 @@ const STANDARD: &[Entry] = &[
     Entry::of::<crate::communities::Communities>("communities"),
     Entry::of::<crate::scc::StrongComponents>("scc"),
     Entry::of::<crate::degree::Degrees>("degree"),
+    Entry::of::<crate::triangles::Triangles>("triangles"),
+    Entry::of::<crate::cycles::Cycles>("cycles"),
 ];
 
 /// A set of named algorithms. A process builds one when it starts, and keeps it until it ends.

@@ -95,7 +95,8 @@ impl Footprint {
 
         let of_masters = census.vertices * cost.vertex_bits / 8
             + 2 * census.edges * cost.edge_end_bytes
-            + census.counter_bytes * cost.counter_tables;
+            + census.counter_bytes * cost.counter_tables
+            + cost.node_bytes;
         let of_mirrors = if copies == Copies::Stored { census.mirrors * cost.mirror_bits / 8 } else { 0 };
         // The census does not count the terminals of other nodes' mirrors, so they are taken to be up to twice as
         // many as this node's own. Sets of message slots also have a place for each master.

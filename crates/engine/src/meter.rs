@@ -22,6 +22,8 @@ pub struct Cost {
     pub edge_end_bytes: u64,
     /// How many tables have a counter for each neighbour.
     pub counter_tables: u64,
+    /// For each node, whatever it holds.
+    pub node_bytes: u64,
 }
 
 impl Cost {
@@ -39,6 +41,7 @@ impl Cost {
             mirror_bits: both(self.mirror_bits, other.mirror_bits),
             edge_end_bytes: both(self.edge_end_bytes, other.edge_end_bytes),
             counter_tables: both(self.counter_tables, other.counter_tables),
+            node_bytes: both(self.node_bytes, other.node_bytes),
         }
     }
 }

@@ -35,6 +35,11 @@ pub struct Assignment {
 #[repr(transparent)]
 pub struct Address(pub u64);
 
+impl Address {
+    /// Every vertex's address, and one more than it, fits in this many bits.
+    pub const BITS: u32 = 32 + phantom_format::graph::MAX_SHARD_VERTICES.next_power_of_two().ilog2();
+}
+
 /// The numbers of all masters of a snapshot, as one node sees them.
 pub struct Numbering {
     rank: usize,

@@ -125,6 +125,9 @@ fn passes() -> Vec<Vec<Job>> {
         let core = |k: Option<u32>| json!({"algorithm": "kcore", "k": k});
         passes.push(alone(&[json!({"algorithm": "cc"}), json!({"algorithm": "cc"})]));
         passes.push(alone(&[json!({"algorithm": "communities", "iterations": 3})]));
+        passes.push(alone(&[json!({"algorithm": "triangles"})]));
+        passes.push(alone(&[json!({"algorithm": "cycles", "max_length": 4 + i})]));
+        passes.push(alone(&[json!({"algorithm": "cycles", "max_length": 2 + 8 * i, "sources": [0]})]));
         passes.push(alone(&[core(Some(3)), core(None)]));
         passes.push(alone(&[core(Some(12)), core(Some(2)), core(Some(0))]));
         passes.push(alone(&[core(Some(6))]));
@@ -205,6 +208,38 @@ async fn a_chain_of_strong_components_takes_few_rounds_and_resumes_in_any() {
     let after = Rig::new(&edges, SHAPES[1]);
     for parts in saved.values() {
         after.check(&pass, Cadence::Adaptive, Some(parts)).await;
+    }
+}
+
+#[tokio::test]
+async fn cycles_of_every_length_are_found_and_longer_ones_are_not() {
+    // Rings of 2 to 12 vertices, beside and through a sparse graph in which few edges go both ways.
+    let ring = |n: i64| {
+        let vertex = move |i: i64| if i == 0 && n % 2 == 0 { n } else { 20_000 + n * 12 + i };
+        (0..2 + n % 11).map(move |i| (vertex(i), vertex((i + 1) % (2 + n % 11))))
+    };
+    let sparse = (0..20_000i64).map(|i| (i * 7919 % 9001, (i * i / 3 + i / 7) % 9001));
+    let edges: Vec<_> = (0..900).flat_map(ring).chain(sparse).collect();
+    let before = Rig::new(&edges, USUAL);
+    let after = Rig::new(&edges, SHAPES[1]);
+    for max_length in [2, 3, 7, 10] {
+        for sources in [Value::Null, json!(Vec::from_iter((0..900).step_by(2)))] {
+            let pass = pass([json!({"algorithm": "cycles", "max_length": max_length, "sources": sources})]);
+            for parts in before.check(&pass, Cadence::Every(499), None).await.1.values() {
+                after.check(&pass, Cadence::Adaptive, Some(parts)).await;
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn triangles_of_a_dense_graph_are_right_after_resuming_between_parts_of_a_list() {
+    let edges = skewed(500, 40_000);
+    let pass = pass([json!({"algorithm": "triangles"})]);
+    let (_, saved) = Rig::new(&edges, USUAL).check(&pass, Cadence::Every(2), None).await;
+    assert!(saved.len() > 3);
+    for (parts, shape) in saved.values().zip(SHAPES) {
+        Rig::new(&edges, shape).check(&pass, Cadence::Adaptive, Some(parts)).await;
     }
 }
 
@@ -388,6 +423,7 @@ async fn the_footprint_is_within_a_fifth_of_what_a_pass_holds() {
         lanes(8, json!({"algorithm": "kcore", "k": 5})),
         lanes(1, json!({"algorithm": "kcore"})),
         lanes(1, json!({"algorithm": "cc"})),
+        lanes(1, json!({"algorithm": "triangles"})),
         lanes(1, json!({"algorithm": "communities", "iterations": 1})),
     ] {
         let reserved = rig.reserved_state(&pass);

@@ -154,7 +154,8 @@ impl Graph {
 
     /// A new aggregator, which holds `value` until the first [`aggregate`](Self::aggregate).
     pub fn aggregator<M: Merge>(&mut self, value: M) -> Aggregator<M> {
-        Aggregator::new(&self.job.session.lock(), value)
+        let charge = self.charge(Cost { node_bytes: size_of::<M>() as u64, ..Cost::default() });
+        Aggregator::new(&self.job.session.lock(), value, charge)
     }
 
     /// A new stack, empty.

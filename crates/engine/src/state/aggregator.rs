@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use crate::checkpoint::{Persist, take};
 use crate::engine::Engine;
 use crate::merge::Merge;
+use crate::meter::Charge;
 use crate::shard::Shard;
 use crate::vertex::{PassId, Vertex};
 
@@ -23,15 +24,20 @@ struct Total<M> {
     pass: PassId,
     /// Every shard of a checkpoint holds the value, and they are restored in parallel.
     restoring: Mutex<()>,
+    _charge: Charge,
 }
 
 // SAFETY: `value` is guarded as it says.
 unsafe impl<M: Send + Sync> Sync for Total<M> {}
 
 impl<M: Merge> Aggregator<M> {
-    pub(crate) fn new(engine: &Engine, value: M) -> Self {
-        let total =
-            Total { value: UnsafeCell::new(value), pass: engine.context.pass, restoring: Mutex::new(()) };
+    pub(crate) fn new(engine: &Engine, value: M, charge: Charge) -> Self {
+        let total = Total {
+            value: UnsafeCell::new(value),
+            pass: engine.context.pass,
+            restoring: Mutex::new(()),
+            _charge: charge,
+        };
         Self(engine.containers.track(total))
     }
 

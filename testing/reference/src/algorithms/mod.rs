@@ -7,10 +7,12 @@ mod betweenness;
 mod bfs;
 mod cc;
 mod communities;
+mod cycles;
 mod degree;
 mod kcore;
 mod pagerank;
 mod scc;
+mod triangles;
 mod wide;
 
 use anyhow::{Result, bail};
@@ -39,10 +41,12 @@ pub(crate) fn solve_on<'g>(subgraph: &Subgraph<'g>, job: &Job) -> Result<Answer<
         "bfs" => bfs::solve(subgraph, parameters(job)?),
         "cc" => Ok(cc::solve(subgraph, parameters(job)?)),
         "communities" => Ok(communities::solve(subgraph, parameters(job)?)),
+        "cycles" => cycles::solve(subgraph, parameters(job)?),
         "degree" => Ok(degree::solve(subgraph, parameters(job)?)),
         "kcore" => Ok(kcore::solve(subgraph, parameters(job)?)),
         "pagerank" => pagerank::solve(subgraph, parameters(job)?),
         "scc" => Ok(scc::solve(subgraph, parameters(job)?)),
+        "triangles" => Ok(triangles::solve(subgraph, parameters(job)?)),
         other => bail!("there is no algorithm {other:?}"),
     }
 }

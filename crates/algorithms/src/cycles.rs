@@ -1,0 +1,276 @@
+//! The length of the shortest cycle through each source, if that is at most `max_length`.
+//!
+//! A search forwards from a *landmark* and one back to it give every vertex v the shortest closed walk through both:
+//! d(landmark, v) + d(v, landmark). No cycle through the landmark can then tell anything new, so it leaves the graph, as in
+//! pruned landmark labelling (Akiba, Iwata and Yoshida, SIGMOD 2013). Hubs go first, after which searches are small and
+//! most vertices are on no cycle that is left. Many landmarks are searched from at once, with a bit for each.
+
+use bytemuck::{Pod, Zeroable};
+use phantom_engine::{
+    Address, Aggregator, Direction, Field, Graph, Mailbox, Max, Merge, Output, Result, Sum, Vertex,
+    VertexSet, Vertices,
+};
+use serde::Deserialize;
+
+use crate::algorithm::{Algorithm, Sources};
+use crate::edge_column::EdgeColumn;
+
+/// How many landmarks are searched from at once.
+const BITS: usize = u128::BITS as usize;
+
+/// About how many landmarks are chosen at a time. Choosing visits every edge that is left.
+const CHOSEN: u64 = 32 * BITS as u64;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Cycles {
+    max_length: u64,
+    #[serde(rename = "time")]
+    _time: Option<EdgeColumn>,
+}
+
+impl Algorithm for Cycles {
+    const SOURCES: Sources = Sources::Optional;
+
+    fn columns(&self) -> &'static [&'static str] {
+        &["length"]
+    }
+
+    async fn run(&self, graph: &mut Graph) -> Result<Output> {
+        let sources = graph.sources();
+        let searches = Searches::start(graph, self.max_length as u8).await?;
+        let Searches { remaining, length, .. } = &searches;
+        // Cycles of two are known from the start, so one of three cannot be bettered.
+        let is_open = |v: Vertex| remaining.contains(v) && length.get(v) > 3;
+        let open = graph.filter(&sources, is_open);
+        let mut open_count = graph.count(&open).await?;
+        for round in 0.. {
+            // Where many vertices are open, removing a hub helps them even if its own length is known.
+            let is_many = open_count > CHOSEN.max(graph.count(remaining).await? / 4);
+            let landmarks = choose(graph, remaining, if is_many { remaining } else { &open }, round).await?;
+            while searches.search_from_some(graph, &landmarks).await? {}
+            graph.vertex_map(&open, |v| {
+                if !is_open(v) {
+                    open.remove(v);
+                }
+            });
+            open_count = graph.count(&open).await?;
+            if open_count == 0 {
+                break;
+            }
+        }
+        let found = graph.filter(&sources, |v| length.get(v) <= searches.max_length);
+        Ok(graph.output(&found, |v| u32::from(length.get(v))))
+    }
+
+    fn check(&self, _: bool) -> Result<(), String> {
+        match self.max_length {
+            2..=10 => Ok(()),
+            length => Err(format!("`max_length` is {length}: it must be from 2 to 10")),
+        }
+    }
+
+    fn sweeps(&self, sources: usize) -> f64 {
+        let searches = if sources == 0 { 50 } else { sources.div_ceil(BITS) };
+        6.0 + 2.0 * (self.max_length - 2) as f64 * searches as f64
+    }
+
+    fn is_alike(&self, _: &Self) -> bool {
+        false
+    }
+}
+
+/// Removes the vertices that have no edge left in or none out, and gives a sample of the best connected `candidates`.
+async fn choose(
+    graph: &mut Graph,
+    remaining: &VertexSet,
+    candidates: &Vertices,
+    round: u64,
+) -> Result<VertexSet> {
+    // The number of paths of two edges through a vertex.
+    let paths = graph.field::<u64>();
+    let ones = graph.mailbox();
+    graph.vertex_map(remaining, |v| paths.set(v, 1));
+    for direction in [Direction::Out, Direction::In] {
+        graph.vertex_map(remaining, |v| ones.send(v, Sum(1u32)));
+        graph.edge_map(direction, &ones, remaining).await?;
+        graph.vertex_map(remaining, |v| {
+            paths.update(v, |paths| paths * u64::from(ones.received(v).0));
+            if paths.get(v) == 0 {
+                remaining.remove(v);
+            }
+        });
+    }
+
+    let Max(mut fewest) = graph.reduce(candidates, |v| Max(paths.get(v))).await?;
+    loop {
+        fewest = (fewest / 4).max(1);
+        let best = graph.filter(candidates, |v| paths.get(v) >= fewest);
+        let count = graph.count(&best).await?;
+        if count >= CHOSEN / 2 || fewest == 1 {
+            let one_in = count / CHOSEN + 1;
+            return Ok(graph.filter(&best, |v| hash(v, round + 1).is_multiple_of(one_in)));
+        }
+    }
+}
+
+fn hash(v: Vertex, salt: u64) -> u64 {
+    let mix = |x: u64| (x ^ x >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    mix(mix(mix(v.address().0) ^ salt)) >> 32
+}
+
+/// The bit that stands for a vertex when it is a landmark.
+fn bit_of(v: Vertex) -> usize {
+    hash(v, 0) as usize % BITS
+}
+
+struct Searches {
+    max_length: u8,
+    /// The vertices that may be on a cycle that no search has passed through.
+    remaining: VertexSet,
+    /// The shortest cycle through each vertex so far, or one more than `max_length`.
+    length: Field<u8>,
+    distances: Field<Distances>,
+    mailbox: Mailbox<Landmarks>,
+    first: Aggregator<FirstForEachBit>,
+}
+
+impl Searches {
+    async fn start(graph: &mut Graph, max_length: u8) -> Result<Self> {
+        let remaining = graph.copy(&graph.vertices());
+        let length = graph.field();
+        let successors = graph.degrees(Direction::Out).await?;
+        let predecessors = graph.degrees(Direction::In).await?;
+        let neighbours = graph.degrees(Direction::Both).await?;
+        graph.vertex_map(&remaining, |v| {
+            let has_an_edge_both_ways = neighbours.get(v) - successors.get(v) < predecessors.get(v);
+            length.set(v, if has_an_edge_both_ways { 2 } else { max_length + 1 });
+        });
+        drop((successors, predecessors, neighbours));
+        let first = graph.aggregator(FirstForEachBit::NOTHING);
+        Ok(Self { max_length, remaining, length, distances: graph.field(), mailbox: graph.mailbox(), first })
+    }
+
+    /// Takes one landmark for each bit, searches from those and back, and removes them. Says whether there were any.
+    async fn search_from_some(&self, graph: &mut Graph, waiting: &VertexSet) -> Result<bool> {
+        let Self { remaining, distances, mailbox, first, .. } = self;
+        graph.aggregate(first, waiting, FirstForEachBit::of).await?;
+        let landmarks = graph.filter(waiting, |v| first.get(v).0[bit_of(v)] == v.address());
+        let reached = graph.set();
+
+        // A landmark has not reached itself at first, so its distance from itself will be the length of its cycle.
+        graph.vertex_map(&landmarks, |v| mailbox.send(v, Landmarks(1 << bit_of(v))));
+        for depth in 1..=self.max_length {
+            let is_last = depth == self.max_length;
+            if !graph.edge_map(Direction::Out, mailbox, if is_last { &landmarks } else { remaining }).await? {
+                if depth == 1 {
+                    return Ok(false);
+                }
+                break;
+            }
+            graph.for_each_received(mailbox, |v, Landmarks(come)| {
+                let mut known = distances.get(v);
+                let new = known.insert(come, depth);
+                distances.set(v, known);
+                reached.insert(v);
+                mailbox.send(v, Landmarks(new).only_if(!is_last));
+            });
+        }
+
+        // The search back stays among the vertices that the same landmark has reached.
+        let close = |v: Vertex, come: u128, depth: u8| {
+            let mut known = distances.get(v);
+            let new = known.remove(come);
+            if new != 0 {
+                distances.set(v, known);
+                self.length.update(v, |length| length.min(known.nearest(new) + depth));
+                mailbox.send(v, Landmarks(new).only_if(depth + 1 < self.max_length));
+            }
+        };
+        graph.vertex_map(&landmarks, |v| close(v, 1 << bit_of(v), 0));
+        let mut depth = 0;
+        while graph.edge_map(Direction::In, mailbox, &reached).await? {
+            depth += 1;
+            graph.for_each_received(mailbox, |v, Landmarks(come)| close(v, come, depth));
+        }
+
+        graph.vertex_map(&reached, |v| distances.set(v, Distances::zeroed()));
+        graph.vertex_map(&landmarks, |v| {
+            waiting.remove(v);
+            remaining.remove(v);
+        });
+        Ok(true)
+    }
+}
+
+/// A set of landmarks, as their bits.
+#[derive(Clone, Copy, PartialEq, Pod, Zeroable)]
+#[repr(transparent)]
+struct Landmarks(u128);
+
+impl Merge for Landmarks {
+    const NOTHING: Self = Self(0);
+
+    fn merge(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+}
+
+/// A vertex's distance from each landmark that has reached it, in four bits.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Distances {
+    landmarks: u128,
+    /// `digits[d]` has the landmarks whose distance has its binary digit `d` set.
+    digits: [u128; 4],
+}
+
+impl Distances {
+    /// Gives a distance to those of some landmarks that have none, and returns them.
+    fn insert(&mut self, landmarks: u128, distance: u8) -> u128 {
+        let new = landmarks & !self.landmarks;
+        self.landmarks |= new;
+        (0..4).filter(|digit| distance >> digit & 1 == 1).for_each(|digit| self.digits[digit] |= new);
+        new
+    }
+
+    /// Takes some landmarks out, and returns those that were in. Their distances can still be read.
+    fn remove(&mut self, landmarks: u128) -> u128 {
+        let found = landmarks & self.landmarks;
+        self.landmarks &= !found;
+        found
+    }
+
+    /// The least of some landmarks' distances, found from its highest digit down.
+    fn nearest(&self, mut landmarks: u128) -> u8 {
+        let mut distance = 0;
+        for digit in (0..4).rev() {
+            match landmarks & !self.digits[digit] {
+                0 => distance |= 1 << digit,
+                nearer => landmarks = nearer,
+            }
+        }
+        distance
+    }
+}
+
+/// For each bit, the smallest address of a vertex that it stands for.
+#[derive(Clone, Copy, PartialEq, Pod, Zeroable)]
+#[repr(transparent)]
+struct FirstForEachBit([Address; BITS]);
+
+impl FirstForEachBit {
+    fn of(v: Vertex) -> Self {
+        let mut first = Self::NOTHING;
+        first.0[bit_of(v)] = v.address();
+        first
+    }
+}
+
+impl Merge for FirstForEachBit {
+    const NOTHING: Self = Self([Address(u64::MAX); BITS]);
+
+    fn merge(self, other: Self) -> Self {
+        Self(std::array::from_fn(|bit| self.0[bit].min(other.0[bit])))
+    }
+}
