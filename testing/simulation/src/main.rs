@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use phantom_simulation::{Tally, grouped_storm, sparse_storm, storm};
+use phantom_simulation::{Tally, grouped_storm, sparse_storm, storm, structure_storm};
 use rayon::prelude::*;
 
 /// Simulates clusters under random faults, and checks every promise.
@@ -24,11 +24,15 @@ struct Args {
     /// Runs each batch in another number of groups.
     #[arg(long, conflicts_with = "sparse")]
     groups: bool,
+    /// As --groups, with scc, triangles, cycles and the other jobs that the standard night does not have.
+    #[arg(long)]
+    structure: bool,
 }
 
 fn main() -> ExitCode {
-    let Args { seeds, from, replay, sparse, groups } = Args::parse();
+    let Args { seeds, from, replay, sparse, groups, structure } = Args::parse();
     let storm = match (sparse, groups) {
+        _ if structure => structure_storm,
         (true, _) => sparse_storm,
         (_, true) => grouped_storm,
         _ => storm,

@@ -28,21 +28,34 @@ use crate::world::{Shape, World};
 
 /// Runs batches on a random cluster and graph until a storm of random faults is over.
 pub fn storm(seed: u64) -> Result<Tally> {
-    storm_on(seed, |spec| spec, false)
+    storm_on(seed, |spec| spec, job_pools, false)
 }
 
 /// As [`storm`], on a graph so sparse that it falls into communities, which makes the load move vertices.
 pub fn sparse_storm(seed: u64) -> Result<Tally> {
-    storm_on(seed, |spec| Spec { vertices: Some(spec.edges), ..spec }, false)
+    storm_on(seed, |spec| Spec { vertices: Some(spec.edges), ..spec }, job_pools, false)
 }
 
 /// As [`storm`], on up to three more machines, with each batch in another number of groups. Groups are thus formed,
 /// lost, mended and dissolved while the faults go on.
 pub fn grouped_storm(seed: u64) -> Result<Tally> {
-    storm_on(seed, |spec| spec, true)
+    storm_on(seed, |spec| spec, job_pools, true)
 }
 
-fn storm_on(seed: u64, reshape: fn(Spec) -> Spec, in_groups: bool) -> Result<Tally> {
+/// As [`grouped_storm`], with the algorithms and parameters that the standard night does not have.
+pub fn structure_storm(seed: u64) -> Result<Tally> {
+    storm_on(seed, |spec| spec, structure_pools, true)
+}
+
+/// Jobs to draw from: first a pool, and then one of its jobs.
+type Pools = Vec<Vec<Job>>;
+
+fn storm_on(
+    seed: u64,
+    reshape: fn(Spec) -> Spec,
+    pools: fn(&Spec) -> Result<Pools>,
+    in_groups: bool,
+) -> Result<Tally> {
     let random = &mut SmallRng::seed_from_u64(seed);
     let machines = random.random_range(if in_groups { 2..=8 } else { 2..=5 });
     let shape = Shape {
@@ -62,7 +75,7 @@ fn storm_on(seed: u64, reshape: fn(Spec) -> Spec, in_groups: bool) -> Result<Tal
     let spec = reshape(spec);
     let mirroring = pick(random, ["partial", "partial", "none", "full", "full-records"]);
     info!(?shape, ?spec, mirroring);
-    let job_pools = job_pools(&spec)?;
+    let job_pools = pools(&spec)?;
 
     let mut world = World::new(shape, SmallRng::from_rng(random));
     let storm = Storm::new(&mut world);
@@ -158,11 +171,32 @@ impl Adversary for CrashAtStep {
 }
 
 /// The jobs to draw from, in one pool for each algorithm: the standard night's, and label propagation.
-fn job_pools(spec: &Spec) -> Result<Vec<Vec<Job>>> {
+fn job_pools(spec: &Spec) -> Result<Pools> {
     let mut jobs = spec.night(phantom_io::generate::Night::Standard)?;
     jobs.push(serde_json::from_value(json!({"name": "", "algorithm": "communities", "iterations": 4}))?);
     jobs.sort_by_key(|job| job.algorithm.clone());
     Ok(jobs.chunk_by(|a, b| a.algorithm == b.algorithm).map(Vec::from).collect())
+}
+
+/// One pool for each further kind of job, with the filters and sources of the standard night's searches.
+fn structure_pools(spec: &Spec) -> Result<Pools> {
+    let mut searches = spec.night(phantom_io::generate::Night::Standard)?;
+    searches.retain(|job| job.algorithm == "bfs");
+    let kinds = [
+        json!({"algorithm": "scc"}),
+        json!({"algorithm": "degree"}),
+        json!({"algorithm": "triangles"}),
+        json!({"algorithm": "cycles", "max_length": 5}),
+        json!({"algorithm": "pagerank", "tolerance": 1e-3}),
+        json!({"algorithm": "bfs", "paths": true}),
+    ];
+    let like = |mut job: serde_json::Value, search: &Job| {
+        job["name"] = json!("");
+        let job: Job = serde_json::from_value(job)?;
+        let sources = search.sources.clone().filter(|_| job.algorithm == "bfs");
+        Ok(Job { filter: search.filter.clone(), sources, ..job })
+    };
+    kinds.iter().map(|kind| searches.iter().map(|search| like(kind.clone(), search)).collect()).collect()
 }
 
 fn pick<T: Copy, const N: usize>(random: &mut SmallRng, choices: [T; N]) -> T {

@@ -4,7 +4,7 @@ use std::num::NonZeroU32;
 
 use phantom_simulation::{
     Ailment, Crash, Tally, crash_during_commits, grouped_storm, setbacks_when_starved, slow_nodes_during,
-    sparse_storm, storm,
+    sparse_storm, storm, structure_storm,
 };
 use rayon::prelude::*;
 
@@ -56,6 +56,16 @@ fn every_promise_holds_while_groups_are_formed_lost_and_dissolved() {
     let tally = (0..150).into_par_iter().map(run).reduce(Tally::default, Tally::merge);
     assert!(tally.get("batches that ran in several groups") > 150, "{tally}");
     assert!(tally.get("resumed from a checkpoint: pagerank") > 0, "{tally}");
+}
+
+#[test]
+fn every_promise_holds_for_the_jobs_that_the_standard_night_does_not_have() {
+    let run =
+        |seed| structure_storm(seed).unwrap_or_else(|error| panic!("seed {seed}, --structure: {error:#}"));
+    let tally = (0..300).into_par_iter().map(run).reduce(Tally::default, Tally::merge);
+    for algorithm in ["scc", "triangles", "cycles", "pagerank", "bfs"] {
+        assert!(tally.get(&format!("resumed from a checkpoint: {algorithm}")) > 0, "{tally}");
+    }
 }
 
 #[test]
