@@ -105,7 +105,7 @@ impl<'a> Vertex<'a> {
     /// Its degrees in the whole snapshot. [`Graph::degrees`](crate::Graph::degrees) counts those in the job's graph.
     #[inline]
     pub fn degree_in_snapshot(self) -> Degree {
-        self.context.layout.degrees[self.master]
+        self.context.layout.degrees.get(self.master)
     }
 
     /// Its place in a container of the given pass.

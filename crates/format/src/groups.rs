@@ -4,9 +4,9 @@
 //! Stored blocks of edges and a layout's adjacency lists are made of such groups.
 
 #[cfg(not(target_feature = "avx2"))]
-pub use self::plain::{nonzero, running_sums, unpack};
+pub use self::plain::{nonzero, running_sums, skip, unpack};
 #[cfg(target_feature = "avx2")]
-pub use self::vector::{nonzero, running_sums, unpack};
+pub use self::vector::{nonzero, running_sums, skip, unpack};
 
 /// The numbers in a group.
 pub const GROUP: usize = 8;
@@ -49,6 +49,12 @@ mod plain {
             let bit = i * width;
             (((word(bit / 32) | word(bit / 32 + 1) << 32) >> (bit % 32)) & ((1 << width) - 1)) as u32
         })
+    }
+
+    /// Drops the first `count` numbers, and fills up with zeros at the end.
+    #[inline]
+    pub fn skip(numbers: Group, count: usize) -> Group {
+        std::array::from_fn(|i| numbers.get(i + count).copied().unwrap_or(0))
     }
 
     /// A bit for each number that is not zero.
@@ -137,6 +143,17 @@ mod vector {
         }
     }
 
+    /// Drops the first `count` numbers, and fills up with zeros at the end.
+    #[inline(always)]
+    pub fn skip(numbers: Group, count: usize) -> Group {
+        // SAFETY: as in `unpack`.
+        unsafe {
+            let lanes = _mm256_add_epi32(cast([0u32, 1, 2, 3, 4, 5, 6, 7]), _mm256_set1_epi32(count as i32));
+            let exists = _mm256_cmpgt_epi32(_mm256_set1_epi32(GROUP as i32), lanes);
+            cast(_mm256_and_si256(_mm256_permutevar8x32_epi32(cast(numbers), lanes), exists))
+        }
+    }
+
     /// A bit for each number that is not zero.
     #[inline(always)]
     pub fn nonzero(numbers: Group) -> u8 {
@@ -200,6 +217,10 @@ mod tests {
             let numbers = random_group(restarts.into(), 32);
             let sparse = random_group(restarts.into(), 1);
             assert_eq!(nonzero(sparse), plain::nonzero(sparse));
+            assert_eq!(
+                skip(numbers, usize::from(restarts % 8)),
+                plain::skip(numbers, usize::from(restarts % 8))
+            );
             let earlier = random_group(1000, 32);
             assert_eq!(
                 running_sums(numbers, restarts, earlier),

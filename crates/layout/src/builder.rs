@@ -3,21 +3,18 @@
 //! Shards are added as they arrive. A node with no peers lists a shard's edges at once and lets go of its topology.
 //! Any other node must first see all of its cut edges, because they decide which mirrors there are.
 
-use std::mem::take;
-
 use phantom_format::graph::Topology;
 use phantom_runtime::{Pages, Workers};
 
 use crate::cover::{self, Cover};
-use crate::degrees::{self, Degree};
+use crate::degrees::{self, Degree, Degrees};
+use crate::keys::Keys;
 use crate::layout::Layout;
 use crate::limits::{Limits, TooLarge};
-use crate::lists::Lists;
 use crate::numbering::{Assignment, Numbering};
-use crate::packed::Packed;
 use crate::rule::Rule;
 use crate::side::Side;
-use crate::sort::{Part, Sorter};
+use crate::sort::Sorter;
 use crate::tables::Tables;
 
 /// Builds one node's [`Layout`] from shards that arrive in any order.
@@ -26,7 +23,7 @@ pub struct Builder {
     numbering: Numbering,
     rule: Rule,
     /// By local shard.
-    keys: Vec<Option<Vec<i64>>>,
+    keys: Vec<Option<Keys>>,
     /// By master.
     degrees: Pages<Degree>,
     /// The shards whose edges are not listed yet.
@@ -49,7 +46,7 @@ impl Builder {
         let numbering = Numbering::new(assignment, rank);
         // Message slots are ordered by the peers' numbers too, so those must fit as well.
         limits.check_masters(&numbering)?;
-        let keys = vec![None; numbering.sizes().len()];
+        let keys = numbering.sizes().map(|_| None).collect();
         let degrees = Pages::zeroed(numbering.masters());
         Ok(Self {
             limits,
@@ -69,10 +66,10 @@ impl Builder {
     pub fn add(&mut self, shards: Vec<(Vec<i64>, Topology)>, workers: &Workers) {
         let numbering = &self.numbering;
         let mut topologies = Vec::new();
-        for (keys, topology) in shards {
+        for (keys, topology) in workers.map(shards, |(keys, topology)| (Keys::new(&keys), topology)) {
             let (rank, local_shard) = numbering.locate_shard(topology.shard());
-            let is_assigned = rank == numbering.rank()
-                && numbering.sizes().nth(local_shard) == Some(topology.vertices() as usize);
+            let is_assigned =
+                rank == numbering.rank() && numbering.shard_size(local_shard) == topology.vertices() as usize;
             assert!(is_assigned, "a layout is built only from the shards that are assigned to its node");
             assert!(self.keys[local_shard].replace(keys).is_none(), "a shard is added once");
             topologies.push(topology);
@@ -94,16 +91,17 @@ impl Builder {
     /// # Panics
     /// If one of the node's shards has not been added.
     pub fn finish(self, workers: &Workers) -> Result<Layout, TooLarge> {
-        let Self { limits, numbering, rule, keys, degrees, mut waiting, mut neighbours } = self;
+        let Self { limits, numbering, rule, keys, degrees: counted, mut waiting, mut neighbours } = self;
         let keys = keys.into_iter().collect::<Option<_>>().expect("every shard of the node has been added");
-        limits.check_degrees(&degrees)?;
+        limits.check_degrees(&counted)?;
+        let degrees = Degrees::new(counted.len(), |master| counted[master], workers);
+        drop(counted);
 
         waiting.sort_by_key(Topology::shard);
-        let Cover { mut peers, mut terminals, mirrors, members } =
+        let Cover { peers, terminals, mirrors, members } =
             cover::cover(&numbering, &waiting, rule, limits, workers)?;
         let masters = numbering.masters();
-        let mirror_counts = peers.each_ref().map(|peers| peers.last().map_or(0, |slots| slots.mirrors.end));
-        let first_mirrors = [masters, masters + mirror_counts[0]];
+        let first_mirrors = [masters, masters + peers[0].last().map_or(0, |slots| slots.mirrors.end)];
 
         let tables = Tables::new(&numbering);
         let to_proxies =
@@ -111,28 +109,26 @@ impl Builder {
         let proxies = Vec::from_iter(mirrors.iter().map(to_proxies));
         let shards = waiting.into_iter().zip(&members);
         neighbours.sort(shards.map(|(shard, members)| tables.neighbours(&shard, members, &proxies)), workers);
-        let mut neighbours = neighbours.finish();
+        let neighbours = neighbours.finish(workers);
 
         let mut sorter = Sorter::default();
         sorter.sort(tables.members(members, mirrors), workers);
-        let mut members = sorter.finish();
+        let members = sorter.finish(workers);
 
-        let assemble = |side: usize| {
-            let mut sorter = Sorter::default();
-            sorter.sort([tables.terminals_of(side, &terminals[side])], workers);
-            let mut terminals_of = sorter.finish();
-            let join =
-                |parts: &mut [Vec<Part>; 2], limit| Lists::join(take(&mut parts[side]), limit, workers);
-            Side {
-                terminals_of: join(&mut terminals_of, terminals[side].len()),
-                neighbours: join(&mut neighbours, first_mirrors[side] + mirror_counts[side]),
-                members: join(&mut members, masters),
-                terminals: std::mem::replace(&mut terminals[side], Packed::zeroed(0, 0)),
-                peers: take(&mut peers[side]),
-                first_mirror: first_mirrors[side],
-            }
-        };
-        let sides = [0, 1].map(assemble);
+        // One side at a time needs half the room.
+        let mut sorter = Sorter::default();
+        for (side, terminals) in terminals.iter().enumerate() {
+            sorter.sort([tables.terminals_of(side, terminals)], workers);
+        }
+        let terminals_of = sorter.finish(workers);
+
+        let mut lists = neighbours.into_iter().zip(terminals_of).zip(members);
+        let mut slots = terminals.into_iter().zip(peers);
+        let sides = first_mirrors.map(|first_mirror| {
+            let ((neighbours, terminals_of), members) = lists.next().expect("there are two sides");
+            let (terminals, peers) = slots.next().expect("there are two sides");
+            Side { neighbours, terminals_of, members, terminals, peers, first_mirror }
+        });
         Ok(Layout { numbering, sides, degrees, keys })
     }
 }

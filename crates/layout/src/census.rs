@@ -2,9 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::keys::Keys;
 use crate::layout::Layout;
-use crate::limits::{Limits, MAX_IDS, TooLarge};
-use crate::packed::Packed;
+use crate::limits::{Limits, TooLarge};
 use crate::rule::Mirroring;
 
 /// What one node's layout holds. Summed over the nodes, each thing is counted once.
@@ -55,8 +55,8 @@ impl Layout {
     pub fn census(&self) -> Census {
         let vertices = self.numbering.vertices();
         // An induced layout shares its keys with the whole one.
-        let keys = if self.numbering.is_whole() { vertices * size_of::<i64>() } else { 0 };
-        let mut bytes = keys + self.numbering.size() + size_of_val(&*self.degrees);
+        let keys = if self.numbering.is_whole() { self.keys.iter().map(Keys::size).sum() } else { 0 };
+        let mut bytes = keys + self.numbering.size() + self.degrees.size();
         let mut mirror_bytes = 0;
         for side in &self.sides {
             bytes += side.neighbours.size()
@@ -64,14 +64,20 @@ impl Layout {
                 + side.members.size()
                 + side.terminals.size();
             let mirrored = side.peers.iter().map(|slots| slots.mirrored.len()).sum::<usize>();
-            let widths = Packed::width(self.numbering.masters()) + Packed::width(side.terminal_count());
-            mirror_bytes += side.members.offsets.size() + mirrored * widths;
+            // A terminal is listed twice, by its number and by its master.
+            let terminal_bytes =
+                side.terminals.size() + side.terminals_of.size() - side.terminals_of.offsets_size();
+            let mirrored_share = mirrored as f64 / side.terminal_count().max(1) as f64;
+            if side.members.rows() + mirrored > 0 {
+                mirror_bytes +=
+                    side.members.offsets_size() + (terminal_bytes as f64 * mirrored_share) as usize;
+            }
         }
         let counters = |degree: u32| u64::from(degree) * count_width(degree) as u64;
         Census {
             vertices: vertices as u64,
-            edges: self.degrees.iter().map(|degree| u64::from(degree.out)).sum(),
-            counter_bytes: self.degrees.iter().map(|degree| counters(degree.undirected)).sum(),
+            edges: self.degrees.edges(),
+            counter_bytes: self.degrees.undirected_in(0..self.numbering.masters()).map(counters).sum(),
             mirrors: (self.proxies() - self.numbering.masters()) as u64,
             read_copies: self.sides[1].members.rows() as u64,
             phantoms: self.sides[0].peers.iter().map(|slots| slots.phantoms.len() as u64).sum(),
@@ -150,7 +156,7 @@ pub fn estimate(vertices: u64, edges: u64, nodes: usize, mode: Mirroring) -> Est
         }
     };
 
-    let width = |limit: f64| Packed::width((limit as usize).min(MAX_IDS)) as f64;
+    let width = |limit: f64| (2.0 * limit).max(2.0).log2() / 8.0;
     // A terminal is listed twice, by its number and by its master. A mirror has an offset here, and a terminal at
     // the peer. A master has a key, a degree and four offsets. Each edge that is no phantom has two entries.
     let terminal = width(masters) + width(mirrors + phantoms);

@@ -1,14 +1,17 @@
 //! Each master's number of neighbours. The lists cannot tell it, since one terminal may stand for many edges.
 
+use std::ops::Range;
+
 use parking_lot::Mutex;
 use phantom_format::graph::{ShardId, Topology, Way};
 use phantom_runtime::Workers;
 
+use crate::compress::Frames;
 use crate::numbering::Numbering;
 use crate::runs::SHORTEST_RUN;
 
 /// How many neighbours a master has in the whole snapshot.
-#[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
+#[derive(Clone, Copy, Default, bytemuck::Pod, bytemuck::Zeroable)]
 #[repr(C)]
 pub struct Degree {
     /// Those that it points at.
@@ -23,6 +26,50 @@ impl Degree {
     fn add_neighbour(&mut self, points_at_it: bool) {
         self.out = self.out.wrapping_add(points_at_it.into());
         self.undirected = self.undirected.saturating_add(1);
+    }
+}
+
+/// The degree of each master.
+pub struct Degrees {
+    out: Frames,
+    undirected: Frames,
+}
+
+impl Degrees {
+    pub(crate) fn new(masters: usize, degree: impl Fn(usize) -> Degree + Sync, workers: &Workers) -> Self {
+        let out = |masters: Range<usize>| masters.map(|master| degree(master).out.into());
+        let undirected = |masters: Range<usize>| masters.map(|master| degree(master).undirected.into());
+        Self {
+            out: Frames::from_ranges(masters, out, workers),
+            undirected: Frames::from_ranges(masters, undirected, workers),
+        }
+    }
+
+    /// The degree of one master.
+    #[inline]
+    pub fn get(&self, master: usize) -> Degree {
+        Degree { out: self.out.get(master) as u32, undirected: self.undirected_of(master) }
+    }
+
+    /// The [undirected](Degree::undirected) degree of one master.
+    #[inline]
+    pub fn undirected_of(&self, master: usize) -> u32 {
+        self.undirected.get(master) as u32
+    }
+
+    /// The undirected degrees of some masters.
+    pub fn undirected_in(&self, masters: Range<usize>) -> impl Iterator<Item = u32> {
+        self.undirected.range(masters).map(|degree| degree as u32)
+    }
+
+    /// The edges that leave all masters.
+    pub(crate) fn edges(&self) -> u64 {
+        self.out.range(0..self.out.len()).sum()
+    }
+
+    /// Its size in bytes.
+    pub(crate) fn size(&self) -> usize {
+        self.out.size() + self.undirected.size()
     }
 }
 

@@ -7,15 +7,15 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use phantom_runtime::{Pages, Workers};
+use phantom_runtime::Workers;
 
-use crate::degrees::Degree;
+use crate::degrees::{Degree, Degrees};
+use crate::entry::Entry;
 use crate::layout::Layout;
-use crate::lists::Lists;
-use crate::offsets::{Offsets, ShortOffset};
-use crate::packed::{Entry, Packed};
+use crate::lists::{Lists, Part};
 use crate::side::{PeerSlots, Side};
 use crate::subset::{Ranks, Subset, ones};
+use crate::terminals::Terminals;
 
 /// About how many rows and entries one task reads.
 const TASK: usize = 1 << 17;
@@ -36,8 +36,7 @@ impl Layout {
 
         let copier = Copier {
             marks: Ranks::new(&kept, boundaries),
-            masters: subset.originals.len(),
-            bytes: AtomicUsize::new(subset.size() + size_of_val(&*degrees)),
+            bytes: AtomicUsize::new(subset.size() + degrees.size()),
             most_bytes,
             workers,
         };
@@ -65,34 +64,20 @@ impl Layout {
         });
     }
 
-    fn degrees_of(&self, subset: &Subset, workers: &Workers) -> Pages<Degree> {
-        let mut degrees = Pages::zeroed(subset.originals.len());
-        workers.map(degrees.chunks_mut(TASK).enumerate(), |(task, degrees)| {
-            for (master, degree) in (task * TASK..).zip(degrees) {
-                if let Some(original) = subset.original(master) {
-                    *degree = self.degrees[original];
-                }
-            }
-        });
-        degrees
+    fn degrees_of(&self, subset: &Subset, workers: &Workers) -> Degrees {
+        let degree =
+            |master| subset.original(master).map_or(Degree::default(), |original| self.degrees.get(original));
+        Degrees::new(subset.originals.len(), degree, workers)
     }
 }
 
 struct Copier<'a> {
     /// The marks that stay.
     marks: Ranks,
-    /// How many numbers the new masters take.
-    masters: usize,
     /// What the copy takes so far.
     bytes: AtomicUsize,
     most_bytes: usize,
     workers: &'a Workers,
-}
-
-/// Some rows of the new lists.
-struct Part {
-    lengths: Vec<ShortOffset>,
-    entries: Packed,
 }
 
 impl Copier<'_> {
@@ -143,57 +128,43 @@ impl Copier<'_> {
                         copied[len] = Entry::new(mark - new_entries.start, entry.mutual());
                         len += usize::from(stays);
                     }
-                    lengths[new_row - new_rows.start] = (len - start) as ShortOffset;
+                    lengths[new_row - new_rows.start] = (len - start) as u32;
                 }
             }
-            // The parts and the whole exist together for a moment, so both count until then.
-            self.reserve(2 * (size_of_val(&*lengths) + len * Packed::width(new_entries.len())))?;
-            copied.truncate(len);
-            Some(Part { lengths, entries: Packed::collect(len, new_entries.len(), copied) })
+            let part = Part::new(&lengths, &copied[..len]);
+            // The parts and the whole may exist together for a moment, so both count until then.
+            self.reserve(2 * part.size()).map(|()| part)
         };
         let parts = self.workers.map(lists.cut(0..lists.rows(), TASK), copy_part);
         let parts: Vec<Part> = parts.into_iter().collect::<Option<_>>()?;
-        let lengths = parts.iter().flat_map(|part| part.lengths.iter().copied());
-        let offsets = Offsets::from_lengths(self.marks.range(rows.clone()).len(), lengths);
-        let entries = parts.into_iter().map(|part| part.entries).collect();
-        let lists = Lists { offsets, entries: self.join(entries, new_entries.len()) };
-        self.release(lists.size());
+        let reserved = parts.iter().map(|part| 2 * part.size()).sum();
+        let lists = Lists::join(parts, self.workers);
+        self.settle(reserved, lists.size());
         Some(lists)
     }
 
-    fn copy_terminals(&self, terminals: &Packed, first_mark: usize) -> Option<Packed> {
+    fn copy_terminals(&self, terminals: &Terminals, first_mark: usize) -> Option<Terminals> {
         let starts = (first_mark..first_mark + terminals.len()).step_by(TASK);
         let parts = self.workers.map(starts, |start| {
             let marks = start..(first_mark + terminals.len()).min(start + TASK);
-            let len = self.marks.range(marks.clone()).len();
-            self.reserve(2 * len * Packed::width(self.masters))?;
             let masters = self.marks.members(marks).map(|(mark, _)| terminals.get(mark - first_mark));
             let renumber = |master: Entry| Entry::new(self.marks.look_up(master.number()).1, master.mutual());
-            Some(Packed::collect(len, self.masters, masters.map(renumber)))
+            let part = Terminals::pack(masters.map(renumber));
+            self.reserve(2 * part.size()).map(|()| part)
         });
-        let terminals = self.join(parts.into_iter().collect::<Option<_>>()?, self.masters);
-        self.release(terminals.size());
+        let parts: Vec<_> = parts.into_iter().collect::<Option<_>>()?;
+        let reserved = parts.iter().map(|part| 2 * part.size()).sum();
+        let terminals = Terminals::join(parts, self.workers);
+        self.settle(reserved, terminals.size());
         Some(terminals)
-    }
-
-    /// Joins arrays of the same `limit` on all threads, freeing each as soon as it is copied.
-    fn join(&self, parts: Vec<Packed>, limit: usize) -> Packed {
-        let mut joined = Packed::zeroed(parts.iter().map(Packed::len).sum(), limit);
-        let mut unwritten = &mut joined.bytes[..];
-        let tasks = parts.into_iter().map(|part| {
-            (unwritten.split_off_mut(..part.size()).expect("the parts lie within the whole"), part)
-        });
-        self.workers
-            .map(Vec::from_iter(tasks), |(bytes, part)| bytes.copy_from_slice(&part.bytes[..part.size()]));
-        joined
     }
 
     fn reserve(&self, bytes: usize) -> Option<()> {
         (self.bytes.fetch_add(bytes, Relaxed) + bytes <= self.most_bytes).then_some(())
     }
 
-    /// Is called while no task runs.
-    fn release(&self, bytes: usize) {
-        self.bytes.store(self.bytes.load(Relaxed).saturating_sub(bytes), Relaxed);
+    /// Counts what was `used` in place of what was `reserved`. It is called while no task runs.
+    fn settle(&self, reserved: usize, used: usize) {
+        self.bytes.store(self.bytes.load(Relaxed) - reserved + used, Relaxed);
     }
 }

@@ -2,9 +2,8 @@
 
 use std::sync::Arc;
 
-use phantom_runtime::Pages;
-
-use crate::degrees::Degree;
+use crate::degrees::Degrees;
+use crate::keys::Keys;
 use crate::numbering::Numbering;
 use crate::side::Side;
 
@@ -17,9 +16,9 @@ pub struct Layout {
     /// The edges that leave this node's masters, then those that arrive at them.
     pub sides: [Side; 2],
     /// By master.
-    pub degrees: Pages<Degree>,
+    pub degrees: Degrees,
     /// By local shard and index.
-    pub(crate) keys: Arc<[Vec<i64>]>,
+    pub(crate) keys: Arc<[Keys]>,
 }
 
 impl Layout {
@@ -40,14 +39,14 @@ impl Layout {
     }
 
     /// The keys of one local shard, by index.
-    pub fn keys(&self, local_shard: usize) -> &[i64] {
-        &self.keys[local_shard]
+    pub fn keys(&self, local_shard: usize) -> impl Iterator<Item = i64> {
+        self.keys[local_shard].iter()
     }
 
     /// The key of a master.
     #[inline]
     pub fn key(&self, master: usize) -> i64 {
         let (local_shard, index) = self.numbering.split(master);
-        self.keys[local_shard][index]
+        self.keys[local_shard].get(index)
     }
 }

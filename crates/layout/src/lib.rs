@@ -21,7 +21,9 @@
 //! 1. `numbering` gives every vertex of the snapshot a node, and a master's number there, by `runs` of indices.
 //! 2. `cover` groups the edges to each peer into message slots, as the `rule` says.
 //! 3. `tables` says which edges and slots belong in which row, and `sort` puts them there, a few shards at a time.
-//! 4. `join` lays the rows end to end as `lists`. A [`Side`] has three of those, for one direction.
+//! 4. The rows are laid end to end as `lists`. A [`Side`] has three of those and its `terminals`, for one direction.
+//!
+//! All of it, `degrees` and `keys` included, is stored in one of the encodings of `compress`.
 //!
 //! `induce` copies the part of a layout that a job's filter keeps, whose masters are a `subset`.
 //! `limits` says how large a layout may be, and `census` counts or predicts what it holds. This crate knows nothing
@@ -29,30 +31,32 @@
 
 mod builder;
 mod census;
+mod compress;
 mod cover;
 mod degrees;
+mod entry;
 mod induce;
-mod join;
+mod keys;
 mod layout;
 mod limits;
 mod lists;
 mod numbering;
-mod offsets;
-mod packed;
 mod rule;
 mod runs;
 mod side;
 mod sort;
 mod subset;
 mod tables;
+mod terminals;
 
 pub use builder::Builder;
 pub use census::{Census, Estimate, count_width, estimate, estimate_stored};
-pub use degrees::Degree;
+pub use degrees::{Degree, Degrees};
+pub use entry::Entry;
 pub use layout::Layout;
 pub use limits::{MAX_IDS, TooLarge};
-pub use lists::{Lists, Piece};
+pub use lists::{Entries, Lists, Piece, Sweep};
 pub use numbering::{Address, Assignment, Numbering, ShardRun};
-pub use packed::{Entries, Entry, Packed};
 pub use rule::{Mirroring, Rule};
 pub use side::{PeerSlots, Side};
+pub use terminals::Terminals;

@@ -190,7 +190,7 @@ impl Numbering {
 
     /// The runs of a local shard, in order.
     pub fn runs(&self, local_shard: usize) -> impl Iterator<Item = ShardRun> {
-        let size = self.sizes[self.shards[self.rank][local_shard] as usize] as usize;
+        let size = self.shard_size(local_shard);
         let starts = std::iter::successors(Some(0), |&start| Some((2 * start).max(SHORTEST_RUN as usize)));
         starts.take_while(move |&start| start < size).map(move |start| {
             let indices = start..size.min((2 * start).max(SHORTEST_RUN as usize));
@@ -215,6 +215,11 @@ impl Numbering {
     /// The bytes that it takes for each master. Those of a whole layout are numbered by arithmetic alone.
     pub(crate) fn size(&self) -> usize {
         self.subset.as_ref().map_or(0, Subset::size)
+    }
+
+    /// The size of one local shard.
+    pub fn shard_size(&self, local_shard: usize) -> usize {
+        self.sizes[self.shards[self.rank][local_shard] as usize] as usize
     }
 
     /// The size of each local shard.

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crate::lists::Lists;
-use crate::packed::Packed;
+use crate::terminals::Terminals;
 
 /// One direction of a node's edges, indexed from both ends so that it can be pushed or pulled.
 pub struct Side {
@@ -14,7 +14,7 @@ pub struct Side {
     /// For each mirror, its members.
     pub members: Lists,
     /// For each terminal, its master.
-    pub terminals: Packed,
+    pub terminals: Terminals,
     /// The message slots with each rank.
     pub peers: Vec<PeerSlots>,
     /// The proxy number of mirror 0.

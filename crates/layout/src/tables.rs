@@ -5,10 +5,11 @@ use std::ops::Range;
 use phantom_format::graph::{LinkBatch, Segment, ShardId, Topology};
 
 use crate::cover::{MemberLinks, Mirrors};
+use crate::entry::Entry;
 use crate::numbering::Numbering;
-use crate::packed::{Entry, Packed};
 use crate::runs::RunMap;
 use crate::sort::{Batch, Source, Table};
+use crate::terminals::Terminals;
 
 /// How many terminals one source holds.
 const TERMINALS: usize = 1 << 16;
@@ -115,23 +116,26 @@ impl<'a> Tables<'a> {
     }
 
     /// The terminals of each master on one side, given the master of each terminal.
-    pub fn terminals_of<'t>(&self, side: usize, masters: &'t Packed) -> Table<Terminals<'t>> {
+    pub fn terminals_of<'t>(&self, side: usize, masters: &'t Terminals) -> Table<SomeTerminals<'t>> {
         let mut rows = [RunMap::default(), RunMap::default()];
         rows[side] = RunMap::new(self.numbering.masters() as u32, |master| master);
-        let source =
-            |first: usize| Terminals { masters, range: first..masters.len().min(first + TERMINALS), side };
+        let source = |first: usize| SomeTerminals {
+            masters,
+            range: first..masters.len().min(first + TERMINALS),
+            side,
+        };
         Table { rows, entry_runs: 1, sources: (0..masters.len()).step_by(TERMINALS).map(source).collect() }
     }
 }
 
 /// Some terminals of one side. They are in order already, so all count as one run.
-pub(crate) struct Terminals<'a> {
-    masters: &'a Packed,
+pub(crate) struct SomeTerminals<'a> {
+    masters: &'a Terminals,
     range: Range<usize>,
     side: usize,
 }
 
-impl Source for Terminals<'_> {
+impl Source for SomeTerminals<'_> {
     fn stretch(&self) -> usize {
         0
     }

@@ -72,7 +72,7 @@ fn an_estimate_limits_vertices_and_message_slots_but_not_edges() {
     assert!(matches!(check(BILLION, 20 * BILLION, 4, Mirroring::None), Err(TooLarge::Terminals(_))));
 }
 
-/// The unit tests cover the same code with 16-bit offsets. This is the real size.
+/// The unit tests cover offsets beyond 32 bits without their entries. This is the real size.
 #[test]
 #[ignore = "needs 25 GB and some minutes of processor time; run it with --release"]
 fn a_node_lays_out_more_than_2_to_the_32_edges() {

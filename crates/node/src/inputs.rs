@@ -44,7 +44,7 @@ impl InputReader<'_> {
         let selections = self.select(&filters.collect()).await?;
         let places = self.locate(jobs.iter().flat_map(|job| job.sources.iter().flatten()).collect()).await?;
         let everything = |_| {
-            let shards = (0..self.routes.len()).map(|position| self.graph.layout.keys(position).len());
+            let shards = self.graph.layout.numbering.sizes();
             Arc::new(shards.map(Bitmap::ones).collect())
         };
         let failure = |job: &Job| job.filters().find_map(|filter| selections[filter].clone().err());
@@ -53,7 +53,7 @@ impl InputReader<'_> {
             let within = |position: usize| match (picked, graph) {
                 (Ok(picked), Some(graph)) => Bitmap::intersection(&picked[position], &graph[position]),
                 (Ok(picked), None) => picked[position].clone(),
-                (Err(_), _) => Bitmap::zeros(self.graph.layout.keys(position).len()),
+                (Err(_), _) => Bitmap::zeros(self.graph.layout.numbering.shard_size(position)),
             };
             Some((0..self.routes.len()).map(within).collect())
         };
@@ -152,9 +152,13 @@ impl InputReader<'_> {
             maybe_wanted[hash(key)] = true;
         }
         let by_shard = self.node.workers.map(0..self.routes.len(), |position| {
-            let keys = self.graph.layout.keys(position).iter().zip(0..);
-            let found = keys.filter(|&(&key, _)| maybe_wanted[hash(key)] && wanted.contains(&key));
-            Vec::from_iter(found.map(|(&key, index)| (key, (position, index))))
+            let mut found = Vec::new();
+            self.graph.layout.keys(position).enumerate().for_each(|(index, key)| {
+                if maybe_wanted[hash(key)] && wanted.contains(&key) {
+                    found.push((key, (position, index as u32)));
+                }
+            });
+            found
         });
         by_shard.concat()
     }

@@ -5,8 +5,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use parking_lot::Mutex;
 use phantom_layout::{Entry, Piece};
 
-use super::pull::Rows;
 use super::push::{Senders, push_cost, weigh};
+use super::rows::Rows;
 use super::step::{Flow, Superstep};
 use crate::update::Update;
 

@@ -16,6 +16,7 @@ mod local;
 mod pull;
 mod push;
 mod remote;
+mod rows;
 pub(crate) mod sieve;
 mod step;
 

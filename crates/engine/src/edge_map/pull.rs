@@ -5,26 +5,16 @@
 //! well ahead.
 
 use std::cell::Cell;
-use std::ops::Range;
 
-use phantom_layout::{Entry, Lists, Piece};
+use phantom_layout::{Entries, Entry, Lists, Piece};
 use phantom_runtime::prefetch;
 
+use super::rows::Rows;
 use super::sieve::{CHUNK, GROUP, Sieve};
 use super::step::{Flow, Superstep};
-use crate::bits::{Bits, ones};
+use crate::bits::Bits;
 use crate::cells::AHEAD;
 use crate::update::Update;
-
-/// Which rows of a piece to pull.
-#[derive(Clone, Copy)]
-pub(super) enum Rows<'a> {
-    Every,
-    /// Those in a set, whose given bit stands for row 0.
-    In(&'a Bits, usize),
-    /// Those in the first set and not in the second.
-    Except(&'a Bits, &'a Bits),
-}
 
 impl<U: Update> Superstep<'_, U> {
     /// Calls `emit`, in order, with each row in which any proxy is sending. `all` promises that every proxy is.
@@ -41,54 +31,20 @@ impl<U: Update> Superstep<'_, U> {
         if size_of::<U>() == 0 {
             let sending = self.buffers.sending.test();
             // A second signal would add nothing, so a row is left at its first sender.
-            let mut visit = |rows: &[u32]| {
-                lists.for_rows(
-                    rows,
-                    |&row| row as usize,
-                    |i, span| {
-                        let span = span.start.max(piece.entries.start)..span.end.min(piece.entries.end);
-                        if lists.entries.range(span).any(|proxy| sending(proxy.number())) {
-                            emit(rows[i] as usize, U::NOTHING);
-                        }
-                    },
-                )
-            };
-            let mut waiting = [0; 1024];
-            let mut len = 0;
-            rows.for_each(piece, |row| {
-                waiting[len] = row as u32;
-                len = (len + 1) % waiting.len();
-                if len == 0 {
-                    visit(&waiting);
+            return rows.read(lists, piece, |row, mut entries| {
+                if entries.any(|proxy| sending(proxy.number())) {
+                    emit(row, U::NOTHING);
                 }
             });
-            return visit(&waiting[..len]);
         }
         let filter = (!all || flow.skip_mutual).then_some((&self.buffers.sending, flow.skip_mutual));
         // SAFETY: a list holds only proxies that nothing writes during this half of the superstep.
         let mut chunk = Chunk::new(unsafe { self.buffers.outbox.share() }, filter, emit);
         match rows {
             Rows::Every => chunk.add_piece(lists, piece),
-            _ => rows.for_each(piece, |row| chunk.add_row(lists, row, lists.span_in(row, piece))),
+            _ => rows.read(lists, piece, |row, entries| chunk.add_row(row, entries)),
         }
         chunk.finish();
-    }
-}
-
-impl Rows<'_> {
-    #[inline]
-    fn for_each(self, piece: &Piece, mut visit: impl FnMut(usize)) {
-        match self {
-            Self::Every => piece.rows.clone().for_each(visit),
-            Self::Except(set, done) => {
-                for (first, bits) in set.words(piece.rows.clone()) {
-                    ones(first, bits & !done.word(first)).for_each(&mut visit);
-                }
-            }
-            Self::In(set, first) => {
-                set.for_each(first + piece.rows.start..first + piece.rows.end, |bit| visit(bit - first))
-            }
-        }
     }
 }
 
@@ -116,46 +72,20 @@ impl<'a, U: Update, F: FnMut(usize, U)> Chunk<'a, U, F> {
         Self { outbox, filter, sieve, emit, entries, len: 0, ends: [(0, 0); _], rows: 0, open: None }
     }
 
-    /// Appends as many of a range of entries as there is room for, and says how many.
-    #[inline]
-    fn unpack(&mut self, lists: &Lists, span: Range<usize>) -> usize {
-        let count = span.len().min(CHUNK - self.len);
-        lists
-            .entries
-            .unpack(span.start, &mut self.entries[self.len..].as_chunks_mut().0[..count.div_ceil(GROUP)]);
-        self.len += count;
-        count
-    }
-
-    /// Collects every row in one sweep over the entries, which takes no branch at the end of each row.
     #[inline]
     fn add_piece(&mut self, lists: &Lists, piece: &Piece) {
-        let mut row = piece.rows.start;
-        for start in piece.entries.clone().step_by(CHUNK) {
-            let len = self.unpack(lists, start..piece.entries.end);
-            let sifted = self.sift();
-            let mut rows = 0;
-            let mut last = 0;
-            for end in lists.ends(row..piece.rows.end) {
-                let count = len.min(end - start);
-                let kept = if sifted { self.sieve.among(count) } else { count };
-                self.ends[rows] = (row as u32, kept as u32);
-                rows += usize::from(kept > last);
-                last = kept;
-                if end > start + len {
-                    break;
-                }
-                row += 1;
-            }
+        let mut sweep = lists.sweep(piece);
+        while let Some((len, rows)) = sweep.next_chunk(&mut self.entries, &mut self.ends) {
+            self.len = len;
             self.rows = rows;
-            self.read();
+            self.read_rows();
         }
     }
 
     #[inline]
-    fn add_row(&mut self, lists: &Lists, row: usize, mut span: Range<usize>) {
-        while !span.is_empty() {
-            span.start += self.unpack(lists, span.clone());
+    fn add_row(&mut self, row: usize, mut entries: Entries) {
+        while !entries.is_empty() {
+            self.len += entries.unpack(&mut self.entries[self.len..CHUNK + GROUP]);
             self.ends[self.rows] = (row as u32, self.len as u32);
             self.rows += 1;
             if self.len == CHUNK {

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use phantom_layout::{Entries, Lists, Piece};
 
+use super::rows::Rows;
 use super::step::Superstep;
 use crate::bits::{Bits, ones};
 use crate::channel::WORTH_FORKING;
@@ -30,7 +31,7 @@ pub(super) fn weigh(set: &Bits, lists: &Lists, first: usize, enough: usize) -> u
         let word = start.max(rows.start) - first..rows.end.min(start + 64) - first;
         weight += stands_for
             * match bits.count_ones() as usize {
-                ..=2 => ones(start, bits).map(|bit| lists.span(bit - first..bit - first + 1).len()).sum(),
+                ..=2 => ones(start, bits).map(|bit| lists.positions(bit - first).len()).sum(),
                 // Rows are in order of degree, so those of one word are about as long as each other.
                 members => (lists.span(word).len() * members).div_ceil(64),
             };
@@ -79,25 +80,10 @@ impl<U: Update> Superstep<'_, U> {
                 let values = if merging { self.buffers.outbox.share() } else { &[] };
                 Scatter::new(self.buffers, values, (!alone).then_some(self.stripes))
             };
-            // Rows are mostly short and terminals_of apart, so they are loaded a few at a time before they are used.
-            let mut waiting = Vec::with_capacity(ROWS_AHEAD);
             while let Some(piece) = pieces.get(next.fetch_add(1, Relaxed)) {
-                let mut drain = |waiting: &mut Vec<usize>| {
-                    waiting.iter().for_each(|&row| lists.entries.prefetch(lists.span_in(row, piece).start));
-                    waiting
-                        .drain(..)
-                        .for_each(|row| visit(&mut scatter, first + row, lists.row_in(row, piece)));
-                };
-                self.buffers.sending.for_each(first + piece.rows.start..first + piece.rows.end, |proxy| {
-                    waiting.push(proxy - first);
-                    if waiting.len() == ROWS_AHEAD {
-                        drain(&mut waiting);
-                    }
-                });
-                drain(&mut waiting);
+                Rows::In(&self.buffers.sending, first)
+                    .read(lists, piece, |row, entries| visit(&mut scatter, first + row, entries));
             }
         });
     }
 }
-
-const ROWS_AHEAD: usize = 32;

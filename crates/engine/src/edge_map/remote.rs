@@ -4,6 +4,7 @@
 //! slot pulls from the masters behind it.
 
 use std::cell::Cell;
+use std::convert::identity;
 use std::sync::atomic::Ordering::Relaxed;
 
 use phantom_format::pass::Copies;
@@ -11,8 +12,8 @@ use phantom_layout::Entry;
 use phantom_runtime::prefetch;
 use phantom_transport::Exchange;
 
-use super::pull::Rows;
 use super::push::{Senders, push_cost, weigh};
+use super::rows::Rows;
 use super::step::{Flow, Listener, Superstep};
 use crate::buffers::Buffers;
 use crate::cells::AHEAD;
@@ -133,14 +134,16 @@ impl<'a, U: Update> RemoteHalf<'a, U> {
             let is_live = step.confinement.is_live();
             let mut len = 0;
             live.resize(terminals.len(), (0, 0));
-            for (terminal, master) in terminals.clone().zip(side.terminals.range(terminals)) {
+            let mut terminal = terminals.start;
+            side.terminals.range(terminals).for_each(|master| {
                 live[len] = (terminal as u32, master.number() as u32);
                 len += usize::from(
                     sending(master.number())
                         & is_live(first + terminal)
                         & !(flow.skip_mutual & master.mutual()),
                 );
-            }
+                terminal += 1;
+            });
             live.truncate(len);
         }
         // SAFETY: arrivals write only mirrors' outboxes, and these are masters'.
@@ -231,11 +234,15 @@ impl<U: Update> RemoteHalf<'_, U> {
                     scatter.add(wanted(master), master, position);
                 }
             } else if step.copies == Copies::Streamed {
-                for (position, mirror) in ends {
-                    side.members
-                        .row(mirror)
-                        .for_each(|member| scatter.add(counts(member), member.number(), position));
-                }
+                side.members.for_rows(
+                    slots,
+                    |&slot| stretch.end(slot),
+                    identity,
+                    |i, members| {
+                        let position = stretch.positions.start + i;
+                        members.for_each(|member| scatter.add(counts(member), member.number(), position));
+                    },
+                );
             } else {
                 // SAFETY: a read copy gets at most one value a superstep, and is read only after the barrier.
                 let outbox = unsafe { step.buffers.outbox.share() };

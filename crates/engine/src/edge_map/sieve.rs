@@ -1,14 +1,14 @@
 //! Picking out the entries whose proxy is sending, eight at a time and with no branch on any of them.
 
-use phantom_layout::Entry;
+use phantom_layout::{Entry, Sweep};
 
 use crate::bits::Bits;
 
 /// Entries that are sifted together.
 pub(crate) const GROUP: usize = 8;
 
-/// The most entries in one sifting: what a core's first cache holds with ease.
-pub(super) const CHUNK: usize = 2048;
+/// The most entries in one sifting.
+pub(super) const CHUNK: usize = Sweep::CHUNK;
 
 /// Remembers which entries the last sifting kept.
 pub(super) struct Sieve {

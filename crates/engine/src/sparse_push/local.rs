@@ -55,9 +55,12 @@ fn stage_task<P: Protocol>(
         let mut walk = Walk::new(|block| {
             stage(block, block.below(masters) & block.within(targets, flow.skip_mutual), staging)
         });
-        neighbours.for_rows(task.senders, master, |i, row| {
-            walk.add(&neighbours.entries, task.part_of(row), (task.first + i) as u32)
-        });
+        neighbours.for_rows(
+            task.senders,
+            master,
+            |row| task.part_of(row),
+            |i, entries| walk.add(entries, (task.first + i) as u32),
+        );
         walk.flush();
     }
 }

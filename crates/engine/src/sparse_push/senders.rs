@@ -22,9 +22,9 @@ impl<M> Sender<M> {
     pub fn new(Vertex { master, context, .. }: Vertex, message: M) -> Self {
         // A hub's edges are mostly listed on other nodes. For the rest, one read will do in place of four.
         let lists = context.layout.sides.iter().flat_map(|side| [&side.neighbours, &side.terminals_of]);
-        let weight = match context.layout.degrees[master].undirected as usize {
+        let weight = match context.layout.degrees.undirected_of(master) as usize {
             degree @ ..1024 => degree,
-            _ => lists.map(|lists: &Lists| lists.span(master..master + 1).len()).sum(),
+            _ => lists.map(|lists: &Lists| lists.positions(master).len()).sum(),
         };
         Self { master: master as u32, weight: weight.try_into().unwrap_or(u32::MAX), message }
     }

@@ -1,11 +1,11 @@
 //! Carrying messages from their senders' rows to the masters on this node, and down the message slots.
 
 use std::cell::Cell;
+use std::convert::identity;
 use std::hint::select_unpredictable;
-use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
-use phantom_layout::{Entry, Layout, Lists, Side};
+use phantom_layout::{Entries, Entry, Layout, Lists, Side};
 use phantom_transport::Exchange;
 
 use super::local::stage;
@@ -70,11 +70,11 @@ thread_local! {
     static NOTES: Cell<Vec<Note>> = const { Cell::new(Vec::new()) };
 }
 
-/// Calls `visit` with the positions of a task's part of each sender's row, and the number of that sender's message.
+/// Calls `visit` with a task's part of each sender's row, and the number of that sender's message.
 #[inline]
-fn for_rows<M>(task: &Task<M>, rows: &[(u32, u32)], lists: &Lists, mut visit: impl FnMut(Range<usize>, u32)) {
+fn for_rows<M>(task: &Task<M>, rows: &[(u32, u32)], lists: &Lists, mut visit: impl FnMut(Entries, u32)) {
     let master = |&(master, _): &(u32, u32)| master as usize;
-    lists.for_rows(rows, master, |i, row| visit(task.part_of(row), rows[i].1));
+    lists.for_rows(rows, master, |row| task.part_of(row), |i, entries| visit(entries, rows[i].1));
 }
 
 impl<P: Protocol> PushTraffic<'_, P> {
@@ -109,15 +109,12 @@ impl<P: Protocol> PushTraffic<'_, P> {
                 for_mirrors = note(0, side.mirror_proxies().start, mirror, message);
             }
         });
-        for_rows(task, rows, &side.neighbours, |row, message| {
-            walk.add(&side.neighbours.entries, row, message)
-        });
+        for_rows(task, rows, &side.neighbours, |row, message| walk.add(row, message));
         walk.flush();
 
         let mut in_all = for_mirrors;
         let first_terminal = self.plan.first_terminal[flow.side];
-        for_rows(task, rows, &side.terminals_of, |row, message| {
-            let terminals = side.terminals_of.entries.range(row);
+        for_rows(task, rows, &side.terminals_of, |terminals, message| {
             terminals.for_each(|terminal| in_all = note(first_terminal, 0, terminal, message));
         });
 
@@ -226,7 +223,7 @@ impl<P: Protocol> Traffic for PushTraffic<'_, P> {
                 });
                 let members = &side.members;
                 let mirror = |&slot: &u32| stretch.end(slot);
-                members.for_rows(slots, mirror, |i, row| walk.add(&members.entries, row, (first + i) as u32));
+                members.for_rows(slots, mirror, identity, |i, row| walk.add(row, (first + i) as u32));
                 walk.flush();
                 continue;
             }

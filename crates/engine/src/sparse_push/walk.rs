@@ -1,8 +1,6 @@
 //! Reading scattered rows as one stream, so that their entries can be tested many at a time.
 
-use std::ops::Range;
-
-use phantom_layout::{Entry, Packed};
+use phantom_layout::{Entries, Entry};
 
 use crate::bits::{Bits, ones};
 use crate::edge_map::sieve::{GROUP, group};
@@ -33,15 +31,12 @@ impl<F: FnMut(Block)> Walk<F> {
         Self { entries: [Entry::default(); _], values: [0; _], len: 0, visit }
     }
 
-    /// Adds the entries at some positions, all with the same value.
+    /// Adds some entries, all with the same value.
     #[inline]
-    pub fn add(&mut self, from: &Packed, mut span: Range<usize>, value: u32) {
-        while !span.is_empty() {
-            let count = span.len().min(CHUNK - self.len);
-            let groups = count.div_ceil(GROUP);
-            from.unpack(span.start, &mut self.entries[self.len..].as_chunks_mut().0[..groups]);
-            self.values[self.len..].as_chunks_mut().0[..groups].fill([value; GROUP]);
-            span.start += count;
+    pub fn add(&mut self, mut entries: Entries, value: u32) {
+        while !entries.is_empty() {
+            let count = entries.unpack(&mut self.entries[self.len..CHUNK + GROUP]);
+            self.values[self.len..].as_chunks_mut().0[..count.div_ceil(GROUP)].fill([value; GROUP]);
             self.len += count;
             if self.len == CHUNK {
                 self.flush();

@@ -75,7 +75,7 @@ fn census_for_state(copy: &Layout) -> Census {
     Census {
         vertices: copy.numbering.masters() as u64,
         // The footprint takes as many edges to arrive as leave, which need not hold for the vertices of a filter.
-        edges: copy.degrees.iter().map(|degree| u64::from(degree.undirected)).sum(),
+        edges: copy.degrees.undirected_in(0..copy.numbering.masters()).map(u64::from).sum(),
         ..copy.census()
     }
 }

@@ -80,7 +80,7 @@ fn sample(context: &Context, sets: &[&Bits]) -> Vec<Counts> {
             continue;
         }
         let weight = gap(master) as u64;
-        let counts = [weight, weight * u64::from(context.layout.degrees[master].undirected)];
+        let counts = [weight, weight * u64::from(context.layout.degrees.undirected_of(master))];
         add(&mut whole, counts);
         let mut next_holder = None;
         for (start, set) in sets.iter().enumerate().rev() {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytemuck::{Pod, Zeroable};
-use phantom_layout::{Degree, count_width};
+use phantom_layout::count_width;
 use phantom_runtime::prefetch;
 
 use crate::bits::Bits;
@@ -217,11 +217,12 @@ impl<T: Pod + Send, I: Items> Table<T, I> {
         charge: Charge,
     ) -> Self {
         let context = engine.context.clone();
-        let longest_row = |degree: &Degree| row_bytes::<I>(longest::<I>(degree.undirected));
-        let longest_rows = context.layout.degrees.iter().map(longest_row);
-        let sum_part = |part: &[Degree]| part.iter().map(longest_row).sum::<usize>();
-        let unit =
-            unit_for(context.workers.map(context.layout.degrees.chunks(1 << 16), sum_part).into_iter().sum());
+        let masters = context.masters();
+        let longest_rows = |masters| {
+            context.layout.degrees.undirected_in(masters).map(|degree| row_bytes::<I>(longest::<I>(degree)))
+        };
+        let sum_part = |first: usize| longest_rows(first..masters.min(first + (1 << 16))).sum::<usize>();
+        let unit = unit_for(context.workers.map((0..masters).step_by(1 << 16), sum_part).into_iter().sum());
         let mut rows = Rows::<T, I> {
             heads: Cells::pooled(context.masters(), context.masters(), &context.workers, &context.pool),
             bytes: Cells::new(0, 0, &context.workers),
@@ -248,8 +249,11 @@ impl<T: Pod + Send, I: Items> Table<T, I> {
         engine.sweep(&[Visitor { set, visit: &lay_out }]);
 
         let used = rows.used_units.load(Relaxed);
-        let room =
-            if engine.is_replaying() { longest_rows.map(|bytes| bytes.div_ceil(unit)).sum() } else { used };
+        let room = if engine.is_replaying() {
+            longest_rows(0..masters).map(|bytes| bytes.div_ceil(unit)).sum()
+        } else {
+            used
+        };
         rows.bytes = Cells::new(room * unit, used * unit, &context.workers);
         Self(engine.containers.track(rows))
     }

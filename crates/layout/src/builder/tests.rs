@@ -1,12 +1,11 @@
-//! Layouts at their limits, scaled down: offsets have 16 bits in these tests, and the limits on ids are passed in.
+//! Layouts hold exactly their graph, and refuse exactly what is beyond the limits, which these tests scale down.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use phantom_format::graph::link_shards;
 
 use super::*;
-use crate::offsets::ShortOffset;
-use crate::packed::Entry;
+use crate::entry::Entry;
 use crate::rule::Mirroring;
 
 /// Builds every node's layout. Node `r` has one shard, with the `r`-th stretch of `each` keys.
@@ -85,7 +84,7 @@ fn assert_lists_by_master_agree(layout: &Layout, side: &Side) {
 }
 
 #[test]
-fn a_node_may_hold_more_edges_than_an_offset_can_count() {
+fn a_dense_graph_keeps_every_edge() {
     const KEYS: i64 = 1024;
     let all_pairs = (0..KEYS).flat_map(|source| (0..KEYS).map(move |target| (source, target)));
     let edges = Vec::from_iter(
@@ -99,7 +98,6 @@ fn a_node_may_hold_more_edges_than_an_offset_can_count() {
         assert!(edges_of(&layouts) == edges, "{nodes} nodes, {mode}");
         for layout in &layouts {
             for side in &layout.sides {
-                assert!(side.neighbours.len() > 2 * usize::from(ShortOffset::MAX));
                 assert_lists_by_master_agree(layout, side);
             }
         }
@@ -184,7 +182,7 @@ fn assert_local_edges_are_right(layout: &Layout, edges: &[(i64, i64)]) {
         }
     }
     for (master, expected) in degrees.iter().enumerate() {
-        let degree = layout.degrees[master];
+        let degree = layout.degrees.get(master);
         assert_eq!((degree.out, degree.undirected), *expected);
         for (side, rows) in layout.sides.iter().zip(&rows) {
             let local = side.neighbours.row(master).filter(|entry| entry.number() < degrees.len());

@@ -6,8 +6,8 @@ use parking_lot::Mutex;
 use phantom_format::graph::{Link, LinkBatch, Segment, ShardId, Topology, Way};
 use phantom_runtime::{Pages, Workers};
 
+use crate::entry::Entry;
 use crate::numbering::{Interleaving, Numbering};
-use crate::packed::Entry;
 use crate::runs::{RunMap, run_of};
 
 /// The two ends of a cut edge.

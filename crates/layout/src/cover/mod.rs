@@ -26,10 +26,10 @@ use self::slots::SlotEnds;
 pub(crate) use self::sweeps::MemberLinks;
 use crate::limits::{Limits, TooLarge};
 use crate::numbering::Numbering;
-use crate::packed::Packed;
 use crate::rule::Rule;
 use crate::runs::RunMap;
 use crate::side::PeerSlots;
+use crate::terminals::Terminals;
 
 /// The numbers of the mirrors of one shard's vertices, on each side.
 ///
@@ -42,7 +42,7 @@ pub(crate) struct Cover {
     /// By side and rank.
     pub peers: [Vec<PeerSlots>; 2],
     /// By side.
-    pub terminals: [Packed; 2],
+    pub terminals: [Terminals; 2],
     /// By shard of the snapshot.
     pub mirrors: Vec<Mirrors>,
     /// By local shard, and in order of the peers' ranks and shards.
@@ -77,14 +77,14 @@ pub(crate) fn cover(
             && peer < by_peer.len()
         {
             let cut = Cut::new(numbering, shards, peer, &mut counters, workers);
-            *by_peer[peer].lock() = Some(cover_cut(cut, rule, numbering.masters(), workers));
+            *by_peer[peer].lock() = Some(cover_cut(cut, rule, workers));
         }
     });
     let by_peer = by_peer.into_iter().map(|cover| cover.into_inner().expect("every peer was taken"));
-    join(numbering, by_peer.collect(), limits)
+    join(numbering, by_peer.collect(), limits, workers)
 }
 
-fn cover_cut(mut cut: Cut, rule: Rule, masters: usize, workers: &Workers) -> PeerCover {
+fn cover_cut(mut cut: Cut, rule: Rule, workers: &Workers) -> PeerCover {
     // With no counts, every edge votes for its target.
     if rule.two_sided {
         sweeps::count_edges(&mut cut);
@@ -99,14 +99,18 @@ fn cover_cut(mut cut: Cut, rule: Rule, masters: usize, workers: &Workers) -> Pee
         let mirrored = std::mem::take(&mut elected[HERE][side]);
         (side, elected[THERE][side].len(), mirrored, std::mem::take(&mut phantoms[side]))
     });
-    let ends = workers.map(sides, |(side, mirrors, mirrored, phantoms)| {
-        SlotEnds::new(side, mirrors, mirrored, phantoms, masters)
-    });
+    let ends = workers
+        .map(sides, |(side, mirrors, mirrored, phantoms)| SlotEnds::new(side, mirrors, mirrored, phantoms));
     PeerCover { ends, mirrors, members }
 }
 
 /// Numbers the mirrors and the terminals of each side, peer after peer.
-fn join(numbering: &Numbering, by_peer: Vec<PeerCover>, limits: Limits) -> Result<Cover, TooLarge> {
+fn join(
+    numbering: &Numbering,
+    by_peer: Vec<PeerCover>,
+    limits: Limits,
+    workers: &Workers,
+) -> Result<Cover, TooLarge> {
     let mirror_count = by_peer.iter().flat_map(|peer| &peer.ends).map(|ends| ends.mirrors).sum();
     limits.check_proxies(numbering.masters(), mirror_count)?;
     for side in [LEAVING, ARRIVING] {
@@ -135,6 +139,6 @@ fn join(numbering: &Numbering, by_peer: Vec<PeerCover>, limits: Limits) -> Resul
             all.extend(more);
         }
     }
-    let terminals = terminals.map(|parts| Packed::join(parts, numbering.masters()));
+    let terminals = terminals.map(|parts| Terminals::join(parts, workers));
     Ok(Cover { peers, terminals, mirrors, members })
 }

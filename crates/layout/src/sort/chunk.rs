@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use phantom_format::graph::{LinkBatch, Way};
 
-use crate::packed::Entry;
+use crate::entry::Entry;
 use crate::runs::{SHORTEST_RUN, Shifts, first_index, run_of};
 
 /// The most bands of full length in a table. More would make a chunk's buckets too small to copy quickly.

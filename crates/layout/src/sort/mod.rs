@@ -4,20 +4,19 @@
 //!
 //! 1. A thread reads some [`Source`]s and puts their pairs into a `chunk`, in buckets by *band* of rows and by the run
 //!    of the entry.
-//! 2. A thread gathers one band from all chunks, puts each entry into its row, and packs the rows as a `part`.
+//! 2. A thread gathers one band from all chunks, puts each entry into its row, and packs the rows as a [`Part`].
 //!
 //! Both passes keep the order of equal items. Sources come in order of shard and list a row's entries in order of
 //! index, and the second pass takes them run by run. That is the order in which nodes number things, so each row comes
 //! out sorted.
 
 mod chunk;
-mod part;
 
 use phantom_runtime::{Pages, Workers};
 
 pub(crate) use self::chunk::Batch;
 use self::chunk::{Buckets, Chunk, Pair};
-pub(crate) use self::part::Part;
+use crate::lists::{Lists, Part};
 use crate::runs::RunMap;
 
 /// About how many pairs one task takes, in either pass.
@@ -72,8 +71,8 @@ impl<S: Source> Table<S> {
 pub(crate) struct Sorter {
     /// The pairs between the two passes. Reusing it spares the kernel from clearing fresh pages for each table.
     room: Option<Pages<Pair>>,
-    /// By side.
-    parts: [Vec<Part>; 2],
+    /// By side, each with its first row.
+    parts: [Vec<(u32, Part)>; 2],
 }
 
 impl Sorter {
@@ -93,12 +92,13 @@ impl Sorter {
         }
     }
 
-    /// The rows of each side, in parts, in order.
-    pub fn finish(mut self) -> [Vec<Part>; 2] {
-        for parts in &mut self.parts {
-            parts.sort_unstable_by_key(Part::first_row);
-        }
-        self.parts
+    /// The lists of each side. The tables must have left out no row.
+    pub fn finish(self, workers: &Workers) -> [Lists; 2] {
+        drop(self.room);
+        self.parts.map(|mut parts| {
+            parts.sort_unstable_by_key(|&(first_row, _)| first_row);
+            Lists::join(parts.into_iter().map(|(_, part)| part).collect(), workers)
+        })
     }
 
     fn sort_together<S: Source>(&mut self, tables: &[Table<S>], pairs: usize, workers: &Workers) {
@@ -142,7 +142,7 @@ impl Sorter {
             let sorted = band.gather(rows[0].len().max(rows[1].len()), chunks);
             [0, 1].map(|side| {
                 let (lengths, entries) = sorted.side(side, rows[side].len());
-                (!lengths.is_empty()).then(|| Part::new(rows[side].start as usize, &lengths, entries))
+                (!lengths.is_empty()).then(|| (rows[side].start, Part::new(&lengths, entries)))
             })
         });
         for by_side in parts {

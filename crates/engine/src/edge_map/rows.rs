@@ -1,0 +1,51 @@
+//! Reading only some rows of a piece.
+
+use phantom_layout::{Entries, Lists, Piece};
+
+use crate::bits::{Bits, ones};
+
+/// Which rows of a piece to read.
+#[derive(Clone, Copy)]
+pub(super) enum Rows<'a> {
+    Every,
+    /// Those in a set, whose given bit stands for row 0.
+    In(&'a Bits, usize),
+    /// Those in the first set and not in the second.
+    Except(&'a Bits, &'a Bits),
+}
+
+impl Rows<'_> {
+    /// Calls `visit` with each row and its entries in the piece.
+    #[inline]
+    pub fn read(self, lists: &Lists, piece: &Piece, mut visit: impl FnMut(usize, Entries)) {
+        let mut read = |rows: &[u32]| {
+            let clip = |positions| piece.clip(positions);
+            lists.for_rows(rows, |&row| row as usize, clip, |i, entries| visit(rows[i] as usize, entries));
+        };
+        let mut waiting = [0; 1024];
+        let mut len = 0;
+        self.for_each(piece, |row| {
+            waiting[len] = row as u32;
+            len = (len + 1) % waiting.len();
+            if len == 0 {
+                read(&waiting);
+            }
+        });
+        read(&waiting[..len]);
+    }
+
+    #[inline]
+    fn for_each(self, piece: &Piece, mut visit: impl FnMut(usize)) {
+        match self {
+            Self::Every => piece.rows.clone().for_each(visit),
+            Self::Except(set, done) => {
+                for (first, bits) in set.words(piece.rows.clone()) {
+                    ones(first, bits & !done.word(first)).for_each(&mut visit);
+                }
+            }
+            Self::In(set, first) => {
+                set.for_each(first + piece.rows.start..first + piece.rows.end, |bit| visit(bit - first))
+            }
+        }
+    }
+}

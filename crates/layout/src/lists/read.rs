@@ -1,0 +1,94 @@
+//! The two ways to read lists: a row by itself, or all rows of a piece as one stream.
+
+use std::ops::Range;
+
+use phantom_format::groups::GROUP;
+
+use crate::compress::{Frames, Sums};
+use crate::entry::Entry;
+
+/// The entries of one row or of a part of it, in ascending order. They can be read one by one, or faster in bulk.
+#[derive(Clone, Copy)]
+pub struct Entries<'a>(pub(super) Sums<'a>);
+
+impl Entries<'_> {
+    /// Whether all have been read.
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.0.position == self.0.end
+    }
+
+    /// Moves entries to the start of `out`, and says how many. The last eight places are only overwritten.
+    #[inline(always)]
+    pub fn unpack(&mut self, out: &mut [Entry]) -> usize {
+        self.0.unpack(bytemuck::cast_slice_mut(out), |_| 0)
+    }
+}
+
+impl Iterator for Entries<'_> {
+    type Item = Entry;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Entry> {
+        self.0.next().map(Entry)
+    }
+}
+
+/// Reads consecutive rows a chunk at a time, with no branch at the end of each.
+pub struct Sweep<'a> {
+    pub(super) offsets: &'a Frames,
+    /// Those that have not been read to their end.
+    pub(super) rows: Range<usize>,
+    pub(super) sums: Sums<'a>,
+    /// Whether the next entry is the first of its row.
+    pub(super) is_at_row_start: bool,
+}
+
+impl Sweep<'_> {
+    /// The most entries in a chunk: what a core's first cache holds with ease.
+    pub const CHUNK: usize = 2048;
+
+    /// Reads the next chunk into `entries`, which has room for a chunk and eight more. `ends` gets each row that has
+    /// any of those entries, and where they end. Returns the numbers of entries and of rows, until none is left.
+    pub fn next_chunk(
+        &mut self,
+        entries: &mut [Entry],
+        ends: &mut [(u32, u32); Sweep::CHUNK + 1],
+    ) -> Option<(usize, usize)> {
+        let start = self.sums.position;
+        let len = (self.sums.end - start).min(Self::CHUNK);
+        if len == 0 {
+            return None;
+        }
+
+        // A byte for each entry, which is 1 if it is the first of its row.
+        let mut firsts = [0u8; Self::CHUNK + 2 * GROUP];
+        firsts[0] = self.is_at_row_start.into();
+        let mut row = self.rows.start;
+        let mut rows = 0;
+        let mut last = 0;
+        let mut overshoot = 0;
+        self.offsets.range(row + 1..self.rows.end + 1).any(|end| {
+            let end = end as usize - start;
+            let kept = end.min(len);
+            firsts[kept] = 1;
+            ends[rows] = (row as u32, kept as u32);
+            rows += usize::from(kept > last);
+            last = kept;
+            overshoot = end - kept;
+            row += 1;
+            end >= len
+        });
+        self.is_at_row_start = overshoot == 0;
+        self.rows.start = row - usize::from(overshoot > 0);
+
+        let restarts = |first: usize| {
+            let bytes =
+                u64::from_le_bytes(firsts[first..first + GROUP].try_into().expect("that is eight bytes"));
+            // This moves the lowest bit of each byte into the highest byte.
+            (bytes.wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8
+        };
+        self.sums.unpack(bytemuck::cast_slice_mut(&mut entries[..len + GROUP]), restarts);
+        Some((len, rows))
+    }
+}
