@@ -48,15 +48,8 @@ impl Builder {
         limits.check_masters(&numbering)?;
         let keys = numbering.sizes().map(|_| None).collect();
         let degrees = Pages::zeroed(numbering.masters());
-        Ok(Self {
-            limits,
-            numbering,
-            rule,
-            keys,
-            degrees,
-            waiting: Vec::new(),
-            neighbours: Sorter::default(),
-        })
+        let neighbours = Sorter::for_tables(numbering.sizes().len());
+        Ok(Self { limits, numbering, rule, keys, degrees, waiting: Vec::new(), neighbours })
     }
 
     /// Adds the keys and the topologies of some of the node's shards.

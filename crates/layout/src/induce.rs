@@ -149,7 +149,7 @@ impl Copier<'_> {
             let marks = start..(first_mark + terminals.len()).min(start + TASK);
             let masters = self.marks.members(marks).map(|(mark, _)| terminals.get(mark - first_mark));
             let renumber = |master: Entry| Entry::new(self.marks.look_up(master.number()).1, master.mutual());
-            let part = Terminals::pack(masters.map(renumber));
+            let part = Terminals::pack(&Vec::from_iter(masters.map(renumber)));
             self.reserve(2 * part.size()).map(|()| part)
         });
         let parts: Vec<_> = parts.into_iter().collect::<Option<_>>()?;

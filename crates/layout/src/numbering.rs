@@ -102,7 +102,7 @@ impl Interleaving {
 
     /// The inverse of [`master`](Self::master).
     #[inline]
-    pub fn split(self, master: u32) -> (u32, u32) {
+    fn split(self, master: u32) -> (u32, u32) {
         let (first, length) = self.run(master / self.shards);
         let offset = master - first * self.shards;
         (offset / length, first + offset % length)

@@ -12,14 +12,19 @@ pub(crate) const SHORTEST_RUN: u32 = 64;
 /// A number for each run that an index could be in.
 pub(crate) type Shifts = [u32; 32];
 
+/// The logarithm of an index to base two, rounded down. That of 0 is taken to be 0.
+#[inline]
+pub(crate) fn magnitude(index: u32) -> u32 {
+    // It is the exponent of a float, because vector instructions can convert but cannot count zeros. Clearing the bit
+    // below the highest keeps the conversion from rounding up.
+    let float = (index & !(index >> 1) | 1) as i32 as f32;
+    (float.to_bits() >> 23) - 127
+}
+
 /// The run that holds an index.
 #[inline]
 pub(crate) fn run_of(index: u32) -> usize {
-    // The logarithm is the exponent of a float, because vector instructions can convert but cannot count zeros.
-    // Clearing the bit below the highest keeps the conversion from rounding up.
-    let halves = (index / (SHORTEST_RUN / 2)) | 1;
-    let float = (halves & !(halves >> 1)) as i32 as f32;
-    ((float.to_bits() >> 23) - 127) as usize
+    magnitude(index / (SHORTEST_RUN / 2)) as usize
 }
 
 /// The first index of a run.
@@ -46,15 +51,10 @@ impl RunMap {
         Self { numbers: (0..runs).map(numbers_of).collect() }
     }
 
-    /// Gives `number` the next unused index of a run, and returns that index. A run's numbers must be consecutive.
-    pub fn push(&mut self, run: usize, number: u32) -> u32 {
-        if self.numbers.len() <= run {
-            self.numbers.resize(run + 1, number..number);
-        }
-        let numbers = &mut self.numbers[run];
-        debug_assert_eq!(numbers.end, number);
-        numbers.end += 1;
-        first_index(run) + (number - numbers.start)
+    /// Gives the first indices of a run their numbers.
+    pub fn set(&mut self, run: usize, numbers: Range<u32>) {
+        self.numbers.resize(self.numbers.len().max(run + 1), 0..0);
+        self.numbers[run] = numbers;
     }
 
     /// Adds `offset` to every number.

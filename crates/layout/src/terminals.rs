@@ -12,8 +12,8 @@ pub struct Terminals(Frames);
 
 impl Terminals {
     /// Packs some consecutive terminals for [`join`](Self::join).
-    pub(crate) fn pack(masters: impl IntoIterator<Item = Entry>) -> Numbers {
-        Numbers::pack(&Vec::from_iter(masters.into_iter().map(|master| master.0)))
+    pub(crate) fn pack(masters: &[Entry]) -> Numbers {
+        Numbers::pack(bytemuck::cast_slice(masters))
     }
 
     pub(crate) fn join(parts: Vec<Numbers>, workers: &Workers) -> Self {

@@ -21,9 +21,9 @@ use parking_lot::Mutex;
 use phantom_format::graph::Topology;
 use phantom_runtime::Workers;
 
-use self::cut::{ARRIVING, Counters, Cut, HERE, LEAVING, THERE};
+pub(crate) use self::cut::MemberLinks;
+use self::cut::{ARRIVING, Counters, Cut, HERE, LEAVING};
 use self::slots::SlotEnds;
-pub(crate) use self::sweeps::MemberLinks;
 use crate::limits::{Limits, TooLarge};
 use crate::numbering::Numbering;
 use crate::rule::Rule;
@@ -77,30 +77,29 @@ pub(crate) fn cover(
             && peer < by_peer.len()
         {
             let cut = Cut::new(numbering, shards, peer, &mut counters, workers);
-            *by_peer[peer].lock() = Some(cover_cut(cut, rule, workers));
+            *by_peer[peer].lock() = Some(cover_cut(cut, rule));
         }
     });
     let by_peer = by_peer.into_iter().map(|cover| cover.into_inner().expect("every peer was taken"));
     join(numbering, by_peer.collect(), limits, workers)
 }
 
-fn cover_cut(mut cut: Cut, rule: Rule, workers: &Workers) -> PeerCover {
+fn cover_cut(mut cut: Cut, rule: Rule) -> PeerCover {
+    // Votes stop at 255, so a higher threshold must not look as if the next vote reached it.
+    let threshold = if rule.threshold > 255 { u32::MAX } else { rule.threshold.into() };
     // With no counts, every edge votes for its target.
     if rule.two_sided {
         sweeps::count_edges(&mut cut);
     }
-    let mut elected = sweeps::vote(&mut cut, rule.threshold);
-    workers.map(&mut elected[THERE], |masters| masters.sort_unstable());
-    let mirrors = cut.index_mirrors(&elected[THERE]);
-    let (members, mut phantoms) = sweeps::assign(&mut cut, rule.threshold);
+    sweeps::vote(&mut cut, threshold);
+    let mirrors = slots::number_mirrors(&mut cut);
+    sweeps::assign(&mut cut, threshold);
     cut.clear_counters();
+    let ends = slots::slot_ends(&mut cut);
 
-    let sides = [LEAVING, ARRIVING].map(|side| {
-        let mirrored = std::mem::take(&mut elected[HERE][side]);
-        (side, elected[THERE][side].len(), mirrored, std::mem::take(&mut phantoms[side]))
-    });
-    let ends = workers
-        .map(sides, |(side, mirrors, mirrored, phantoms)| SlotEnds::new(side, mirrors, mirrored, phantoms));
+    let mut members = Vec::from_iter(cut.ends[HERE].drain(..).map(|end| end.members));
+    // A sweep takes the peer's shards in any order, and each one's segments in order.
+    members.iter_mut().for_each(|members| members.sort_by_key(|links| links.peer_shard));
     PeerCover { ends, mirrors, members }
 }
 

@@ -1,131 +1,154 @@
 //! The three sweeps that decide what each cut edge becomes.
 //!
-//! What happens to an edge is as hard to predict as a coin. So edges are handled in batches, by loops with no branch,
-//! in which the processor can work on many at once. That is why `&` and `|` stand where `&&` and `||` would be usual.
+//! What happens to an edge is as hard to predict as a coin. So a batch of links goes through several short loops with
+//! no branch: some that only read or write counters, in which the processor overlaps the cache misses, and some that
+//! only decide, in vector instructions. That is why truth values are the numbers 0 and 1 here.
 
-use phantom_format::graph::{Link, Segment, ShardId};
+use phantom_format::graph::{Link, LinkBatch, Segment, Way};
+use phantom_format::groups::{self, GROUP};
 
-use super::cut::{BATCH, Block, Cut, Edge, HERE, SortKey, THERE, for_batches};
+use super::cut::{ARRIVING, Counter, Cut, HERE, LEAVING, MemberLinks, Phantom, ShardEnd, THERE};
+use crate::entry::Entry;
 
-/// What an edge is on this node. If it is neither, it belongs to a mirror on the peer, and is not listed here.
-const MEMBER: u8 = 1;
-const PHANTOM: u8 = 2;
+const SIDES: [usize; 2] = [LEAVING, ARRIVING];
 
-/// Some edges between the masters of one local shard and the mirrors of one remote shard.
-pub(crate) struct MemberLinks {
-    /// A row is a master's index, and a column is a [mirror index](super::Mirrors). The way says only whether the edge
-    /// is mutual.
-    pub segment: Segment,
-    pub peer_shard: ShardId,
-    pub side: usize,
-}
+/// One item for each link of a batch. Those beyond its last link mean nothing.
+type ByLink<T> = [T; LinkBatch::MAX];
 
 pub(super) fn count_edges(cut: &mut Cut) {
-    cut.sweep(|_: &mut (), block, segment| {
-        for_batches(segment, |edges| {
-            for (end, counters) in block.counters.iter_mut().enumerate() {
-                for edge in edges {
-                    let counter = &mut counters[edge.counter(end)];
-                    counter.edges = counter.edges.saturating_add(1);
+    cut.sweep(|mut ends, segment| {
+        segment.visit(|links| {
+            let edges = by_link(links, |_, way| Counter::of(SIDES.map(|side| is_on(way, side)), [0, 0]));
+            for (end, indices) in ends.iter_mut().zip([links.rows, links.columns]) {
+                for (&index, &edges) in indices.iter().zip(&edges) {
+                    end.counters[index as usize].add(edges);
                 }
             }
         });
     });
 }
 
-/// Counts the votes, and returns the masters that get a mirror, by end and side.
-pub(super) fn vote(cut: &mut Cut, threshold: u16) -> [[Vec<u32>; 2]; 2] {
-    let by_shard = cut.sweep(|elected: &mut [[Vec<u32>; 2]; 2], block, segment| {
-        let mut choices = [0u8; BATCH];
-        let mut selected = [0; BATCH];
-        for_batches(segment, |edges| {
-            // Reading a counter just after a part of it was written would stall, so all reads come first.
-            for (&edge, choice) in edges.iter().zip(&mut choices) {
-                *choice = edge.preferred_end(block.counters_of(edge)) as u8;
-            }
-            // The remainder changes nothing, but spares a bounds check.
-            let chosen_end = |i: usize| usize::from(choices[i]) % 2;
-            let vote_and_elect = |i: usize| {
-                let votes = &mut block.counters[chosen_end(i)][edges[i].counter(chosen_end(i))].votes;
-                let before = std::mem::replace(votes, votes.saturating_add(1));
-                u16::from(before) + 1 == threshold
-            };
-            for &i in select(edges.len(), vote_and_elect, &mut selected) {
-                let edge = edges[usize::from(i)];
-                let end = chosen_end(i.into());
-                elected[end][edge.side()].push(block.master(edge, end));
+/// Counts the votes, and notes each vertex that gets a mirror when it reaches the threshold.
+pub(super) fn vote(cut: &mut Cut, threshold: u32) {
+    cut.sweep(|mut ends, segment| {
+        segment.visit(|links| {
+            let [here, there] = read_counters(&ends, links);
+            for (end, indices) in [(HERE, links.rows), (THERE, links.columns)] {
+                let votes = by_link(links, |i, way| {
+                    let prefers_end = |side| u32::from(prefers_there(here[i], there[i], side) == end as u32);
+                    Counter::of([0, 0], SIDES.map(|side| is_on(way, side) & prefers_end(side)))
+                });
+                let mut before = [Counter::default(); LinkBatch::MAX];
+                let ShardEnd { counters, elected, .. } = &mut *ends[end];
+                for ((&index, &votes), before) in indices.iter().zip(&votes).zip(&mut before) {
+                    *before = counters[index as usize];
+                    counters[index as usize].add(votes);
+                }
+                for side in SIDES {
+                    let reaches = |i: usize| u32::from(before[i].votes(side) + 1 == threshold);
+                    for_chosen(
+                        links,
+                        |i, _| votes[i].votes(side) & reaches(i),
+                        |i| elected[side].push(indices[i]),
+                    );
+                }
             }
         });
     });
-    let all = |end: usize, side: usize| Vec::from_iter(by_shard.iter().map(|of| &of[end][side][..])).concat();
-    [HERE, THERE].map(|end| [0, 1].map(|side| all(end, side)))
 }
 
-/// What the last sweep has found in one local shard.
-#[derive(Default)]
-struct Assigned {
-    members: Vec<MemberLinks>,
-    /// By side. The major end is the target.
-    phantoms: [Vec<SortKey>; 2],
-    /// The members of the current segment, by side.
-    links: [Vec<Link>; 2],
-}
+/// Notes the edges that are members of a mirror here, and those that are phantoms. The rest belong to a mirror on the
+/// peer, and are not listed here.
+pub(super) fn assign(cut: &mut Cut, threshold: u32) {
+    cut.sweep(|mut ends, segment| {
+        // Members keep the order of their block, whose rows are in the shard with the smaller number.
+        let is_transposed = ends[THERE].id < ends[HERE].id;
+        let mut members = SIDES.map(|_| Vec::with_capacity(segment.links()));
+        segment.visit(|links| {
+            let [here, there] = read_counters(&ends, links);
+            let is_mutual = |i: usize| links.ways[i] == Way::Both as u32;
+            for side in SIDES {
+                let has_mirror = |counter: Counter| u32::from(counter.votes(side) >= threshold);
+                // An edge whose preferred end got no mirror still joins a mirror of its other end, which costs nothing.
+                let is_member = |i: usize, way| {
+                    let may_join = prefers_there(here[i], there[i], side) | (1 - has_mirror(here[i]));
+                    is_on(way, side) & has_mirror(there[i]) & may_join
+                };
+                let mirror_indices = &*ends[THERE].mirror_indices;
+                for_chosen(links, is_member, |i| {
+                    let member = links.rows[i];
+                    let mirror = mirror_indices[links.columns[i] as usize][side];
+                    let [row, column] = if is_transposed { [mirror, member] } else { [member, mirror] };
+                    members[side].push(Link::new(
+                        row,
+                        column,
+                        if is_mutual(i) { Way::Both } else { Way::Out },
+                    ));
+                });
 
-/// Returns the edges that are members of a mirror here, by local shard, and those that are phantoms, by side.
-pub(super) fn assign(cut: &mut Cut, threshold: u16) -> (Vec<Vec<MemberLinks>>, [Vec<SortKey>; 2]) {
-    let by_shard = cut.sweep(|assigned: &mut Assigned, block, segment| {
-        for_batches(segment, |edges| assigned.add(block, edges, threshold));
-        for (side, links) in assigned.links.iter_mut().enumerate().filter(|(_, links)| !links.is_empty()) {
-            let segment = block.pack(&std::mem::take(links));
-            assigned.members.push(MemberLinks { segment, peer_shard: block.peer_shard, side });
+                let is_phantom =
+                    |i: usize, way| is_on(way, side) & (1 - (has_mirror(here[i]) | has_mirror(there[i])));
+                let [source, target] = if side == LEAVING { [HERE, THERE] } else { [THERE, HERE] };
+                let indices = [links.rows, links.columns];
+                for_chosen(links, is_phantom, |i| {
+                    let source = Entry::new(ends[source].master(indices[source][i]), is_mutual(i));
+                    ends[target].phantoms.push(Phantom::new(indices[target][i], source));
+                });
+            }
+        });
+        let peer_shard = ends[THERE].id;
+        for (side, links) in members.iter().enumerate().filter(|(_, links)| !links.is_empty()) {
+            let segment =
+                if is_transposed { Segment::pack(links).transposed() } else { Segment::pack(links) };
+            ends[HERE].members.push(MemberLinks { segment, peer_shard, side });
         }
     });
-    let mut members = Vec::new();
-    let mut phantoms =
-        [0, 1].map(|side| Vec::with_capacity(by_shard.iter().map(|of| of.phantoms[side].len()).sum()));
-    for mut assigned in by_shard {
-        // A sweep takes the peer's shards in any order, and each one's segments in order.
-        assigned.members.sort_by_key(|links| links.peer_shard);
-        members.push(assigned.members);
-        for (all, more) in phantoms.iter_mut().zip(assigned.phantoms) {
-            all.extend(more);
-        }
-    }
-    (members, phantoms)
 }
 
-impl Assigned {
-    #[inline]
-    fn add(&mut self, block: &Block, edges: &[Edge], threshold: u16) {
-        let mut kinds = [0u8; BATCH];
-        let mut selected = [0; BATCH];
-        for (&edge, kind) in edges.iter().zip(&mut kinds) {
-            let counters = block.counters_of(edge);
-            let is_mirrored = |end: usize| u16::from(counters[end].votes) >= threshold;
-            // An edge whose preferred end got no mirror still joins a mirror of its other end, which costs nothing.
-            let is_member =
-                is_mirrored(THERE) & ((edge.preferred_end(counters) == THERE) | !is_mirrored(HERE));
-            let is_phantom = !is_mirrored(HERE) & !is_mirrored(THERE);
-            *kind = u8::from(is_member) * MEMBER + u8::from(is_phantom) * PHANTOM;
-        }
-        for &i in select(edges.len(), |i| kinds[i] == MEMBER, &mut selected) {
-            let edge = edges[usize::from(i)];
-            self.links[edge.side()].push(block.member_link(edge));
-        }
-        for &i in select(edges.len(), |i| kinds[i] == PHANTOM, &mut selected) {
-            let edge = edges[usize::from(i)];
-            self.phantoms[edge.side()].push(block.sort_key(edge, edge.target_end()));
-        }
-    }
-}
-
-/// The numbers below `count` that pass `test`, found without a branch. Each is tested once, in order.
+/// Whether a link has an edge on a side. A way has a bit for each.
 #[inline]
-fn select(count: usize, mut test: impl FnMut(usize) -> bool, selected: &mut [u16; BATCH]) -> &[u16] {
-    let mut len = 0;
-    for i in 0..count.min(BATCH) {
-        selected[len % BATCH] = i as u16;
-        len += usize::from(test(i));
+fn is_on(way: u32, side: usize) -> u32 {
+    way >> side & 1
+}
+
+/// Whether an edge would rather have its end on the peer mirrored. It prefers its target, unless its source has more
+/// edges.
+#[inline]
+fn prefers_there(here: Counter, there: Counter, side: usize) -> u32 {
+    u32::from(there.edges(side) + u32::from(side == LEAVING) > here.edges(side))
+}
+
+/// The counters at both ends of each link.
+#[inline]
+fn read_counters(ends: &[&mut ShardEnd; 2], links: LinkBatch) -> [ByLink<Counter>; 2] {
+    let mut read = [[Counter::default(); LinkBatch::MAX]; 2];
+    for ((read, end), indices) in read.iter_mut().zip(ends).zip([links.rows, links.columns]) {
+        let counters = &*end.counters;
+        read.iter_mut().zip(indices).for_each(|(read, &index)| *read = counters[index as usize]);
     }
-    &selected[..len]
+    read
+}
+
+/// Makes an item from each link's place in the batch and its way.
+#[inline(always)]
+fn by_link<T: Copy + Default>(links: LinkBatch, item: impl Fn(usize, u32) -> T) -> ByLink<T> {
+    let mut items = [T::default(); LinkBatch::MAX];
+    for (i, (slot, &way)) in items.iter_mut().zip(links.ways).enumerate() {
+        *slot = item(i, way);
+    }
+    items
+}
+
+/// Calls `visit`, in order, with the place of each link for which `is_chosen` is not zero.
+#[inline(always)]
+fn for_chosen(links: LinkBatch, is_chosen: impl Fn(usize, u32) -> u32, mut visit: impl FnMut(usize)) {
+    let chosen = by_link(links, is_chosen);
+    for (word, chosen) in chosen.as_chunks::<64>().0.iter().enumerate() {
+        let mut bits =
+            u64::from_le_bytes(std::array::from_fn(|i| groups::nonzero(chosen.as_chunks::<GROUP>().0[i])));
+        while bits != 0 {
+            visit(64 * word + bits.trailing_zeros() as usize);
+            bits &= bits - 1;
+        }
+    }
 }

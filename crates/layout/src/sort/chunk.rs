@@ -5,7 +5,7 @@ use std::ops::Range;
 use phantom_format::graph::{LinkBatch, Way};
 
 use crate::entry::Entry;
-use crate::runs::{SHORTEST_RUN, Shifts, first_index, run_of};
+use crate::runs::{SHORTEST_RUN, Shifts, first_index, magnitude, run_of};
 
 /// The most bands of full length in a table. More would make a chunk's buckets too small to copy quickly.
 const MAX_BANDS: usize = 128;
@@ -21,14 +21,12 @@ pub(super) struct Pair {
 
 /// How a table's pairs are bucketed: by band, and then by the run of the entry.
 ///
-/// Hubs have the first rows, so each of the short runs of rows is a band. The later ones are cut into equal bands.
+/// Hubs have the first rows, so the first bands are rows 0 and 1, then 2 and 3, 4 to 7 and so on. The later ones are equal.
 #[derive(Clone, Copy)]
 pub(super) struct Buckets {
     bands: usize,
     /// The logarithm of the longest band's rows.
     band_bits: u32,
-    /// The last run that lies below that length.
-    last_short_run: usize,
     entry_runs: usize,
 }
 
@@ -45,9 +43,8 @@ impl Buckets {
     pub fn new(row_runs: usize, entry_runs: usize, wanted_bands: usize) -> Self {
         let rows = first_index(row_runs.max(1));
         let longest = (rows / wanted_bands.clamp(1, MAX_BANDS).next_power_of_two() as u32).max(SHORTEST_RUN);
-        let last_short_run = run_of(longest - 1);
-        let bands = last_short_run + (rows / longest) as usize;
-        Self { bands, band_bits: longest.ilog2(), last_short_run, entry_runs }
+        let band_bits = longest.ilog2();
+        Self { bands: (band_bits - 1 + rows / longest) as usize, band_bits, entry_runs }
     }
 
     fn len(self) -> usize {
@@ -56,17 +53,14 @@ impl Buckets {
 
     #[inline]
     fn bucket(self, index: u32, entry_run: u32) -> u32 {
-        let band = (run_of(index) as u32).min(self.last_short_run as u32) + (index >> self.band_bits);
+        let band = magnitude(index).min(self.band_bits - 1) + (index >> self.band_bits);
         band * self.entry_runs as u32 + entry_run
     }
 
     pub fn bands(self) -> impl Iterator<Item = Band> {
-        let start = move |band: usize| {
-            if band <= self.last_short_run {
-                first_index(band)
-            } else {
-                ((band - self.last_short_run) as u32) << self.band_bits
-            }
+        let start = move |band: usize| match (band as u32).checked_sub(self.band_bits) {
+            None => (1 << band) & !1,
+            Some(long_band) => (long_band + 1) << self.band_bits,
         };
         (0..self.bands).map(move |band| Band {
             indices: start(band)..start(band + 1),

@@ -12,6 +12,7 @@
 
 mod chunk;
 
+use parking_lot::Mutex;
 use phantom_runtime::{Pages, Workers};
 
 pub(crate) use self::chunk::Batch;
@@ -26,7 +27,7 @@ const TASK: usize = 1 << 16;
 const PAIRS_A_THREAD: usize = 4 * TASK;
 
 /// Some pairs of one table.
-pub(crate) trait Source: Sync {
+pub(crate) trait Source: Send + Sync {
     /// The sources of a table are in *stretches*. Every entry of one stretch is below those of the next, in any row.
     fn stretch(&self) -> usize;
 
@@ -69,6 +70,8 @@ impl<S: Source> Table<S> {
 /// Sorts tables, and keeps their rows until all are there.
 #[derive(Default)]
 pub(crate) struct Sorter {
+    /// The fewest tables that are sorted together, if that many are given.
+    least_tables: usize,
     /// The pairs between the two passes. Reusing it spares the kernel from clearing fresh pages for each table.
     room: Option<Pages<Pair>>,
     /// By side, each with its first row.
@@ -76,19 +79,25 @@ pub(crate) struct Sorter {
 }
 
 impl Sorter {
+    /// A sorter that will be given this many tables in all. It takes a small share of them at a time, which has enough
+    /// bands to keep threads busy while one of them sorts a hub.
+    pub fn for_tables(tables: usize) -> Self {
+        Self { least_tables: tables / 32, ..Self::default() }
+    }
+
     /// Sorts tables. Each is dropped as soon as it is done, so that its sources' memory can serve the next.
     pub fn sort<S: Source>(&mut self, tables: impl IntoIterator<Item = Table<S>>, workers: &Workers) {
         let mut tables = tables.into_iter().peekable();
         while tables.peek().is_some() {
             let mut together = Vec::new();
             let mut pairs = 0;
-            while pairs < PAIRS_A_THREAD * workers.threads()
+            while (pairs < PAIRS_A_THREAD * workers.threads() || together.len() < self.least_tables)
                 && let Some(table) = tables.next()
             {
                 pairs += table.pairs();
                 together.push(table);
             }
-            self.sort_together(&together, pairs, workers);
+            self.sort_together(together, pairs, workers);
         }
     }
 
@@ -101,7 +110,7 @@ impl Sorter {
         })
     }
 
-    fn sort_together<S: Source>(&mut self, tables: &[Table<S>], pairs: usize, workers: &Workers) {
+    fn sort_together<S: Source>(&mut self, tables: Vec<Table<S>>, pairs: usize, workers: &Workers) {
         self.room.take_if(|room| room.len() < pairs);
         // Tables are of about one size, so a little slack saves most of the growing.
         let room = self.room.get_or_insert_with(|| Pages::resident(pairs + pairs / 8, pairs, workers));
@@ -138,7 +147,12 @@ impl Sorter {
                 }
             }
         }
+        bands.sort_by_key(|(band, ..)| band.indices.start);
+        // Giving memory back takes a while, so the first thread to start does it while the others sort.
+        let tables = Mutex::new(tables);
         let parts = workers.map(bands, |(band, rows, chunks)| {
+            let spent = std::mem::take(&mut *tables.lock());
+            drop(spent);
             let sorted = band.gather(rows[0].len().max(rows[1].len()), chunks);
             [0, 1].map(|side| {
                 let (lengths, entries) = sorted.side(side, rows[side].len());
