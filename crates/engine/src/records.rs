@@ -64,10 +64,13 @@ impl<F: Fn(usize, u32, &mut Vec<u8>) + Sync> Traffic for Copying<'_, F> {
         let (side, peer, first) = self.tasks[task];
         let side = &self.layout.sides[side];
         records.clear();
-        for master in side.terminals.range(first..side.peers[peer].mirrored.end.min(first + RECORDS_A_TASK)) {
-            let (position, index) = self.layout.numbering.split(master.number());
-            (self.record)(position, index as u32, records);
-        }
+        side.terminals.for_each(
+            first..side.peers[peer].mirrored.end.min(first + RECORDS_A_TASK),
+            |_, master| {
+                let (position, index) = self.layout.numbering.split(master.number());
+                (self.record)(position, index as u32, records);
+            },
+        );
         for chunk in records.chunks(BATCH_BYTES) {
             let mut batch = exchange.buffer(chunk.len());
             batch.extend_from_slice(chunk);

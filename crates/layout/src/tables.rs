@@ -145,8 +145,8 @@ impl Source for SomeTerminals<'_> {
     }
 
     fn read(&self, batch: &mut Batch) {
-        for (terminal, master) in self.range.clone().zip(self.masters.range(self.range.clone())) {
+        self.masters.for_each(self.range.clone(), |terminal, master| {
             batch.add(self.side, master.number() as u32, Entry::new(terminal, master.mutual()));
-        }
+        });
     }
 }

@@ -1,6 +1,6 @@
 //! The master at each terminal of one side.
 
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 
 use phantom_runtime::Workers;
 
@@ -35,10 +35,17 @@ impl Terminals {
         Entry(self.0.get(terminal) as u32)
     }
 
-    /// The masters of some terminals. `for_each` reads them faster than a `for` loop does.
-    #[inline]
-    pub fn range(&self, terminals: Range<usize>) -> impl Iterator<Item = Entry> {
-        self.0.range(terminals).map(|master| Entry(master as u32))
+    /// Calls `visit` with each of some terminals and its master.
+    #[inline(always)]
+    pub fn for_each(&self, terminals: Range<usize>, mut visit: impl FnMut(usize, Entry)) {
+        let mut terminal = terminals.start;
+        self.0.scan(terminals, |masters| {
+            for &master in masters {
+                visit(terminal, Entry(master));
+                terminal += 1;
+            }
+            ControlFlow::Continue(())
+        });
     }
 
     /// Starts loading the master of a terminal.

@@ -134,15 +134,13 @@ impl<'a, U: Update> RemoteHalf<'a, U> {
             let is_live = step.confinement.is_live();
             let mut len = 0;
             live.resize(terminals.len(), (0, 0));
-            let mut terminal = terminals.start;
-            side.terminals.range(terminals).for_each(|master| {
+            side.terminals.for_each(terminals, |terminal, master| {
                 live[len] = (terminal as u32, master.number() as u32);
                 len += usize::from(
                     sending(master.number())
                         & is_live(first + terminal)
                         & !(flow.skip_mutual & master.mutual()),
                 );
-                terminal += 1;
             });
             live.truncate(len);
         }

@@ -136,7 +136,7 @@ impl Deltas {
         let anchor = position / (ANCHOR_FRAMES * FRAME);
         let mut sums = self.sums(anchor * ANCHOR_FRAMES * FRAME, position, self.anchors[anchor]);
         let mut buffer = [0; FRAME + GROUP];
-        while sums.unpack(&mut buffer, |_| 0) > 0 {}
+        while sums.unpack(&mut buffer, FRAME, |_| 0) > 0 {}
         sums.sum
     }
 }
@@ -267,9 +267,10 @@ impl Sums<'_> {
 
     /// Writes as many sums as fit in `out` before its last group, which it may overwrite, and says how many.
     ///
-    /// `restarts(i)` has a bit for each of the eight sums from the `i`-th on that starts again from zero.
+    /// `restarts(i)` has a bit for each of the eight sums from the `i`-th on that starts again from zero. The
+    /// bytes that lie `ahead` of those that are read are prefetched.
     #[inline(always)]
-    pub fn unpack(&mut self, out: &mut [u32], restarts: impl Fn(usize) -> u8) -> usize {
+    pub fn unpack(&mut self, out: &mut [u32], ahead: usize, restarts: impl Fn(usize) -> u8) -> usize {
         let count = (self.end - self.position).min(out.len() - GROUP);
         if count == 0 {
             return 0;
@@ -290,6 +291,7 @@ impl Sums<'_> {
         let mut done = GROUP - skipped;
         while done < count {
             let width = self.width(self.position + done);
+            prefetch(&self.deltas.bytes, byte + ahead);
             sums = groups::running_sums(groups::unpack(window(byte), width), restarts(done), sums);
             store(done, sums);
             byte += width;

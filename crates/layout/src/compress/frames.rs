@@ -3,8 +3,9 @@
 //! Each *frame* of 64 numbers stores its least, and then each number's distance from that, in as many bits as the
 //! largest distance needs. Vertices are in order of community and degree, so those of one frame are much alike.
 
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 
+use phantom_format::groups::{self, GROUP, WINDOW};
 use phantom_runtime::{Pages, Workers, prefetch};
 
 use super::numbers::{Numbers, Share};
@@ -43,7 +44,7 @@ impl Header {
 /// An array of numbers in which neighbours are alike.
 pub(crate) struct Frames {
     headers: Pages<Header>,
-    /// Followed by a word of padding.
+    /// Followed by a window of padding.
     bytes: Pages<u8>,
     len: usize,
 }
@@ -100,7 +101,7 @@ impl Frames {
         let len = writers.iter().map(|writer| writer.len).sum::<usize>();
         let mut headers = Pages::<Header>::zeroed(writers.iter().map(|writer| writer.headers.len()).sum());
         assert_eq!(headers.len(), len.div_ceil(FRAME), "only an array's last frame is short");
-        let size = 8 * (writers.iter().map(|writer| writer.words.len()).sum::<usize>() + 1);
+        let size = 8 * writers.iter().map(|writer| writer.words.len()).sum::<usize>() + WINDOW;
         let mut bytes = Pages::resident(size, size, workers);
 
         let mut unwritten = (&mut headers[..], &mut bytes[..]);
@@ -234,6 +235,35 @@ impl Frames {
         })
     }
 
+    /// Calls `visit` with the low 32 bits of the numbers at some indices, a frame at a time, until it breaks.
+    #[inline(always)]
+    pub fn scan(&self, Range { start, end }: Range<usize>, mut visit: impl FnMut(&[u32]) -> ControlFlow<()>) {
+        let mut numbers = [0; FRAME];
+        for frame in start / FRAME..end.div_ceil(FRAME) {
+            self.unpack(self.headers[frame], &mut numbers);
+            let first = frame * FRAME;
+            if visit(&numbers[start.saturating_sub(first)..FRAME.min(end - first)]).is_break() {
+                return;
+            }
+        }
+    }
+
+    fn unpack(&self, header: Header, numbers: &mut [u32; FRAME]) {
+        const AHEAD: usize = 512;
+        let (start, _) = header.locate(0);
+        if header.width() > u32::BITS as usize {
+            *numbers = std::array::from_fn(|index| self.get_in(header, index) as u32);
+            return;
+        }
+        for (number, group) in numbers.as_chunks_mut::<GROUP>().0.iter_mut().enumerate() {
+            let byte = start + number * header.width();
+            prefetch(&self.bytes, byte + AHEAD);
+            let window = self.bytes[byte..].first_chunk().expect("the bytes are padded");
+            *group = groups::unpack(window, header.width())
+                .map(|distance| distance.wrapping_add(header.least as u32));
+        }
+    }
+
     /// Starts loading one number.
     #[inline]
     pub fn prefetch(&self, index: usize) {
@@ -256,6 +286,12 @@ mod tests {
             let frames = Frames::from_ranges(len, |range| range.map(number), &Workers::new(2));
             assert!((0..len).all(|index| frames.get(index) == number(index)));
             assert!((1..len).all(|index| frames.get_two(index - 1) == [number(index - 1), number(index)]));
+            let mut scanned = Vec::<u32>::new();
+            frames.scan(len / 3..len, |numbers| {
+                scanned.extend(numbers);
+                ControlFlow::Continue(())
+            });
+            assert!(scanned.into_iter().eq((len / 3..len).map(|index| number(index) as u32)));
             assert!(frames.range(len / 3..len).eq((len / 3..len).map(number)));
         }
     }

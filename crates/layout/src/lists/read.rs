@@ -1,8 +1,8 @@
 //! The two ways to read lists: a row by itself, or all rows of a piece as one stream.
 
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 
-use phantom_format::groups::GROUP;
+use phantom_format::groups::{GROUP, WINDOW};
 
 use crate::compress::{Frames, Sums};
 use crate::entry::Entry;
@@ -21,7 +21,7 @@ impl Entries<'_> {
     /// Moves entries to the start of `out`, and says how many. The last eight places are only overwritten.
     #[inline(always)]
     pub fn unpack(&mut self, out: &mut [Entry]) -> usize {
-        self.0.unpack(bytemuck::cast_slice_mut(out), |_| 0)
+        self.0.unpack(bytemuck::cast_slice_mut(out), 2 * WINDOW, |_| 0)
     }
 }
 
@@ -68,16 +68,22 @@ impl Sweep<'_> {
         let mut rows = 0;
         let mut last = 0;
         let mut overshoot = 0;
-        self.offsets.range(row + 1..self.rows.end + 1).any(|end| {
-            let end = end as usize - start;
-            let kept = end.min(len);
-            firsts[kept] = 1;
-            ends[rows] = (row as u32, kept as u32);
-            rows += usize::from(kept > last);
-            last = kept;
-            overshoot = end - kept;
-            row += 1;
-            end >= len
+        self.offsets.scan(row + 1..self.rows.end + 1, |row_ends| {
+            for &end in row_ends {
+                // No row is so long that this wraps around before the chunk is full.
+                let end = end.wrapping_sub(start as u32) as usize;
+                let kept = end.min(len);
+                firsts[kept] = 1;
+                ends[rows] = (row as u32, kept as u32);
+                rows += usize::from(kept > last);
+                last = kept;
+                row += 1;
+                if end >= len {
+                    overshoot = end - len;
+                    return ControlFlow::Break(());
+                }
+            }
+            ControlFlow::Continue(())
         });
         self.is_at_row_start = overshoot == 0;
         self.rows.start = row - usize::from(overshoot > 0);
@@ -88,7 +94,9 @@ impl Sweep<'_> {
             // This moves the lowest bit of each byte into the highest byte.
             (bytes.wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8
         };
-        self.sums.unpack(bytemuck::cast_slice_mut(&mut entries[..len + GROUP]), restarts);
+        // The processor's own prefetching loses track while the caller works on a chunk.
+        const AHEAD: usize = 2048;
+        self.sums.unpack(bytemuck::cast_slice_mut(&mut entries[..len + GROUP]), AHEAD, restarts);
         Some((len, rows))
     }
 }
