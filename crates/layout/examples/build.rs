@@ -8,6 +8,7 @@
 //! `DIR` must hold one snapshot. The nodes of a group are built one after another, each from its stored bytes. `seconds`
 //! is the slowest node's time. The other figures are sums over the nodes, for each edge of the graph: processor time,
 //! the stored bytes, the most memory that was resident (the stored bytes included), and the finished layout.
+//! Each `estimate` is the prediction of the figure before it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
 use phantom_format::graph::{Topology, decode_keys};
-use phantom_layout::{Assignment, Census, Layout, Mirroring};
+use phantom_layout::{Assignment, Census, Layout, Mirroring, estimate};
 use phantom_runtime::{Workers, memory};
 use phantom_storage::{BlobId, Folder, Kind, Store};
 
@@ -40,18 +41,23 @@ async fn main() -> Result<()> {
     memory::tune_heap(workers.threads());
     let shards = read_shards(folder).await?;
 
-    println!("nodes,seconds,processor_ns,stored_bytes,peak_bytes,layout_bytes,vertices,mirrors,phantoms");
+    println!(
+        "nodes,seconds,processor_ns,stored_bytes,peak_bytes,estimate,layout_bytes,estimate,mirrors,phantoms"
+    );
     for nodes in group_sizes {
+        let nodes = nodes.parse()?;
         let Cost { seconds, processor_seconds, stored_bytes, peak_bytes, census } =
-            build_group(&shards, nodes.parse()?, mirroring, &workers)?;
+            build_group(&shards, nodes, mirroring, &workers)?;
+        let predicted = estimate(census.vertices, census.edges, nodes, mirroring);
         let an_edge = |total: u64| total as f64 / census.edges as f64;
         println!(
-            "{nodes},{seconds:.3},{:.0},{:.2},{:.2},{:.2},{:.3},{:.3},{:.3}",
+            "{nodes},{seconds:.3},{:.0},{:.2},{:.2},{:.2},{:.2},{:.2},{:.3},{:.3}",
             an_edge((processor_seconds * 1e9) as u64),
             an_edge(stored_bytes),
             an_edge(peak_bytes),
+            an_edge(predicted.build_peak * nodes as u64),
             an_edge(census.bytes),
-            an_edge(census.vertices),
+            an_edge(predicted.census.bytes * nodes as u64),
             an_edge(census.mirrors),
             an_edge(census.phantoms),
         );

@@ -156,14 +156,21 @@ pub fn estimate(vertices: u64, edges: u64, nodes: usize, mode: Mirroring) -> Est
         }
     };
 
+    // The bytes of an entry that points at one of `limit` things, and what longer rows save of them by their smaller
+    // gaps. These too are fitted, in `journal/compressed-layout.md`.
     let width = |limit: f64| (2.0 * limit).max(2.0).log2() / 8.0;
+    let lists = |entries: f64, rows: f64, limit: f64| {
+        let saved = (1.4 * (entries / rows.max(1.0)).max(1.0).log2() - 2.3).max(0.0) / 8.0;
+        entries * (width(limit) - saved).max(0.5)
+    };
     // A terminal is listed twice, by its number and by its master. A mirror has an offset here, and a terminal at
     // the peer. A master has a key, a degree and four offsets. Each edge that is no phantom has two entries.
-    let terminal = width(masters) + width(mirrors + phantoms);
-    let mirror_bytes = mirrors * (4.0 + terminal);
-    let attached = (held - cut) * 2.0 * width(masters + mirrors)
-        + (cut - phantoms) * (width(masters) + width(masters + mirrors));
-    let bytes = masters * 32.0 + attached + phantoms * 2.0 * terminal + mirror_bytes;
+    let terminal = 0.85 * width(masters) + width(mirrors / 2.0 + phantoms);
+    let mirror_bytes = mirrors * (1.5 + terminal);
+    let members = cut - phantoms;
+    let attached = lists(2.0 * (held - cut) + members, 2.0 * masters, masters + mirrors)
+        + lists(members, mirrors, masters);
+    let bytes = masters * 12.0 + attached + phantoms * 2.0 * terminal + mirror_bytes;
     let census = Census {
         vertices: masters as u64,
         edges: held as u64,
@@ -176,11 +183,14 @@ pub fn estimate(vertices: u64, edges: u64, nodes: usize, mode: Mirroring) -> Est
     };
     // While the topologies are held, so are keys and degrees, the members' links and the terminals. Beside those are
     // either the counters and the phantoms of two cuts, or the pairs of one shard, of which a node has at least eight.
-    let slots = (cut - phantoms) * 2.5 + (mirrors + 2.0 * phantoms) * width(masters);
+    let stored_link = (width(vertices as f64) - 0.5).max(1.0);
+    let slots = members * stored_link + (mirrors + 2.0 * phantoms) * width(masters);
     let cuts = if nodes > 1.0 { 2.0 * (masters * 16.0 + phantoms / (nodes - 1.0) * 32.0) } else { 0.0 };
     let pairs = (2.0 * held - cut) * 8.0 / (32.0 / nodes).max(8.0);
-    let covering = held * 5.0 + masters * 16.0 + slots + cuts.max(pairs);
-    // The lists are joined a little ahead of freeing their parts, and a side's terminals are sorted all at once.
-    let assembling = bytes * 1.1 + (mirrors / 2.0 + phantoms) * 8.0;
-    Estimate { census, build_peak: covering.max(assembling) as u64 }
+    let covering = 2.0 * held * stored_link + masters * 16.0 + slots + cuts.max(pairs);
+    // The rows replace the topologies as they are sorted, and a side's terminals are sorted all at once.
+    let assembling = bytes * 1.1 + (masters * 8.0 + pairs).max((mirrors / 2.0 + phantoms) * 8.0);
+    // Each thread's buffers, and the ends of huge pages, are what count in a small layout.
+    let scratch = (held * 4.0).min(16e6);
+    Estimate { census, build_peak: (covering.max(assembling) + scratch) as u64 }
 }
