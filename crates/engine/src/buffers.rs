@@ -3,8 +3,8 @@
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use crate::bits::Bits;
-use crate::cells::Cells;
+use crate::bits::{BLOCK, Bits};
+use crate::cells::{Cells, Words};
 use crate::update::Update;
 use crate::vertex::Context;
 
@@ -22,6 +22,8 @@ pub(crate) struct Buffers<U: Update> {
     pub inbox: Cells<U>,
     /// The proxies whose inbox counts. After those, each side's terminals that have something to send.
     pub reached: Bits,
+    /// By block: the words whose masters last sent in every lane whose graph has them.
+    pub settled: Words,
     /// The masters that are a target in any lane, once a superstep has needed that.
     pub targets: OnceLock<Bits>,
     /// For each side, how many mirrors have used their outbox.
@@ -44,6 +46,7 @@ impl<U: Update> Buffers<U> {
             sending: Bits::with_workers(proxies, &context.workers),
             inbox: Cells::unzeroed(proxies, masters, &context.workers, &context.pool),
             reached: Bits::with_workers(proxies + terminals, &context.workers),
+            settled: Words::zeroed(masters.div_ceil(BLOCK), &context.workers),
             targets: OnceLock::new(),
             mirrors_copying: Default::default(),
             mirrors_merging: Default::default(),

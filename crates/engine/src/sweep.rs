@@ -36,6 +36,12 @@ impl<'a> Run<'a> {
         self.context.pass
     }
 
+    /// Starts loading the words that some sets have for the runs after this one.
+    #[inline(always)]
+    pub fn prefetch_after<const N: usize>(&self, sets: [&Bits; N]) {
+        sets.into_iter().for_each(|set| set.prefetch_after(self.masters.start));
+    }
+
     /// Each word of `set` that may have members in the run: the number of its first bit, and those members.
     #[inline]
     pub fn words<'s>(&self, set: &'s Bits) -> impl Iterator<Item = (usize, u64)> + 's {

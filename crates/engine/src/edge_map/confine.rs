@@ -86,7 +86,8 @@ impl Engine {
         note: impl Fn(usize, U::Wire) + Sync,
     ) -> Result<Bits, Broken> {
         let buffers = Buffers::<U>::new(&self.context);
-        let senders = gather(&buffers, self, sets).senders;
+        let sources: Vec<_> = sets.iter().map(|&(lane, set)| (lane, set, set)).collect();
+        let senders = gather(&buffers, self, &sources, false).senders;
         let heard = Bits::new(self.plan.marks);
         let listener: &Listener<U> = &|marks, values| {
             let mut heard = heard.appender();

@@ -46,12 +46,14 @@ pub(crate) trait Kernel: Send + Sync {
     /// The memory that it has used.
     fn size(&self) -> usize;
 
-    /// Carries what the participants send to their targets, and gives the barrier's tally.
+    /// Carries what the participants send to their targets, and gives the barrier's tally. `is_repeat` promises that
+    /// the last superstep had the same lanes and graphs, and that no other lane has been used since before it.
     fn superstep<'a>(
         &'a self,
         engine: &'a mut Engine,
         direction: Direction,
         participants: &'a [Participant<'a>],
+        is_repeat: bool,
     ) -> BoxFuture<'a, Result<Tally, Broken>>;
 }
 
@@ -69,12 +71,13 @@ impl<U: Update> Kernel for Buffers<U> {
         engine: &'a mut Engine,
         direction: Direction,
         participants: &'a [Participant<'a>],
+        is_repeat: bool,
     ) -> BoxFuture<'a, Result<Tally, Broken>> {
         Box::pin(async move {
             let context = engine.context.clone();
             let masters = context.masters();
-            let sending: Vec<_> = participants.iter().map(|it| (it.lane, it.sending)).collect();
-            let Gathered { lanes, senders } = lanes::gather(self, engine, &sending);
+            let sources: Vec<_> = participants.iter().map(|it| (it.lane, it.sending, it.subgraph)).collect();
+            let Gathered { lanes, senders } = lanes::gather(self, engine, &sources, is_repeat);
             let tally = Tally { lanes, ..engine.tally() };
             engine.clear(&Vec::from_iter(participants.iter().map(|participant| participant.sending)));
 

@@ -59,6 +59,7 @@ impl<M: Message> Search<M> {
         self.depth += 1;
         let Self { mailbox, unseen, frontier, .. } = &*self;
         graph.sweep(&mailbox.lane().reached, |run| {
+            run.prefetch_after([&unseen.bits, &frontier.bits]);
             mailbox.for_receivers(&run, |found| {
                 unseen.bits.remove_word(found.first, found.members);
                 frontier.bits.insert_word(found.first, found.members);

@@ -63,6 +63,7 @@ impl<M: Message> Mailbox<M> {
     pub(crate) fn send_from(&self, run: &Run, set: &Bits, mut message: impl FnMut(Vertex) -> M) {
         let boxes = self.lane.boxes_in(run);
         let mut messages = [M::NOTHING; 64];
+        run.prefetch_after([set, &self.lane.sending, &self.lane.reached]);
         for (first, members) in run.words(set) {
             boxes.prefetch_next_run(first, members);
             for v in run.vertices(first, members) {
@@ -85,6 +86,7 @@ impl<M: Message> Mailbox<M> {
     #[inline(always)]
     pub(crate) fn for_receivers(&self, run: &Run, mut visit: impl FnMut(Receivers<M>)) {
         let boxes = self.lane.boxes_in(run);
+        run.prefetch_after([&self.lane.sending, &self.lane.reached]);
         for (first, candidates) in run.words(&self.lane.reached) {
             let mut members = candidates;
             if !M::IS_BIT {

@@ -14,6 +14,7 @@ use super::boxes::{Boxes, SIDES, Side};
 use crate::bits::Bits;
 use crate::buffers::TOO_WIDE_TO_MERGE;
 use crate::checkpoint::Persist;
+use crate::confinement::Subgraph;
 use crate::edge_map::Kernel;
 use crate::engine::Engine;
 use crate::meter::Cost;
@@ -71,6 +72,8 @@ pub(crate) struct Store {
     pub width: usize,
     pub kernel: Box<dyn Kernel>,
     lanes: Mutex<Vec<Weak<Lane>>>,
+    /// The lanes and graphs of its last superstep. It is empty if any other lane has been used since before that.
+    last_superstep: Mutex<Vec<(usize, Weak<Bits>)>>,
 }
 
 impl Store {
@@ -85,6 +88,7 @@ impl Store {
             width,
             kernel,
             lanes: Mutex::new((0..width).map(|_| Weak::new()).collect()),
+            last_superstep: Mutex::default(),
         })
     }
 
@@ -97,11 +101,26 @@ impl Store {
         self.lanes.lock().iter().any(|lane| lane.strong_count() == 0)
     }
 
+    /// Is given a superstep's lanes and their graphs, unless it leaves some lane out. Says whether it repeats the last.
+    pub fn note_superstep(&self, all_lanes: Option<&[(usize, &Subgraph)]>) -> bool {
+        let lanes = all_lanes.unwrap_or_default().iter();
+        let lanes: Vec<_> =
+            lanes.map(|(lane, subgraph)| (*lane, Arc::downgrade(&subgraph.vertices))).collect();
+        let mut last = self.last_superstep.lock();
+        let was_there = |(lane, graph): &(usize, Weak<Bits>)| {
+            last.iter().any(|old| old.0 == *lane && old.1.ptr_eq(graph))
+        };
+        let is_repeat = !lanes.is_empty() && lanes.len() == last.len() && lanes.iter().all(was_there);
+        *last = lanes;
+        is_repeat
+    }
+
     /// Gives a lane the first free place.
     fn place(self: &Arc<Self>, lane: Weak<Lane>, pass: PassId) -> Place {
         let mut lanes = self.lanes.lock();
         let position = lanes.iter().position(|lane| lane.strong_count() == 0).expect("the store has room");
         lanes[position] = lane;
+        self.last_superstep.lock().clear();
         Place { store: self.clone(), boxes: Boxes::new(self, position, pass) }
     }
 }

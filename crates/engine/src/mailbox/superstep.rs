@@ -68,11 +68,13 @@ async fn carry(engine: &mut Engine, requests: &[EdgeMap], positions: &[usize]) -
     let participants = positions.iter().zip(requests).map(|(&lane, request)| Participant {
         lane,
         sending: &request.lane.sending,
+        subgraph: &request.subgraph.vertices,
         targets: &request.targets,
         reached: &request.lane.reached,
     });
     let participants: Vec<_> = participants.collect();
-    let tally = store.kernel.superstep(engine, requests[0].direction, &participants).await?;
+    let is_repeat = store.note_superstep(absent.is_empty().then_some(&subgraphs));
+    let tally = store.kernel.superstep(engine, requests[0].direction, &participants, is_repeat).await?;
 
     absent.iter().zip(contents).for_each(|(lane, contents)| lane.put_back(engine, contents));
     Ok(engine.end(tally))
