@@ -13,6 +13,7 @@ use phantom_engine::{Direction, Field, Graph, Output, Real, Result, Search};
 use serde::Deserialize;
 
 use crate::algorithm::{Algorithm, Sources};
+use crate::deep;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -60,7 +61,14 @@ async fn add_dependencies(mut graph: Graph, score: Field<f64>) -> Result<()> {
 
     // A vertex's paths are the sum of those of its neighbours one level nearer, which is what the search carries.
     let mut search = Search::carrying(&mut graph, &source, Direction::Out, Real::ONE);
-    while search.advance_with(&mut graph, |v, paths| sigma.set(v, paths)).await? {
+    loop {
+        if search.is_too_deep(&mut graph, None).await? {
+            drop((search, sigma, levels));
+            return deep::add_dependencies(&mut graph, &score).await;
+        }
+        if !search.advance_with(&mut graph, |v, paths| sigma.set(v, paths)).await? {
+            break;
+        }
         graph.push_set(&mut levels, search.frontier());
     }
     // The last frontier was empty. The source is in no level, since it does not depend on itself.

@@ -1,10 +1,11 @@
 //! Breadth-first search: each reached vertex's distance to the nearest source, and with `paths` its parent.
 
 use bytemuck::{Pod, Zeroable};
-use phantom_engine::{Direction, Graph, Key, Levels, Merge, Output, Result, Search};
+use phantom_engine::{Direction, Graph, Key, Levels, Merge, Output, Result, Search, Vertices};
 use serde::Deserialize;
 
 use crate::algorithm::{Algorithm, Sources};
+use crate::deep;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -29,7 +30,14 @@ impl Algorithm for Bfs {
         graph.add_level(&mut distance, &sources);
 
         let mut search = Search::new(graph, &sources, self.direction);
-        while Some(search.depth()) != self.max_depth && search.advance(graph).await? {
+        while Some(search.depth()) != self.max_depth {
+            if !self.paths && search.is_too_deep(graph, self.max_depth).await? {
+                drop((search, distance));
+                return self.by_cascades(graph, &sources).await;
+            }
+            if !search.advance(graph).await? {
+                break;
+            }
             graph.add_level(&mut distance, search.frontier());
         }
         if self.paths {
@@ -55,6 +63,12 @@ impl Algorithm for Bfs {
 }
 
 impl Bfs {
+    async fn by_cascades(&self, graph: &mut Graph, sources: &Vertices) -> Result<Output> {
+        let distance = deep::distances::<u32>(graph, sources, self.direction, self.max_depth).await?;
+        let reached = graph.filter(&graph.vertices(), |v| distance.get(v) != deep::UNREACHED);
+        Ok(graph.output(&reached, |v| distance.get(v)))
+    }
+
     /// Finds all parents in one more superstep, so that the search itself still takes one bit a message. Of a vertex's
     /// neighbours, none is more than one step nearer, so the nearest with the smallest id is its parent.
     async fn with_parents(&self, graph: &mut Graph, distance: &Levels) -> Result<Output> {

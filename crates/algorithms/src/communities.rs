@@ -70,7 +70,10 @@ impl Protocol for Vote {
     type State = Voter;
     type Items = List<i64>;
     type Message = i64;
-    const EDGES: Edges = Edges::EachBothWays;
+
+    fn edges(&self) -> Edges {
+        Edges::EachBothWays
+    }
 
     fn send(&self, voter: &mut Voter, _: Row<List<i64>>) -> i64 {
         voter.label

@@ -12,6 +12,7 @@ mod bfs;
 mod cc;
 mod communities;
 mod cycles;
+mod deep;
 mod degree;
 mod edge_column;
 mod entry;

@@ -109,7 +109,10 @@ impl Protocol for ListNeighbours {
     type State = State;
     type Items = List<u64>;
     type Message = u64;
-    const EDGES: Edges = Edges::EachBothWays;
+
+    fn edges(&self) -> Edges {
+        Edges::EachBothWays
+    }
 
     fn send(&self, state: &mut State, _: Row<List<u64>>) -> u64 {
         state.name
@@ -136,7 +139,10 @@ impl Protocol for CountEdges {
     type State = State;
     type Items = List<u64>;
     type Message = Entries;
-    const EDGES: Edges = Edges::Along(Direction::Both);
+
+    fn edges(&self) -> Edges {
+        Edges::Along(Direction::Both)
+    }
 
     fn send(&self, state: &mut State, row: Row<List<u64>>) -> Entries {
         std::array::from_fn(|_| state.next_to_send(&row).inspect(|_| state.sent += 1).unwrap_or(0))

@@ -112,7 +112,10 @@ impl Protocol for Announcements {
     type State = Bound;
     type Items = Counters;
     type Message = Fall;
-    const EDGES: Edges = Edges::Along(Direction::Both);
+
+    fn edges(&self) -> Edges {
+        Edges::Along(Direction::Both)
+    }
 
     /// Falls to the highest level that enough neighbours reach.
     #[inline]

@@ -1,5 +1,6 @@
 //! Whole passes, checked against the reference.
 
+mod deep;
 mod rig;
 mod stages;
 

@@ -10,7 +10,7 @@ use phantom_algorithms::{
     Budget, Cadence, Copies, Footprint, Input, Keeper, Outcome, Pass, PassReport, Prices, Registry,
 };
 use phantom_format::columns::Bitmap;
-use phantom_format::graph::{Part, build_shards};
+use phantom_format::graph::{Part, Topology, build_shards, link_shards};
 use phantom_format::jobs::{Id, Job};
 use phantom_layout::{Assignment, Census, Layout, Mirroring};
 use phantom_reference::{Cell, Graph, Value, solve};
@@ -83,7 +83,18 @@ pub struct Rig {
 
 impl Rig {
     pub fn new(edges: &[(i64, i64)], shape: Shape) -> Self {
-        let mut shards: Vec<_> = build_shards(&[], edges, SHARDS).into_iter().map(Some).collect();
+        Self::of_shards(build_shards(&[], edges, SHARDS), edges, shape)
+    }
+
+    /// Gives each shard a range of ids, which cuts few edges if those join near ids. Ids start at 0 and have no gaps.
+    pub fn placed(edges: &[(i64, i64)], shape: Shape) -> Self {
+        let ids: Vec<i64> = (0..=edges.iter().map(|&(a, b)| a.max(b)).max().unwrap_or(0)).collect();
+        let keys = ids.chunks(ids.len().div_ceil(SHARDS as usize)).map(Vec::from).collect();
+        Self::of_shards(link_shards(keys, edges), edges, shape)
+    }
+
+    fn of_shards(shards: Vec<(Vec<i64>, Topology)>, edges: &[(i64, i64)], shape: Shape) -> Self {
+        let mut shards: Vec<_> = shards.into_iter().map(Some).collect();
         let keys: Vec<_> = shards.iter().flatten().map(|(keys, _)| keys.clone()).collect();
         let ranks = (0..SHARDS).map(|shard| shard % shape.nodes as u32).collect();
         let sizes = keys.iter().map(|keys| keys.len() as u32).collect();

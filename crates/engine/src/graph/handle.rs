@@ -186,6 +186,13 @@ impl Graph {
     pub async fn alone(&mut self) -> Result<()> {
         if !self.is_alone {
             self.meter.note(|reading| reading.limit_lanes(MOST_IN_TURN));
+        }
+        self.go_on_alone().await
+    }
+
+    /// As [`alone`](Self::alone), for a phase that is too rare to have a say in how many tasks share the pass.
+    pub(super) async fn go_on_alone(&mut self) -> Result<()> {
+        if !self.is_alone {
             self.ask(Request::Alone).await?;
             self.is_alone = true;
         }

@@ -5,6 +5,7 @@
 //! on those ([`search`], [`sources`]), and the [`output`].
 
 mod addresses;
+mod depth;
 mod edges;
 mod handle;
 mod output;

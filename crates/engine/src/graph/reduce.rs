@@ -98,7 +98,7 @@ impl Graph {
         Ok(())
     }
 
-    async fn merge_nodes<M: Merge>(&mut self, here: M, is_recorded: bool) -> Result<M> {
+    pub(super) async fn merge_nodes<M: Merge>(&mut self, here: M, is_recorded: bool) -> Result<M> {
         let reduction = Reduction {
             kind: TypeId::of::<M>(),
             is_recorded,

@@ -79,6 +79,18 @@ impl Real {
         if self.exponent == 0 { self.fraction } else { self.to_wide().to_f64() }
     }
 
+    /// Its exact value as plain data, for a table or a sparse push. All zeros is [`ZERO`](Self::ZERO).
+    #[inline]
+    pub fn to_bits(self) -> [u64; 2] {
+        [self.fraction.to_bits(), self.exponent as u64]
+    }
+
+    /// The inverse of [`to_bits`](Self::to_bits).
+    #[inline]
+    pub fn from_bits([fraction, exponent]: [u64; 2]) -> Self {
+        Self { fraction: f64::from_bits(fraction), exponent: exponent as i64 }
+    }
+
     #[inline(always)]
     pub(crate) fn is_zero(self) -> bool {
         self.fraction == 0.0
@@ -119,7 +131,11 @@ impl Real {
 impl Add for Real {
     type Output = Self;
 
+    #[inline]
     fn add(self, other: Self) -> Self {
+        if self.exponent == other.exponent && self.is_moderate() && other.is_moderate() {
+            return Self { fraction: self.fraction + other.fraction, exponent: self.exponent };
+        }
         Self::from_wide(self.to_wide().plus(other.to_wide()))
     }
 }

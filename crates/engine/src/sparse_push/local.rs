@@ -2,8 +2,6 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use phantom_layout::Layout;
-
 use super::protocol::Protocol;
 use super::receivers::{Receivers, Repeated};
 use super::senders::{Sender, Task, WEIGHT, tasks};
@@ -35,7 +33,7 @@ pub(super) fn deliver_locally<P: Protocol>(
             let message = |position: u32| Repeated { message: list[position as usize].message, repeats: 0 };
             let mut staging = receivers.staging(message, (threads > 1).then_some(stripes));
             while let Some(task) = tasks.get(next_task.fetch_add(1, Relaxed)) {
-                stage_task::<P>(task, &receivers.context.layout, targets, &mut staging);
+                stage_task(task, receivers, targets, &mut staging);
             }
         }
     });
@@ -44,13 +42,14 @@ pub(super) fn deliver_locally<P: Protocol>(
 /// Stages a task's messages, each by its sender's position in its list.
 fn stage_task<P: Protocol>(
     task: &Task<P::Message>,
-    layout: &Layout,
+    receivers: &Receivers<P>,
     targets: &Bits,
     staging: &mut Staging<impl Sink>,
 ) {
+    let layout = &*receivers.context.layout;
     let masters = layout.numbering.masters();
     let master = |sender: &Sender<P::Message>| sender.master as usize;
-    for flow in P::EDGES.flows() {
+    for flow in receivers.protocol.edges().flows() {
         let neighbours = &layout.sides[flow.side].neighbours;
         let mut walk = Walk::new(|block| {
             stage(block, block.below(masters) & block.within(targets, flow.skip_mutual), staging)

@@ -16,7 +16,7 @@ pub trait Protocol: Sync {
     type Message: Pod + Ord + Send + Sync;
 
     /// Which edges messages travel along.
-    const EDGES: Edges;
+    fn edges(&self) -> Edges;
 
     /// The message of a vertex in the frontier. If the vertex is then made to wait, the change to its state is undone,
     /// so it must leave its row alone.
@@ -34,7 +34,9 @@ pub trait Protocol: Sync {
     ) -> bool;
 
     /// Which column of a row receiving a message works on, if any, so that it can be loaded ahead.
-    fn column(&self, state: Self::State, message: Self::Message) -> Option<u32>;
+    fn column(&self, _state: Self::State, _message: Self::Message) -> Option<u32> {
+        None
+    }
 
     /// When a frontier is too large, those with the less urgent messages wait.
     fn urgency(&self, _message: Self::Message) -> u8 {

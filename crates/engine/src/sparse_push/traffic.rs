@@ -198,7 +198,7 @@ impl<P: Protocol> Traffic for PushTraffic<'_, P> {
         let mut notes = NOTES.take();
         // Each of a hub's rows may round its part up, and a note is written before it is known to count.
         notes.resize(notes.len().max(2 * (task.weight + 8)), Note::default());
-        for (tag, &flow) in P::EDGES.flows().iter().enumerate() {
+        for (tag, &flow) in self.receivers.protocol.edges().flows().iter().enumerate() {
             let sorted = self.route(task, rows, flow, &mut notes, &mut staging);
             batch.clear(tag);
             send(&self.layout.sides[flow.side], sorted, messages, batch, exchange);
@@ -208,7 +208,7 @@ impl<P: Protocol> Traffic for PushTraffic<'_, P> {
 
     fn consume(&self, from: usize, bytes: &[u8], Scratch { batch, .. }: &mut Self::Scratch, alone: bool) {
         batch.decode(bytes);
-        let flow = P::EDGES.flows()[batch.tag];
+        let flow = self.receivers.protocol.edges().flows()[batch.tag];
         let side = &self.layout.sides[1 - flow.side];
         let is_target = self.targets.test();
         let values = &batch.values[..];

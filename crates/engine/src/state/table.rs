@@ -25,6 +25,8 @@ pub struct Table<T, I>(pub(crate) Arc<Rows<T, I>>);
 /// What the rows of a table hold.
 pub trait Items: Sized + Send + Sync + 'static + sealed::Layout {}
 
+/// No rows at all, for a [sparse push](crate::Graph::sparse_push) that needs only the values.
+impl Items for () {}
 impl Items for Counters {}
 impl<T: Pod + Send + Sync> Items for List<T> {}
 
@@ -47,6 +49,19 @@ mod sealed {
 
         /// What all rows cost at their longest.
         fn cost() -> Cost;
+    }
+
+    impl Layout for () {
+        const PER_NEIGHBOUR: u32 = 0;
+
+        #[inline]
+        fn width(_: u32) -> usize {
+            0
+        }
+
+        fn cost() -> Cost {
+            Cost::default()
+        }
     }
 
     impl Layout for Counters {
@@ -207,7 +222,8 @@ impl<T: Pod + Send + Sync> Row<'_, List<T>> {
 impl<T: Pod + Send, I: Items> Table<T, I> {
     /// The most that it costs.
     pub(crate) fn cost() -> Cost {
-        Cost { vertex_bits: 8 * (size_of::<Head<T>>() + SPARE + SMALLEST_UNIT) as u64, ..I::cost() }
+        let slack = if I::PER_NEIGHBOUR == 0 { 0 } else { SPARE + SMALLEST_UNIT };
+        Cost { vertex_bits: 8 * (size_of::<Head<T>>() + slack) as u64, ..I::cost() }
     }
 
     pub(crate) fn new(
