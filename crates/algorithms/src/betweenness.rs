@@ -63,7 +63,7 @@ async fn add_dependencies(mut graph: Graph, score: Field<f64>) -> Result<()> {
     let mut search = Search::carrying(&mut graph, &source, Direction::Out, Real::ONE);
     loop {
         if search.is_too_deep(&mut graph, None).await? {
-            drop((search, sigma, levels));
+            search.give_up(&mut graph).await?;
             return deep::add_dependencies(&mut graph, &score).await;
         }
         if !search.advance_with(&mut graph, |v, paths| sigma.set(v, paths)).await? {

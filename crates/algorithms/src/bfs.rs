@@ -32,7 +32,7 @@ impl Algorithm for Bfs {
         let mut search = Search::new(graph, &sources, self.direction);
         while Some(search.depth()) != self.max_depth {
             if !self.paths && search.is_too_deep(graph, self.max_depth).await? {
-                drop((search, distance));
+                search.give_up(graph).await?;
                 return self.by_cascades(graph, &sources).await;
             }
             if !search.advance(graph).await? {

@@ -66,14 +66,14 @@ impl Survey {
 
 impl<M: Message> Search<M> {
     /// Whether the program would end sooner by giving the search up, and using cascades of
-    /// [sparse pushes](Graph::sparse_push) instead. If so, it now runs [alone](Graph::alone).
+    /// [sparse pushes](Graph::sparse_push) instead. If so, [`give_up`](Self::give_up) next.
     ///
     /// Ask before every step, which is nearly always free. In a rehearsal the answer is yes at once, so that the
     /// cascades' memory is reserved. So the rest of the search may make no further containers.
     pub async fn is_too_deep(&self, graph: &mut Graph, max_depth: Option<u64>) -> Result<bool> {
         let max_depth = max_depth.unwrap_or(u64::MAX);
         let depth = self.depth();
-        let is_too_deep = match graph.job.allowance {
+        Ok(match graph.job.allowance {
             _ if max_depth <= 2 * FIRST_DEPTH => false,
             Allowance::Measured { .. } => true,
             _ if !(depth.is_multiple_of(FIRST_DEPTH) && (depth / FIRST_DEPTH).is_power_of_two()) => false,
@@ -82,11 +82,13 @@ impl<M: Message> Search<M> {
                 let here = self.survey(graph);
                 graph.merge_nodes(here, true).await?.favours_cascades(depth, max_depth, tasks)
             }
-        };
-        if is_too_deep {
-            graph.go_on_alone().await?;
-        }
-        Ok(is_too_deep)
+        })
+    }
+
+    /// Frees the search, and then runs the rest of the program [alone](Graph::alone).
+    pub async fn give_up(self, graph: &mut Graph) -> Result<()> {
+        drop(self);
+        graph.go_on_alone().await
     }
 
     fn survey(&self, graph: &Graph) -> Survey {
