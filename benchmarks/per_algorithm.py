@@ -3,7 +3,7 @@
     python benchmarks/per_algorithm.py DATA OLD_BINARY NEW_BINARY [--repeats 3] [--only pagerank,night]
 
 DATA is a folder that `phantom generate` wrote. Each binary gets a cluster of its own, and they take turns.
-The figures are medians. Answers are not verified here: `phantom bench` does that.
+Every pass runs on all nodes. The figures are medians. Answers are not verified here: `phantom bench` does that.
 """
 
 import argparse
@@ -23,6 +23,10 @@ class Cluster:
     def __init__(self, binary, folder):
         self.binary = binary
         self.folder = folder
+        usage = subprocess.run(
+            [binary, "submit", "--help"], check=True, capture_output=True, text=True
+        ).stdout
+        self.one_group = ["--groups", 1] if "--groups" in usage else []
 
     def run(self, *words):
         command = [self.binary, *map(str, words), "--json"]
@@ -34,7 +38,7 @@ class Cluster:
         for process in processes:
             (process / "clear_refs").write_text("5")  # Resets the peak.
         before = sum(map(cpu_seconds, processes))
-        self.run("submit", "graph", jobs, "--wait")
+        self.run("submit", "graph", jobs, "--wait", *self.one_group)
         spent = sum(map(cpu_seconds, processes)) - before
         peak = sum(map(peak_mebibytes, processes))
         report = self.run("report")
