@@ -10,7 +10,6 @@ use super::search::Search;
 use crate::error::Result;
 use crate::mailbox::Message;
 use crate::merge::Merge;
-use crate::sparse_push::BETWEEN_BARRIERS;
 
 /// A search is judged at this depth, and whenever its depth has doubled since. Skewed graphs end well before it.
 const FIRST_DEPTH: u64 = 24;
@@ -18,8 +17,8 @@ const FIRST_DEPTH: u64 = 24;
 /// The supersteps that a cascade takes to cross a well-placed graph, however small.
 const LEAST_CROSSINGS: f64 = 16.0;
 
-/// About how many vertices a cascade visits in one superstep.
-const VERTICES_A_SUPERSTEP: f64 = (BETWEEN_BARRIERS / 32) as f64;
+/// About how many vertices a cascade settles in the time of a barrier between machines.
+const VERTICES_A_BARRIER: f64 = 8192.0;
 
 /// How much more often the worst path crosses between nodes than the average edge does.
 const WORST_PATH: f64 = 4.0;
@@ -59,7 +58,7 @@ impl Survey {
         let last_level = (depth as f64 * growth).min(max_depth as f64);
         let cut = self.slot_ends as f64 / self.edge_ends.max(1) as f64;
         let crossings = LEAST_CROSSINGS + last_level * cut * WORST_PATH;
-        let cascade = crossings + self.vertices as f64 / VERTICES_A_SUPERSTEP;
+        let cascade = crossings + self.vertices as f64 / VERTICES_A_BARRIER;
         self.nodes > 1 && cascade * (tasks as f64) < last_level - depth as f64
     }
 }
