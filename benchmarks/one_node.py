@@ -16,7 +16,7 @@ from per_algorithm import Cluster, batches, cpu_seconds
 
 
 def timed(cluster, threads, *command):
-    """Runs a command, and describes its seconds, the node's core-seconds, and the share of its threads that those are."""
+    """Runs a command, and describes how long it took and how busy it kept the node."""
     process = Path("/proc", str(cluster.run("status")["nodes"][0]["pid"]))
     cpu_before = cpu_seconds(process)
     began = time.monotonic()

@@ -3,7 +3,8 @@
     python benchmarks/per_algorithm.py DATA OLD_BINARY NEW_BINARY [--repeats 3] [--only pagerank,night]
 
 DATA is a folder that `phantom generate` wrote. Each binary gets a cluster of its own, and they take turns.
-Every pass runs on all nodes. The figures are medians. Answers are not verified here: `phantom bench` does that.
+Every pass runs on all nodes. The figures are medians. Answers are not verified here:
+`phantom bench` does that.
 """
 
 import argparse

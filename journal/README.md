@@ -11,6 +11,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 **The engine**
 - [Programs for one job](one-job-programs.md): what the engine supplies, and what that cost
 - [The superstep's inner loops, and sharing them](superstep-kernels.md)
+- [Searches of deep graphs](deep-searches.md): many hops between barriers
 - [Fewer lanes for the same PageRanks](pagerank-lanes.md)
 - [The kernels, once communities were together](after-placement.md)
 - [Thirty-two bits on the wire, with a proof](narrow-numbers.md)
