@@ -11,9 +11,8 @@ from typing import Any, Literal
 
 from ._command import Command, StrPath
 from .errors import InvalidInput
-from .jobs import Batch, Job
+from .jobs import Batch, Id, Job
 
-Id = int | str
 Sources = Id | Iterable[Id]
 Uses = Mapping[str, Job | int]
 

@@ -7,7 +7,7 @@ import dataclasses
 import math
 import tempfile
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, Literal, TypeVar
 
 import pyarrow as pa
@@ -20,6 +20,8 @@ if TYPE_CHECKING:
     import pandas
 
 _T = TypeVar("_T")
+
+Id = int | str
 
 FAILOVER_SECONDS = 120
 """How long a wait goes on while no coordinator answers, as on the command line."""
@@ -106,13 +108,27 @@ class Job:
         """Its time, supersteps, bytes and memory, as `phantom report --json` gives them."""
         return dict(self._command("report", self.id))
 
-    def save(self, out: StrPath, *, top: int | None = None, with_columns: str | Sequence[str] = ()) -> None:
+    def save(
+        self,
+        out: StrPath,
+        *,
+        top: int | None = None,
+        ids: Iterable[Id] | None = None,
+        path_to: Id | None = None,
+        with_columns: str | Sequence[str] = (),
+    ) -> None:
         """Waits, then writes the result as Parquet to a folder or an `s3://` prefix.
 
-        `top` keeps only that many leading rows, in order. `with_columns` adds vertex properties.
+        The nodes can pick a few rows, in order: the `top` so many, those of some `ids`, or the `path_to` a
+        vertex from a source. `with_columns` adds vertex properties.
         `_SUCCESS` is written last, and an earlier download in `out` is removed even if this job fails.
         """
-        options = {"out": out, "top": top, "with": _names(with_columns)}
+        if ids is not None:
+            ids = [ids] if isinstance(ids, str) else list(ids)
+            if not ids and top is None:
+                # Without any flag, the command would fetch every row.
+                top = 0
+        options = {"out": out, "top": top, "id": ids, "path_to": path_to, "with": _names(with_columns)}
         try:
             self.wait()
         except (JobFailed, JobCancelled):
@@ -126,17 +142,29 @@ class Job:
         """Waits, then has the nodes write the result to `to/<name>/`, on a shared disk or in S3."""
         self._command("export", self.id, to=to, **{"with": _names(with_columns)})
 
-    def to_arrow(self, *, top: int | None = None, with_columns: str | Sequence[str] = ()) -> pa.Table:
+    def to_arrow(
+        self,
+        *,
+        top: int | None = None,
+        ids: Iterable[Id] | None = None,
+        path_to: Id | None = None,
+        with_columns: str | Sequence[str] = (),
+    ) -> pa.Table:
         """Waits, then downloads the result. The arguments are those of `save`."""
         with tempfile.TemporaryDirectory(prefix="phantom-result-") as folder:
-            self.save(folder, top=top, with_columns=with_columns)
+            self.save(folder, top=top, ids=ids, path_to=path_to, with_columns=with_columns)
             return pq.read_table(folder)
 
     def to_pandas(
-        self, *, top: int | None = None, with_columns: str | Sequence[str] = ()
+        self,
+        *,
+        top: int | None = None,
+        ids: Iterable[Id] | None = None,
+        path_to: Id | None = None,
+        with_columns: str | Sequence[str] = (),
     ) -> pandas.DataFrame:
         """As `to_arrow`, as a pandas frame."""
-        return self.to_arrow(top=top, with_columns=with_columns).to_pandas()
+        return self.to_arrow(top=top, ids=ids, path_to=path_to, with_columns=with_columns).to_pandas()
 
 
 class Batch(Mapping[str, Job]):

@@ -1,29 +1,39 @@
-//! `result`: downloads one job's result, or prints its leading rows.
+//! `result`: downloads one job's result, or only its leading rows, those of some vertices, or a path.
 
 use std::path::PathBuf;
 
 use anyhow::Result;
-use phantom_api::{JobId, Manifest};
+use phantom_api::{ErrorKind, JobId, MAX_ROWS, RowsRequest};
 use phantom_client::Client;
-use phantom_client::results::{Destination, Table};
+use phantom_client::results::{Destination, Table, pick, top};
 use phantom_format::columns::time::{format_date, format_timestamp};
 use phantom_format::columns::{Kind, Value};
 use serde_json::json;
 
-use super::download::{Nodes, clear, deliver, download, label, read_with_retries};
+use super::download::{blobs_of, clear, deliver, download, label};
 use crate::console::{Console, table};
 use crate::units::count;
 
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("wanted").required(true).multiple(true))]
 pub struct Args {
     /// The job's id, as `jobs` shows it
     id: JobId,
-    /// The folder, or s3://BUCKET/PREFIX, to write Parquet to
-    #[arg(long, value_name = "DIR", required_unless_present = "top")]
+    /// The folder, or s3://BUCKET/PREFIX, to write Parquet to; without it, the chosen rows are printed
+    #[arg(long, value_name = "DIR", group = "wanted")]
     out: Option<PathBuf>,
-    /// Only the N leading rows, which are printed unless --out is given
-    #[arg(long, value_name = "N")]
+    /// Only the N leading rows
+    #[arg(long, value_name = "N", group = "wanted", conflicts_with_all = ["ids", "whole_ids", "path_to"])]
     top: Option<usize>,
+    /// Only the rows of these vertices, separated by commas
+    #[arg(long, value_name = "A,B", value_delimiter = ',', allow_hyphen_values = true, group = "wanted")]
+    ids: Vec<String>,
+    /// As --ids, for one id that may hold a comma; may be repeated
+    #[arg(long = "id", value_name = "A", allow_hyphen_values = true, group = "wanted")]
+    whole_ids: Vec<String>,
+    /// Only the rows on the path from a source to this vertex, for a job that gives `parent`
+    #[arg(long, value_name = "V", allow_hyphen_values = true, group = "wanted", conflicts_with_all = ["ids", "whole_ids"])]
+    path_to: Option<String>,
     /// Vertex properties to add, separated by commas
     #[arg(long, value_name = "COLUMNS", value_delimiter = ',')]
     with: Vec<String>,
@@ -31,34 +41,47 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self, client: &Client, console: &Console) -> Result<()> {
-        let Some(out) = &self.out else {
-            print(&self.leading(client, self.top.unwrap_or_default()).await?, console);
+        let Self { id, out, top, ids, whole_ids, path_to, with } = self;
+        let ids: Vec<_> = ids.into_iter().chain(whole_ids).map(Into::into).collect();
+        let request = RowsRequest {
+            top,
+            ids: (!ids.is_empty()).then_some(ids),
+            path_to: path_to.map(Into::into),
+            with,
+        };
+        let Some(out) = &out else {
+            print(&chosen_rows(client, id, &request).await?, console);
             return Ok(());
         };
-        let label = label(&client.job(self.id).await?, &self.with, self.top);
+        let label = label(&client.job(id).await?, &request);
         // An earlier copy of this very download stays until it is replaced, since it may be the last one there is.
         clear(out, Some(&label)).await?;
-        let rows = match self.top {
-            None => download(client, self.id, &self.with, out, &label).await?,
-            Some(top) => {
-                let leading = self.leading(client, top).await?;
-                let rows = leading.columns[0].len() as u64;
-                deliver(out, async |folder| Ok(leading.save(Destination { folder, label: &label }).await?))
-                    .await?;
-                rows
-            }
+        let rows = if let RowsRequest { top: None, ids: None, path_to: None, with } = &request {
+            download(client, id, with, out, &label).await?
+        } else {
+            let chosen = chosen_rows(client, id, &request).await?;
+            let rows = chosen.columns[0].len() as u64;
+            deliver(out, async |folder| Ok(chosen.save(Destination { folder, label: &label }).await?))
+                .await?;
+            rows
         };
         let text = format!("Wrote {} rows to {}.", count(rows), out.display());
-        console.answer(&json!({ "id": self.id, "rows": rows, "out": out }), text);
+        console.answer(&json!({ "id": id, "rows": rows, "out": out }), text);
         Ok(())
     }
+}
 
-    async fn leading(&self, client: &Client, count: usize) -> Result<Table> {
-        let read = async |manifest: &Manifest| {
-            phantom_client::results::top(manifest, &self.with, &Nodes(client), count).await
-        };
-        read_with_retries(client, self.id, &self.with, read).await
+/// The nodes pick the rows, unless they are leading rows that are too many or too wide for one answer.
+async fn chosen_rows(client: &Client, id: JobId, request: &RowsRequest) -> Result<Table> {
+    let Some(count) = request.top else { return Ok(pick(client, id, request).await?) };
+    if count <= MAX_ROWS {
+        match pick(client, id, request).await {
+            Err(error) if error.kind == ErrorKind::Refused => {}
+            outcome => return Ok(outcome?),
+        }
     }
+    let manifest = client.manifest(id, &request.with).await?;
+    Ok(top(&manifest, &request.with, &blobs_of(client, id, &request.with), count).await?)
 }
 
 fn print(rows: &Table, console: &Console) {

@@ -135,7 +135,7 @@ async fn download_job(client: &Client, job: &JobStatus, out: &Path) -> Result<()
     let client = client.clone();
     let id = job.id;
     let folder = out.join(&job.name);
-    let label = label(job, &[], None);
+    let label = label(job, &Default::default());
     let runtime = Handle::current();
     let thread = spawn_blocking(move || runtime.block_on(download(&client, id, &[], &folder, &label)));
     let outcome = thread.await.expect("a download does not panic");

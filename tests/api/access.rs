@@ -19,6 +19,7 @@ fn aim(site: &Site, path: &str) -> (String, String) {
             json!({"key": "k", "name": "h", "source": {"files": {"edges": site.path("jobs.jsonl")}}})
         }
         "/v1/exports" => json!({"key": "k", "jobs": [id], "to": site.path("exports/bob")}),
+        "/v1/jobs/{id}/rows" => json!({"top": 1}),
         "/v1/quotas" => json!({"user": "bob", "limits": {"queued_jobs": 1_000_000}}),
         _ => json!({"graph": "g"}),
     };

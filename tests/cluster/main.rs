@@ -17,6 +17,7 @@ mod large_values;
 mod memory;
 mod privacy;
 mod repeats;
+mod rows;
 mod samples;
 mod slow;
 mod snapshots;

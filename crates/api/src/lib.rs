@@ -13,6 +13,7 @@ mod limits;
 mod quotas;
 mod reports;
 mod results;
+mod rows;
 
 use std::time::Duration;
 
@@ -28,6 +29,7 @@ pub use limits::*;
 pub use quotas::*;
 pub use reports::*;
 pub use results::*;
+pub use rows::*;
 
 /// What a coordinator does for its clients. A standby answers every call with [`ErrorKind::NotLeader`].
 ///
@@ -105,6 +107,9 @@ pub trait Service: Send + Sync {
 
     /// Where a done job's output is, together with the named vertex columns.
     async fn manifest(&self, id: JobId, with: &[String]) -> Result<Manifest>;
+
+    /// A few rows of a done job's result. If they take more than [`MAX_ROWS_BYTES`] it is [`ErrorKind::Refused`].
+    async fn rows(&self, id: JobId, request: RowsRequest) -> Result<Rows>;
 
     /// Starts an export, or follows the one with the same key, and waits at most `timeout` for its end. The jobs must
     /// be those of the request's user, if it has one.

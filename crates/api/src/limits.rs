@@ -18,3 +18,12 @@ pub const MAX_EXPORT_REQUEST_BYTES: usize = 512 << 10;
 
 /// The most columns in an exported table.
 pub const MAX_EXPORT_COLUMNS: usize = 2000;
+
+/// The most rows of a result that the nodes pick for one request.
+pub const MAX_ROWS: usize = 10_000;
+
+/// The most bytes that those rows may take, counting eight for each value besides its text.
+pub const MAX_ROWS_BYTES: usize = 4 << 20;
+
+/// The most bytes in the body of a request for rows.
+pub const MAX_ROWS_REQUEST_BYTES: usize = 1 << 20;

@@ -40,6 +40,13 @@ pub struct Blob {
     pub holders: Vec<String>,
 }
 
+impl Blob {
+    /// Its name without the server's signature, which always means the same bytes.
+    pub fn unsigned_name(&self) -> &str {
+        self.name.split('~').next().unwrap_or_default()
+    }
+}
+
 impl Manifest {
     /// Every blob that it names.
     pub fn blobs_mut(&mut self) -> impl Iterator<Item = &mut Blob> {

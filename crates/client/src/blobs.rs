@@ -78,8 +78,7 @@ impl Nodes {
     /// The fetch is a task of its own. A caller often leaves some fetches unpolled while it awaits another, and
     /// those would otherwise keep their turns, and the node's memory, from the one that it awaits.
     pub async fn fetch(&self, blob: &Blob) -> Result<Bytes> {
-        // Without what the coordinator appends to sign it, a name always means the same bytes.
-        let name = blob.name.split('~').next().unwrap_or_default();
+        let name = blob.unsigned_name();
         if let Some(bytes) = self.cache.lock().get(name) {
             return Ok(bytes);
         }

@@ -134,6 +134,11 @@ impl Client {
         self.get(&format!("/v1/jobs/{id}/result?with={}", escape(&with.join(",")))).await
     }
 
+    /// A few rows of a done job's result.
+    pub async fn rows(&self, id: JobId, request: &RowsRequest) -> Result<Rows> {
+        self.post(&format!("/v1/jobs/{id}/rows"), request).await
+    }
+
     /// One blob of a manifest, from whichever holder answers.
     pub async fn blob(&self, blob: &Blob) -> Result<Bytes> {
         self.nodes.fetch(blob).await

@@ -6,7 +6,7 @@ use std::path::Path;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use phantom_api::{Blob, ErrorKind, Manifest, ManifestPart, Result};
-use phantom_client::results::{Fetch, download, top};
+use phantom_client::results::{Fetch, Resuming, download, top};
 use phantom_format::columns::{Column, Kind, Value};
 use phantom_format::graph::{Order, Part, Values, build_shards, encode_keys};
 use phantom_io::tables::{Chunk, Input};
@@ -180,4 +180,56 @@ async fn a_property_with_the_name_of_another_column_is_refused() {
     let (manifest, blobs) = result(Some("double"), false, |_| true, counts);
     let error = top(&manifest, &with(), &blobs, 3).await.unwrap_err();
     assert!(error.to_string().contains("two columns called `double`"), "{error}");
+}
+
+/// Nodes at which each signature is good for only a few fetches.
+struct Expiring<'a>(&'a Blobs);
+
+impl Expiring<'_> {
+    fn period(&self) -> usize {
+        self.0.fetched.lock().len() / 40
+    }
+
+    fn sign(&self, manifest: &Manifest) -> Manifest {
+        let mut signed = manifest.clone();
+        signed.blobs_mut().for_each(|blob| blob.name += &format!("~{}", self.period()));
+        signed
+    }
+}
+
+impl Fetch for Expiring<'_> {
+    async fn fetch(&self, blob: &Blob) -> Result<Bytes> {
+        if !blob.name.ends_with(&format!("~{}", self.period())) {
+            return Err(ErrorKind::Unavailable.because("the name has expired"));
+        }
+        self.0.fetch(&Blob { name: blob.unsigned_name().into(), holders: Vec::new() }).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_download_outlasts_its_signatures_and_reads_nothing_twice() {
+    let (manifest, blobs) = result(Some("core"), false, |_| true, counts);
+    let folder = tempfile::tempdir().unwrap();
+    let out = folder.path().join("out");
+    let first = Expiring(&blobs).sign(&manifest);
+    let fetch = Resuming::new(Expiring(&blobs), || async { Ok(Expiring(&blobs).sign(&manifest)) });
+    download(&first, &with(), &fetch, to(&out)).await.unwrap();
+    assert_eq!(read(&out).len(), VERTICES as usize);
+    assert_eq!(blobs.fetched.lock().len(), blobs.stored.len());
+    assert!(Expiring(&blobs).period() > 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_download_ends_if_its_holders_stay_away_or_its_job_is_run_again() {
+    let (manifest, mut blobs) = result(Some("core"), false, |_| true, counts);
+    blobs.stored.remove("part-3");
+    let mut rerun = manifest.clone();
+    rerun.parts[3].output = rerun.parts[2].output.clone();
+    for (renewed, kind) in [(&manifest, ErrorKind::Unavailable), (&rerun, ErrorKind::Conflict)] {
+        let folder = tempfile::tempdir().unwrap();
+        let first = Expiring(&blobs).sign(&manifest);
+        let fetch = Resuming::new(Expiring(&blobs), || async { Ok(Expiring(&blobs).sign(renewed)) });
+        let error = download(&first, &with(), &fetch, to(&folder.path().join("out"))).await.unwrap_err();
+        assert_eq!((error.kind, folder.path().read_dir().unwrap().count()), (kind, 0));
+    }
 }

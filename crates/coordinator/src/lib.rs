@@ -5,7 +5,7 @@
 //!
 //! | module | is |
 //! |---|---|
-//! | `service`, `exporter`, `sessions`, `leader` | the I/O: clients' calls, exports' folders, nodes' connections, and one term as leader |
+//! | `service`, `exporter`, `rows`, `sessions`, `leader` | the I/O: clients' calls, exports' folders, nodes' connections, and one term as leader |
 //! | `cluster` | the state machine, which passes each event to the parts that it concerns |
 //! | `queries` | the state as clients see it |
 //! | `scheduler` | the queue, and the policies that decide what runs next from a read-only `view` |
@@ -32,6 +32,7 @@ mod membership;
 mod placement;
 mod queries;
 mod replication;
+mod rows;
 mod runs;
 mod scheduler;
 mod service;
@@ -51,7 +52,7 @@ use phantom_algorithms::Registry;
 use phantom_api::{Error, ErrorKind, Process, Result};
 use phantom_catalogue::Catalogue;
 use phantom_runtime::Workers;
-use phantom_transport::{Address, Listener, Network, Server};
+use phantom_transport::{Address, Client, Listener, Network, Server};
 use tokio::time::Instant;
 
 use crate::leader::Leadership;
@@ -91,6 +92,8 @@ pub struct Coordinator {
     plans: Arc<SingleFlight<Result<source::Planned, String>>>,
     /// Held while a large job is checked and written again.
     large_rerun: Arc<tokio::sync::Mutex<()>>,
+    /// For asking nodes for a few rows.
+    nodes: Client,
     algorithms: Registry,
     workers: Workers,
 }
@@ -119,6 +122,7 @@ pub fn start(
         leader_url: Arc::default(),
         plans: SingleFlight::new().into(),
         large_rerun: Arc::default(),
+        nodes: Client::new(network.clone()),
         algorithms: config.algorithms,
         workers,
     };

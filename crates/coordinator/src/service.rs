@@ -7,14 +7,15 @@ use std::time::Duration;
 
 use phantom_api::{
     Batch, BatchId, BatchReport, ErrorKind, Estimate, EstimateRequest, Export, ExportRequest, Graph, JobId,
-    JobPage, JobReport, JobStatus, Load, LoadRequest, LoadStatus, Manifest, Quota, QuotaChange, Result,
-    Service, Status, Submission, Token, async_trait,
+    JobPage, JobReport, JobStatus, Load, LoadRequest, LoadStatus, Manifest, Quota, QuotaChange, Result, Rows,
+    RowsRequest, Service, Status, Submission, Token, async_trait,
 };
+use phantom_protocol::PickRows;
 
 use crate::cluster::Cluster;
 use crate::queries::{jobs, reports, results, snapshots, users};
 use crate::view::View;
-use crate::{Coordinator, admission, exporter, sizing, source};
+use crate::{Coordinator, admission, exporter, rows, sizing, source};
 
 /// How long one request waits for a load's plan, which finds most mistakes in the input. Clients wait longer.
 const PLANNING: Duration = Duration::from_secs(5);
@@ -22,6 +23,16 @@ const PLANNING: Duration = Duration::from_secs(5);
 /// A request for a rerun is tiny however large its job is, so no budget for bodies bounds it. Jobs above this size
 /// are rerun one at a time.
 const LARGE_JOB_BYTES: usize = 64 << 10;
+
+impl Coordinator {
+    /// The names of a job's columns beside `id`. There are none for a job that is unknown or wrong.
+    async fn columns_of(&self, id: JobId) -> Result<&'static [&'static str]> {
+        let line = self.leadership()?.peek(|view| view.tables.jobs.job(id).map(|job| job.line.clone()));
+        let algorithms = self.algorithms;
+        let columns = self.workers.blocking(move || algorithms.columns(&line.ok()?.parse().ok()?).ok()).await;
+        Ok(columns.unwrap_or_default())
+    }
+}
 
 #[async_trait]
 impl Service for Coordinator {
@@ -146,11 +157,22 @@ impl Service for Coordinator {
     }
 
     async fn manifest(&self, id: JobId, with: &[String]) -> Result<Manifest> {
-        let leadership = self.leadership()?;
-        let line = leadership.peek(|view| view.tables.jobs.job(id).map(|job| job.line.clone()));
-        let algorithms = self.algorithms;
-        let columns = self.workers.blocking(move || algorithms.columns(&line.ok()?.parse().ok()?).ok()).await;
-        leadership.query(|view, _| results::manifest(view, id, columns.unwrap_or_default(), with)).await
+        let columns = self.columns_of(id).await?;
+        self.leadership()?.query(|view, _| results::manifest(view, id, columns, with)).await
+    }
+
+    async fn rows(&self, id: JobId, request: RowsRequest) -> Result<Rows> {
+        let columns = self.columns_of(id).await?;
+        let locate = |view: View, _: &_| {
+            let result = results::stored(view, id, columns, &request.with)?;
+            let snapshot = result.snapshot.id;
+            let routes = results::routes(view, &[result.output, snapshot.ids(), snapshot.body()]);
+            Ok((result, routes))
+        };
+        let (result, routes) = self.leadership()?.query(locate).await?;
+        let request = PickRows { pick: rows::pick_of(&request, &result)?, result, routes };
+        let encoded = rows::ask(&self.nodes, &request).await?;
+        self.workers.blocking(move || rows::describe(&request, &encoded)).await
     }
 
     async fn export(&self, request: ExportRequest, patience: Duration) -> Result<Export> {

@@ -9,12 +9,17 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use phantom_format::graph::Piece;
 use phantom_protocol::RunId;
+use phantom_storage::Object;
 
 /// What is cached for a snapshot. Each key begins with a shard.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Key {
     /// A decoded piece.
     Column(u32, Piece),
+    /// The vertices' keys.
+    Keys(u32),
+    /// A decoded part of an output.
+    Result(u32, Object),
     /// Which vertices are in each chunk.
     Order(u32),
     /// The vertices that pass the filter with this digest.

@@ -24,6 +24,26 @@ pub struct ShardColumns<'a> {
     pub sharing: bool,
 }
 
+/// A shard's part of one result.
+pub struct ShardResult {
+    pub output: Object,
+    pub has_row: Bitmap,
+    /// For each word of that, how many rows come before it.
+    rows_before: Vec<u32>,
+    /// Each has a value for every row.
+    pub columns: Vec<ResultColumn>,
+}
+
+impl ShardResult {
+    /// The row of the vertex at `index`, if it has one.
+    #[inline]
+    pub fn row_of(&self, index: u32) -> Option<u32> {
+        let word = self.has_row.words()[index as usize / 64];
+        let bit = 1 << (index % 64);
+        (word & bit != 0).then(|| self.rows_before[index as usize / 64] + (word & (bit - 1)).count_ones())
+    }
+}
+
 impl ShardColumns<'_> {
     pub fn vertices(&self) -> usize {
         let ShardSize(vertices, _) = self.snapshot.shards[self.route.shard as usize];
@@ -68,14 +88,32 @@ impl ShardColumns<'_> {
         Ok(decode_keys(&self.piece(Piece::KEYS).await?)?)
     }
 
-    /// The shard's part of a job's output: which vertices have a row, and the job's columns.
-    pub async fn result(&self, output: Object) -> Result<(Bitmap, Vec<ResultColumn>), Fault> {
+    /// The same, for a question that comes again and again.
+    pub async fn kept_keys(&self) -> Result<Arc<Vec<i64>>, Fault> {
+        let key = Key::Keys(self.route.shard);
+        match self.cached(key.clone()) {
+            Some(keys) => Ok(keys),
+            None => Ok(self.keep(key, self.keys().await?, self.vertices() * size_of::<i64>())),
+        }
+    }
+
+    /// The shard's part of a job's output.
+    pub async fn result(&self, output: Object) -> Result<Arc<ShardResult>, Fault> {
+        let key = Key::Result(self.route.shard, output);
+        if let Some(result) = self.cached(key.clone()) {
+            return Ok(result);
+        }
         let bytes = self.node.replicas.fetch(output.blob(self.route.shard, 0), &self.route.sources).await?;
-        let (rows, columns) = Part::decode(&bytes)?.into_columns();
-        if rows.len() != self.vertices() {
+        let (has_row, columns) = Part::decode(&bytes)?.into_columns();
+        if has_row.len() != self.vertices() {
             return Err(Fault::Unreadable("a part of a result does not match its shard".into()));
         }
-        Ok((rows, columns))
+        let mut rows_before = vec![0];
+        for word in has_row.words() {
+            rows_before.push(rows_before[rows_before.len() - 1] + word.count_ones());
+        }
+        let bytes = has_row.len() / 4 + columns.iter().map(|it| it.column.memory()).sum::<usize>();
+        Ok(self.keep(key, ShardResult { output, has_row, rows_before, columns }, bytes))
     }
 
     /// One property of the vertices in one of the [`chunks`](Self::chunks).
@@ -92,13 +130,39 @@ impl ShardColumns<'_> {
         self.column(Piece::chunk(chunk, field, fields.len())).await
     }
 
+    /// One property of the vertices at `indices`. Only the chunks that hold one of them are read.
+    pub async fn property_of(&self, field: usize, order: &Order, indices: &[u32]) -> Result<Column, Fault> {
+        let fields = &self.snapshot.fields;
+        let mut by_chunk = BTreeMap::<usize, Vec<(usize, u32)>>::new();
+        for (position, &index) in indices.iter().enumerate() {
+            if let Some((chunk, row)) = order.locate(index as usize) {
+                by_chunk.entry(chunk).or_default().push((position, row));
+            }
+        }
+        let mut pieces = Vec::new();
+        for (&chunk, wanted) in &by_chunk {
+            let column = self.column(Piece::chunk(chunk, field, fields.len())).await?;
+            pieces.push(column.take(wanted.iter().map(|&(_, row)| Some(row))));
+        }
+        let mut gathered_rows = vec![None; indices.len()];
+        for (&(position, _), gathered_row) in by_chunk.values().flatten().zip(0..) {
+            gathered_rows[position] = Some(gathered_row);
+        }
+        Ok(Column::concat(fields[field].kind, &pieces).take(gathered_rows))
+    }
+
+    /// Where each vertex's properties are.
+    pub async fn order(&self) -> Result<Order, Fault> {
+        Ok(Order::decode(&self.piece(Piece::ORDER).await?)?)
+    }
+
     /// The indices of the vertices in each chunk. The last lists those that have no row in the vertex table.
     pub async fn chunks(&self) -> Result<Arc<Vec<Vec<u32>>>, Fault> {
         let key = Key::Order(self.route.shard);
         if let Some(chunks) = self.cached(key.clone()) {
             return Ok(chunks);
         }
-        let chunks = Order::decode(&self.piece(Piece::ORDER).await?)?.chunks();
+        let chunks = self.order().await?.chunks();
         let bytes = chunks.iter().map(|indices| size_of_val(&**indices)).sum();
         Ok(self.keep(key, chunks, bytes))
     }

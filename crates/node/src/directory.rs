@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::columns::ShardColumns;
 use crate::context::Context;
-use crate::holders::{self, ask_holders};
+use crate::holders::{self, HEAD_START, ask_holders};
 
 /// Asks for the string ids of the keys in the bulk, which ascend. For each shard, the answer's bulk has the keys that
 /// are in it and then their ids.
@@ -91,7 +91,7 @@ async fn name(
         let ((), answer) = holders::call(shard.node, &holder, &request, bulk).await?;
         answer.as_chunks().0.iter().map(|[keys, ids]| decode(keys, ids)).collect()
     };
-    let mut named = ask_holders(directory.to_vec(), ask).await?;
+    let mut named = ask_holders(directory.to_vec(), Some(HEAD_START), ask).await?;
     named.push(own);
     Ok(named)
 }

@@ -17,7 +17,7 @@ use phantom_io::tables::{ColumnwiseWriter, ParquetWriter};
 use phantom_protocol::{Event, Export, ExportFile, ExportTable, Fault};
 use phantom_storage::Object;
 
-use crate::columns::ShardColumns;
+use crate::columns::{ShardColumns, ShardResult};
 use crate::directory;
 use crate::run::Run;
 
@@ -74,15 +74,6 @@ struct Rows<'a> {
     ids: Arc<Column>,
     /// The result that was read last. Most tables have only one, which is then decoded once.
     latest: Option<Arc<ShardResult>>,
-}
-
-/// A shard's part of one result.
-struct ShardResult {
-    output: Object,
-    has_row: Bitmap,
-    /// For each vertex that has a row, which that is.
-    row_of: Vec<u32>,
-    columns: Vec<ResultColumn>,
 }
 
 impl Rows<'_> {
@@ -153,10 +144,7 @@ impl Rows<'_> {
                 group.write(Column::Bool(is_member.into())).map_err(|error| self.cannot_write(error))?;
                 continue;
             }
-            let rows = indices
-                .iter()
-                .map(|&index| has_row(index).then_some(result.row_of[index as usize]))
-                .collect();
+            let rows = indices.iter().map(|&index| result.row_of(index)).collect();
             for &ResultColumn { ref column, holds_keys } in &result.columns {
                 let taken = ResultColumn { column: column.take_rows(&rows), holds_keys };
                 let shown = directory::show(&self.shard, &self.order.directory, taken).await?;
@@ -171,9 +159,7 @@ impl Rows<'_> {
         if let Some(latest) = self.latest.take().filter(|latest| latest.output == output) {
             return Ok(self.latest.insert(latest).clone());
         }
-        let (has_row, columns) = self.shard.result(output).await?;
-        let row_of = has_row.ranks().map(Option::unwrap_or_default).collect();
-        Ok(self.latest.insert(Arc::new(ShardResult { output, has_row, row_of, columns })).clone())
+        Ok(self.latest.insert(self.shard.result(output).await?).clone())
     }
 
     fn cannot_write(&self, error: io::Error) -> Fault {

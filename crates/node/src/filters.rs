@@ -136,15 +136,17 @@ impl<'a> Filters<'a> {
         if id_name.is_none() && names.iter().all(Option::is_none) {
             return Ok(whole);
         }
-        let (rows, columns) = shard.result(used_output(used)).await?;
+        // Its verdicts are kept, so the result itself need not be.
+        let result = ShardColumns { sharing: false, ..*shard }.result(used_output(used)).await?;
+        let rows = &result.has_row;
         if let Some(name) = id_name {
             let indices = (0..rows.len()).map(|index| rows.get(index).then_some(index as u32));
             whole.insert(name, shard.ids().await?.take(indices).into());
         }
-        for (name, column) in names.into_iter().zip(columns) {
+        for (name, column) in names.into_iter().zip(result.columns.iter().cloned()) {
             let Some(name) = name else { continue };
             let column = directory::show(shard, self.directory, column).await?;
-            whole.insert(name, column.take(rows.ranks()).into());
+            whole.insert(name, column.take((0..rows.len() as u32).map(|index| result.row_of(index))).into());
         }
         Ok(whole)
     }

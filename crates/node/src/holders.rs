@@ -1,14 +1,17 @@
 //! Puts a question about some shards to the nodes that store them, with one request for each node.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, Either, select_ok};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use phantom_protocol::{Fault, Route};
 use phantom_transport::{Address, Request, Server};
-use std::sync::Arc;
 use tokio::sync::Semaphore;
+use tokio::time::timeout;
 
 use crate::context::Context;
 
@@ -18,21 +21,26 @@ const ASKED_AT_ONCE: usize = 16;
 /// How many requests of one kind a node works on at once. Each takes a thread and a few of a shard's columns.
 const ANSWERED_AT_ONCE: usize = 2;
 
+/// The head start of a holder when asking twice costs little. A dead one refuses at once, but a frozen one is silent.
+pub const HEAD_START: Duration = Duration::from_secs(1);
+
 /// Calls `ask` for the first source of each route, and for the later ones if that fails. Returns all their answers,
-/// in no order.
+/// in no order. A source can be given only a `head_start` before the next is asked too.
 pub async fn ask_holders<T: Send, F>(
     routes: Vec<Route>,
+    head_start: Option<Duration>,
     ask: impl Fn(Address, Vec<Route>) -> F + Sync,
 ) -> Result<Vec<T>, Fault>
 where
     F: Future<Output = Result<Vec<T>, Fault>> + Send,
 {
-    ask_sources(routes, &ask, 0).await
+    ask_sources(routes, head_start, &ask, 0).await
 }
 
 /// Asks each shard's source at position `choice`, and the later ones if that fails.
 fn ask_sources<'a, T: Send + 'a, F>(
     routes: Vec<Route>,
+    head_start: Option<Duration>,
     ask: &'a (impl Fn(Address, Vec<Route>) -> F + Sync),
     choice: usize,
 ) -> BoxFuture<'a, Result<Vec<T>, Fault>>
@@ -47,11 +55,22 @@ where
         let Some(source) = source else {
             return Err(Fault::Unreadable(format!("no node has shard {}", routes[0].shard)));
         };
-        match ask(source, routes.clone()).await {
-            Err(_) if routes.iter().all(|route| route.sources.len() > choice + 1) => {
-                ask_sources(routes, ask, choice + 1).await
+        let mut first = pin!(ask(source, routes.clone()));
+        if routes.iter().any(|route| route.sources.len() == choice + 1) {
+            return first.await;
+        }
+        let outcome = match head_start {
+            Some(head_start) => timeout(head_start, &mut first).await.ok(),
+            None => Some((&mut first).await),
+        };
+        let later = || ask_sources(routes, head_start, ask, choice + 1);
+        match outcome {
+            // Another holder would refuse it too.
+            Some(outcome @ (Ok(_) | Err(Fault::Input(_)))) => outcome,
+            Some(Err(_)) => later().await,
+            None => {
+                select_ok([Either::Left(first), Either::Right(later())]).await.map(|(answers, _)| answers)
             }
-            outcome => outcome,
         }
     };
     stream::iter(by_source).map(ask_one).buffer_unordered(ASKED_AT_ONCE).try_concat().boxed()

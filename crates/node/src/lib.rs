@@ -12,7 +12,7 @@
 //!   stores each shard's `columns`, through a `cache`. `filters` may also read other jobs' results, whose string ids
 //!   are in the `directory`. `holders` sends such questions to the right nodes.
 //!
-//! An `export` is a run too, in which each node works alone.
+//! An `export` is a run too, in which each node works alone. Picking a few `rows` is only a request.
 //!
 //! The `routes` of a pass say which nodes those are, and where it stores.
 //! `running` stops runs, `memory` holds them to the node's limit, and `upkeep` looks after the disk meanwhile.
@@ -39,6 +39,7 @@ mod pass;
 mod probe;
 mod reports;
 mod routes;
+mod rows;
 mod run;
 mod running;
 mod session;
@@ -75,7 +76,7 @@ pub async fn start(
     memory::shed_caches_under_pressure(&node);
     let server = lookup::serve(&node, node.store.serve(health::serve(Server::new().mesh(&node.mesh))));
     let server = topology::serve(&node, server);
-    let server = directory::serve(&node, server);
+    let server = rows::serve(&node, directory::serve(&node, server));
     let handle = Node(node.clone());
     let life = async move {
         tokio::select! {

@@ -83,7 +83,7 @@ impl Question {
             Ok(Vec::from_iter(stored_here.iter().map(|route| route.shard).zip(answers)))
         };
         let ask_elsewhere =
-            ask_holders(stored_elsewhere, |source, routes| self.ask_source(node, source, routes));
+            ask_holders(stored_elsewhere, None, |source, routes| self.ask_source(node, source, routes));
         let (remote, local) = futures::try_join!(ask_elsewhere, answer_here)?;
         answers.extend(remote.into_iter().chain(local));
         Ok(routes.iter().map(|route| answers.remove(&route.shard).expect("each shard was asked")).collect())

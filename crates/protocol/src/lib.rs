@@ -16,6 +16,7 @@ pub mod memory;
 mod order;
 mod report;
 mod route;
+mod rows;
 mod snapshot;
 
 pub use export::{Export, ExportFile, ExportPlan, ExportTable, ExportedResult};
@@ -26,4 +27,5 @@ pub use order::{Build, Load, Order, Pass, Peers, RepairTask, RouteVersion};
 pub use phantom_format::pass::{PassReport, Step};
 pub use report::{Answer, Event, Fault, Hello, NodeHello, Report};
 pub use route::{Directory, Route};
+pub use rows::{PARENT_COLUMN, Pick, PickRows, StoredResult};
 pub use snapshot::{ShardSize, Snapshot, blob_name, parse_blob_name};

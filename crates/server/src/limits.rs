@@ -44,6 +44,8 @@ pub struct Limits {
     pub(crate) small_parsing: Budget,
     /// In lists, each of which is up to about 20 MB.
     listings: Budget,
+    /// In requests for rows that the nodes are working on.
+    picks: Budget,
     /// In bytes.
     answers: Budget,
 }
@@ -56,6 +58,7 @@ impl Default for Limits {
             parsing: Budget::new(3, MAX_PARSED_BYTES),
             small_parsing: Budget::new(8, 16 << 20),
             listings: Budget::new(4, 2),
+            picks: Budget::new(4, 2),
             answers: Budget::new(4, 32 << 20),
         }
     }
@@ -65,6 +68,11 @@ impl Limits {
     /// Waits for the caller's turn to put together a list whose length users decide, such as a batch's jobs.
     pub(crate) async fn listing(&self, caller: &Caller) -> Lease {
         self.listings.take(caller.name(), 1).await
+    }
+
+    /// Waits for the caller's turn to have the nodes pick rows. That may take seconds, so it is no listing's turn.
+    pub(crate) async fn pick(&self, caller: &Caller) -> Lease {
+        self.picks.take(caller.name(), 1).await
     }
 
     /// Counts an answer against the budget until it has been sent.

@@ -6,9 +6,12 @@
 //! - `shard` decodes one shard's part into typed columns, and fetches its ids and properties.
 //! - `ids` shows vertices' keys as the ids that their user wrote.
 //! - [`download`] writes all the rows through `file`, and [`top`] keeps only the leading ones.
+//! - [`Resuming`] renews a manifest under either, and [`pick`] has the nodes find a few rows with no manifest at all.
 
 mod file;
 mod ids;
+mod picked;
+mod resume;
 mod shard;
 mod source;
 mod table;
@@ -18,6 +21,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use phantom_api::{Error, Manifest, Result};
 
 pub use file::Destination;
+pub use picked::pick;
+pub use resume::Resuming;
 pub use source::Fetch;
 pub use table::Table;
 pub use top::top;

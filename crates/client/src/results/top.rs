@@ -1,4 +1,4 @@
-//! The leading rows of a result.
+//! The leading rows of a result, when they are too many for the nodes to pick.
 //!
 //! Each shard's rows pass through a heap that keeps the best so far. Ids and properties are fetched only for the rows
 //! that are left at the end.
@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 use futures::{StreamExt, TryStreamExt, stream};
 use phantom_api::{Manifest, Result};
 use phantom_format::columns::{Column, ColumnBuilder, Value};
-use phantom_format::graph::ResultColumn;
+use phantom_format::graph::{ResultColumn, Standing};
 
 use super::ids::IdLookup;
 use super::shard::{self, ShardRows};
@@ -18,7 +18,7 @@ use super::table::Table;
 /// A row that is among the best so far. The least is the best.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Candidate {
-    rank: i128,
+    rank: Standing,
     key: i64,
     shard: usize,
     index: u32,
@@ -53,27 +53,11 @@ impl Number {
     }
 }
 
-/// Where a row with this value stands, as a number that is least for the best. NULLs come last.
-fn rank(value: Value, is_ascending: bool) -> i128 {
-    let ascending = match value {
-        Value::Int(value) => i128::from(value),
-        Value::Float(value) => {
-            // The bits of a magnitude sort as it does.
-            let magnitude = i128::from(value.abs().to_bits());
-            if value < 0.0 { -magnitude } else { magnitude }
-        }
-        Value::Null | Value::String(_) => return i128::MAX,
-    };
-    if is_ascending { ascending } else { -ascending }
-}
-
-/// The first `count` rows of a result, by the job's first column: the highest ranks, scores and cores, the shortest
-/// distances and lengths, or the first components. Ties go to the smaller id.
+/// The first `count` rows of a result by their [`Standing`]. Ties go to the smaller id.
 ///
 /// `with` names the property columns that `manifest` was asked for. Only the chunks of them that hold a
 /// leading row are fetched.
 pub async fn top(manifest: &Manifest, with: &[String], fetch: &impl Fetch, count: usize) -> Result<Table> {
-    let is_distance = manifest.columns.first().is_some_and(|name| name == "distance" || name == "length");
     let mut shards = stream::iter(0..manifest.parts.len())
         .map(|shard| async move {
             ShardRows::fetch(&manifest.parts[shard], fetch).await.map(|rows| (shard, rows))
@@ -86,11 +70,9 @@ pub async fn top(manifest: &Manifest, with: &[String], fetch: &impl Fetch, count
         if *schema.get_or_insert_with(|| found.clone()) != found {
             return Err(damaged("its shards have different columns"));
         }
+        let standing = Standing::of_rows(&manifest.columns, &rows.values);
         for (row, (&key, &index)) in rows.keys.iter().zip(&rows.indices).enumerate() {
-            let rank = rows
-                .values
-                .first()
-                .map_or(0, |first| rank(first.column.get(row), is_distance || first.holds_keys));
+            let rank = standing(row);
             if best.len() == count {
                 if best.peek().is_none_or(|worst| (worst.rank, worst.key) < (rank, key)) {
                     continue;

@@ -6,7 +6,7 @@ use phantom_api::{
     Blob, ErrorKind, ExportRequest, JobId, MAX_BATCH_JOBS, MAX_EXPORT_COLUMNS, Manifest, ManifestPart, Result,
 };
 use phantom_format::graph::Piece;
-use phantom_protocol::{Answer, Route, Snapshot, blob_name};
+use phantom_protocol::{Answer, Route, Snapshot, StoredResult, blob_name};
 use phantom_storage::{BlobId, Object};
 
 use crate::export_plan::{EndedJob, Subject};
@@ -38,10 +38,10 @@ pub fn output_of(job: &JobRecord) -> Result<(Object, &Answer)> {
     Err(ErrorKind::Conflict.because(format!("job {} {state}", job.id)))
 }
 
-/// The blobs of a job's result, and of the properties named in `with`. Its algorithm names its `columns`.
-pub fn manifest(view: View, id: JobId, columns: &[&str], with: &[String]) -> Result<Manifest> {
+/// A job's result with the properties named in `with`, if all of that can be read. Its algorithm names its `columns`.
+pub fn stored(view: View, id: JobId, columns: &[&str], with: &[String]) -> Result<StoredResult> {
     let job = view.tables.jobs.job(id)?;
-    let (output, answer) = output_of(job)?;
+    let (output, _) = output_of(job)?;
     if is_missing(view, job) {
         return Err(absence(is_lost(view, job)).because(format!("job {id}: {LOST}")));
     }
@@ -53,8 +53,14 @@ pub fn manifest(view: View, id: JobId, columns: &[&str], with: &[String]) -> Res
     }
     let record = &view.tables.snapshots[job.snapshot];
     let properties = with.iter().map(|name| property(view, record, name)).collect::<Result<Vec<_>>>()?;
+    let columns = columns.iter().map(|&name| name.to_owned()).collect();
+    Ok(StoredResult { snapshot: record.shape.clone(), output, columns, properties })
+}
 
-    let snapshot = &record.shape;
+/// The blobs of that.
+pub fn manifest(view: View, id: JobId, columns: &[&str], with: &[String]) -> Result<Manifest> {
+    let StoredResult { snapshot, output, columns, properties } = stored(view, id, columns, with)?;
+    let (_, answer) = output_of(view.tables.jobs.job(id)?)?;
     let holders = |object| view.replication.holders(object).unwrap_or_default();
     let of_output = holders(output);
     let of_ids = holders(snapshot.id.ids());
@@ -78,7 +84,7 @@ pub fn manifest(view: View, id: JobId, columns: &[&str], with: &[String]) -> Res
         }
     };
     let parts = (0..snapshot.shards.len() as u32).map(part).collect();
-    Ok(Manifest { columns: columns.iter().map(|&name| name.into()).collect(), rows: answer.rows, parts })
+    Ok(Manifest { columns, rows: answer.rows, parts })
 }
 
 /// The jobs that an export names, if its user may read them and they can go into one export.

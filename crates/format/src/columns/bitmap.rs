@@ -65,15 +65,6 @@ impl Bitmap {
         (&self.0 & &other.0).into()
     }
 
-    /// For each row, if it is set, how many that are set come before it.
-    pub fn ranks(&self) -> impl Iterator<Item = Option<u32>> + '_ {
-        self.0.iter().scan(0, |before, is_set| {
-            let rank = is_set.then_some(*before);
-            *before += u32::from(is_set);
-            Some(rank)
-        })
-    }
-
     /// Exactly `len.div_ceil(64)` words, in which the bits past the last row are zero.
     #[inline]
     pub fn words(&self) -> &[u64] {

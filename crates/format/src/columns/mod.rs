@@ -8,6 +8,7 @@ mod bitmap;
 mod builder;
 mod codec;
 mod column;
+mod json;
 mod strings;
 pub mod time;
 

@@ -21,6 +21,7 @@ mod part;
 mod piece;
 mod segment;
 mod shard;
+mod standing;
 mod topology;
 
 pub use block::{Link, Way, pack_block};
@@ -33,4 +34,5 @@ pub use part::{Part, PartColumn, ResultColumn, Values};
 pub use piece::{Order, Piece, decode_column, read_column};
 pub use segment::Segment;
 pub use shard::{MAX_SHARD_VERTICES, ShardId, shard_of};
+pub use standing::Standing;
 pub use topology::Topology;

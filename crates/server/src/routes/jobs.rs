@@ -8,7 +8,8 @@ use axum::http::request::Parts;
 use axum::{Extension, Json};
 use phantom_api::ErrorKind::{Forbidden, Invalid};
 use phantom_api::{
-    Batch, BatchId, BatchReport, JobId, JobReport, JobStatus, MAX_BATCH_BYTES, Manifest, Result, Submission,
+    Batch, BatchId, BatchReport, JobId, JobReport, JobStatus, MAX_BATCH_BYTES, MAX_ROWS_REQUEST_BYTES,
+    Manifest, Result, Rows, RowsRequest, Submission,
 };
 use serde::Deserialize;
 use serde_json::Value;
@@ -166,6 +167,20 @@ pub async fn result(
     let mut manifest = server.service.manifest(job.id, &with).await?;
     manifest.blobs_mut().for_each(|blob| blob.name = server.signer.sign(&blob.name, &caller));
     Ok(Json(manifest))
+}
+
+/// A few rows of a done job's result, which the nodes pick.
+#[utoipa::path(post, path = "/v1/jobs/{id}/rows", params(("id" = JobId, Path)), request_body = RowsRequest,
+    responses((status = OK, body = Rows)))]
+pub async fn rows(
+    State(server): Shared,
+    Extension(caller): Extension<Caller>,
+    Owned(job): Owned,
+    body: Parsed<RowsRequest, MAX_ROWS_REQUEST_BYTES>,
+) -> Reply<Rows> {
+    let _turn = server.limits.pick(&caller).await;
+    let service = server.service.clone();
+    Ok(Json(body.memory.spend_on(async move { service.rows(job.id, body.value).await }).await?))
 }
 
 /// What a job cost.

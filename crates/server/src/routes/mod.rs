@@ -60,6 +60,7 @@ fn guarded() -> OpenApiRouter<Arc<Server>> {
         .routes(routes!(jobs::cancel))
         .routes(routes!(jobs::rerun))
         .routes(routes!(jobs::result))
+        .routes(routes!(jobs::rows))
         .routes(routes!(jobs::job_report))
         .routes(routes!(exports::export))
 }

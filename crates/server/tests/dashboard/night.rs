@@ -169,6 +169,10 @@ impl Service for Night {
         unused()
     }
 
+    async fn rows(&self, _: JobId, _: phantom_api::RowsRequest) -> Result<phantom_api::Rows> {
+        unused()
+    }
+
     async fn batch_report(&self, _: BatchId) -> Result<BatchReport> {
         unused()
     }

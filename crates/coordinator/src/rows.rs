@@ -1,0 +1,105 @@
+//! Has one node pick a few rows of a result, and hands them on as JSON. Their size is bounded, so this is no bulk data.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use phantom_api::{ErrorKind, MAX_ROWS, Result, Rows, RowsColumn, RowsRequest};
+use phantom_format::columns::Column;
+use phantom_format::jobs::Id;
+use phantom_protocol::{Fault, PARENT_COLUMN, Pick, PickRows, StoredResult};
+use phantom_transport::Client;
+use serde_json::Value;
+use tokio::time::timeout;
+
+/// How long the first node has before a second is asked too. It may be frozen, or only following a long path.
+const HEAD_START: Duration = Duration::from_secs(3);
+
+/// What a request asks of a result, or why it cannot.
+pub fn pick_of(request: &RowsRequest, result: &StoredResult) -> Result<Pick> {
+    let invalid = |reason: String| Err(ErrorKind::Invalid.because(reason));
+    let id = |value: &Value| id_of(value, result.snapshot.text_ids);
+    match (request.top, &request.ids, &request.path_to) {
+        (Some(count), None, None) if count <= MAX_ROWS => Ok(Pick::Top(count)),
+        (None, Some(ids), None) if ids.len() <= MAX_ROWS => {
+            let mut ids = ids.iter().map(id).collect::<Result<Vec<_>>>()?;
+            let mut seen = BTreeSet::new();
+            ids.retain(|id| seen.insert(id.clone()));
+            Ok(Pick::Ids(ids))
+        }
+        (None, None, Some(end)) if result.columns.iter().any(|name| name == PARENT_COLUMN) => {
+            Ok(Pick::PathTo(id(end)?))
+        }
+        (None, None, Some(_)) => {
+            invalid(r#"the result has no `parent` to follow; run the job with "paths": true"#.into())
+        }
+        (Some(_), None, None) | (None, Some(_), None) => {
+            invalid(format!("at most {MAX_ROWS} rows can be asked for at once"))
+        }
+        _ => invalid("give exactly one of `top`, `ids` and `path_to`".into()),
+    }
+}
+
+/// A command line cannot tell a number from a string, so either is taken for what the snapshot has.
+fn id_of(value: &Value, is_text: bool) -> Result<Id> {
+    let id = match value {
+        Value::String(text) if is_text => Some(Id::Text(text.clone())),
+        Value::Number(number) if is_text => Some(Id::Text(number.to_string())),
+        Value::String(text) => text.trim().parse().ok().map(Id::Int),
+        other => other.as_i64().map(Id::Int),
+    };
+    let ids = if is_text { "strings" } else { "integers" };
+    id.ok_or_else(|| {
+        ErrorKind::Invalid.because(format!("{:.100} is no id: ids here are {ids}", value.to_string()))
+    })
+}
+
+/// Asks the holders of one shard in turn, and returns the encoded columns. Each result has another shard, so that the
+/// work is spread.
+pub async fn ask(nodes: &Client, request: &PickRows) -> Result<Vec<Bytes>> {
+    let output = request.result.output;
+    let route =
+        &request.routes[(output.run.wrapping_add(output.number) % request.routes.len() as u64) as usize];
+    let mut untried = route.sources.iter().take(2);
+    let mut asked = FuturesUnordered::new();
+    let mut failure = "no node has them".to_owned();
+    loop {
+        asked.extend(untried.next().map(|node| nodes.call_bulk(node, request, &[])));
+        match timeout(HEAD_START, asked.next()).await {
+            Ok(Some(Ok((Ok(()), columns)))) => return Ok(columns),
+            Ok(Some(Ok((Err(fault @ (Fault::Input(_) | Fault::OutOfMemory(_))), _)))) => {
+                return Err(ErrorKind::Refused.because(fault));
+            }
+            Ok(Some(Ok((Err(fault), _)))) => failure = fault.to_string(),
+            Ok(Some(Err(error))) => failure = error.to_string(),
+            Ok(None) => {
+                return Err(ErrorKind::Unavailable.because(format!("the rows cannot be read: {failure}")));
+            }
+            Err(_) => {}
+        }
+    }
+}
+
+/// A node's answer, as a client is given it.
+pub fn describe(request: &PickRows, encoded: &[Bytes]) -> Result<Rows> {
+    let StoredResult { snapshot, columns, properties, .. } = &request.result;
+    let properties = properties.iter().map(|&field| snapshot.fields[field].name.as_str());
+    let names = ["id"].into_iter().chain(columns.iter().map(String::as_str)).chain(properties);
+    let describe = |(name, bytes): (&str, &Bytes)| {
+        let column = Column::decode(bytes)
+            .map_err(|_| ErrorKind::Unavailable.because("a node's rows are malformed"))?;
+        Ok(RowsColumn { name: name.into(), kind: column.kind().to_string(), values: column.to_json() })
+    };
+    let columns = names.zip(encoded).map(describe).collect::<Result<Vec<_>>>()?;
+
+    let Pick::PathTo(end) = &request.pick else { return Ok(Rows { columns, rest_of_path: None }) };
+    let parents = columns.iter().find(|column| column.name == PARENT_COLUMN);
+    let Some(first_parent) = parents.and_then(|parents| parents.values.first()).cloned() else {
+        return Err(
+            ErrorKind::NotFound.because(format!("the job did not reach {end}, so there is no path to it"))
+        );
+    };
+    Ok(Rows { columns, rest_of_path: Some(first_parent).filter(|parent| !parent.is_null()) })
+}

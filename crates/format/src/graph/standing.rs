@@ -1,0 +1,36 @@
+//! The order of a result's leading rows, on which nodes and clients must agree.
+
+use serde::{Deserialize, Serialize};
+
+use crate::columns::Value;
+use crate::graph::part::ResultColumn;
+
+/// Where a row stands by its job's first column. The least is the best, and NULLs come last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Standing {
+    /// A number that sorts as the row should.
+    Value(i64),
+    /// The value is NULL, or the job has no column.
+    Null,
+}
+
+impl Standing {
+    /// Gives the standing of each row of a result whose columns have these `names`. The highest ranks, scores and
+    /// cores lead, or else the shortest distances and lengths, or the first components.
+    pub fn of_rows<'a>(names: &[String], columns: &'a [ResultColumn]) -> impl Fn(usize) -> Self + use<'a> {
+        let is_distance = names.first().is_some_and(|name| name == "distance" || name == "length");
+        move |row| {
+            let Some(first) = columns.first() else { return Self::Null };
+            let ascending = match first.column.get(row) {
+                Value::Int(value) => value,
+                Value::Float(value) => {
+                    // The bits of a magnitude sort as it does.
+                    let magnitude = value.abs().to_bits() as i64;
+                    if value < 0.0 { -magnitude } else { magnitude }
+                }
+                Value::Null | Value::String(_) => return Self::Null,
+            };
+            Self::Value(if is_distance || first.holds_keys { ascending } else { !ascending })
+        }
+    }
+}
