@@ -41,6 +41,29 @@ rebuilt. The price is that a rebuild reads from two machines and not four; that 
   an arrival, before it answers or repairs.
 - The leader holds the inventory in memory, about one entry for each node and output.
 
+## Room for a loss
+
+The first cost above came from giving every node the same number of shards: any loss then gives some node one more. More shards
+would square the number of blocks. Instead a large ring now gets the shards of a slightly smaller one, so that a few nodes have one
+fewer than the rest and take up a loss. These are counts, from `cargo test -p phantom-coordinator --lib the_busiest -- --nocapture`;
+the column for before is arithmetic.
+
+| nodes on machines | shards | busiest over the mean | after losing a machine | that, before |
+|---|---|---|---|---|
+| 16 on 16 | 128, unchanged | 0 | 5.5% | 5.5% |
+| 64 on 64 | 504 | 1.6% | 0 | 10.7% |
+| 256 on 256 | 1,008 | 1.6% | 1.2% | 24.5% |
+| 1,000 on 1,000 | 3,936 | 1.6% | 1.5% | 24.9% |
+| 256 on 16 | 960 | 6.7% | 0 | 17.2% |
+| 1,000 on 50 | 3,920 | 2.0% | 0 | 22.5% |
+
+The room is spread round the whole ring, so hand-overs travel far. With one node a machine they always arrive. With several, up to 5
+shards are computed by a node that must fetch them. Breaking ties at random when choosing partners made that worse, and preferring
+the next machine helped only some shapes, so neither was kept.
+
+The simulation also found that matching could leave a node with an empty disk no shard at all, whenever the others' quotas added up.
+The group then did not span the ring, and the leader started builds for ever. Every node now gets at least one.
+
 ## Not built
 
 Storing each shard's two holders in the catalogue and marking a returning node as stale. It needs its own rules

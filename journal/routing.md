@@ -90,3 +90,28 @@ variable, twice each in one cluster:
 
 None is outside the noise, so nothing was changed. Sampled machines were 50 to 80% idle, and had up to 20% of their time stolen.
 Every barrier waits for whichever of 64 is not being run just then, and only fewer supersteps help with that.
+
+## Dense traffic crosses the network once
+
+**Problem.** Above 64 nodes every superstep took the grid. That was chosen on loopback. With a node on each machine, it sends
+most bytes over the network twice.
+
+**The rule now.** A large exchange has three tiers: hubs as before, relays up to 2 KiB a member, and direct above that. It keeps to
+the grid where rows lie within machines, since that crosses once anyway; a machine with very many nodes is now cut into several rows
+for this. It also keeps to it unless the node can afford 128 KiB for each peer and open exchange out of a sixteenth of `--memory`, and
+has the descriptors, and its machine would have at most 65,536 links.
+
+**Measured.** `up --nodes N --threads 1 --memory 2GiB --routing R`, then ten PageRank iterations on `--model chung-lu` with
+`--groups 1`. The host has 32 cores and was shared, at a load average of 130 to 230. Answers were not verified in these runs.
+
+| nodes, edges | sent, MB: grid | auto | buffers, MB: grid | auto | CPU seconds: grid | auto |
+|---|---|---|---|---|---|---|
+| 128, 2e7 (three runs) | 694 | **390** | 165–169 | 91–94 | 6.4–7.3 | 9.0–10.3 |
+| 256, 2e7 (three runs; under 2 KiB a member) | 853 | 853 | 223–229 | 226–229 | 10.7–12.9 | 10.9–12.3 |
+| 256, 1e8 (one run, with the lower limit below, which both exceed) | 3,808 | **2,048** | 948 | 410 | 26 | 44 |
+
+**What it costs.** More and smaller writes: 40 to 70% more CPU here, and on one host that buys nothing. The last run took 24 s
+against 13. `--routing grid` is the old behaviour. It has not been timed on more than 64 real machines.
+
+**Tried and dropped.** Going direct from 512 B a member took the second row to 476 MB, but its CPU from 12 s to 26. Under 2 KiB a member,
+the second copy is at most half a megabyte a superstep among 256 nodes, which is about a millisecond of a link.

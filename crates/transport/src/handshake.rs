@@ -64,9 +64,10 @@ impl Secret {
         let refused =
             || io::Error::new(io::ErrorKind::PermissionDenied, "the two ends do not share a cluster secret");
         let mut proof = [0; 32];
-        // A listener hangs up on a wrong proof.
+        // A listener hangs up on a wrong proof, but also on a caller that is too slow while many others wait.
+        let hung_up = "the other end hung up; if it always does, the two ends do not share a cluster secret";
         connection.reader.read_exact(&mut proof).await.map_err(|error| match error.kind() {
-            io::ErrorKind::UnexpectedEof => refused(),
+            io::ErrorKind::UnexpectedEof => io::Error::new(io::ErrorKind::PermissionDenied, hung_up),
             _ => error,
         })?;
         hmac::verify(&self.0, &transcript(role, nonces), &proof).map_err(|_| refused())
