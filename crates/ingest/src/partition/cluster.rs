@@ -9,7 +9,7 @@ use hashbrown::HashTable;
 use phantom_bsp::{Gathered, Result, Sums};
 
 use super::level::Level;
-use super::votes::{ArcWeight, Draw, Tally, chance, scramble};
+use super::votes::{ArcWeight, Draw, Standing, Tally, ballots, chance, scramble};
 use crate::loader::{Loader, Rounds};
 
 /// The name of a cluster.
@@ -179,18 +179,18 @@ impl Round<'_> {
         self.level.arcs[local].for_each_row(fetched, |rank, candidates: &[Label], weights: &[ArcWeight]| {
             let own = labels[rank];
             let weight = u64::from(self.level.weights[local][rank]);
-            let sum = tally.count(candidates, weights);
-            requests.enclosed += tally.votes(own);
-            if self.is_last && 4 * weight < self.limits.cluster_weight && !candidates.contains(&own) {
+            let winner = tally.elect(ballots(candidates, weights));
+            let own_votes = tally.votes(own);
+            requests.enclosed += own_votes;
+            if self.is_last && own_votes == 0 && 4 * weight < self.limits.cluster_weight {
                 requests.is_stray[rank] = true;
-                requests.labels[rank] =
-                    tally.winner(candidates.iter().copied()).map_or(NO_CLUSTER, |best| best.1);
-            } else if 2 * tally.votes(own) < sum && !self.waits(first + rank as u32) {
+                requests.labels[rank] = if candidates.is_empty() { NO_CLUSTER } else { winner.1 };
+            } else if winner.0 > own_votes && !self.waits(first + rank as u32) {
                 // A vertex votes for its own cluster, with the weight of a mean arc.
-                let staying = (tally.votes(own) + sum / candidates.len() as u64, own);
-                requests.labels[rank] = self.best_with_room(&tally, candidates, staying, weight);
+                let staying = (own_votes + tally.cast() / candidates.len() as u64, own);
+                requests.labels[rank] =
+                    self.best_with_room(&tally, candidates, winner, weight).max(staying).1;
             }
-            tally.clear(candidates);
         });
         requests
     }
@@ -200,22 +200,16 @@ impl Round<'_> {
         self.depth > 0 && chance(id, Draw::WaitsToJoin.seed(self.depth, self.number)) < WAITING
     }
 
-    /// The cluster with the most votes among those that have room for `weight`, unless it is no better than `staying`.
+    /// The cluster with the most votes among those that have room for `weight`.
     #[inline]
-    fn best_with_room(
-        &self,
-        tally: &Tally,
-        candidates: &[Label],
-        staying: (u64, Label),
-        weight: u64,
-    ) -> Label {
-        let has_room = |&label: &Label| self.held.of(label) + weight <= self.limits.cluster_weight;
-        let mut best = tally.winner(candidates.iter().copied()).filter(|&best| best > staying);
+    fn best_with_room(&self, tally: &Tally, candidates: &[Label], winner: Standing, weight: u64) -> Standing {
+        let has_room = |label: Label| self.held.of(label) + weight <= self.limits.cluster_weight;
         // Few clusters are full, so room is not looked up for the others unless the winner is one.
-        if best.is_some_and(|(_, label)| !has_room(&label)) {
-            best = tally.winner(candidates.iter().copied().filter(has_room)).filter(|&best| best > staying);
+        if has_room(winner.1) {
+            return winner;
         }
-        best.unwrap_or(staying).1
+        let with_room = candidates.iter().copied().filter(|&label| has_room(label));
+        with_room.map(|label| (tally.votes(label), label)).max().unwrap_or_default()
     }
 
     /// Strays that a cluster turns away form clusters among themselves (two-hop clustering: LaSalle and others, 2015).

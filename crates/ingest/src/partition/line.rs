@@ -21,6 +21,15 @@ const MOST_CELLS: u64 = 1 << 15;
 /// What the heaviest part may weigh at the end, against its even share.
 const MOST_IMBALANCE: f64 = 1.04;
 
+/// A place has this many bits for its cell, and the rest for its part.
+const CELL_BITS: u32 = 18;
+
+/// The part of a [place](Line::place_at).
+#[inline]
+pub fn part_of(place: u32) -> u32 {
+    place >> CELL_BITS
+}
+
 pub struct Line {
     shards: usize,
     parts: usize,
@@ -31,6 +40,9 @@ pub struct Line {
 }
 
 impl Line {
+    /// With more shards than this, places would not fit in 32 bits.
+    pub const MOST_SHARDS: usize = 1 << (32 - CELL_BITS);
+
     pub fn new(shards: usize, nodes: usize, vertices: u64, total_weight: u64) -> Self {
         let cells = (vertices / VERTICES_A_CELL).min(MOST_CELLS);
         let cells_a_shard = (cells / shards as u64).max(FEWEST_CELLS_A_SHARD) as usize;
@@ -52,14 +64,16 @@ impl Line {
         self.total_weight
     }
 
+    /// A position's *place*: its part and its cell as one number, of which the cell is the low bits.
     #[inline]
-    pub fn cell_at(&self, position: u32) -> u32 {
-        ((u64::from(position) * self.cells() as u64) >> 32) as u32
+    pub fn place_at(&self, position: u32) -> u32 {
+        let cell = self.cell_at(position);
+        self.part_of_cell[cell as usize] << CELL_BITS | cell
     }
 
     #[inline]
-    pub fn part_of(&self, cell: u32) -> u32 {
-        self.part_of_cell[cell as usize]
+    fn cell_at(&self, position: u32) -> u32 {
+        ((u64::from(position) * self.cells() as u64) >> 32) as u32
     }
 
     /// The positions of some parts.
@@ -82,18 +96,19 @@ impl Line {
     /// The position at some distance after another. What would pass the end of the part turns back from there.
     #[inline]
     pub fn advance(&self, position: u32, distance: u32) -> u32 {
-        let part = self.part_of(self.cell_at(position)) as usize;
+        let part = part_of(self.place_at(position)) as usize;
         let further = u64::from(position) + u64::from(distance);
-        if further < LENGTH && self.part_of(self.cell_at(further as u32)) as usize == part {
+        if further < LENGTH && part_of(self.place_at(further as u32)) as usize == part {
             return further as u32;
         }
         let stretch = self.stretch(part..part + 1);
         (stretch.end - 1 - (further - stretch.end) % (stretch.end - stretch.start)) as u32
     }
 
-    /// The position that lies as far into `cell` as `position` does into its own.
+    /// The position that lies as far into the cell of `place` as `position` does into its own.
     #[inline]
-    pub fn moved_to(&self, cell: u32, position: u32) -> u32 {
+    pub fn moved_to(&self, place: u32, position: u32) -> u32 {
+        let cell = place % (1 << CELL_BITS);
         let offset = u64::from(position) - self.cell_start(self.cell_at(position) as usize);
         (self.cell_start(cell as usize) + offset).min(self.cell_start(cell as usize + 1) - 1) as u32
     }
@@ -179,7 +194,7 @@ mod tests {
     #[test]
     fn a_position_stays_in_its_part_however_far_it_advances() {
         let line = Line::new(10, 3, 1 << 20, 1 << 24);
-        let part_at = |position| line.part_of(line.cell_at(position));
+        let part_at = |position| part_of(line.place_at(position));
         for part in 0..3 {
             let stretch = line.stretch(part..part + 1);
             for position in [stretch.start as u32, (stretch.end - 1) as u32] {

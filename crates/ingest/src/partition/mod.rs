@@ -59,7 +59,8 @@ pub async fn place(
     graph: &HashedGraph<'_>,
 ) -> Result<Option<Placement>> {
     let Some(survey) = Survey::take(loader, rounds, graph).await? else { return Ok(None) };
-    if survey.vertices < FEWEST_VERTICES_A_SHARD * loader.shards.count() as u64 {
+    let shards = loader.shards.count();
+    if survey.vertices < FEWEST_VERTICES_A_SHARD * shards as u64 || shards > Line::MOST_SHARDS {
         return Ok(None);
     }
     let Some(arcs_a_vertex) = survey.affordable_arcs(loader, rounds).await? else { return Ok(None) };
@@ -73,7 +74,7 @@ pub async fn place(
     let weights = finest.weights.clone();
     let [total_weight] =
         rounds.sum([weights.iter().flatten().map(|&weight| u64::from(weight)).sum()]).await?;
-    let line = Line::new(loader.shards.count(), loader.nodes, survey.vertices, total_weight);
+    let line = Line::new(shards, loader.nodes, survey.vertices, total_weight);
     let Some((positions, locality)) = arrange(loader, rounds, finest, &line).await? else { return Ok(None) };
     if locality.within_parts.max(locality.within_cells) < WORTH_MOVING {
         return Ok(None);

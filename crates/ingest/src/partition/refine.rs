@@ -6,8 +6,8 @@
 use phantom_bsp::{Reduce, Result, Sums};
 
 use super::level::Level;
-use super::line::Line;
-use super::votes::{ArcWeight, Draw, Tally, chance};
+use super::line::{Line, part_of};
+use super::votes::{ArcWeight, Draw, Tally, ballots, chance};
 use crate::loader::{Loader, Rounds};
 
 const FINEST_ROUNDS: usize = 4;
@@ -32,7 +32,7 @@ pub struct Locality {
 /// A vertex that asks to go to another cell.
 struct Move {
     rank: u32,
-    cell: u32,
+    place: u32,
 }
 
 /// Sums of the weights of one shard's arcs.
@@ -59,9 +59,9 @@ pub async fn refine(
     let mut locality = Locality::default();
     let mut fetched = level.halo.blank();
     for number in 0..if depth == 0 { FINEST_ROUNDS } else { COARSER_ROUNDS } {
-        let cells = loader.map_local(|local| positions[local].iter().map(|&at| line.cell_at(at)).collect());
-        level.halo.fetch(loader, rounds, &cells, &mut fetched, ()).await?;
-        let round = Round { loader, level, line, cells, depth, number };
+        let places = loader.map_local(|local| positions[local].iter().map(|&at| line.place_at(at)).collect());
+        level.halo.fetch(loader, rounds, &places, &mut fetched, ()).await?;
+        let round = Round { loader, level, line, places, depth, number };
         let (moves, sums): (Vec<_>, Vec<_>) =
             loader.map_local(|local| round.request(local, &fetched)).into_iter().unzip();
 
@@ -93,64 +93,59 @@ struct Round<'a> {
     loader: &'a Loader,
     level: &'a Level,
     line: &'a Line,
-    /// Each vertex's cell as the round begins, by local shard and rank.
-    cells: Vec<Vec<u32>>,
+    /// Each vertex's place as the round begins, by local shard and rank.
+    places: Vec<Vec<u32>>,
     depth: usize,
     number: usize,
 }
 
 impl Round<'_> {
+    /// A cluster may span several cells, so only single vertices do, and two rounds find nearly all that should.
+    fn may_move_within_parts(&self) -> bool {
+        self.depth == 0 && self.number < 2
+    }
+
     fn request(&self, local: usize, fetched: &[u32]) -> (Vec<Move>, ArcSums) {
-        let line = self.line;
         let first = self.level.first_id(self.loader, local);
         let mut moves = Vec::new();
         let mut sums = ArcSums::default();
         let mut tally = Tally::new();
-        let mut parts = Vec::new();
-        self.level.arcs[local].for_each_row(fetched, |rank, cells: &[u32], weights: &[ArcWeight]| {
-            let own_cell = self.cells[local][rank];
-            let own_part = line.part_of(own_cell);
-            parts.clear();
-            parts.extend(cells.iter().map(|&cell| line.part_of(cell)));
+        self.level.arcs[local].for_each_row(fetched, |rank, places: &[u32], weights: &[ArcWeight]| {
+            let own = self.places[local][rank];
             let mut all = 0;
             let mut in_part = 0;
             let mut in_cell = 0;
-            for ((&cell, &part), weight) in cells.iter().zip(&parts).zip(weights) {
-                all += weight.value();
-                in_part += u64::from(part == own_part) * weight.value();
-                in_cell += u64::from(cell == own_cell) * weight.value();
+            for (place, weight) in ballots(places, weights) {
+                all += weight;
+                in_part += if part_of(place) == part_of(own) { weight } else { 0 };
+                in_cell += if place == own { weight } else { 0 };
             }
             sums.all += all;
             sums.within_parts += in_part;
             sums.within_cells += in_cell;
-            let draw = chance(first + rank as u32, Draw::WaitsToMove.seed(self.depth, self.number));
-            if 2 * in_cell >= all || draw < WAITING {
+            if chance(first + rank as u32, Draw::WaitsToMove.seed(self.depth, self.number)) < WAITING {
                 return;
             }
 
-            let mut part = own_part;
+            let mut part = part_of(own);
             if 2 * in_part < all {
-                tally.count(&parts, weights);
-                if let Some((votes, better)) =
-                    tally.winner(parts.iter().copied()).filter(|best| best.0 > in_part)
-                {
+                let (votes, best) =
+                    tally.elect(ballots(places, weights).map(|(place, weight)| (part_of(place), weight)));
+                if votes > in_part {
                     sums.gain += votes - in_part;
-                    part = better;
+                    part = best;
                 }
-                tally.clear(&parts);
             }
-            // A cluster may span several cells, so it changes its cell only with its part.
-            if part == own_part && self.depth > 0 {
+            let stays_in_part = part == part_of(own);
+            if stays_in_part && (!self.may_move_within_parts() || 2 * in_cell >= all) {
                 return;
             }
-            tally.count(cells, weights);
-            let in_that_part =
-                cells.iter().zip(&parts).filter(|&(_, &other)| other == part).map(|(&cell, _)| cell);
-            let is_better = |votes: u64| part != own_part || votes > in_cell + all / cells.len() as u64;
-            if let Some((_, cell)) = tally.winner(in_that_part).filter(|best| is_better(best.0)) {
-                moves.push(Move { rank: rank as u32, cell });
+            let in_that_part = |(place, weight)| (place, if part_of(place) == part { weight } else { 0 });
+            let (votes, place) = tally.elect(ballots(places, weights).map(in_that_part));
+            // One neighbour more is too weak a reason to leave a cell.
+            if part_of(place) == part && (!stays_in_part || votes > in_cell + all / places.len() as u64) {
+                moves.push(Move { rank: rank as u32, place });
             }
-            tally.clear(cells);
         });
         (moves, sums)
     }
@@ -159,8 +154,8 @@ impl Round<'_> {
     async fn admitted_shares(&self, rounds: &mut Rounds, moves: &[Vec<Move>]) -> Result<Vec<f32>> {
         let parts = self.line.parts();
         let held = self.sum_by_part(|local, sums| {
-            for (&cell, &weight) in self.cells[local].iter().zip(&self.level.weights[local]) {
-                sums[self.line.part_of(cell) as usize] += u64::from(weight);
+            for (&place, &weight) in self.places[local].iter().zip(&self.level.weights[local]) {
+                sums[part_of(place) as usize] += u64::from(weight);
             }
         });
         let entering = self.sum_by_part(|local, sums| {
@@ -202,9 +197,9 @@ impl Round<'_> {
 
     /// The part that it leaves, the part that it enters and the vertex's weight, for each move between two parts.
     fn crossings(&self, local: usize, moves: &[Move]) -> impl Iterator<Item = (usize, usize, u32)> {
-        let crossing = move |&Move { rank, cell }: &Move| {
-            let from = self.line.part_of(self.cells[local][rank as usize]) as usize;
-            let to = self.line.part_of(cell) as usize;
+        let crossing = move |&Move { rank, place }: &Move| {
+            let from = part_of(self.places[local][rank as usize]) as usize;
+            let to = part_of(place) as usize;
             (from != to).then(|| (from, to, self.level.weights[local][rank as usize]))
         };
         moves.iter().filter_map(crossing)
@@ -212,12 +207,12 @@ impl Round<'_> {
 
     fn carry_out(&self, local: usize, moves: &[Move], admitted: &[f32], positions: &mut [u32]) {
         let first = self.level.first_id(self.loader, local);
-        for &Move { rank, cell } in moves {
-            let part = self.line.part_of(cell);
-            let stays_in_part = part == self.line.part_of(self.cells[local][rank as usize]);
+        for &Move { rank, place } in moves {
+            let part = part_of(place);
+            let stays_in_part = part == part_of(self.places[local][rank as usize]);
             let draw = chance(first + rank, Draw::Moves.seed(self.depth, self.number));
             if stays_in_part || draw < admitted[part as usize] {
-                positions[rank as usize] = self.line.moved_to(cell, positions[rank as usize]);
+                positions[rank as usize] = self.line.moved_to(place, positions[rank as usize]);
             }
         }
     }

@@ -9,6 +9,16 @@ impl ArcWeight {
     /// It keeps the sum of a coarsest level's weights within 63 bits.
     const GREATEST: u64 = 1 << 42;
 
+    const VALUES: [u64; 256] = {
+        let mut values = [Self::GREATEST; 256];
+        let mut byte = 0;
+        while (4 + byte % 4) << (byte / 4) < Self::GREATEST {
+            values[byte as usize] = (4 + byte % 4) << (byte / 4);
+            byte += 1;
+        }
+        values
+    };
+
     /// The weight that is nearest to `value`.
     #[inline]
     pub fn nearest(value: u64) -> Self {
@@ -21,51 +31,61 @@ impl ArcWeight {
 
     #[inline]
     pub fn value(self) -> u64 {
-        u64::from(4 + self.0 % 4) << (self.0 / 4)
+        Self::VALUES[usize::from(self.0)]
     }
 }
 
 /// Adds up the votes of one vertex's neighbours. Candidates that are equal modulo [`Tally::COUNTERS`] share their
 /// votes, which is rare among a few and spares a hash table.
-pub struct Tally(Box<[u64; Self::COUNTERS]>);
+pub struct Tally {
+    counters: Box<[u64; Self::COUNTERS]>,
+    /// What a counter holds when it has no votes. Raising it above them all is how they are cleared.
+    floor: u64,
+    cast: u64,
+}
+
+/// A candidate's votes, and then its name, which settles a tie.
+pub type Standing = (u64, u32);
 
 impl Tally {
     const COUNTERS: usize = 1 << 12;
 
     pub fn new() -> Self {
-        Self(Box::new([0; Self::COUNTERS]))
+        Self { counters: Box::new([0; Self::COUNTERS]), floor: 0, cast: 0 }
     }
 
-    /// Gives each of `candidates` the weight beside it. Returns the sum of the weights.
+    /// Forgets earlier votes, counts these, and returns the winner. Without any, that is 0 with no votes.
     #[inline]
-    pub fn count(&mut self, candidates: &[u32], weights: &[ArcWeight]) -> u64 {
-        let mut sum = 0;
-        for (&candidate, weight) in candidates.iter().zip(weights) {
-            self.0[candidate as usize % Self::COUNTERS] += weight.value();
-            sum += weight.value();
+    pub fn elect(&mut self, ballots: impl Iterator<Item = (u32, u64)>) -> Standing {
+        self.floor += self.cast;
+        let mut cast = 0;
+        let mut best = 0u128;
+        for (candidate, votes) in ballots {
+            let counter = &mut self.counters[candidate as usize % Self::COUNTERS];
+            *counter = self.floor.max(*counter) + votes;
+            cast += votes;
+            best = best.max(u128::from(*counter) << 64 | u128::from(candidate));
         }
-        sum
+        self.cast = cast;
+        (((best >> 64) as u64).saturating_sub(self.floor), best as u32)
+    }
+
+    /// All the votes of the last election.
+    #[inline]
+    pub fn cast(&self) -> u64 {
+        self.cast
     }
 
     #[inline]
     pub fn votes(&self, candidate: u32) -> u64 {
-        self.0[candidate as usize % Self::COUNTERS]
+        self.counters[candidate as usize % Self::COUNTERS].saturating_sub(self.floor)
     }
+}
 
-    /// The most votes that any of `candidates` has, and the greatest candidate that has them.
-    #[inline]
-    pub fn winner(&self, candidates: impl Iterator<Item = u32>) -> Option<(u64, u32)> {
-        let standing = |candidate| u128::from(self.votes(candidate)) << 32 | u128::from(candidate);
-        candidates.map(standing).max().map(|best| ((best >> 32) as u64, best as u32))
-    }
-
-    /// Undoes [`count`](Self::count).
-    #[inline]
-    pub fn clear(&mut self, candidates: &[u32]) {
-        for &candidate in candidates {
-            self.0[candidate as usize % Self::COUNTERS] = 0;
-        }
-    }
+/// Gives each of `candidates` the weight beside it.
+#[inline]
+pub fn ballots(candidates: &[u32], weights: &[ArcWeight]) -> impl Iterator<Item = (u32, u64)> + Clone {
+    candidates.iter().zip(weights).map(|(&candidate, weight)| (candidate, weight.value()))
 }
 
 /// A number that looks random, and depends only on its arguments.
