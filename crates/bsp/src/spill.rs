@@ -18,7 +18,7 @@ const STRIPES: u64 = 61;
 
 /// The sizes of a list's segments, which grow with it so that many short lists waste little. They are few and small,
 /// so that any hole which one buffer leaves in the heap fits a segment of the next.
-const SEGMENT_BYTES: [usize; 3] = [256, 1 << 10, 4 << 10];
+const SEGMENT_BYTES: [usize; 4] = [256, 1 << 10, 4 << 10, 32 << 10];
 
 /// The size at which a run ends.
 const RUN_BYTES: usize = 256 << 10;
@@ -134,7 +134,13 @@ impl SpillBuffer {
             let file = self.file.lock().clone().expect("a run was written to it");
             visit_run(&file.read(extent)?)?;
         }
-        list.in_memory.iter().try_for_each(|run| visit_run(&run.segments.concat()))
+        let mut joined = Vec::new();
+        list.in_memory.iter().try_for_each(|run| {
+            joined.clear();
+            joined.reserve_exact(run.len);
+            run.segments.iter().for_each(|segment| joined.extend_from_slice(segment));
+            visit_run(&joined)
+        })
     }
 
     /// Writes every list to disk. Other threads that find the buffer full wait for it, which is what keeps the limit.

@@ -6,14 +6,20 @@
 use parking_lot::Mutex;
 use phantom_bsp::{Buckets, Error, Frame, FrameReader, Outbox, Result};
 
+use super::arcs::{ArcBatch, ArcInbox, Repeats};
 use super::cluster::Label;
 use super::halo::{Halo, IdSpace};
-use super::level::{ArcBatch, ArcInbox, Level, Repeats};
+use super::level::Level;
 use super::line::Line;
+use super::votes::ArcWeight;
 use crate::loader::{Loader, Rounds};
 
 /// How many arcs a vertex of a coarser level keeps.
 const MOST_ARCS: usize = 16;
+
+/// See [`thin_out`].
+const FAR_LIGHTER: u64 = 4;
+const MANY_ARCS: usize = 8;
 
 /// What is needed to go back from a coarser level to a finer one. Its lists are by the finer level's local shard and rank.
 pub struct Contraction {
@@ -156,9 +162,19 @@ async fn report(
     Ok(reports)
 }
 
-/// The place of each of `some` among `all`, which is sorted.
+/// The place of each of `some` among `all`. Both are sorted, so each search gallops on from where the last one ended.
 fn ranks_among(all: &[Label], some: &[Label]) -> Vec<u32> {
-    some.iter().map(|&label| all.partition_point(|&other| other < label) as u32).collect()
+    let mut place = 0;
+    let find = |&label: &Label| {
+        let mut reach = 8;
+        while all.get(place + reach).is_some_and(|&other| other < label) {
+            place += reach;
+            reach *= 2;
+        }
+        place += all[place..all.len().min(place + reach)].partition_point(|&other| other < label);
+        place as u32
+    };
+    some.iter().map(find).collect()
 }
 
 /// Sends each arc between two clusters to the shard of its tail's cluster. `parents` are ids in `space`.
@@ -172,30 +188,46 @@ async fn send_arcs(
     let mut fetched = finer.halo.blank();
     finer.halo.fetch(loader, rounds, parents, &mut fetched, ()).await?;
     let send = |local: usize, outbox: &Outbox| {
-        let parents = &parents[local];
-        let shards = Vec::from_iter(parents.iter().map(|&parent| space.locate(parent).0 as u32));
-        let by_shard = Buckets::new(loader.shards.count(), &shards, 0u32..);
-        let mut batch = ArcBatch::default();
-        for shard in loader.shards.all_in_turn() {
-            for &rank in by_shard.get(shard) {
-                let parent = parents[rank as usize];
-                let (heads, weights) = finer.arcs[local].row(rank as usize);
-                let arcs = heads.iter().map(|&head| fetched[head as usize]).zip(weights);
-                for (head, &weight) in arcs.filter(|&(head, _)| head != parent) {
-                    batch.push(parent - space.first(shard), head, weight);
-                }
-                if batch.is_full() {
-                    batch.send(loader, outbox, shard)?;
-                }
+        let mut batches = Vec::from_iter((0..loader.shards.count()).map(|_| ArcBatch::default()));
+        let mut leaving = Vec::new();
+        let mut outcome = Ok(());
+        finer.arcs[local].for_each_row(&fetched, |rank, heads, weights| {
+            let parent = parents[local][rank];
+            leaving.clear();
+            leaving.extend(
+                heads.iter().copied().zip(weights.iter().copied()).filter(|&(head, _)| head != parent),
+            );
+            thin_out(&mut leaving, rank);
+            let (shard, tail) = space.locate(parent);
+            let batch = &mut batches[shard];
+            leaving.iter().for_each(|&(head, weight)| batch.push(tail, head, weight));
+            if batch.is_full() && outcome.is_ok() {
+                outcome = batch.send(loader, outbox, shard);
             }
-            batch.send(loader, outbox, shard)?;
-        }
-        Ok(())
+        });
+        outcome?;
+        loader.shards.all_in_turn().try_for_each(|shard| batches[shard].send(loader, outbox, shard))
     };
     let inbox = ArcInbox::new(loader);
     let receive = |_, message: &mut FrameReader| inbox.receive(loader, message);
     rounds.exchange(loader.local_shards(), (), send, receive).await?;
     Ok(inbox)
+}
+
+/// A cluster keeps only its heaviest arcs, and these are the peak of a load's memory. So a member leaves out its arcs
+/// that are far lighter than its heaviest, and lets every other one of the rest stand for two if they are still many.
+#[inline]
+fn thin_out(leaving: &mut Vec<(u32, ArcWeight)>, rank: usize) {
+    let heaviest = leaving.iter().map(|&(_, weight)| weight.value()).max().unwrap_or(0);
+    leaving.retain(|&(_, weight)| weight.value() >= heaviest / FAR_LIGHTER);
+    if leaving.len() > MANY_ARCS {
+        let mut is_kept = rank.is_multiple_of(2);
+        leaving.retain_mut(|(_, weight)| {
+            *weight = ArcWeight::nearest(2 * weight.value());
+            is_kept = !is_kept;
+            is_kept
+        });
+    }
 }
 
 impl Contraction {

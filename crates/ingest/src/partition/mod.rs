@@ -6,7 +6,7 @@
 //! (Sanders and Seemaier, 2023):
 //!
 //! 1. `probe` tests, for a small part of the cost of going on, whether the graph has any locality.
-//! 2. `sample` keeps a few edges of each vertex, as the finest `level`.
+//! 2. `sample` keeps a few edges of each vertex, as the `arcs` of the finest `level`.
 //! 3. `cluster` and `contract` make ever coarser levels, until one is small.
 //! 4. `coarsest` puts that level in order on one node, by recursive `bisection`.
 //! 5. Going back down, each vertex takes its place within its cluster, and `refine` moves it towards its neighbours.
@@ -17,6 +17,7 @@
 //! Only the coarsest level is ever whole on one node, and its size does not depend on the graph's. Every choice
 //! depends only on keys and on sums of integers, so the outcome is the same whatever order anything arrives in.
 
+mod arcs;
 mod bisection;
 mod cluster;
 mod coarsest;

@@ -6,9 +6,10 @@
 
 use phantom_bsp::{FrameReader, Greatest, Outbox, Result};
 
+use super::arcs::{ArcBatch, ArcInbox, Repeats};
 use super::halo::IdSpace;
-use super::level::{ArcBatch, ArcInbox, Level, Repeats};
-use super::votes::{ArcWeight, chance};
+use super::level::Level;
+use super::votes::{ArcWeight, scramble};
 use crate::ghosts::EndValues;
 use crate::key_table::KeyTable;
 use crate::loader::{Loader, Rounds};
@@ -53,6 +54,11 @@ impl End {
     #[inline]
     pub fn rank(self) -> u32 {
         (self.0 >> 8) as u32
+    }
+
+    #[inline]
+    fn degree_byte(self) -> usize {
+        usize::from(self.0 as u8)
     }
 
     /// To within an eighth.
@@ -170,27 +176,26 @@ pub async fn finest_level(
     ends: EndValues<End>,
     arcs_a_vertex: u64,
 ) -> Result<(Level, Vec<Vec<u32>>)> {
-    let sampler = Sampler {
-        sampled_degree: arcs_a_vertex as f32 * survey.repeats,
-        ordinary_degree: ORDINARY * survey.mean_degree,
-    };
+    let sampler = Sampler::new(survey, arcs_a_vertex);
     let send = |turn, outbox: &Outbox| {
         let other = loader.shards.in_turn(turn);
         let far = ends.take_far(other)?;
         let far_first = survey.space.first(other);
-        let mut pairs = Vec::new();
+        let mut nears = Vec::new();
+        let mut fars = Vec::new();
         let mut from_near = ArcBatch::default();
         let mut from_far = ArcBatch::default();
         for (local, &shard) in loader.shards.local().iter().enumerate() {
             let near = &ends.near[local];
             let near_first = survey.space.first(shard);
             graph.edges.read(local, other, |near_ends, far_ends| {
-                // Looking the ends up in a loop of their own lets their cache misses overlap.
-                pairs.clear();
-                pairs.extend(
-                    near_ends.iter().zip(far_ends).map(|(a, &b)| (near[a.vertex()], far[b as usize])),
-                );
-                sampler.sample(&pairs, [near_first, far_first], [&mut from_near, &mut from_far]);
+                // Looking the ends up in loops of their own lets their cache misses overlap.
+                nears.clear();
+                nears.extend(near_ends.iter().map(|end| near[end.vertex()]));
+                fars.clear();
+                fars.extend(far_ends.iter().map(|&ghost| far[ghost as usize]));
+                sampler.sample(&nears, &fars, [near_first, far_first], &mut from_near);
+                sampler.sample(&fars, &nears, [far_first, near_first], &mut from_far);
                 if from_near.is_full() {
                     from_near.send(loader, outbox, shard)?;
                 }
@@ -223,33 +228,39 @@ fn ranks_and_weights(survey: &Survey, ends: &[End]) -> (Vec<u32>, Vec<u32>) {
     (ends.iter().map(|end| end.rank()).collect(), weights)
 }
 
+/// Decides which edges become arcs. Its tables are by the byte that stands for a degree. Such a byte is nearly a
+/// logarithm, so adding two of them multiplies what they stand for.
 struct Sampler {
-    /// A vertex of a greater degree keeps about this many of its edges.
-    sampled_degree: f32,
-    ordinary_degree: f32,
+    /// A tail of this degree keeps an edge whose draw is no greater.
+    greatest_draw: [u32; 256],
+    /// What its arcs gain in weight, to stand for the edges that it passes over as well.
+    gain: [u8; 256],
+    /// The weight of an edge whose busier end has this degree.
+    weight: [ArcWeight; 256],
 }
 
 impl Sampler {
-    /// Adds the arcs that the near ends of some edges keep to one batch, and the far ends' to the other. An arc weighs
-    /// for those that were passed over as well. `firsts` has the first id of each end's shard.
-    #[inline]
-    fn sample(&self, edges: &[(End, End)], firsts: [u32; 2], mut batches: [&mut ArcBatch; 2]) {
-        for &(near, far) in edges {
-            let ranks = [near.rank(), far.rank()];
-            let ids = [firsts[0] + ranks[0], firsts[1] + ranks[1]];
-            let degrees = [near.degree(), far.degree()];
-            let draw = chance(ids[0].min(ids[1]), ids[0].max(ids[1]));
-            let weight = FULL_WEIGHT * (self.ordinary_degree / degrees[0].max(degrees[1])).min(1.0);
-            for (tail, batch) in batches.iter_mut().enumerate() {
-                let one_in = (degrees[tail] / self.sampled_degree).max(1.0);
-                if draw * one_in < 1.0 {
-                    batch.push(
-                        ranks[tail],
-                        ids[1 - tail],
-                        ArcWeight::nearest((weight * one_in) as i64 as u64),
-                    );
-                }
-            }
+    fn new(survey: &Survey, arcs_a_vertex: u64) -> Self {
+        let degrees: [f32; 256] = std::array::from_fn(|byte| End(byte as i64).degree());
+        let one_in = degrees.map(|degree| (degree / (arcs_a_vertex as f32 * survey.repeats)).max(1.0));
+        let times_full = |factor: f32| ArcWeight::nearest((FULL_WEIGHT * factor) as u64);
+        Self {
+            greatest_draw: one_in.map(|one_in| (u32::MAX as f32 / one_in) as u32),
+            gain: one_in.map(|one_in| times_full(one_in).0 - times_full(1.0).0),
+            weight: degrees.map(|degree| times_full((ORDINARY * survey.mean_degree / degree).min(1.0))),
         }
+    }
+
+    /// Adds the arcs that the `tails` of some edges keep to `batch`. Both ends of an edge make the same draw, and
+    /// so do its repeats. `firsts` has the first ids of the tails' shard and of the heads'.
+    fn sample(&self, tails: &[End], heads: &[End], firsts: [u32; 2], batch: &mut ArcBatch) {
+        batch.extend_where(tails.iter().zip(heads).map(|(tail, head)| {
+            let tail_id = firsts[0] + tail.rank();
+            let head_id = firsts[1] + head.rank();
+            let draw = scramble(tail_id.min(head_id), tail_id.max(head_id));
+            let weight = self.weight[tail.degree_byte().max(head.degree_byte())];
+            let weight = ArcWeight(weight.0 + self.gain[tail.degree_byte()]);
+            (draw <= self.greatest_draw[tail.degree_byte()], tail.rank(), head_id, weight)
+        }));
     }
 }
