@@ -30,7 +30,7 @@ const CHUNK_BYTES_A_COLUMN: usize = 64 << 10;
 /// A window should keep each thread busy between two barriers, and be worth a look-up on each node.
 const WINDOW_BYTES_A_THREAD: usize = 4 << 20;
 const WINDOW_BYTES_A_NODE: usize = 64 << 10;
-const LARGEST_WINDOW: usize = 16 << 20;
+const LARGEST_WINDOW: usize = 64 << 20;
 
 /// What a row in a window takes besides its columns: its key and shard, and their copies in a look-up.
 const WINDOW_BYTES_A_ROW: usize = 48;

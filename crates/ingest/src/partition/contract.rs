@@ -17,8 +17,8 @@ use crate::loader::{Loader, Rounds};
 /// How many arcs a vertex of a coarser level keeps.
 const MOST_ARCS: usize = 16;
 
-/// See [`thin_out`].
-const FAR_LIGHTER: u64 = 4;
+/// The arcs that leave the finest level's clusters are the peak of a load's memory, and a cluster keeps few of them. So
+/// a vertex with more than this many gives only half.
 const MANY_ARCS: usize = 8;
 
 /// What is needed to go back from a coarser level to a finer one. Its lists are by the finer level's local shard and rank.
@@ -55,13 +55,14 @@ struct Report {
     weights: Vec<u32>,
 }
 
-/// Returns the coarser level whose vertices are the clusters that `labels` name.
+/// Returns the coarser level whose vertices are the clusters that `labels` name. The finest level has `depth` 0.
 pub async fn contract(
     loader: &Loader,
     rounds: &mut Rounds,
     finer: &Level,
     labels: Vec<Vec<Label>>,
     line: &Line,
+    depth: usize,
 ) -> Result<(Contraction, Level)> {
     let members = loader.workers.map(labels, |labels| by_cluster(loader, &labels));
     let reports = report(loader, rounds, finer, &members).await?;
@@ -114,7 +115,7 @@ pub async fn contract(
     drop((reports, coarse_labels, members));
 
     let (mut parents, offsets): (Vec<_>, _) = parents_and_offsets.into_iter().map(Mutex::into_inner).unzip();
-    let inbox = send_arcs(loader, rounds, finer, &parents, space).await?;
+    let inbox = send_arcs(loader, rounds, finer, &parents, space, depth).await?;
     let weights = weights.into_iter().map(Mutex::into_inner).collect();
     let coarser = Level::build(loader, rounds, space, weights, inbox, Repeats::AddUp, MOST_ARCS).await?;
     let halo =
@@ -184,6 +185,7 @@ async fn send_arcs(
     finer: &Level,
     parents: &[Vec<u32>],
     space: IdSpace,
+    depth: usize,
 ) -> Result<ArcInbox> {
     let mut fetched = finer.halo.blank();
     finer.halo.fetch(loader, rounds, parents, &mut fetched, ()).await?;
@@ -197,7 +199,9 @@ async fn send_arcs(
             leaving.extend(
                 heads.iter().copied().zip(weights.iter().copied()).filter(|&(head, _)| head != parent),
             );
-            thin_out(&mut leaving, rank);
+            if depth == 0 && leaving.len() > MANY_ARCS {
+                thin_out(&mut leaving, rank);
+            }
             let (shard, tail) = space.locate(parent);
             let batch = &mut batches[shard];
             leaving.iter().for_each(|&(head, weight)| batch.push(tail, head, weight));
@@ -214,20 +218,15 @@ async fn send_arcs(
     Ok(inbox)
 }
 
-/// A cluster keeps only its heaviest arcs, and these are the peak of a load's memory. So a member leaves out its arcs
-/// that are far lighter than its heaviest, and lets every other one of the rest stand for two if they are still many.
+/// Lets every other arc stand for two.
 #[inline]
-fn thin_out(leaving: &mut Vec<(u32, ArcWeight)>, rank: usize) {
-    let heaviest = leaving.iter().map(|&(_, weight)| weight.value()).max().unwrap_or(0);
-    leaving.retain(|&(_, weight)| weight.value() >= heaviest / FAR_LIGHTER);
-    if leaving.len() > MANY_ARCS {
-        let mut is_kept = rank.is_multiple_of(2);
-        leaving.retain_mut(|(_, weight)| {
-            *weight = ArcWeight::nearest(2 * weight.value());
-            is_kept = !is_kept;
-            is_kept
-        });
-    }
+fn thin_out(arcs: &mut Vec<(u32, ArcWeight)>, rank: usize) {
+    let mut is_kept = rank.is_multiple_of(2);
+    arcs.retain_mut(|(_, weight)| {
+        *weight = ArcWeight::nearest(2 * weight.value());
+        is_kept = !is_kept;
+        is_kept
+    });
 }
 
 impl Contraction {

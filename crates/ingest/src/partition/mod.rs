@@ -105,7 +105,8 @@ async fn arrange(
             return Ok(None);
         }
         let labels = cluster::label(loader, rounds, &level, limits, finer_levels.len()).await?;
-        let (contraction, coarser) = contract::contract(loader, rounds, &level, labels, line).await?;
+        let (contraction, coarser) =
+            contract::contract(loader, rounds, &level, labels, line, finer_levels.len()).await?;
         finer_levels.push((std::mem::replace(&mut level, coarser), contraction));
     }
 
