@@ -5,7 +5,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 **The idea**
 - [What the mirroring literature taught us](mirroring-literature.md)
 - [Which copies to keep](mirror-rule.md)
-- [Which node a vertex goes to](placement-of-vertices.md)
+- [Which node a vertex goes to](placement-of-vertices.md), and [placement that minimises messages on any graph](multilevel-placement.md)
 - [Why the superstep exchange is our own](own-exchange.md)
 
 **The engine**

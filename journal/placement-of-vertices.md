@@ -3,7 +3,7 @@
 **Problem.** Placement decides how many lines there are, and lines are most of a night's bytes and about half of its time.
 
 **Decision.** A load looks for communities in the edges, and places each together. If it finds none, vertices stay where their ids
-hash to. [The architecture](../docs/architecture.md#where-a-vertex-goes) has the rule.
+hash to. [Multilevel placement](multilevel-placement.md) has since replaced the search described here.
 
 All times are from 32-core AMD EPYC virtual machines. *Quiet* means that the machine ran nothing else. On a *busy* one, trust
 bytes and counts, and times only where they differ by much.

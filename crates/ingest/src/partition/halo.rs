@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use phantom_bsp::{Error, FrameReader, Greatest, Reduce, Result};
-use phantom_runtime::Pages;
+use phantom_runtime::{Pages, Workers};
 
 use crate::ghosts::Ghosts;
 use crate::loader::{Loader, Rounds};
@@ -57,7 +57,8 @@ impl Halo {
         space: IdSpace,
         mut references: Vec<&mut [u32]>,
     ) -> Result<Self> {
-        let ids = number_distinct(loader, space.first(loader.shards.count()) as usize, &mut references);
+        let ids =
+            number_distinct(&loader.workers, space.first(loader.shards.count()) as usize, &mut references);
         let start = |shard| ids.partition_point(|&id| id < space.first(shard));
         let ranks = |shard| ids[start(shard)..start(shard + 1)].iter().map(move |id| id - space.first(shard));
         Ok(Self(Ghosts::of_ordinals(loader, rounds, ranks).await?))
@@ -90,7 +91,7 @@ impl Halo {
 ///
 /// A bitmap of all `id_count` ids would be sized by the whole graph, so it covers one window of them at a time. A place
 /// is never greater than its id, so a reference that has been replaced does not fall into a later window.
-fn number_distinct(loader: &Loader, id_count: usize, references: &mut [&mut [u32]]) -> Vec<u32> {
+fn number_distinct(workers: &Workers, id_count: usize, references: &mut [&mut [u32]]) -> Vec<u32> {
     let reference_count: usize = references.iter().map(|list| list.len()).sum();
     let words = (reference_count / REFERENCES_A_WORD).max(FEWEST_WORDS).min(id_count.div_ceil(64));
     let mut distinct = Vec::new();
@@ -100,7 +101,7 @@ fn number_distinct(loader: &Loader, id_count: usize, references: &mut [&mut [u32
             (offset / 64, 1u64 << (offset % 64))
         };
         let marked = Vec::from_iter((0..words).map(|_| AtomicU64::new(0)));
-        loader.workers.map(references.iter(), |list| {
+        workers.map(references.iter(), |list| {
             for (word, bit) in list.iter().map(|&id| word_and_bit(id)) {
                 if let Some(word) = marked.get(word).filter(|word| word.load(Relaxed) & bit == 0) {
                     word.fetch_or(bit, Relaxed);
@@ -118,7 +119,7 @@ fn number_distinct(loader: &Loader, id_count: usize, references: &mut [&mut [u32
                 bits &= bits - 1;
             }
         }
-        loader.workers.map(references.iter_mut(), |list| {
+        workers.map(references.iter_mut(), |list| {
             for reference in list.iter_mut() {
                 let (word, bit) = word_and_bit(*reference);
                 if let Some(bits) = marked.get(word) {
@@ -128,4 +129,26 @@ fn number_distinct(loader: &Loader, id_count: usize, references: &mut [&mut [u32
         });
     }
     distinct
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+    use crate::partition::votes::scramble;
+
+    #[test]
+    fn ids_are_numbered_in_order_across_many_windows() {
+        const IDS: u32 = 1_000_003;
+        let lists = [0, 1, 2].map(|list| {
+            let drawn = (0..5000).map(|i| scramble(i % 4000, list / 2) % IDS);
+            Vec::from_iter(drawn.chain([0, 65_535, 65_536, IDS - 1]))
+        });
+        let mut places = lists.clone();
+        let distinct =
+            number_distinct(&Workers::new(2), IDS as usize, &mut places.each_mut().map(|list| &mut list[..]));
+        assert!(distinct.iter().eq(BTreeSet::from_iter(lists.iter().flatten())));
+        assert!(places.concat().into_iter().map(|place| distinct[place as usize]).eq(lists.concat()));
+    }
 }
