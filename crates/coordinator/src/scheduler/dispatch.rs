@@ -4,7 +4,9 @@
 //! pass is kept short enough for that, which splits a wide one when there are groups to spare.
 
 use std::cell::OnceCell;
+use std::time::Duration;
 
+use phantom_api::JobId;
 use phantom_protocol::RunId;
 
 use super::decision::{Decision, Obstacle, Verdict, Wait};
@@ -13,9 +15,11 @@ use super::plan::{Offer, Outlook, Plan};
 use super::queue::{Queue, Queued};
 use super::{layouts, slots};
 use crate::runs::Layout;
-use crate::tables::records::Options;
 use crate::view::View;
 use crate::work::Pass;
+
+/// How long a batch waits for the number of groups that it asked for. The jobs before it may never end.
+const PATIENCE_FOR_GROUPS: Duration = Duration::from_secs(60);
 
 /// Places one snapshot's passes, for as long as nothing changes.
 pub struct Dispatcher<'a> {
@@ -30,7 +34,7 @@ pub struct Dispatcher<'a> {
 impl<'a> Dispatcher<'a> {
     /// Resumes a pass in the least busy group that has room for it, whichever it ran in before.
     pub fn resume(&self, pass: &Pass) -> Result<Decision, Verdict> {
-        match self.whole_layout(pass.record.options)? {
+        match self.whole_layout(pass.jobs().next().expect("a pass has a job"))? {
             Some(layout) => passes::resume(self.view, pass, layout),
             None => first_to_accept(self.offers().map(|(_, layout)| passes::resume(self.view, pass, layout))),
         }
@@ -38,7 +42,7 @@ impl<'a> Dispatcher<'a> {
 
     /// Forms a pass for the job whose turn it is, or for a job of its batch whose long pass must not start late.
     pub fn form(&self, job: &Queued, priority: Priority) -> Result<Decision, Verdict> {
-        if let Some(layout) = self.whole_layout(job.options)? {
+        if let Some(layout) = self.whole_layout(job.id)? {
             return passes::form(self.view, self.queue, job, layout, priority, None);
         }
         if priority == Priority::Overdue {
@@ -75,13 +79,15 @@ impl<'a> Dispatcher<'a> {
         first_to_accept(outcomes.chain([Err(Obstacle::Width(vec![job.id]).into())]))
     }
 
-    /// The layout over the whole ring if work should run there, or `None` once it can run in groups.
-    fn whole_layout(&self, options: Options) -> Result<Option<&'a Layout>, Verdict> {
+    /// The layout over the whole ring if a job should run there, or `None` once it can run in groups.
+    fn whole_layout(&self, job: JobId) -> Result<Option<&'a Layout>, Verdict> {
         let Self { view, snapshot, plan, .. } = *self;
         layouts::check_storage(view, snapshot)?;
-        // Jobs that run one by one can do so in any group. Another user's queue may never end, so they do not wait for it.
-        if !plan.satisfies(options.groups.map(|groups| groups.get() as usize)) {
-            let reason = "older jobs on its snapshot run in another number of groups; without --groups it would run beside them";
+        let batch = view.tables.jobs.batch_of(&view.tables.jobs[job]);
+        let options = batch.options;
+        let has_patience = view.cx.timestamp() < batch.submitted_at + PATIENCE_FOR_GROUPS.as_millis() as u64;
+        if has_patience && !plan.satisfies(options.groups.map(|groups| groups.get() as usize)) {
+            let reason = "older jobs on its snapshot run in another number of groups; it joins them unless they end soon";
             return Err(Obstacle::Own(Wait::for_time(reason)).into());
         }
         if !plan.has_groups() {

@@ -1,11 +1,12 @@
 //! Users' quotas: the limits that the operator has set, and a running count of what each user's jobs take.
 //!
 //! A job counts against the user whom it names, whoever submitted it. A job that names no user and a snapshot
-//! that the operator loaded count against nobody.
+//! that the operator loaded count against nobody. All jobs together are limited too, because the leader keeps them in
+//! its memory.
 
 use std::collections::BTreeMap;
 
-use phantom_api::{Quota, QuotaChange, Resource, Result};
+use phantom_api::{ErrorKind, Quota, QuotaChange, Resource, Result};
 
 use super::records::{JobRecord, QuotaRecord, Record};
 use crate::context::Context;
@@ -14,6 +15,10 @@ use crate::job_line::JobLine;
 /// The key of the limits for all users. No user can have this name.
 const ALL_USERS: &str = "*";
 
+/// The most jobs that the catalogue keeps, and the most text that they may have, whoever they belong to.
+const MOST_JOBS: u64 = 1_000_000;
+const MOST_JOB_BYTES: u64 = 4 << 30;
+
 /// How much of each resource some jobs take.
 type Usage = BTreeMap<Resource, u64>;
 
@@ -21,6 +26,8 @@ pub struct Quotas {
     records: BTreeMap<String, QuotaRecord>,
     /// By user. It is kept up to date job by job, so that a submission does not have to count all jobs.
     usage: BTreeMap<String, Usage>,
+    all_jobs: u64,
+    all_job_bytes: u64,
 }
 
 /// What a job takes while it is queued or running.
@@ -46,11 +53,13 @@ fn cost(job: &JobRecord) -> [(Resource, u64); 4] {
 impl Quotas {
     /// The stored limits, with no job counted yet.
     pub(super) fn new(records: BTreeMap<String, QuotaRecord>) -> Self {
-        Self { records, usage: BTreeMap::new() }
+        Self { records, usage: BTreeMap::new(), all_jobs: 0, all_job_bytes: 0 }
     }
 
     /// Counts a job. Before it changes or is removed, it must be [released](Self::release).
     pub(super) fn charge(&mut self, job: &JobRecord) {
+        self.all_jobs += 1;
+        self.all_job_bytes += job.line.bytes();
         let Some(user) = &job.line.user else { return };
         let usage = self.usage.entry(user.clone()).or_default();
         for (resource, amount) in cost(job) {
@@ -60,6 +69,8 @@ impl Quotas {
 
     /// Stops counting a job.
     pub(super) fn release(&mut self, job: &JobRecord) {
+        self.all_jobs -= 1;
+        self.all_job_bytes -= job.line.bytes();
         let Some(user) = &job.line.user else { return };
         let Some(usage) = self.usage.get_mut(user) else { return };
         for (resource, amount) in cost(job) {
@@ -81,10 +92,14 @@ impl Quotas {
         if wanted > limit { Err(resource.refusal(user, wanted, limit)) } else { Ok(()) }
     }
 
-    /// Refuses new jobs that would take any of their users over a limit.
+    /// Refuses new jobs that would take any of their users over a limit, or the whole catalogue.
     pub fn allow_jobs<'a>(&self, lines: impl IntoIterator<Item = &'a JobLine>) -> Result<()> {
         let mut added = BTreeMap::<(&str, Resource), u64>::new();
+        let mut all_jobs = self.all_jobs;
+        let mut all_job_bytes = self.all_job_bytes;
         for line in lines {
+            all_jobs += 1;
+            all_job_bytes += line.bytes();
             let Some(user) = &line.user else { continue };
             for (resource, amount) in cost_when_queued(line) {
                 *added.entry((user, resource)).or_default() += amount;
@@ -92,6 +107,13 @@ impl Quotas {
         }
         for ((user, resource), amount) in added {
             self.allow(user, resource, self.used(user, resource) + amount)?;
+        }
+        if all_jobs > MOST_JOBS || all_job_bytes > MOST_JOB_BYTES {
+            return Err(ErrorKind::OverQuota.because(format!(
+                "the cluster keeps at most {MOST_JOBS} jobs, with {} GiB of text; remove old ones with `phantom rm`, or \
+                 give the coordinator --keep-results",
+                MOST_JOB_BYTES >> 30
+            )));
         }
         Ok(())
     }
@@ -139,5 +161,25 @@ impl Quotas {
 
     fn used(&self, user: &str, resource: Resource) -> u64 {
         self.usage.get(user).and_then(|usage| usage.get(&resource)).copied().unwrap_or(0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use phantom_api::{BatchId, JobId};
+    use phantom_protocol::RunId;
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn jobs_that_name_no_user_cannot_fill_the_leader_either() {
+        let line: JobLine = serde_json::from_value(json!({"name": "nobody's", "algorithm": "cc"})).unwrap();
+        let job = JobRecord::new(JobId(1), BatchId(1), RunId(1), line);
+        let mut quotas = Quotas::new(BTreeMap::new());
+        (0..MOST_JOBS).for_each(|_| quotas.charge(&job));
+        assert_eq!(quotas.allow_jobs([&job.line]).unwrap_err().kind, ErrorKind::OverQuota);
+        quotas.release(&job);
+        assert!(quotas.allow_jobs([&job.line]).is_ok());
     }
 }

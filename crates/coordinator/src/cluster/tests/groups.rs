@@ -234,3 +234,14 @@ fn a_job_that_does_not_fit_in_a_group_gets_a_larger_one_instead_of_failing() {
     rig.submit_to("g", pageranks(1), 4);
     assert_eq!(rig.busy_groups(), [Vec::from_iter(0..4)].into());
 }
+
+#[test]
+fn an_endless_queue_in_one_group_does_not_shut_out_a_batch_that_asks_for_more() {
+    let mut rig = Rig::new(4, None);
+    rig.submit_to("g", (0..10).map(|number| lone(number, "ann")).collect(), 1);
+    rig.submit_to("g", vec![lone(100, "bob")], 2);
+    rig.wait(50);
+    assert_eq!(rig.job(11).state, JobState::Queued);
+    rig.wait(15);
+    assert_eq!(rig.job(11).state, JobState::Running);
+}
