@@ -222,7 +222,7 @@ impl Cluster {
         let Some(silent) = self.members.silent_machine(least_silence) else { return };
         let nodes = Vec::from_iter(silent.iter().copied());
         self.note_incident(|attempt| attempt.group.overlaps(&nodes));
-        self.runs.stall(&nodes);
+        self.runs.stall(&nodes, &mut self.cx);
         self.reroute_around(&nodes);
         self.members.bypass(silent);
         self.update_ring();

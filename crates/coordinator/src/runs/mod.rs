@@ -55,6 +55,8 @@ pub struct Runs {
     faults: BTreeMap<Work, u32>,
     /// By snapshot, what forming groups has sent and no report has counted yet.
     forming_bytes: BTreeMap<RunId, u64>,
+    /// Runs with higher numbers have begun since the latest stall.
+    stalled_since: Option<RunId>,
 }
 
 /// Questions. Unless they say otherwise, they leave out what is stalled.
@@ -306,7 +308,8 @@ impl Runs {
 /// Hedging.
 impl Runs {
     /// Stalls the attempts and the layouts that any of these nodes is a member of.
-    pub fn stall(&mut self, silent: &[NodeId]) {
+    pub fn stall(&mut self, silent: &[NodeId], cx: &mut Context) {
+        self.stalled_since = Some(cx.fresh_run());
         for attempt in self.attempts.values_mut().filter(|attempt| attempt.group.overlaps(silent)) {
             attempt.deferred = Some(Vec::new());
         }
@@ -324,19 +327,22 @@ impl Runs {
             .chain(stalled_layouts.map(|layout| (Work::Layout(layout.snapshot), layout.group.clone())))
             .collect();
         // A pass can be stood in for anywhere, but a layout only on its own nodes. Those elsewhere are other groups'.
-        let stands_in = |work: &Work, group: &Group| {
+        let stalled_since = self.stalled_since;
+        let stands_in = |run: RunId, work: &Work, group: &Group| {
             let is_pass = matches!(work, Work::Pass(_));
-            stalled
-                .iter()
-                .any(|(other, its_group)| other == work && (is_pass || its_group.overlaps(group.nodes())))
+            Some(run) > stalled_since
+                && stalled
+                    .iter()
+                    .any(|(other, its_group)| other == work && (is_pass || its_group.overlaps(group.nodes())))
         };
         self.stop_where(
-            |attempt| !attempt.is_stalled() && stands_in(&attempt.work, &attempt.group),
+            |attempt| !attempt.is_stalled() && stands_in(attempt.run, &attempt.work, &attempt.group),
             roster,
             cx,
         );
-        let is_stand_in =
-            |layout: &Layout| !layout.is_stalled && stands_in(&Work::Layout(layout.snapshot), &layout.group);
+        let is_stand_in = |layout: &Layout| {
+            !layout.is_stalled && stands_in(layout.id.0, &Work::Layout(layout.snapshot), &layout.group)
+        };
         self.drop_layouts_where(is_stand_in, roster, cx);
 
         self.layouts.values_mut().for_each(|layout| layout.is_stalled = false);

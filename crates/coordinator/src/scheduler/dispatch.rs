@@ -36,6 +36,9 @@ impl<'a> Dispatcher<'a> {
     pub fn resume(&self, pass: &Pass) -> Result<Decision, Verdict> {
         match self.whole_layout(pass.jobs().next().expect("a pass has a job"))? {
             Some(layout) => passes::resume(self.view, pass, layout),
+            None if self.offers().all(|(offer, _)| offer.backlog > self.outlook().next_formed_in) => {
+                Err(Obstacle::Own(Wait::for_time("it waits for a group that is being formed")).into())
+            }
             None => first_to_accept(self.offers().map(|(_, layout)| passes::resume(self.view, pass, layout))),
         }
     }

@@ -73,6 +73,8 @@ pub struct Outlook {
     /// The first jobs of the passes that are so long that the queue may end late unless they start early. The longest
     /// comes first.
     pub long: Vec<JobId>,
+    /// In how many seconds the first of the groups that are being formed is expected to be ready.
+    pub next_formed_in: f64,
 }
 
 impl Plans {
@@ -175,11 +177,15 @@ impl Plan {
     pub fn outlook(&self, view: View, queue: &Queue, snapshot: RunId) -> Outlook {
         let mut capacities = Vec::new();
         let mut ready = Vec::new();
+        let mut next_formed_in = f64::INFINITY;
         for group in self.groups() {
             let layout = view.runs.layouts_of(snapshot).find(|layout| layout.group.nodes() == group.nodes);
             let forming = if layout.is_some() { 0.0 } else { time_to_form(view, snapshot, group) };
             let capacity = Capacity { free_in: forming + backlog(view, group), rates: group.rates };
             capacities.push(capacity);
+            if view.runs.builds_of(snapshot).any(|attempt| attempt.group.nodes() == group.nodes) {
+                next_formed_in = next_formed_in.min(capacity.free_in);
+            }
             ready.extend(layout.map(|layout| (layout.id, capacity)));
         }
         let mut bundles = Vec::new();
@@ -204,7 +210,7 @@ impl Plan {
         let mut offers: Vec<_> = ready.into_iter().map(offer).collect();
         let slowness = |offer: &Offer| offer.limit.rates.seconds_alone(1.0);
         offers.sort_by(|a, b| a.backlog.total_cmp(&b.backlog).then(slowness(a).total_cmp(&slowness(b))));
-        Outlook { offers, long: long.into_iter().map(|(_, job)| job).collect() }
+        Outlook { offers, next_formed_in, long: long.into_iter().map(|(_, job)| job).collect() }
     }
 
     /// What is left of the plan's bundles, each with how many of its jobs fit in a pass. A job that has come since is a

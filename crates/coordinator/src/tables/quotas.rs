@@ -175,7 +175,7 @@ mod tests {
     #[test]
     fn jobs_that_name_no_user_cannot_fill_the_leader_either() {
         let line: JobLine = serde_json::from_value(json!({"name": "nobody's", "algorithm": "cc"})).unwrap();
-        let job = JobRecord::new(JobId(1), BatchId(1), RunId(1), line);
+        let job = JobRecord::new(JobId(1), BatchId(1), RunId(1), line, Vec::new());
         let mut quotas = Quotas::new(BTreeMap::new());
         (0..MOST_JOBS).for_each(|_| quotas.charge(&job));
         assert_eq!(quotas.allow_jobs([&job.line]).unwrap_err().kind, ErrorKind::OverQuota);

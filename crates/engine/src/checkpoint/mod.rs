@@ -31,7 +31,7 @@ const MATCHES: &str = "a checkpoint matches its program";
 
 /// A pass never saves more often than this: a shorter loss is cheaper than noticing the failure.
 const SHORTEST_INTERVAL: Duration = Duration::from_secs(2);
-/// Until a save has been timed, the interval is the state's size at this many bytes a second.
+/// For state whose saving has not been timed, the interval is its size at this many bytes a second.
 const FIRST_INTERVAL_RATE: u64 = 2 << 20;
 /// The interval as a multiple of the time that saving stops the pass for.
 const INTERVAL_PER_STALL: u32 = 50;
@@ -48,8 +48,12 @@ pub(crate) struct Checkpoints {
     /// The number of the stage that is running.
     stage: usize,
     last_superstep: u64,
-    began: Instant,
-    /// Known once a save has been timed.
+    /// When the pass began or last saved, and the size of the state that it saved.
+    saved_at: Instant,
+    saved_bytes: u64,
+    /// The size of the state when it was last asked about.
+    state_bytes: u64,
+    /// By the timing of the last save.
     due_at: Option<Instant>,
     /// The checkpoint that is being written, and when that began.
     writing: Option<(BoxFuture<'static, ()>, Instant)>,
@@ -98,7 +102,9 @@ impl Checkpoints {
             mode: Mode::Rehearsing,
             stage: 0,
             last_superstep: 0,
-            began: Instant::now(),
+            saved_at: Instant::now(),
+            saved_bytes: 0,
+            state_bytes: 0,
             due_at: None,
             writing: None,
             agreed: false,
@@ -146,9 +152,11 @@ impl Checkpoints {
             self.due_at = self.due_at.max(Some(*began + began.elapsed() * INTERVAL_PER_WRITE));
             self.writing = None;
         }
-        let first =
-            || self.began + SHORTEST_INTERVAL.max(Duration::from_secs(state_bytes / FIRST_INTERVAL_RATE));
-        self.writing.is_none() && Instant::now() >= self.due_at.unwrap_or_else(first)
+        // A quick save of a pass that had hardly begun says nothing about what saving it would take now.
+        self.state_bytes = state_bytes;
+        let untimed_bytes = state_bytes.saturating_sub(2 * self.saved_bytes);
+        let interval = SHORTEST_INTERVAL.max(Duration::from_secs(untimed_bytes / FIRST_INTERVAL_RATE));
+        self.writing.is_none() && Some(Instant::now()) >= self.due_at.max(Some(self.saved_at + interval))
     }
 
     /// Called before a superstep: ends a replay that has arrived, or saves if it is time. Says whether it saved.
@@ -175,6 +183,8 @@ impl Checkpoints {
         let (Some(keeper), Some(history)) = (&self.keeper, self.history.bytes()) else { return false };
         let began = Instant::now();
         let parts = self.save(history, context, containers);
+        self.saved_at = began;
+        self.saved_bytes = self.state_bytes;
         self.due_at = Some(Instant::now() + SHORTEST_INTERVAL.max(began.elapsed() * INTERVAL_PER_STALL));
         self.writing = Some((keeper.checkpoint(superstep, parts), Instant::now()));
         self.last_superstep = superstep;

@@ -208,6 +208,7 @@ fn other_groups_store_elsewhere_as_soon_as_a_machine_falls_silent() {
 
     rig.silent = 0..0;
     rig.wait(1);
+    assert!(rig.passes.contains_key(&run), "the pause has cost another group its pass");
     rig.finish_all();
     assert_eq!(rig.done(), 64);
 }
