@@ -13,7 +13,7 @@ from .nemesis import Nemesis
 from .record import Record
 from .testbed import network
 from .testbed.cluster import Cluster, Settings
-from .workload import Workload
+from .workload import MORE_HABITS, Workload
 
 
 def run(arguments) -> bool:
@@ -22,13 +22,14 @@ def run(arguments) -> bool:
     record = begin(arguments)
     _, most_descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_descriptors, most_descriptors))  # For the stranger.
-    can_lose_power = any(kind in faults.FAMILIES["power"] for kind in arguments.kinds)
-    cluster = Cluster(
-        Settings(arguments.binary, arguments.routing, arguments.memory_mib, can_lose_power), record
+    can_lose_power = any(kind in faults.NEED_BLOCK_DISKS for kind in arguments.kinds)
+    settings = Settings(
+        arguments.binary, arguments.routing, arguments.memory_mib, can_lose_power, arguments.nodes
     )
+    cluster = Cluster(settings, record)
     client = Client(arguments.binary, cluster.urls, cluster.credentials, record)
     datasets = datasets_in(arguments.out / "inputs", arguments)
-    workload = Workload(client, datasets, arguments.seed)
+    workload = Workload(client, datasets, arguments.seed, arguments.habits)
     nemesis = Nemesis(cluster, workload, arguments.kinds, arguments.seed)
     try:
         cluster.start()
@@ -58,7 +59,7 @@ def clients(arguments) -> bool:
     """Record clients of a cluster that someone else runs, and injects faults into."""
     client = Client(arguments.binary, arguments.cluster.split(","), arguments.credentials, begin(arguments))
     datasets = datasets_in(arguments.inputs, arguments)
-    workload = Workload(client, datasets, arguments.seed)
+    workload = Workload(client, datasets, arguments.seed, arguments.habits)
     workload.start()
     time.sleep(arguments.seconds)
     workload.finish()
@@ -88,6 +89,17 @@ def path(text: str) -> Path:
     return Path(text).resolve()
 
 
+def counts(text: str) -> list[int]:
+    return [int(count) for count in text.split(",")]
+
+
+def habits(text: str) -> list[str]:
+    names = text.split(",") if text else []
+    if not set(names) <= set(MORE_HABITS):
+        raise ValueError(text)
+    return names
+
+
 FLAGS = {
     "binary": {"type": path, "default": "target/release/phantom"},
     "out": {"type": path, "required": True, "help": "the record's folder"},
@@ -97,6 +109,8 @@ FLAGS = {
     "routing": {"default": "grid", "help": "the nodes' --routing"},
     "string-ids": {"action": "store_true", "help": "add a graph whose ids are strings"},
     "memory-mib": {"type": int, "default": 1024, "help": "the nodes' --memory"},
+    "nodes": {"type": counts, "default": "1,1,2,2,1", "help": "how many on each machine, of five or more"},
+    "habits": {"type": habits, "default": "", "help": f"what else users do, of {','.join(MORE_HABITS)}"},
     "faults": {"type": int, "default": 100},
     "kinds": {
         "type": faults.choose,
@@ -111,10 +125,13 @@ FLAGS = {
     "seconds": {"type": float, "default": 600},
 }
 COMMANDS = {
-    "run": (run, "binary out seed edges large-edges string-ids faults kinds routing memory-mib"),
+    "run": (run, "binary out seed edges large-edges string-ids faults habits kinds routing memory-mib nodes"),
     "campaign": (run_campaign, "out seed runs at-once"),
     "inputs": (write_inputs, "binary inputs seed edges large-edges string-ids"),
-    "clients": (clients, "binary out inputs seed edges large-edges string-ids cluster credentials seconds"),
+    "clients": (
+        clients,
+        "binary out inputs seed edges large-edges string-ids habits cluster credentials seconds",
+    ),
     "check": (check, "binary out"),
 }
 

@@ -8,7 +8,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-TOTALS = ["faults", "loads", "downloads"]
+TOTALS = ["faults", "loads", "downloads", "exports", "jobs done that used others"]
 
 
 def run(folder: Path, seeds: range, at_once: int, flags: list[str]) -> bool:

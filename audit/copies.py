@@ -31,8 +31,8 @@ class CopyFinder:
         if manifest := self._manifest(job):
             self._search(job, random.choice(manifest["parts"])["output"], start)
 
-    def find_every_part(self, job: dict, without: str):
-        """Looks for all parts of an output, on every node but the one at that URL."""
+    def find_every_part(self, job: dict, without: list[str]):
+        """Looks for all parts of an output, on every node but those at these URLs."""
         for part in self.parts(job):
             self._search(job, part, time.time(), without)
 
@@ -47,13 +47,13 @@ class CopyFinder:
     def _manifest(self, job: dict) -> dict | None:
         return self.client.ask(f"/v1/jobs/{job['id']}/result")
 
-    def _search(self, job: dict, blob: dict, start: float, without: str | None = None):
+    def _search(self, job: dict, blob: dict, start: float, without=()):
         machine_at = self._machine_at
         if not machine_at.keys() >= set(blob["holders"]):  # A node has only just joined.
             machine_at = machine_at | machines_by_url(until("status", lambda: self.client.ask("/v1/status")))
         answers = []
         # The named holders go first: a copy that is moving arrives before it leaves.
-        for url in sorted(machine_at.keys() - {without}, key=lambda url: url not in blob["holders"]):
+        for url in sorted(machine_at.keys() - set(without), key=lambda url: url not in blob["holders"]):
             answers.append({"machine": machine_at[url], **self.fetch(url, blob, seconds=0.5)})
             if len({answer["machine"] for answer in answers if answer["digest"]}) == 2:
                 break

@@ -49,6 +49,43 @@ class Dataset:
             case _:
                 return random.choice(self.night)
 
+    def draw_newer_job(self, random: Random) -> dict:
+        """Kept apart from `draw_job`, so that seeds which do not ask for these keep their meaning."""
+        return random.choice(
+            [
+                {"algorithm": "scc"},
+                {"algorithm": "degree"},
+                {"algorithm": "bfs", "sources": [self.any_source()], "direction": "both", "paths": True},
+                {"algorithm": "pagerank", "iterations": 60, "tolerance": 10.0 ** -random.randint(2, 6)},
+            ]
+        )
+
+    def draw_chain(self, random: Random) -> list[dict]:
+        """Jobs that use each other's results, named here by their lines. Sometimes the first one fails."""
+        search = {"algorithm": "bfs", "direction": "both", "max_depth": random.randint(1, 4)}
+        return [
+            search | {"sources": [UNKNOWN_VERTEX if random.random() < 0.1 else self.any_source()]},
+            {"algorithm": "kcore"},
+            {
+                "algorithm": "pagerank",
+                "damping": 0.99,
+                "iterations": random.randint(10, 80),
+                "uses": {"c": 1, "s": 0},
+                "where": f"c.core >= {random.randint(2, 9)} OR s.distance <= 1",
+            },
+            search
+            | {
+                "paths": True,
+                "uses": {"r": 2},
+                "sources_where": f"r.rank > {random.choice([0.002, 0.01, 2])}",
+            },
+            {
+                "algorithm": random.choice(["cc", "scc", "degree"]),
+                "uses": {"n": 3},
+                "where": "n.parent IS NULL",
+            },
+        ]
+
 
 def write(
     binary: Path, folder: Path, seed: int, edges: int, large_edges: int, string_ids: bool

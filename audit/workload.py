@@ -11,7 +11,7 @@ import time
 import traceback
 from collections import deque
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from random import Random
 
@@ -22,6 +22,8 @@ from .record import is_hostile
 
 MIRRORING = ["partial", "partial", "none", "full", "full-records"]
 BATCHES_KEPT = 12
+MORE_HABITS = ["groups", "chains", "exports"]
+GROUPS = [None, None, 1, 2, 3, 5, 100]
 
 
 @dataclass
@@ -32,14 +34,16 @@ class Batch:
     jobs: list[dict]
     flags: list[str]
     id: int | None = None
+    drafted_at: float = field(default_factory=time.time)
 
 
 class Workload:
-    def __init__(self, client: Client, datasets: list[Dataset], seed: int):
+    def __init__(self, client: Client, datasets: list[Dataset], seed: int, more_habits: list[str]):
         self.client = client
         self.record = client.record
         self.datasets = datasets
         self.seed = seed
+        self.more_habits = more_habits
         self.copies = CopyFinder(client)
         self._numbers = itertools.count()
         self._stopping = threading.Event()
@@ -55,6 +59,10 @@ class Workload:
         self._watchers = [self._spawn(self._watch_jobs), self._spawn(self._watch_status)]
         habits = [self._analyse, self._analyse, self._change_mind, self._ask_everyone]
         habits += [self._use_own_snapshot, self._run_night]
+        if "chains" in self.more_habits:
+            habits += [self._chain, self._use_earlier_result]
+        if "exports" in self.more_habits:
+            habits += [self._export]
         self._users = [self._spawn(self._repeat, habit, number) for number, habit in enumerate(habits)]
 
     def finish(self):
@@ -79,9 +87,17 @@ class Workload:
         return not error_kind(reply)
 
     def draft(self, graph: str, jobs: list[dict], flags=()) -> Batch:
-        """Gives each job a name that the record never uses again, so that a second run would show."""
+        """Gives each job a name that the record never uses again, so that a second run would show.
+
+        Where a job `uses` a number, that is a line of this batch. An earlier job is given as it was listed.
+        """
         key = self.new_name("b")
         jobs = [job | {"name": f"{key}-{line}"} for line, job in enumerate(jobs)]
+        for job in [job for job in jobs if "uses" in job]:
+            job["uses"] = {
+                alias: used["id"] if isinstance(used, dict) else f"{key}-{used}"
+                for alias, used in job["uses"].items()
+            }
         file = self.record.folder / "batches" / f"{key}.jsonl"
         file.write_text("".join(json.dumps(job) + "\n" for job in jobs))
         self.record.write("batch", key=key, graph=graph, jobs=jobs)
@@ -126,9 +142,17 @@ class Workload:
 
     def _draw(self, random: Random, dataset=None, graph=None) -> Batch:
         dataset = dataset or self._draw_dataset(random)
-        flags = ["--checkpoint-every", random.choice([1, 2, 3, 7])] if random.random() < 0.8 else []
-        flags += ["--no-sharing"] if random.random() < 0.1 else []
+        flags = self._draw_flags(random)
         return self.draft(graph or dataset.name, dataset.draw_jobs(random), flags)
+
+    def _draw_flags(self, random: Random) -> list:
+        flags = ["--checkpoint-every", random.choice([1, 2, 3, 7])] if random.random() < 0.8 else []
+        return flags + (["--no-sharing"] if random.random() < 0.1 else self._draw_groups(random))
+
+    def _draw_groups(self, random: Random) -> list:
+        """Users of one snapshot disagree, so its groups are for ever formed and dissolved."""
+        groups = "groups" in self.more_habits and random.choice(GROUPS)
+        return ["--groups", groups] if groups else []
 
     def _see_through(self, batch: Batch, random: Random) -> Batch:
         """Looks for the copies of the first job to be done the moment it is, then downloads them all."""
@@ -143,10 +167,10 @@ class Workload:
 
     def _run_night(self, random: Random) -> Batch:
         dataset = next(self._nights)
-        batch = self._see_through(self.draft(dataset.name, dataset.night), random)
-        self.record.write(
-            "night", dataset=dataset.name, report=self.client.ask(f"/v1/batches/{batch.id}/report")
-        )
+        flags = self._draw_groups(random)
+        batch = self._see_through(self.draft(dataset.name, dataset.night, flags), random)
+        report = self.client.ask(f"/v1/batches/{batch.id}/report")
+        self.record.write("night", dataset=dataset.name, report=report, asked=flags[-1] if flags else None)
         self._stopping.wait(20)
         return batch
 
@@ -192,6 +216,40 @@ class Workload:
         self.client.run("rm", "--graph", graph, graph=graph)
         return batch
 
+    def _chain(self, random: Random) -> Batch:
+        dataset = self._draw_dataset(random)
+        jobs = [*dataset.draw_chain(random), dataset.draw_newer_job(random)]
+        return self._see_through(self.draft(dataset.name, jobs, self._draw_flags(random)), random)
+
+    def _use_earlier_result(self, random: Random) -> Batch | None:
+        """Uses a result by its id, and at once tries to remove it, which must wait until it has been read."""
+        graph = self._draw_dataset(random).name
+        earlier = self.draft(graph, [{"algorithm": "kcore", "k": random.randint(1, 9)}])
+        jobs = self.submit(earlier, download=True)
+        if not jobs or jobs[0]["state"] != "done":
+            return earlier
+        job = {"algorithm": "pagerank", "iterations": random.randint(10, 60)}
+        job |= {"uses": {"y": jobs[0]}, "where": "y.id IS NOT NULL"}
+        batch = self.draft(graph, [job], self._draw_flags(random))
+        self.submit(batch)
+        is_refused = error_kind(self.client.run("rm", "--batch", earlier.id, key=earlier.key, in_use=True))
+        self._see_through(batch, random)
+        if is_refused:
+            self.client.run("rm", "--batch", earlier.id, key=earlier.key)
+        return batch
+
+    def _export(self, random: Random) -> Batch:
+        """Exports while the jobs still run. Whatever is in the folder when the command ends is recorded."""
+        dataset = self._draw_dataset(random)
+        jobs = [random.choice(dataset.night), dataset.draw_newer_job(random)]
+        batch = self.draft(dataset.name, jobs, self._draw_flags(random))
+        if self.submit(batch):
+            folder = self.record.folder / "downloads" / batch.key
+            reply = self.client.run("export", "--batch", batch.id, "--to", folder, key=batch.key)
+            files = self.record.keep(folder)
+            self.record.write("exported", key=batch.key, whole=not error_kind(reply), files=files)
+        return self._see_through(batch, random)
+
     def _read_again(self, batch: Batch):
         if len(batch.jobs) > 10:
             self.submit(batch, download=True)
@@ -222,6 +280,7 @@ class Workload:
                 "status",
                 start=start,
                 down=sorted({node["machine"] for node in status["nodes"] if node["state"] != "up"}),
+                slow={node["machine"]: node["slow"] for node in status["nodes"] if node.get("slow")},
                 under_replicated=status["under_replicated"],
                 epoch=status["epoch"],
                 leader=[each["id"] for each in status["coordinators"] if each["leader"]],

@@ -7,12 +7,13 @@ these modules, a line in `PROMISES`, a row in the document, and a case in `test_
 import json
 from pathlib import Path
 
-from . import answers, durability, isolation, service
+from . import answers, durability, groups, isolation, service
 from .coverage import coverage
 from .history import History
 
 PROMISES = [
     answers.answers_are_right_and_whole,
+    answers.an_export_is_right_and_whole,
     answers.downloads_are_whole_or_absent,
     answers.nothing_stale_is_passed_off_as_new,
     answers.a_load_is_whole,
@@ -24,12 +25,17 @@ PROMISES = [
     durability.a_repeated_submission_runs_once,
     durability.jobs_resume_from_their_last_checkpoint,
     durability.a_loss_beyond_the_bounds_is_admitted_and_mended,
+    groups.no_more_groups_than_were_asked_for,
+    groups.a_lost_machine_interrupts_only_its_own_group,
+    groups.a_slow_machine_stays_up,
+    groups.no_sound_machine_is_called_slow,
     isolation.nobody_touches_what_is_not_theirs,
     isolation.an_attack_deposes_no_leader_and_evicts_no_node,
     isolation.the_operator_can_stop_a_load,
     isolation.memory_stays_within_its_limit,
     isolation.data_folders_are_private,
     service.nothing_fails_without_cause,
+    service.a_job_waits_for_those_it_uses,
     service.no_process_panics_or_exits_unasked,
     service.a_job_that_waits_says_why,
     service.nothing_is_stuck,

@@ -6,6 +6,7 @@ import subprocess
 import tempfile
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
@@ -17,33 +18,75 @@ RESULT_FILES = [MARKER, "result.parquet"]
 
 def answers_are_right_and_whole(history: History):
     """Each distinct pair of a question and a downloaded file is held against the reference."""
-    distinct = defaultdict(dict)
+    tables = []
     for download in history.downloads:
-        if download.job not in history.asked:
+        if download.job in history.asked:
+            tables.append(Table(download.job, (("result.parquet", download.digest),)))
+        else:
             yield f"a download left a stray file, {download.job}"
-            continue
-        dataset = history.dataset_asked(download.job)
-        question = json.dumps(history.asked[download.job] | {"name": None, "user": None}, sort_keys=True)
-        distinct[dataset].setdefault((question, download.digest), download)
+    yield from _compare(history, tables)
+
+
+def an_export_is_right_and_whole(history: History):
+    """`_SUCCESS` means whole, even if the command failed."""
+    tables = []
+    for export in history.all("exported"):
+        for name in [job["name"] for job in history.batches[export["key"]]["jobs"]]:
+            files = {
+                Path(path).name: digest
+                for path, digest in export["files"].items()
+                if Path(path).parent.name == name
+            }
+            if MARKER in files:
+                tables.append(Table(name, tuple(sorted(files.items()))))
+            elif export["whole"]:
+                yield f"the export of {name} succeeded, and left no {MARKER}"
+    yield from _compare(history, tables)
+
+
+@dataclass(frozen=True)
+class Table:
+    job: str
+    files: tuple[tuple[str, str], ...]
+    """Each one's name and digest."""
+
+
+def _compare(history: History, tables: list[Table]):
+    distinct = defaultdict(dict)
+    for table in tables:
+        question = json.dumps(history.asked[table.job] | {"name": None, "user": None}, sort_keys=True)
+        distinct[history.dataset_asked(table.job)].setdefault((question, table.files), table)
     cores = len(os.sched_getaffinity(0))
-    for dataset, downloads in distinct.items():
-        shares = filter(None, (list(downloads.values())[core::cores] for core in range(cores)))
+    for dataset, tables in distinct.items():
+        shares = filter(None, (list(tables.values())[core::cores] for core in range(cores)))
         with ThreadPoolExecutor(cores) as pool:
-            for errors in pool.map(partial(verify, history, dataset), shares):
+            for errors in pool.map(partial(_verify, history, dataset), shares):
                 yield from errors
 
 
-def verify(history: History, dataset: str, downloads: list) -> list[str]:
+def _verify(history: History, dataset: str, tables: list[Table]) -> list[str]:
+    """A job that uses others is solved from their downloads, each of which is verified in its own right."""
     with tempfile.TemporaryDirectory() as temporary, open(Path(temporary, "jobs.jsonl"), "w") as jobs:
-        for number, download in enumerate(downloads):
-            name = f"{download.job}-{number}"
-            print(json.dumps(history.asked[download.job] | {"name": name}), file=jobs, flush=True)
+
+        def lay_out(name: str, files):
             Path(temporary, name).mkdir()
-            Path(temporary, name, "result.parquet").symlink_to(history.folder / "results" / download.digest)
-        flags = history.all("datasets")[0]["flags"][dataset]
+            for file, digest in files:
+                Path(temporary, name, file).symlink_to(history.folder / "results" / digest)
+
+        flags = list(history.all("datasets")[0]["flags"][dataset])
+        for used in {used for table in tables for used in history.used_by(table.job).values()}:
+            if digest := history.first_download.get(used):
+                lay_out(used, [("result.parquet", digest)])
+                flags += ["--used", f"{history.id_of(used)}={Path(temporary, used)}"]
+        for number, table in enumerate(tables):
+            job = history.asked[table.job] | {"name": f"{table.job}-{number}"}
+            if uses := history.used_by(table.job):
+                job["uses"] = {alias: history.id_of(used) for alias, used in uses.items()}
+            print(json.dumps(job), file=jobs, flush=True)
+            lay_out(job["name"], table.files)
         argv = [history.binary, "verify", jobs.name, "--results", temporary, *flags, "--json"]
         verdicts = json.loads(subprocess.run(argv, capture_output=True).stdout)
-    assert not error_kind(verdicts) and len(verdicts) == len(downloads), verdicts
+    assert not error_kind(verdicts) and len(verdicts) == len(tables), verdicts
     return [f"{verdict['name']}: {verdict['error']}" for verdict in verdicts if verdict["error"]]
 
 

@@ -36,16 +36,28 @@ def coverage(history: History) -> dict:
         ],
         "nodes drained": sum(call["exit"] == 0 for call in history.all("drain")),
         "passes of each night": passes,
+        "groups of each night": [
+            night["report"]["groups"] for night in history.all("night") if night["report"]
+        ],
+        "jobs interrupted by each loss of a group": [
+            len(loss["interrupted"]) for loss in history.all("group lost")
+        ],
+        "seconds to name a slow machine": [
+            round(each["end"] - each["start"], 1) for each in history.all("found slow")
+        ],
         "loads": len(loads),
         "loads that placed communities": sum(load["by_community"] for load in loads),
         "jobs": Counter(job["state"] for job in last),
         "jobs resumed from a checkpoint": resumed,
+        "jobs done that used others": sum(job["state"] == "done" and bool(job.get("uses")) for job in last),
+        "exports": sum(export["whole"] for export in history.all("exported")),
         "downloads by graph": Counter(
             history.dataset_asked(each.job) for each in history.downloads if each.job in history.asked
         ),
         "downloads": len(history.downloads),
         "searches for copies": len(history.all("copies")),
         "parts looked for after a power loss": len(history.all("survivors")),
+        "checkpoints resumed after a power loss": len(history.all("resumed")),
         "absurd requests, by answer": Counter(str(abuse["status"]) for abuse in history.all("abuse")),
         "trespasses": len(history.all("trespass")),
         "keys and folders reused": len(history.all("reused key", "reused folder")),

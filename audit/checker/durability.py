@@ -27,6 +27,9 @@ def what_is_acknowledged_survives_a_power_loss(history: History):
     for search in history.all("survivors"):
         if len(search["holders"]) < 2:
             yield f"{search['job']} was done, but a power loss left {search['blob']} on {search['holders']}"
+    for job in history.all("resumed"):
+        if job["checkpoint"] and min(job["restarts"], default=job["checkpoint"]) < job["checkpoint"]:
+            yield f"{job['job']} was saved at {job['checkpoint']}, but resumed from {job['restarts']}"
 
 
 def acknowledged_output_is_never_lost_or_changed(history: History):

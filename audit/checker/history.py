@@ -13,6 +13,7 @@ MARKER = "_SUCCESS"
 """The file that says that a download is complete."""
 LOSE_DATA = {"wipe", "restore_old_disk", "rot", "destroy"}
 SPARE_NODES = {"kill_coordinator", "pause_coordinator", "lose_replies", "old_catalogue", "poison_catalogue"}
+SPARE_NODES |= {"slow_link", "slow_processor"}
 """Faults that leave every node running."""
 CHANGES = {"add_machine", "drain_node"}
 """Not faults, though recorded among them: no machine is out, so they excuse nothing."""
@@ -54,6 +55,8 @@ class History:
             for call in self.all("submit", "result")
             for path, digest in results_in(call).items()
         ]
+        self.first_download = {download.job: download.digest for download in reversed(self.downloads)}
+        self._name_of = {seen[0].job["id"]: name for name, seen in self.sightings.items()}
         self._first = {}
         for call in self.all("rm", "cancel", "rerun"):
             subject = call.get("job") or call.get("key") or call["graph"]
@@ -72,6 +75,14 @@ class History:
 
     def dataset_asked(self, job: str) -> str:
         return self.dataset_of[self.batch_of(job)["graph"]]
+
+    def id_of(self, job: str) -> int:
+        return self.sightings[job][0].job["id"]
+
+    def used_by(self, job: str) -> dict[str, str]:
+        """The name of each job whose result it uses, by alias."""
+        uses = self.asked[job].get("uses", {})
+        return {alias: self._name_of.get(used, used) for alias, used in uses.items()}
 
     def first(self, command: str, subject: str) -> float:
         """When that was first asked for a job, a batch or a snapshot; infinity if it never was."""

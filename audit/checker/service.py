@@ -4,7 +4,7 @@ from ..client import TRY_AGAIN, error_kind
 from ..inputs import UNKNOWN_VERTEX
 from .history import ENDED, History, jobs_in
 
-COMMANDS = ["load", "submit", "result", "jobs", "graphs", "cancel", "rerun", "rm", "drain"]
+COMMANDS = ["load", "submit", "result", "jobs", "graphs", "cancel", "rerun", "rm", "drain", "export"]
 NOT_IDEMPOTENT = ["load", "rerun", "rm", "drain"]
 
 
@@ -25,10 +25,28 @@ def _failed_jobs(history: History):
             yield f"{name} was cancelled unasked"
         if state == "done" and has_unknown_source:
             yield f"{name} has an unknown source, and is done"
-        if state == "failed" and not (has_unknown_source and str(UNKNOWN_VERTEX) in error):
+        is_explained = (
+            has_unknown_source and str(UNKNOWN_VERTEX) in str(error) or _uses_a_failed_job(history, name)
+        )
+        if state == "failed" and not is_explained:
             refused = error and "crash" not in error
             if not (refused and history.beyond_bounds(history.batch_of(name)["start"], ended.end)):
                 yield f"{name} failed: {error}"
+
+
+def _uses_a_failed_job(history: History, name: str) -> bool:
+    """That job's failure is judged in its own right."""
+    used = history.used_by(name).values()
+    return any(seen.job["state"] == "failed" for job in used for seen in history.sightings.get(job, []))
+
+
+def a_job_waits_for_those_it_uses(history: History):
+    for call in history.all("submit", "jobs"):
+        states = {job["name"]: job["state"] for job in jobs_in(call)}
+        for name in [name for name, state in states.items() if state in ("running", "done")]:
+            for used in history.used_by(name).values():
+                if states.get(used, "done") != "done":
+                    yield f"{name} is {states[name]}, though it uses {used}, which is {states[used]}"
 
 
 def _failed_commands(history: History):
@@ -42,8 +60,17 @@ def _failed_commands(history: History):
             continue  # The command that gave up had worked.
         elif call.get("dead") and kind in ("conflict", "refused"):
             continue  # A dead node cannot be drained while copies are missing.
+        elif call.get("in_use") and kind == "conflict":
+            continue  # A result cannot be removed while a job that uses it has not ended.
+        elif kind == "conflict" and call["event"] == "export" and _has_a_failed_job(history, call["key"]):
+            continue  # The other jobs are exported, and the command fails.
         elif kind and not (kind in ("lost", "refused") and history.beyond_bounds(call["start"], call["end"])):
             yield f"{' '.join(command)}: {kind}: {call['reply']['error']['message']}"
+
+
+def _has_a_failed_job(history: History, key: str) -> bool:
+    names = [job["name"] for job in history.batches[key]["jobs"]]
+    return any(seen.job["state"] == "failed" for name in names for seen in history.sightings.get(name, []))
 
 
 def no_process_panics_or_exits_unasked(history: History):

@@ -4,7 +4,7 @@ A new fault is a function in one of these modules, and a line here. A seed's fau
 families in this order, so a new line changes what the seeds of its family do.
 """
 
-from . import changes, disks, hostile, links, memory, power, processes, stranger
+from . import changes, disks, groups, hostile, links, memory, power, processes, slow, stranger
 from .fault import Fault, Scope, Trait
 
 ALONE = Trait.ALONE | Trait.MAY_STALL
@@ -43,6 +43,18 @@ FAMILIES = {
         Fault(power.lose_power),
         Fault(power.lose_all_power, ALONE, Scope.EVERY_MACHINE),
     ],
+    "groups": [
+        Fault(groups.kill_under_groups, Trait.NEEDS_WHOLE_CLUSTER | ALONE),
+        Fault(hostile.endless_jobs_in_groups, Trait.NEEDS_WHOLE_CLUSTER, Scope.NO_MACHINE),
+    ],
+    "groups_and_power": [
+        Fault(groups.lose_power_under_groups, Trait.NEEDS_WHOLE_CLUSTER | ALONE, Scope.EVERY_MACHINE),
+        Fault(groups.lose_power_under_checkpoints, Trait.NEEDS_WHOLE_CLUSTER | ALONE, Scope.EVERY_MACHINE),
+    ],
+    "slow": [
+        Fault(slow.slow_processor, Trait.NEEDS_WHOLE_CLUSTER),
+        Fault(slow.slow_link, Trait.NEEDS_WHOLE_CLUSTER),
+    ],
     "memory": [
         Fault(memory.outage_under_a_wide_job, Trait.NEEDS_WHOLE_CLUSTER | ALONE),
         Fault(memory.outage_under_a_shared_pass, Trait.NEEDS_WHOLE_CLUSTER | ALONE),
@@ -66,6 +78,8 @@ FAMILIES = {
         Fault(stranger.ask_without_token, Trait.NEEDS_WHOLE_CLUSTER, Scope.NO_MACHINE),
     ],
 }
+
+NEED_BLOCK_DISKS = FAMILIES["power"] + FAMILIES["groups_and_power"]
 
 
 def choose(names: str) -> list[Fault]:

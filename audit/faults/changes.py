@@ -65,4 +65,4 @@ def _drain(workload: Workload, node: Process, witness: dict, dead: bool):
     workload.copies.retired.add(node.url)
     shutil.rmtree(node.folder)
     sync(node.folder.parent)
-    workload.copies.find_every_part(witness, without=node.url)
+    workload.copies.find_every_part(witness, without=[node.url])

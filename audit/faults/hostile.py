@@ -42,10 +42,11 @@ class Attacker:
         self.client = self.operator.with_token(token)
         self.graph = target.workload.datasets[0].name
 
-    def submit(self, what: str, lines: list[str], graph: str | None = None) -> Answer | None:
+    def submit(self, what: str, lines: list[str], graph: str | None = None, groups=None) -> Answer | None:
         """The lines are sent as they are. There is no answer if the server hangs up on a huge request."""
         key = self.workload.new_name("key")
-        body = f'{{"key": "{key}", "graph": "{graph or self.graph}", "jobs": [{",".join(lines)}]}}'
+        options = f'"groups": {groups}, ' if groups is not None else ""
+        body = f'{{"key": "{key}", "graph": "{graph or self.graph}", {options}"jobs": [{",".join(lines)}]}}'
         return self.send(what, "/v1/batches", body.encode())
 
     def send(self, what: str, path: str, body) -> Answer | None:
@@ -163,6 +164,21 @@ def endless_jobs(target: Target):
             "wide jobs", [line(seed, "betweenness", samples=10**5, seed=seed) for seed in range(3)], "large"
         )
         yield
+
+
+@contextmanager
+def endless_jobs_in_groups(target: Target):
+    """More endless jobs than can start, in as many groups as can be. Honest users want other numbers."""
+    workload = target.workload
+    with attacker(target) as user:
+        user.submit("no groups", [line("a")], groups=0)
+        endless = [line(number, "communities", iterations=10**9 + number) for number in range(60)]
+        endless += [line(f"r{number}", "pagerank", iterations=10**9 + number) for number in range(60)]
+        user.submit("endless jobs in groups", endless, groups=2**32 - 1)
+        yield
+        for flags in [], ["--no-sharing"], ["--groups", 2], ["--groups", 1]:
+            job = {"algorithm": "betweenness", "samples": 2, "seed": target.random.randrange(10**6)}
+            workload.submit(workload.draft(user.graph, [job], flags), download=True)
 
 
 @contextmanager

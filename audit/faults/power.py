@@ -7,34 +7,41 @@ from ..client import until
 from ..copies import unsigned
 from ..testbed import network
 from ..testbed.machine import Machine
+from ..testbed.process import Process
 from .fault import Target, together
 from .links import cut_off
 
 
 def lose_power(target: Target):
     from_clients = network.filtered(None, [target.machine.address])
-    return together(cut_off(target), from_clients, _powered_off([target.machine]))
+    return together(cut_off(target), from_clients, powered_off([target.machine]))
 
 
 @contextmanager
 def lose_all_power(target: Target):
     """Strikes just after a job is done. The nodes return first, so that no repair can hide a missing copy."""
     witness = target.workload.witness()
-    parts = target.workload.copies.parts(witness)
-    with _powered_off(target.cluster.machines):
+    parts = [(witness, part) for part in target.workload.copies.parts(witness)]
+    with powered_off(target.cluster.machines):
         yield
-        for node in target.cluster.nodes:
-            node.start()
-        for part in parts:
-            holders = _machines_holding(target, part)
-            target.workload.record.write(
-                "survivors", job=witness["name"], blob=unsigned(part), holders=holders
-            )
+        look_for_survivors(target, parts, target.cluster.machines)
+
+
+def look_for_survivors(target: Target, parts: list[tuple[dict, dict]], machines: list[Machine]):
+    """Starts only the nodes of these machines, and asks them for each of the jobs' parts."""
+    nodes = [node for machine in machines for node in machine.nodes]
+    for node in nodes:
+        node.start()
+    for job, part in parts:
+        holders = sorted({node.machine for node in nodes if _ask_for(target, node, part) == 200})
+        target.workload.record.write("survivors", job=job["name"], blob=unsigned(part), holders=holders)
 
 
 @contextmanager
-def _powered_off(machines: list[Machine]):
-    processes = [process for machine in machines for process in machine.processes]
+def powered_off(machines: list[Machine], nodes_only=False):
+    processes = [
+        each for machine in machines for each in (machine.nodes if nodes_only else machine.processes)
+    ]
     for process in processes:
         process.signal(signal.SIGSTOP)  # So that none of them sees its disk fail.
     for machine in machines:
@@ -48,12 +55,9 @@ def _powered_off(machines: list[Machine]):
         process.start()
 
 
-def _machines_holding(target: Target, blob: dict) -> list[str]:
-    def ask(node) -> int:
-        def answer():
-            status = target.workload.copies.fetch(node.url, blob, seconds=5)["status"]
-            return status not in (None, 429, 503) and status
+def _ask_for(target: Target, node: Process, blob: dict) -> int:
+    def answer():
+        status = target.workload.copies.fetch(node.url, blob, seconds=5)["status"]
+        return status not in (None, 429, 503) and status
 
-        return until(f"an answer from {node.name}", answer)
-
-    return sorted({node.machine for node in target.cluster.nodes if ask(node) == 200})
+    return until(f"an answer from {node.name}", answer)

@@ -90,6 +90,23 @@ REMOVE_FENCES = [
 # A node syncs its folder, and says that it has synced its files.
 SKIP_FSYNC = Edit("crates/storage", ".sync_data()", ".metadata().map(drop)")
 
+# A pass that is rerouted while it stores its outputs reports them under the new routes, and stores nothing there.
+SKIP_STORING_AGAIN = Edit(
+    "crates/node",
+    "loop { let ((), $version) = $routes.attempt($run, |$latest| $run.store(&$outputs, $latest)).await?;",
+    """let is_first = std::sync::atomic::AtomicBool::new(true);
+    let unstored = || if is_first.swap(false, std::sync::atomic::Ordering::Relaxed) { &$outputs[..] } else { &[] };
+    loop {
+        let ((), $version) = $routes.attempt($run, |$latest| $run.store(unstored(), $latest)).await?;""",
+)
+
+# The loss of a node stops the passes of every group.
+INTERRUPT_EVERY_GROUP = Edit(
+    "crates/coordinator",
+    "self.interrupt(|$attempt| $attempt.group.overlaps($nodes) ||",
+    "$0 true ||",
+)
+
 BUGS = [
     Bug("resent-messages", [RESEND], "--kinds machines --faults 5", None),
     Bug(
@@ -110,5 +127,17 @@ BUGS = [
         [SKIP_FSYNC],
         "--kinds lose_all_power --faults 1",
         "what is acknowledged survives a power loss",
+    ),
+    Bug(
+        "reroute-stores-nothing",
+        [SKIP_STORING_AGAIN],
+        "--kinds lose_power_under_groups --faults 2",
+        "what is acknowledged survives a power loss",
+    ),
+    Bug(
+        "every-group-interrupted",
+        [INTERRUPT_EVERY_GROUP],
+        "--kinds kill_under_groups --faults 3",
+        "a lost machine interrupts only its own group",
     ),
 ]

@@ -1,4 +1,4 @@
-"""Five machines of real processes: seven nodes, three coordinators and three members of etcd, with TLS."""
+"""Machines of real processes, with TLS: their nodes, three coordinators and three members of etcd."""
 
 import re
 import stat
@@ -13,7 +13,6 @@ from .etcd import Etcd, client_urls
 from .machine import Machine
 from .process import Process
 
-NODES_BY_MACHINE = [1, 1, 2, 2, 1]
 COORDINATORS = 3
 FAILURE_TIMEOUT = 3
 DESCRIPTORS = 2048
@@ -26,6 +25,7 @@ class Settings:
     routing: str
     memory_mib: int
     can_lose_power: bool
+    nodes_by_machine: list[int]
 
 
 class Cluster:
@@ -34,7 +34,7 @@ class Cluster:
         self.record = record
         self.credentials = record.folder / "credentials"
         (record.folder / "logs").mkdir()
-        self.machines = [self._machine(number) for number in range(len(NODES_BY_MACHINE))]
+        self.machines = [self._machine(number) for number in range(len(settings.nodes_by_machine))]
         self.heads = self.machines[:COORDINATORS]
         """The machines that also have a coordinator and a member of etcd."""
         self.urls = [f"https://{head.address}:7400" for head in self.heads]
@@ -44,7 +44,7 @@ class Cluster:
         self.etcd = Etcd(self.heads, self.credentials)
         for head in self.heads:
             head.coordinator = self._coordinator(head)
-        for machine, count in zip(self.machines, NODES_BY_MACHINE, strict=True):
+        for machine, count in zip(self.machines, settings.nodes_by_machine, strict=True):
             machine.nodes = [self._node(machine, number) for number in range(count)]
         self.spare = self._machine(len(self.machines))
         """Switched off, except while it is added and drained again."""

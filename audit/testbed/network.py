@@ -59,3 +59,14 @@ def filtered(receiver: str | None, senders: list[str], rule="drop"):
         yield
     finally:
         subprocess.run([*nft, f"delete {table}"], check=True)
+
+
+@contextmanager
+def throttled(name: str, mbit: int):
+    """Caps a machine's link, each way."""
+    ends = [f"tc qdisc {{}} dev {name} root", f"{' '.join(inside(name))} tc qdisc {{}} dev eth0 root"]
+    shell("\n".join(f"{end.format('add')} tbf rate {mbit}mbit burst 128kb latency 50ms" for end in ends))
+    try:
+        yield
+    finally:
+        shell("\n".join(end.format("delete") for end in ends))
