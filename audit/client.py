@@ -116,6 +116,7 @@ class Client:
         connection = http.client.HTTPConnection(address.netloc)
         try:
             plain = socket.create_connection((address.hostname, address.port), seconds)
+            plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
             connection.sock = self.tls.wrap_socket(plain, server_hostname="phantom")
             connection.request(method or ("POST" if body else "GET"), path, payload, self._headers)
             response = connection.getresponse()

@@ -2,9 +2,12 @@
 
 import hashlib
 import time
+from concurrent.futures import ThreadPoolExecutor
 from random import Random
 
 from .client import Client, until
+
+SEARCHES_AT_ONCE = 8
 
 
 class CopyFinder:
@@ -33,8 +36,8 @@ class CopyFinder:
 
     def find_every_part(self, job: dict, without: list[str]):
         """Looks for all parts of an output, on every node but those at these URLs."""
-        for part in self.parts(job):
-            self._search(job, part, time.time(), without)
+        with ThreadPoolExecutor(SEARCHES_AT_ONCE) as pool:
+            list(pool.map(lambda part: self._search(job, part, time.time(), without), self.parts(job)))
 
     def parts(self, job: dict) -> list[dict]:
         manifest = until(f"the manifest of {job['name']}", lambda: self._manifest(job))

@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from .checker import answers, durability, isolation, service
+from .checker import answers, durability, groups, isolation, service
 from .checker.history import History
 
 
@@ -64,6 +64,23 @@ def lasting(kind, *machines):
     return event("fault", kind=kind, machines=list(machines), start=0, end=99)
 
 
+def night(asked, ran_in):
+    return event("night", asked=asked, report={"groups": ran_in})
+
+
+def group_lost(*interrupted):
+    return event("group lost", jobs=5, groups=5, interrupted=interrupted)
+
+
+def chain(state_of_used, state):
+    """A batch whose second job uses its first, and a listing of it."""
+    batch = event(
+        "batch", key="b0", graph="g", jobs=[{"name": "b0-0"}, {"name": "b0-1", "uses": {"u": "b0-0"}}]
+    )
+    jobs = [job(state=state_of_used), job(id=2, name="b0-1", state=state, error="no result")]
+    return [batch, last_listing(*jobs) | {"arguments": []}]
+
+
 def breaches(promise, events, folder):
     opening = [
         {"event": "loading", "graph": "g", "dataset": "d"},
@@ -81,6 +98,8 @@ GONE_BACK = "error: the catalogue has gone back"
 OLD_CATALOGUE = lasting("old_catalogue", "m0")
 FULL_DISK = lasting("fill_disk", "m0")
 ATTACK = lasting("garbage")
+FOUND_SLOW = event("found slow", machine="m0", start=0, end=99)
+CALLED_SLOW = status(slow={"m0": "its link"})
 FAILED = seen(state="failed", error="too few machines")
 
 
@@ -185,6 +204,26 @@ FAILED = seen(state="failed", error="too few machines")
             [FULL_DISK, exited("node", -6)],
         ),
         (service.no_process_panics_or_exits_unasked, [], [FULL_DISK, exited("coordinator", 1)]),
+        (groups.no_more_groups_than_were_asked_for, [night(3, 2), night(None, 7)], [night(1, 2)]),
+        (groups.a_lost_machine_interrupts_only_its_own_group, [group_lost("a")], [group_lost("a", "b")]),
+        (groups.a_slow_machine_stays_up, [FOUND_SLOW, status()], [FOUND_SLOW, status(down=["m0"])]),
+        (
+            groups.no_sound_machine_is_called_slow,
+            [lasting("slow_link", "m0"), status(), CALLED_SLOW],
+            [lasting("slow_link", "m1"), status(), CALLED_SLOW],
+        ),
+        (service.a_job_waits_for_those_it_uses, chain("done", "running"), chain("running", "done")),
+        (service.nothing_fails_without_cause, chain("done", "done"), chain("done", "failed")),
+        (
+            durability.what_is_acknowledged_survives_a_power_loss,
+            [event("resumed", job="b0-0", checkpoint=10, restarts=[15])],
+            [event("resumed", job="b0-0", checkpoint=10, restarts=[0, 15])],
+        ),
+        (
+            answers.an_export_is_right_and_whole,
+            [event("exported", key="b0", whole=False, files={})],
+            [event("exported", key="b0", whole=True, files={"b0-0/part-0.parquet": "a"})],
+        ),
     ],
 )
 def test_the_checker_tells_a_broken_promise_from_a_kept_one(promise, kept, broken, tmp_path):

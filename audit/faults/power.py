@@ -1,10 +1,11 @@
 """Power losses: the processes end, and whatever the nodes wrote and did not fsync is gone."""
 
 import signal
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 from ..client import until
-from ..copies import unsigned
+from ..copies import SEARCHES_AT_ONCE, unsigned
 from ..testbed import network
 from ..testbed.machine import Machine
 from ..testbed.process import Process
@@ -32,9 +33,18 @@ def look_for_survivors(target: Target, parts: list[tuple[dict, dict]], machines:
     nodes = [node for machine in machines for node in machine.nodes]
     for node in nodes:
         node.start()
-    for job, part in parts:
-        holders = sorted({node.machine for node in nodes if _ask_for(target, node, part) == 200})
-        target.workload.record.write("survivors", job=job["name"], blob=unsigned(part), holders=holders)
+
+    def search(job: dict, part: dict):
+        holders = set()
+        for node in sorted(nodes, key=lambda node: node.url not in part["holders"]):
+            if len(holders) < 2 and _ask_for(target, node, part) == 200:
+                holders.add(node.machine)
+        target.workload.record.write(
+            "survivors", job=job["name"], blob=unsigned(part), holders=sorted(holders)
+        )
+
+    with ThreadPoolExecutor(SEARCHES_AT_ONCE) as pool:
+        list(pool.map(lambda each: search(*each), parts))
 
 
 @contextmanager

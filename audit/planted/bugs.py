@@ -90,12 +90,13 @@ REMOVE_FENCES = [
 # A node syncs its folder, and says that it has synced its files.
 SKIP_FSYNC = Edit("crates/storage", ".sync_data()", ".metadata().map(drop)")
 
-# A pass that is rerouted while it stores its outputs reports them under the new routes, and stores nothing there.
+# A pass that is rerouted while it stores its outputs stores nothing on the new routes, and reports them.
 SKIP_STORING_AGAIN = Edit(
     "crates/node",
     "loop { let ((), $version) = $routes.attempt($run, |$latest| $run.store(&$outputs, $latest)).await?;",
     """let is_first = std::sync::atomic::AtomicBool::new(true);
-    let unstored = || if is_first.swap(false, std::sync::atomic::Ordering::Relaxed) { &$outputs[..] } else { &[] };
+    let order = std::sync::atomic::Ordering::Relaxed;
+    let unstored = || if is_first.swap(false, order) { &$outputs[..] } else { &[] };
     loop {
         let ((), $version) = $routes.attempt($run, |$latest| $run.store(unstored(), $latest)).await?;""",
 )
