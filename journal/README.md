@@ -48,6 +48,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [The audit](audit.md)
 - [A second attack on the mended cluster](second-attack.md)
 - [Auditing attacks, power losses and tight memory](audit-attacks.md)
+- [Auditing groups, slow machines and chained jobs](audit-groups.md)
 
 **Users**
 - [The client, and a cluster on one host](clients.md)

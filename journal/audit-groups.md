@@ -1,0 +1,41 @@
+# Auditing groups, slow machines and chained jobs
+
+Since [the last audit](audit-attacks.md) the engine was rewritten, and a pass can now outlive a machine that it stores on. That
+is a new way to call a job done with one copy. This entry is how the audit was extended to it, by someone who wrote none of the
+code. All runs shared a 32-core virtual machine with other work, at a load average of 120 to 400 unless another is given.
+
+## Decisions
+
+**Freeze the machine first, and lose it afterwards.** A reroute must catch a pass between its start and its commit, and the audit's passes
+take milliseconds. Longer jobs would have to be sized for each build and host, and the reference would have to repeat them. So
+the machine's nodes are stopped before the batch is submitted, on groups that an earlier batch has left. Every pass stores on that
+machine, so none can end. And no part can be on it, which makes the rule exact: two copies *without* it. The general rule
+must let a lost machine count as one holder.
+
+**Groups are judged from outside.** No reply says which group ran a job. Five jobs that cannot share a pass take five groups,
+so the number that resumed says how many groups were interrupted.
+
+**Chains are verified link by link.** `verify` solves a job from the downloaded results that it uses, and each of those is verified
+too. Solving the whole chain from the graph would let a rank within its tolerance fall on the other side of a filter.
+
+**New habits must be asked for.** `--habits` leaves the workload of every earlier seed as it was.
+
+**Slow disks are left out.** Throttling one takes a control group, which would outlive the audit's namespaces.
+
+## What it found
+
+Debug build of 04e4bc4, with `--large-edges 100000`. Each run was made once.
+
+| run | verdict |
+|---|---|
+| each of the three losses under groups, 128 MiB, all habits | kept |
+| `campaign` of seeds 1 and 2: `machines,power,kill_under_groups,slow`, 29 faults in all, 128 MiB, string ids, all habits | kept |
+| `endless_jobs_in_groups` | **stuck** |
+| `slow`, 2 faults | **a slow machine was shown as down** |
+
+**One user could shut another out.** A batch that asked for another number of groups waited until all older jobs on its snapshot had
+started. With 120 endless jobs in the queue, a job with `--groups 2` had not started after five minutes.
+
+**A stuttering machine was down for 0.4 s.** Its node ran for a tenth of the time, on a host with 600 runnable threads, and calls to
+it did pass the 3 s timeout. A probe then failed, which counts as a cut link. It was named slow 2 s later. So the host had a part in
+this, but it also showed that a handshake which the listener breaks off was reported as a wrong cluster secret.
