@@ -24,8 +24,8 @@ const MOST_WORDING: u64 = 64 << 20;
 /// The widths at which a pass can run, widest first. Stores have no others that would save much memory.
 pub const WIDTHS: [usize; 6] = [64, 32, 16, 8, 4, 1];
 
-/// A pass is not widened beyond this much state for each vertex, even where memory is plentiful. Doubling that would
-/// double the night's peak for a few percent of its time.
+/// A pass is not widened beyond this much state for each vertex, even where memory is plentiful. With twice as
+/// much, a night's PageRanks are hardly quicker and take a quarter more memory.
 const ROOMY_STATE_A_VERTEX: u64 = 176;
 
 /// State of less than this on a node is never worth more barriers.

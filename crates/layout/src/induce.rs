@@ -116,17 +116,22 @@ impl Copier<'_> {
             let new_rows = self.marks.range(rows.start + old_rows.start..rows.start + old_rows.end);
             let mut lengths = vec![0; new_rows.len()];
             let mut copied = vec![Entry::default(); lists.span(old_rows.clone()).len() + 1];
+            let mut unpacked = [Entry::default(); 512];
             let mut len = 0;
             if copied.len() > 1 {
                 for (row, new_row) in
                     self.marks.members(rows.start + old_rows.start..rows.start + old_rows.end)
                 {
                     let start = len;
-                    // Which entries stay is too random for a branch, so each is written and only those are counted.
-                    for entry in lists.row(row - rows.start) {
-                        let (stays, mark) = self.marks.look_up(entries.start + entry.number());
-                        copied[len] = Entry::new(mark - new_entries.start, entry.mutual());
-                        len += usize::from(stays);
+                    let mut unread = lists.row(row - rows.start);
+                    while !unread.is_empty() {
+                        let count = unread.unpack(&mut unpacked);
+                        // Which entries stay is too random for a branch, so each is written and only those are counted.
+                        for entry in &unpacked[..count] {
+                            let (stays, mark) = self.marks.look_up(entries.start + entry.number());
+                            copied[len] = Entry::new(mark - new_entries.start, entry.mutual());
+                            len += usize::from(stays);
+                        }
                     }
                     lengths[new_row - new_rows.start] = (len - start) as u32;
                 }

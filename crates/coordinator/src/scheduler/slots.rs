@@ -22,12 +22,15 @@ const LONG: Duration = Duration::from_secs(3);
 const MOST_PASSES: usize = 8;
 /// A wide pass holds other users' wide passes back only for this long.
 const WIDE_TURN: Duration = Duration::from_secs(30);
+/// A pass is not wide unless it is promised this much for each vertex, however well the layout is compressed. Searches,
+/// components and cores stay below it.
+const WIDE_BYTES_A_VERTEX: u64 = 256;
 /// How many expresses compute at once, beside all the rest.
 const EXPRESS_SLOTS: usize = 2;
 
 /// Whether a pass of this many bytes a node dwarfs its layout, and is large enough to matter.
 pub fn is_wide(bytes: u64, layout: &Censuses) -> bool {
-    bytes > (2 * layout.most.bytes).max(32 << 20)
+    bytes > (WIDE_BYTES_A_VERTEX * layout.most.vertices).max(2 * layout.most.bytes).max(32 << 20)
 }
 
 /// The users who have a job in a pass that is computing.

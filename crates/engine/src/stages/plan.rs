@@ -21,11 +21,11 @@ const READING_LISTS: f64 = 0.45;
 /// What each further lane of a row adds to a sweep.
 const A_LANE: f64 = 0.09;
 /// A stage's own barriers, its empty containers and its narrower store, which keep like costs from being split.
-const A_STAGE: f64 = 0.1;
+const A_STAGE: f64 = 0.5;
 /// Jobs that take fewer sweeps than this many copies would are not even measured.
 const WORTH_MEASURING: f64 = 2.0;
-/// What a layout holds for each vertex however few edges it has, and a copy besides.
-const VERTEX_BYTES: u64 = 32;
+/// About what a copy holds for each of its vertices, however few edges it has.
+const VERTEX_BYTES: u64 = 12;
 
 /// One program of a pass, as far as planning goes.
 pub(crate) struct Candidate<'a> {
