@@ -13,6 +13,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [The superstep's inner loops, and sharing them](superstep-kernels.md)
 - [Searches of deep graphs](deep-searches.md): many hops between barriers
 - [Fewer lanes for the same PageRanks](pagerank-lanes.md)
+- [State in proportion to the work: stages, compact copies and widths](state-in-proportion.md)
 - [The kernels, once communities were together](after-placement.md)
 - [Thirty-two bits on the wire, with a proof](narrow-numbers.md)
 - [Components and core numbers in few supersteps](components-and-cores.md), and [core numbers again](core-numbers.md)

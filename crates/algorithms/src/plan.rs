@@ -164,7 +164,7 @@ impl Registry {
         // Mirrors are left out, so that every mirroring mode runs the same passes.
         let masters = Census { mirrors: 0, phantoms: 0, ..*census };
         let is_roomy = |&width: &usize| {
-            let state = Footprint::of_wave(&needs, &masters, width).state;
+            let state = Footprint::of_gang(&needs, &masters, width).state;
             state <= NEGLIGIBLE_STATE.max(census.vertices * ROOMY_STATE_A_VERTEX)
         };
         WIDTHS.into_iter().filter(|&width| width <= needs.lanes()).find(is_roomy).unwrap_or(1)

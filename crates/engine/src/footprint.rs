@@ -107,12 +107,12 @@ impl Footprint {
 
         let scratch_bytes = readings().map(|reading| reading.scratch_bytes).max().unwrap_or(0);
         let scratch = census.vertices * scratch_bytes as u64;
-        // The outputs of earlier waves are held while the last runs, and are in its checkpoints too.
+        // The outputs of earlier gangs are held while the last runs, and are in its checkpoints too.
         let outputs: u64 = pass.iter().map(output_bytes).sum();
-        let last_wave =
+        let last_gang =
             pass.len().min(lanes_in(pass.iter().map(|demand| demand.needs), Format::Narrow, width));
-        let held = outputs - pass.iter().map(output_bytes).min().unwrap_or(0) * last_wave as u64;
-        let held = if last_wave < pass.len() { held } else { 0 };
+        let held = outputs - pass.iter().map(output_bytes).min().unwrap_or(0) * last_gang as u64;
+        let held = if last_gang < pass.len() { held } else { 0 };
         // A row takes its full size until its output is packed.
         let packing = census.vertices * (outputs + WIDEST_ROW as u64);
         Self {
@@ -124,7 +124,7 @@ impl Footprint {
     }
 
     /// The footprint of a pass that has just enough programs like one, or sources of it, to fill a width.
-    pub fn of_wave(needs: &Needs, census: &Census, width: usize) -> Self {
+    pub fn of_gang(needs: &Needs, census: &Census, width: usize) -> Self {
         let mut needs = needs.clone();
         needs.attempts.iter_mut().for_each(|attempt| attempt.job.samples = None);
         let programs = if needs.tasks_for_sources(width).is_some() { 1 } else { width };

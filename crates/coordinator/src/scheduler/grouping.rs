@@ -22,6 +22,8 @@ use crate::view::View;
 
 /// New groups multiply the memory in use, so they must promise to end this much sooner than what there is.
 const WORTH_FORMING: f64 = 1.15;
+/// A group must have room for every job at this width. Narrower, a job of many sources would take far longer.
+const NARROWEST: usize = 4;
 /// Each doubling of the number of groups must gain this much more.
 const WORTH_DOUBLING: f64 = 0.02;
 /// A queue that one group would finish so soon, even with no job sharing a pass, is not worth dividing.
@@ -224,7 +226,11 @@ impl Planner<'_> {
         let needs =
             |jobs: &[&Queued]| self.view.algorithms.memory(&lanes(jobs), &estimate.census, Copies::Stored);
         if !is_whole {
-            let largest_job = self.bundles.iter().flatten().map(|queued| needs(&[queued])).max().unwrap_or(0);
+            let narrowed = |queued: &&Queued| {
+                let algorithms = self.view.algorithms;
+                algorithms.footprint(&[&queued.job], &estimate.census, Copies::Stored, NARROWEST).total()
+            };
+            let largest_job = self.bundles.iter().flatten().map(narrowed).max().unwrap_or(0);
             let fits = largest_job <= room && estimate.build_peak <= budget && estimate.check().is_ok();
             if !fits || fewest <= self.constraints.too_small {
                 return None;

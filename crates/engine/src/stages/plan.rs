@@ -112,13 +112,13 @@ impl Planner<'_> {
             let own = demand.needs.tasks_for_sources(demand.sources).unwrap_or(1).max(1);
             tasks = tasks.saturating_add(own);
             // A job's sweeps allow for the sharing among its own tasks.
-            let alone = in_waves(own, demand.needs.lanes(), |lanes| superstep(lanes, Share::WHOLE, false));
+            let alone = in_gangs(own, demand.needs.lanes(), |lanes| superstep(lanes, Share::WHOLE, false));
             supersteps = supersteps.max(sweeps / alone);
         }
         let prices = self.budget.prices;
         let shared = |lanes| prices.barriers + superstep(lanes, union, is_copied);
         let copying = if is_copied { prices.copy * union.ends } else { 0.0 };
-        A_STAGE + copying + supersteps * in_waves(tasks, self.memory.width, shared)
+        A_STAGE + copying + supersteps * in_gangs(tasks, self.memory.width, shared)
     }
 
     /// Predicts whether the fullest node will have room for a stage's copy. Making it finds out for sure.
@@ -149,8 +149,8 @@ fn superstep(tasks: usize, union: Share, is_copied: bool) -> f64 {
     READING_LISTS * listed + (1.0 - READING_LISTS) * union.edges() + A_LANE * further_lanes as f64 * rows
 }
 
-/// Adds up the cost of each wave that some tasks take, given how many tasks are in it.
-fn in_waves(tasks: usize, width: usize, cost: impl Fn(usize) -> f64) -> f64 {
+/// Adds up the cost of each gang that some tasks take, given how many tasks are in it.
+fn in_gangs(tasks: usize, width: usize, cost: impl Fn(usize) -> f64) -> f64 {
     let last = if tasks.is_multiple_of(width) { 0.0 } else { cost(tasks % width) };
     (tasks / width) as f64 * cost(width) + last
 }
