@@ -103,8 +103,8 @@ class Workload:
         self.record.write("batch", key=key, graph=graph, jobs=jobs)
         return Batch(key, graph, file, jobs, list(flags))
 
-    def submit(self, batch: Batch, download=False) -> list[dict]:
-        arguments = [batch.graph, batch.file, "--key", batch.key, *batch.flags]
+    def submit(self, batch: Batch, download=False, wait=False) -> list[dict]:
+        arguments = [batch.graph, batch.file, "--key", batch.key, *batch.flags, *(["--wait"] if wait else [])]
         reply = self.client.run("submit", *arguments, download=download, key=batch.key)
         batch.id = reply.get("id", batch.id)
         return reply.get("jobs", [])

@@ -3,6 +3,7 @@
 Each has a snapshot of its own, so that no other batch changes its groups, and no earlier result is reused.
 """
 
+import itertools
 import signal
 import time
 from contextlib import contextmanager
@@ -13,27 +14,14 @@ from .fault import Target
 from .power import look_for_survivors, powered_off
 from .processes import killed
 
-WARM_UP = [
-    {"algorithm": "degree"},
-    {"algorithm": "scc"},
-    {"algorithm": "kcore", "k": 2},
-    {"algorithm": "communities", "iterations": 2},
-    {"algorithm": "pagerank", "iterations": 2},
-]
-UNLIKE_JOBS = [
-    {"algorithm": "cc"},
-    {"algorithm": "kcore"},
-    {"algorithm": "communities", "iterations": 20},
-    {"algorithm": "pagerank", "damping": 0.99, "iterations": 100},
-    {"algorithm": "betweenness", "samples": 3},
-]
-"""No two can share a pass, so each takes a group of its own."""
+FREEZE_SECONDS = 1
+"""How long a machine stays frozen for a batch to start. The leader would soon work around it."""
 
 
 @contextmanager
 def kill_under_groups(target: Target):
     """Only the lost machine's group may be interrupted, and what the others store must not count on it."""
-    with _grouped_snapshot(target) as graph:
+    with _own_snapshot(target) as graph:
         batch = _submit_beside_frozen_machine(target, graph)
         with killed(target.machine.nodes):
             for job in _see_through_loss(target, batch):
@@ -44,7 +32,7 @@ def kill_under_groups(target: Target):
 @contextmanager
 def lose_power_under_groups(target: Target):
     """One machine loses power, and the rest do once the rerouted passes are done. They must have it all."""
-    with _grouped_snapshot(target) as graph:
+    with _own_snapshot(target) as graph:
         batch = _submit_beside_frozen_machine(target, graph)
         with powered_off([target.machine], nodes_only=True):
             jobs = _see_through_loss(target, batch)
@@ -58,7 +46,7 @@ def lose_power_under_groups(target: Target):
 def lose_power_under_checkpoints(target: Target):
     """Checkpoints that were committed after a reroute must outlast a power loss, without one more machine."""
     workload = target.workload
-    with _grouped_snapshot(target) as graph:
+    with _own_snapshot(target) as graph:
         endless = [{"algorithm": "pagerank", "damping": 0.9 + n / 100, "iterations": 10**9} for n in range(3)]
         batch = workload.draft(graph, endless, [*_one_group_each(target), "--checkpoint-every", 5])
         workload.submit(batch)
@@ -87,26 +75,61 @@ def _one_group_each(target: Target) -> list:
 
 
 @contextmanager
-def _grouped_snapshot(target: Target):
-    """Groups are kept after a batch, so the next one starts on them at once."""
+def _own_snapshot(target: Target):
     workload = target.workload
     graph = workload.new_name("g")
     until(f"the load of {graph}", lambda: workload.load(graph, workload.datasets[0], "partial"))
-    workload.submit(workload.draft(graph, WARM_UP, _one_group_each(target)), download=True)
     yield graph
     workload.client.run("rm", "--graph", graph, graph=graph)
 
 
+def _draft_unlike_jobs(target: Target, graph: str, number: int) -> Batch:
+    """No two can share a pass, so each takes a group of its own. No two numbers give a job twice."""
+    jobs = [
+        {"algorithm": "bfs", "sources": [target.workload.datasets[0].any_source()], "max_depth": 9 + number},
+        {"algorithm": "kcore", "k": 1 + number},
+        {"algorithm": "communities", "iterations": 5 + number},
+        {"algorithm": "pagerank", "damping": 0.99, "iterations": 100 + number},
+        {"algorithm": "betweenness", "samples": 3, "seed": number},
+    ]
+    return target.workload.draft(graph, jobs, _one_group_each(target))
+
+
 def _submit_beside_frozen_machine(target: Target, graph: str) -> Batch:
-    """Every pass stores on the frozen machine, so even a quick one still runs when that is lost."""
+    """Every pass stores on the frozen machine, so even a quick one still runs when that is lost.
+
+    The batch can start only on groups that an earlier one has left, so this may take several.
+    """
     workload = target.workload
-    batch = workload.draft(graph, UNLIKE_JOBS, _one_group_each(target))
-    for node in target.machine.nodes:
-        node.signal(signal.SIGSTOP)
-    workload.submit(batch)
-    until(f"{batch.key} to start", lambda: any(job["started_at"] for job in _look(target, batch)))
+    numbers = itertools.count()
+
+    def signal_nodes(number: signal.Signals):
+        for node in target.machine.nodes:
+            node.signal(number)
+
+    def attempt() -> Batch | None:
+        workload.submit(_draft_unlike_jobs(target, graph, next(numbers)), wait=True)
+        batch = _draft_unlike_jobs(target, graph, next(numbers))
+        signal_nodes(signal.SIGSTOP)
+        workload.submit(batch)
+        if _starts_soon(target, batch):
+            return batch
+        signal_nodes(signal.SIGCONT)
+        workload.submit(batch, wait=True)
+        return None
+
+    batch = until(f"a batch on {graph} to start at once", attempt)
     time.sleep(target.random.choice([0, 0.3, 0.6]))  # Some passes are still computing, and some storing.
     return batch
+
+
+def _starts_soon(target: Target, batch: Batch) -> bool:
+    deadline = time.monotonic() + FREEZE_SECONDS
+    while time.monotonic() < deadline:
+        jobs = (target.workload.client.ask(f"/v1/batches/{batch.id}") or {"jobs": []})["jobs"]
+        if sum(job["state"] == "running" for job in jobs) >= 3:
+            return True
+    return False
 
 
 def _see_through_loss(target: Target, batch: Batch) -> list[dict]:
