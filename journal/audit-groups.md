@@ -39,3 +39,22 @@ started. With 120 endless jobs in the queue, a job with `--groups 2` had not sta
 **A stuttering machine was down for 0.4 s.** Its node ran for a tenth of the time, on a host with 600 runnable threads, and calls to
 it did pass the 3 s timeout. A probe then failed, which counts as a cut link. It was named slow 2 s later. So the host had a part in
 this, but it also showed that a handshake which the listener breaks off was reported as a wrong cluster secret.
+
+**A lost machine interrupted every group.** This came up by chance, in a run with an unrelated planted bug. A pass of another snapshot
+spanned all nodes, and one of its members reported the loss 2 ms before the leader saw it. The leader then stopped everything that
+shared a node with that pass.
+
+## The planted bugs passed at first
+
+Both new bugs went unnoticed in their first runs. The audit had taken it that groups stay after a batch, but only two idle snapshots
+keep their layouts, and other users had pushed them out. The new groups could not be formed beside a frozen machine, so no pass was running when it
+was lost, and the log had no reroute at all. The first row of the table above proves little for that reason. Now the machine is lost only once three of
+the five jobs are running. Otherwise it is thawed, and the audit tries again.
+
+| bug, in a debug build | before | after |
+|---|---|---|
+| `reroute-stores-nothing`, 2 faults | not found | 192 parts on fewer than two machines |
+| `every-group-interrupted`, 3 faults | not found | 5 jobs of 5 resumed, each time |
+
+Counting a report of outdated routes was not planted. Such a report is true: the parts were fsynced on two machines, of which one has been lost
+since. A client cannot tell that from a machine that is lost a moment after the commit. A test of the coordinator covers it.
