@@ -53,9 +53,9 @@ fn a_graph_that_cannot_fit_is_refused_with_the_figure() -> Result<()> {
 fn communities_are_looked_for_only_while_there_is_room() -> Result<()> {
     let fixture = start(4)?;
     let mut placed = Vec::new();
-    for edges in ["1e7", "1.8e7"] {
+    for size in ["--edges 1.8e7", "--edges 1e7 --vertex-count 1.6e6"] {
         let graph: Json =
-            fixture.command(&format!("load g --model payments --edges {edges} --pad-bytes 256")).json()?;
+            fixture.command(&format!("load g --model payments {size} --pad-bytes 256")).json()?;
         placed.push(graph["by_community"] == true);
         fixture.command("rm --graph g").succeed()?;
     }

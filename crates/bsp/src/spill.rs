@@ -96,7 +96,7 @@ impl SpillBuffer {
             let more = stripe.entry(name).or_default().push(frame);
             self.memory.fetch_add(more, Relaxed) + more
         };
-        if memory > self.limit { self.spill() } else { Ok(()) }
+        if memory > self.limit { self.spill_beyond(self.limit) } else { Ok(()) }
     }
 
     /// Calls `visit` at the start of each frame of a list, in order. It must read the whole frame.
@@ -114,6 +114,11 @@ impl SpillBuffer {
         let outcome = self.visit(&list, visit);
         self.memory.fetch_sub(list.memory, Relaxed);
         outcome
+    }
+
+    /// Moves every list to disk now, to make room for something else.
+    pub fn spill(&self) -> Result<()> {
+        self.spill_beyond(0)
     }
 
     /// Removes a list without reading it.
@@ -143,10 +148,11 @@ impl SpillBuffer {
         })
     }
 
-    /// Writes every list to disk. Other threads that find the buffer full wait for it, which is what keeps the limit.
-    fn spill(&self) -> Result<()> {
+    /// Writes every list to disk if they take more than `limit`. Other threads that find the buffer full wait for it,
+    /// which is what keeps the limit.
+    fn spill_beyond(&self, limit: usize) -> Result<()> {
         let mut file = self.file.lock();
-        if self.memory.load(Relaxed) <= self.limit {
+        if self.memory.load(Relaxed) <= limit {
             return Ok(());
         }
         let file = match &mut *file {

@@ -26,6 +26,8 @@ pub enum Portion {
     Small = 1,
     /// The threads' working buffers.
     Threads = 6,
+    /// The tables of vertices and the levels of a partitioning. It includes the edges' portion, if it needs that.
+    Partition = 22,
     /// Topologies while they are put together. Vertices and edges are gone by then.
     Topology = 10,
 }
@@ -54,11 +56,6 @@ impl Budget {
     /// What each of `threads` threads may hold of a file's pages and decoded rows.
     pub fn for_decoding(&self, threads: usize) -> usize {
         (self.of(Portion::Threads) / threads).max(THREAD_BYTES) - SHUFFLE_BYTES
-    }
-
-    /// The vertices' portion, and what the buffers of `threads` threads leave of theirs.
-    pub fn for_placement(&self, threads: usize) -> usize {
-        self.of(Portion::Vertices) + self.of(Portion::Threads).saturating_sub(threads * THREAD_BYTES)
     }
 
     pub fn spill_buffer(&self, portion: Portion) -> SpillBuffer {

@@ -102,6 +102,11 @@ impl EdgeStore {
         self.buffer.take(self.list(local, other), unpacking(visit))
     }
 
+    /// Moves the edges to disk.
+    pub fn spill(&self) -> Result<()> {
+        self.buffer.spill()
+    }
+
     fn list(&self, local: usize, other: usize) -> u64 {
         (self.first_list + other * self.local_shards + local) as u64
     }

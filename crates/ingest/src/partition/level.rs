@@ -32,6 +32,7 @@ impl Level {
             loader.map_local(|local| Ok(inbox.take(local, weights[local].len())?.prune(repeats, most_arcs)));
         let mut arcs: Vec<Adjacency> = arcs.into_iter().collect::<Result<_>>()?;
         drop(inbox);
+        loader.workers.release_memory();
         let heads = arcs.iter_mut().map(|adjacency| &mut adjacency.heads[..]).collect();
         let halo = Halo::register(loader, rounds, space, heads).await?;
         let [vertices] = rounds.sum([weights.iter().map(|shard| shard.len() as u64).sum()]).await?;

@@ -10,6 +10,7 @@ use super::arcs::{ArcBatch, ArcInbox, Repeats};
 use super::halo::IdSpace;
 use super::level::Level;
 use super::votes::{ArcWeight, scramble};
+use crate::budget::Portion;
 use crate::ghosts::EndValues;
 use crate::key_table::KeyTable;
 use crate::loader::{Loader, Rounds};
@@ -112,7 +113,7 @@ impl Survey {
 
     /// How many arcs a vertex can keep within every node's memory, unless that is too few.
     pub async fn affordable_arcs(&self, loader: &Loader, rounds: &mut Rounds) -> Result<Option<u64>> {
-        let room = loader.budget.for_placement(loader.workers.threads()) as u64;
+        let room = loader.budget.of(Portion::Partition) as u64;
         let fitting = (FEWEST_ARCS..=MOST_ARCS).rfind(|&arcs| self.memory(loader, arcs) <= room).unwrap_or(0);
         let Greatest(lacking) = rounds.reduce(Greatest(MOST_ARCS - fitting)).await?;
         Ok((lacking < MOST_ARCS).then_some(MOST_ARCS - lacking))
@@ -122,8 +123,11 @@ impl Survey {
     fn memory(&self, loader: &Loader, arcs_a_vertex: u64) -> u64 {
         let vertices = self.vertices * loader.local_shards() as u64 / loader.shards.count() as u64;
         let arcs = vertices * arcs_a_vertex.min((self.mean_degree / self.repeats).ceil() as u64);
+        // A thread that builds a shard's rows holds them twice.
+        let shards = loader.local_shards().max(1) as u64;
+        let being_built = arcs * shards.min(loader.workers.threads() as u64) / shards;
         // The key table and the arrays of all levels, the arcs of all levels, and one value for each vertex of a halo.
-        100 * vertices + 8 * arcs + 4 * arcs.min(self.vertices)
+        90 * vertices + 7 * arcs + 5 * being_built + 4 * arcs.min(self.vertices)
     }
 }
 
@@ -176,6 +180,13 @@ pub async fn finest_level(
     ends: EndValues<End>,
     arcs_a_vertex: u64,
 ) -> Result<(Level, Vec<Vec<u32>>)> {
+    let beside_edges = loader.budget.of(Portion::Partition) - loader.budget.of(Portion::Edges);
+    if survey.memory(loader, arcs_a_vertex) > beside_edges as u64 {
+        graph.edges.spill()?;
+    }
+    // The large arrays below cannot use the holes that the edges have left in the heap.
+    loader.workers.release_memory();
+
     let sampler = Sampler::new(survey, arcs_a_vertex);
     let send = |turn, outbox: &Outbox| {
         let other = loader.shards.in_turn(turn);

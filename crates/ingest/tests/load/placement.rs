@@ -156,12 +156,22 @@ async fn any_cluster_can_move_vertices() {
 
 #[tokio::test]
 async fn vertices_stay_in_their_hash_shards_without_communities_or_without_room_to_look() {
-    for (edges, memory) in [(graph(|_, luck| luck % VERTICES), None), (towns(), Some(4 << 20))] {
+    for (edges, memory) in [(graph(|_, luck| luck % VERTICES), None), (towns(), Some(5 << 19))] {
         let (_folder, source) = edge_files(&edges);
         let snapshot = Cluster { memory, ..SMALL }.load(&source).await.unwrap();
         snapshot.assert_is(&[], &edges);
         assert!(!snapshot.summary.by_community && snapshot.is_placed_by_hash(&[], &edges));
     }
+}
+
+#[tokio::test]
+async fn little_memory_still_places_while_the_edges_wait_on_disk() {
+    let edges = smooth();
+    let (_folder, source) = edge_files(&edges);
+    let snapshot = Cluster { memory: Some(4 << 20), ..SMALL }.load(&source).await.unwrap();
+    snapshot.assert_is(&[], &edges);
+    let (on_a_node, _) = locality(&snapshot, SMALL.nodes, &edges);
+    assert!(on_a_node > 0.9, "{on_a_node}");
 }
 
 #[tokio::test]
