@@ -54,7 +54,7 @@ say otherwise. *Work* is visits to arcs for each edge of payments.
 
 - **The weights are what matters.** With equal weights, clusters form around national merchants, and shops gets three times the messages.
 - **Hubs must not be left out.** We guessed that edges which are merged anyway could be dropped. We tried that twice: in the sample
-  (above), and by dropping arcs under a quarter of a vertex's heaviest at each contraction, which took cnr-2000 from 3.9 to 10.0. On
+  (above), and by dropping arcs under a quarter of a vertex's heaviest at each contraction, which took cnr-2000 from 3.9 to 10.0 (5056be6). On
   the web a hub is often all that holds a site's pages together.
 - **The exact objective is not worth its cost.** Refining on the hypergraph itself, with each mirror's count of members on each node
   as in the Social Hash Partitioner, needs every edge and two exchanges a round. Four rounds took payments from 1,823 after the first to
@@ -94,3 +94,39 @@ no longer notes busy neighbours, which hid the locality of shops. Pairs of verti
 |---|---|---|---|---|---|---|
 | 871 / 0.18 | 182 / 0.22 | 31 / 0.14 | 350 / 0.28 | 1,177 / 0.02 | 1 / 0.12 | 0 / 0.08 |
 
+## What it costs
+
+Far more than we had planned: we had reckoned on 250 ns of processor time an edge, and it took about 470. Payments at 3e8 edges from
+Parquet, on one node of 8 threads of a quiet machine, loaded in 43.3 s, where Chung-Lu, which is not placed, took 15.4. One run, with
+throwaway timers:
+
+| | read | ghosts | sample | cluster | contract | refine | migrate | properties | pack and store |
+|---|---|---|---|---|---|---|---|---|---|
+| seconds | 6.2 | 3.4 | 6.8 | 3.9 | 4.2 | 1.6 | 4.8 | 3.1 | 3.8 |
+| core-seconds | 38 | 17 | 46 | 27 | 27 | 10 | 30 | 12 | 20 |
+
+So the search itself is cheaper than building its levels. We then made sampling free of branches and divisions, put a head beside its
+weight in huge pages while rows are filled, halved the arcs that go through the first contraction, gave blocks a counting sort, and gave
+long spill lists larger segments. That changed the messages by under 2%, except on cnr-2000 (3.9 to 4.1).
+What it saves in time has not been measured on a quiet machine.
+
+## Memory
+
+The load of the 1e8 night on 16 × 2 peaked at 2,401 MiB on payments and 1,473 on Chung-Lu, against 4,392 and 5,303 for the night.
+With the compressed layout and smaller job state, at 2e7 edges, it is 376 against 456 MiB (payments, 1 × 8) and 493 against 558
+(geometric, 4 × 2). The peak is in the first contraction.
+
+At first the search had only the vertices' portion of a load's memory, and at 20 bytes an edge it gave up. It now moves the edges to
+disk if it must, and keeps fewer arcs, down to 6. Thousands of messages from `benchmarks/placement.py --nodes 2 --threads 4`, at 2e7 edges:
+
+| | by hash | `--memory 190MiB`, which is 20 bytes an edge | no limit |
+|---|---|---|---|
+| payments | 931 | 610 | 406 |
+| geometric | 1,117 | 28 | 28 |
+
+## What is left
+
+- It has run on 40 nodes, and not on 1,000. There a barrier carries up to 32,768 witnesses, and one node orders as many vertices.
+- With 8 arcs a vertex or fewer, weak blocks such as those of payments are only partly found.
+- Vertices that have a row but no edge stay in their hash shards, and do not count in the balance.
+- A placement kept from the night before would spare nearly all of the cost.
