@@ -17,6 +17,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [The kernels, once communities were together](after-placement.md)
 - [Thirty-two bits on the wire, with a proof](narrow-numbers.md)
 - [Components and core numbers in few supersteps](components-and-cores.md), and [core numbers again](core-numbers.md)
+- [Degrees, parents, a tolerance, triangles and cycles](more-algorithms.md), as a test of the API
 - [One search on one large node](lone-search.md)
 - [Barriers](barriers.md), [flow control](flow-control.md), [routing](routing.md) and [combining on the way](combining.md)
 - [A thousand nodes on a network that drops packets](congestion.md)

@@ -54,7 +54,8 @@ class JobStatus:
 
     @classmethod
     def _from_json(cls, job: Mapping[str, Any]) -> JobStatus:
-        return cls(**{field.name: job.get(field.name) for field in dataclasses.fields(cls)})
+        values: dict[str, Any] = {field.name: job.get(field.name) for field in dataclasses.fields(cls)}
+        return cls(**values)
 
     def _raise_if_unsuccessful(self) -> None:
         if self.state == "failed":

@@ -1,0 +1,53 @@
+//! Strong components, cycles and triangles, on graphs that are made to be hard for each.
+
+use phantom_algorithms::Cadence;
+use serde_json::{Value, json};
+
+use crate::rig::Rig;
+use crate::{SHAPES, USUAL, pass, skewed};
+
+#[tokio::test]
+async fn a_chain_of_strong_components_takes_few_rounds_and_resumes_in_any() {
+    // Each of 200 triangles has an edge to the next, so trimming removes nothing.
+    let triangles = (0..600).step_by(3).flat_map(|v| [(v, v + 1), (v + 1, v + 2), (v + 2, v), (v, v + 3)]);
+    let edges: Vec<_> = triangles.collect();
+    let pass = pass([json!({"algorithm": "scc"})]);
+    let (report, saved) = Rig::new(&edges, USUAL).check(&pass, Cadence::Every(37), None).await;
+    assert!(report.supersteps < 200 * 5, "{} supersteps", report.supersteps);
+    let after = Rig::new(&edges, SHAPES[1]);
+    for parts in saved.values() {
+        after.check(&pass, Cadence::Adaptive, Some(parts)).await;
+    }
+}
+
+#[tokio::test]
+async fn cycles_of_every_length_are_found_and_longer_ones_are_not() {
+    // Rings of 2 to 12 vertices, beside and through a sparse graph in which few edges go both ways.
+    let ring = |n: i64| {
+        let vertex = move |i: i64| if i == 0 && n % 2 == 0 { n } else { 20_000 + n * 12 + i };
+        (0..2 + n % 11).map(move |i| (vertex(i), vertex((i + 1) % (2 + n % 11))))
+    };
+    let sparse = (0..20_000i64).map(|i| (i * 7919 % 9001, (i * i / 3 + i / 7) % 9001));
+    let edges: Vec<_> = (0..900).flat_map(ring).chain(sparse).collect();
+    let before = Rig::new(&edges, USUAL);
+    let after = Rig::new(&edges, SHAPES[1]);
+    for max_length in [2, 3, 7, 10] {
+        for sources in [Value::Null, json!(Vec::from_iter((0..900).step_by(2)))] {
+            let pass = pass([json!({"algorithm": "cycles", "max_length": max_length, "sources": sources})]);
+            for parts in before.check(&pass, Cadence::Every(499), None).await.1.values() {
+                after.check(&pass, Cadence::Adaptive, Some(parts)).await;
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn triangles_of_a_dense_graph_are_right_after_resuming_between_parts_of_a_list() {
+    let edges = skewed(500, 40_000);
+    let pass = pass([json!({"algorithm": "triangles"})]);
+    let (_, saved) = Rig::new(&edges, USUAL).check(&pass, Cadence::Every(2), None).await;
+    assert!(saved.len() > 3);
+    for (parts, shape) in saved.values().zip(SHAPES) {
+        Rig::new(&edges, shape).check(&pass, Cadence::Adaptive, Some(parts)).await;
+    }
+}
