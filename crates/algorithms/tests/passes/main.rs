@@ -116,7 +116,7 @@ fn passes() -> Vec<Vec<Job>> {
         let bfs = |i: usize| json!({"algorithm": "bfs", "sources": [i * 5, 0], "direction": direction, "max_depth": 8 - i, "paths": true});
         passes.push(lanes(count, &bfs));
     }
-    // The last tolerance is below what ranks in 32 bits could show, and the one before it is never reached.
+    // The third tolerance is never reached.
     for (count, tolerance, iterations) in [(1, 1e-2, 30), (3, 1e-3, 30), (2, 1e-12, 4), (1, 1e-9, 30)] {
         let rank = |i| json!({"algorithm": "pagerank", "damping": 0.45, "tolerance": tolerance, "iterations": iterations, "sources": if i > 1 { json!([0]) } else { Value::Null }});
         passes.push(lanes(count, &rank));

@@ -1,4 +1,4 @@
-//! Strong components, cycles and triangles, on graphs that are made to be hard for each.
+//! Strong components, cycles, triangles and convergence, each on a case that is made to be hard for it.
 
 use phantom_algorithms::Cadence;
 use serde_json::{Value, json};
@@ -49,5 +49,14 @@ async fn triangles_of_a_dense_graph_are_right_after_resuming_between_parts_of_a_
     assert!(saved.len() > 3);
     for (parts, shape) in saved.values().zip(SHAPES) {
         Rig::new(&edges, shape).check(&pass, Cadence::Adaptive, Some(parts)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_tolerance_below_the_noise_of_32_bits_stops_at_the_same_iteration_as_the_reference() {
+    let rig = Rig::new(&skewed(5000, 30_000), USUAL);
+    for tolerance in [1e-10, 1e-12, 1e-13] {
+        let job = json!({"algorithm": "pagerank", "damping": 0.4, "iterations": 30, "tolerance": tolerance});
+        rig.check(&pass([job]), Cadence::Adaptive, None).await;
     }
 }
