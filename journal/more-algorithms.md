@@ -17,7 +17,7 @@ It still lacks messages of varying size, a message along only some of a vertex's
 only parent is `i64::MAX`, since that is no message. So the search runs as before, and one more superstep sends (distance, key).
 
 **A tolerance.** The change between two iterations is a difference of nearly equal ranks. In 32 bits it is noise near 1e-8, so the
-count of iterations would differ from the reference's. Such jobs run in `f64`, for twice the bytes, and join no family.
+count of iterations differs from the reference's: 30 against 23 in one test. Such jobs run in `f64`, for twice the bytes, and join no family.
 
 **Triangles.** The usual algorithm sends a vertex's list only to its neighbours of higher degree, and then credits each triangle's
 other two corners. Sending it to all neighbours needs no second message and gives the directed coefficient too, but sends and
