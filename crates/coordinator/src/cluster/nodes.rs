@@ -152,7 +152,8 @@ impl Cluster {
     /// Stops what a group is doing because it has met a fault, and leaves the cause some time to pass.
     pub(super) fn recover_from(&mut self, fault: &Fault, reporter: NodeId, group: &Group) {
         warn!(node = self.members.roster().process(reporter).id, %fault, "a run has met a fault");
-        self.interrupt(|attempt| attempt.group.overlaps(group.nodes()));
+        // Other groups may share some of its nodes. If the fault concerns them too, they will meet it themselves.
+        self.interrupt(|attempt| attempt.group.nodes() == group.nodes());
         self.members.pause(SETTLING);
         if let Fault::Unreadable(_) = fault {
             self.replication.request_all_listings();

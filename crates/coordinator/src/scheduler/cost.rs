@@ -12,7 +12,7 @@ use crate::membership::Roster;
 /// One thread's time for one edge in a sweep.
 const SECONDS_AN_EDGE: f64 = 5.5e-9;
 /// The share of that which a job pays when it rides along with a longer one.
-const SHARED_SWEEP: f64 = 0.1;
+const SHARED_SWEEP: f64 = 0.2;
 /// The sweeps that each job costs anyway, for its filter and its output.
 const SWEEPS_A_JOB: f64 = 0.4;
 /// What a mirror or a phantom sends in a sweep. Sharing a pass saves none of it.

@@ -246,3 +246,15 @@ fn an_endless_queue_in_one_group_does_not_shut_out_a_batch_that_asks_for_more() 
     rig.wait(15);
     assert_eq!(rig.job(11).state, JobState::Running);
 }
+
+#[test]
+fn a_fault_of_work_that_spans_the_ring_spares_the_groups() {
+    let mut rig = Rig::with_large_snapshot(4, None);
+    rig.submit_to("large", pageranks(4), 4);
+    let in_groups: Vec<_> = rig.passes.keys().copied().collect();
+    rig.submit_to("g", vec![lone(0, "bob")], 1);
+    let (&spanning, _) = rig.passes.iter().find(|(_, members)| members.len() == 4).unwrap();
+    let fault = Fault::Network(Some(address(3)), "it closed the connection".into());
+    rig.tell(1, Report::Run(spanning, Event::Failed(fault)));
+    assert_eq!(Vec::from_iter(rig.passes.keys().copied()), in_groups);
+}
