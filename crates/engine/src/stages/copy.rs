@@ -1,47 +1,17 @@
 //! Making a stage's compact copy of the layout, within the memory that the pass was promised.
-//!
-//! No memory is reserved for a copy. It takes the place of the state that the vertices outside it would have had.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use phantom_format::pass::Copies;
 use phantom_layout::{Census, Layout};
 use phantom_transport::Broken;
 
-use super::plan::Candidate;
+use super::memory::StageMemory;
 use crate::bits::{BLOCK, Bits, ones};
 use crate::engine::Engine;
-use crate::footprint::{Demand, Footprint};
 use crate::merge::Max;
 use crate::sweep::{Grain, for_each_block};
 use crate::vertex::Context;
-
-/// The memory that a pass has for each of its stages in turn.
-pub(crate) struct StageMemory<'a> {
-    pub candidates: &'a [Candidate<'a>],
-    pub copies: Copies,
-    /// The most tasks that run at once.
-    pub width: usize,
-    /// The bytes that were promised, less those that the pass holds throughout.
-    pub room: u64,
-}
-
-impl StageMemory<'_> {
-    /// Whether there is room for a copy with this census and a stage on it, beside the outputs of earlier stages.
-    pub fn fits(&self, members: &[usize], copy: &Census, output_bytes: u64) -> bool {
-        let demands: Vec<Demand> = members.iter().map(|&member| self.candidates[member].demand).collect();
-        let footprint = Footprint::of(&demands, copy, self.copies, self.width);
-        // Each subgraph, and perhaps a set of sources, is held again in the copy's numbers.
-        let subgraphs = copy.vertices * (2 * members.len() as u64 + 1) / 8;
-        copy.bytes + subgraphs + footprint.total() - footprint.fixed <= self.room_beside(output_bytes)
-    }
-
-    /// Outputs are in every later checkpoint too.
-    fn room_beside(&self, output_bytes: u64) -> u64 {
-        self.room.saturating_sub(2 * output_bytes)
-    }
-}
 
 impl Engine {
     /// The layout that holds only these vertices, and its size, if every node has room for its own and the stage.

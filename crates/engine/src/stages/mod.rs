@@ -9,13 +9,15 @@
 //! is not: checkpoints are the same with one and without, so each attempt decides that by the memory that it has.
 
 mod copy;
+mod memory;
 mod plan;
 mod shares;
 
 use phantom_transport::Broken;
 
-pub(crate) use self::copy::{StageMemory, renumber};
-pub(crate) use self::plan::{Candidate, Planner, Stage};
+pub(crate) use self::copy::renumber;
+pub(crate) use self::memory::{Candidate, StageMemory};
+pub(crate) use self::plan::{Planner, Stage};
 use self::shares::Unions;
 use crate::bits::Bits;
 use crate::engine::Engine;

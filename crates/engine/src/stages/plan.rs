@@ -9,10 +9,8 @@ use std::sync::Arc;
 
 use phantom_layout::Census;
 
-use super::copy::StageMemory;
+use super::memory::{Candidate, StageMemory};
 use super::shares::{Share, Unions};
-use crate::confinement::Subgraph;
-use crate::footprint::Demand;
 use crate::meter::WIDTHS;
 use crate::pass::Budget;
 
@@ -26,14 +24,6 @@ const A_STAGE: f64 = 0.5;
 const WORTH_MEASURING: f64 = 2.0;
 /// About what a copy holds for each of its vertices, however few edges it has.
 const VERTEX_BYTES: u64 = 12;
-
-/// One program of a pass, as far as planning goes.
-pub(crate) struct Candidate<'a> {
-    pub subgraph: &'a Subgraph,
-    pub demand: Demand<'a>,
-    /// About how many times it visits every edge of its graph, if it runs alone.
-    pub sweeps: f64,
-}
 
 /// Programs that run together.
 #[derive(Debug, PartialEq, Eq)]
