@@ -49,3 +49,34 @@ first, so they still overlap where memory is plentiful. `--memory` moves along t
 **The first copies were slow on one large node.** On 32 threads they took 110 to 570 ms, against 40 to 70 on 16 nodes, so PageRank
 fell from 152 to 129 core-seconds and yet rose from 7.0 to 8.1 s. Each of about 1,600 tasks mapped and unmapped memory of its own,
 and offsets were summed on one thread. Parts are now on the heap, and are joined on all threads.
+That change has not been timed on a quiet host.
+
+## Rows of only the kept lanes
+
+The kernel alone is in 9c7185b, and was removed in 5b2e60e. A row needs its offset and its mask, so each edge takes two reads at
+random where it took one. Nanoseconds an edge for eight lanes, whole against packed, on one thread of a busy host:
+
+| edges within a block of 8,192 vertices | 30% of lanes kept | 56% | 94% |
+|---|---|---|---|
+| none | 38, 55 | 18, 35 | 43, 58 |
+| 60% | 18, 26 | 15, 36 | 9, 25 |
+| 95% | 8, 9 | 9, 16 | 7, 24 |
+
+The times are rough, but packing lost all nine. And the stages that stay on the whole layout already keep 59% and 93% of their
+lanes, so little would be left to save.
+
+## Where it stands
+
+We aimed for 0.55 of the peak of 32c87b2 at 1.5 times its jobs an hour, and reached neither. With the compressed layout, the
+standard night on payments at 2e7 edges and 4 nodes × 2 threads peaked at 685 MiB against 825. With `WIDE_BYTES_A_VERTEX` at 190,
+which makes components and cores wait for the wide passes too, it was 564. That is one run each on a busy host.
+
+On a starved host the gain mostly goes. We suspect that more passes then run at once, since a slow one gives up its slot. The
+standard and distinct nights peaked at 742 and 826 MiB on payments, 733 and 883 on chung-lu, and 676 and 738 on geometric.
+32c87b2, on a less busy host, took 825 and 831, 920 and 1,000, and 828 and 857.
+
+We also aimed to refuse no job at 20 bytes an edge. `phantom estimate --vertices 50000000 --edges 1000000000 --nodes 16` gives 14
+for a PageRank and 16 for components, but 22 for one source of betweenness and 23 for core numbers, which cannot be narrowed. Much
+of that is room for a checkpoint as large as the state. Saving one shard at a time would remove most of it.
+
+A search of a corner still makes sets with a bit for every vertex, and finds its sources by scanning the keys.
