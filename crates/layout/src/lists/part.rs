@@ -14,7 +14,17 @@ pub(crate) struct Part {
 impl Part {
     /// Packs sorted rows, given the length of each and all their entries.
     pub fn new(lengths: &[u32], entries: &[Entry]) -> Self {
-        Self { lengths: Numbers::pack(lengths), deltas: Numbers::pack(bytemuck::cast_slice(entries)) }
+        let mut deltas = Vec::with_capacity(entries.len());
+        deltas.extend(entries.first().map(|entry| entry.0));
+        deltas.extend(entries.windows(2).map(|pair| pair[1].0.wrapping_sub(pair[0].0)));
+        let mut start = 0;
+        for &length in lengths {
+            if let Some(first) = deltas.get_mut(start) {
+                *first = entries[start].0;
+            }
+            start += length as usize;
+        }
+        Self { lengths: Numbers::pack(lengths), deltas: Numbers::pack(&deltas) }
     }
 
     /// Its size in bytes.
