@@ -74,21 +74,29 @@ fn an_estimate_limits_vertices_and_message_slots_but_not_edges() {
 
 /// The unit tests cover offsets beyond 32 bits without their entries. This is the real size.
 #[test]
-#[ignore = "needs 25 GB and some minutes of processor time; run it with --release"]
+#[ignore = "needs 20 GB and some minutes of processor time; run it with --release"]
 fn a_node_lays_out_more_than_2_to_the_32_edges() {
     // Each vertex of rank 0 points at every vertex of every peer.
     const SOURCES: u32 = 1 << 15;
     const PEERS: u32 = 256;
     const TARGETS_A_PEER: u32 = 520;
     const TARGETS: usize = (PEERS * TARGETS_A_PEER) as usize;
+    const SHARDS: u32 = 8;
+    const EACH: u32 = SOURCES / SHARDS;
     let links =
-        (0..SOURCES).flat_map(|row| (0..TARGETS_A_PEER).map(move |column| Link::new(row, column, Way::Out)));
+        (0..EACH).flat_map(|row| (0..TARGETS_A_PEER).map(move |column| Link::new(row, column, Way::Out)));
     let block = pack_block(&Vec::from_iter(links));
-    let blocks = Vec::from_iter((0..=PEERS).map(|shard| if shard == 0 { &[] } else { &block[..] }));
-    let topology = Topology::decode(Topology::encode(ShardId(0), SOURCES, &blocks).into()).unwrap();
-    let sizes = (0..=PEERS).map(|shard| if shard == 0 { SOURCES } else { TARGETS_A_PEER }).collect();
-    let assignment = Assignment { ranks: (0..=PEERS).collect(), sizes, nodes: PEERS as usize + 1 };
-    let shards = vec![((0..SOURCES.into()).collect(), topology)];
+    let blocks = [vec![&[][..]; SHARDS as usize], vec![&block[..]; PEERS as usize]].concat();
+    let shard = |shard: u32| {
+        let topology = Topology::decode(Topology::encode(ShardId(shard), EACH, &blocks).into()).unwrap();
+        ((shard * EACH..(shard + 1) * EACH).map(i64::from).collect(), topology)
+    };
+    let shards = (0..SHARDS).map(shard).collect();
+    let assignment = Assignment {
+        ranks: std::iter::repeat_n(0, SHARDS as usize).chain(1..=PEERS).collect(),
+        sizes: [vec![EACH; SHARDS as usize], vec![TARGETS_A_PEER; PEERS as usize]].concat(),
+        nodes: PEERS as usize + 1,
+    };
     let workers = Workers::new(8);
     let layout = Layout::build(&assignment, 0, shards, Mirroring::Partial, &workers).unwrap();
 
