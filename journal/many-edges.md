@@ -20,6 +20,10 @@ read back from the layouts and compared. The real size is an ignored test:
 lists. It passed in 546 CPU seconds and 20.3 GiB, on a heavily shared host.
 No job has been run on a layout of that size.
 
+Since the [compressed layout](compressed-layout.md), offsets are 64-bit numbers stored in frames, and there are no anchors.
+A unit test sums lengths beyond 2³². The ignored test now gives its node eight shards, as a real one has, and passed in 328 CPU
+seconds and 6.8 GiB.
+
 ## The rest of the class
 
 Found by reading every `as u32` and `expect` in `layout`, `ingest` and `format::graph`.

@@ -74,7 +74,7 @@ fn an_estimate_limits_vertices_and_message_slots_but_not_edges() {
 
 /// The unit tests cover offsets beyond 32 bits without their entries. This is the real size.
 #[test]
-#[ignore = "needs 20 GB and some minutes of processor time; run it with --release"]
+#[ignore = "needs 8 GB and some minutes of processor time; run it with --release"]
 fn a_node_lays_out_more_than_2_to_the_32_edges() {
     // Each vertex of rank 0 points at every vertex of every peer.
     const SOURCES: u32 = 1 << 15;

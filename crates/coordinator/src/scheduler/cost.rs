@@ -89,7 +89,8 @@ impl Hardware {
         let bytes = edges * STORED_BYTES_AN_EDGE * (1.0 + cut) / 2.0;
         let fetching = bytes * stored_elsewhere / self.bytes_a_second;
         let building = edges * (BUILD_SECONDS_AN_EDGE + cut * BUILD_SECONDS_A_CUT_EDGE) / self.threads as f64;
-        BUILD_SECONDS + fetching + building
+        // A node with no peers lays each shard out as it arrives.
+        BUILD_SECONDS + if self.nodes == 1 { fetching.max(building) } else { fetching + building }
     }
 }
 
