@@ -15,7 +15,7 @@ use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use phantom_format::jobs::{Job, Target};
 
 use crate::results::{files_in, ids};
-use crate::{Graph, Value};
+use crate::{Answer, Cell, Graph, Value};
 
 /// Columns by their names, `alias.column`, with a value for every vertex.
 #[derive(Default)]
@@ -35,6 +35,25 @@ impl Used {
             files_in(folder)?.iter().try_for_each(|file| used.add(graph, alias, file))?;
         }
         Ok(used)
+    }
+
+    /// Adds the reference's own answer under an alias. That is sound only for a job whose answer is exact.
+    pub fn add_answer(&mut self, alias: &str, answer: &Answer) {
+        let graph = answer.graph;
+        let names = ["id"].into_iter().chain(answer.table.columns.iter().map(|(name, _)| name.as_str()));
+        let mut columns = vec![vec![Value::Null; graph.ids().len()]; names.clone().count()];
+        for (id, cells) in answer.rows() {
+            let vertex = graph.numbering.vertex(&id);
+            for (column, cell) in columns.iter_mut().zip([Cell::Label(id)].into_iter().chain(cells)) {
+                column[vertex] = match cell {
+                    Cell::Null => Value::Null,
+                    Cell::Count(count) => Value::Int(count as i64),
+                    Cell::Label(id) => Value::from(&id),
+                    Cell::Real(real) => Value::Float(real),
+                };
+            }
+        }
+        self.0.extend(names.map(|name| format!("{alias}.{name}")).zip(columns));
     }
 
     fn add(&mut self, graph: &Graph, alias: &str, file: &Path) -> Result<()> {

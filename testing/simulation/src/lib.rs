@@ -28,7 +28,9 @@ mod tally;
 mod workload;
 mod world;
 
-pub use scenario::{Crash, crash_during_commits, grouped_storm, sparse_storm, storm, structure_storm};
+pub use scenario::{
+    Crash, crash_during_commits, dependent_storm, grouped_storm, sparse_storm, storm, structure_storm,
+};
 pub use slowness::{Ailment, slow_nodes_during};
 pub use starvation::setbacks_when_starved;
 pub use tally::Tally;

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use phantom_simulation::{Tally, grouped_storm, sparse_storm, storm, structure_storm};
+use phantom_simulation::{Tally, dependent_storm, grouped_storm, sparse_storm, storm, structure_storm};
 use rayon::prelude::*;
 
 /// Simulates clusters under random faults, and checks every promise.
@@ -27,12 +27,16 @@ struct Args {
     /// As --groups, with scc, triangles, cycles and the other jobs that the standard night does not have.
     #[arg(long)]
     structure: bool,
+    /// As --groups, with jobs that use each other's results.
+    #[arg(long)]
+    uses: bool,
 }
 
 fn main() -> ExitCode {
-    let Args { seeds, from, replay, sparse, groups, structure } = Args::parse();
+    let Args { seeds, from, replay, sparse, groups, structure, uses } = Args::parse();
     let storm = match (sparse, groups) {
         _ if structure => structure_storm,
+        _ if uses => dependent_storm,
         (true, _) => sparse_storm,
         (_, true) => grouped_storm,
         _ => storm,

@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::FutureExt;
 use phantom_api::{JobId, Manifest};
 use phantom_format::graph::{Part, decode_keys};
-use phantom_format::jobs::{Id, Job};
+use phantom_format::jobs::{Id, Job, Target};
 use phantom_protocol::parse_blob_name;
-use phantom_reference::{Cell, Graph, solve};
+use phantom_reference::{Answer, Cell, Graph, Used, solve_using};
 use phantom_runtime::Workers;
 use phantom_storage::{BlobId, Store};
 use tracing::subscriber::NoSubscriber;
@@ -19,6 +19,8 @@ use crate::world::{Role, World};
 
 pub struct Oracle {
     graph: Graph,
+    /// The jobs that others may use, by name. Their answers must be exact.
+    usable: BTreeMap<String, Job>,
     /// The blobs of every result that was acknowledged: for each shard, its keys and its output.
     results: BTreeMap<JobId, Vec<[Bytes; 2]>>,
     /// The same blobs by id, to be looked for on the disks.
@@ -26,8 +28,9 @@ pub struct Oracle {
 }
 
 impl Oracle {
-    pub fn new(graph: Graph) -> Self {
-        Self { graph, results: BTreeMap::new(), blobs: BTreeMap::new() }
+    pub fn new(graph: Graph, jobs: &[Job]) -> Self {
+        let usable = jobs.iter().map(|job| (job.name.clone(), job.clone())).collect();
+        Self { graph, usable, results: BTreeMap::new(), blobs: BTreeMap::new() }
     }
 
     pub fn acknowledged(&self) -> Vec<JobId> {
@@ -54,9 +57,18 @@ impl Oracle {
             }
         }
         ensure!(rows.len() as u64 == manifest.rows, "the manifest miscounts the rows");
-        solve(&self.graph, job)?.check(rows)?;
+        self.solve(job)?.check(rows)?;
         self.results.insert(id, parts);
         Ok(())
+    }
+
+    fn solve(&self, job: &Job) -> Result<Answer<'_>> {
+        let mut used = Used::default();
+        for (alias, target) in &job.uses {
+            let Target::Name(name) = target else { bail!("the workload uses jobs only by name") };
+            used.add_answer(alias, &self.solve(&self.usable[name])?);
+        }
+        solve_using(&self.graph, job, &used)
     }
 
     /// Checks that two machines would still have each acknowledged blob if the power failed everywhere now. A

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Result;
-use phantom_format::jobs::Job;
+use phantom_format::jobs::{Job, Target};
 use phantom_io::generate::{Model, Spec};
 use phantom_storage::disk::Fault;
 use phantom_transport::Routing;
@@ -45,6 +45,11 @@ pub fn grouped_storm(seed: u64) -> Result<Tally> {
 /// As [`grouped_storm`], with the algorithms and parameters that the standard night does not have.
 pub fn structure_storm(seed: u64) -> Result<Tally> {
     storm_on(seed, |spec| spec, structure_pools, true)
+}
+
+/// As [`grouped_storm`], with jobs that use each other's results.
+pub fn dependent_storm(seed: u64) -> Result<Tally> {
+    storm_on(seed, |spec| spec, dependent_pools, true)
 }
 
 /// Jobs to draw from: first a pool, and then one of its jobs.
@@ -88,7 +93,7 @@ fn storm_on(
                 job_pools.choose(random).and_then(|pool| pool.choose(random)).expect("no pool is empty");
             Job { name: format!("job-{i}"), ..job.clone() }
         };
-        let jobs: Vec<_> = (0..6).map(job).collect();
+        let jobs = with_those_used((0..6).map(job).collect(), &job_pools);
         let checkpoint_every = pick(random, [None, Some(1), Some(2), Some(5)]);
         let sharing = random.random_ratio(4, 5);
         let cancel = random.random_ratio(1, 4);
@@ -197,6 +202,41 @@ fn structure_pools(spec: &Spec) -> Result<Pools> {
         Ok(Job { filter: search.filter.clone(), sources, ..job })
     };
     kinds.iter().map(|kind| searches.iter().map(|search| like(kind.clone(), search)).collect()).collect()
+}
+
+/// Jobs whose text is the same, and whose `uses` differ.
+fn dependent_pools(_: &Spec) -> Result<Pools> {
+    let mut jobs = vec![
+        json!({"name": "all", "algorithm": "kcore"}),
+        json!({"name": "risky", "algorithm": "kcore", "where": "risk > 0.3"}),
+        json!({"name": "inner", "algorithm": "kcore", "uses": {"c": "risky"}, "where": "c.core >= 3"}),
+    ];
+    for used in ["all", "risky", "inner"] {
+        let uses = json!({"c": used});
+        let sources = "c.core >= 2 AND risk > 0.9";
+        jobs.extend([
+            json!({"name": "", "uses": uses, "algorithm": "pagerank", "where": "c.core >= 4"}),
+            json!({"name": "", "uses": uses, "algorithm": "cc", "where": "c.id IS NULL"}),
+            json!({"name": "", "uses": uses, "algorithm": "bfs", "sources_where": sources}),
+            json!({"name": "", "uses": uses, "algorithm": "betweenness", "sources_where": sources}),
+        ]);
+    }
+    Ok(vec![jobs.into_iter().map(serde_json::from_value).collect::<Result<_, _>>()?])
+}
+
+/// Adds to a batch the jobs of the pools that it uses, and those that they use.
+fn with_those_used(mut batch: Vec<Job>, pools: &Pools) -> Vec<Job> {
+    loop {
+        let is_missing = |job: &&Job| {
+            let target = Target::Name(job.name.clone());
+            batch.iter().any(|other| other.uses.values().any(|used| *used == target))
+                && batch.iter().all(|other| other.name != job.name)
+        };
+        match pools.iter().flatten().find(is_missing) {
+            Some(job) => batch.push(job.clone()),
+            None => return batch,
+        }
+    }
 }
 
 fn pick<T: Copy, const N: usize>(random: &mut SmallRng, choices: [T; N]) -> T {

@@ -48,7 +48,8 @@ impl Workload {
         let source = api::Source::Generated(serde_json::from_value(serde_json::to_value(&spec)?)?);
         let graph = Graph::read(&Source::Generated(spec), jobs)?;
         let size = (graph.ids().len() as u64, graph.edge_count() as u64);
-        let mut workload = Self { client, oracle: Oracle::new(graph), jobs: BTreeMap::new(), requests: 0 };
+        let mut workload =
+            Self { client, oracle: Oracle::new(graph, jobs), jobs: BTreeMap::new(), requests: 0 };
         let mut request = LoadRequest {
             key: workload.key(),
             name: GRAPH.into(),

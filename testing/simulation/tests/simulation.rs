@@ -3,8 +3,8 @@
 use std::num::NonZeroU32;
 
 use phantom_simulation::{
-    Ailment, Crash, Tally, crash_during_commits, grouped_storm, setbacks_when_starved, slow_nodes_during,
-    sparse_storm, storm, structure_storm,
+    Ailment, Crash, Tally, crash_during_commits, dependent_storm, grouped_storm, setbacks_when_starved,
+    slow_nodes_during, sparse_storm, storm, structure_storm,
 };
 use rayon::prelude::*;
 
@@ -104,4 +104,13 @@ fn crash_at_every_step(groups: Option<NonZeroU32>) -> Vec<u64> {
         tally.get("resumed from a checkpoint: pagerank")
     });
     resumptions.collect()
+}
+
+#[test]
+fn every_promise_holds_for_jobs_that_use_each_others_results() {
+    let run = |seed| dependent_storm(seed).unwrap_or_else(|error| panic!("seed {seed}, --uses: {error:#}"));
+    let tally = (0..100).into_par_iter().map(run).reduce(Tally::default, Tally::merge);
+    for algorithm in ["pagerank", "bfs", "betweenness"] {
+        assert!(tally.get(&format!("resumed from a checkpoint: {algorithm}")) > 0, "{tally}");
+    }
 }
