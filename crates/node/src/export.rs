@@ -36,8 +36,9 @@ pub async fn run(run: &Run, order: Export) -> Result<Event, Fault> {
         let order = order.clone();
         let next = next.clone();
         run.node.workers.drive(async move {
+            let mut latest_ids = None;
             while let Some(&file) = order.files.get(next.fetch_add(1, Relaxed)) {
-                stage(&own_run, &order, file).await?;
+                stage(&own_run, &order, file, &mut latest_ids).await?;
                 own_run.report(Event::Staged(file));
             }
             Ok::<_, Fault>(())
@@ -47,11 +48,23 @@ pub async fn run(run: &Run, order: Export) -> Result<Event, Fault> {
     Ok(Event::Exported)
 }
 
-async fn stage(run: &Run, order: &Export, file: ExportFile) -> Result<(), Fault> {
+/// Files come shard by shard, so a writer keeps the `latest_ids` that it has decoded, with their shard.
+async fn stage(
+    run: &Run,
+    order: &Export,
+    file: ExportFile,
+    latest_ids: &mut Option<(u32, Arc<Column>)>,
+) -> Result<(), Fault> {
     let route = order.routes.iter().find(|route| route.shard == file.shard).expect("each file has a route");
     let shard = ShardColumns { node: &run.node, snapshot: &order.plan.snapshot, route, sharing: false };
     let table = &order.plan.tables[file.table as usize];
-    let mut rows = Rows { order, table, ids: shard.ids().await?, shard, latest: None };
+    let kept = latest_ids.take().filter(|&(of_shard, _)| of_shard == file.shard);
+    let ids = match kept {
+        Some((_, ids)) => ids,
+        None => shard.ids().await?,
+    };
+    *latest_ids = Some((file.shard, ids.clone()));
+    let mut rows = Rows { order, table, ids, shard, latest: None };
 
     let fields = rows.fields().await?;
     let open = || {

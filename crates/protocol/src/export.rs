@@ -13,7 +13,7 @@ use crate::{Directory, Route, Snapshot};
 pub struct Export {
     /// What the whole export writes.
     pub plan: Arc<ExportPlan>,
-    /// The files that this node stages.
+    /// The files that this node stages, shard by shard.
     pub files: Vec<ExportFile>,
     /// For each shard of those.
     pub routes: Vec<Route>,
