@@ -57,6 +57,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 **Users**
 - [The client, and a cluster on one host](clients.md)
 - [Jobs that use other jobs' results](uses.md)
+- [Exports by the nodes, and picking a few rows](export.md)
 - [The Python client and deployment](python.md)
 - [Who may do what, and what TLS costs](security.md)
 - [Bounding requests and connections](limits.md)

@@ -43,3 +43,9 @@ the job runs on the empty graph, which gives an empty result of the right column
 
 A rank is right to 1e-6, so the reference's own rank and the stored one may lie on either side of a threshold. `verify`
 therefore reads what a job uses from the downloaded files, each of which it checks in its own right.
+
+## What checks it
+
+`cargo run -p phantom-simulation -- --uses` runs batches whose jobs have the same text and different `uses` under random
+faults. The suite runs 100 seeds of it. With the comment made the same for all outputs, three of the tests on real
+processes and one of the coordinator's failed, as they should.
