@@ -121,21 +121,35 @@ pub enum Crash {
 /// Runs one job with checkpoints on three nodes, or on so many `groups` of two, and crashes as told. Returns nothing if the job was over
 /// before that step.
 pub fn crash_during_commits(crash: Crash, groups: Option<NonZeroU32>) -> Result<Option<Tally>> {
+    let job = [serde_json::from_value(json!({"name": "job", "algorithm": "pagerank", "iterations": 6}))?];
+    crash_during(&job, crash, groups)
+}
+
+/// As [`crash_during_commits`], with a search whose graph and sources come from another job's result.
+pub fn crash_during_dependent_search(crash: Crash) -> Result<Option<Tally>> {
+    let search = json!({
+        "name": "search", "algorithm": "bfs", "uses": {"c": "cores"},
+        "where": "c.core >= 2", "sources_where": "c.core = 2",
+    });
+    let cores = json!({"name": "cores", "algorithm": "kcore"});
+    crash_during(&[serde_json::from_value(search)?, serde_json::from_value(cores)?], crash, None)
+}
+
+fn crash_during(jobs: &[Job], crash: Crash, groups: Option<NonZeroU32>) -> Result<Option<Tally>> {
     let network_model = NetworkModel { latency: 2, delay_probability: 0.0, replay_probability: 0.0 };
     let nodes = groups.map_or(3, |groups| 2 * groups.get() as usize);
     let shape = Shape { machines: nodes, nodes, coordinators: 2, routing: Routing::Auto, network_model };
     let has_crashed = Rc::new(Cell::new(false));
     let adversary = CrashAtStep { has_crashed: has_crashed.clone(), back_at: None };
     let client = Client::new(World::new(shape, SmallRng::seed_from_u64(0)), adversary);
-    let job = [serde_json::from_value(json!({"name": "job", "algorithm": "pagerank", "iterations": 6}))?];
-    let mut workload = Workload::begin(client, Spec::new(Model::Rmat, 1000), "partial", &job)?;
+    let mut workload = Workload::begin(client, Spec::new(Model::Rmat, 1000), "partial", jobs)?;
     match crash {
         Crash::Node(node, step) => {
             _ = workload.client.world.disks[node].set_fault(Some(Fault::StopAfter(step)))
         }
         Crash::Leader(step) => workload.client.world.backend.lock().steps_left = Some(step),
     }
-    workload.run(&job, Some(3), true, false, groups)?;
+    workload.run(jobs, Some(3), true, false, groups)?;
     // The last checkpoint is deleted only after the job is done.
     workload.client.wait(Duration::from_millis(50))?;
     if !has_crashed.get() {

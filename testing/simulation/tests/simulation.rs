@@ -3,8 +3,8 @@
 use std::num::NonZeroU32;
 
 use phantom_simulation::{
-    Ailment, Crash, Tally, crash_during_commits, dependent_storm, grouped_storm, setbacks_when_starved,
-    slow_nodes_during, sparse_storm, storm, structure_storm,
+    Ailment, Crash, Tally, crash_during_commits, crash_during_dependent_search, dependent_storm,
+    grouped_storm, setbacks_when_starved, slow_nodes_during, sparse_storm, storm, structure_storm,
 };
 use rayon::prelude::*;
 
@@ -110,7 +110,18 @@ fn crash_at_every_step(groups: Option<NonZeroU32>) -> Vec<u64> {
 fn every_promise_holds_for_jobs_that_use_each_others_results() {
     let run = |seed| dependent_storm(seed).unwrap_or_else(|error| panic!("seed {seed}, --uses: {error:#}"));
     let tally = (0..100).into_par_iter().map(run).reduce(Tally::default, Tally::merge);
-    for algorithm in ["pagerank", "bfs", "betweenness"] {
+    for algorithm in ["pagerank", "betweenness"] {
         assert!(tally.get(&format!("resumed from a checkpoint: {algorithm}")) > 0, "{tally}");
     }
+}
+
+/// A search is too short for a storm to be sure of interrupting one, so the power fails at each step in turn.
+#[test]
+fn a_search_from_another_jobs_result_resumes_from_its_checkpoints() {
+    let run = |step| {
+        crash_during_dependent_search(Crash::Node(0, step))
+            .unwrap_or_else(|error| panic!("step {step}: {error:#}"))
+    };
+    let tally = (0..).map_while(run).fold(Tally::default(), Tally::merge);
+    assert!(tally.get("resumed from a checkpoint: bfs") > 0, "{tally}");
 }
