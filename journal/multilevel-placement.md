@@ -108,7 +108,15 @@ throwaway timers:
 So the search itself is cheaper than building its levels. We then made sampling free of branches and divisions, put a head beside its
 weight in huge pages while rows are filled, halved the arcs that go through the first contraction, gave blocks a counting sort, and gave
 long spill lists larger segments. That changed the messages by under 2%, except on cnr-2000 (3.9 to 4.1).
-What it saves in time has not been measured on a quiet machine.
+The same load then took 34.6 s, and Chung-Lu's 14.4 (one run each, on another quiet machine of the same kind, and with
+a compressed layout that had landed meanwhile):
+
+| | read | ghosts | sample | cluster | contract | refine | migrate | properties | pack and store |
+|---|---|---|---|---|---|---|---|---|---|
+| seconds | 7.0 | 1.9 | 5.4 | 3.4 | 2.3 | 1.2 | 3.9 | 2.6 | 3.2 |
+| core-seconds | 43 | 11 | 33 | 24 | 15 | 8 | 25 | 11 | 18 |
+
+The counting sort (5056be6) gained nothing, with 17.6 and 17.0 core-seconds before on the two graphs and 16.6 and 18.0 after, and was removed.
 
 ## Memory
 
@@ -124,9 +132,13 @@ disk if it must, and keeps fewer arcs, down to 6. Thousands of messages from `be
 | payments | 931 | 610 | 406 |
 | geometric | 1,117 | 28 | 28 |
 
+Payments at 3e8 edges on 16 × 2, with `--memory 357MiB`, which is 20 bytes an edge, loaded in 14.3 s and was placed. The first node
+peaked at 194 MiB before its layout was built, so the estimate that chose its few arcs is too careful. It brought 0.41 of the weight
+together, where ample memory brings 0.72 at 1e8 edges.
+
 ## What is left
 
-- It has run on 40 nodes, and not on 1,000. There a barrier carries up to 32,768 witnesses, and one node orders as many vertices.
+- It has run on 100 nodes, and not on 1,000. There a barrier carries up to 32,768 witnesses, and one node orders as many vertices.
 - With 8 arcs a vertex or fewer, weak blocks such as those of payments are only partly found.
 - Vertices that have a row but no edge stay in their hash shards, and do not count in the balance.
 - A placement kept from the night before would spare nearly all of the cost.

@@ -8,7 +8,7 @@ use std::hint::select_unpredictable;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use phantom_bsp::{Buckets, Error, FrameReader, Host, Outbox, Result, Round, SpillBuffer, Tasks};
+use phantom_bsp::{Error, FrameReader, Host, Outbox, Result, Round, SpillBuffer, Tasks};
 use phantom_format::graph::{Link, Piece, Topology, Way, pack_block};
 
 use crate::budget::Portion;
@@ -20,10 +20,6 @@ const PROGRESS: Range<f64> = 0.82..0.98;
 
 /// How many links of a block are gathered before their repeats are first merged.
 const FIRST_COLLAPSE: usize = 1 << 20;
-
-/// The sizes of the blocks that get a counting sort, and about how many links it leaves in each bucket.
-const COUNTED_LINKS: Range<usize> = 1 << 10..1 << 20;
-const LINKS_A_BUCKET: usize = 64;
 
 /// Stores the topology of this node's shards. Returns how many distinct edges they held.
 ///
@@ -121,7 +117,7 @@ impl PackBlocks<'_> {
             }
             Ok(())
         })?;
-        sort(&mut links);
+        links.sort_unstable();
         self.distinct_edges.fetch_add(Link::collapse(&mut links), Relaxed);
         Ok(links)
     }
@@ -139,25 +135,6 @@ impl PackBlocks<'_> {
         };
         send(shard, other)?;
         if other == shard { Ok(()) } else { send(other, shard) }
-    }
-}
-
-/// Sorts a block's links. A counting sort by row, or by a few rows together, leaves little for comparisons to do.
-fn sort(links: &mut Vec<Link>) {
-    // A block of more links is sorted in place, because the counting sort makes a copy.
-    if !COUNTED_LINKS.contains(&links.len()) {
-        return links.sort_unstable();
-    }
-    let last_row = links.iter().map(|link| link.row()).max().unwrap_or(0);
-    let shift = (last_row as usize * LINKS_A_BUCKET / links.len()).checked_ilog2().map_or(0, |bits| bits + 1);
-    let buckets = Vec::from_iter(links.iter().map(|link| link.row() >> shift));
-    let count = (last_row >> shift) as usize + 1;
-    let by_row = Buckets::new(count, &buckets, links.iter().copied());
-    links.clear();
-    for bucket in 0..count {
-        let start = links.len();
-        links.extend_from_slice(by_row.get(bucket));
-        links[start..].sort_unstable();
     }
 }
 
