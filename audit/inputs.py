@@ -55,6 +55,9 @@ class Dataset:
             [
                 {"algorithm": "scc"},
                 {"algorithm": "degree"},
+                {"algorithm": "triangles"},
+                {"algorithm": "cycles", "max_length": random.randint(2, 6), "sources": [self.any_source()]},
+                {"algorithm": "cycles", "max_length": 2},
                 {"algorithm": "bfs", "sources": [self.any_source()], "direction": "both", "paths": True},
                 {"algorithm": "pagerank", "iterations": 60, "tolerance": 10.0 ** -random.randint(2, 6)},
             ]

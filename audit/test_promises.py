@@ -69,7 +69,7 @@ def night(asked, ran_in):
 
 
 def group_lost(*interrupted):
-    return event("group lost", jobs=5, groups=5, interrupted=interrupted)
+    return event("group lost", elsewhere=["b", "c"], interrupted=interrupted)
 
 
 def chain(state_of_used, state):

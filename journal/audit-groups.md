@@ -12,8 +12,9 @@ the machine's nodes are stopped before the batch is submitted, on groups that an
 machine, so none can end. And no part can be on it, which makes the rule exact: two copies *without* it. The general rule
 must let a lost machine count as one holder.
 
-**Groups are judged from outside.** No reply says which group ran a job. Five jobs that cannot share a pass take five groups,
-so the number that resumed says how many groups were interrupted.
+**Groups are judged from outside.** No reply says which group ran a job. But a job that passes a barrier while a machine is frozen
+is not in that machine's group, and must not be interrupted. The first rule counted instead: of five jobs on five groups, one may resume. A log then showed three
+of them in one group, because other users kept the rest busy, so that rule could have blamed a sound build. It never did.
 
 **Chains are verified link by link.** `verify` solves a job from the downloaded results that it uses, and each of those is verified
 too. Solving the whole chain from the graph would let a rank within its tolerance fall on the other side of a filter.

@@ -42,6 +42,9 @@ def coverage(history: History) -> dict:
         "jobs interrupted by each loss of a group": [
             len(loss["interrupted"]) for loss in history.all("group lost")
         ],
+        "jobs in other groups at those losses": sum(
+            len(loss["elsewhere"]) for loss in history.all("group lost")
+        ),
         "seconds to name a slow machine": [
             round(each["end"] - each["start"], 1) for each in history.all("found slow")
         ],

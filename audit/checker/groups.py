@@ -15,11 +15,10 @@ def no_more_groups_than_were_asked_for(history: History):
 
 
 def a_lost_machine_interrupts_only_its_own_group(history: History):
-    """Every group that the batch ran in had a job, and all but one of those groups lost nothing."""
     for loss in history.all("group lost"):
-        if len(loss["interrupted"]) > loss["jobs"] - max(loss["groups"] - 1, 1):
+        if others := sorted(set(loss["interrupted"]) & set(loss["elsewhere"])):
             host = history.host_between(loss["start"], loss["end"])
-            yield f"one of {loss['groups']} groups was lost, and {loss['interrupted']} resumed; {host}"
+            yield f"{others} ran in other groups than the machine that was lost, and were interrupted; {host}"
 
 
 def a_slow_machine_stays_up(history: History):

@@ -22,9 +22,9 @@ FREEZE_SECONDS = 1
 def kill_under_groups(target: Target):
     """Only the lost machine's group may be interrupted, and what the others store must not count on it."""
     with _own_snapshot(target) as graph:
-        batch = _submit_beside_frozen_machine(target, graph)
+        batch, elsewhere = _submit_beside_frozen_machine(target, graph)
         with killed(target.machine.nodes):
-            for job in _see_through_loss(target, batch):
+            for job in _see_through_loss(target, batch, elsewhere):
                 target.workload.copies.find_every_part(job, without=[n.url for n in target.machine.nodes])
             yield
 
@@ -33,9 +33,9 @@ def kill_under_groups(target: Target):
 def lose_power_under_groups(target: Target):
     """One machine loses power, and the rest do once the rerouted passes are done. They must have it all."""
     with _own_snapshot(target) as graph:
-        batch = _submit_beside_frozen_machine(target, graph)
+        batch, elsewhere = _submit_beside_frozen_machine(target, graph)
         with powered_off([target.machine], nodes_only=True):
-            jobs = _see_through_loss(target, batch)
+            jobs = _see_through_loss(target, batch, elsewhere)
             parts = [(job, part) for job in jobs for part in target.workload.copies.parts(job)]
             with powered_off(target.rest):
                 yield
@@ -84,21 +84,22 @@ def _own_snapshot(target: Target):
 
 
 def _draft_unlike_jobs(target: Target, graph: str, number: int) -> Batch:
-    """No two can share a pass, so each takes a group of its own. No two numbers give a job twice."""
+    """No two can share a pass, so they spread over the groups. No two numbers give a job twice."""
     jobs = [
         {"algorithm": "bfs", "sources": [target.workload.datasets[0].any_source()], "max_depth": 9 + number},
         {"algorithm": "kcore", "k": 1 + number},
-        {"algorithm": "communities", "iterations": 5 + number},
-        {"algorithm": "pagerank", "damping": 0.99, "iterations": 100 + number},
-        {"algorithm": "betweenness", "samples": 3, "seed": number},
+        {"algorithm": "communities", "iterations": 20 + number},
+        {"algorithm": "pagerank", "damping": 0.99, "iterations": 1000 + number},
+        {"algorithm": "betweenness", "samples": 100, "seed": number},
     ]
     return target.workload.draft(graph, jobs, _one_group_each(target))
 
 
-def _submit_beside_frozen_machine(target: Target, graph: str) -> Batch:
+def _submit_beside_frozen_machine(target: Target, graph: str) -> tuple[Batch, list[str]]:
     """Every pass stores on the frozen machine, so even a quick one still runs when that is lost.
 
-    The batch can start only on groups that an earlier one has left, so this may take several.
+    The batch can start only on groups that an earlier one has left, so this may take several. Also returns
+    the jobs that are certainly in other groups than that machine's.
     """
     workload = target.workload
     numbers = itertools.count()
@@ -120,30 +121,33 @@ def _submit_beside_frozen_machine(target: Target, graph: str) -> Batch:
 
     batch = until(f"a batch on {graph} to start at once", attempt)
     time.sleep(target.random.choice([0, 0.3, 0.6]))  # Some passes are still computing, and some storing.
-    return batch
+    return batch, _past_a_barrier(_look(target, batch))
+
+
+def _past_a_barrier(jobs: list[dict]) -> list[str]:
+    """No pass gets so far while a member of its group is frozen."""
+    return [job["name"] for job in jobs if job["superstep"] >= 2 and not job["resumed_from"]]
 
 
 def _starts_soon(target: Target, batch: Batch) -> bool:
     deadline = time.monotonic() + FREEZE_SECONDS
     while time.monotonic() < deadline:
         jobs = (target.workload.client.ask(f"/v1/batches/{batch.id}") or {"jobs": []})["jobs"]
-        if sum(job["state"] == "running" for job in jobs) >= 3:
+        if sum(job["state"] == "running" for job in jobs) >= 3 and _past_a_barrier(jobs):
             return True
     return False
 
 
-def _see_through_loss(target: Target, batch: Batch) -> list[dict]:
+def _see_through_loss(target: Target, batch: Batch, elsewhere: list[str]) -> list[dict]:
     """Returns the jobs that are done, of which none can have stored anything on the lost machine."""
     workload = target.workload
     jobs = workload.submit(batch, download=True)
-    report = until("a report", lambda: workload.client.ask(f"/v1/batches/{batch.id}/report"))
     interrupted = [job["name"] for job in jobs if job["resumed_from"]]
     workload.record.write(
         "group lost",
         start=batch.drafted_at,
         key=batch.key,
-        jobs=len(jobs),
-        groups=report["groups"],
+        elsewhere=elsewhere,
         interrupted=interrupted,
     )
     return [job for job in jobs if job["state"] == "done"]
