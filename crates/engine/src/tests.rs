@@ -122,6 +122,30 @@ async fn tasks_that_are_out_of_step_keep_their_messages_and_resume_from_any_chec
 }
 
 #[tokio::test]
+async fn a_vertex_that_stops_sending_leaves_no_message_behind_while_other_tasks_go_on() {
+    for is_restricted in [false, true] {
+        let fading = program(move |mut graph| async move {
+            let vertices = graph.vertices();
+            let even = graph.filter(&vertices, |v| v.key() % 2 == 0);
+            let mailbox = graph.mailbox();
+            for _ in 0..2 {
+                graph.send(&mailbox, &vertices, |_| Sum(1u32));
+                graph.edge_map(Direction::Out, &mailbox, &vertices).await?;
+            }
+            if is_restricted {
+                graph.restrict(&even);
+            }
+            // Only odd vertices point at even ones.
+            graph.send(&mailbox, &even, |_| Sum(1));
+            graph.edge_map(Direction::Out, &mailbox, &even).await?;
+            Ok(vec![graph.output(&even, |v| mailbox.received(v).0)])
+        });
+        let answers = run(&mut plain_ring().await, &[fading, relay(0, 3, 0)]).await;
+        assert_eq!(answers, [Ok(vec![0]), Ok(vec![3])]);
+    }
+}
+
+#[tokio::test]
 async fn tasks_in_step_share_their_supersteps_and_more_than_have_lanes_take_turns() {
     for (tasks, gangs) in [(1, 1), (8, 1), (9, 2)] {
         let mut runner = plain_ring().await;
