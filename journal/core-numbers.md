@@ -36,8 +36,8 @@ needs no barrier, and holds back the higher levels.
   Graph500, more than the windows' 1.5 (aa2cb7c). They are now only as wide as the vertex's degree needs.
 - **Cascades within a node.** We had dismissed these, since under hashing one edge in eight is local. Then
   [placement](placement-of-vertices.md) made it two in three. The night's supersteps, by the edges that a node may visit between
-  barriers: 1,001 with none, 718 with 65,000, 648 with 260,000 and 578 with a million. One thread does that work, so we stop at half a
-  million. At first a cascade also let the waiting levels speak, which cost R-MAT 28% more bytes (ba5c6f5).
+  barriers: 1,001 with none, 718 with 65,000, 648 with 260,000 and 578 with a million. One thread did that work, so we stopped at half a
+  million ([since changed](one-node.md)). At first a cascade also let the waiting levels speak, which cost R-MAT 28% more bytes (ba5c6f5).
 
 ## Result
 

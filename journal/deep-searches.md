@@ -30,15 +30,18 @@ the tests check the same code against the reference.
 
 | | north-east: supersteps | core-seconds | Florida: supersteps | core-seconds |
 |---|---|---|---|---|
-| BFS from vertex 1,000 | 1,087 → 122 | 2.0 → 0.7 | 1,929 → 78 | 2.1 → 0.3 |
-| BFS from vertex 700,000 | 1,482 → 106 | 2.2 → 0.6 | 1,378 → 89 | 1.5 → 0.5 |
-| betweenness from vertex 1,000 | 2,205 → 171 | 5.1 → 2.0 | 3,889 → 133 | 4.9 → 1.3 |
-| betweenness, 4 samples | 3,643 → **985** | 12.8 → 11.1 | 3,585 → 465 | 9.8 → 5.5 |
+| BFS from vertex 1,000 | 1,087 → 67 | 2.0 → 0.9 | 1,929 → 58 | 2.1 → 0.6 |
+| BFS from vertex 700,000 | 1,482 → 75 | 2.2 → 0.9 | 1,378 → 52 | 1.5 → 0.6 |
+| betweenness from vertex 1,000 | 2,205 → 101 | 5.1 → 2.8 | 3,889 → 98 | 4.9 → 1.8 |
+| betweenness, 4 samples | 3,643 → 519 | 12.8 → 13.1 | 3,585 → 307 | 9.8 → 7.2 |
 
-**With several sources the gain fades.** A cascade's core-seconds are mostly spent one node after another, so at four sources it is no
-quicker than levels with barriers of 2 ms, by our arithmetic. We had guessed that it would pay up to eight, and halved that. Many sources therefore
-still take a superstep for each level, shared among them. Letting tasks share sparse pushes would mend both, and is not built.
-A BFS with `paths` also still goes by levels.
+A cascade may now run for a million edges between barriers. With half a million, the first column was 122, 106, 171 and 985. The night's core
+numbers, which have the same limit, took about the same processor time and bytes with either.
+
+**With several sources the gain in time fades.** A cascade's core-seconds are mostly spent one node after another, so at four sources it is no
+quicker than levels with barriers of 2 ms, by our arithmetic. We tried a model that priced cascades twice as high. The four samples then took
+4,061 supersteps and 14.7 core-seconds, so we went back. Beyond about eight, sources still take a superstep for each level, shared among them. Letting
+tasks share sparse pushes would mend both, and is not built. A BFS with `paths` also still goes by levels.
 
 **It costs memory in reserve.** A BFS whose `max_depth` is absent or above 48 reserves a table of 12 bytes a vertex and a list of senders, once for
 its pass, which it does not touch on a shallow graph.

@@ -82,8 +82,8 @@ that a closure for each vertex and job would add 4% to PageRank. In `perf`, its 
 | runs of 512 or 2,048 vertices in place of 128 | 1,767 or 1,729 | 978 or 1,042 |
 
 What is left is about 90 instructions a visit. Most reload a container's pointers and check its pass and bounds, because the compiler cannot
-prove that a store leaves them alone. Collecting a word's messages on the stack and storing them together should let it hoist those. We did not
-build that. Components first lost a third to page faults, as each job made its own fields; a pool of the pass's freed arrays won most of it back.
+prove that a store leaves them alone. Collecting a word's messages on the stack and storing them together should let it hoist those. That was built
+[later](one-node.md). Components first lost a third to page faults, as each job made its own fields; a pool of the pass's freed arrays won most of it back.
 
 | lines of code | Ligra | before | now |
 |---|---|---|---|

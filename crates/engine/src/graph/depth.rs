@@ -18,7 +18,7 @@ const FIRST_DEPTH: u64 = 24;
 const LEAST_CROSSINGS: f64 = 16.0;
 
 /// About how many vertices a cascade settles in the time of a barrier between machines.
-const VERTICES_A_BARRIER: f64 = 8192.0;
+const VERTICES_A_BARRIER: f64 = 16384.0;
 
 /// How much more often the worst path crosses between nodes than the average edge does.
 const WORST_PATH: f64 = 4.0;

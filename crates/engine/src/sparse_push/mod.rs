@@ -27,7 +27,7 @@ use crate::engine::{Engine, Tally};
 use crate::state::Table;
 
 /// A local cascade runs on for this many edges: about the time of a barrier between machines.
-const BETWEEN_BARRIERS: usize = 1 << 19;
+const BETWEEN_BARRIERS: usize = 1 << 20;
 
 /// The arguments of [`Graph::sparse_push`](crate::Graph::sparse_push).
 pub(crate) struct SparsePush<'a, P: Protocol> {
