@@ -6,7 +6,8 @@
 //! - [`requests`]: what clients ask for;
 //! - [`nodes`]: what nodes say, and their failures;
 //! - [`slow`]: when slow nodes are looked for, and when they are used all the same;
-//! - [`attempts`]: the scheduler's decisions, and how the attempts that they start come out;
+//! - [`attempts`]: the scheduler's decisions, and the attempts that they start;
+//! - [`commits`] and [`faults`]: how those come out;
 //! - [`exports`]: the attempts that write results out;
 //! - [`uses`]: jobs that wait for other jobs' results.
 //!
@@ -15,7 +16,9 @@
 //! work waiting.
 
 mod attempts;
+mod commits;
 mod exports;
+mod faults;
 mod nodes;
 mod requests;
 mod slow;

@@ -1,0 +1,137 @@
+//! What follows when an attempt meets a fault: it is tried again, rerouted or narrowed, or its work is failed.
+
+use phantom_api::{Error, ErrorKind};
+use phantom_protocol::{Fault, RunId};
+use tracing::warn;
+
+use super::{Cluster, SETTLING};
+use crate::ids::{LoadKey, NodeId, PassId};
+use crate::membership::Suspect;
+use crate::runs::Work;
+use crate::tables::records::End;
+
+impl Cluster {
+    pub(super) fn on_fault(&mut self, run: RunId, work: Work, node: NodeId, fault: &Fault) {
+        let group = self.runs.get(run).expect("it has just reported").group.clone();
+        match (&work, fault) {
+            (&Work::Layout(snapshot), Fault::OutOfMemory(_) | Fault::NoRoom(_)) if !group.spans_ring() => {
+                self.enlarge_groups(run, snapshot);
+            }
+            // This is not counted: the copy that can be read may be on a node that is about to return.
+            (_, Fault::Unreadable(_)) if self.members.expects_nodes() => {
+                self.recover_from(fault, node, &group)
+            }
+            (&Work::Pass(id), Fault::ForeignCheckpoint) => {
+                self.replace_checkpoint(id, None);
+                self.recover_from(fault, node, &group);
+            }
+            (&Work::Pass(id), Fault::OutOfMemory(reason)) => self.narrow_pass(run, id, reason),
+            (_, Fault::OutOfMemory(_) | Fault::NoRoom(_)) if self.lacks_slow_nodes(&group) => {
+                self.retry_with_slow_nodes(run);
+            }
+            _ if self.runs.count_fault(run, fault) => self.give_up(work, fault),
+            (_, Fault::OutOfMemory(reason)) => {
+                warn!(%run, reason, "a run reached the memory limit beside other work, and will be tried again");
+                self.runs.stop(run, self.members.roster(), &mut self.cx);
+            }
+            _ => self.recover_from(fault, node, &group),
+        }
+    }
+
+    /// A node outside a pass's group has failed to store for it, or to answer it.
+    pub(super) fn on_hindrance(&mut self, run: RunId, work: Work, fault: &Fault) {
+        warn!(%run, %fault, "a pass needs other replicas");
+        if self.runs.count_fault(run, fault) {
+            return self.give_up(work, fault);
+        }
+        self.runs.invalidate_routes_where(|attempt| attempt.run == run, &mut self.cx);
+        self.members.pause(SETTLING);
+    }
+
+    /// Stops an attempt that has not fitted in one of several groups. In a larger group each node has less to hold.
+    fn enlarge_groups(&mut self, run: RunId, snapshot: RunId) {
+        let nodes = self.runs.get(run).expect("it has just reported").group.nodes().len();
+        warn!(%run, nodes, "a group is too small for its work");
+        self.scheduler.require_larger_groups(snapshot, nodes);
+        self.runs.stop(run, self.members.roster(), &mut self.cx);
+    }
+
+    /// A node stopped a pass at its memory limit, so some estimate was too low. Each of its jobs runs again with
+    /// nothing beside it, and one that reaches the limit even then fails.
+    fn narrow_pass(&mut self, run: RunId, id: PassId, reason: &str) {
+        let pass = &self.passes[id];
+        let lanes = pass.record.lanes.len();
+        let mut was_narrowed = false;
+        for job in pass.jobs() {
+            was_narrowed |= self.members.crashes_mut().note_over_memory(job);
+        }
+        let attempt = self.runs.get(run).expect("it has just reported");
+        if lanes == 1 && was_narrowed && attempt.has_run_alone {
+            if !attempt.group.spans_ring() {
+                return self.enlarge_groups(run, pass.record.snapshot);
+            }
+            if self.lacks_slow_nodes(&attempt.group) {
+                return self.retry_with_slow_nodes(run);
+            }
+            return self.fail_pass(id, &format!("the job does not fit: {reason}"));
+        }
+        warn!(pass = %id, lanes, reason, "a pass reached the memory limit, and its jobs will run one by one");
+        self.runs.stop(run, self.members.roster(), &mut self.cx);
+        if lanes > 1 {
+            self.split_pass(id);
+        }
+    }
+
+    fn give_up(&mut self, work: Work, fault: &Fault) {
+        match work {
+            Work::Load(key) => {
+                let kind =
+                    if matches!(fault, Fault::Input(_)) { ErrorKind::Invalid } else { ErrorKind::Refused };
+                self.fail_load(&key, kind.because(fault));
+            }
+            Work::Layout(snapshot) => self.fail_build(snapshot, &fault.to_string()),
+            Work::Pass(id) => self.fail_pass(id, &fault.to_string()),
+            Work::Export(_) => unreachable!("an export counts its own faults"),
+        }
+    }
+
+    /// Fails work that has been found to crash its nodes.
+    pub(super) fn fail_suspect(&mut self, suspect: Suspect, what_it_did: &str) {
+        match suspect {
+            Suspect::Job(id) if !self.tables.jobs.is_open(id) => {}
+            Suspect::Job(id) => self.withdraw(id, End::Failed(format!("the job {what_it_did}"))),
+            Suspect::Load(key) => {
+                self.fail_load(&key, ErrorKind::Refused.because(format!("the load {what_it_did}")))
+            }
+            Suspect::Layout(snapshot) => {
+                self.fail_build(snapshot, &format!("laying out the snapshot {what_it_did}"))
+            }
+        }
+    }
+
+    pub(super) fn fail_load(&mut self, key: &LoadKey, error: Error) {
+        self.runs.abandon(&Work::Load(key.clone()), self.members.roster(), &mut self.cx);
+        self.members.crashes_mut().clear(&Suspect::Load(key.clone()));
+        self.loads.fail(key, error, self.cx.now());
+        self.cx.announce_end();
+    }
+
+    /// Gives up laying out a snapshot, for the jobs that wait for it now.
+    pub(super) fn fail_build(&mut self, snapshot: RunId, reason: &str) {
+        self.runs.abandon(&Work::Layout(snapshot), self.members.roster(), &mut self.cx);
+        self.members.crashes_mut().clear(&Suspect::Layout(snapshot));
+        self.fail_jobs_on(snapshot, reason);
+    }
+
+    fn fail_pass(&mut self, id: PassId, reason: &str) {
+        for job in self.close_pass(id).jobs_by_lane.concat() {
+            self.end_job(job, End::Failed(reason.to_owned()));
+        }
+    }
+
+    pub(super) fn fail_jobs_on(&mut self, snapshot: RunId, reason: &str) {
+        for job in self.view().open_jobs_on(snapshot) {
+            self.withdraw(job, End::Failed(reason.to_owned()));
+        }
+    }
+}
