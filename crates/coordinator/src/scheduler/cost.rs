@@ -22,8 +22,8 @@ const ROUND_TRIPS_A_SWEEP: f64 = 2.5;
 /// How much longer a superstep computes on its slowest member, for each doubling of the group.
 const STRAGGLING: f64 = 0.15;
 /// One thread's time for laying out one edge, and the extra for one that leaves its node.
-const BUILD_SECONDS_AN_EDGE: f64 = 100e-9;
-const BUILD_SECONDS_A_CUT_EDGE: f64 = 200e-9;
+const BUILD_SECONDS_AN_EDGE: f64 = 70e-9;
+const BUILD_SECONDS_A_CUT_EDGE: f64 = 120e-9;
 /// What forming a group takes however small the graph is.
 const BUILD_SECONDS: f64 = 0.3;
 /// The stored topology of an edge, in both directions.
