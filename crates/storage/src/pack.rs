@@ -14,8 +14,7 @@ use crate::disk::{Disk, File};
 use crate::extent::damaged;
 use crate::{BlobId, Extent};
 
-/// The last byte of a pack: an ASCII digit, after three letters that every version of the format keeps. Any two
-/// versions must differ in at least two bits, so the next ones are 2, 4, 7 and 8.
+/// The last byte of a pack: an ASCII digit, after three letters that every version of the format keeps.
 pub(crate) const VERSION: u8 = b'1';
 const MAGIC: &[u8; 4] = &[b'P', b'H', b'P', VERSION];
 const FOOTER_BYTES: u64 = 16;
@@ -46,11 +45,25 @@ impl PackId {
 
     /// The version that the file ends in, unless it cannot be read or does not end as any pack does.
     pub fn version(self, disk: &dyn Disk) -> Option<u8> {
+        let [letters @ .., version] = self.magic(disk)?;
+        (MAGIC.starts_with(&letters) && version.is_ascii_digit()).then_some(version)
+    }
+
+    /// Whether the file is certainly in this build's format. No checksum covers the magic, so one flipped bit in it is
+    /// allowed for, unless that makes it name another version.
+    pub fn has_this_format(self, disk: &dyn Disk) -> bool {
+        let flipped_bits = |magic| (u32::from_le_bytes(magic) ^ u32::from_le_bytes(*MAGIC)).count_ones();
+        match self.version(disk) {
+            Some(version) => version == VERSION,
+            None => self.magic(disk).is_some_and(|magic| flipped_bits(magic) == 1),
+        }
+    }
+
+    fn magic(self, disk: &dyn Disk) -> Option<[u8; 4]> {
         let file = disk.open(&self.file()).ok()?;
         let mut magic = [0; MAGIC.len()];
         file.read_at(file.size().ok()?.checked_sub(MAGIC.len() as u64)?, &mut magic).ok()?;
-        let (version, letters) = magic.split_last()?;
-        (MAGIC.starts_with(letters) && version.is_ascii_digit()).then_some(*version)
+        Some(magic)
     }
 
     /// Reads and checks the table at the end of the pack's file.
@@ -61,10 +74,7 @@ impl PackId {
         file.read_at(table_end, &mut footer)?;
         let size = u64::from_le_bytes(footer[..8].try_into().expect("eight bytes"));
         let checksum = u32::from_le_bytes(footer[8..12].try_into().expect("four bytes"));
-        // No checksum covers the magic. With one bit of it flipped, a table that matches its checksum shows the format.
-        let magic = u32::from_le_bytes(footer[12..].try_into().expect("four bytes"));
-        let flipped_bits = (magic ^ u32::from_le_bytes(*MAGIC)).count_ones();
-        let offset = table_end.checked_sub(size).filter(|_| flipped_bits <= 1);
+        let offset = table_end.checked_sub(size).filter(|_| footer.ends_with(MAGIC));
         let offset = offset.ok_or(damaged("the footer is not a pack's"))?;
 
         let table = postcard::from_bytes::<Table>(&Extent { offset, size, checksum }.read(&*file)?).ok();

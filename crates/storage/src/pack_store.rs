@@ -81,7 +81,7 @@ impl PackStore {
                     warn!(file = pack.file(), %error, "skipping a pack that cannot be read");
                 }
                 // Only a pack that is certainly in this build's format can be known to be damaged.
-                Err(error) if is_damage(&error) && pack.version(&*disk) != Some(crate::pack::VERSION) => {
+                Err(error) if is_damage(&error) && !pack.has_this_format(&*disk) => {
                     warn!(file = pack.file(), %error, "leaving alone a file that is not a pack of this format");
                 }
                 Err(error) if is_damage(&error) => {

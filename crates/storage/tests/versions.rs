@@ -75,30 +75,21 @@ async fn packs_of_another_version_are_refused_untouched() {
 }
 
 #[tokio::test]
-async fn a_flipped_bit_in_the_version_of_a_pack_neither_stops_the_node_nor_costs_it_the_pack() {
-    for bit in 0..32 {
+async fn a_flipped_bit_in_the_version_of_a_pack_does_not_stop_the_node_and_what_may_be_another_version_is_kept()
+ {
+    let flipped = (0..32).map(|bit| (u32::from_le_bytes(*b"PHP1") ^ 1 << bit).to_le_bytes());
+    for magic in flipped.chain([*b"ZIP!"]) {
         let disk = used_disk().await;
-        end_with(&disk, PACKS[1], &(u32::from_le_bytes(*b"PHP1") ^ 1 << bit).to_le_bytes());
+        end_with(&disk, PACKS[1], &magic);
         let before = files(&disk)[PACKS[1]].clone();
         let store = open(&disk).await.unwrap();
-        assert!(store.get(blob(1)).await.is_ok(), "bit {bit}");
-        assert_eq!(files(&disk)[PACKS[1]], before, "bit {bit}");
+        assert_eq!(store.get(blob(1)).await, Err(Error::Missing(blob(1))));
+        put(&store, blob(1)).await;
+        assert!(open(&disk).await.unwrap().get(blob(1)).await.is_ok());
         store.retain(|_, _| false).await.unwrap();
-        assert!(!files(&disk).contains_key(PACKS[1]), "bit {bit}");
+        let may_be_another_format = matches!(&magic, b"PHP0" | b"PHP3" | b"PHP5" | b"PHP9" | b"ZIP!");
+        assert_eq!(files(&disk).get(PACKS[1]), may_be_another_format.then_some(&before), "{magic:?}");
     }
-}
-
-#[tokio::test]
-async fn a_file_that_does_not_end_like_a_pack_is_never_deleted() {
-    let disk = used_disk().await;
-    end_with(&disk, PACKS[1], b"ZIP!");
-    let before = files(&disk)[PACKS[1]].clone();
-    let store = open(&disk).await.unwrap();
-    assert_eq!(store.get(blob(1)).await, Err(Error::Missing(blob(1))));
-    put(&store, blob(1)).await;
-    assert!(open(&disk).await.unwrap().get(blob(1)).await.is_ok());
-    store.retain(|_, _| false).await.unwrap();
-    assert_eq!(files(&disk)[PACKS[1]], before);
 }
 
 #[tokio::test]
