@@ -15,11 +15,19 @@ class Bug:
     """`None` marks a control, under which every promise must be kept."""
 
 
-# In every eighth superstep, each bundle of work messages is sent twice.
+# Passes get odd channels, so that loads can be spared.
+# A load refuses a message that is handed to it twice, and then no job would run.
+MARK_PASSES = Edit(
+    "crates/node",
+    "$run.exchange(&$graph.peers, Channel::Work)",
+    "$run.exchange(&$graph.peers, Channel::Records)",
+)
+
+# In every eighth superstep of a pass, each bundle of work messages is sent twice.
 RESEND = Edit(
     "crates/transport",
     "self.$queue($hop.neighbour, Kind::Bundle($hop.leg), $superstep, $sequence, $bundle);",
-    """if $hop.leg == Leg::ToDestination && $superstep % 8 == 5 {
+    """if $hop.leg == Leg::ToDestination && $superstep % 8 == 5 && self.channel % 2 == 1 {
         let copy = self.pool.adopt($bundle.to_vec());
         self.$queue($hop.neighbour, Kind::Bundle($hop.leg), $superstep, $sequence, copy);
     }
@@ -109,10 +117,10 @@ INTERRUPT_EVERY_GROUP = Edit(
 )
 
 BUGS = [
-    Bug("resent-messages", [RESEND], "--kinds machines --faults 5", None),
+    Bug("resent-messages", [MARK_PASSES, RESEND], "--kinds machines --faults 5", None),
     Bug(
         "no-deduplication",
-        [RESEND, *APPLY_REPEATS],
+        [MARK_PASSES, RESEND, *APPLY_REPEATS],
         "--kinds machines --faults 5",
         "answers are right and whole",
     ),
