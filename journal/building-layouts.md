@@ -45,12 +45,28 @@ topology included. Two or three builds ran side by side. The first version had s
 | | 4 | 1.08 | 0.62 | 13.6 | 9.2 |
 | | 16 | 0.21 | 0.27 | 17.8 | 17.2 |
 
+The second version (`2bef89a`) is the one in use. It also [compresses](compressed-layout.md) what it builds. It ran alone on the same
+kind of machine, so a little of its gain may be from that. The snapshot of payments was placed anew.
+
+| | nodes | seconds | processor ns an edge (before) | peak |
+|---|---|---|---|---|
+| chung-lu, 3e8 | 1 | 2.7, 2.4 | 54 (158) | 6.5 |
+| | 2 | 2.1, 2.1 | 89 (156) | 8.5 |
+| | 4 | 1.5, 1.4 | 113 (177) | 9.5 |
+| | 16 | 0.58 | 159 | 12.7 |
+| payments, 1e8, one run | 1 | 0.89 | 54 (130) | 6.5 |
+| | 2 | 0.71 | 86 (148) | 7.0 |
+| | 4 | 0.44 | 97 (141) | 8.2 |
+| | 16 | 0.16 | 136 (178) | 14.2 |
+
+The scheduler's constants are fitted to the first four rows. How much of a build the fetch hides was not measured by itself.
+
 ## Wrong guesses
 
 - I expected the first version to take about 30 ns an edge, and five times less time. It took half the time on a group of
-  one, and 0.7 of it on a group of four. Its processor time had fallen further than that, but three threads in eight were idle.
+  one, and 0.7 of it on a group of four. Its processor time had fallen further than that, but three or four threads in eight were idle.
   What I then found by reading: the offsets were summed on one thread, so were the phantoms sorted and the heap trimmed, and
-  the first band of a shard was its 64 largest hubs. The second version mends those.
+  the first band of a shard was its 64 largest hubs. The second version mends those, and votes in vector instructions.
 - Vector decoding alone hardly moved the total: 53 ns an edge before and 43 to 50 after, on one thread of a busy host, on 2e7
   edges in 128 and in 32 shards. The passes that follow it scatter, and wait for memory.
 
