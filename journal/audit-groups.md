@@ -35,15 +35,16 @@ Debug build of 04e4bc4, with `--large-edges 100000`. Each run was made once.
 | `slow`, 2 faults | **a slow machine was shown as down** |
 
 **One user could shut another out.** A batch that asked for another number of groups waited until all older jobs on its snapshot had
-started. With 120 endless jobs in the queue, a job with `--groups 2` had not started after five minutes.
+started. With 120 endless jobs in the queue, a job with `--groups 2` had not started after five minutes. Since 2e0eaea it waits for one.
 
 **A stuttering machine was down for 0.4 s.** Its node ran for a tenth of the time, on a host with 600 runnable threads, and calls to
 it did pass the 3 s timeout. A probe then failed, which counts as a cut link. It was named slow 2 s later. So the host had a part in
-this, but it also showed that a handshake which the listener breaks off was reported as a wrong cluster secret.
+this, but it also showed that a handshake which the listener breaks off was reported as a wrong cluster secret. That
+message has been mended. The check was left as it is, and did not object to any of the 13 slow machines that followed.
 
 **A lost machine interrupted every group.** This came up by chance, in a run with an unrelated planted bug. A pass of another snapshot
 spanned all nodes, and one of its members reported the loss 2 ms before the leader saw it. The leader then stopped everything that
-shared a node with that pass.
+shared a node with that pass. It came up once more, and was mended by 091df8c.
 
 ## The planted bugs passed at first
 
@@ -57,5 +58,20 @@ the five jobs are running. Otherwise it is thawed, and the audit tries again.
 | `reroute-stores-nothing`, 2 faults | not found | 192 parts on fewer than two machines |
 | `every-group-interrupted`, 3 faults | not found | 5 jobs of 5 resumed, each time |
 
+Both were found again under the rule as it now stands. Of the older bugs, `no-deduplication` had gone stale though its pattern still
+fitted: loads now take enough supersteps to meet it, and refuse the repeated message, so no job ever ran. It now spares loads, and gave 117
+wrong answers. The other three were found as before, and the control passed.
+
 Counting a report of outdated routes was not planted. Such a report is true: the parts were fsynced on two machines, of which one has been lost
 since. A client cannot tell that from a machine that is lost a moment after the commit. A test of the coordinator covers it.
+
+## The final audit
+
+[fault-tolerance.md](../docs/fault-tolerance.md#the-audit-of-7d6f0c8) has the commands and the counts: 194 faults on the release build of 7d6f0c8, with no wrong answer and no loss. The
+leaders' logs show 200 reroutes. Two small breaches stand, and neither run was repeated.
+
+- Seed 103 asked for five groups and got six. A plan that is repaired keeps the groups that stand and adds some for nodes that have returned, without
+  looking at the number that was asked for.
+- Seed 105 had 64 MiB, because `phantom estimate` asked for 54. That was a wrong guess: without `--jobs` its figure does not cover `communities`, which needed 74.
+
+Not audited: slow disks, `export --join` and S3, the queries of `result`, more than 18 nodes, and graphs of more than 5e6 edges.
