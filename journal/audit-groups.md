@@ -40,7 +40,7 @@ started. With 120 endless jobs in the queue, a job with `--groups 2` had not sta
 **A stuttering machine was down for 0.4 s.** Its node ran for a tenth of the time, on a host with 600 runnable threads, and calls to
 it did pass the 3 s timeout. A probe then failed, which counts as a cut link. It was named slow 2 s later. So the host had a part in
 this, but it also showed that a handshake which the listener breaks off was reported as a wrong cluster secret. That
-message has been mended. The check was left as it is, and did not object to any of the 13 slow machines that followed.
+message has been mended. The check was left as it is, and did not object to any of the nine slow machines of the final audit.
 
 **A lost machine interrupted every group.** This came up by chance, in a run with an unrelated planted bug. A pass of another snapshot
 spanned all nodes, and one of its members reported the loss 2 ms before the leader saw it. The leader then stopped everything that
