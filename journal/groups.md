@@ -71,3 +71,40 @@ pass of 19 PageRanks running alone for the last quarter.
 
 The model now charges bytes by the lane. It also starts the longest *bundle* of jobs first instead of the longest job, because a betweenness job
 of 16 sources had been going ahead of 18 PageRanks that took three times as long together.
+
+## Forming was half the night
+
+At first a group took 11 to 15 s to form, and its passes 11 s. Three changes brought forming to about 6 s.
+
+- [The builder](building-layouts.md) became three times as fast, and starts on the first shard that arrives.
+- The block between two shards is stored in both, so a group of one had been fetching every edge twice. A member now asks for each shard without the
+  blocks that it shares with shards earlier in its own order. Forming 16 groups fell from 21 GB to 10.8.
+- Each member fetches in an order of its own, so that 16 machines do not all ask one holder at once.
+
+We did not run passes on the load's layout while groups form. That layout is bound by the same links that the topology needs, so we expected to lose
+about what we won. It was not measured.
+
+## What real machines found that the tests had not
+
+- **A pause dissolved every group.** One machine was silent for 1.6 s. When it spoke, the leader dropped whatever had stood in for its stalled layouts, and
+  judged that by shared nodes. The load's layout spans the ring, so all 15 other groups looked like its stand-ins, and a batch of 20 s took 43.
+  A stand-in must now also be newer than the stall.
+- **Interrupted passes piled up** on the first group to be ready, five or six at a time. They now wait for a group that is about to be.
+- **A quick first checkpoint.** A pass that waited 2 s for its filters saved at superstep 1, when it held almost nothing, and by that timing was due to save
+  its whole state 2 s later. State that has not been timed now counts by its size.
+
+The audit found two more: a fault of a pass over the whole ring stopped every group, and an endless queue that asked for one number of groups shut out a batch that asked
+for another.
+
+## The result, and what is left
+
+[Scaling](../docs/scaling.md#with-groups) has the figures. The case that Phantom is for, a graph that needs several machines, scales: 3.5× from 4 machines to 16.
+With memory to spare the aim of 6× was missed, at 5.1 and 4.2. The batch cannot be shorter than forming plus one pass of PageRanks, and splitting that pass further
+gains little, because two lanes cost nearly as much as eight. Most machines are idle for the last 4 s.
+
+- The engine that runs inside a group is a fifth slower than at 32c87b2. We guessed that running PageRank on 8 lanes instead of 16 was the cause, and built both.
+  On the same nine machines 16 lanes took 92 s against 97 on Chung-Lu, and on seven others 87 against 90 on payments, against 81 and 77 for 32c87b2. So that is a quarter of it, and we
+  kept 8 for its memory. [Compressed rows](compressed-layout.md) and [programs for one job](one-job-programs.md) each account for some 3 to 13%.
+- Groups of unequal size would help: PageRanks on a few machines together, and the rest on single ones.
+- The forecast learns nothing from earlier nights, and knows nothing of what a filter keeps. It was 15 to 30% too hopeful in these runs.
+- Six passes at once on a layout that mostly waits at barriers has a unit test, but was not timed against three.
