@@ -29,7 +29,7 @@ pub struct Args {
     /// Which remote copies to keep [default: the snapshot's, or partial]
     #[arg(long, value_name = "MODE", value_parser = MIRRORING)]
     mirroring: Option<String>,
-    /// A batch whose largest job to estimate [default: one job of each algorithm]
+    /// A batch whose largest job to estimate [default: bfs, cc, kcore, pagerank and betweenness]
     #[arg(long, value_name = "JOBS.jsonl")]
     jobs: Option<PathBuf>,
 }

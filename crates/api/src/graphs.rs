@@ -183,7 +183,7 @@ pub struct EstimateRequest {
     pub nodes: Option<u32>,
     /// The mirroring mode.
     pub mirroring: Option<String>,
-    /// Jobs, as in a batch file; by default one of each algorithm. The estimate is for the largest alone.
+    /// Jobs, as in a batch file; by default bfs, cc, kcore, pagerank and betweenness. The largest is estimated.
     #[schema(value_type = Vec<Object>)]
     pub jobs: Vec<serde_json::Value>,
 }
