@@ -142,7 +142,8 @@ struct Planner<'a> {
 
 /// The divisions that are worth weighing.
 impl Planner<'_> {
-    /// The snapshot's groups that are formed or being formed. Of two that share a node, the newer counts.
+    /// The snapshot's groups that are formed or being formed, and no more than are required. Of two that share a
+    /// node, the newer counts.
     fn standing_groups(&self) -> Members {
         let built = self.view.runs.layouts_of(self.snapshot).map(|layout| (layout.id.0, &*layout.group));
         let building = self.view.runs.builds_of(self.snapshot).map(|attempt| (attempt.run, &*attempt.group));
@@ -155,6 +156,8 @@ impl Planner<'_> {
                 standing.push(group.nodes().to_vec());
             }
         }
+        // A node that returns may bring back a group from an earlier division.
+        standing.truncate(self.constraints.required.unwrap_or(usize::MAX));
         standing
     }
 

@@ -258,3 +258,20 @@ fn a_fault_of_work_that_spans_the_ring_spares_the_groups() {
     rig.tell(1, Report::Run(spanning, Event::Failed(fault)));
     assert_eq!(Vec::from_iter(rig.passes.keys().copied()), in_groups);
 }
+
+#[test]
+fn an_earlier_batchs_groups_are_not_added_to_the_number_asked_for_when_a_silent_node_speaks() {
+    let mut rig = Rig::new(6, None);
+    rig.submit_to("g", pageranks(96), 6);
+    rig.finish_all();
+    rig.silent = 0..1;
+    rig.submit_to("g", pageranks(96), 6);
+    rig.wait(3);
+    rig.finish_all();
+    let batch = rig.submit_to("g", (0..60).map(|number| lone(number, "ann")).collect(), 5);
+    rig.silent = 0..0;
+    rig.wait(1);
+    rig.finish_all();
+    let report = reports::of_batch(rig.cluster.view(), batch).unwrap();
+    assert_eq!((report.done, report.groups), (60, 5));
+}
