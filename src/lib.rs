@@ -18,7 +18,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
-pub use phantom_algorithms::{Algorithm, Registry, Sources};
+pub use phantom_algorithms::{Algorithm, Planned, Registry, SharedAlgorithm, Sources};
 pub use phantom_engine as engine;
 use tokio::runtime::Builder;
 

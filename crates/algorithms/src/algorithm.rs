@@ -1,9 +1,10 @@
-//! What an algorithm provides.
+//! What an algorithm provides: an [`Algorithm`] is written for one job, and a [`SharedAlgorithm`] for many at once.
 
-use phantom_engine::{Graph, Output, Result};
+use phantom_engine::{Graph, Needs, Output, Result, rehearse};
+use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
-/// An algorithm. The type holds one job's parameters, read from its line of the batch.
+/// An algorithm for one job. The type holds that job's parameters, read from its line of the batch.
 ///
 /// Only [`columns`](Self::columns) and [`run`](Self::run) are required.
 pub trait Algorithm: DeserializeOwned + Send + Sync + 'static {
@@ -21,31 +22,57 @@ pub trait Algorithm: DeserializeOwned + Send + Sync + 'static {
         Ok(())
     }
 
-    /// About how many times a job with so many `sources` visits every edge. Schedules are planned by it.
+    /// About how many times a job with so many `sources` visits every edge. Long jobs are started first by it.
     fn sweeps(&self, _sources: usize) -> f64 {
         4.0
     }
+}
 
-    /// Whether two jobs do enough of the same supersteps for one pass to serve both.
-    fn is_alike(&self, _other: &Self) -> bool {
-        true
+/// An algorithm that answers several jobs in one pass over the edges, although their filters and sources differ. The
+/// type holds one job's parameters.
+///
+/// No job may depend on the others: each is [answered](Graph::answer) as soon as it ends, and one that is no longer
+/// [open](Graph::open_jobs) must soon cost nothing.
+pub trait SharedAlgorithm: DeserializeOwned + Send + Sync + 'static {
+    /// As in [`Algorithm`].
+    const SOURCES: Sources = Sources::Never;
+
+    /// The most lanes that are worth running at once. It is a power of two.
+    const LANES: usize;
+
+    /// As in [`Algorithm`].
+    fn columns(&self) -> &'static [&'static str];
+
+    /// Answers the graph's open jobs, whose parameters these are.
+    fn run(jobs: &[Self], graph: &mut Graph) -> impl Future<Output = Result<()>> + Send;
+
+    /// The memory that [`run`](Self::run) takes, if the graph's [width](Graph::width) is this.
+    fn needs(jobs: &[Planned<Self>], width: usize) -> Needs;
+
+    /// Whether these jobs make a good pass. They are at least two, and all but the last are known to.
+    fn can_share(jobs: &[Planned<Self>]) -> bool {
+        jobs.len() <= Self::LANES
     }
 
-    /// Whether one computation can answer all these jobs, which have the same filter and sources.
-    fn is_family(_jobs: &[Self]) -> bool {
-        false
+    /// As in [`Algorithm`].
+    fn check(&self, _has_sources: bool) -> Result<(), String> {
+        Ok(())
     }
 
-    /// Computes the outputs of jobs that make a [family](Self::is_family), in their order.
-    fn run_family(jobs: &[Self], graph: &mut Graph) -> impl Future<Output = Result<Vec<Output>>> + Send {
-        async move {
-            let mut outputs = Vec::new();
-            for job in jobs {
-                outputs.push(job.run(graph).await?);
-            }
-            Ok(outputs)
-        }
-    }
+    /// As in [`Algorithm`], for a job that runs alone.
+    fn sweeps(&self, sources: usize) -> f64;
+}
+
+/// What is known of a job before its pass runs.
+pub struct Planned<A> {
+    /// Its parameters.
+    pub job: A,
+    /// Whether it has a filter.
+    pub is_filtered: bool,
+    /// How many sources it names. If a filter picks them, they are taken to be enough to fill any pass's lanes.
+    pub sources: usize,
+    /// The position of the pass's first job with the same filter and sources, which may be its own.
+    pub first_alike: usize,
 }
 
 /// Whether an algorithm's jobs name `sources`.
@@ -57,4 +84,44 @@ pub enum Sources {
     Optional,
     /// They must.
     Required,
+}
+
+/// An algorithm for one job, as one that shares with no other.
+#[derive(Deserialize)]
+#[serde(transparent)]
+pub(crate) struct Alone<A>(A);
+
+impl<A: Algorithm> SharedAlgorithm for Alone<A> {
+    const SOURCES: Sources = A::SOURCES;
+    const LANES: usize = 1;
+
+    fn columns(&self) -> &'static [&'static str] {
+        self.0.columns()
+    }
+
+    async fn run(jobs: &[Self], graph: &mut Graph) -> Result<()> {
+        for (position, job) in jobs.iter().enumerate() {
+            if graph.is_open(position) {
+                graph.enter(position);
+                let output = job.0.run(graph).await?;
+                graph.answer(position, output).await;
+            }
+        }
+        Ok(())
+    }
+
+    fn needs(jobs: &[Planned<Self>], _: usize) -> Needs {
+        let needs = |it: &Planned<Self>| {
+            rehearse(async |graph| it.job.0.run(graph).await, it.is_filtered, it.sources > 0)
+        };
+        jobs.iter().map(needs).fold(Needs::default(), Needs::max)
+    }
+
+    fn check(&self, has_sources: bool) -> Result<(), String> {
+        self.0.check(has_sources)
+    }
+
+    fn sweeps(&self, sources: usize) -> f64 {
+        self.0.sweeps(sources)
+    }
 }

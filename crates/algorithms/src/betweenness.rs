@@ -9,7 +9,7 @@
 //!
 //! A vertex's score is the sum of its dependencies.
 
-use phantom_engine::{Direction, Field, Graph, Output, Real, Result, Search};
+use phantom_engine::{Direction, Field, Graph, Output, Real, Result, Search, Vertices};
 use serde::Deserialize;
 
 use crate::algorithm::{Algorithm, Sources};
@@ -30,13 +30,20 @@ impl Algorithm for Betweenness {
     }
 
     async fn run(&self, graph: &mut Graph) -> Result<Output> {
-        if let Some(samples) = self.samples {
-            graph.sample_sources(samples, self.seed.unwrap_or(0) as u64).await?;
-        }
+        let (sources, sampled) = match self.samples {
+            Some(samples) => graph.sample(samples, self.seed.unwrap_or(0) as u64).await?.into_iter().unzip(),
+            None => (graph.list_sources().await?, Vec::new()),
+        };
         let score = graph.field();
-        let total = score.clone();
-        graph.for_each_source(move |graph| add_dependencies(graph, total.clone())).await?;
-        Ok(graph.output(&graph.vertices(), |v| score.get(v)))
+        // A job with no source still searches once, so that its rehearsal sees the containers.
+        for source in 0..sources.len().max(1) {
+            let start = graph.set();
+            sources.get(source).into_iter().for_each(|&source| graph.at(source, |v| start.insert(v)));
+            add_dependencies(graph, &start, &score).await?;
+        }
+        let mut output = graph.output(&graph.vertices(), |v| score.get(v));
+        output.sampled = sampled;
+        Ok(output)
     }
 
     fn check(&self, has_sources: bool) -> Result<(), String> {
@@ -53,20 +60,19 @@ impl Algorithm for Betweenness {
 }
 
 /// Adds each vertex's dependency on the graph's one source to its score.
-async fn add_dependencies(mut graph: Graph, score: Field<f64>) -> Result<()> {
-    let source = graph.sources();
+async fn add_dependencies(graph: &mut Graph, source: &Vertices, score: &Field<f64>) -> Result<()> {
     let sigma = graph.field();
     let level = graph.set();
     let mut levels = graph.stack();
 
     // A vertex's paths are the sum of those of its neighbours one level nearer, which is what the search carries.
-    let mut search = Search::carrying(&mut graph, &source, Direction::Out, Real::ONE);
+    let mut search = Search::carrying(graph, source, Direction::Out, Real::ONE);
     loop {
-        if search.is_too_deep(&mut graph, None).await? {
-            search.give_up(&mut graph).await?;
-            return deep::add_dependencies(&mut graph, &score).await;
+        if search.is_too_deep(graph, None).await? {
+            drop(search);
+            return deep::add_dependencies(graph, source, score).await;
         }
-        if !search.advance_with(&mut graph, |v, paths| sigma.set(v, paths)).await? {
+        if !search.advance_with(graph, |v, paths| sigma.set(v, paths)).await? {
             break;
         }
         graph.push_set(&mut levels, search.frontier());

@@ -32,7 +32,7 @@ impl Algorithm for Bfs {
         let mut search = Search::new(graph, &sources, self.direction);
         while Some(search.depth()) != self.max_depth {
             if !self.paths && search.is_too_deep(graph, self.max_depth).await? {
-                search.give_up(graph).await?;
+                drop(search);
                 return self.by_cascades(graph, &sources).await;
             }
             if !search.advance(graph).await? {
@@ -56,10 +56,6 @@ impl Algorithm for Bfs {
         };
         if self.paths { 4.0 * search } else { search }
     }
-
-    fn is_alike(&self, other: &Self) -> bool {
-        self.direction == other.direction && self.paths == other.paths
-    }
 }
 
 impl Bfs {
@@ -72,7 +68,6 @@ impl Bfs {
     /// Finds all parents in one more superstep, so that the search itself still takes one bit a message. Of a vertex's
     /// neighbours, none is more than one step nearer, so the nearest with the smallest id is its parent.
     async fn with_parents(&self, graph: &mut Graph, distance: &Levels) -> Result<Output> {
-        graph.alone().await?;
         let reached = distance.members();
         let offers = graph.mailbox();
         graph.vertex_map(reached, |v| {

@@ -34,7 +34,6 @@ impl Algorithm for Components {
         while search.depth() < SEARCH_LEVELS && search.advance(graph).await? {}
 
         // Each unseen vertex starts as its own tree. The frontier, if there still is one, is in the hub's.
-        graph.alone().await?;
         let unsettled = graph.copy(search.unseen());
         let root = graph.field();
         graph.vertex_map(&unsettled, |v| root.set(v, Min(v.address())));

@@ -74,10 +74,6 @@ impl Algorithm for Cycles {
         let searches = if sources == 0 { 50 } else { sources.div_ceil(BITS) };
         6.0 + 2.0 * (self.max_length - 2) as f64 * searches as f64
     }
-
-    fn is_alike(&self, _: &Self) -> bool {
-        false
-    }
 }
 
 /// Removes the vertices that have no edge left in or none out, and gives a sample of the best connected `candidates`.

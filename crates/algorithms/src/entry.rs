@@ -1,50 +1,64 @@
 //! An algorithm with its type hidden, so that jobs can name it.
 
-use std::any::TypeId;
 use std::sync::Arc;
 
-use phantom_engine::{Error, Program};
+use phantom_engine::{Needs, Program};
 use phantom_format::jobs::Job;
 
-use crate::algorithm::{Algorithm, Sources};
+use crate::algorithm::{Planned, SharedAlgorithm, Sources};
 
-/// The methods of an [`Algorithm`], on jobs as users write them. All but `check` need jobs that have passed it.
+/// The methods of a [`SharedAlgorithm`], on jobs as users write them. All but `check` need jobs that have passed it.
 #[derive(Clone, Copy)]
 pub struct Entry {
     /// What jobs call it.
     pub name: &'static str,
-    pub algorithm: TypeId,
+    pub lanes: usize,
     /// Gives the output's columns.
     pub check: fn(&Job) -> Result<&'static [&'static str], String>,
     pub sweeps: fn(&Job) -> f64,
-    pub is_alike: fn(&Job, &Job) -> bool,
-    pub is_family: fn(&[&Job]) -> bool,
-    /// The program that answers one job, or a family.
+    pub can_share: fn(&[&Job]) -> bool,
+    /// Is also given the width.
+    pub needs: fn(&[&Job], usize) -> Needs,
     pub program: fn(&[&Job]) -> Program,
 }
 
 impl Entry {
-    pub const fn of<A: Algorithm>(name: &'static str) -> Self {
+    pub const fn of<A: SharedAlgorithm>(name: &'static str) -> Self {
         Self {
             name,
-            algorithm: TypeId::of::<A>(),
+            lanes: A::LANES,
             check: check::<A>,
             sweeps: |job| parameters::<A>(job).sweeps(planned_sources(job)),
-            is_alike: |job, other| parameters::<A>(job).is_alike(&parameters(other)),
-            is_family: |jobs| A::is_family(&Vec::from_iter(jobs.iter().copied().map(parameters))),
+            can_share: |jobs| A::can_share(&planned(jobs)),
+            needs: |jobs, width| A::needs(&planned(jobs), width),
             program: program::<A>,
         }
     }
 }
 
+/// Whether two jobs have the same filter and sources.
+pub fn has_same_graph(a: &Job, b: &Job) -> bool {
+    a.filter == b.filter && a.sources == b.sources && a.sources_where == b.sources_where
+}
+
+fn planned<A: SharedAlgorithm>(jobs: &[&Job]) -> Vec<Planned<A>> {
+    let plan = |(position, &job): (usize, &&Job)| Planned {
+        job: parameters(job),
+        is_filtered: job.filter.is_some(),
+        sources: planned_sources(job),
+        first_alike: jobs[..position].iter().position(|other| has_same_graph(other, job)).unwrap_or(position),
+    };
+    jobs.iter().enumerate().map(plan).collect()
+}
+
 /// How many sources to plan for. Nobody knows yet how many a filter will pick, so that counts as enough to fill any
 /// pass's lanes.
-pub fn planned_sources(job: &Job) -> usize {
+fn planned_sources(job: &Job) -> usize {
     const PICKED: usize = 64;
     if job.sources_where.is_some() { PICKED } else { job.sources.as_ref().map_or(0, Vec::len) }
 }
 
-fn check<A: Algorithm>(job: &Job) -> Result<&'static [&'static str], String> {
+fn check<A: SharedAlgorithm>(job: &Job) -> Result<&'static [&'static str], String> {
     let algorithm: A = serde_path_to_error::deserialize(&job.params).map_err(plainly)?;
     let name = &job.algorithm;
     match (A::SOURCES, job.sources.as_deref()) {
@@ -67,28 +81,14 @@ fn plainly(error: impl ToString) -> String {
     text.replace("expected i128", "expected a whole number").replace("expected f64", "expected a number")
 }
 
-fn parameters<A: Algorithm>(job: &Job) -> A {
+fn parameters<A: SharedAlgorithm>(job: &Job) -> A {
     A::deserialize(&job.params).expect("a job is checked before it is planned or run")
 }
 
-fn program<A: Algorithm>(jobs: &[&Job]) -> Program {
+fn program<A: SharedAlgorithm>(jobs: &[&Job]) -> Program {
     let jobs: Arc<[A]> = jobs.iter().copied().map(parameters).collect();
-    Arc::new(move |mut graph| {
+    Box::new(move |graph| {
         let jobs = jobs.clone();
-        Box::pin(async move {
-            let outputs = match &jobs[..] {
-                [job] => vec![job.run(&mut graph).await?],
-                family => A::run_family(family, &mut graph).await?,
-            };
-            for (job, output) in jobs.iter().zip(&outputs) {
-                if output.columns != job.columns().len() {
-                    let names = job.columns();
-                    let reason =
-                        format!("the algorithm names the columns {names:?}, but gives {}", output.columns);
-                    return Err(Error::Failed(reason));
-                }
-            }
-            Ok(outputs)
-        })
+        Box::pin(async move { A::run(&jobs, graph).await })
     })
 }

@@ -1,6 +1,6 @@
 //! The algorithms that jobs name, and the registry in which a binary lists them.
 //!
-//! Each algorithm implements [`Algorithm`] for one job, as its paper has it, and is one line in `registry.rs`. Another
+//! Each algorithm implements [`Algorithm`] for one job or [`SharedAlgorithm`] for many, and is one line in `registry.rs`. Another
 //! crate can add its own with [`Registry::with`]. `docs/writing-an-algorithm.md` walks through one.
 //!
 //! The rest of this crate leads from jobs to the engine: `entry` reads a job's parameters and hides the algorithm's
@@ -24,8 +24,8 @@ mod registry;
 mod scc;
 mod triangles;
 
-pub use algorithm::{Algorithm, Sources};
-pub use pass::{Answer, Input, Outcome};
-pub use phantom_engine::{Budget, Cadence, Copies, Footprint, Keeper, Pass, PassReport, Prices, Step};
+pub use algorithm::{Algorithm, Planned, SharedAlgorithm, Sources};
+pub use pass::Input;
+pub use phantom_engine::{Answer, Budget, Cadence, Copies, Footprint, Keeper, Pass, PassReport, Step, Stop};
 pub use plan::{WIDTHS, same};
 pub use registry::Registry;

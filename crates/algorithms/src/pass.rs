@@ -3,13 +3,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use phantom_engine::{Address, Broken, Found, Output, Pass, PassReport, Runner, Selection, Work};
+use phantom_engine::{Address, Found, JobGraph, MOST_JOBS, Pass, PassReport, Runner, Selection, Stop};
 use phantom_format::columns::Bitmap;
 use phantom_format::jobs::Job;
 
-use crate::entry::{Entry, planned_sources};
-use crate::plan::{families, input_bytes, pick, same};
 use crate::registry::Registry;
 
 /// A job, with what this node has looked up for it.
@@ -24,108 +21,43 @@ pub struct Input {
     pub source_set: Option<Vec<Bitmap>>,
 }
 
-/// What a pass made on one node.
-pub struct Outcome {
-    /// Each job's output, or why it has none. Every node gives the same reasons.
-    pub answers: Vec<Result<Answer, String>>,
-    /// What it cost.
-    pub report: PassReport,
-}
-
-/// One job's output on one node.
-#[derive(Clone, Debug)]
-pub struct Answer {
-    /// An encoded part for each of the node's shards.
-    pub parts: Vec<Bytes>,
-    /// The rows in those parts.
-    pub rows: u64,
-    /// The keys of the sources that the job chose for itself.
-    pub sampled: Vec<i64>,
-    /// How many iterations ran, if the job left that open.
-    pub iterations: Option<u64>,
-}
-
-impl From<&Output> for Answer {
-    fn from(output: &Output) -> Self {
-        let (rows, parts): (Vec<u64>, _) = output.parts().into_iter().unzip();
-        Self {
-            parts,
-            rows: rows.iter().sum(),
-            sampled: output.sampled.clone(),
-            iterations: output.iterations,
-        }
-    }
-}
-
 impl Registry {
-    /// Runs a pass of jobs that [can share](Self::can_share) one, on this node.
-    pub async fn run(self, mut pass: Pass, inputs: Vec<Input>) -> Result<Outcome, Broken> {
-        let mut distinct: Vec<&Input> = Vec::new();
-        let mut positions = Vec::new();
-        for input in &inputs {
-            let earlier = distinct.iter().position(|other| same(&other.job, &input.job));
-            positions.push(earlier.unwrap_or(distinct.len()));
-            distinct.extend(earlier.is_none().then_some(input));
-        }
-        let jobs: Vec<&Job> = distinct.iter().map(|input| &input.job).collect();
-        pass.budget.bytes = pass.budget.bytes.saturating_sub(input_bytes(&jobs, &pass.budget.census));
-        let mut runner = Runner::new(pass);
-        let answers = match self.checked_all(&jobs) {
-            Ok(entry) => run_distinct(&mut runner, entry, &distinct).await?,
-            Err(reason) => vec![Err(reason); distinct.len()],
+    /// Runs a pass of jobs that [can share](Self::can_share) one, on this node. The pass's keeper gets their answers.
+    pub async fn run(self, mut pass: Pass, inputs: Vec<Input>) -> Result<PassReport, Stop> {
+        let jobs: Vec<&Job> = inputs.iter().map(|input| &input.job).collect();
+        let entry = match self.checked_all(&jobs) {
+            Ok(entry) if jobs.len() <= MOST_JOBS => entry,
+            refused => {
+                let reason = refused.err().unwrap_or_else(|| format!("a pass has at most {MOST_JOBS} jobs"));
+                for job in 0..jobs.len() {
+                    pass.keeper.answer(job, Err(reason.clone())).await;
+                }
+                return Ok(PassReport::default());
+            }
         };
-        let answers = positions.into_iter().map(|position| answers[position].clone()).collect();
-        Ok(Outcome { answers, report: runner.finish() })
-    }
-}
+        pass.budget.width = pass.budget.width.min(entry.lanes);
+        let reserved = self.footprint(&jobs, &pass.budget.census, pass.copies, pass.budget.width).total();
+        let mut runner = Runner::join(pass).await?;
 
-async fn run_distinct(
-    runner: &mut Runner,
-    entry: &Entry,
-    inputs: &[&Input],
-) -> Result<Vec<Result<Answer, String>>, Broken> {
-    let jobs: Vec<&Job> = inputs.iter().map(|input| &input.job).collect();
-    let families = families(entry, &jobs);
-    // The jobs of a family have the same filter and sources, so the first speaks for all.
-    let firsts: Vec<&Input> = families.iter().map(|family| inputs[family[0]]).collect();
-    let selections = select(runner, &firsts);
-    let sources = locate(runner, &firsts, &selections).await?;
-
-    let mut answers = vec![Err(format!("{} gave the job no output", entry.name)); jobs.len()];
-    let mut running = Vec::new();
-    let mut work = Vec::new();
-    for ((family, selection), sources) in families.iter().zip(selections).zip(sources) {
-        match sources {
-            Ok(sources) => {
-                let (selection, source_set) = select_sources(runner, inputs[family[0]], selection).await?;
-                let jobs = pick(&jobs, family);
-                work.push(Work {
-                    program: (entry.program)(&jobs),
-                    selection,
-                    sources,
-                    source_set,
-                    planned_sources: planned_sources(jobs[0]),
-                    outputs: jobs.len(),
-                    sweeps: jobs.iter().map(|job| (entry.sweeps)(job)).fold(0.0, f64::max),
-                });
-                running.push(family);
-            }
-            Err(reason) => family.iter().for_each(|&job| answers[job] = Err(reason.clone())),
+        let selections = select(&mut runner, &inputs);
+        let sources = locate(&mut runner, &inputs, &selections).await?;
+        let mut graphs = Vec::new();
+        for ((input, selection), sources) in inputs.iter().zip(selections).zip(sources) {
+            let (selection, source_set) = select_sources(&mut runner, input, selection).await?;
+            graphs.push(JobGraph {
+                selection,
+                source_set,
+                columns: (entry.check)(&input.job).unwrap_or_default(),
+                failure: sources.as_ref().err().cloned(),
+                sources: sources.unwrap_or_else(|_| Some(Arc::default())),
+            });
         }
+        runner.run(&(entry.program)(&jobs), graphs, reserved).await
     }
-    for (family, result) in running.into_iter().zip(runner.run(&work).await?) {
-        match result {
-            Ok(outputs) => {
-                family.iter().zip(&outputs).for_each(|(&job, output)| answers[job] = Ok(output.into()))
-            }
-            Err(reason) => family.iter().for_each(|&job| answers[job] = Err(reason.clone())),
-        }
-    }
-    Ok(answers)
 }
 
 /// Each job's graph. Jobs with the same filter get the same one, which the engine notices.
-fn select(runner: &mut Runner, inputs: &[&Input]) -> Vec<Selection> {
+fn select(runner: &mut Runner, inputs: &[Input]) -> Vec<Selection> {
     let mut selections: Vec<Selection> = Vec::new();
     for (position, input) in inputs.iter().enumerate() {
         let earlier = inputs[..position].iter().position(|other| other.job.filter == input.job.filter);
@@ -143,7 +75,7 @@ async fn select_sources(
     runner: &mut Runner,
     input: &Input,
     graph: Selection,
-) -> Result<(Selection, Option<Selection>), Broken> {
+) -> Result<(Selection, Option<Selection>), Stop> {
     let Some(shards) = &input.source_set else { return Ok((graph, None)) };
     let sources = runner.select(Some(shards));
     let first_here =
@@ -153,20 +85,20 @@ async fn select_sources(
 }
 
 /// A job's distinct sources if it names any, or the message about the source that fails it.
-type Located = Result<Option<Vec<Address>>, String>;
+type Located = Result<Option<Arc<[Address]>>, String>;
 
 async fn locate(
     runner: &mut Runner,
-    inputs: &[&Input],
+    inputs: &[Input],
     selections: &[Selection],
-) -> Result<Vec<Located>, Broken> {
+) -> Result<Vec<Located>, Stop> {
     let mut places = Vec::new();
     for (input, selection) in inputs.iter().zip(selections) {
         places.extend(input.sources.iter().map(|&place| (place, selection)));
     }
     let mut found = runner.locate(&places).await?.into_iter();
 
-    let check = |input: &&Input| {
+    let check = |input: &Input| {
         let Some(ids) = &input.job.sources else { return Ok(None) };
         let of_job: Vec<_> = found.by_ref().take(input.sources.len()).collect();
         let sources = ids.iter().zip(of_job).map(|(id, found)| match found {

@@ -2,20 +2,20 @@
 
 use phantom_format::jobs::Job;
 
-use crate::algorithm::Algorithm;
+use crate::algorithm::{Algorithm, Alone, SharedAlgorithm};
 use crate::entry::Entry;
 
 const STANDARD: &[Entry] = &[
-    Entry::of::<crate::bfs::Bfs>("bfs"),
-    Entry::of::<crate::cc::Components>("cc"),
-    Entry::of::<crate::kcore::Cores>("kcore"),
-    Entry::of::<crate::pagerank::PageRank>("pagerank"),
-    Entry::of::<crate::betweenness::Betweenness>("betweenness"),
-    Entry::of::<crate::communities::Communities>("communities"),
-    Entry::of::<crate::scc::StrongComponents>("scc"),
-    Entry::of::<crate::degree::Degrees>("degree"),
-    Entry::of::<crate::triangles::Triangles>("triangles"),
-    Entry::of::<crate::cycles::Cycles>("cycles"),
+    Entry::of::<Alone<crate::bfs::Bfs>>("bfs"),
+    Entry::of::<Alone<crate::cc::Components>>("cc"),
+    Entry::of::<Alone<crate::kcore::Cores>>("kcore"),
+    Entry::of::<Alone<crate::pagerank::PageRank>>("pagerank"),
+    Entry::of::<Alone<crate::betweenness::Betweenness>>("betweenness"),
+    Entry::of::<Alone<crate::communities::Communities>>("communities"),
+    Entry::of::<Alone<crate::scc::StrongComponents>>("scc"),
+    Entry::of::<Alone<crate::degree::Degrees>>("degree"),
+    Entry::of::<Alone<crate::triangles::Triangles>>("triangles"),
+    Entry::of::<Alone<crate::cycles::Cycles>>("cycles"),
 ];
 
 /// A set of named algorithms. A process builds one when it starts, and keeps it until it ends.
@@ -28,11 +28,16 @@ impl Registry {
         Self(STANDARD)
     }
 
-    /// Adds an algorithm.
+    /// Adds an algorithm for one job.
     ///
     /// # Panics
     /// If the name is taken.
     pub fn with<A: Algorithm>(self, name: &'static str) -> Self {
+        self.with_shared::<Alone<A>>(name)
+    }
+
+    /// As [`with`](Self::with), for an algorithm that answers several jobs together.
+    pub fn with_shared<A: SharedAlgorithm>(self, name: &'static str) -> Self {
         assert!(self.names().all(|taken| taken != name), "two algorithms are called {name:?}");
         Self([self.0, &[Entry::of::<A>(name)]].concat().leak())
     }

@@ -29,7 +29,6 @@ impl Algorithm for StrongComponents {
         let least_in_giant = graph.reduce(&giant, |v| Min(v.key())).await?;
 
         // A vertex that no round puts in a larger component is one by itself.
-        graph.alone().await?;
         let least = graph.field();
         graph.vertex_map(&vertices, |v| {
             least.set(v, if giant.contains(v) { least_in_giant } else { Min(v.key()) });

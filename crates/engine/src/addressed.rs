@@ -1,25 +1,26 @@
 //! Supersteps whose messages go to any vertex, by its address.
 //!
 //! Each thread lists its messages and sorts them by destination, so that those for one vertex become one and a batch
-//! holds ascending numbers. A message to an address that no vertex of the running tasks has is dropped.
+//! holds ascending numbers. A message to an address that no vertex has is dropped.
 
 use std::cell::Cell;
 
 use bytemuck::Pod;
 use parking_lot::Mutex;
 use phantom_layout::{Address, Numbering};
-use phantom_transport::{Broken, Exchange};
+use phantom_transport::Exchange;
 
 use crate::bits::Bits;
 use crate::channel::{Traffic, WORTH_FORKING};
-use crate::engine::{Engine, Tally};
-use crate::merge::Merge;
+use crate::engine::Engine;
+use crate::error::Result;
+use crate::merge::{Merge, Or};
 use crate::scatter::{Sink, Staging, Stripes};
 use crate::state::Field;
 use crate::vertex::{Context, Vertex};
 use crate::wire::Batch;
 
-/// Where a vertex's master is in the whole layout. Only its own node knows its number in a compact copy.
+/// Where a vertex's master is.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Location {
     rank: u32,
@@ -50,8 +51,8 @@ pub(crate) async fn send_to<M: Merge>(
     set: &Bits,
     message: impl Fn(Vertex) -> (Address, M) + Sync,
     into: &Field<M>,
-) -> Result<(), Broken> {
-    if engine.begin().await.is_some() {
+) -> Result<()> {
+    if engine.begin::<()>().await?.is_some() {
         return Ok(());
     }
     let context = engine.context.clone();
@@ -69,7 +70,7 @@ pub(crate) async fn send_to<M: Merge>(
             location == kept_location
         });
     });
-    let tally = engine.tally();
+    let tally = engine.tally(());
     let groups = groups(&lists, Batch::<M>::MOST);
     let sending = Sending { groups, into, context: &context, stripes: &engine.stripes };
     let total = engine.channel.exchange(&sending, &[tally]).await?;
@@ -101,13 +102,11 @@ impl<M: Merge> Sink for MergeInto<'_, M> {
 
 impl<M: Merge> Sending<'_, M> {
     fn deliver(&self, batch: &Batch<M>) {
-        // SAFETY: the pass's lock is held, and a cell is touched only with its stripe locked.
+        // SAFETY: no vertex is lent, and a cell is touched only with its stripe locked.
         let cells = unsafe { self.into.share(self.context) };
         let mut staging = Staging::to(MergeInto { cells, values: &batch.values }, Some(self.stripes));
-        for (position, &whole_number) in batch.slots.iter().enumerate() {
-            if let Some(master) = self.context.find(whole_number as usize) {
-                staging.add(true, master, position);
-            }
+        for (position, &master) in batch.slots.iter().enumerate() {
+            staging.add(true, master as usize, position);
         }
     }
 }
@@ -146,9 +145,9 @@ pub(crate) async fn read<T: Pod + Send + Sync>(
     address: impl Fn(Vertex) -> Address + Sync,
     from: &Field<T>,
     into: &Field<T>,
-) -> Result<(), Broken> {
+) -> Result<()> {
     assert!(!from.is(into), "a field is not read while it is written");
-    if engine.begin().await.is_some() {
+    if engine.begin::<()>().await?.is_some() {
         return Ok(());
     }
     let context = engine.context.clone();
@@ -160,9 +159,9 @@ pub(crate) async fn read<T: Pod + Send + Sync>(
     lists.retain(|list| !list.is_empty());
     context.workers.map(&mut lists, |list| list.sort_unstable());
     let asking = Asking { groups: groups(&lists, Batch::<T>::MOST), questions: Mutex::default() };
-    engine.channel.exchange::<Tally>(&asking, &[]).await?;
+    engine.channel.exchange::<Or<u8>>(&asking, &[]).await?;
 
-    let tally = engine.tally();
+    let tally = engine.tally(());
     let questions = asking.questions.into_inner();
     let replying = Replying { groups: asking.groups, questions, from, into, context: &context };
     let total = engine.channel.exchange(&replying, &[tally]).await?;
@@ -256,9 +255,8 @@ impl<T: Pod + Send + Sync> Traffic for Replying<'_, T> {
         // SAFETY: nothing writes the field that is being read.
         let from = unsafe { self.from.share(self.context) };
         batch.clear(*group);
-        for (position, &whole_number) in masters.iter().enumerate() {
-            let master = self.context.find(whole_number as usize);
-            batch.push(position, master.map_or(T::zeroed(), |master| from[master].get()));
+        for (position, &master) in masters.iter().enumerate() {
+            batch.push(position, from[master as usize].get());
         }
         if *rank == exchange.rank() { self.deliver(batch) } else { batch.send(*rank, exchange) }
     }

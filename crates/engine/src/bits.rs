@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use phantom_runtime::{Workers, prefetch};
+use phantom_runtime::Workers;
 
 use crate::cells::Words;
 
@@ -60,13 +60,6 @@ impl Bits {
         // writes that word.
         let word = unsafe { self.words.get_unchecked(master / 64).as_ptr().read() };
         word >> (master % 64) & 1 == 1
-    }
-
-    /// Starts loading the cache line after that of a bit. A sweep for many tasks reads too many sets for the processor
-    /// to foresee that.
-    #[inline(always)]
-    pub fn prefetch_after(&self, bit: usize) {
-        prefetch(&self.words, bit / 64 + 8);
     }
 
     /// The word that holds a bit.

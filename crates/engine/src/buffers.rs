@@ -1,11 +1,10 @@
 //! The memory that a superstep along the edges works in.
 
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use crate::bits::{BLOCK, Bits};
-use crate::cells::{Cells, Words};
-use crate::update::Update;
+use crate::bits::Bits;
+use crate::cells::Cells;
+use crate::merge::Merge;
 use crate::vertex::Context;
 
 /// A push merges into mirrors' inboxes only updates smaller than this. Wider ones would take more memory than
@@ -13,19 +12,15 @@ use crate::vertex::Context;
 pub(crate) const TOO_WIDE_TO_MERGE: usize = 64;
 
 /// An outbox and an inbox for every proxy. Those of mirrors cost nothing until a superstep uses them.
-pub(crate) struct Buffers<U: Update> {
+pub(crate) struct Buffers<U: Merge> {
     /// By proxy: what a master sends, or a read copy of what a remote vertex sends.
-    pub outbox: Cells<U::Wire>,
+    pub outbox: Cells<U>,
     /// The proxies whose outbox counts.
     pub sending: Bits,
     /// By proxy: the merged updates for a master, or for the remote vertex behind a merging mirror.
     pub inbox: Cells<U>,
     /// The proxies whose inbox counts. After those, each side's terminals that have something to send.
     pub reached: Bits,
-    /// By block: the words whose masters last sent in every lane whose graph has them.
-    pub settled: Words,
-    /// The masters that are a target in any lane, once a superstep has needed that.
-    pub targets: OnceLock<Bits>,
     /// For each side, how many mirrors have used their outbox.
     pub mirrors_copying: [AtomicUsize; 2],
     /// For each side, how many mirrors have used their inbox.
@@ -33,7 +28,7 @@ pub(crate) struct Buffers<U: Update> {
     masters: usize,
 }
 
-impl<U: Update> Buffers<U> {
+impl<U: Merge> Buffers<U> {
     /// Whether merging mirrors hold updates of this type.
     pub const MERGED_IN_PLACE: bool = size_of::<U>() < TOO_WIDE_TO_MERGE;
 
@@ -46,8 +41,6 @@ impl<U: Update> Buffers<U> {
             sending: Bits::with_workers(proxies, &context.workers),
             inbox: Cells::unzeroed(proxies, masters, &context.workers, &context.pool),
             reached: Bits::with_workers(proxies + terminals, &context.workers),
-            settled: Words::zeroed(masters.div_ceil(BLOCK), &context.workers),
-            targets: OnceLock::new(),
             mirrors_copying: Default::default(),
             mirrors_merging: Default::default(),
             masters,
@@ -58,7 +51,7 @@ impl<U: Update> Buffers<U> {
     pub fn size(&self) -> usize {
         let with =
             |mirrors: &[AtomicUsize; 2]| self.masters + mirrors[0].load(Relaxed) + mirrors[1].load(Relaxed);
-        with(&self.mirrors_copying) * size_of::<U::Wire>()
+        with(&self.mirrors_copying) * size_of::<U>()
             + with(&self.mirrors_merging) * size_of::<U>()
             + self.sending.size()
             + self.reached.size()

@@ -14,30 +14,6 @@ pub(crate) const AHEAD: usize = 48;
 
 pub(crate) const CACHE_LINE: usize = 64;
 
-/// The masters that one task of a sweep visits before the next has its turn. Their mailbox rows fit in a core's cache.
-pub(crate) const RUN: usize = 128;
-
-/// Starts loading what a sweep will want in its next run, given what it wants now.
-///
-/// The processor would not foresee it: a sweep for many tasks reads a little of each of very many arrays.
-#[inline(always)]
-pub(crate) fn prefetch_next_run<T>(item: NonNull<T>) {
-    prefetch_far(item.as_ptr().wrapping_add(RUN).cast());
-}
-
-/// Starts loading any address into the second-level cache, which leaves the first to what is wanted sooner.
-#[inline(always)]
-pub(crate) fn prefetch_far(address: *const u8) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: a prefetch is only a hint, and may name any address.
-    unsafe {
-        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T1>(address.cast());
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = address;
-}
-
 /// Arrays below this many bytes come from the heap. A pass has hundreds of them, and a mapping costs whole pages.
 const SMALLEST_MAPPING: usize = 64 << 10;
 
@@ -51,16 +27,12 @@ const ZEROED_TOGETHER: usize = 1 << 19;
 
 /// The mappings that a pass has freed, kept for its next containers of the same size.
 ///
-/// Tasks that follow one another make the same containers, and zeroing a mapping costs a fraction of faulting a new
+/// Jobs that follow one another make the same containers, and zeroing a mapping costs a fraction of faulting a new
 /// one in. The pool is emptied whenever it has no match, so it never raises the peak of the pass's arrays.
 #[derive(Clone, Default)]
 pub(crate) struct Pool(Arc<Mutex<Vec<Pages<u8>>>>);
 
 impl Pool {
-    pub fn clear(&self) {
-        self.0.lock().clear();
-    }
-
     fn take(&self, bytes: usize) -> Option<Pages<u8>> {
         let mut free = self.0.lock();
         let position = free.iter().position(|pages| pages.len() == bytes);
@@ -141,12 +113,6 @@ impl<T: Pod> Cells<T> {
 
     pub fn len(&self) -> usize {
         self.items.len()
-    }
-
-    /// The address of the first item, which may be written through under the rule of [`share`](Self::share).
-    #[inline]
-    pub fn start(&self) -> NonNull<T> {
-        self.items.cast()
     }
 
     /// This thread's view of the array.

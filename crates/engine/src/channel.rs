@@ -5,7 +5,7 @@ use std::time::Duration;
 use phantom_bsp::Driver;
 pub(crate) use phantom_bsp::Traffic;
 use phantom_format::pass::{PassReport, Step};
-use phantom_transport::{Broken, Exchange, Merge as MergeBytes};
+use phantom_transport::{Broken, Exchange};
 use tokio::time::Instant;
 
 use crate::merge::{Merge, merge_bytes};
@@ -48,14 +48,13 @@ impl Channel {
         Self { driver, report: PassReport::default(), began: now, step_began: now }
     }
 
-    /// Merges values, item by item, across the cluster.
+    /// Merges values, item by item, across the cluster. It takes a barrier for each 32 KiB of them.
     pub async fn reduce<M: Merge>(&mut self, values: &[M]) -> Result<Vec<M>, Broken> {
-        self.exchange(&Silence, values).await
-    }
-
-    /// As [`reduce`](Self::reduce), for values of a type that only `merge` knows.
-    pub async fn reduce_bytes(&mut self, values: Vec<u8>, merge: MergeBytes) -> Result<Vec<u8>, Broken> {
-        self.run(&Silence, values, merge).await
+        let mut total = Vec::with_capacity(values.len());
+        for chunk in values.chunks((32usize << 10).div_ceil(size_of::<M>())) {
+            total.extend(self.exchange(&Silence, chunk).await?);
+        }
+        Ok(total)
     }
 
     /// Sends and receives all of the traffic, and merges `values` across the cluster at its barrier.
@@ -64,19 +63,11 @@ impl Channel {
         traffic: &impl Traffic,
         values: &[M],
     ) -> Result<Vec<M>, Broken> {
-        let total = self.run(traffic, bytemuck::cast_slice(values).to_vec(), merge_bytes::<M>).await?;
-        Ok(bytemuck::pod_collect_to_vec(&total))
-    }
-
-    async fn run(
-        &mut self,
-        traffic: &impl Traffic,
-        values: Vec<u8>,
-        merge: MergeBytes,
-    ) -> Result<Vec<u8>, Broken> {
         // A pass is stopped at an await, and one with no peer to wait for would never reach any.
         tokio::task::yield_now().await;
-        self.driver().superstep(traffic, values, merge).await
+        let values = bytemuck::cast_slice(values).to_vec();
+        let total = self.driver().superstep(traffic, values, merge_bytes::<M>).await?;
+        Ok(bytemuck::pod_collect_to_vec(&total))
     }
 
     fn driver(&mut self) -> &mut Driver {

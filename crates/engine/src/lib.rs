@@ -39,18 +39,20 @@
 //! 1. What it knows of a vertex lives in a container that the graph made, such as a [`Field`] or a [`VertexSet`].
 //! 2. It decides what to do next only from its parameters and from what the graph's `async` methods return, which is
 //!    the same on every node.
-//! 3. On the empty graph it makes all the containers that it ever holds together.
+//! 3. On the empty graph it makes all the containers that it ever holds together, since memory is reserved by that.
 //!
-//! In return it knows nothing of placement, threads, other jobs, number formats, memory or failures.
+//! In return it knows nothing of placement, threads, memory or failures.
+//!
+//! A program may also answer up to [`MOST_JOBS`] together, and give each a [lane](LaneMask) of what its vertices hold
+//! and send, so that one pass over the edges serves them all. It then declares its [`Needs`] in place of rule 3.
 //!
 //! # How the parts fit
 //!
-//! - `run` starts a pass's programs, in `stages` of like subgraphs, and `graph` is what they call.
-//! - `tasks` runs them in lockstep, and serves their like requests with one barrier.
-//! - `state` and `mailbox` are the containers. `numbers` chooses how real numbers are stored, `rehearsal`, `meter` and
-//!   `footprint` derive the memory that a pass needs, and `checkpoint` saves and replays it.
+//! - `run` starts a pass's program, and `graph` is what that calls.
+//! - `state` has the containers. `footprint` says what memory they need, which `rehearsal` and `meter` can find out, and
+//!   `checkpoint` saves and replays them.
 //! - `edge_map`, `sparse_push` and `addressed` are the supersteps, over `scatter`, `wire` and `channel`.
-//! - `sweep`, `shard` and `vertex` lend vertices to threads, under the lock that guards `engine`.
+//! - `sweep`, `shard` and `vertex` lend vertices to threads, on behalf of `engine`.
 
 mod addressed;
 mod bits;
@@ -65,46 +67,42 @@ mod engine;
 mod error;
 mod footprint;
 mod graph;
-mod mailbox;
+mod lanes;
 mod merge;
 mod meter;
 mod numbers;
 mod pass;
 mod plan;
-mod program;
 mod records;
 mod rehearsal;
 mod run;
 mod scatter;
 mod shard;
 mod sparse_push;
-mod stages;
 mod state;
 mod sweep;
-mod tasks;
 #[cfg(test)]
 mod tests;
-mod update;
 mod vertex;
 mod wire;
 
 pub use direction::Direction;
-pub use error::{Error, Result};
-pub use footprint::{Demand, Footprint, Needs};
-pub use graph::{Graph, Key, Output, OutputCell, OutputRow, OutputValue, Search};
-pub use mailbox::{Mailbox, Message};
-pub use merge::{Max, Merge, Min, Sum};
-pub use numbers::{Probability, Real};
-pub use pass::{Budget, Cadence, Keeper, Pass, Prices};
+pub use error::{Error, Result, Stop};
+pub use footprint::{Cost, Footprint, Needs};
+pub use graph::{Graph, Key, Loop, Output, OutputCell, OutputRow, OutputValue, Search};
+pub use lanes::{LaneMask, ones};
+pub use merge::{Max, Merge, Min, Or, Sum};
+pub use numbers::Real;
+pub use pass::{Answer, Budget, Cadence, Keeper, Pass};
 pub use phantom_format::pass::{Copies, PassReport, Step};
 pub use phantom_layout::{Address, Degree};
 pub use phantom_transport::Broken;
-pub use program::Program;
 pub use records::{Records, replicate_records};
 pub use rehearsal::rehearse;
-pub use run::{Found, Runner, Selection, Work};
+pub use run::{Found, JobGraph, MOST_JOBS, Program, Runner, Selection};
 pub use sparse_push::{Edges, Protocol, Pushed};
 pub use state::{
-    Aggregator, Counters, Field, Items, Levels, List, Row, Stack, Table, Value, VertexSet, Vertices,
+    Aggregator, Counters, Field, Items, Levels, List, Mailbox, Message, Row, Stack, Table, VertexSet,
+    Vertices,
 };
 pub use vertex::Vertex;

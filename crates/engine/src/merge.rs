@@ -35,8 +35,7 @@ pub(crate) fn mask_of(condition: bool) -> u64 {
     mask
 }
 
-/// Merged by adding. To send real numbers along edges, see [`Probability`](crate::Probability) and
-/// [`Real`](crate::Real), which take half the bytes.
+/// Merged by adding.
 #[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
 #[repr(transparent)]
 pub struct Sum<T>(pub T);
@@ -50,6 +49,28 @@ pub struct Min<T>(pub T);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
 #[repr(transparent)]
 pub struct Max<T>(pub T);
+
+/// Merged bit by bit, so that a lane is set if it is set in any.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
+#[repr(transparent)]
+pub struct Or<T>(pub T);
+
+/// Carries nothing.
+impl Merge for () {
+    const NOTHING: Self = ();
+
+    fn merge(self, (): Self) {}
+}
+
+/// Merged item by item.
+impl<M: Merge, const N: usize> Merge for [M; N] {
+    const NOTHING: Self = [M::NOTHING; N];
+
+    #[inline]
+    fn merge(self, other: Self) -> Self {
+        std::array::from_fn(|i| self[i].merge(other[i]))
+    }
+}
 
 macro_rules! merge {
     ($type:ty, $nothing:expr, $merge:expr) => {
@@ -75,6 +96,10 @@ merge!(Min<[u64; 3]>, [u64::MAX; 3], Ord::min);
 merge!(Max<u32>, 0, Ord::max);
 merge!(Max<u64>, 0, Ord::max);
 merge!(Max<i64>, i64::MIN, Ord::max);
+merge!(Or<u8>, 0, std::ops::BitOr::bitor);
+merge!(Or<u16>, 0, std::ops::BitOr::bitor);
+merge!(Or<u32>, 0, std::ops::BitOr::bitor);
+merge!(Or<u64>, 0, std::ops::BitOr::bitor);
 
 /// Merges two lists of values item by item, in the form in which a barrier carries them.
 #[expect(clippy::ptr_arg, reason = "the transport lets a merge change the length")]

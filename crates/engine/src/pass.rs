@@ -25,37 +25,19 @@ pub struct Pass {
     pub cadence: Cadence,
     /// A checkpoint of the same jobs to start from, one part for each of its shards.
     pub resume: Option<Vec<Bytes>>,
-    /// Who is told of progress and given checkpoints.
+    /// Who is told of progress, and given answers and checkpoints.
     pub keeper: Arc<dyn Keeper>,
 }
 
-/// What a pass was granted, and what its stages are planned by. Every node must be given the same.
+/// What a pass was granted. Every node must be given the same.
 #[derive(Clone, Copy, Debug)]
 pub struct Budget {
-    /// The most tasks that may run at once. A pass that resumes keeps the width that it had.
+    /// The most lanes that may run at once. A pass that resumes must be given the width that it had.
     pub width: usize,
-    /// The memory of the pass on each node. What its [`Footprint`](crate::Footprint) at that width turns out not to
-    /// need may go to compact copies of the layout.
+    /// The memory of the pass on each node. What its [`Footprint`](crate::Footprint) leaves of it may buy speed.
     pub bytes: u64,
     /// The census of the fullest node.
     pub census: Census,
-    /// What the two ways of splitting the pass cost.
-    pub prices: Prices,
-}
-
-/// Costs in *sweeps*. One sweep is a dense superstep of one job over the whole snapshot, without its barriers.
-#[derive(Clone, Copy, Debug)]
-pub struct Prices {
-    /// The barriers that go with a sweep.
-    pub barriers: f64,
-    /// Making a compact copy that keeps every vertex.
-    pub copy: f64,
-}
-
-impl Default for Prices {
-    fn default() -> Self {
-        Self { barriers: 0.0, copy: 2.0 }
-    }
 }
 
 /// How often a pass saves its state.
@@ -68,10 +50,31 @@ pub enum Cadence {
     Every(u64),
 }
 
+/// One job's output on one node.
+#[derive(Clone, Debug)]
+pub struct Answer {
+    /// An encoded part for each of the node's shards.
+    pub parts: Vec<Bytes>,
+    /// The rows in those parts.
+    pub rows: u64,
+    /// The keys of the sources that the job chose for itself.
+    pub sampled: Vec<i64>,
+    /// How many iterations ran, if the job left that open.
+    pub iterations: Option<u64>,
+}
+
 /// Whoever runs a pass, as the engine sees them.
 pub trait Keeper: Send + Sync {
     /// Tells how many supersteps have ended.
     fn progress(&self, superstep: u64);
+
+    /// A bit for each job whose answer is no longer wanted. The nodes need not learn of it at the same time.
+    fn withdrawn(&self) -> u64;
+
+    /// Starts storing a job's output in the background, or reports why it has none. Every node gives the same jobs and
+    /// reasons in the same order, and leaves out those that had ended when the checkpoint that it resumed from was made.
+    /// The future ends when the output no longer takes memory; the engine may drop it sooner.
+    fn answer(&self, job: usize, answer: Result<Answer, String>) -> BoxFuture<'static, ()>;
 
     /// Starts storing the state after a superstep, one part for each of the node's shards, in the background. The
     /// future ends when the parts are on two machines or that has failed; the engine may drop it sooner.

@@ -4,57 +4,40 @@ use std::sync::{Arc, LazyLock};
 
 use futures::FutureExt;
 use phantom_format::pass::Copies;
-use phantom_layout::{Assignment, Layout, Mirroring};
+use phantom_layout::{Assignment, Census, Layout, Mirroring};
 use phantom_runtime::Workers;
 
 use crate::checkpoint::Checkpoints;
 use crate::confinement::Subgraph;
 use crate::engine::Engine;
-use crate::footprint::{Attempt, Needs};
-use crate::graph::{Allowance, JobSetup};
-use crate::meter::Meter;
-use crate::numbers::Format;
-use crate::program::{Outcome, Program, starter};
-use crate::tasks::{Ending, Scheduler, Session};
+use crate::error::Result;
+use crate::footprint::Needs;
+use crate::graph::Graph;
+use crate::pass::Budget;
+use crate::run::{JobGraph, Selection};
 use crate::vertex::Context;
 
-/// A rehearsal is cut short after this many turns. That is more than the narrow format lasts for in a loop that
-/// takes three turns a superstep.
-const REHEARSED_TURNS: u64 = 128;
+/// The bytes that a row of output is taken to need if the rehearsal ended before the program made any.
+const WIDEST_ROW: usize = 8;
 
-/// Finds out what a program needs, by running it on the empty graph and watching which containers it makes.
+/// Finds out what a program for one job needs, by running it on the empty graph and watching which containers it makes.
 ///
-/// It takes microseconds and no network. The program is then held to what it was seen to use.
-pub fn rehearse(program: &Program, is_filtered: bool, has_sources: bool) -> Needs {
-    let mut attempts = Vec::new();
-    for format in Format::ALL {
-        let job = Meter::default();
-        let source = Meter::default();
-        let session = Session::new(empty_engine());
-        let setup = JobSetup {
-            subgraph: Subgraph { vertices: session.context.vertices.clone(), is_whole: !is_filtered },
-            session: session.clone(),
-            format,
-            sources: has_sources.then(Arc::default),
-            source_set: None,
-            allowance: Allowance::Measured { job: job.clone(), source: source.clone() },
-            is_forked: false,
-        };
-        let scheduler = Scheduler::new(session, [starter(program.clone(), setup, Outcome::default())], 1);
-        let ending = scheduler.run(REHEARSED_TURNS).now_or_never();
-        if ending.expect("a program waits only for its graph") == Ok(Ending::TooCoarse)
-            || Some(format) < job.reading().narrowest_format
-        {
-            continue;
-        }
-        let attempt = Attempt { format, job: job.reading(), source: source.reading() };
-        let widest_format = attempt.job.widest_format.max(attempt.source.widest_format);
-        attempts.push(attempt);
-        if widest_format <= Some(format) {
-            break;
-        }
-    }
-    Needs { attempts }
+/// It takes microseconds and no network. A program that later holds more goes on, for as long as its node has room.
+pub fn rehearse<T>(
+    program: impl AsyncFnOnce(&mut Graph) -> Result<T>,
+    is_filtered: bool,
+    has_sources: bool,
+) -> Needs {
+    let engine = empty_engine();
+    let subgraph = Subgraph { vertices: engine.context.vertices.clone(), is_whole: !is_filtered };
+    let sources = has_sources.then(Arc::default);
+    let job =
+        JobGraph { selection: Selection(subgraph), sources, source_set: None, columns: &[], failure: None };
+    let budget = Budget { width: 1, bytes: 0, census: Census::default() };
+    let mut graph = Graph::new(engine, vec![job], None, budget, 0);
+    let has_ended = matches!(program(&mut graph).now_or_never(), Some(Ok(_)));
+    let needs = graph.meter.peak();
+    if has_ended { needs } else { needs.max(Needs { row_bytes: WIDEST_ROW, ..Needs::default() }) }
 }
 
 fn empty_engine() -> Engine {

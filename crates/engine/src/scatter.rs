@@ -12,7 +12,7 @@ use phantom_runtime::prefetch;
 use crate::bits::Bits;
 use crate::buffers::Buffers;
 use crate::cells::AHEAD;
-use crate::update::Update;
+use crate::merge::Merge;
 
 /// Proxies go to the stripes in runs of this many: one cache line of their bits.
 const RUN: usize = 512;
@@ -105,31 +105,27 @@ impl<S: Sink> Drop for Staging<'_, S> {
 /// Merges `values[value]` into a proxy's inbox, and marks the proxy as reached.
 pub(crate) type Scatter<'a, U> = Staging<'a, Inboxes<'a, U>>;
 
-pub(crate) struct Inboxes<'a, U: Update> {
+pub(crate) struct Inboxes<'a, U: Merge> {
     inbox: &'a [Cell<U>],
     reached: &'a Bits,
     /// Empty if the scatter only marks proxies as reached.
-    values: &'a [Cell<U::Wire>],
+    values: &'a [Cell<U>],
 }
 
-impl<'a, U: Update> Scatter<'a, U> {
+impl<'a, U: Merge> Scatter<'a, U> {
     /// Scatters from `values`. With none, it only marks proxies as reached, and those may lie beyond the inboxes.
     ///
     /// # Safety
     /// While it lives, other threads may touch the inboxes that it fills only through scatters with the same
     /// `stripes`, and not at all if that is `None`.
-    pub unsafe fn new(
-        buffers: &'a Buffers<U>,
-        values: &'a [Cell<U::Wire>],
-        stripes: Option<&'a Stripes>,
-    ) -> Self {
+    pub unsafe fn new(buffers: &'a Buffers<U>, values: &'a [Cell<U>], stripes: Option<&'a Stripes>) -> Self {
         // SAFETY: an inbox is touched only with its stripe's lock held, or by the only thread at work.
         let inbox = unsafe { buffers.inbox.share() };
         Self::to(Inboxes { inbox, reached: &buffers.reached, values }, stripes)
     }
 }
 
-impl<U: Update> Sink for Inboxes<'_, U> {
+impl<U: Merge> Sink for Inboxes<'_, U> {
     #[inline]
     fn apply<Guard>(&self, updates: &[(u32, u32)], lock: impl FnOnce() -> Guard) {
         let inbox = self.inbox;
@@ -148,7 +144,7 @@ impl<U: Update> Sink for Inboxes<'_, U> {
         for (i, &(proxy, value)) in updates.iter().enumerate() {
             updates.get(i + AHEAD / 2).into_iter().for_each(load);
             let inbox = &inbox[proxy as usize];
-            let update = U::unpack(values[value as usize].get());
+            let update = values[value as usize].get();
             let nothing = Cell::new(U::NOTHING);
             inbox.set(select_unpredictable(insert(proxy as usize), &nothing, inbox).get().merge(update));
         }

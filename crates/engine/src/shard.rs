@@ -1,10 +1,15 @@
 //! Lending shards to threads, for what is stored shard by shard: outputs and checkpoints.
 //!
-//! Stored forms name a vertex by its index in its shard, so they are the same on any layout, a compact copy included.
+//! Stored forms name a vertex by its index in its shard, so they are the same on any layout.
 
+use std::slice;
+
+use bytemuck::Pod;
 use phantom_layout::{Numbering, ShardRun};
 
-use crate::bits::{Bits, ones};
+use crate::bits::Bits;
+use crate::cells::Cells;
+use crate::checkpoint::take;
 use crate::vertex::{Context, Vertex};
 
 /// One of this node's shards, lent to one thread.
@@ -21,13 +26,13 @@ impl<'a> Shard<'a> {
     /// Runs `work` on each shard in parallel.
     ///
     /// # Safety
-    /// The caller must hold the pass's lock.
+    /// No vertex of the pass may be lent meanwhile.
     pub unsafe fn map<R: Send>(context: &'a Context, work: impl Fn(Self) -> R + Sync) -> Vec<R> {
         let sizes = context.layout.numbering.sizes().enumerate();
         context.workers.map(sizes, |(position, len)| work(Self { context, position, len }))
     }
 
-    /// Those of its vertices that the running tasks may use, in index order.
+    /// Its vertices, in index order.
     #[inline]
     pub fn vertices(self) -> impl Iterator<Item = Vertex<'a>> {
         self.members(&self.context.vertices)
@@ -62,46 +67,55 @@ impl<'a> Shard<'a> {
 
     /// A bit for each of its indices, which says whether that vertex is in `set`.
     pub fn bitmap(self, set: &Bits) -> Vec<u64> {
-        let numbering = self.numbering();
         let mut words = vec![0; self.len.div_ceil(64)];
-        for ShardRun { indices, first_whole, masters } in self.runs() {
-            let index_of = |master| numbering.whole_number(master) - first_whole + indices.start;
-            if numbering.is_whole() {
-                set.words(masters).for_each(|(first, bits)| words[index_of(first) / 64] = bits);
-            } else {
-                set.iter(masters).map(index_of).for_each(|index| words[index / 64] |= 1 << (index % 64));
-            }
+        for ShardRun { indices, masters } in self.runs() {
+            let index_of = |master| master - masters.start + indices.start;
+            set.words(masters.clone()).for_each(|(first, bits)| words[index_of(first) / 64] = bits);
         }
         words
     }
 
-    /// Adds the vertices of such a bitmap to a set, unless any is not among its [`vertices`](Self::vertices).
+    /// Adds the vertices of such a bitmap to a set, unless it has bits beyond the shard's end.
     pub fn insert(self, set: &Bits, bitmap: &[u64]) -> Option<()> {
-        let numbering = self.numbering();
-        let merge = |first: usize, bits: u64| {
-            (bits & !self.context.vertices.word(first) == 0).then(|| set.merge_word(first / 64, bits))
-        };
-        for ShardRun { indices, first_whole, .. } in self.runs() {
+        for ShardRun { indices, masters } in self.runs() {
             let words = bitmap.get(indices.start / 64..indices.end.div_ceil(64))?;
-            for (first, &bits) in (first_whole..).step_by(64).zip(words).filter(|(_, bits)| **bits != 0) {
-                if numbering.is_whole() {
-                    merge(first, bits)?;
-                    continue;
-                }
-                for whole_number in ones(first, bits) {
-                    let master = numbering.find(whole_number)?;
-                    merge(master, 1 << (master % 64))?;
-                }
+            for (first, &bits) in masters.step_by(64).zip(words) {
+                (bits & !self.context.vertices.word(first) == 0).then(|| set.merge_word(first / 64, bits))?;
             }
         }
         Some(())
     }
 
-    /// The master of the vertex at an index, if that is among its [`vertices`](Self::vertices).
+    /// The master of the vertex at an index, if the shard has one there.
     #[inline]
     pub fn master_at(self, index: usize) -> Option<usize> {
-        let whole_number = (index < self.len).then(|| self.numbering().master(self.position, index))?;
-        self.context.find(whole_number)
+        (index < self.len).then(|| self.numbering().master(self.position, index))
+    }
+
+    /// Appends the items that an array by master has for the shard's vertices.
+    ///
+    /// # Safety
+    /// The array must be of this pass, so that nothing else touches those items.
+    pub unsafe fn save<T: Pod>(self, items: &Cells<T>, out: &mut Vec<u8>) {
+        for run in self.runs() {
+            // SAFETY: by the caller's promise.
+            let items = unsafe { &items.share()[run.masters] };
+            // SAFETY: a `Cell<T>` is laid out as a `T`, and plain data may be read as bytes.
+            out.extend_from_slice(unsafe {
+                slice::from_raw_parts(items.as_ptr().cast(), size_of_val(items))
+            });
+        }
+    }
+
+    /// The inverse of [`save`](Self::save), unless too few bytes are left.
+    ///
+    /// # Safety
+    /// As for [`save`](Self::save).
+    pub unsafe fn restore<T: Pod>(self, items: &Cells<T>, saved: &mut &[u8]) -> Option<()> {
+        // SAFETY: by the caller's promise.
+        let items = unsafe { items.share() };
+        let mut masters = self.runs().flat_map(|run| run.masters);
+        masters.try_for_each(|master| take(saved).map(|item| items[master].set(item)))
     }
 
     /// The index of a master, if it is in this shard.

@@ -1,32 +1,17 @@
 //! Visiting the members of sets in parallel.
-//!
-//! A sweep can serve several tasks at once. It then lets each of them visit a short run of vertices before it moves
-//! to the next run, so that the mailbox rows which the tasks share are read from memory only once.
 
 use std::cell::{RefCell, RefMut};
-use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use crate::bits::{BLOCK, Bits, ones};
-use crate::cells::RUN;
 use crate::channel::WORTH_FORKING;
 use crate::engine::Engine;
 use crate::vertex::{Context, PassId, Vertex};
 
-/// One task's part in a sweep.
-#[derive(Clone, Copy)]
-pub(crate) struct Visitor<'a> {
-    pub set: &'a Bits,
-    /// Is called with runs that together hold all members of the set.
-    pub visit: &'a (dyn Fn(Run) + Sync),
-}
-
-/// Some whole words' worth of masters, lent to one thread.
+/// One [`BLOCK`] of masters, lent to one thread.
 pub(crate) struct Run<'a> {
     context: &'a Context,
-    masters: Range<usize>,
-    /// Which words of their block they are.
-    words: u64,
+    block: usize,
     thread: usize,
 }
 
@@ -36,27 +21,19 @@ impl<'a> Run<'a> {
         self.context.pass
     }
 
-    /// Starts loading the words that some sets have for the runs after this one.
-    #[inline(always)]
-    pub fn prefetch_after<const N: usize>(&self, sets: [&Bits; N]) {
-        sets.into_iter().for_each(|set| set.prefetch_after(self.masters.start));
-    }
-
     /// Each word of `set` that may have members in the run: the number of its first bit, and those members.
     #[inline]
     pub fn words<'s>(&self, set: &'s Bits) -> impl Iterator<Item = (usize, u64)> + 's {
-        let block = self.masters.start / BLOCK;
-        let words = ones(block * BLOCK / 64, set.summary(block) & self.words);
-        words.map(|word| (word * 64, set.word(word * 64)))
+        words_of(self.block, set.summary(self.block)).map(|first| (first, set.word(first)))
     }
 
     /// The vertices of one such word.
     #[inline]
     pub fn vertices(&self, first: usize, bits: u64) -> impl Iterator<Item = Vertex<'a>> {
         let word = first / 64;
-        assert!(self.masters.start / 64 <= word && word < self.masters.end / 64, "the word is in the run");
+        assert!(first / BLOCK == self.block && first < self.context.masters(), "the word is in the run");
         let context = self.context;
-        // SAFETY: a sweep holds the pass's lock, and gives each run to one thread.
+        // SAFETY: a sweep borrows the engine, and gives each run to one thread.
         ones(0, bits).map(move |bit| unsafe { Vertex::lend(context, word * 64 + bit % 64) })
     }
 
@@ -103,24 +80,14 @@ impl<T> PerThread<T> {
 }
 
 impl Engine {
-    /// Lets each visitor visit its set. It does nothing in a replay.
-    pub fn sweep(&mut self, visitors: &[Visitor]) {
+    /// Calls `visit` with runs that together hold all members of a set. It does nothing in a replay.
+    pub fn sweep(&mut self, set: &Bits, visit: &(dyn Fn(Run) + Sync)) {
         if self.is_replaying() {
             return;
         }
         let context = &*self.context;
-        let sets: Vec<&Bits> = visitors.iter().map(|visitor| visitor.set).collect();
-        for_each_block(context, &sets, Grain::Members, |block, occupied, thread| {
-            let end = context.masters().min((block + 1) * BLOCK);
-            // Cutting a block into runs costs calls, and gains nothing unless several tasks read many of its rows.
-            let step = if visitors.len() > 1 && occupied.count_ones() > 8 { RUN } else { BLOCK };
-            for first in (block * BLOCK..end).step_by(step) {
-                let masters = first..end.min(first + step);
-                let words = (u64::MAX >> (64 - masters.len() / 64)) << (first / 64 % 64);
-                for visitor in visitors.iter().filter(|visitor| visitor.set.summary(block) & words != 0) {
-                    (visitor.visit)(Run { context, masters: masters.clone(), words, thread });
-                }
-            }
+        for_each_block(context, &[set], Grain::Members, |block, _, thread| {
+            visit(Run { context, block, thread })
         });
     }
 
@@ -155,7 +122,7 @@ impl Engine {
             let accumulator = &mut *accumulators.of(&run);
             run.for_each(set, |v| visit(accumulator, v));
         };
-        self.sweep(&[Visitor { set, visit: &visit }]);
+        self.sweep(set, &visit);
         accumulators.into_values().collect()
     }
 }

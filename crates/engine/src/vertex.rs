@@ -1,7 +1,7 @@
 //! Lending vertices to threads, which is what lets programs change state without locks.
 //!
 //! Safe code cannot race, for three reasons. A program reaches a vertex's state only through a [`Vertex`]. The
-//! engine lends each vertex of a pass to one thread at a time, and only while it holds that pass's lock. And every
+//! engine lends each vertex of a pass to one thread at a time, and only while it is itself borrowed exclusively. And every
 //! container remembers its pass, and refuses the vertices of any other.
 
 use std::marker::PhantomData;
@@ -13,7 +13,6 @@ use phantom_runtime::Workers;
 
 use crate::bits::Bits;
 use crate::cells::Pool;
-use crate::numbers::Accuracy;
 
 /// Tells one pass's containers from those of every other pass in this process.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -23,10 +22,9 @@ pub(crate) struct PassId(u64);
 pub(crate) struct Context {
     pub pass: PassId,
     pub layout: Arc<Layout>,
-    /// The masters that the running tasks may use. Checkpoints hold the state of no others.
+    /// The numbers that masters have. A few below [`masters`](Self::masters) are unused.
     pub vertices: Arc<Bits>,
     pub workers: Workers,
-    pub accuracy: Arc<Accuracy>,
     pub pool: Pool,
 }
 
@@ -40,19 +38,9 @@ impl Context {
                 vertices.insert_word(first, u64::MAX >> (64 - (run.masters.end - first).min(64)));
             }
         }
-        Self::for_vertices(layout, Arc::new(vertices), workers)
-    }
-
-    pub fn for_vertices(layout: Arc<Layout>, vertices: Arc<Bits>, workers: Workers) -> Self {
         static PASSES: AtomicU64 = AtomicU64::new(0);
-        Self {
-            pass: PassId(PASSES.fetch_add(1, Relaxed)),
-            layout,
-            vertices,
-            workers,
-            accuracy: Arc::default(),
-            pool: Pool::default(),
-        }
+        let pass = PassId(PASSES.fetch_add(1, Relaxed));
+        Self { pass, layout, vertices: Arc::new(vertices), workers, pool: Pool::default() }
     }
 
     /// One more than the largest number that a master on this node could have.
@@ -64,12 +52,6 @@ impl Context {
     /// A new set of masters, empty.
     pub fn new_set(&self) -> Bits {
         Bits::with_workers(self.masters(), &self.workers)
-    }
-
-    /// The master that has a number in the whole layout, if it is one of the [`vertices`](Self::vertices).
-    #[inline]
-    pub fn find(&self, whole_number: usize) -> Option<usize> {
-        self.layout.numbering.find(whole_number).filter(|&master| self.vertices.contains(master))
     }
 }
 

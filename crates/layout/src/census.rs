@@ -6,6 +6,7 @@ use crate::keys::Keys;
 use crate::layout::Layout;
 use crate::limits::{Limits, TooLarge};
 use crate::rule::Mirroring;
+use crate::side::Side;
 
 /// What one node's layout holds. Summed over the nodes, each thing is counted once.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +23,8 @@ pub struct Census {
     pub read_copies: u64,
     /// Edges that leave with no mirror at either end.
     pub phantoms: u64,
+    /// The message slots of whichever side has more, be their ends here mirrors or terminals.
+    pub slots: u64,
     /// The layout's memory.
     pub bytes: u64,
     /// The part of `bytes` that exists only because of mirrors, at both of their ends.
@@ -44,6 +47,7 @@ impl Census {
             mirrors: both(self.mirrors, other.mirrors),
             read_copies: both(self.read_copies, other.read_copies),
             phantoms: both(self.phantoms, other.phantoms),
+            slots: both(self.slots, other.slots),
             bytes: both(self.bytes, other.bytes),
             mirror_bytes: both(self.mirror_bytes, other.mirror_bytes),
         }
@@ -54,9 +58,7 @@ impl Layout {
     /// Counts what this layout holds.
     pub fn census(&self) -> Census {
         let vertices = self.numbering.vertices();
-        // An induced layout shares its keys with the whole one.
-        let keys = if self.numbering.is_whole() { self.keys.iter().map(Keys::size).sum() } else { 0 };
-        let mut bytes = keys + self.numbering.size() + self.degrees.size();
+        let mut bytes = self.keys.iter().map(Keys::size).sum::<usize>() + self.degrees.size();
         let mut mirror_bytes = 0;
         for side in &self.sides {
             bytes += side.neighbours.size()
@@ -81,6 +83,7 @@ impl Layout {
             mirrors: (self.proxies() - self.numbering.masters()) as u64,
             read_copies: self.sides[1].members.rows() as u64,
             phantoms: self.sides[0].peers.iter().map(|slots| slots.phantoms.len() as u64).sum(),
+            slots: self.sides.iter().map(Side::slots).max().unwrap_or(0) as u64,
             bytes: bytes as u64,
             mirror_bytes: mirror_bytes as u64,
         }
@@ -178,6 +181,7 @@ pub fn estimate(vertices: u64, edges: u64, nodes: usize, mode: Mirroring) -> Est
         mirrors: mirrors as u64,
         read_copies: if mode == Mirroring::Partial { (mirrors / 2.0) as u64 } else { 0 },
         phantoms: phantoms as u64,
+        slots: (mirrors + phantoms) as u64,
         bytes: bytes as u64,
         mirror_bytes: mirror_bytes as u64,
     };

@@ -1,7 +1,5 @@
 //! A node's layout.
 
-use std::sync::Arc;
-
 use crate::degrees::Degrees;
 use crate::keys::Keys;
 use crate::numbering::Numbering;
@@ -18,7 +16,7 @@ pub struct Layout {
     /// By master.
     pub degrees: Degrees,
     /// By local shard and index.
-    pub(crate) keys: Arc<[Keys]>,
+    pub(crate) keys: Vec<Keys>,
 }
 
 impl Layout {

@@ -25,7 +25,6 @@
 //!
 //! All of it, `degrees` and `keys` included, is stored in one of the encodings of `compress`.
 //!
-//! `induce` copies the part of a layout that a job's filter keeps, whose masters are a `subset`.
 //! `limits` says how large a layout may be, and `census` counts or predicts what it holds. This crate knows nothing
 //! of the network or of algorithms.
 
@@ -35,7 +34,6 @@ mod compress;
 mod cover;
 mod degrees;
 mod entry;
-mod induce;
 mod keys;
 mod layout;
 mod limits;
@@ -45,7 +43,6 @@ mod rule;
 mod runs;
 mod side;
 mod sort;
-mod subset;
 mod tables;
 mod terminals;
 

@@ -6,9 +6,6 @@
 //! node's hubs come early, while the communities behind them are seldom cut.
 //!
 //! Any node can work out any other's numbers. Shards differ a little in size, which leaves a few numbers unused.
-//!
-//! An [induced](crate::Layout::induce) layout has only a subset of the masters, and numbers them anew in the same
-//! order. Only its own node knows those numbers. The ones described above are then its masters' *whole numbers*.
 
 use std::ops::Range;
 
@@ -16,7 +13,6 @@ use bytemuck::{Pod, Zeroable};
 use phantom_format::graph::ShardId;
 
 use crate::runs::{RunMap, SHORTEST_RUN};
-use crate::subset::Subset;
 
 /// Which node computes on each shard during one epoch.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -51,17 +47,13 @@ pub struct Numbering {
     shards: Vec<Vec<u32>>,
     /// By rank.
     interleavings: Vec<Interleaving>,
-    /// Present in an induced layout.
-    subset: Option<Subset>,
 }
 
-/// Consecutive vertices of one shard that have consecutive whole numbers.
+/// Consecutive vertices of one shard that have consecutive numbers.
 pub struct ShardRun {
     /// Their indices in the shard. The first is a multiple of 64.
     pub indices: Range<usize>,
-    /// The whole number of the first.
-    pub first_whole: usize,
-    /// The masters that the layout has among them. No other shard has a master in the same 64.
+    /// Their masters. No other shard has a master in the same 64.
     pub masters: Range<usize>,
 }
 
@@ -129,20 +121,7 @@ impl Numbering {
             Interleaving { shards: held.len() as u32, each: largest.next_multiple_of(SHORTEST_RUN) }
         };
         let interleavings = shards.iter().map(interleave).collect();
-        Self { rank, sizes: assignment.sizes.clone(), locations, shards, interleavings, subset: None }
-    }
-
-    /// The numbering of a subset of its masters.
-    pub(crate) fn of_subset(&self, subset: Subset) -> Self {
-        assert!(self.subset.is_none(), "a subgraph is induced from a whole layout");
-        Self {
-            rank: self.rank,
-            sizes: self.sizes.clone(),
-            locations: self.locations.clone(),
-            shards: self.shards.clone(),
-            interleavings: self.interleavings.clone(),
-            subset: Some(subset),
-        }
+        Self { rank, sizes: assignment.sizes.clone(), locations, shards, interleavings }
     }
 
     /// This node's rank.
@@ -158,34 +137,17 @@ impl Numbering {
     /// One more than the largest number that a master here could have.
     #[inline]
     pub fn masters(&self) -> usize {
-        match &self.subset {
-            Some(subset) => subset.originals.len(),
-            None => self.interleaving(self.rank).masters(),
-        }
+        self.interleaving(self.rank).masters()
     }
 
     /// How many masters there are here.
     pub fn vertices(&self) -> usize {
-        self.subset.as_ref().map_or_else(|| self.sizes().sum(), |subset| subset.members)
+        self.sizes().sum()
     }
 
-    /// Whether this is the numbering of a whole layout, in which each master's number is its whole number.
-    pub fn is_whole(&self) -> bool {
-        self.subset.is_none()
-    }
-
-    /// The whole number of a master.
-    #[inline]
-    pub fn whole_number(&self, master: usize) -> usize {
-        self.subset.as_ref().map_or(master, |subset| subset.originals[master] as usize)
-    }
-
-    /// The master that has a whole number, if the layout has it.
-    #[inline]
-    pub fn find(&self, whole_number: usize) -> Option<usize> {
-        let Some(subset) = &self.subset else { return Some(whole_number) };
-        let (is_member, master) = subset.ranks.look_up(whole_number);
-        is_member.then_some(master)
+    /// Whether the snapshot's first shard is here, where it is the first local shard.
+    pub fn has_first_shard(&self) -> bool {
+        self.shards[self.rank].first() == Some(&0)
     }
 
     /// The runs of a local shard, in order.
@@ -194,27 +156,9 @@ impl Numbering {
         let starts = std::iter::successors(Some(0), |&start| Some((2 * start).max(SHORTEST_RUN as usize)));
         starts.take_while(move |&start| start < size).map(move |start| {
             let indices = start..size.min((2 * start).max(SHORTEST_RUN as usize));
-            let first_whole = self.master(local_shard, start);
-            let whole = first_whole..first_whole + indices.len();
-            let masters = match &self.subset {
-                Some(subset) => subset.ranks.members_in(whole),
-                None => whole,
-            };
-            ShardRun { indices, first_whole, masters }
+            let first = self.master(local_shard, start);
+            ShardRun { masters: first..first + indices.len(), indices }
         })
-    }
-
-    /// The number at which each run starts, ascending, and then the end of the last.
-    pub(crate) fn run_boundaries(&self) -> Vec<usize> {
-        let runs = (0..self.sizes().len()).flat_map(|local_shard| self.runs(local_shard));
-        let mut boundaries: Vec<usize> = runs.map(|run| run.first_whole).chain([self.masters()]).collect();
-        boundaries.sort_unstable();
-        boundaries
-    }
-
-    /// The bytes that it takes for each master. Those of a whole layout are numbered by arithmetic alone.
-    pub(crate) fn size(&self) -> usize {
-        self.subset.as_ref().map_or(0, Subset::size)
     }
 
     /// The size of one local shard.
@@ -227,7 +171,7 @@ impl Numbering {
         self.shards[self.rank].iter().map(|&shard| self.sizes[shard as usize] as usize)
     }
 
-    /// The whole number of the vertex at `index` in a local shard.
+    /// The number of the vertex at `index` in a local shard.
     #[inline]
     pub fn master(&self, local_shard: usize, index: usize) -> usize {
         self.interleaving(self.rank).master(local_shard as u32, index as u32) as usize
@@ -236,7 +180,7 @@ impl Numbering {
     /// A master's local shard and index.
     #[inline]
     pub fn split(&self, master: usize) -> (usize, usize) {
-        let (local_shard, index) = self.interleaving(self.rank).split(self.whole_number(master) as u32);
+        let (local_shard, index) = self.interleaving(self.rank).split(master as u32);
         (local_shard as usize, index as usize)
     }
 
@@ -252,7 +196,7 @@ impl Numbering {
         self.sizes.get(address.0 as u32 as usize).is_some_and(|&size| address.0 >> 32 < u64::from(size))
     }
 
-    /// The rank of the node that has a vertex's master, and the master's whole number there.
+    /// The rank of the node that has a vertex's master, and the master's number there.
     #[inline]
     pub fn locate(&self, address: Address) -> (usize, usize) {
         let shard = address.0 as u32;

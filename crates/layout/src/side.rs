@@ -39,6 +39,11 @@ impl Side {
         self.first_mirror..self.first_mirror + self.members.rows()
     }
 
+    /// The number of message slots.
+    pub fn slots(&self) -> usize {
+        self.members.rows() + self.terminal_count()
+    }
+
     /// The number of terminals.
     pub fn terminal_count(&self) -> usize {
         self.terminals.len()

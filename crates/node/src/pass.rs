@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use phantom_engine::{Budget, Cadence, Keeper, Prices};
+use phantom_engine::{Budget, Cadence, Keeper, Stop};
 use phantom_protocol::{Answer, Event, Fault, Pass};
 use phantom_runtime::version::BuildId;
 use tokio::sync::{mpsc, oneshot};
@@ -27,8 +27,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Ends only by failing or by being stopped. Until the leader has committed the outputs, it may want them elsewhere.
 pub async fn run(run: &Run, graph: &LocalGraph, order: Pass, routes: LatestRoutes) -> Result<Event, Fault> {
-    let prices = Prices { barriers: order.barrier_cost, ..Prices::default() };
-    let budget = Budget { width: order.width, bytes: order.memory, census: order.census, prices };
+    let budget = Budget { width: order.width, bytes: order.memory, census: order.census };
     let Pass { jobs, copies, checkpoint_every, sharing, resume, directory, .. } = order;
     // All members are at the same superstep, so only one reports progress.
     let reports_progress = graph.peers.rank == 0;
@@ -61,7 +60,9 @@ pub async fn run(run: &Run, graph: &LocalGraph, order: Pass, routes: LatestRoute
         next_progress,
         faults,
         saving: Mutex::default(),
+        answers: Mutex::new(vec![Err(String::new()); jobs.len()]),
     };
+    let keeper = Arc::new(keeper);
     let pass = phantom_engine::Pass {
         layout: graph.layout.clone(),
         exchange,
@@ -70,12 +71,15 @@ pub async fn run(run: &Run, graph: &LocalGraph, order: Pass, routes: LatestRoute
         budget,
         cadence: checkpoint_every.map_or(Cadence::Adaptive, Cadence::Every),
         resume,
-        keeper: Arc::new(keeper),
+        keeper: keeper.clone(),
     };
-    let outcome = tokio::select! {
+    let report = tokio::select! {
         biased;
         Some(fault) = fault.recv() => return Err(fault),
-        outcome = run.node.config.algorithms.run(pass, inputs) => outcome?,
+        report = run.node.config.algorithms.run(pass, inputs) => report.map_err(|stop| match stop {
+            Stop::Broken(broken) => Fault::from(broken),
+            Stop::ForeignCheckpoint => Fault::ForeignCheckpoint,
+        })?,
     };
     if reports_progress {
         run.report(Event::Computed);
@@ -83,7 +87,9 @@ pub async fn run(run: &Run, graph: &LocalGraph, order: Pass, routes: LatestRoute
 
     let mut outputs = Vec::new();
     let mut answers = Vec::new();
-    for (lane, (answer, failure)) in outcome.answers.into_iter().zip(failures).enumerate() {
+    let made = std::mem::take(&mut *keeper.answers.lock());
+    drop(keeper);
+    for (lane, (answer, failure)) in made.into_iter().zip(failures).enumerate() {
         answers.push(match failure.map_or(answer, Err) {
             Ok(answer) => {
                 outputs.push((run.id.output(lane), answer.parts));
@@ -96,7 +102,7 @@ pub async fn run(run: &Run, graph: &LocalGraph, order: Pass, routes: LatestRoute
     }
     loop {
         let ((), version) = routes.attempt(run, |routes| run.store(&outputs, routes)).await?;
-        run.report(Event::Finished(answers.clone(), outcome.report.clone(), version));
+        run.report(Event::Finished(answers.clone(), report.clone(), version));
         routes.replaced(version).await;
     }
 }
@@ -125,6 +131,7 @@ struct Checkpoints {
     next_progress: Option<Mutex<Instant>>,
     faults: mpsc::Sender<Fault>,
     saving: Mutex<JoinSet<()>>,
+    answers: Mutex<Vec<Result<phantom_engine::Answer, String>>>,
 }
 
 impl Keeper for Checkpoints {
@@ -134,6 +141,15 @@ impl Keeper for Checkpoints {
             *next = Instant::now() + PROGRESS_INTERVAL;
             self.run.report(Event::Reached(superstep));
         }
+    }
+
+    fn withdrawn(&self) -> u64 {
+        0
+    }
+
+    fn answer(&self, job: usize, answer: Result<phantom_engine::Answer, String>) -> BoxFuture<'static, ()> {
+        self.answers.lock()[job] = answer;
+        async {}.boxed()
     }
 
     fn checkpoint(&self, superstep: u64, parts: Vec<Bytes>) -> BoxFuture<'static, ()> {

@@ -109,8 +109,6 @@ pub struct Pass {
     pub memory: u64,
     /// What the layout's fullest node holds.
     pub census: Census,
-    /// How long the barriers of a dense superstep are expected to take, as a multiple of the rest of it.
-    pub barrier_cost: f64,
     /// Supersteps between checkpoints, unless the interval is to adapt.
     pub checkpoint_every: Option<u64>,
     /// Whether columns and selections may come from earlier passes, and be kept for later ones.

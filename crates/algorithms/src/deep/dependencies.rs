@@ -27,11 +27,10 @@ impl HasDistance for State {
 }
 
 /// Adds each vertex's dependency on the graph's one source to its score.
-pub async fn add_dependencies(graph: &mut Graph, score: &Field<f64>) -> Result<()> {
-    let source = graph.sources();
-    let table: Table<State, ()> = distances(graph, &source, Direction::Out, None).await?;
+pub async fn add_dependencies(graph: &mut Graph, source: &Vertices, score: &Field<f64>) -> Result<()> {
+    let table: Table<State, ()> = distances(graph, source, Direction::Out, None).await?;
     let reached = graph.filter(&graph.vertices(), |v| table.get(v).distance != UNREACHED);
-    graph.vertex_map(&source, |v| table.set(v, State { paths: Real::ONE.to_bits(), ..table.get(v) }));
+    graph.vertex_map(source, |v| table.set(v, State { paths: Real::ONE.to_bits(), ..table.get(v) }));
 
     flow(graph, Way::Down, &table, &reached).await?;
     flow(graph, Way::Up, &table, &reached).await?;

@@ -33,24 +33,6 @@ impl Algorithm for Cores {
     fn sweeps(&self, _: usize) -> f64 {
         if self.k.is_none() { 20.0 } else { 3.0 }
     }
-
-    /// Once one job needs the core numbers, they answer every k.
-    fn is_family(jobs: &[Self]) -> bool {
-        jobs.iter().any(|job| job.k.is_none())
-    }
-
-    async fn run_family(jobs: &[Self], graph: &mut Graph) -> Result<Vec<Output>> {
-        let vertices = graph.vertices();
-        let bounds = core_numbers(graph).await?;
-        let output = |job: &Self| match job.k {
-            Some(k) => {
-                let core = graph.filter(&vertices, |v| u64::from(bounds.get(v).level) >= k);
-                graph.output(&core, |_| ())
-            }
-            None => graph.output(&vertices, |v| bounds.get(v).level),
-        };
-        Ok(jobs.iter().map(output).collect())
-    }
 }
 
 async fn k_core(graph: &mut Graph, k: u64) -> Result<VertexSet> {

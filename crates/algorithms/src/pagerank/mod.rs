@@ -3,7 +3,6 @@
 //! The start vector, the teleport and the rank of vertices with no out-edge all go evenly to the sources, or to every
 //! vertex if there are none. With a `tolerance` it stops once an iteration changes the ranks by less, in L1.
 
-mod family;
 mod power;
 
 use phantom_engine::{Graph, Output, Result, Sum};
@@ -63,27 +62,10 @@ impl Algorithm for PageRank {
             self.tolerance.map_or(f64::INFINITY, |tolerance| 1.0 + (tolerance / 2.0).log(self.damping));
         enough.min(self.iterations as f64).max(0.0)
     }
-
-    /// No job waits for a pass that is many times as long as its own would be.
-    fn is_alike(&self, other: &Self) -> bool {
-        let [mine, theirs] = [self, other].map(|job| job.sweeps(0));
-        self.tolerance.is_some() == other.tolerance.is_some()
-            && (mine.max(theirs) / 3.0).floor() <= mine.min(theirs)
-    }
-
-    fn is_family(jobs: &[Self]) -> bool {
-        jobs.iter().all(|job| job.tolerance.is_none())
-    }
-
-    async fn run_family(jobs: &[Self], graph: &mut Graph) -> Result<Vec<Output>> {
-        family::run(graph, jobs.iter().map(|job| (job.damping, job.iterations)).collect()).await
-    }
 }
 
 impl PageRank {
     async fn converge(&self, graph: &mut Graph, tolerance: f64) -> Result<Output> {
-        // The change is a difference of nearly equal ranks, which the engine's bound on errors does not cover.
-        graph.keep_full_precision();
         let vertices = graph.vertices();
         let power = PowerIteration::start(graph, self.damping).await?;
         let previous = graph.field();

@@ -7,9 +7,7 @@
 //!
 //! where `dangling` is the total rank of the vertices with no out-edge.
 
-use phantom_engine::{
-    Aggregator, Direction, Field, Graph, Mailbox, Merge, Probability, Result, Sum, Vertex, VertexSet,
-};
+use phantom_engine::{Aggregator, Direction, Field, Graph, Mailbox, Merge, Result, Sum, Vertex, VertexSet};
 
 pub struct PowerIteration {
     damping: f64,
@@ -17,7 +15,7 @@ pub struct PowerIteration {
     /// 1 / |S|.
     share_of_a_source: f64,
     out_degree: Field<u32>,
-    shares: Mailbox<Probability>,
+    shares: Mailbox<Sum<f64>>,
     dangling: Aggregator<Sum<f64>>,
 }
 
@@ -39,7 +37,7 @@ impl PowerIteration {
     #[inline(always)]
     pub fn rank(&self, v: Vertex) -> f64 {
         let d = self.damping;
-        let Probability(received) = self.shares.received(v);
+        let Sum(received) = self.shares.received(v);
         let Sum(dangling) = self.dangling.get(v);
         let teleport = (1.0 - d + d * dangling) * self.share_of_a_source;
         d * received + teleport * f64::from(self.sources.contains(v))
@@ -48,14 +46,13 @@ impl PowerIteration {
     /// Has every vertex share out its rank, and shows that rank to `observe`.
     pub async fn iterate(&self, graph: &mut Graph, observe: impl Fn(Vertex, f64) + Sync) -> Result<()> {
         let vertices = graph.vertices();
-        let share_out = |v: Vertex| {
-            let rank = self.rank(v);
-            observe(v, rank);
-            let out_degree = self.out_degree.get(v);
-            let share = Probability(rank / f64::from(out_degree.max(1)));
-            (share, Sum(rank).only_if(out_degree == 0))
-        };
-        graph.send_and_aggregate(&self.shares, &self.dangling, &vertices, share_out).await?;
+        graph.send(&self.shares, &vertices, |v| {
+            observe(v, self.rank(v));
+            Sum(self.rank(v) / f64::from(self.out_degree.get(v).max(1)))
+        });
+        graph
+            .aggregate(&self.dangling, &vertices, |v| Sum(self.rank(v)).only_if(self.out_degree.get(v) == 0))
+            .await?;
         graph.edge_map(Direction::Out, &self.shares, &vertices).await?;
         Ok(())
     }

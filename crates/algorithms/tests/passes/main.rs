@@ -2,7 +2,7 @@
 
 mod deep;
 mod rig;
-mod stages;
+mod sharing;
 mod structure;
 
 use std::sync::Arc;
@@ -12,19 +12,11 @@ use phantom_algorithms::{Cadence, Copies, Registry};
 use phantom_format::jobs::Job;
 use phantom_layout::Mirroring;
 use phantom_transport::Routing;
-use rig::{Copying, Rig, Saved, Shape};
+use rig::{PLENTY, Rig, Saved, Shape, Withdrawal};
 use serde_json::{Value, json};
 
 const fn shape(nodes: usize, threads: usize, mirroring: Mirroring, copies: Copies) -> Shape {
-    Shape {
-        nodes,
-        threads,
-        mirroring,
-        copies,
-        routing: Routing::Auto,
-        width: usize::MAX,
-        copying: Copying::Never,
-    }
+    Shape { nodes, threads, mirroring, copies, routing: Routing::Auto, width: usize::MAX, spare_bytes: 0 }
 }
 
 const USUAL: Shape = shape(4, 2, Mirroring::Partial, Copies::Stored);
@@ -34,7 +26,7 @@ const GRID: Shape = Shape { nodes: 7, routing: Routing::Grid, ..USUAL };
 
 const SHAPES: [Shape; 7] = [
     shape(1, 4, Mirroring::Partial, Copies::Stored),
-    shape(2, 3, Mirroring::Partial, Copies::Stored),
+    Shape { spare_bytes: PLENTY, ..shape(2, 3, Mirroring::Partial, Copies::Stored) },
     shape(5, 1, Mirroring::Partial, Copies::Stored),
     shape(3, 2, Mirroring::Partial, Copies::Streamed),
     shape(3, 2, Mirroring::Full, Copies::Stored),
@@ -70,7 +62,8 @@ fn pass(jobs: impl IntoIterator<Item = Value>) -> Vec<Job> {
         let job = serde_json::from_value(job).expect("a job");
         assert_eq!(Registry::standard().check(&job), Ok(()));
         assert!(
-            Registry::standard().can_share(&pass.iter().collect::<Vec<_>>(), &job),
+            Registry::standard().width(&job) == 1
+                || Registry::standard().can_share(&Vec::from_iter(&pass), &job),
             "{job:?} joins its pass"
         );
         pass.push(job);

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use phantom_algorithms::{
-    Budget, Cadence, Copies, Footprint, Input, Keeper, Outcome, Pass, PassReport, Prices, Registry,
+    Answer, Budget, Cadence, Copies, Footprint, Input, Keeper, Pass, PassReport, Registry,
 };
 use phantom_format::columns::Bitmap;
 use phantom_format::graph::{Part, Topology, build_shards, link_shards};
@@ -31,37 +32,70 @@ pub struct Shape {
     pub mirroring: Mirroring,
     pub copies: Copies,
     pub routing: Routing,
-    /// The most tasks at once.
+    /// The most lanes at once.
     pub width: usize,
-    pub copying: Copying,
+    /// What a pass is granted beyond its footprint.
+    pub spare_bytes: u64,
 }
 
-/// What a pass may do about compact copies of the layout.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Copying {
-    /// It has no memory for any.
-    Never,
-    /// It has only the memory of its footprint.
-    WithinFootprint,
-    /// It has so many bytes for each stage and its copy, however many its footprint would have.
-    WithinBytes(u64),
-    /// It has plenty of memory and copying is free, so that even a search runs on a copy.
-    Eagerly,
+/// More spare memory than any pass here can use.
+pub const PLENTY: u64 = 1 << 40;
+
+/// Jobs that the first node is told to drop once so many supersteps have ended.
+#[derive(Clone, Copy, Default)]
+pub struct Withdrawal {
+    pub from_superstep: u64,
+    pub jobs: u64,
 }
 
-/// Each checkpoint's parts, by superstep and then by shard.
-pub type Saved = BTreeMap<u64, BTreeMap<usize, Bytes>>;
+#[derive(Default)]
+pub struct Checkpoint {
+    /// By shard.
+    parts: BTreeMap<usize, Bytes>,
+    /// A bit for each job that had been answered.
+    answered: u64,
+}
+
+/// By superstep.
+pub type Saved = BTreeMap<u64, Checkpoint>;
+
+/// What a pass made on one node.
+pub struct Outcome {
+    /// By job: the supersteps that had ended when it did, and its answer.
+    pub answers: BTreeMap<usize, (u64, Result<Answer, String>)>,
+    pub report: PassReport,
+}
 
 struct Recorder {
     shards: Vec<usize>,
     saved: Arc<Mutex<Saved>>,
+    withdrawal: Withdrawal,
+    superstep: AtomicU64,
+    /// In this attempt or an earlier one.
+    answered: AtomicU64,
+    answers: Mutex<BTreeMap<usize, (u64, Result<Answer, String>)>>,
 }
 
 impl Keeper for Recorder {
-    fn progress(&self, _: u64) {}
+    fn progress(&self, superstep: u64) {
+        self.superstep.store(superstep, Relaxed);
+    }
+
+    fn withdrawn(&self) -> u64 {
+        if self.superstep.load(Relaxed) >= self.withdrawal.from_superstep { self.withdrawal.jobs } else { 0 }
+    }
+
+    fn answer(&self, job: usize, answer: Result<Answer, String>) -> BoxFuture<'static, ()> {
+        assert_eq!(self.answered.fetch_or(1 << job, Relaxed) >> job & 1, 0, "job {job} is answered once");
+        self.answers.lock().insert(job, (self.superstep.load(Relaxed), answer));
+        Box::pin(async {})
+    }
 
     fn checkpoint(&self, superstep: u64, parts: Vec<Bytes>) -> BoxFuture<'static, ()> {
-        self.saved.lock().entry(superstep).or_default().extend(self.shards.iter().copied().zip(parts));
+        let mut saved = self.saved.lock();
+        let checkpoint = saved.entry(superstep).or_default();
+        checkpoint.parts.extend(self.shards.iter().copied().zip(parts));
+        checkpoint.answered = self.answered.load(Relaxed);
         Box::pin(async {})
     }
 }
@@ -74,8 +108,7 @@ struct Node {
 
 pub struct Rig {
     pub shape: Shape,
-    /// What a barrier is said to cost.
-    pub barriers: f64,
+    pub withdrawal: Withdrawal,
     reference: Graph,
     keys: Vec<Vec<i64>>,
     nodes: Vec<Node>,
@@ -107,7 +140,13 @@ impl Rig {
             Node { shards: mine, layout, workers }
         };
         let reference = Graph::from_edges(&[], edges).with_column("bucket", |id| Value::Int(bucket(int(id))));
-        Self { shape, barriers: 0.0, reference, nodes: (0..shape.nodes).map(node).collect(), keys }
+        Self {
+            shape,
+            withdrawal: Withdrawal::default(),
+            reference,
+            nodes: (0..shape.nodes).map(node).collect(),
+            keys,
+        }
     }
 
     pub fn census(&self) -> Vec<Census> {
@@ -119,13 +158,21 @@ impl Rig {
         &self,
         jobs: &[Job],
         cadence: Cadence,
-        resume: Option<&BTreeMap<usize, Bytes>>,
+        resume: Option<&Checkpoint>,
         saved: &Arc<Mutex<Saved>>,
     ) -> Vec<Outcome> {
         let config = MeshConfig { routing: self.shape.routing, ..MeshConfig::default() };
         let exchanges = loopback_with(self.nodes.len(), config).await;
         let budget = self.budget(jobs);
         let runs = self.nodes.iter().zip(exchanges).map(|(node, exchange)| {
+            let recorder = Arc::new(Recorder {
+                shards: node.shards.clone(),
+                saved: saved.clone(),
+                withdrawal: if exchange.rank() == 0 { self.withdrawal } else { Withdrawal::default() },
+                superstep: AtomicU64::new(0),
+                answered: AtomicU64::new(resume.map_or(0, |checkpoint| checkpoint.answered)),
+                answers: Mutex::default(),
+            });
             let pass = Pass {
                 layout: node.layout.clone(),
                 exchange,
@@ -133,13 +180,16 @@ impl Rig {
                 copies: self.shape.copies,
                 budget,
                 cadence,
-                resume: resume.map(|parts| node.shards.iter().map(|shard| parts[shard].clone()).collect()),
-                keeper: Arc::new(Recorder { shards: node.shards.clone(), saved: saved.clone() }),
+                resume: resume.map(|it| node.shards.iter().map(|shard| it.parts[shard].clone()).collect()),
+                keeper: recorder.clone(),
             };
-            node.workers
-                .drive(Registry::standard().run(pass, jobs.iter().map(|job| self.input(node, job)).collect()))
+            let inputs = jobs.iter().map(|job| self.input(node, job)).collect();
+            node.workers.drive(async move {
+                let report = Registry::standard().run(pass, inputs).await.expect("the pass is not stopped");
+                Outcome { answers: std::mem::take(&mut recorder.answers.lock()), report }
+            })
         });
-        join_all(runs).await.into_iter().map(|outcome| outcome.expect("no link breaks")).collect()
+        join_all(runs).await
     }
 
     /// Runs the jobs as one pass. Checks each answer or failure against the reference, and each node's state against
@@ -148,13 +198,17 @@ impl Rig {
         &self,
         jobs: &[Job],
         cadence: Cadence,
-        resume: Option<&BTreeMap<usize, Bytes>>,
+        resume: Option<&Checkpoint>,
     ) -> (PassReport, Saved) {
         let saved = Arc::new(Mutex::new(Saved::new()));
         let outcomes = self.run(jobs, cadence, resume, &saved).await;
         for (i, job) in jobs.iter().enumerate() {
+            let excused = resume.map_or(0, |checkpoint| checkpoint.answered) | self.withdrawal.jobs;
+            if excused >> i & 1 == 1 && outcomes.iter().all(|outcome| !outcome.answers.contains_key(&i)) {
+                continue;
+            }
             let answers: Result<Vec<_>, _> =
-                outcomes.iter().map(|outcome| outcome.answers[i].as_ref()).collect();
+                outcomes.iter().map(|outcome| outcome.answers[&i].1.as_ref()).collect();
             match (solve(&self.reference, job), answers) {
                 (Ok(expected), Ok(answers)) => {
                     answers.iter().for_each(|it| assert_eq!(it.iterations, expected.iterations(), "{job:?}"));
@@ -170,14 +224,13 @@ impl Rig {
         for (Node { layout, .. }, outcome) in self.nodes.iter().zip(&outcomes) {
             let footprint = self.footprint(layout, jobs);
             // Outputs that are made before the last superstep are counted as state, but reserved apart.
-            let outputs = outcome.answers.iter().flatten().flat_map(|answer| &answer.parts);
+            let outputs =
+                outcome.answers.values().flat_map(|(_, answer)| answer).flat_map(|answer| &answer.parts);
             let output_bytes = outputs.map(|part| part.len() as u64).sum::<u64>();
             // The levels of a deep search may also use the room that is kept for checkpoints.
             let is_deep = outcome.report.supersteps > 100;
             let reserved = footprint.state + output_bytes + if is_deep { footprint.leaving } else { 0 };
-            // Where a pass may copy the layout, the copy counts as state and may use all that the pass was promised.
-            let reserved =
-                if self.shape.copying == Copying::Never { reserved } else { self.budget(jobs).bytes };
+            let reserved = reserved + self.shape.spare_bytes;
             let used = outcome.report.state_bytes;
             // Containers take a few bytes even on a node with no vertex.
             assert!(
@@ -207,15 +260,8 @@ impl Rig {
     pub fn budget(&self, jobs: &[Job]) -> Budget {
         let censuses = self.nodes.iter().map(|node| census_of(&node.layout));
         let census = censuses.fold(Census::default(), |most, census| most.combine(census, u64::max));
-        let footprint = self.footprint_for(&census, jobs);
-        let bytes = match self.shape.copying {
-            Copying::Never => 0,
-            Copying::WithinFootprint => footprint.total(),
-            Copying::WithinBytes(bytes) => footprint.fixed + bytes,
-            Copying::Eagerly => u64::MAX,
-        };
-        let copy = if self.shape.copying == Copying::Eagerly { 0.0 } else { Prices::default().copy };
-        Budget { width: self.shape.width, bytes, census, prices: Prices { barriers: self.barriers, copy } }
+        let bytes = self.footprint_for(&census, jobs).total() + self.shape.spare_bytes;
+        Budget { width: self.shape.width, bytes, census }
     }
 
     fn input(&self, node: &Node, job: &Job) -> Input {

@@ -13,7 +13,7 @@ use crate::effort::Effort;
 use crate::ids::{LoadKey, NodeId, PassId};
 use crate::placement::ByShard;
 use crate::runs::{Group, Launch, LayoutProgress, LoadProgress, PassProgress, Progress, Work};
-use crate::scheduler::{Decision, Grant, Hardware, NewPass};
+use crate::scheduler::{Decision, Grant, NewPass};
 use crate::tables::records::{End, PassRecord};
 
 impl Cluster {
@@ -110,7 +110,6 @@ impl Cluster {
             progress: Progress::Pass(PassProgress::new(layout, lanes.len(), effort, grant.is_express)),
         };
         let census = layout.censuses.most;
-        let barrier_cost = Hardware::of(layout.group.nodes(), self.members.roster()).barrier_cost(&census);
         let order = |run, _, routes| {
             let order = protocol::Pass {
                 layout: grant.layout.0,
@@ -119,7 +118,6 @@ impl Cluster {
                 width: grant.width,
                 memory: grant.bytes,
                 census,
-                barrier_cost,
                 checkpoint_every: options.checkpoint_every,
                 sharing: options.sharing,
                 resume: checkpoint,

@@ -53,11 +53,6 @@ impl Hardware {
         }
     }
 
-    /// How long the barriers of one job's sweep take, as a multiple of its computing.
-    pub fn barrier_cost(self, census: &Census) -> f64 {
-        self.seconds_at_barriers() / self.seconds_computing(census)
-    }
-
     fn seconds_computing(self, census: &Census) -> f64 {
         let walking = (census.edges + census.vertices).max(1) as f64 * SECONDS_AN_EDGE / self.threads as f64;
         walking * (1.0 + STRAGGLING * (self.nodes as f64).log2())

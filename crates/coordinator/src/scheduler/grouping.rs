@@ -297,6 +297,11 @@ impl Planner<'_> {
         });
         let census = sizing::layout(graph, nodes).census;
         let corrected = |count: u64| (count as f64 * correction) as u64;
-        Census { mirrors: corrected(census.mirrors), phantoms: corrected(census.phantoms), ..census }
+        Census {
+            mirrors: corrected(census.mirrors),
+            phantoms: corrected(census.phantoms),
+            slots: corrected(census.slots),
+            ..census
+        }
     }
 }

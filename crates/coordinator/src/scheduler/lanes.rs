@@ -44,7 +44,7 @@ impl Room {
     /// What a pass with these lanes needs. If it cannot fit at its usual width it runs narrower, down to one task at a
     /// time. If even that does not fit, the result says what it would take.
     pub fn grant(&self, lanes: &[&Job]) -> Grant {
-        let usual = self.algorithms.width(lanes[0], &self.census);
+        let usual = self.algorithms.width(lanes[0]);
         let mut grants =
             WIDTHS.into_iter().filter(|&width| width <= usual).map(|it| self.grant_at(lanes, it));
         grants.find(|grant| grant.bytes <= self.bytes).unwrap_or_else(|| self.grant_at(lanes, 1))

@@ -1,12 +1,9 @@
-//! What the barriers of a pass have returned so far, which is all that its programs' control flow depends on.
+//! What the barriers of a pass have returned so far, which is all that its program's control flow depends on.
 //!
-//! A loop mostly gets the same answer every time, so equal entries in a row are stored once, with a count. A pass
-//! whose history still outgrows [`LIMIT`] goes on without it, and saves no more checkpoints.
+//! A loop mostly gets the same answer every time, so equal entries in a row are stored once, with a count. A
+//! [`Loop`](crate::Loop) goes further, and replaces all entries of its finished rounds by its state.
 
 use super::persist::take;
-
-/// The most bytes of history that a pass keeps.
-pub(super) const LIMIT: usize = 512 << 10;
 
 /// Comes before each entry: its length, and how many times in a row it was returned.
 type Header = [u32; 2];
@@ -14,35 +11,26 @@ type Header = [u32; 2];
 #[derive(Default)]
 pub(super) struct History {
     bytes: Vec<u8>,
-    /// Where the last entry's header is.
+    /// Where the last entry's header is, if the next entry may be counted as a repeat of it.
     last: Option<usize>,
-    has_overflowed: bool,
 }
 
 /// How much of a history has been replayed.
 #[derive(Default)]
 pub(super) struct Cursor {
-    offset: usize,
+    pub offset: usize,
     repeats: u32,
 }
 
 impl History {
-    /// Reads a saved history, unless the bytes are not one.
-    pub fn read(bytes: Vec<u8>) -> Option<Self> {
-        let mut history = Self { bytes, ..Self::default() };
-        let mut offset = 0;
-        while offset < history.bytes.len() {
-            let (entry, _) = history.entry_at(offset)?;
-            let next = offset + size_of::<Header>() + entry.len();
-            history.last = Some(offset);
-            offset = next;
-        }
-        Some(history)
+    /// A saved history. If the bytes are not one, its replay finds that out.
+    pub fn from_bytes(bytes: Vec<u8>) -> Self {
+        Self { bytes, last: None }
     }
 
-    /// Its saved form, unless it has outgrown the limit.
-    pub fn bytes(&self) -> Option<&[u8]> {
-        (!self.has_overflowed).then_some(&self.bytes)
+    /// Its saved form.
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
     }
 
     pub fn record(&mut self, entry: &[u8]) {
@@ -53,14 +41,20 @@ impl History {
         {
             let header: Header = [entry.len() as u32, repeats + 1];
             self.bytes[last..][..size_of::<Header>()].copy_from_slice(bytemuck::bytes_of(&header));
-        } else if self.has_overflowed || self.bytes.len() + size_of::<Header>() + entry.len() > LIMIT {
-            *self = Self { has_overflowed: true, ..Self::default() };
         } else {
             let header: Header = [entry.len() as u32, 1];
             self.last = Some(self.bytes.len());
             self.bytes.extend_from_slice(bytemuck::bytes_of(&header));
             self.bytes.extend_from_slice(entry);
         }
+    }
+
+    /// Replaces everything from an offset on by one entry, which is merged with neither of its neighbours.
+    pub fn replace_from(&mut self, offset: usize, entry: &[u8]) {
+        self.bytes.truncate(offset);
+        self.last = None;
+        self.record(entry);
+        self.last = None;
     }
 
     /// The next entry to replay.
@@ -94,15 +88,7 @@ mod tests {
     fn a_loop_that_always_gets_the_same_answer_takes_one_entry() {
         let mut history = History::default();
         (0..1_000_000).for_each(|_| history.record(&[7; 16]));
-        assert_eq!(history.bytes().map(<[u8]>::len), Some(24));
-    }
-
-    #[test]
-    fn a_history_that_outgrows_its_limit_is_given_up_for_good() {
-        let mut history = History::default();
-        (0..1_000_000u64).for_each(|answer| history.record(&answer.to_ne_bytes()));
-        assert_eq!(history.bytes(), None);
-        assert_eq!(history.bytes.capacity(), 0);
+        assert_eq!(history.bytes().len(), 24);
     }
 
     proptest! {
@@ -113,7 +99,7 @@ mod tests {
             let (before, after) = entries.split_at(saved_after.min(entries.len()));
             let mut history = History::default();
             before.iter().for_each(|entry| history.record(entry));
-            let mut history = History::read(history.bytes).unwrap();
+            let mut history = History::from_bytes(history.bytes);
             after.iter().for_each(|entry| history.record(entry));
             let mut cursor = Cursor::default();
             for entry in &entries {

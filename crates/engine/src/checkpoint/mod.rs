@@ -1,33 +1,41 @@
 //! Saving a pass between supersteps, and resuming it by replay.
 //!
 //! A program is ordinary code, so its program counter cannot be saved. But its control flow depends only on what
-//! barriers return. A checkpoint is therefore that [`history`], and the containers that the programs hold
-//! ([`persist`]). To resume, the engine runs the programs from the top with all per-vertex work skipped and the
-//! barriers answered from the history, and refills the containers when the history runs out.
+//! barriers return. A checkpoint is therefore that [`history`], and the containers that the program holds
+//! ([`persist`]), in [`parts`]. To resume, the engine runs the program from the top with all per-vertex work skipped and
+//! the barriers answered from the history, and refills the containers when the history runs out. A checkpoint that
+//! does not fit the program at any of these points is refused.
 
 mod history;
+mod parts;
 mod persist;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytemuck::Pod;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::time::Instant;
 
 use self::history::{Cursor, History};
-pub(crate) use self::persist::{Containers, Persist, refill, take};
-use self::persist::{read_section, write_section};
+#[cfg(test)]
+pub(crate) use self::persist::refill;
+pub(crate) use self::persist::{Containers, Persist, take};
+use crate::channel::Channel;
+use crate::error::{Error, Result, Stop};
 use crate::pass::{Cadence, Keeper};
-use crate::shard::Shard;
 use crate::vertex::Context;
 
-/// The memory that is reserved for a pass's history, and for its compressed copies in a checkpoint's parts.
-pub(crate) const HISTORY_BYTES: u64 = 2 * history::LIMIT as u64;
+/// The memory that is reserved for a pass's history. A longer one counts against the node's limit like any allocation.
+pub(crate) const HISTORY_BYTES: u64 = 1 << 20;
 
-/// Storage has checked a checkpoint's checksum, so one that cannot be read is a bug.
-const MATCHES: &str = "a checkpoint matches its program";
+/// A rehearsal is cut short after this many barriers, since a program may loop for ever on the empty graph.
+const REHEARSED_BARRIERS: u64 = 1024;
+
+/// A pass is stopped at an await, and a long replay would reach no other.
+const BARRIERS_BETWEEN_YIELDS: u64 = 4 * REHEARSED_BARRIERS;
 
 /// A pass never saves more often than this: a shorter loss is cheaper than noticing the failure.
 const SHORTEST_INTERVAL: Duration = Duration::from_secs(2);
@@ -45,8 +53,11 @@ pub(crate) struct Checkpoints {
     cadence: Cadence,
     history: History,
     mode: Mode,
-    /// The number of the stage that is running.
-    stage: usize,
+    /// How many barriers have been replayed or rehearsed.
+    recalled: u64,
+    /// For each loop that may still have another round, outermost first: its number, and its offset in the history.
+    loops: Vec<(u64, usize)>,
+    loops_started: u64,
     last_superstep: u64,
     /// When the pass began or last saved, and the size of the state that it saved.
     saved_at: Instant,
@@ -66,32 +77,26 @@ enum Mode {
     Replaying {
         parts: Vec<Bytes>,
         cursor: Cursor,
-        /// The stage in which the checkpoint was made.
-        stage: usize,
     },
     /// A replay that never ends, in which every barrier answers as it would on the empty graph.
     Rehearsing,
 }
 
 impl Checkpoints {
-    pub fn new(keeper: Arc<dyn Keeper>, cadence: Cadence, resume: Option<Vec<Bytes>>) -> Self {
-        let read = |parts: &Vec<Bytes>| {
-            let mut part = &parts[0][..];
-            let stage = take::<u32>(&mut part)?;
-            Some((stage as usize, History::read(read_section(&mut part)?)?))
-        };
-        let (stage, history) = resume.as_ref().map(|parts| read(parts).expect(MATCHES)).unwrap_or_default();
-        Self {
-            keeper: Some(keeper),
-            cadence,
-            history,
-            mode: resume.map_or(Mode::Live, |parts| Mode::Replaying {
-                parts,
-                cursor: Cursor::default(),
-                stage,
-            }),
-            ..Self::rehearsal()
-        }
+    pub fn new(keeper: Arc<dyn Keeper>, cadence: Cadence) -> Self {
+        Self { keeper: Some(keeper), cadence, mode: Mode::Live, ..Self::rehearsal() }
+    }
+
+    /// Starts a replay up to the checkpoint that has these parts.
+    pub async fn resume(
+        &mut self,
+        parts: Vec<Bytes>,
+        context: &Context,
+        channel: &mut Channel,
+    ) -> Result<(), Stop> {
+        self.history = History::from_bytes(parts::share_history(&parts, context, channel).await?);
+        self.mode = Mode::Replaying { parts, cursor: Cursor::default() };
+        Ok(())
     }
 
     pub fn rehearsal() -> Self {
@@ -100,7 +105,9 @@ impl Checkpoints {
             cadence: Cadence::Adaptive,
             history: History::default(),
             mode: Mode::Rehearsing,
-            stage: 0,
+            recalled: 0,
+            loops: Vec::new(),
+            loops_started: 0,
             last_superstep: 0,
             saved_at: Instant::now(),
             saved_bytes: 0,
@@ -116,28 +123,71 @@ impl Checkpoints {
         !matches!(self.mode, Mode::Live)
     }
 
-    pub fn enter_stage(&mut self, stage: usize) {
-        self.stage = stage;
-    }
-
-    /// Whether the stage had ended when the checkpoint was made, so that all of it will be replayed.
-    pub fn is_stage_over(&self) -> bool {
-        matches!(self.mode, Mode::Replaying { stage, .. } if stage > self.stage)
+    pub fn is_rehearsing(&self) -> bool {
+        matches!(self.mode, Mode::Rehearsing)
     }
 
     /// While replaying, what the next barrier returned the first time. `empty` is what it returns on the empty graph.
-    pub fn recall<'a>(&'a mut self, empty: &'a [u8]) -> Option<&'a [u8]> {
-        match &mut self.mode {
-            Mode::Live => None,
-            Mode::Replaying { cursor, .. } => {
-                Some(self.history.next(cursor).filter(|entry| entry.len() == empty.len()).expect(MATCHES))
+    pub async fn recall<T: Pod>(&mut self, empty: &[T]) -> Result<Option<Vec<T>>> {
+        if self.is_replaying() {
+            self.recalled += 1;
+            if self.is_rehearsing() && self.recalled > REHEARSED_BARRIERS {
+                return Err(Error::Failed("the rehearsal is over".into()));
             }
-            Mode::Rehearsing => Some(empty),
+            if self.recalled.is_multiple_of(BARRIERS_BETWEEN_YIELDS) {
+                tokio::task::yield_now().await;
+            }
+        }
+        Ok(self.next_entry(bytemuck::cast_slice(empty))?.map(bytemuck::pod_collect_to_vec))
+    }
+
+    fn next_entry<'a>(&'a mut self, empty: &'a [u8]) -> Result<Option<&'a [u8]>, Stop> {
+        match &mut self.mode {
+            Mode::Live => Ok(None),
+            Mode::Replaying { cursor, .. } => {
+                let entry = self.history.next(cursor).filter(|entry| entry.len() == empty.len());
+                entry.map(Some).ok_or(Stop::ForeignCheckpoint)
+            }
+            Mode::Rehearsing => Ok(Some(empty)),
         }
     }
 
-    pub fn record(&mut self, entry: &[u8]) {
-        self.history.record(entry);
+    pub fn record<T: Pod>(&mut self, entry: &[T]) {
+        self.history.record(bytemuck::cast_slice(entry));
+    }
+
+    /// Starts a loop and gives its number. A replay changes `state` to that of the loop's last round.
+    pub fn start_loop(&mut self, state: &mut [u8]) -> Result<u64, Stop> {
+        let offset = match &self.mode {
+            Mode::Replaying { cursor, .. } => cursor.offset,
+            _ => self.history.bytes().len(),
+        };
+        match self.next_entry(state)?.map(Vec::from) {
+            Some(recalled) => state.copy_from_slice(&recalled),
+            None => self.history.replace_from(offset, state),
+        }
+        self.loops_started += 1;
+        self.loops.push((self.loops_started, offset));
+        Ok(self.loops_started)
+    }
+
+    /// Replaces all that has happened since a loop started by its present state.
+    pub fn fold_loop(&mut self, number: u64, state: &[u8]) -> Result<(), Stop> {
+        let depth = self.loops.iter().position(|&(open, _)| open == number);
+        let depth = depth.expect("a loop does not outlast a round of one that started before it");
+        self.loops.truncate(depth + 1);
+        match self.mode {
+            Mode::Live => self.history.replace_from(self.loops[depth].1, state),
+            // The history has only the last round of each loop.
+            Mode::Replaying { .. } => return Err(Stop::ForeignCheckpoint),
+            Mode::Rehearsing => {}
+        }
+        Ok(())
+    }
+
+    /// A bit for each job that this node has been told to drop.
+    pub fn withdrawn(&self) -> u64 {
+        self.keeper.as_ref().map_or(0, |keeper| keeper.withdrawn())
     }
 
     pub fn report_progress(&self, superstep: u64) {
@@ -160,13 +210,16 @@ impl Checkpoints {
     }
 
     /// Called before a superstep: ends a replay that has arrived, or saves if it is time. Says whether it saved.
-    ///
-    /// The checkpoints are behind the pass's lock, so whoever can call this holds it.
-    pub async fn boundary(&mut self, superstep: u64, context: &Context, containers: &Containers) -> bool {
-        if let Mode::Replaying { parts, cursor, .. } = &self.mode
+    pub async fn boundary(
+        &mut self,
+        superstep: u64,
+        context: &Context,
+        containers: &Containers,
+    ) -> Result<bool, Stop> {
+        if let Mode::Replaying { parts, cursor } = &self.mode
             && self.history.ends_at(cursor)
         {
-            self.restore(parts, context, containers);
+            parts::restore(superstep, parts, context, containers).ok_or(Stop::ForeignCheckpoint)?;
             self.mode = Mode::Live;
             self.last_superstep = superstep;
         }
@@ -175,58 +228,19 @@ impl Checkpoints {
             Cadence::Every(steps) => superstep - self.last_superstep >= steps.max(1),
         };
         if !is_due || self.is_replaying() {
-            return false;
+            return Ok(false);
         }
         if let Some((write, _)) = self.writing.take() {
             write.await;
         }
-        let (Some(keeper), Some(history)) = (&self.keeper, self.history.bytes()) else { return false };
+        let Some(keeper) = &self.keeper else { return Ok(false) };
         let began = Instant::now();
-        let parts = self.save(history, context, containers);
+        let parts = parts::save(superstep, self.history.bytes(), context, containers);
         self.saved_at = began;
         self.saved_bytes = self.state_bytes;
         self.due_at = Some(Instant::now() + SHORTEST_INTERVAL.max(began.elapsed() * INTERVAL_PER_STALL));
         self.writing = Some((keeper.checkpoint(superstep, parts), Instant::now()));
         self.last_superstep = superstep;
-        true
-    }
-
-    fn save(&self, history: &[u8], context: &Context, containers: &Containers) -> Vec<Bytes> {
-        let containers = containers.live();
-        let stage = self.stage as u32;
-        let save_shard = |shard: Shard| {
-            let mut part = Vec::from(stage.to_ne_bytes());
-            let mut plain = Vec::new();
-            write_section(&mut part, history);
-            for container in &containers {
-                plain.clear();
-                container.save(shard, &mut plain);
-                write_section(&mut part, &plain);
-            }
-            part.into_boxed_slice().into()
-        };
-        // SAFETY: see `boundary`.
-        unsafe { Shard::map(context, save_shard) }
-    }
-
-    fn restore(&self, parts: &[Bytes], context: &Context, containers: &Containers) {
-        let containers = containers.live();
-        let history = self.history.bytes();
-        let shards = context.layout.numbering.sizes().len();
-        assert_eq!(parts.len(), shards, "a checkpoint has a part for each of the node's shards");
-        let stage = self.stage as u32;
-        let restore_shard = |shard: Shard| {
-            let mut part = &parts[shard.position][..];
-            assert!(
-                take(&mut part) == Some(stage) && read_section(&mut part).as_deref() == history,
-                "a checkpoint's parts are of one superstep"
-            );
-            for container in &containers {
-                read_section(&mut part).and_then(|saved| refill(&**container, shard, &saved)).expect(MATCHES);
-            }
-            assert!(part.is_empty(), "{MATCHES}");
-        };
-        // SAFETY: see `boundary`.
-        unsafe { Shard::map(context, restore_shard) };
+        Ok(true)
     }
 }

@@ -6,7 +6,6 @@ use bytemuck::Pod;
 use parking_lot::Mutex;
 
 use crate::bits::Bits;
-use crate::numbers::Accuracy;
 use crate::shard::Shard;
 
 /// A container that checkpoints hold, shard by shard, so that any later layout can restore it.
@@ -65,21 +64,6 @@ impl Persist for Bits {
     fn restore(&self, shard: Shard, saved: &mut &[u8]) -> Option<()> {
         let bytes = saved.split_off(..shard.len.div_ceil(64) * size_of::<u64>())?;
         shard.insert(self, &bytemuck::pod_collect_to_vec(bytes))
-    }
-}
-
-/// Flags that were raised since the last barrier must not be lost with the node that raised them.
-impl Persist for Accuracy {
-    fn size(&self) -> usize {
-        0
-    }
-
-    fn save(&self, _: Shard, out: &mut Vec<u8>) {
-        out.push(self.flags());
-    }
-
-    fn restore(&self, _: Shard, saved: &mut &[u8]) -> Option<()> {
-        take(saved).map(|flags| self.raise(flags))
     }
 }
 

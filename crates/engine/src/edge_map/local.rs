@@ -8,9 +8,9 @@ use phantom_layout::{Entry, Piece};
 use super::push::{Senders, push_cost, weigh};
 use super::rows::Rows;
 use super::step::{Flow, Superstep};
-use crate::update::Update;
+use crate::merge::Merge;
 
-impl<U: Update> Superstep<'_, U> {
+impl<U: Merge> Superstep<'_, U> {
     /// Pushes from the senders or pulls into the targets, whichever reads fewer entries (Beamer et al., SC 2012).
     pub(super) fn deliver(&self, flow: Flow) {
         let (leaving, entering) = self.sides(flow);

@@ -14,9 +14,9 @@ use super::sieve::{CHUNK, GROUP, Sieve};
 use super::step::{Flow, Superstep};
 use crate::bits::Bits;
 use crate::cells::AHEAD;
-use crate::update::Update;
+use crate::merge::Merge;
 
-impl<U: Update> Superstep<'_, U> {
+impl<U: Merge> Superstep<'_, U> {
     /// Calls `emit`, in order, with each row in which any proxy is sending. `all` promises that every proxy is.
     #[inline]
     pub(super) fn pull(
@@ -49,8 +49,8 @@ impl<U: Update> Superstep<'_, U> {
 }
 
 /// Entries that are waiting to be read, and the rows that they belong to.
-struct Chunk<'a, U: Update, F> {
-    outbox: &'a [Cell<U::Wire>],
+struct Chunk<'a, U: Merge, F> {
+    outbox: &'a [Cell<U>],
     /// The proxies that count, and whether edges with a twin do not. Absent if all do.
     filter: Option<(&'a Bits, bool)>,
     sieve: Sieve,
@@ -64,9 +64,9 @@ struct Chunk<'a, U: Update, F> {
     open: Option<(u32, U)>,
 }
 
-impl<'a, U: Update, F: FnMut(usize, U)> Chunk<'a, U, F> {
+impl<'a, U: Merge, F: FnMut(usize, U)> Chunk<'a, U, F> {
     #[inline]
-    fn new(outbox: &'a [Cell<U::Wire>], filter: Option<(&'a Bits, bool)>, emit: F) -> Self {
+    fn new(outbox: &'a [Cell<U>], filter: Option<(&'a Bits, bool)>, emit: F) -> Self {
         let sieve = Sieve::new();
         let entries = [Entry::default(); _];
         Self { outbox, filter, sieve, emit, entries, len: 0, ends: [(0, 0); _], rows: 0, open: None }
@@ -135,7 +135,7 @@ impl<'a, U: Update, F: FnMut(usize, U)> Chunk<'a, U, F> {
                 let end = end as usize;
                 for (&proxy, &later) in proxies[next..end].iter().zip(&proxies[next + AHEAD..end + AHEAD]) {
                     prefetch(outbox, later.number());
-                    total = total.merge(U::unpack(outbox[proxy.number()].get()));
+                    total = total.merge(outbox[proxy.number()].get());
                 }
                 next = end;
             }

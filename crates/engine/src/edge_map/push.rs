@@ -9,8 +9,8 @@ use super::rows::Rows;
 use super::step::Superstep;
 use crate::bits::{Bits, ones};
 use crate::channel::WORTH_FORKING;
+use crate::merge::Merge;
 use crate::scatter::Scatter;
-use crate::update::Update;
 
 /// About how many entries the rows of a set's members hold, or some number above `enough` if they hold more.
 /// Row 0 is the set's bit `first`.
@@ -43,7 +43,7 @@ pub(super) fn weigh(set: &Bits, lists: &Lists, first: usize, enough: usize) -> u
 }
 
 /// About how many pulled entries cost as much as one pushed. A pull of signals mostly ends early.
-pub(super) const fn push_cost<U: Update>() -> usize {
+pub(super) const fn push_cost<U: Merge>() -> usize {
     if size_of::<U>() == 0 { 10 } else { 4 }
 }
 
@@ -57,7 +57,7 @@ pub(super) struct Senders<'a> {
     pub weight: usize,
 }
 
-impl<U: Update> Superstep<'_, U> {
+impl<U: Merge> Superstep<'_, U> {
     /// Calls `visit` with each sender and its row. Unless `merging`, the scatter only marks proxies as reached.
     #[inline]
     pub(super) fn push(

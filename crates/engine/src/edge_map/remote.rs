@@ -18,13 +18,13 @@ use super::step::{Flow, Listener, Superstep};
 use crate::buffers::Buffers;
 use crate::cells::AHEAD;
 use crate::channel::{Traffic, WORTH_FORKING};
+use crate::merge::Merge;
 use crate::plan::{Span, Stretch};
 use crate::scatter::Scatter;
-use crate::update::Update;
 use crate::wire::Batch;
 
 /// A superstep's traffic.
-pub(super) struct RemoteHalf<'a, U: Update> {
+pub(super) struct RemoteHalf<'a, U: Merge> {
     step: &'a Superstep<'a, U>,
     tasks: Vec<Task<'a>>,
     /// Whether the work is worth sharing among threads.
@@ -40,19 +40,19 @@ struct Task<'a> {
 }
 
 /// What a thread reuses from batch to batch.
-pub(super) struct Scratch<U: Update> {
-    batch: Batch<U::Wire>,
+pub(super) struct Scratch<U: Merge> {
+    batch: Batch<U>,
     /// Terminals that have a value, with their masters.
     live: Vec<(u32, u32)>,
 }
 
-impl<U: Update> Default for Scratch<U> {
+impl<U: Merge> Default for Scratch<U> {
     fn default() -> Self {
         Self { batch: Batch::default(), live: Vec::new() }
     }
 }
 
-impl<'a, U: Update> RemoteHalf<'a, U> {
+impl<'a, U: Merge> RemoteHalf<'a, U> {
     /// Chooses between pushing and pulling for each flow, and does the pushing.
     pub fn prepare(step: &'a Superstep<'a, U>) -> Self {
         let mut tasks = Vec::new();
@@ -86,7 +86,7 @@ impl<'a, U: Update> RemoteHalf<'a, U> {
 
     /// Calls `send` with each mirror of a task that has a value.
     #[inline]
-    fn produce_mirrors(&self, Task { flow, span, marked }: &Task, mut send: impl FnMut(usize, U::Wire)) {
+    fn produce_mirrors(&self, Task { flow, span, marked }: &Task, mut send: impl FnMut(usize, U)) {
         let step = self.step;
         let piece = &span.mirrors;
         let reached = &step.buffers.reached;
@@ -98,26 +98,19 @@ impl<'a, U: Update> RemoteHalf<'a, U> {
         if !marked || !step.merges_in_place() {
             let rows = if *marked { Some(reached) } else { step.confinement.slots.as_ref() }
                 .map_or(Rows::Every, |marks| Rows::In(marks, first));
-            step.pull(&side.members, piece, rows, *flow, step.everyone, |mirror, total| {
-                send(mirror, total.pack())
-            });
+            step.pull(&side.members, piece, rows, *flow, step.everyone, send);
         } else if piece.entries.start == side.members.span(piece.rows.clone()).start {
             // A hub's row is several pieces but has one inbox, which goes with the first of them.
             // SAFETY: the push has ended, and arrivals write only masters' inboxes.
             let inbox = unsafe { step.buffers.inbox.share() };
             let proxies = first + piece.rows.start..first + piece.rows.end;
-            reached.for_each(proxies, |proxy| send(proxy - first, inbox[proxy].get().pack()));
+            reached.for_each(proxies, |proxy| send(proxy - first, inbox[proxy].get()));
         }
     }
 
     /// Calls `send` with each terminal of a task whose master sends.
     #[inline]
-    fn produce_terminals(
-        &self,
-        task: &Task,
-        live: &mut Vec<(u32, u32)>,
-        mut send: impl FnMut(usize, U::Wire),
-    ) {
+    fn produce_terminals(&self, task: &Task, live: &mut Vec<(u32, u32)>, mut send: impl FnMut(usize, U)) {
         let step = self.step;
         let flow = task.flow;
         let terminals = task.span.terminals.clone();
@@ -153,7 +146,7 @@ impl<'a, U: Update> RemoteHalf<'a, U> {
     }
 }
 
-impl<U: Update> Traffic for RemoteHalf<'_, U> {
+impl<U: Merge> Traffic for RemoteHalf<'_, U> {
     type Scratch = Scratch<U>;
 
     fn tasks(&self) -> usize {
@@ -170,19 +163,16 @@ impl<U: Update> Traffic for RemoteHalf<'_, U> {
         let peer = task.span.peer;
         let (side, _) = step.sides(task.flow);
         let peer_slots = &side.peers[peer];
-        let trim = step.confinement.trim::<U>();
         batch.clear(step.flows.iter().position(|flow| flow.side == task.flow.side).unwrap_or_default());
 
         // The slots to one peer are numbered from its first mirror, and its terminals follow.
-        let first_mirror = side.mirror_proxies().start;
         self.produce_mirrors(task, |mirror, value| {
-            batch.add(mirror - peer_slots.mirrors.start, trim(first_mirror + mirror, value), peer, exchange);
+            batch.add(mirror - peer_slots.mirrors.start, value, peer, exchange);
         });
-        let first_terminal = step.plan.first_terminal[task.flow.side];
         let terminal_to_slot = peer_slots.mirrors.len().wrapping_sub(peer_slots.mirrored.start);
         self.produce_terminals(task, live, |terminal, value| {
             let slot = terminal.wrapping_add(terminal_to_slot);
-            batch.add(slot, trim(first_terminal + terminal, value), peer, exchange);
+            batch.add(slot, value, peer, exchange);
         });
         batch.send(peer, exchange);
     }
@@ -196,9 +186,9 @@ impl<U: Update> Traffic for RemoteHalf<'_, U> {
     }
 }
 
-impl<U: Update> RemoteHalf<'_, U> {
+impl<U: Merge> RemoteHalf<'_, U> {
     /// Shows a batch to the listener, and to no vertex.
-    fn report(&self, from: usize, batch: &Batch<U::Wire>, listener: &Listener<U>) {
+    fn report(&self, from: usize, batch: &Batch<U>, listener: &Listener<U>) {
         let flow = self.step.flows[batch.tag];
         let (_, side) = self.step.sides(flow);
         for stretch in Stretch::split(&batch.slots, &side.peers[from]) {
@@ -213,7 +203,7 @@ impl<U: Update> RemoteHalf<'_, U> {
     }
 
     /// Merges a batch's values into their masters' inboxes, or stores them in their read copies.
-    fn absorb(&self, from: usize, batch: &mut Batch<U::Wire>, alone: bool) {
+    fn absorb(&self, from: usize, batch: &mut Batch<U>, alone: bool) {
         let step = self.step;
         let flow = self.step.flows[batch.tag];
         let side = step.sides(flow).1;
@@ -255,7 +245,7 @@ impl<U: Update> RemoteHalf<'_, U> {
     }
 }
 
-impl<U: Update> Superstep<'_, U> {
+impl<U: Merge> Superstep<'_, U> {
     /// Whether a push merges into the mirrors' inboxes. If not, it marks them, and each pulls from its members.
     fn merges_in_place(&self) -> bool {
         size_of::<U>() == 0 || (self.copies == Copies::Stored && Buffers::<U>::MERGED_IN_PLACE)

@@ -10,15 +10,15 @@ use crate::channel::Channel;
 use crate::confinement::Confinement;
 pub(super) use crate::direction::Flow;
 use crate::engine::Engine;
+use crate::merge::Merge;
 use crate::plan::Plan;
 use crate::scatter::Stripes;
-use crate::update::Update;
 
 /// Is told the marks of the message slots on which values arrived, and those values.
-pub(super) type Listener<'a, U> = dyn Fn(&[usize], &[<U as Update>::Wire]) + Sync + 'a;
+pub(super) type Listener<'a, U> = dyn Fn(&[usize], &[U]) + Sync + 'a;
 
-/// What both halves of a superstep work with. The pass's lock is held while it lives.
-pub(super) struct Superstep<'a, U: Update> {
+/// What both halves of a superstep work with. No vertex is lent while it lives.
+pub(super) struct Superstep<'a, U: Merge> {
     pub layout: &'a Layout,
     pub plan: &'a Plan,
     pub workers: &'a Workers,
@@ -34,14 +34,13 @@ pub(super) struct Superstep<'a, U: Update> {
     pub listener: Option<&'a Listener<'a, U>>,
 }
 
-impl<'a, U: Update> Superstep<'a, U> {
+impl<'a, U: Merge> Superstep<'a, U> {
     /// Splits the engine into what the superstep's threads share, and the channel that drives them.
     pub fn new(
         engine: &'a mut Engine,
         buffers: &'a Buffers<U>,
         targets: &'a Bits,
         flows: &'static [Flow],
-        senders: usize,
     ) -> (Self, &'a mut Channel) {
         let layout = &*engine.context.layout;
         let step = Self {
@@ -53,7 +52,7 @@ impl<'a, U: Update> Superstep<'a, U> {
             buffers,
             targets,
             flows,
-            everyone: senders == layout.numbering.vertices(),
+            everyone: buffers.sending.count(0..layout.numbering.masters()) == layout.numbering.vertices(),
             confinement: &engine.confinement,
             listener: None,
         };

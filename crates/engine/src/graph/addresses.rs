@@ -20,8 +20,8 @@ impl Graph {
         into: &Field<M>,
     ) -> Result<()> {
         // The list of messages doubles as it grows.
-        let session = self.take_turn(size_of::<(Location, M)>() * 3 / 2).await?;
-        Ok(addressed::send_to(&mut session.lock(), &set.bits, message, into).await?)
+        self.note_scratch(size_of::<(Location, M)>() * 3 / 2);
+        addressed::send_to(&mut self.engine, &set.bits, message, into).await
     }
 
     /// Runs a superstep in which each member of a set names the vertex at any address, and gets that vertex's value
@@ -36,7 +36,7 @@ impl Graph {
         from: &Field<T>,
         into: &Field<T>,
     ) -> Result<()> {
-        let session = self.take_turn(size_of::<(Location, u32)>() * 2).await?;
-        Ok(addressed::read(&mut session.lock(), &set.bits, address, from, into).await?)
+        self.note_scratch(size_of::<(Location, u32)>() * 2);
+        addressed::read(&mut self.engine, &set.bits, address, from, into).await
     }
 }

@@ -5,11 +5,11 @@
 
 use bytemuck::{Pod, Zeroable};
 
-use super::handle::{Allowance, Graph};
+use super::handle::Graph;
 use super::search::Search;
 use crate::error::Result;
-use crate::mailbox::Message;
 use crate::merge::Merge;
+use crate::state::Message;
 
 /// A search is judged at this depth, and whenever its depth has doubled since. Skewed graphs end well before it.
 const FIRST_DEPTH: u64 = 24;
@@ -65,38 +65,31 @@ impl Survey {
 
 impl<M: Message> Search<M> {
     /// Whether the program would end sooner by giving the search up, and using cascades of
-    /// [sparse pushes](Graph::sparse_push) instead. If so, [`give_up`](Self::give_up) next.
+    /// [sparse pushes](Graph::sparse_push) instead.
     ///
     /// Ask before every step, which is nearly always free. In a rehearsal the answer is yes at once, so that the
     /// cascades' memory is reserved. So the rest of the search may make no further containers.
     pub async fn is_too_deep(&self, graph: &mut Graph, max_depth: Option<u64>) -> Result<bool> {
         let max_depth = max_depth.unwrap_or(u64::MAX);
         let depth = self.depth();
-        Ok(match graph.job.allowance {
+        Ok(match graph.engine.checkpoints.is_rehearsing() {
             _ if max_depth <= 2 * FIRST_DEPTH => false,
-            Allowance::Measured { .. } => true,
+            true => true,
             _ if !(depth.is_multiple_of(FIRST_DEPTH) && (depth / FIRST_DEPTH).is_power_of_two()) => false,
             _ => {
-                let tasks = graph.job.session.tasks.active();
                 let here = self.survey(graph);
-                graph.merge_nodes(here, true).await?.favours_cascades(depth, max_depth, tasks)
+                graph.merge_nodes(here).await?.favours_cascades(depth, max_depth, 1)
             }
         })
     }
 
-    /// Frees the search, and then runs the rest of the program [alone](Graph::alone).
-    pub async fn give_up(self, graph: &mut Graph) -> Result<()> {
-        drop(self);
-        graph.go_on_alone().await
-    }
-
     fn survey(&self, graph: &Graph) -> Survey {
-        let context = &graph.job.session.context;
+        let context = &graph.engine.context;
         let layout = &*context.layout;
         let masters = context.masters();
         Survey {
             nodes: 1,
-            vertices: graph.job.subgraph.vertices.count(0..masters) as u64,
+            vertices: graph.subgraph.vertices.count(0..masters) as u64,
             unseen: self.unseen().bits.count(0..masters) as u64,
             edge_ends: layout
                 .sides

@@ -2,13 +2,10 @@
 
 use super::handle::Graph;
 use crate::direction::Direction;
-use crate::edge_map::Confine;
 use crate::error::Result;
-use crate::mailbox::{EdgeMap, Mailbox, Message};
-use crate::merge::Sum;
+use crate::merge::{Or, Sum};
 use crate::sparse_push::{Protocol, Pushed, SparsePush};
-use crate::state::{Field, Table, VertexSet, Vertices};
-use crate::tasks::Request;
+use crate::state::{Field, Mailbox, Message, Table, VertexSet, Vertices};
 use crate::vertex::Vertex;
 
 impl Graph {
@@ -23,34 +20,23 @@ impl Graph {
         mailbox: &Mailbox<M>,
         targets: &Vertices,
     ) -> Result<bool> {
-        self.edge_map_clearing(direction, mailbox, targets, None).await
-    }
-
-    /// An [`edge_map`](Self::edge_map) that also empties a set, in one pass with those of the other tasks.
-    pub(super) async fn edge_map_clearing<M: Message>(
-        &mut self,
-        direction: Direction,
-        mailbox: &Mailbox<M>,
-        targets: &Vertices,
-        spent: Option<&VertexSet>,
-    ) -> Result<bool> {
-        let edge_map = EdgeMap {
-            lane: mailbox.lane().clone(),
-            direction,
-            targets: targets.bits.clone(),
-            spent: spent.map(|set| set.bits.clone()),
-            subgraph: self.job.subgraph.clone(),
-            confine: self.confine,
-            levels_left: self.levels_left,
+        let buffers = mailbox.buffers(self.engine.context.pass);
+        let has_sent = match self.engine.begin().await? {
+            Some(has_sent) => has_sent,
+            None => {
+                self.engine.confine(&self.subgraph, self.confines).await?;
+                self.engine.edge_map(buffers, direction, &targets.bits).await?
+            }
         };
-        Ok(self.ask(Request::EdgeMap(edge_map)).await?.has_sent)
+        Ok(has_sent != Or(0))
     }
 
     /// Calls `visit`, in parallel, on each vertex that received anything in the mailbox's last edge map.
     pub fn for_each_received<M: Message>(&mut self, mailbox: &Mailbox<M>, visit: impl Fn(Vertex, M) + Sync) {
-        #[expect(clippy::redundant_closure, reason = "a reference to the closure is not inlined")]
-        self.sweep(&mailbox.lane().reached, |run| {
-            mailbox.for_receivers(&run, |receivers| receivers.for_each(|v, message| visit(v, message)));
+        self.engine.sweep(&mailbox.buffers(self.engine.context.pass).reached, &|run| {
+            for (first, receivers) in mailbox.receivers(&run) {
+                run.vertices(first, receivers).for_each(|v| visit(v, mailbox.received(v)));
+            }
         });
     }
 
@@ -69,9 +55,9 @@ impl Graph {
         targets: &Vertices,
         budget: u64,
     ) -> Result<Pushed> {
-        let session = self.take_turn(SparsePush::<P>::SCRATCH_BYTES).await?;
+        self.note_scratch(SparsePush::<P>::SCRATCH_BYTES);
         let push = SparsePush { protocol, table, frontier: &frontier.bits, targets: &targets.bits, budget };
-        Ok(push.run(&mut session.lock(), &self.job.subgraph, self.confine.min(Confine::Slots)).await?)
+        push.run(&mut self.engine, &self.subgraph, self.confines).await
     }
 
     /// A new field, of how many neighbours each vertex has in a direction. It costs a superstep unless the job's
@@ -79,7 +65,7 @@ impl Graph {
     pub async fn degrees(&mut self, direction: Direction) -> Result<Field<u32>> {
         let vertices = self.vertices();
         let degrees = self.field();
-        let is_whole = self.job.subgraph.is_whole;
+        let is_whole = self.subgraph.is_whole;
         let towards_me = match direction {
             Direction::Out if is_whole => None,
             Direction::Both if is_whole => None,
@@ -88,8 +74,8 @@ impl Graph {
             Direction::Both => Some(Direction::Both),
         };
         if let Some(towards_me) = towards_me {
-            self.confine = self.confine.max(Confine::Slots);
-            let ones = self.brief_mailbox();
+            self.confines = true;
+            let ones = self.mailbox();
             self.send(&ones, &vertices, |_| Sum(1));
             self.edge_map(towards_me, &ones, &vertices).await?;
             self.vertex_map(&vertices, |v| degrees.set(v, ones.received(v).0));
@@ -99,8 +85,6 @@ impl Graph {
                 degrees.set(v, if direction == Direction::Out { degree.out } else { degree.undirected });
             });
         }
-        // Tasks that had nothing to count wait for the others, and the store is freed before any makes its next.
-        self.ask(Request::Rendezvous).await?;
         Ok(degrees)
     }
 }

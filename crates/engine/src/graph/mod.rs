@@ -2,12 +2,15 @@
 //!
 //! [`handle`] defines [`Graph`] and makes containers. The other files each add one family of methods: work on this
 //! node's vertices ([`vertex_map`]), the ways to communicate ([`edges`], [`addresses`], [`reduce`]), what is built
-//! on those ([`search`], [`sources`]), and the [`output`].
+//! on those ([`search`], [`sources`]), and the [`output`]. [`jobs`] is for programs that answer several
+//! jobs together, and [`loops`] for those that run for long.
 
 mod addresses;
 mod depth;
 mod edges;
 mod handle;
+mod jobs;
+mod loops;
 mod output;
 mod reduce;
 mod row;
@@ -16,7 +19,7 @@ mod sources;
 mod vertex_map;
 
 pub use self::handle::Graph;
-pub(crate) use self::handle::{Allowance, JobSetup};
+pub use self::loops::Loop;
 pub use self::output::Output;
 pub use self::row::{Key, OutputCell, OutputRow, OutputValue};
 pub use self::search::Search;

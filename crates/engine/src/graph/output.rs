@@ -11,6 +11,8 @@ use super::handle::Graph;
 use super::row::OutputRow;
 use crate::bits::Bits;
 use crate::checkpoint::{Persist, take};
+use crate::footprint::Needs;
+use crate::pass::Answer;
 use crate::shard::Shard;
 use crate::state::Vertices;
 use crate::vertex::Vertex;
@@ -18,21 +20,22 @@ use crate::vertex::Vertex;
 /// One job's output on one node. Checkpoints hold it, so a pass may go on after making it.
 pub struct Output {
     parts: Arc<Parts>,
-    /// The keys of the sources that the job sampled.
-    pub sampled: Vec<i64>,
     /// How many columns it has beside `id`.
-    pub columns: usize,
+    pub(super) columns: usize,
+    /// The keys of the sources that the job sampled, for its report.
+    pub sampled: Vec<i64>,
     /// How many iterations ran, for the job's report. A program sets it if its parameters leave that open.
     pub iterations: Option<u64>,
 }
 
 impl Output {
-    /// For each of the node's shards, its number of rows and its encoded [`Part`].
-    pub fn parts(&self) -> Vec<(u64, Bytes)> {
-        self.parts.0.lock().clone()
+    pub(super) fn into_answer(self) -> Answer {
+        let (rows, parts): (Vec<u64>, _) = std::mem::take(&mut *self.parts.0.lock()).into_iter().unzip();
+        Answer { parts, rows: rows.iter().sum(), sampled: self.sampled, iterations: self.iterations }
     }
 }
 
+/// For each of the node's shards, its number of rows and its encoded [`Part`].
 struct Parts(Mutex<Vec<(u64, Bytes)>>);
 
 impl Persist for Parts {
@@ -55,8 +58,8 @@ impl Persist for Parts {
 impl Graph {
     /// Makes an output with a row for each member of a set.
     pub fn output<R: OutputRow>(&mut self, set: &Vertices, row: impl Fn(Vertex) -> R + Sync) -> Output {
-        self.meter.note(|reading| reading.row_bytes = reading.row_bytes.max(Some(R::PACKED_BYTES)));
-        let mut engine = self.job.session.lock();
+        self.meter.note(Needs { row_bytes: R::PACKED_BYTES, ..Needs::default() });
+        let engine = &mut self.engine;
         let is_replaying = engine.is_replaying();
         let parts = engine.for_each_shard(|shard| match is_replaying {
             true => Default::default(),
@@ -64,7 +67,7 @@ impl Graph {
         });
         Output {
             parts: engine.containers.track(Parts(Mutex::new(parts))),
-            sampled: self.sampled.clone(),
+            sampled: Vec::new(),
             columns: R::COLUMNS,
             iterations: None,
         }

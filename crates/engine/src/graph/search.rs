@@ -7,12 +7,11 @@
 use super::handle::Graph;
 use crate::direction::Direction;
 use crate::error::Result;
-use crate::mailbox::{Mailbox, Message};
-use crate::state::{VertexSet, Vertices};
+use crate::state::{Mailbox, Message, VertexSet, Vertices};
 use crate::vertex::Vertex;
 
 /// A search in progress. Each vertex that it reaches passes on the merged message that reached it.
-pub struct Search<M = bool> {
+pub struct Search<M: Message = bool> {
     direction: Direction,
     mailbox: Mailbox<M>,
     unseen: VertexSet,
@@ -52,21 +51,23 @@ impl<M: Message> Search<M> {
         graph: &mut Graph,
         visit: impl Fn(Vertex, M) + Sync,
     ) -> Result<bool> {
-        if !graph.edge_map_clearing(self.direction, &self.mailbox, &self.unseen, Some(&self.frontier)).await?
-        {
+        let Self { direction, mailbox, unseen, frontier, .. } = &*self;
+        graph.engine.clear(&[&frontier.bits]);
+        if !graph.edge_map(*direction, mailbox, unseen).await? {
             return Ok(false);
         }
-        self.depth += 1;
-        let Self { mailbox, unseen, frontier, .. } = &*self;
-        graph.sweep(&mailbox.lane().reached, |run| {
-            run.prefetch_after([&unseen.bits, &frontier.bits]);
-            mailbox.for_receivers(&run, |found| {
-                unseen.bits.remove_word(found.first, found.members);
-                frontier.bits.insert_word(found.first, found.members);
-                #[expect(clippy::redundant_closure, reason = "a reference to the closure is not inlined")]
-                found.pass_on(|v, message| visit(v, message));
-            });
+        graph.engine.sweep(&mailbox.buffers(graph.engine.context.pass).reached, &|run| {
+            for (first, found) in mailbox.receivers(&run) {
+                unseen.bits.remove_word(first, found);
+                frontier.bits.insert_word(first, found);
+                mailbox.send_word(&run, first, found, |v| {
+                    let message = mailbox.received(v);
+                    visit(v, message);
+                    message
+                });
+            }
         });
+        self.depth += 1;
         Ok(true)
     }
 

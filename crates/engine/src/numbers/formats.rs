@@ -4,8 +4,6 @@ use std::hint::select_unpredictable;
 
 use bytemuck::{Pod, Zeroable};
 
-use crate::update::Update;
-
 /// A number that is added as an `f64` and stored in 32 bits: no sign, 7 of exponent and 25 of fraction.
 ///
 /// Storing rounds by at most 2^-26 of the value. An `f32` rounds four times as coarsely, which is too much to
@@ -14,13 +12,13 @@ use crate::update::Update;
 /// is a single shift and the kernels need not know the bias.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(transparent)]
-pub(crate) struct Narrow(f64);
+pub(crate) struct Narrow(pub f64);
 
 const FRACTION_BITS: u32 = 25;
 const DROPPED_BITS: u32 = 52 - FRACTION_BITS;
 
 impl Narrow {
-    /// The stored form of one value. It gives what [`pack`](Update::pack) would, in integer instructions, which are
+    /// The stored form of one value. It gives what [`pack`](Self::pack) would, in integer instructions, which are
     /// quicker for a single number.
     #[inline(always)]
     pub fn store(value: f64, bias: u64) -> u32 {
@@ -41,19 +39,9 @@ impl Narrow {
     pub fn scale(bias: u64) -> f64 {
         f64::from_bits(bias << 52).recip()
     }
-}
-
-impl Update for Narrow {
-    type Wire = u32;
-    const NOTHING: Self = Self(0.0);
 
     #[inline]
-    fn merge(self, other: Self) -> Self {
-        Self(self.0 + other.0)
-    }
-
-    #[inline]
-    fn pack(self) -> u32 {
+    pub fn pack(self) -> u32 {
         let most = Self::unpack(u32::MAX).0;
         let scaled = if self.0 < f64::MIN_POSITIVE { 0.0 } else { self.0 };
         let scaled = if scaled < most { scaled } else { most };
@@ -61,7 +49,7 @@ impl Update for Narrow {
     }
 
     #[inline]
-    fn unpack(wire: u32) -> Self {
+    pub fn unpack(wire: u32) -> Self {
         Self(f64::from_bits(u64::from(wire) << DROPPED_BITS))
     }
 }
@@ -75,6 +63,8 @@ pub(crate) struct Wide {
 }
 
 impl Wide {
+    pub const NOTHING: Self = Self { fraction: 0.0, exponent: 0 };
+
     /// `value × 2^exponent`.
     pub fn new(value: f64, exponent: i64) -> Self {
         if value < f64::MIN_POSITIVE {
@@ -99,23 +89,6 @@ impl Wide {
         let exponent = self.exponent.max(other.exponent);
         let aligned = |number: Self| number.fraction * two_to(number.exponent - exponent);
         Self::new(aligned(self) + aligned(other), exponent)
-    }
-}
-
-impl Update for Wide {
-    type Wire = Self;
-    const NOTHING: Self = Self { fraction: 0.0, exponent: 0 };
-
-    fn merge(self, other: Self) -> Self {
-        self.plus(other)
-    }
-
-    fn pack(self) -> Self {
-        self
-    }
-
-    fn unpack(wire: Self) -> Self {
-        wire
     }
 }
 

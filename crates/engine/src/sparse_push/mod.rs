@@ -13,7 +13,7 @@ mod sort;
 mod traffic;
 mod walk;
 
-use phantom_transport::Broken;
+use bytemuck::{Pod, Zeroable};
 
 use self::local::deliver_locally;
 pub use self::protocol::{Edges, Protocol, Pushed};
@@ -22,12 +22,31 @@ use self::senders::{Sender, WEIGHT, least_urgency_to_send, tasks};
 use self::traffic::PushTraffic;
 use crate::bits::Bits;
 use crate::confinement::Subgraph;
-use crate::edge_map::Confine;
-use crate::engine::{Engine, Tally};
+use crate::engine::Engine;
+use crate::error::Result;
+use crate::merge::Merge;
 use crate::state::Table;
 
 /// A local cascade runs on for this many edges: about the time of a barrier between machines.
 const BETWEEN_BARRIERS: usize = 1 << 20;
+
+/// What the barrier tells of the frontier.
+#[derive(Clone, Copy, PartialEq, Pod, Zeroable)]
+#[repr(C)]
+struct Frontier {
+    /// It saturates.
+    members: u32,
+    /// Of its most urgent message.
+    urgency: u32,
+}
+
+impl Merge for Frontier {
+    const NOTHING: Self = Self { members: 0, urgency: 0 };
+
+    fn merge(self, other: Self) -> Self {
+        Self { members: self.members.saturating_add(other.members), urgency: self.urgency.max(other.urgency) }
+    }
+}
 
 /// The arguments of [`Graph::sparse_push`](crate::Graph::sparse_push).
 pub(crate) struct SparsePush<'a, P: Protocol> {
@@ -42,23 +61,18 @@ impl<P: Protocol> SparsePush<'_, P> {
     /// What the list of senders takes for each vertex, with room to grow.
     pub const SCRATCH_BYTES: usize = size_of::<Sender<P::Message>>() * 4 / 3;
 
-    pub async fn run(
-        self,
-        engine: &mut Engine,
-        subgraph: &Subgraph,
-        wish: Confine,
-    ) -> Result<Pushed, Broken> {
-        let total = match engine.begin().await {
+    pub async fn run(self, engine: &mut Engine, subgraph: &Subgraph, confines: bool) -> Result<Pushed> {
+        let total = match engine.begin().await? {
             Some(total) => total,
             None => {
-                engine.confine(&[(0, subgraph)], wish).await?;
+                engine.confine(subgraph, confines).await?;
                 self.superstep(engine).await?
             }
         };
-        Ok(Pushed { frontier: total.frontier.into(), urgency: total.urgency as u8 })
+        Ok(Pushed { frontier: total.members.into(), urgency: total.urgency as u8 })
     }
 
-    async fn superstep(&self, engine: &mut Engine) -> Result<Tally, Broken> {
+    async fn superstep(&self, engine: &mut Engine) -> Result<Frontier> {
         let context = engine.context.clone();
         let receivers = Receivers {
             context: &context,
@@ -67,14 +81,14 @@ impl<P: Protocol> SparsePush<'_, P> {
             protocol: self.protocol,
         };
         let budget = self.budget / context.layout.numbering.nodes() as u64;
-        let mut tally = engine.tally();
+        let mut tally = Frontier::NOTHING;
         let is_only_node = context.layout.numbering.nodes() == 1;
         let mut cascaded = Vec::new();
         let mut edges_left = BETWEEN_BARRIERS;
         let senders = loop {
             let senders = self.take_senders(engine, budget, &mut tally);
             let cost: usize = senders.iter().flatten().map(Sender::cost).sum();
-            let is_last = cost == 0 || cost > edges_left || u64::from(tally.frontier) > budget;
+            let is_last = cost == 0 || cost > edges_left || u64::from(tally.members) > budget;
             if is_last && !is_only_node {
                 // One walk over their rows serves both this node and the others.
                 break senders;
@@ -89,6 +103,7 @@ impl<P: Protocol> SparsePush<'_, P> {
             }
         };
 
+        let tally = engine.tally(tally);
         let new_here = senders.iter().flat_map(|list| tasks(list, WEIGHT, true));
         let traffic = PushTraffic {
             layout: &context.layout,
@@ -108,7 +123,7 @@ impl<P: Protocol> SparsePush<'_, P> {
         &self,
         engine: &mut Engine,
         budget: u64,
-        tally: &mut Tally,
+        tally: &mut Frontier,
     ) -> Vec<Vec<Sender<P::Message>>> {
         let Self { protocol, table, frontier, .. } = *self;
         let members = frontier.count(0..engine.context.masters());
@@ -137,9 +152,9 @@ impl<P: Protocol> SparsePush<'_, P> {
             // Removing leaves the set's summary as it was, and later scans would pay for that.
             engine.clear(&[frontier]);
         }
-        let urgencies = senders.iter().flatten().map(|sender| u16::from(protocol.urgency(sender.message)));
-        tally.urgency = urgencies.fold(tally.urgency, u16::max);
-        tally.frontier = tally.frontier.saturating_add(members.try_into().unwrap_or(u32::MAX));
+        let urgencies = senders.iter().flatten().map(|sender| u32::from(protocol.urgency(sender.message)));
+        tally.urgency = urgencies.fold(tally.urgency, u32::max);
+        tally.members = tally.members.saturating_add(members.try_into().unwrap_or(u32::MAX));
         senders
     }
 }

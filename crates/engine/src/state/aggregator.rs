@@ -19,7 +19,7 @@ use crate::vertex::{PassId, Vertex};
 pub struct Aggregator<M>(Arc<Total<M>>);
 
 struct Total<M> {
-    /// Written only with the pass's lock held and no closure of a program running.
+    /// Written only by the engine, while no closure of a program runs.
     value: UnsafeCell<M>,
     pass: PassId,
     /// Every shard of a checkpoint holds the value, and they are restored in parallel.
@@ -51,7 +51,7 @@ impl<M: Merge> Aggregator<M> {
 
     pub(crate) fn set(&self, engine: &mut Engine, value: M) {
         assert!(engine.context.pass == self.0.pass, "a container is used only in the pass that made it");
-        // SAFETY: the pass's lock is held, and no vertex is lent.
+        // SAFETY: the engine is borrowed, so no vertex is lent.
         unsafe { *self.0.value.get() = value };
     }
 }
@@ -69,7 +69,7 @@ impl<M: Merge> Persist for Total<M> {
     fn restore(&self, _: Shard, saved: &mut &[u8]) -> Option<()> {
         let value = take(saved)?;
         let _turn = self.restoring.lock();
-        // SAFETY: the pass's lock is held, and the threads that restore take turns.
+        // SAFETY: no closure of a program runs, and the threads that restore take turns.
         unsafe { *self.value.get() = value };
         Some(())
     }

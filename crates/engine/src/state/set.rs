@@ -12,7 +12,7 @@ use crate::vertex::{PassId, Vertex};
 pub struct Vertices {
     pub(crate) bits: Arc<Bits>,
     pub(crate) pass: PassId,
-    /// Absent if no task pays for the set, as with a job's subgraph.
+    /// Absent if the program does not pay for the set, as with a job's subgraph.
     pub(crate) _charge: Option<Arc<Charge>>,
 }
 

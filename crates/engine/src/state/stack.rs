@@ -42,10 +42,6 @@ impl Stack {
         Self { words: engine.containers.track(Words::default()), len: 0, _charge: charge }
     }
 
-    pub(crate) fn len(&self) -> u32 {
-        self.len
-    }
-
     pub(crate) fn push(&mut self, engine: &mut Engine, set: &Bits) {
         let level = self.len;
         self.len += 1;

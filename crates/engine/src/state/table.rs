@@ -14,9 +14,10 @@ use crate::bits::Bits;
 use crate::cells::Cells;
 use crate::checkpoint::{Persist, take};
 use crate::engine::Engine;
-use crate::meter::{Charge, Cost};
+use crate::footprint::Cost;
+use crate::meter::Charge;
 use crate::shard::Shard;
-use crate::sweep::{Run, Visitor};
+use crate::sweep::Run;
 use crate::vertex::{Context, PassId, Vertex};
 
 /// For each vertex, a value `T` and a [`Row`] of [`Counters`] or a [`List`]. All are zero at first.
@@ -262,7 +263,7 @@ impl<T: Pod + Send, I: Items> Table<T, I> {
             let mut next = rows.claim(size);
             run.for_each(set, |v| rows.place(v, &mut next));
         };
-        engine.sweep(&[Visitor { set, visit: &lay_out }]);
+        engine.sweep(set, &lay_out);
 
         let used = rows.used_units.load(Relaxed);
         let room = if engine.is_replaying() {

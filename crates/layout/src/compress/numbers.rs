@@ -40,11 +40,6 @@ impl Numbers {
     pub fn len(&self) -> usize {
         self.len
     }
-
-    /// Its size in bytes.
-    pub fn size(&self) -> usize {
-        self.bytes.len()
-    }
 }
 
 /// What one task reads of some lists of numbers that are laid end to end: whole frames of `FRAME` numbers, except that

@@ -26,9 +26,4 @@ impl Part {
         }
         Self { lengths: Numbers::pack(lengths), deltas: Numbers::pack(&deltas) }
     }
-
-    /// Its size in bytes.
-    pub fn size(&self) -> usize {
-        self.lengths.size() + self.deltas.size()
-    }
 }

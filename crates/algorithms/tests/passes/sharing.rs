@@ -1,0 +1,47 @@
+//! Passes that run narrower than they could, or lose a job on the way.
+
+use super::*;
+
+#[tokio::test]
+async fn every_pass_is_right_and_within_its_footprint_at_any_width_with_spare_memory_or_without() {
+    let edges = skewed(5000, 40_000);
+    for (width, shape) in [(1, SHAPES[0]), (2, SHAPES[3]), (4, USUAL), (8, SHAPES[4])] {
+        for spare_bytes in [0, 100_000, PLENTY] {
+            let rig = Rig::new(&edges, Shape { width, spare_bytes, ..shape });
+            for pass in passes() {
+                rig.check(&pass, Cadence::Adaptive, None).await;
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_checkpoint_resumes_whatever_memory_is_spare_before_and_after() {
+    let edges = skewed(1500, 9000);
+    let roomy = Rig::new(&edges, Shape { width: 4, spare_bytes: PLENTY, ..USUAL });
+    let cramped = Rig::new(&edges, Shape { width: 4, ..SHAPES[3] });
+    for pass in passes() {
+        for checkpoint in roomy.check(&pass, Cadence::Every(7), None).await.1.values() {
+            let (_, later) = cramped.check(&pass, Cadence::Every(5), Some(checkpoint)).await;
+            if let Some(checkpoint) = later.values().next() {
+                roomy.check(&pass, Cadence::Adaptive, Some(checkpoint)).await;
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn jobs_that_one_node_is_told_to_drop_change_no_other_answer_or_checkpoint() {
+    let edges = skewed(1500, 9000);
+    let mut before = Rig::new(&edges, USUAL);
+    let mut after = Rig::new(&edges, SHAPES[1]);
+    for (from_superstep, jobs) in [(0, 0b1), (3, 0x5555_5555_5555_5556)] {
+        before.withdrawal = Withdrawal { from_superstep, jobs };
+        after.withdrawal = before.withdrawal;
+        for pass in passes().iter().filter(|pass| pass.len() > 1) {
+            for checkpoint in before.check(pass, Cadence::Every(5), None).await.1.values() {
+                after.check(pass, Cadence::Adaptive, Some(checkpoint)).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! The jobs of a pass, for a program that answers several together.
+//!
+//! No job waits for another: its output leaves as soon as the program has made it, and a job that is withdrawn is
+//! closed at the next barrier, so that the program can drop its lanes.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+
+use super::handle::Graph;
+use super::output::Output;
+use crate::bits::{ones, transpose};
+use crate::footprint::WAITING_OUTPUTS;
+use crate::lanes::LaneMask;
+use crate::pass::{Answer, Keeper};
+use crate::state::{Field, Vertices};
+use crate::sweep::{Grain, for_each_block, words_of};
+
+/// The answers that are on their way to disk.
+pub(super) struct Answers {
+    /// Absent in a rehearsal.
+    keeper: Option<Arc<dyn Keeper>>,
+    /// The size of each, and the end of its storing, the oldest first.
+    waiting: VecDeque<(u64, BoxFuture<'static, ()>)>,
+}
+
+impl Answers {
+    pub fn new(keeper: Option<Arc<dyn Keeper>>) -> Self {
+        Self { keeper, waiting: VecDeque::new() }
+    }
+
+    /// Hands an answer to the keeper, once earlier ones take at most `most_bytes`.
+    async fn give(&mut self, job: usize, answer: Result<Answer, String>, most_bytes: u64) {
+        let Some(keeper) = &self.keeper else { return };
+        let bytes = answer.iter().flat_map(|answer| &answer.parts).map(|part| part.len() as u64).sum();
+        self.waiting.retain_mut(|(_, stored)| stored.now_or_never().is_none());
+        self.waiting.push_back((bytes, keeper.answer(job, answer)));
+        while self.waiting.iter().map(|(bytes, _)| bytes).sum::<u64>() > most_bytes
+            && let Some((_, stored)) = self.waiting.pop_front()
+        {
+            stored.await;
+        }
+    }
+}
+
+impl Graph {
+    /// A bit for each job that has been neither answered nor withdrawn. It is the same on every node.
+    pub fn open_jobs(&self) -> u64 {
+        u64::MAX >> (64 - self.jobs.len()) & !self.engine.closed_jobs
+    }
+
+    /// Whether a job is among the [`open_jobs`](Self::open_jobs).
+    pub fn is_open(&self, job: usize) -> bool {
+        self.open_jobs() >> job & 1 == 1
+    }
+
+    /// The most lanes that the program may run at once.
+    pub fn width(&self) -> usize {
+        self.budget.width.max(1)
+    }
+
+    /// The bytes that the program may take on each node beyond what it declared. It is the same on every node, but may
+    /// be different when the pass resumes, so it must not change what a checkpoint holds.
+    pub fn spare_bytes(&self) -> u64 {
+        self.spare_bytes
+    }
+
+    /// The vertices that pass a job's filter.
+    pub fn vertices_of(&self, job: usize) -> Vertices {
+        Vertices { bits: self.jobs[job].selection.0.vertices.clone(), ..self.vertices() }
+    }
+
+    /// Whether a job has a filter.
+    pub fn is_filtered(&self, job: usize) -> bool {
+        !self.jobs[job].selection.0.is_whole
+    }
+
+    /// Whether two jobs have the same filter.
+    pub fn has_same_vertices(&self, job: usize, other: usize) -> bool {
+        Arc::ptr_eq(&self.jobs[job].selection.0.vertices, &self.jobs[other].selection.0.vertices)
+    }
+
+    /// A new field that says which of some sets each vertex is in. The first set is the lowest bit.
+    pub fn lane_masks<M: LaneMask>(&mut self, sets: &[Vertices]) -> Field<M> {
+        assert!(sets.len() <= M::LANES, "the mask has a bit for each set");
+        let masks = self.field();
+        if self.engine.is_replaying() {
+            return masks;
+        }
+        let context = &*self.engine.context;
+        let sets: Vec<_> = sets.iter().map(|set| &*set.bits).collect();
+        for_each_block(context, &sets, Grain::Members, |block, occupied, _| {
+            // SAFETY: the engine is borrowed, and each block goes to one thread.
+            let masks = unsafe { masks.share(context) };
+            for first in words_of(block, occupied) {
+                let mut square = [0; 64];
+                sets.iter().zip(&mut square).for_each(|(set, row)| *row = set.word(first));
+                let members = square.iter().fold(0, |members, row| members | row);
+                transpose(&mut square);
+                ones(0, members).for_each(|bit| masks[first + bit].set(M::of(square[bit])));
+            }
+        });
+        masks
+    }
+
+    /// Ends a job with its output, unless it is closed already. It waits only if the disks are far behind.
+    pub async fn answer(&mut self, job: usize, output: Output) {
+        let names = self.jobs[job].columns;
+        let answer = match output.columns {
+            columns if columns == names.len() => Ok(output.into_answer()),
+            columns => Err(format!("the algorithm names the columns {names:?}, but gives {columns}")),
+        };
+        self.close(job, answer).await;
+    }
+
+    /// Ends a job with the reason why it has no output, unless it is closed already.
+    pub async fn fail(&mut self, job: usize, reason: String) {
+        self.close(job, Err(reason)).await;
+    }
+
+    /// Fails the jobs that are known to have no answer.
+    pub(crate) async fn report_failures(&mut self) {
+        for job in 0..self.jobs.len() {
+            if let Some(reason) = self.jobs[job].failure.take() {
+                self.fail(job, reason).await;
+            }
+        }
+    }
+
+    async fn close(&mut self, job: usize, answer: Result<Answer, String>) {
+        let is_news = self.is_open(job) && !self.engine.is_replaying();
+        self.engine.closed_jobs |= 1 << job;
+        if is_news {
+            self.answers.give(job, answer, self.budget.census.vertices * WAITING_OUTPUTS).await;
+        }
+    }
+}

@@ -1,0 +1,187 @@
+//! What each vertex is about to send along its edges, and what it last received.
+
+use std::cell::Cell;
+use std::sync::Arc;
+
+use crate::bits::Bits;
+use crate::buffers::Buffers;
+use crate::cells::Cells;
+use crate::checkpoint::{Persist, take};
+use crate::engine::Engine;
+use crate::merge::Merge;
+use crate::meter::Charge;
+use crate::shard::Shard;
+use crate::sweep::Run;
+use crate::vertex::{PassId, Vertex};
+
+/// What a [`Mailbox`] can carry: anything that implements [`Merge`], or a `bool`, which is merged by OR. That takes one
+/// bit, and is the cheapest by far.
+pub trait Message: Copy + Send + Sync + 'static {
+    /// What is stored and sent for it.
+    type Payload: Merge;
+
+    /// What a vertex finds if nothing came.
+    const SILENCE: Self;
+
+    /// Its payload, unless it need not be sent.
+    fn payload(self) -> Option<Self::Payload>;
+
+    /// The message that a payload stands for.
+    fn from_payload(payload: Self::Payload) -> Self;
+}
+
+impl Message for bool {
+    type Payload = ();
+    const SILENCE: Self = false;
+
+    #[inline(always)]
+    fn payload(self) -> Option<()> {
+        self.then_some(())
+    }
+
+    #[inline(always)]
+    fn from_payload((): ()) -> Self {
+        true
+    }
+}
+
+impl<M: Merge> Message for M {
+    type Payload = M;
+    const SILENCE: Self = M::NOTHING;
+
+    #[inline(always)]
+    fn payload(self) -> Option<M> {
+        Some(self)
+    }
+
+    #[inline(always)]
+    fn from_payload(payload: M) -> Self {
+        payload
+    }
+}
+
+/// The message that each vertex is about to send along its edges, and the merged messages that it last received.
+pub struct Mailbox<M: Message>(Arc<Boxes<M::Payload>>);
+
+struct Boxes<U: Merge> {
+    buffers: Buffers<U>,
+    pass: PassId,
+    _charge: Charge,
+}
+
+impl<M: Message> Mailbox<M> {
+    pub(crate) fn new(engine: &Engine, charge: Charge) -> Self {
+        let boxes =
+            Boxes { buffers: Buffers::new(&engine.context), pass: engine.context.pass, _charge: charge };
+        Self(engine.containers.track(boxes))
+    }
+
+    /// Has the vertex send a message in the next [`edge_map`](crate::Graph::edge_map), in place of any earlier one.
+    #[inline(always)]
+    pub fn send(&self, v: Vertex, message: M) {
+        let buffers = &self.0.buffers;
+        let outbox = self.cell(&buffers.outbox, v);
+        match message.payload() {
+            Some(payload) => {
+                outbox.set(payload);
+                buffers.sending.insert(v.master);
+            }
+            None => buffers.sending.remove(v.master),
+        }
+    }
+
+    /// All that the vertex received in the last edge map, merged. If nothing came, that is `false`, or the message
+    /// that changes nothing.
+    #[inline(always)]
+    pub fn received(&self, v: Vertex) -> M {
+        let buffers = &self.0.buffers;
+        let message = M::from_payload(self.cell(&buffers.inbox, v).get());
+        // SAFETY: `cell` has found the vertex to be of this pass, and it is lent.
+        let has_come = unsafe { buffers.reached.contains_lent(v.master) };
+        std::hint::select_unpredictable(has_come, message, M::SILENCE)
+    }
+
+    #[inline(always)]
+    fn cell<'a>(&self, boxes: &'a Cells<M::Payload>, v: Vertex<'a>) -> &'a Cell<M::Payload> {
+        // SAFETY: there is a box for every master of the pass, and this one is lent to this thread.
+        unsafe { boxes.share().get_unchecked(v.place_in(self.0.pass)) }
+    }
+
+    /// Has some masters of one word of a run send the message that each is given.
+    #[inline(always)]
+    pub(crate) fn send_word(
+        &self,
+        run: &Run,
+        first: usize,
+        members: u64,
+        mut message: impl FnMut(Vertex) -> M,
+    ) {
+        let buffers = self.buffers(run.pass());
+        let mut silent = 0;
+        for v in run.vertices(first, members) {
+            match message(v).payload() {
+                Some(payload) => self.cell(&buffers.outbox, v).set(payload),
+                None => silent |= 1 << (v.master % 64),
+            }
+        }
+        buffers.sending.insert_word(first, members);
+        buffers.sending.remove_word(first, silent);
+    }
+
+    /// Each word of a run that has receivers: the number of its first master, and those whose inbox holds more than the
+    /// message that changes nothing.
+    #[inline(always)]
+    pub(crate) fn receivers<'a>(&'a self, run: &'a Run) -> impl Iterator<Item = (usize, u64)> {
+        let buffers = self.buffers(run.pass());
+        run.words(&buffers.reached).map(|(first, mut members)| {
+            if size_of::<M::Payload>() > 0 {
+                for v in run.vertices(first, members) {
+                    let is_empty = self.cell(&buffers.inbox, v).get() == M::Payload::NOTHING;
+                    members ^= u64::from(is_empty) << (v.master % 64);
+                }
+            }
+            (first, members)
+        })
+    }
+
+    pub(crate) fn buffers(&self, pass: PassId) -> &Buffers<M::Payload> {
+        assert!(pass == self.0.pass, "a container is used only in the pass that made it");
+        &self.0.buffers
+    }
+}
+
+impl<U: Merge> Boxes<U> {
+    /// The outboxes and the inboxes, each with the set of those that count.
+    fn sides(&self) -> [(&Bits, &Cells<U>); 2] {
+        [(&self.buffers.sending, &self.buffers.outbox), (&self.buffers.reached, &self.buffers.inbox)]
+    }
+}
+
+impl<U: Merge> Persist for Boxes<U> {
+    fn size(&self) -> usize {
+        self.buffers.size()
+    }
+
+    fn save(&self, shard: Shard, out: &mut Vec<u8>) {
+        for (members, boxes) in self.sides() {
+            members.save(shard, out);
+            // SAFETY: the shard's vertices are lent to this thread.
+            let boxes = unsafe { boxes.share() };
+            for v in shard.members(members).filter(|_| size_of::<U>() > 0) {
+                out.extend_from_slice(bytemuck::bytes_of(&boxes[v.master].get()));
+            }
+        }
+    }
+
+    fn restore(&self, shard: Shard, saved: &mut &[u8]) -> Option<()> {
+        for (members, boxes) in self.sides() {
+            members.restore(shard, saved)?;
+            // SAFETY: as in `save`.
+            let boxes = unsafe { boxes.share() };
+            for v in shard.members(members).filter(|_| size_of::<U>() > 0) {
+                boxes[v.master].set(take(saved)?);
+            }
+        }
+        Some(())
+    }
+}
