@@ -104,6 +104,9 @@ pub fn parse_job(value: &Value) -> Result<Job, String> {
     if value.get("used").is_some() {
         return Err("unknown field `used`; did you mean `uses`?".to_owned());
     }
+    if value.get("share_of_sources").is_some() {
+        return Err("unknown field `share_of_sources`".to_owned());
+    }
     if !value["uses"].is_null() {
         uses::check(&value["uses"])?;
     }
@@ -141,6 +144,7 @@ mod tests {
             (r#""algorithm":"cc","uses":{"a\n":"a"}"#, "cannot be an alias"),
             (r#""algorithm":"cc","uses":{"c":-1}"#, "a job's id"),
             (r#""algorithm":"cc","used":[{"alias":"c","run":1,"lane":0,"columns":[]}]"#, "unknown field"),
+            (r#""algorithm":"betweenness","share_of_sources":{"index":0,"count":2}"#, "unknown field"),
             (r#""algorithm":"bfs","sources":[9223372036854775808]"#, "9223372036854775808"),
         ] {
             let lines = parse_batch("f", &format!("{{\"name\":\"b\",{fields}}}\n{GOOD}")).unwrap();

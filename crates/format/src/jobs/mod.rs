@@ -3,6 +3,7 @@
 //! This module knows no algorithm: each one reads its own parameters from [`Job::params`].
 
 mod batch;
+mod share;
 mod uses;
 
 use std::collections::BTreeMap;
@@ -11,6 +12,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 pub use batch::{BatchError, Line, check_name, format_batch, parse_batch, parse_job};
+pub use share::Share;
 pub use uses::{MAX_USES, Target, UsedResult};
 
 /// A vertex as its user names it.
@@ -57,6 +59,9 @@ pub struct Job {
     /// Where those results are stored. Only [`bind`](Self::bind) sets it, and no user can.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub used: Vec<UsedResult>,
+    /// Which of its sources to run, if it is one piece of a job that was split. Only the coordinator sets it.
+    #[serde(default, rename = "share_of_sources", skip_serializing_if = "Share::is_whole")]
+    pub share: Share,
     /// Every other field of the line.
     #[serde(flatten)]
     pub params: serde_json::Map<String, serde_json::Value>,
