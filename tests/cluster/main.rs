@@ -22,5 +22,6 @@ mod samples;
 mod slow;
 mod snapshots;
 mod soak;
+mod strangers;
 mod upgrades;
 mod uses;

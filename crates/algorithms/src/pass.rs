@@ -19,6 +19,9 @@ pub struct Input {
     pub sources: Vec<Found>,
     /// The vertices that pass both its filter and its `sources_where`, if it has one, for each of the node's shards.
     pub source_set: Option<Vec<Bitmap>>,
+    /// Why one of its filters fails on a row of this node, if it does. The job then fails on every node before it runs,
+    /// and the others give an empty reason.
+    pub failure: Option<String>,
 }
 
 impl Registry {
@@ -39,21 +42,35 @@ impl Registry {
         let reserved = self.footprint(&jobs, &pass.budget.census, pass.copies, pass.budget.width).total();
         let mut runner = Runner::join(pass).await?;
 
+        let failures = agree_on_failures(&mut runner, &inputs).await?;
         let selections = select(&mut runner, &inputs);
         let sources = locate(&mut runner, &inputs, &selections).await?;
         let mut graphs = Vec::new();
-        for ((input, selection), sources) in inputs.iter().zip(selections).zip(sources) {
+        for (((input, selection), sources), failure) in
+            inputs.iter().zip(selections).zip(sources).zip(failures)
+        {
             let (selection, source_set) = select_sources(&mut runner, input, selection).await?;
             graphs.push(JobGraph {
                 selection,
                 source_set,
                 columns: (entry.check)(&input.job).unwrap_or_default(),
-                failure: sources.as_ref().err().cloned(),
+                failure: failure.or_else(|| sources.as_ref().err().cloned()),
                 sources: sources.unwrap_or_else(|_| Some(Arc::default())),
             });
         }
         runner.run(&(entry.program)(&jobs), graphs, reserved).await
     }
+}
+
+/// For each job whose filter has failed on any node, the reason as far as this node knows it.
+async fn agree_on_failures(runner: &mut Runner, inputs: &[Input]) -> Result<Vec<Option<String>>, Stop> {
+    let failed_here = inputs.iter().enumerate().map(|(job, input)| u64::from(input.failure.is_some()) << job);
+    let has_filters = inputs.iter().any(|input| input.job.filters().next().is_some());
+    let failed = if has_filters { runner.unite(failed_here.sum()).await? } else { 0 };
+    let reason = |(job, input): (usize, &Input)| {
+        (failed >> job & 1 == 1).then(|| input.failure.clone().unwrap_or_default())
+    };
+    Ok(inputs.iter().enumerate().map(reason).collect())
 }
 
 /// Each job's graph. Jobs with the same filter get the same one, which the engine notices.

@@ -29,7 +29,9 @@ fn wording(job: &Job) -> u64 {
 fn input_bytes(jobs: &[&Job], census: &Census) -> u64 {
     // A filter's verdicts, those of them that are in the job's graph, and the engine's copy of those.
     let source_sets = jobs.iter().filter(|job| job.sources_where.is_some()).count() as u64;
-    jobs.iter().map(|job| wording(job)).sum::<u64>() + source_sets * 3 * census.vertices / 8
+    // A checkpoint has a copy of every filter's verdicts.
+    let filters = jobs.iter().flat_map(|job| job.filters()).count() as u64;
+    jobs.iter().map(|job| wording(job)).sum::<u64>() + (3 * source_sets + filters) * census.vertices / 8
 }
 
 impl Registry {

@@ -91,14 +91,15 @@ impl Channel {
         self.step_began = now;
     }
 
-    pub fn finish(&mut self) -> PassReport {
+    /// What the pass has cost so far.
+    pub fn cost(&mut self) -> PassReport {
         let stats = self.driver().exchange().stats();
         PassReport {
             bytes_sent: stats.bytes_sent,
             buffer_bytes: stats.peak_buffer_bytes,
             run_micros: micros(self.began.elapsed()),
             compute_micros: micros(self.step_began - self.began),
-            ..std::mem::take(&mut self.report)
+            ..self.report.clone()
         }
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use phantom_format::pass::Copies;
+use phantom_format::pass::{Copies, PassReport};
 use phantom_layout::{Census, Layout};
 use phantom_runtime::Workers;
 use phantom_transport::Exchange;
@@ -71,8 +71,11 @@ pub trait Keeper: Send + Sync {
     /// A bit for each job whose answer is no longer wanted. The nodes need not learn of it at the same time.
     fn withdrawn(&self) -> u64;
 
-    /// Starts storing a job's output in the background, or reports why it has none. Every node gives the same jobs and
-    /// reasons in the same order, and leaves out those that had ended when the checkpoint that it resumed from was made.
+    /// Tells what the pass has cost this node so far. It comes before each answer.
+    fn cost(&self, _so_far: PassReport) {}
+
+    /// Starts storing a job's output in the background, or reports why it has none. Every node gives the same jobs
+    /// in the same order, and leaves out those that had ended when the checkpoint that it resumed from was made.
     /// The future ends when the output no longer takes memory; the engine may drop it sooner.
     fn answer(&self, job: usize, answer: Result<Answer, String>) -> BoxFuture<'static, ()>;
 

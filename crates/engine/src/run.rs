@@ -13,7 +13,7 @@ use crate::confinement::Subgraph;
 use crate::engine::Engine;
 use crate::error::{Error, Result, Stop};
 use crate::graph::Graph;
-use crate::merge::Max;
+use crate::merge::{Max, Or};
 use crate::pass::{Budget, Keeper, Pass};
 use crate::vertex::Context;
 
@@ -74,6 +74,11 @@ impl Runner {
         Selection(Subgraph { vertices, is_whole: chosen.is_none() })
     }
 
+    /// Tells all nodes which jobs any of them has marked, given a bit for each.
+    pub async fn unite(&mut self, marked: u64) -> Result<u64, Stop> {
+        Ok(self.engine.channel.reduce(&[Or(marked)]).await?[0].0)
+    }
+
     /// Tells all nodes the address of each vertex that any of them has found, and whether it is in its selection.
     pub async fn locate(
         &mut self,
@@ -119,7 +124,7 @@ impl Runner {
         for job in crate::lanes::ones(graph.open_jobs()) {
             graph.fail(job, reason.clone()).await;
         }
-        Ok(graph.engine.channel.finish())
+        Ok(graph.engine.channel.cost())
     }
 
     pub(crate) fn into_graph(self, jobs: Vec<JobGraph>, reserved: u64) -> Graph {

@@ -1,6 +1,7 @@
 //! A node's settings, and the parts of it that outlive a session.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -60,6 +61,10 @@ pub struct Context {
     pub cache: Cache,
     pub computing_runs: ComputingRuns,
     pub stopped_runs: StoppedRuns,
+    /// The highest stamp that a leader has given, which may not be on the disk yet.
+    pub latest_stamp: AtomicU64,
+    /// Held while a stamp is written down.
+    pub stamping: tokio::sync::Mutex<()>,
     /// How the last process crashed, until a leader has been told.
     pub unreported_crash: Mutex<Option<String>>,
 }
@@ -89,6 +94,8 @@ impl Context {
             cache: Cache::new(shares.cache),
             computing_runs: ComputingRuns::default(),
             stopped_runs: StoppedRuns::default(),
+            latest_stamp: AtomicU64::default(),
+            stamping: tokio::sync::Mutex::default(),
             unreported_crash: Mutex::new(config.last_crash.clone()),
             padding_client: Client::new(network.clone()),
             disk,

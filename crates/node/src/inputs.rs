@@ -1,4 +1,6 @@
 //! Turns what a job says in its user's terms, `where`, `sources` and `sources_where`, into places in this node's shards.
+//!
+//! The [`Lookups`] are kept shard by shard, so that they can go into a checkpoint and mean the same on any layout.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -6,11 +8,11 @@ use std::sync::Arc;
 use phantom_algorithms::Input;
 use phantom_format::columns::{Bitmap, Value};
 use phantom_format::jobs::{Id, Job, UsedResult};
-use phantom_protocol::{Directory, Fault};
+use phantom_protocol::{Directory, Fault, LaneSet};
 
 use crate::columns::ShardColumns;
 use crate::context::Context;
-use crate::filters::Condition;
+use crate::filters::{Condition, Verdicts};
 use crate::local_graph::LocalGraph;
 use crate::lookup::{Answer, Question};
 use crate::run::Routes;
@@ -21,53 +23,106 @@ const BATCH_TEXT: usize = 256 << 10;
 /// A shard's position among those that the node computes on, and an index in it.
 type Place = (usize, u32);
 
-/// The vertices that pass a filter, for each of those shards, or why the filter fails on one of their rows.
-type Selection = Result<Arc<Vec<Bitmap>>, String>;
+/// What the filters and sources of a pass come to in each of this node's shards. Each shard's answer numbers them as
+/// [`filters_of`] and [`sources_of`] do.
+pub struct Lookups(Vec<Answer>);
+
+/// The distinct filters of some jobs in order, each with the results that it reads.
+fn filters_of<'j>(jobs: impl IntoIterator<Item = &'j Job>) -> BTreeMap<&'j str, &'j [UsedResult]> {
+    jobs.into_iter().flat_map(|job| job.filters().map(|filter| (filter, &job.used[..]))).collect()
+}
+
+/// The distinct sources of some jobs in order.
+fn sources_of(jobs: &[Job]) -> Vec<&Id> {
+    BTreeSet::from_iter(jobs.iter().flat_map(|job| job.sources.iter().flatten())).into_iter().collect()
+}
+
+impl Lookups {
+    /// Takes lookups from a checkpoint, unless they cannot be those of these jobs.
+    pub fn checked(by_shard: Vec<Answer>, jobs: &[Job]) -> Option<Self> {
+        let filters = filters_of(jobs).len();
+        let sources = sources_of(jobs).len();
+        let fits = |shard: &Answer| {
+            shard.verdicts.len() == filters && shard.found.iter().all(|&(source, _)| source < sources)
+        };
+        by_shard.iter().all(fits).then_some(Self(by_shard))
+    }
+
+    pub fn by_shard(&self) -> &[Answer] {
+        &self.0
+    }
+
+    /// Each job's input to the engine.
+    pub fn inputs(&self, jobs: &[Job], graph: &LocalGraph) -> Vec<Input> {
+        let filters = filters_of(jobs).into_keys().enumerate();
+        let selections: BTreeMap<_, _> =
+            filters.map(|(number, text)| (text, self.select(number, graph))).collect();
+        let sources = sources_of(jobs);
+        let mut places = BTreeMap::<&Id, Place>::new();
+        for (position, shard) in self.0.iter().enumerate() {
+            places.extend(shard.found.iter().map(|&(source, index)| (sources[source], (position, index))));
+        }
+        let input = |job: &Job| {
+            let selection = job.filter.as_deref().map(|filter| selections[filter].vertices.clone());
+            let within_graph = |picked: &Selection| match &selection {
+                Some(graph) => picked.vertices.iter().zip(&**graph).map(|(a, b)| a.intersection(b)).collect(),
+                None => picked.vertices.to_vec(),
+            };
+            Input {
+                source_set: job.sources_where.as_deref().map(|filter| within_graph(&selections[filter])),
+                selection,
+                sources: job.sources.iter().flatten().map(|source| places.get(source).copied()).collect(),
+                failure: job.filters().find_map(|filter| selections[filter].failure.clone()),
+                job: job.clone(),
+            }
+        };
+        jobs.iter().map(input).collect()
+    }
+
+    fn select(&self, filter: usize, graph: &LocalGraph) -> Selection {
+        let verdicts = self.0.iter().map(|shard| &shard.verdicts[filter]);
+        let failure = verdicts.clone().find_map(|verdicts| verdicts.clone().err());
+        let shards = verdicts.zip(graph.layout.numbering.sizes());
+        let vertices =
+            shards.map(|(verdicts, size)| verdicts.clone().unwrap_or_else(|_| Bitmap::zeros(size)));
+        Selection { vertices: Arc::new(vertices.collect()), failure }
+    }
+}
+
+/// What one filter comes to on this node.
+struct Selection {
+    /// For each shard, those that pass it. There are none in a shard where it fails.
+    vertices: Arc<Vec<Bitmap>>,
+    /// Why it fails on some row, if it does.
+    failure: Option<String>,
+}
 
 /// Looks up what the jobs of one pass name.
 pub struct InputReader<'a> {
     pub node: &'a Context,
     pub graph: &'a LocalGraph,
     pub routes: Routes,
-    pub directory: &'a Directory,
     /// Whether to use the nodes' caches.
     pub sharing: bool,
 }
 
 impl InputReader<'_> {
-    /// Each job's input, and why its filter failed on this node, if it did.
-    ///
-    /// The other nodes do not know of such a failure, so the job still runs, on all of this node's vertices. Reporting
-    /// the reason in place of its answer then fails that job alone.
-    pub async fn inputs(&self, jobs: &[Job]) -> Result<(Vec<Input>, Vec<Option<String>>), Fault> {
-        let filters = jobs.iter().flat_map(|job| job.filters().map(|filter| (filter, &job.used[..])));
-        let selections = self.select(&filters.collect()).await?;
-        let places = self.locate(jobs.iter().flat_map(|job| job.sources.iter().flatten()).collect()).await?;
-        let everything = |_| {
-            let shards = self.graph.layout.numbering.sizes();
-            Arc::new(shards.map(Bitmap::ones).collect())
-        };
-        let failure = |job: &Job| job.filters().find_map(|filter| selections[filter].clone().err());
-        let source_set = |job: &Job, graph: Option<&Vec<Bitmap>>| {
-            let picked = selections[job.sources_where.as_deref()?].as_deref();
-            let within = |position: usize| match (picked, graph) {
-                (Ok(picked), Some(graph)) => Bitmap::intersection(&picked[position], &graph[position]),
-                (Ok(picked), None) => picked[position].clone(),
-                (Err(_), _) => Bitmap::zeros(self.graph.layout.numbering.shard_size(position)),
-            };
-            Some((0..self.routes.len()).map(within).collect())
-        };
-        let input = |job: &Job| {
-            let selection =
-                job.filter.as_deref().map(|filter| selections[filter].clone().unwrap_or_else(everything));
-            Input {
-                source_set: source_set(job, selection.as_deref()),
-                selection,
-                sources: job.sources.iter().flatten().map(|source| places.get(source).copied()).collect(),
-                job: job.clone(),
-            }
-        };
-        Ok(jobs.iter().map(|job| (input(job), failure(job))).unzip())
+    /// A filter that only `withdrawn` lanes have is not evaluated, since the results that it reads may be gone.
+    pub async fn look_up(
+        &self,
+        jobs: &[Job],
+        withdrawn: LaneSet,
+        directory: &Directory,
+    ) -> Result<Lookups, Fault> {
+        let open = jobs.iter().enumerate().filter(|&(lane, _)| !withdrawn.contains(lane));
+        let mut verdicts = self.select(&filters_of(open.map(|(_, job)| job)), directory).await?;
+        let mut shards = self.locate(&sources_of(jobs)).await?;
+        for filter in filters_of(jobs).into_keys() {
+            let skipped = || vec![Err("the job was withdrawn".to_owned()); shards.len()];
+            let by_shard = verdicts.remove(filter).unwrap_or_else(skipped);
+            shards.iter_mut().zip(by_shard).for_each(|(shard, verdicts)| shard.verdicts.push(verdicts));
+        }
+        Ok(Lookups(shards))
     }
 
     /// The user's ids of the vertices with these keys. Keys of other nodes' vertices are left out.
@@ -91,48 +146,59 @@ impl InputReader<'_> {
         Ok(ids)
     }
 
+    /// Each filter's verdicts on each shard.
     async fn select<'f>(
         &self,
         filters: &BTreeMap<&'f str, &[UsedResult]>,
-    ) -> Result<BTreeMap<&'f str, Selection>, Fault> {
-        let mut selections = BTreeMap::new();
+        directory: &Directory,
+    ) -> Result<BTreeMap<&'f str, Vec<Verdicts>>, Fault> {
+        let mut verdicts = BTreeMap::new();
         for batch in in_batches(filters.keys().copied().collect()) {
             let condition = |&text: &&str| Condition { text: text.into(), used: filters[text].to_vec() };
-            let answers = self.ask(batch.iter().map(condition).collect(), [].into()).await?;
+            let answers =
+                self.ask(batch.iter().map(condition).collect(), directory.clone(), [].into()).await?;
             for (number, filter) in batch.into_iter().enumerate() {
-                let shards = answers.iter().map(|answer| answer.verdicts[number].clone());
-                selections.insert(filter, shards.collect::<Result<_, _>>().map(Arc::new));
+                verdicts
+                    .insert(filter, answers.iter().map(|answer| answer.verdicts[number].clone()).collect());
             }
         }
-        Ok(selections)
+        Ok(verdicts)
     }
 
-    /// The places of the vertices with these ids. Other nodes' vertices are left out.
-    async fn locate(&self, ids: BTreeSet<&Id>) -> Result<BTreeMap<Id, Place>, Fault> {
-        let mut keys = Vec::new();
+    /// For each shard, an answer with no verdicts that says which of these ids it has, and where.
+    async fn locate(&self, ids: &[&Id]) -> Result<Vec<Answer>, Fault> {
+        let mut keys = BTreeMap::new();
         let mut texts = Vec::new();
-        for id in ids {
+        let mut numbers_of_texts = Vec::new();
+        for (number, id) in ids.iter().enumerate() {
             match id {
-                Id::Int(key) => keys.push(*key),
-                Id::Text(text) => texts.push(text.clone()),
+                Id::Int(key) => drop(keys.insert(*key, number)),
+                Id::Text(text) => {
+                    texts.push(text.clone());
+                    numbers_of_texts.push(number);
+                }
             }
         }
-        let mut places: BTreeMap<_, _> =
-            self.find_keys(keys).into_iter().map(|(key, place)| (Id::Int(key), place)).collect();
-        let texts: Arc<[String]> = texts.into();
-        for (position, answer) in self.ask([].into(), texts.clone()).await?.into_iter().enumerate() {
-            for (number, index) in answer.found {
-                places.insert(Id::Text(texts[number].clone()), (position, index));
-            }
+        let mut shards = self.ask([].into(), Directory::default(), texts.into()).await?;
+        for (number, _) in shards.iter_mut().flat_map(|shard| &mut shard.found) {
+            *number = numbers_of_texts[*number];
         }
-        Ok(places)
+        for (key, (position, index)) in self.find_keys(keys.keys().copied()) {
+            shards[position].found.push((keys[&key], index));
+        }
+        Ok(shards)
     }
 
-    async fn ask(&self, filters: Arc<[Condition]>, ids: Arc<[String]>) -> Result<Vec<Answer>, Fault> {
+    async fn ask(
+        &self,
+        filters: Arc<[Condition]>,
+        directory: Directory,
+        ids: Arc<[String]>,
+    ) -> Result<Vec<Answer>, Fault> {
         let question = Question {
             snapshot: self.graph.snapshot.clone(),
             filters,
-            directory: self.directory.clone(),
+            directory,
             ids,
             sharing: self.sharing,
         };

@@ -3,6 +3,7 @@
 //! The node says which cluster its disk belongs to and how far that cluster's catalogue had come. A leader with another
 //! catalogue, or an older one, can thus be stopped before it deletes what it does not know.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -77,9 +78,12 @@ pub async fn record_cluster(node: &Context, cluster: ClusterId) {
     }
 }
 
-/// Writes down a stamp, so that no older catalogue can adopt this disk.
+/// Writes down a stamp, so that no older catalogue can adopt this disk. Every commit draws one, so those that
+/// come during a write share the next.
 pub async fn record_stamp(node: &Context, stamp: RunId) {
-    if let Err(error) = node.store.raise(STAMP, stamp.0).await {
+    node.latest_stamp.fetch_max(stamp.0, Relaxed);
+    let _turn = node.stamping.lock().await;
+    if let Err(error) = node.store.raise(STAMP, node.latest_stamp.load(Relaxed)).await {
         warn!(%error, "cannot write down the catalogue's stamp");
     }
 }

@@ -30,6 +30,7 @@ pub struct Question {
 }
 
 /// The answer for one shard.
+#[derive(Debug, Default, PartialEq)]
 pub struct Answer {
     /// For each of the question's filters.
     pub verdicts: Vec<Verdicts>,
@@ -130,7 +131,7 @@ impl Question {
         let mut answers = Vec::new();
         for route in &routes {
             let columns = self.columns(node, route);
-            let answer = packed.next().and_then(|packed| packed.unpack(&mut bulk, columns.vertices()));
+            let answer = packed.next().and_then(|packed| packed.unpack(&bulk.next()?, columns.vertices()));
             let answer = answer.filter(|answer| answer.verdicts.len() == self.filters.len());
             let answer =
                 answer.ok_or_else(|| Fault::Unreadable(format!("{source} sent a malformed answer")))?;
@@ -146,20 +147,38 @@ impl Question {
 }
 
 fn pack(answers: Vec<Answer>) -> (Vec<PackedAnswer>, Vec<Bytes>) {
-    let mut packed = Vec::new();
-    let mut bulk = Vec::new();
-    for Answer { verdicts, found } in answers {
-        let bitmaps = verdicts.iter().flatten();
-        bulk.push(bitmaps.flat_map(Bitmap::words).flat_map(|word| word.to_le_bytes()).collect());
-        packed.push(PackedAnswer { failures: verdicts.into_iter().map(Result::err).collect(), found });
+    answers.iter().map(Answer::pack).unzip()
+}
+
+impl Answer {
+    /// The form in which a checkpoint keeps it.
+    pub fn encode(&self) -> Vec<u8> {
+        let (packed, bitmaps) = self.pack();
+        let mut bytes = postcard::to_stdvec(&packed).expect("any lists can be written");
+        bytes.extend_from_slice(&bitmaps);
+        bytes
     }
-    (packed, bulk)
+
+    /// The inverse of [`encode`](Self::encode), for a shard of so many vertices.
+    pub fn decode(bytes: &[u8], vertices: usize) -> Option<Self> {
+        let (packed, bitmaps) = postcard::take_from_bytes::<PackedAnswer>(bytes).ok()?;
+        packed.unpack(bitmaps, vertices)
+    }
+
+    fn pack(&self) -> (PackedAnswer, Bytes) {
+        let words = self.verdicts.iter().flatten().flat_map(Bitmap::words);
+        let failures = self.verdicts.iter().map(|verdicts| verdicts.as_ref().err().cloned()).collect();
+        (
+            PackedAnswer { failures, found: self.found.clone() },
+            words.flat_map(|word| word.to_le_bytes()).collect(),
+        )
+    }
 }
 
 impl PackedAnswer {
-    fn unpack(self, bulk: &mut impl Iterator<Item = Bytes>, vertices: usize) -> Option<Answer> {
-        let bytes = bulk.next()?;
-        let mut words = bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes);
+    fn unpack(self, bitmaps: &[u8], vertices: usize) -> Option<Answer> {
+        let (words, rest) = bitmaps.as_chunks();
+        let mut words = words.iter().copied().map(u64::from_le_bytes);
         let mut verdicts = Vec::new();
         for failure in self.failures {
             verdicts.push(match failure {
@@ -170,6 +189,8 @@ impl PackedAnswer {
                 }
             });
         }
-        Some(Answer { verdicts, found: self.found })
+        let is_all_read = words.next().is_none() && rest.is_empty();
+        let is_in_shard = self.found.iter().all(|&(_, index)| (index as usize) < vertices);
+        (is_all_read && is_in_shard).then_some(Answer { verdicts, found: self.found })
     }
 }

@@ -54,6 +54,10 @@ impl LatestRoutes {
         }
     }
 
+    pub fn version(&self) -> RouteVersion {
+        self.latest.borrow().0
+    }
+
     /// Returns once `version` is no longer the latest.
     pub async fn replaced(&self, version: RouteVersion) {
         if self.latest.clone().wait_for(|(latest, _)| *latest != version).await.is_err() {

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use phantom_protocol::{Event, Fault, Order, RepairTask, Report, RunId, STRETCH, heartbeat};
 use phantom_storage::{Kind, Object};
 use phantom_transport::Epoch;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tracing::warn;
 
@@ -20,6 +20,7 @@ use crate::context::Context;
 use crate::health::{self, Monitor};
 use crate::leader::{self, Connection};
 use crate::local_graph::{self, LocalGraph};
+use crate::pass::Requests;
 use crate::probe::{self, probe};
 use crate::reports::ReportQueue;
 use crate::routes::{LatestRoutes, RouteUpdates};
@@ -97,6 +98,12 @@ async fn report_damage(node: &Context, reports: &ReportQueue) -> ! {
 /// is put there a moment later.
 type GraphCell = Arc<Mutex<Option<Arc<LocalGraph>>>>;
 
+/// How later orders reach a pass.
+struct PassControls {
+    routes: RouteUpdates,
+    requests: watch::Sender<Requests>,
+}
+
 struct Session {
     node: Arc<Context>,
     reports: ReportQueue,
@@ -105,7 +112,7 @@ struct Session {
     /// By the run that built each. They outlive the epoch.
     graphs: BTreeMap<RunId, GraphCell>,
     /// For each pass.
-    routes: BTreeMap<RunId, RouteUpdates>,
+    passes: BTreeMap<RunId, PassControls>,
     tasks: JoinSet<()>,
     deletions: mpsc::UnboundedSender<Vec<Object>>,
 }
@@ -122,7 +129,7 @@ impl Session {
             epoch,
             runs: BTreeMap::new(),
             graphs: BTreeMap::new(),
-            routes: BTreeMap::new(),
+            passes: BTreeMap::new(),
             tasks,
             deletions,
         };
@@ -160,15 +167,17 @@ impl Session {
                 let graph = graph.expect("a pass is ordered only on a layout that was reported built");
                 let (routes, updates) =
                     LatestRoutes::new(order.routes.clone().into(), graph.peers.members.clone());
-                self.routes.insert(id, updates);
-                self.start(id, |run| async move { pass::run(&run, &graph, order, routes).await });
+                let (requests, latest) = watch::channel(Requests { withdrawn: order.withdrawn });
+                self.passes.insert(id, PassControls { routes: updates, requests });
+                self.start(id, |run| async move { pass::run(&run, graph, order, routes, latest).await });
             }
             Order::Export(id, order) => self.start(id, |run| async move { export::run(&run, order).await }),
             Order::Reroute(id, version, routes) => {
-                if let Some(updates) = self.routes.get(&id) {
-                    updates.send_replace((version, routes.into()));
+                if let Some(pass) = self.passes.get(&id) {
+                    pass.routes.send_replace((version, routes.into()));
                 }
             }
+            Order::Withdraw(id, lanes) => self.ask_pass(id, |requests| requests.withdrawn = lanes),
             Order::Stop(id) => {
                 self.runs.remove(&id);
                 self.graphs.remove(&id);
@@ -199,10 +208,16 @@ impl Session {
         Continue(())
     }
 
+    fn ask_pass(&self, id: RunId, change: impl FnOnce(&mut Requests)) {
+        if let Some(pass) = self.passes.get(&id) {
+            pass.requests.send_modify(change);
+        }
+    }
+
     fn forget_finished_tasks(&mut self) {
         while self.tasks.try_join_next().is_some() {}
         self.runs.retain(|_, run| !run.has_ended());
-        self.routes.retain(|id, _| self.runs.contains_key(id));
+        self.passes.retain(|id, _| self.runs.contains_key(id));
     }
 
     /// Stops every run of the last epoch, and has the store refuse their writes.

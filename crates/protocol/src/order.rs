@@ -10,7 +10,7 @@ use phantom_storage::{Object, Want};
 use phantom_transport::{Address, Epoch};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, Directory, Export, Measurement, Route, RunId, Snapshot};
+use crate::{ClusterId, Directory, Export, LaneSet, Measurement, Route, RunId, Snapshot};
 
 /// A message from the leading coordinator.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,6 +35,8 @@ pub enum Order {
     Export(RunId, Export),
     /// Store what a pass has not yet had committed on other replicas, and ask other sources. The pass goes on.
     Reroute(RunId, RouteVersion, Vec<Route>),
+    /// Nobody wants these lanes of a pass any more: their answers are committed, or their jobs have left. The set only grows.
+    Withdraw(RunId, LaneSet),
     /// Abandon a run, and drop its layout if it built one.
     Stop(RunId),
     /// Repair the disk, then report the [stock](crate::Report::Stock).
@@ -101,6 +103,8 @@ pub struct Pass {
     pub layout: RunId,
     /// One for each lane.
     pub jobs: Arc<[Job]>,
+    /// The lanes that are [withdrawn](Order::Withdraw) from the start.
+    pub withdrawn: LaneSet,
     /// Whether mirrors hold values.
     pub copies: Copies,
     /// The most tasks that may run at once.
@@ -113,7 +117,7 @@ pub struct Pass {
     pub checkpoint_every: Option<u64>,
     /// Whether columns and selections may come from earlier passes, and be kept for later ones.
     pub sharing: bool,
-    /// The checkpoint to start from.
+    /// The checkpoint to start from, which also holds what the jobs' filters and sources came to.
     pub resume: Option<Object>,
     /// For filters that read other jobs' results on a snapshot with string ids.
     pub directory: Directory,

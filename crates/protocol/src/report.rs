@@ -9,7 +9,7 @@ use phantom_storage::{Error, Failure, Stock};
 use phantom_transport::{Address, Broken, Epoch};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, ExportFile, Resource, RouteVersion, RunId, Speed, Vitals};
+use crate::{ClusterId, ExportFile, LaneSet, Resource, RouteVersion, RunId, Speed, Vitals};
 
 /// The first message of a session.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -73,13 +73,17 @@ pub enum Event {
     Built(Census, u64),
     /// The superstep that a pass has reached. Only rank 0 says.
     Reached(u64),
-    /// The node's parts of this superstep's checkpoint are fsynced at all their replicas.
-    Checkpointed(u64, RouteVersion),
+    /// The node's parts of this superstep's checkpoint are fsynced at all their replicas. These lanes had been
+    /// answered by then, so a pass that resumes from it will not answer them again.
+    Checkpointed(u64, LaneSet, RouteVersion),
+    /// These lanes have ended while the pass goes on, and the node's parts of their outputs are fsynced at all their
+    /// replicas. It keeps them until the lanes are withdrawn, in case the pass is rerouted first. The report is of the
+    /// pass so far.
+    Answered(Answers, PassReport, RouteVersion),
     /// The last superstep is over, and only the outputs remain to be stored. Only rank 0 says.
     Computed,
-    /// The node's parts of every lane's output are fsynced at all their replicas. It keeps them until the run is
-    /// stopped, in case the pass is rerouted first.
-    Finished(Vec<Result<Answer, String>>, PassReport, RouteVersion),
+    /// As [`Answered`](Self::Answered), for the last lanes of a pass that has ended.
+    Finished(Answers, PassReport, RouteVersion),
     /// A node outside the group has let a pass down, which now waits to be [rerouted](crate::Order::Reroute).
     Hindered(Fault, RouteVersion),
     /// A file of an export is staged.
@@ -89,6 +93,9 @@ pub enum Event {
     /// The node has given up its part.
     Failed(Fault),
 }
+
+/// Lanes, each with its answer or the reason that it has none. The reason is empty if only another node knows it.
+pub type Answers = Vec<(usize, Result<Answer, String>)>;
 
 /// What one node, or all, know of one lane's output.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -117,8 +124,8 @@ pub enum Fault {
     NoRoom(String),
     /// The node reached its memory limit, and stopped this work. With less beside it, the work may fit.
     OutOfMemory(String),
-    /// The checkpoint was written by another build of Phantom. The pass must start again without it.
-    ForeignCheckpoint,
+    /// The checkpoint is another build's, or does not match its pass. The pass must start again without it.
+    RefusedCheckpoint(String),
 }
 
 impl Fault {
@@ -136,7 +143,7 @@ impl std::fmt::Display for Fault {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self {
             Self::Disk(node, reason) => write!(f, "the node at {node} cannot store data: {reason}"),
-            Self::ForeignCheckpoint => f.write_str("the checkpoint was written by another build of Phantom"),
+            Self::RefusedCheckpoint(reason) => write!(f, "the checkpoint is refused: {reason}"),
             Self::Network(_, reason)
             | Self::Unreadable(reason)
             | Self::Input(reason)

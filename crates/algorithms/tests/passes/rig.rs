@@ -281,6 +281,7 @@ impl Rig {
             selection,
             sources: job.sources.iter().flatten().map(find).collect(),
             source_set: None,
+            failure: None,
         }
     }
 }

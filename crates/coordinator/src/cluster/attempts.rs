@@ -100,20 +100,26 @@ impl Cluster {
         let directory = self.directory_for(&pass.record);
         let PassRecord { snapshot, options, checkpoint, ref lanes, .. } = pass.record;
         let layout = self.runs.layout(grant.layout);
-        let effort = Effort::of(lanes.iter().map(|job| self.algorithms.sweeps(job)));
+        let effort = Effort::of(pass.record.open_lanes().map(|(_, job)| self.algorithms.sweeps(job)));
         let launch = Launch {
             work: Work::Pass(id),
             group: layout.group.clone(),
-            inputs: self.inputs(snapshot, checkpoint.into_iter().chain(used_outputs(lanes))),
+            inputs: self.inputs(snapshot, checkpoint.into_iter().chain(used_outputs(&pass.record))),
             replicas: self.replication.replicas(snapshot, &self.members),
             memory: grant.bytes,
-            progress: Progress::Pass(PassProgress::new(layout, lanes.len(), effort, grant.is_express)),
+            progress: Progress::Pass(PassProgress::new(
+                layout,
+                pass.jobs().count(),
+                effort,
+                grant.is_express,
+            )),
         };
         let census = layout.censuses.most;
         let order = |run, _, routes| {
             let order = protocol::Pass {
                 layout: grant.layout.0,
                 jobs: lanes.clone(),
+                withdrawn: pass.record.closed_lanes(),
                 copies: grant.copies,
                 width: grant.width,
                 memory: grant.bytes,
@@ -139,7 +145,7 @@ impl Cluster {
             self.runs.awaiting_routes().filter_map(|attempt| Some((attempt.run, attempt.pass()?.0)));
         for (run, id) in waiting.collect::<Vec<_>>() {
             let record = &self.passes[id].record;
-            let PassRecord { snapshot, checkpoint, ref lanes, .. } = *record;
+            let PassRecord { snapshot, checkpoint, .. } = *record;
             // New routes do not replace a directory.
             let cannot_read = self.lacks_used_output(record) || !self.directory_for(record).is_empty();
             if self.members.too_few_machines().is_some()
@@ -150,7 +156,7 @@ impl Cluster {
                 continue;
             }
             info!(%run, "a pass is rerouted");
-            let inputs = self.inputs(snapshot, checkpoint.into_iter().chain(used_outputs(lanes)));
+            let inputs = self.inputs(snapshot, checkpoint.into_iter().chain(used_outputs(record)));
             let replicas = self.replication.replicas(snapshot, &self.members);
             self.runs.reroute(run, &inputs, replicas, &mut self.members, &mut self.cx);
         }

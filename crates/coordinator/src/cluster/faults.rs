@@ -21,7 +21,7 @@ impl Cluster {
             (_, Fault::Unreadable(_)) if self.members.expects_nodes() => {
                 self.recover_from(fault, node, &group)
             }
-            (&Work::Pass(id), Fault::ForeignCheckpoint) => {
+            (&Work::Pass(id), Fault::RefusedCheckpoint(_)) => {
                 self.replace_checkpoint(id, None);
                 self.recover_from(fault, node, &group);
             }

@@ -7,7 +7,7 @@
 //! - [`nodes`]: what nodes say, and their failures;
 //! - [`slow`]: when slow nodes are looked for, and when they are used all the same;
 //! - [`attempts`]: the scheduler's decisions, and the attempts that they start;
-//! - [`commits`] and [`faults`]: how those come out;
+//! - [`commits`], [`answers`] and [`faults`]: how those come out;
 //! - [`exports`]: the attempts that write results out;
 //! - [`uses`]: jobs that wait for other jobs' results.
 //!
@@ -15,6 +15,7 @@
 //! [`Effects`]. Recovery is thus no separate path: a failure only takes attempts away, and the scheduler finds their
 //! work waiting.
 
+mod answers;
 mod attempts;
 mod commits;
 mod exports;

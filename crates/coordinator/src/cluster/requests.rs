@@ -113,9 +113,9 @@ impl Cluster {
     pub(super) fn withdraw(&mut self, id: JobId, end: End) {
         if !self.scheduler.dequeue(&self.tables.jobs[id])
             && let Some(pass) = self.passes.of_job(id)
-            && !self.passes.remove_job(pass, id)
         {
-            self.close_pass(pass);
+            self.passes.remove_job(pass, id);
+            self.after_lanes_close(pass);
         }
         self.end_job(id, end);
     }

@@ -1,12 +1,11 @@
 //! Jobs that use other jobs' results: when they join the queue, and what their passes read.
 //!
 //! Such a job waits among the [`Dependants`](crate::work::Dependants) until all that it uses is done. It is then bound
-//! to those outputs and queued like any other. If one of them can no longer be read when its pass is about to start,
-//! the pass is split, so that the job goes back to waiting and holds up no other.
+//! to those outputs and queued like any other. If one of them can no longer be read when its pass is about to start
+//! without a checkpoint, the pass is split, so that the job goes back to waiting and holds up no other.
 
 use std::collections::BTreeSet;
 
-use phantom_format::jobs::Job;
 use phantom_protocol::{Directory, used_output};
 use phantom_storage::Object;
 
@@ -35,13 +34,12 @@ impl Cluster {
     /// Whether some output that a pass's filters read has been deleted, or has a part that no node can supply.
     pub(super) fn lacks_used_output(&self, pass: &PassRecord) -> bool {
         let is_readable = |&output: &Object| self.replication.is_reachable(output, self.members.roster());
-        !used_outputs(&pass.lanes).iter().all(is_readable)
+        !used_outputs(pass).iter().all(is_readable)
     }
 
     /// Where a pass finds the string ids of the vertices that those outputs name.
     pub(super) fn directory_for(&self, pass: &PassRecord) -> Directory {
-        let is_needed = self.tables.snapshots[pass.snapshot].shape.text_ids
-            && pass.lanes.iter().any(|job| !job.used.is_empty());
+        let is_needed = self.tables.snapshots[pass.snapshot].shape.text_ids && !used_outputs(pass).is_empty();
         if is_needed {
             results::routes(self.view(), &[pass.snapshot.ids()]).into()
         } else {
@@ -50,7 +48,9 @@ impl Cluster {
     }
 }
 
-/// The outputs that these lanes' filters read.
-pub(super) fn used_outputs(lanes: &[Job]) -> BTreeSet<Object> {
-    lanes.iter().flat_map(|job| &job.used).map(used_output).collect()
+/// The outputs that a pass has yet to read. A checkpoint holds what its filters came to, and those of a closed lane
+/// are never evaluated.
+pub(super) fn used_outputs(pass: &PassRecord) -> BTreeSet<Object> {
+    let lanes = pass.open_lanes().filter(|_| pass.checkpoint.is_none());
+    lanes.flat_map(|(_, job)| &job.used).map(used_output).collect()
 }

@@ -75,12 +75,11 @@ pub fn of_batch(view: View, id: BatchId) -> Result<BatchReport> {
     })
 }
 
-/// Sums up an attempt at a pass of so many `jobs`, which has just become complete.
+/// Sums up an attempt at a pass, as far as it has come.
 pub fn of_attempt(
     view: View,
     attempt: &Attempt,
     progress: &PassProgress,
-    jobs: usize,
     group: GroupReport,
 ) -> ReportRecord {
     let report = &progress.report;
@@ -113,7 +112,7 @@ pub fn of_attempt(
         },
         compute_seconds: seconds(report.compute_micros),
         checkpoints: report.checkpoints,
-        jobs: jobs as u32,
+        jobs: progress.jobs as u32,
         started_at: view.cx.timestamp_of(attempt.started_at),
         ended_at: view.cx.timestamp(),
         timeline: report.timeline.iter().map(superstep).collect(),

@@ -3,15 +3,16 @@
 //! Something counts only when *every* member of *one* attempt has reported it. A member reports its part of a
 //! snapshot, checkpoint or output once that is fsynced on all its replicas, so the last report allows the commit.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use phantom_ingest::Summary;
-use phantom_protocol::{Answer, Event, ExportFile, Fault, PassReport, RouteVersion, RunId};
+use phantom_protocol::{Event, ExportFile, Fault, PassReport, RouteVersion, RunId};
 
 use super::group::Group;
 use super::layout::{Censuses, Layout, RecentPasses};
+use super::stored::Stored;
 use crate::effort::Effort;
 use crate::ids::{ExportKey, LayoutId, LoadKey, NodeId, PassId};
 use crate::placement::ByShard;
@@ -77,6 +78,8 @@ pub struct LayoutProgress {
 
 pub struct PassProgress {
     pub effort: Effort,
+    /// How many jobs it began with.
+    pub jobs: usize,
     /// Whether it is a quick job that was let in ahead of the queue.
     pub is_express: bool,
     /// The layout that it runs on.
@@ -84,19 +87,17 @@ pub struct PassProgress {
     pub censuses: Censuses,
     /// False once only the outputs remain to be stored.
     pub is_computing: bool,
-    /// By lane, merged over the members that have finished.
-    pub answers: Vec<Result<Answer, String>>,
+    /// What it had cost when answers were last taken out.
     pub report: PassReport,
-    /// By superstep, the members whose parts of a checkpoint are not yet stored.
-    unsaved: BTreeMap<u64, BTreeSet<NodeId>>,
+    pub(super) stored: Stored,
 }
 
 /// A report that the rest of the coordinator must act on.
 pub enum Milestone {
     /// A pass has reached this superstep.
     Superstep(u64),
-    /// A pass's checkpoint at this superstep is stored, and can be committed.
-    Checkpoint(u64),
+    /// Every member of a pass has stored some lane's answer, or a checkpoint.
+    Stored,
     /// A pass has stopped computing, and leaves room for another.
     Computed,
     /// A file of an export is staged.
@@ -138,9 +139,7 @@ impl Attempt {
     /// Forgets what a pass has stored and not yet had committed. Its members will store it again by new routes.
     pub(super) fn invalidate_routes(&mut self) {
         let Progress::Pass(pass) = &mut self.progress else { return };
-        pass.answers.fill(Ok(Answer::default()));
-        pass.report = PassReport::default();
-        pass.unsaved.clear();
+        pass.stored = Stored::default();
         self.unfinished = self.group.nodes().iter().copied().collect();
         self.routes.0 += 1;
         self.awaits_routes = true;
@@ -148,8 +147,10 @@ impl Attempt {
 
     /// Merges one member's report.
     pub(super) fn hear(&mut self, node: NodeId, event: Event) -> Option<Milestone> {
-        if let Event::Checkpointed(_, routes) | Event::Finished(_, _, routes) | Event::Hindered(_, routes) =
-            event
+        if let Event::Checkpointed(_, _, routes)
+        | Event::Answered(_, _, routes)
+        | Event::Finished(_, _, routes)
+        | Event::Hindered(_, routes) = event
             && routes != self.routes
         {
             return None;
@@ -157,6 +158,7 @@ impl Attempt {
         if !self.unfinished.contains(&node) && !matches!(event, Event::Failed(_) | Event::Checkpointed(..)) {
             return None;
         }
+        let members = self.group.nodes().len();
         match (&mut self.progress, event) {
             (_, Event::Failed(fault)) => return Some(Milestone::Failed(fault)),
             (Progress::Pass(_), Event::Hindered(fault, _)) => return Some(Milestone::Hindered(fault)),
@@ -165,10 +167,12 @@ impl Attempt {
                 return None;
             }
             (Progress::Pass(_), Event::Reached(superstep)) => return Some(Milestone::Superstep(superstep)),
-            (Progress::Pass(pass), Event::Checkpointed(superstep, _)) => {
-                return pass
-                    .note_checkpoint(superstep, node, &self.group)
-                    .then_some(Milestone::Checkpoint(superstep));
+            (Progress::Pass(pass), Event::Checkpointed(superstep, answered, _)) => {
+                let is_whole = pass.stored.note_checkpoint(node, superstep, answered, members);
+                return is_whole.then_some(Milestone::Stored);
+            }
+            (Progress::Pass(pass), Event::Answered(answers, cost, _)) => {
+                return pass.stored.note_answers(node, answers, cost, members).then_some(Milestone::Stored);
             }
             (Progress::Pass(pass), Event::Computed) => {
                 pass.is_computing = false;
@@ -182,7 +186,12 @@ impl Attempt {
                 layout.censuses.add(census);
                 layout.fetched_bytes += fetched_bytes;
             }
-            (Progress::Pass(pass), Event::Finished(answers, report, _)) => pass.merge(answers, &report),
+            (Progress::Pass(pass), Event::Finished(answers, cost, _)) => {
+                if pass.stored.note_answers(node, answers, cost, members) && self.unfinished.len() > 1 {
+                    self.unfinished.remove(&node);
+                    return Some(Milestone::Stored);
+                }
+            }
             (Progress::Export, Event::Staged(file)) => return Some(Milestone::Staged(file)),
             (Progress::Export, Event::Exported) => {}
             _ => return None,
@@ -212,44 +221,16 @@ impl Attempt {
 }
 
 impl PassProgress {
-    pub fn new(layout: &Layout, lanes: usize, effort: Effort, is_express: bool) -> Self {
+    pub fn new(layout: &Layout, jobs: usize, effort: Effort, is_express: bool) -> Self {
         Self {
             effort,
+            jobs,
             is_express,
             layout: layout.id,
             censuses: layout.censuses,
             is_computing: true,
-            answers: vec![Ok(Answer::default()); lanes],
             report: PassReport::default(),
-            unsaved: BTreeMap::new(),
+            stored: Stored::default(),
         }
-    }
-
-    /// Notes that a member has stored its parts of a checkpoint, and says whether it was the last.
-    fn note_checkpoint(&mut self, superstep: u64, node: NodeId, group: &Group) -> bool {
-        let unsaved =
-            self.unsaved.entry(superstep).or_insert_with(|| group.nodes().iter().copied().collect());
-        let is_complete = unsaved.remove(&node) && unsaved.is_empty();
-        if is_complete {
-            self.unsaved.retain(|&pending, _| pending > superstep);
-        }
-        is_complete
-    }
-
-    /// A lane fails if it fails on any member.
-    fn merge(&mut self, answers: Vec<Result<Answer, String>>, report: &PassReport) {
-        for (merged, answer) in self.answers.iter_mut().zip(answers) {
-            match (merged, answer) {
-                (Ok(merged), Ok(answer)) => {
-                    merged.rows += answer.rows;
-                    merged.iterations = answer.iterations;
-                    merged.sampled.extend(answer.sampled);
-                    merged.sampled.sort();
-                }
-                (merged, Err(reason)) => *merged = Err(reason),
-                (Err(_), Ok(_)) => {}
-            }
-        }
-        self.report.merge(report);
     }
 }

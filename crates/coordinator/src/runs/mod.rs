@@ -16,11 +16,12 @@ mod attempt;
 mod group;
 mod layout;
 pub mod memory;
+mod stored;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use phantom_protocol::{Event, Fault, Order, Peers, Route, RouteVersion, RunId};
+use phantom_protocol::{Answers, Event, Fault, LaneSet, Order, Peers, Route, RouteVersion, RunId};
 
 pub use self::attempt::{Attempt, LayoutProgress, LoadProgress, Milestone, PassProgress, Progress, Work};
 pub use self::group::Group;
@@ -251,7 +252,7 @@ impl Runs {
     pub fn count_fault(&mut self, run: RunId, fault: &Fault) -> bool {
         let attempt = &self.attempts[&run];
         match fault {
-            Fault::Network(..) | Fault::ForeignCheckpoint => false,
+            Fault::Network(..) | Fault::RefusedCheckpoint(_) => false,
             Fault::Input(_) | Fault::NoRoom(_) => true,
             Fault::OutOfMemory(_) if attempt.has_run_alone => true,
             Fault::OutOfMemory(_) | Fault::Disk(..) | Fault::Unreadable(_) => {
@@ -272,6 +273,37 @@ impl Runs {
         self.ledger.release(&attempt.group, attempt.memory);
         cx.wake_scheduler();
         attempt
+    }
+}
+
+/// The lanes and the checkpoints of a pass.
+impl Runs {
+    /// Takes out the answers that every member of an attempt at a pass has stored.
+    pub fn take_answers(&mut self, run: RunId) -> Answers {
+        let (pass, members) = self.pass_mut(run);
+        pass.report = pass.stored.cost();
+        pass.stored.take_answers(members)
+    }
+
+    /// Takes out the latest checkpoint that may be committed, if nobody wants the `closed` lanes.
+    pub fn take_checkpoint(&mut self, run: RunId, closed: LaneSet) -> Option<u64> {
+        let (pass, members) = self.pass_mut(run);
+        pass.stored.take_checkpoint(closed, members)
+    }
+
+    /// Tells every attempt at a pass, stalled or not, that nobody wants these lanes.
+    pub fn withdraw(&self, work: &Work, lanes: LaneSet, roster: &Roster, cx: &mut Context) {
+        for attempt in self.attempts.values().filter(|attempt| attempt.work == *work) {
+            let order = Order::Withdraw(attempt.run, lanes);
+            attempt.group.nodes().iter().for_each(|&node| roster.send(node, order.clone(), cx));
+        }
+    }
+
+    /// The progress of an attempt at a pass, and how many members it has.
+    fn pass_mut(&mut self, run: RunId) -> (&mut PassProgress, usize) {
+        let attempt = self.attempts.get_mut(&run).expect("the attempt is running");
+        let Progress::Pass(pass) = &mut attempt.progress else { unreachable!("it is an attempt at a pass") };
+        (pass, attempt.group.nodes().len())
     }
 }
 

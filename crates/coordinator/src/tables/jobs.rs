@@ -109,6 +109,11 @@ impl Jobs {
         self.results_by_output.0.contains_key(&output)
     }
 
+    /// Whether any job has an output of this run, and so needs its report.
+    pub fn has_answer_from(&self, run: RunId) -> bool {
+        self.results_by_output.0.range(run.output(0)..=run.output(usize::MAX)).next().is_some()
+    }
+
     pub fn has_results_on(&self, snapshot: RunId) -> bool {
         self.results_by_snapshot.0.contains_key(&snapshot)
     }
@@ -177,9 +182,7 @@ impl Jobs {
         cx.write(job.delete());
         if let Some((output, _)) = job.output() {
             let run = RunId(output.run);
-            let outputs_of_run = run.output(0)..=run.output(usize::MAX);
-            let is_wanted = self.results_by_output.0.range(outputs_of_run).next().is_some();
-            if !is_wanted
+            if !self.has_answer_from(run)
                 && !set_aside.may_refer_to(run)
                 && let Some(report) = self.reports.remove(&run)
             {

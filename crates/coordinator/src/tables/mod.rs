@@ -74,7 +74,7 @@ impl Tables {
         }
         let mut passes = reader.table_where(|pass: &PassRecord| missing_snapshot(pass.snapshot));
         for (id, latest) in reader.table::<CheckpointRecord>() {
-            passes.entry(id).and_modify(|pass| pass.checkpoint = Some(latest.checkpoint));
+            passes.entry(id).and_modify(|pass| pass.advance_to(&latest));
         }
         let others = OtherRows {
             nodes: reader.table::<NodeRecord>().into_values().collect(),

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use phantom_api::{BatchId, Cost, Graph, JobId, Process, Resource, Superstep, Token};
 use phantom_catalogue::{Change, Contents};
 use phantom_format::jobs::Job;
-use phantom_protocol::{Answer, ClusterId, RunId, Snapshot, Term};
+use phantom_protocol::{Answer, ClusterId, LaneSet, RunId, Snapshot, Term};
 use phantom_storage::Object;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -243,8 +243,8 @@ pub struct PassRecord {
     /// What each lane computes.
     #[serde(rename = "work")]
     pub lanes: Arc<[Job]>,
-    /// The jobs that want each lane's answer. Identical jobs share a lane, and a lane whose jobs were cancelled is
-    /// still computed.
+    /// The jobs that want each lane's answer. Identical jobs share a lane, and a lane that has none left is
+    /// closed.
     #[serde(rename = "riders")]
     pub jobs_by_lane: Vec<Vec<JobId>>,
     /// The most tasks that its latest attempt ran at once. Its checkpoint resumes only at that width.
@@ -260,16 +260,35 @@ pub struct PassRecord {
 pub struct CheckpointRecord {
     pub pass: PassId,
     pub checkpoint: Object,
+    /// The lanes that were closed when it was committed. A pass that resumes from it may never answer them.
+    #[serde(default)]
+    pub closed: LaneSet,
 }
 
 impl PassRecord {
+    /// The lanes whose answers somebody still wants, with what each computes.
+    pub fn open_lanes(&self) -> impl Iterator<Item = (usize, &Job)> + Clone {
+        self.lanes.iter().enumerate().filter(|&(lane, _)| !self.jobs_by_lane[lane].is_empty())
+    }
+
+    pub fn closed_lanes(&self) -> LaneSet {
+        (0..self.lanes.len()).filter(|&lane| self.jobs_by_lane[lane].is_empty()).collect()
+    }
+
+    /// Takes a later checkpoint in place of its own.
+    pub fn advance_to(&mut self, latest: &CheckpointRecord) {
+        self.checkpoint = Some(latest.checkpoint);
+        let lanes = self.jobs_by_lane.iter_mut().enumerate();
+        lanes.filter(|&(lane, _)| latest.closed.contains(lane)).for_each(|(_, jobs)| jobs.clear());
+    }
+
     /// The changes that take it out of the catalogue, with its latest checkpoint.
     pub fn deletions(&self) -> [Change; 2] {
         [self.delete(), Change::Delete(format!("{}/{}", CheckpointRecord::TABLE, self.id))]
     }
 }
 
-/// What a finished pass cost.
+/// What an attempt at a pass had cost when it last answered a job, or when it ended.
 #[derive(Serialize, Deserialize)]
 pub struct ReportRecord {
     pub run: RunId,

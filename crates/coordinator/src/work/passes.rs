@@ -1,4 +1,4 @@
-//! Passes: jobs that run together, from their first attempt until their outputs are committed.
+//! Passes: jobs that run together, from their first attempt until the last of them has left.
 //!
 //! A pass is in the catalogue only while it has a checkpoint. Without one, a new leader loses nothing by finding
 //! its jobs in the queue.
@@ -55,14 +55,18 @@ impl Passes {
         record
     }
 
-    /// Takes a job out of a pass, and says whether any is left. Its lane stays, because checkpoints include it.
+    /// Takes a job out of a pass. Its lane keeps its number, because checkpoints and outputs are named by that.
     ///
-    /// This needs no write. The next leader leaves out of a stored pass the jobs that have ended, and one that was
-    /// queued again meanwhile may as well take its lane back.
-    pub fn remove_job(&mut self, id: PassId, job: JobId) -> bool {
+    /// This needs no write. The next leader leaves out of a stored pass the jobs that have ended. One that was queued
+    /// again meanwhile may as well take its lane back, if that was open at the checkpoint.
+    pub fn remove_job(&mut self, id: PassId, job: JobId) {
         let pass = self.pass_mut(id);
         pass.record.jobs_by_lane.iter_mut().for_each(|jobs| jobs.retain(|&other| other != job));
-        pass.jobs().next().is_some()
+    }
+
+    /// Takes all the jobs out of a lane, and returns them.
+    pub fn close_lane(&mut self, id: PassId, lane: usize) -> Vec<JobId> {
+        self.pass_mut(id).record.jobs_by_lane.get_mut(lane).map(std::mem::take).unwrap_or_default()
     }
 
     /// Commits a checkpoint, or with `None` gives it up. Returns the one that the pass had.
@@ -76,7 +80,9 @@ impl Passes {
         let earlier = std::mem::replace(&mut record.checkpoint, checkpoint);
         match (earlier, checkpoint) {
             (None, Some(_)) => cx.write(record.put()),
-            (Some(_), Some(checkpoint)) => cx.write(CheckpointRecord { pass: id, checkpoint }.put()),
+            (Some(_), Some(checkpoint)) => {
+                cx.write(CheckpointRecord { pass: id, checkpoint, closed: record.closed_lanes() }.put());
+            }
             (Some(_), None) => record.deletions().into_iter().for_each(|change| cx.write(change)),
             (None, None) => {}
         }

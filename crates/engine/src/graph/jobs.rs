@@ -133,6 +133,7 @@ impl Graph {
         let is_news = self.is_open(job) && !self.engine.is_replaying();
         self.engine.closed_jobs |= 1 << job;
         if is_news {
+            self.answers.keeper.iter().for_each(|keeper| keeper.cost(self.engine.channel.cost()));
             self.answers.give(job, answer, self.budget.census.vertices * WAITING_OUTPUTS).await;
         }
     }

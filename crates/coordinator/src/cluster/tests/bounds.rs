@@ -67,7 +67,7 @@ fn a_reason_that_a_node_gives_is_cut_short() {
     rig.submit(vec![lone(0, "eve")]);
     let (run, _) = rig.passes.pop_first().unwrap();
     for node in 0..2 {
-        let answers = vec![Err(format!("the source {} is unknown", "x".repeat(1 << 20)))];
+        let answers = vec![(0, Err(format!("the source {} is unknown", "x".repeat(1 << 20))))];
         rig.tell(node, Report::Run(run, Event::Finished(answers, Default::default(), Default::default())));
     }
     assert!(rig.job(1).error.unwrap().len() < 3000);

@@ -73,7 +73,7 @@ fn a_count_of_rows_beyond_32_bits_is_added_up_and_kept() {
     let (run, orders) = rig.pass();
     for (&node, order) in &orders {
         rig.store(run.output(0), 1, &order.routes);
-        let answers = vec![Ok(Answer { rows: 3_000_000_000, ..Answer::default() })];
+        let answers = vec![(0, Ok(Answer { rows: 3_000_000_000, ..Answer::default() }))];
         rig.tell(
             node,
             Report::Run(run, Event::Finished(answers, Default::default(), RouteVersion::default())),
@@ -97,12 +97,12 @@ fn a_lost_checkpoint_is_not_waited_for() {
 }
 
 #[test]
-fn a_checkpoint_of_another_build_is_dropped_and_its_pass_starts_again() {
+fn a_checkpoint_that_a_node_refuses_is_dropped_and_its_pass_starts_again() {
     let mut rig = one_job_running();
     rig.checkpoint(5, 0..4);
     rig.change_leader();
     (0..4).for_each(|node| rig.start(node));
-    rig.fail(2, Fault::ForeignCheckpoint);
+    rig.fail(2, Fault::RefusedCheckpoint("another build wrote it".into()));
     rig.wait(1);
     assert_eq!(rig.pass().1[&0].resume, None);
     assert_eq!(rig.job(1).resumed_from, [5, 0]);
@@ -151,14 +151,14 @@ fn a_full_disk_is_avoided_and_only_full_disks_everywhere_fail_a_job() {
 }
 
 #[test]
-fn a_cancelled_job_rides_along_and_its_answer_is_dropped() {
+fn an_answer_that_was_stored_as_its_job_was_cancelled_is_dropped() {
     let mut rig = Rig::new(4, None);
     rig.submit(
         (0..2).map(|i| json!({"name": format!("j{i}"), "algorithm": "bfs", "sources": [i]})).collect(),
     );
-    let (run, _) = rig.pass();
+    let (run, orders) = rig.pass();
     rig.act(|cluster| cluster.cancel(JobId(1))).unwrap();
-    rig.finish();
+    orders.iter().for_each(|(&node, order)| rig.finish_on(node, run, order));
     rig.wait(30);
     assert_eq!([rig.job(1).state, rig.job(2).state], [JobState::Cancelled, JobState::Done]);
     assert!(rig.disks.iter().flatten().all(|((object, _), _)| *object != run.output(0)));

@@ -1,6 +1,7 @@
 //! The state machine against nodes that only pretend: they keep a list for a disk, and a pass does what the
 //! test tells it to.
 
+mod answers;
 mod backfill;
 mod bounds;
 mod calls;
@@ -16,6 +17,7 @@ mod runs;
 mod set_aside;
 mod silence;
 mod slow;
+mod tally;
 mod turns;
 mod uses;
 mod widths;
@@ -31,8 +33,8 @@ use phantom_format::pass::PassReport;
 use phantom_ingest::{ShardSummary, Summary};
 use phantom_layout::{Census, Mirroring};
 use phantom_protocol::{
-    Answer, Event, Fault, Hello, NodeHello, Order, Pass, RepairTask, Report, Resource, Route, RouteVersion,
-    RunId, Speed, Term, Vitals,
+    Answer, Answers, Event, Fault, Hello, LaneSet, NodeHello, Order, Pass, RepairTask, Report, Resource,
+    Route, RouteVersion, RunId, Speed, Term, Vitals,
 };
 use phantom_storage::{Holding, Kind, Object, Stock};
 use phantom_transport::{Address, Epoch};
@@ -64,7 +66,7 @@ fn config() -> Config {
     Config {
         process,
         address: "leader:0".into(),
-        algorithms: phantom_algorithms::Registry::standard(),
+        algorithms: phantom_algorithms::Registry::standard().with_shared::<tally::Tally>("tally"),
         copies: 2,
         failure_timeout,
         abandoned_term: 0,
@@ -219,6 +221,11 @@ impl Rig {
                 self.versions.insert(run, version);
                 if let Some(pass) = self.passes.get_mut(&run).and_then(|members| members.get_mut(&node)) {
                     pass.routes = routes;
+                }
+            }
+            Order::Withdraw(run, lanes) => {
+                if let Some(pass) = self.passes.get_mut(&run).and_then(|members| members.get_mut(&node)) {
+                    pass.withdrawn = lanes;
                 }
             }
             Order::Measure(order) => {
@@ -384,17 +391,47 @@ impl Rig {
     }
 
     fn checkpoint(&mut self, superstep: u64, nodes: impl IntoIterator<Item = usize>) {
+        self.checkpoint_after(LaneSet::default(), superstep, nodes);
+    }
+
+    /// These nodes store a checkpoint that was made after some lanes had been `answered`.
+    fn checkpoint_after(
+        &mut self,
+        answered: LaneSet,
+        superstep: u64,
+        nodes: impl IntoIterator<Item = usize>,
+    ) {
         let (run, orders) = self.pass();
         for node in nodes {
             self.store(run.checkpoint(superstep), 1, &orders[&node].routes);
-            self.tell(node, Report::Run(run, Event::Checkpointed(superstep, self.version(run))));
+            self.tell(node, Report::Run(run, Event::Checkpointed(superstep, answered, self.version(run))));
         }
     }
 
     fn finish_on(&mut self, node: usize, run: RunId, order: &Pass) {
-        (0..order.jobs.len()).for_each(|lane| self.store(run.output(lane), 1, &order.routes));
-        let answers = vec![Ok(Answer { rows: 1, ..Answer::default() }); order.jobs.len()];
+        let lanes = (0..order.jobs.len()).filter(|&lane| !order.withdrawn.contains(lane));
+        let answers = self.store_answers(run, order, lanes);
         self.tell(node, Report::Run(run, Event::Finished(answers, self.report.clone(), self.version(run))));
+    }
+
+    /// These nodes store the answer of one lane of the oldest pass, which goes on.
+    fn answer(&mut self, lane: usize, nodes: impl IntoIterator<Item = usize>) {
+        let (run, orders) = self.pass();
+        for node in nodes {
+            let answers = self.store_answers(run, &orders[&node], [lane]);
+            self.tell(
+                node,
+                Report::Run(run, Event::Answered(answers, self.report.clone(), self.version(run))),
+            );
+        }
+    }
+
+    fn store_answers(&mut self, run: RunId, order: &Pass, lanes: impl IntoIterator<Item = usize>) -> Answers {
+        let store = |lane| {
+            self.store(run.output(lane), 1, &order.routes);
+            (lane, Ok(Answer { rows: 1, ..Answer::default() }))
+        };
+        lanes.into_iter().map(store).collect()
     }
 
     fn version(&self, run: RunId) -> RouteVersion {

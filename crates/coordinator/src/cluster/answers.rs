@@ -1,0 +1,171 @@
+//! How jobs leave a pass: each is committed when its own lane ends, and the pass goes on for the others.
+//!
+//! A lane that has no job left is *closed*, whether its answer is committed or its jobs were cancelled. The members
+//! are told, and then neither compute it nor keep its answer. A checkpoint is committed only when every lane that was
+//! answered before it is closed, because a pass that resumes from it would never answer those.
+
+use phantom_api::JobId;
+use phantom_format::jobs::Job;
+use phantom_protocol::RunId;
+use phantom_storage::Object;
+use tracing::{info, warn};
+
+use super::Cluster;
+use crate::ids::PassId;
+use crate::membership::Suspect;
+use crate::queries::reports;
+use crate::runs::{Layout, Work};
+use crate::tables::records::{End, GroupReport, JobRecord, PassRecord};
+
+impl Cluster {
+    /// Commits all that every member of an attempt has stored. The pass ends if the attempt is complete, or if it has
+    /// no job left.
+    pub(super) fn commit_stored(&mut self, run: RunId, id: PassId, is_complete: bool) {
+        let has_committed = self.commit_answers(run, id);
+        if has_committed {
+            self.stamp();
+        }
+        if has_committed || is_complete {
+            self.note_cost(run, id);
+        }
+        if is_complete || self.passes[id].jobs().next().is_none() {
+            self.finish_pass(run, id);
+        } else if has_committed {
+            self.after_lanes_close(id);
+        } else {
+            self.commit_checkpoint(run, id);
+        }
+    }
+
+    fn finish_pass(&mut self, run: RunId, id: PassId) {
+        let attempt = self.runs.finish(run, self.members.roster(), &mut self.cx);
+        let (_, progress) = attempt.pass().expect("it is an attempt at a pass");
+        let seconds = (self.cx.now() - attempt.started_at).as_secs_f64();
+        let supersteps = progress.report.supersteps;
+        info!(%run, seconds, supersteps, state_bytes = progress.report.state_bytes, "a pass has ended");
+        if self.passes[id].jobs().next().is_some() {
+            warn!(%run, "the pass has not answered all its jobs, so those are queued again");
+        }
+        self.split_pass(id);
+    }
+
+    /// Ends the jobs whose lanes every member has stored, and says whether there were any.
+    fn commit_answers(&mut self, run: RunId, id: PassId) -> bool {
+        let answers = self.runs.take_answers(run);
+        let attempt = self.runs.get(run).expect("it has just reported");
+        let (_, progress) = attempt.pass().expect("it is an attempt at a pass");
+        let supersteps = progress.report.supersteps;
+        let replicas = attempt.replicas.clone();
+        let group = attempt.group.clone();
+        let snapshot = self.passes[id].record.snapshot;
+        let mut has_committed = false;
+        for (lane, answer) in answers {
+            let jobs = self.passes.close_lane(id, lane);
+            if jobs.is_empty() {
+                continue;
+            }
+            has_committed = true;
+            let output = run.output(lane);
+            if answer.is_ok() {
+                self.replication.add(output, snapshot, &replicas);
+            }
+            for job in jobs {
+                self.tables.jobs.note_superstep(job, supersteps);
+                self.end_job(
+                    job,
+                    answer.clone().map_or_else(End::Failed, |answer| End::Done(output, answer)),
+                );
+            }
+        }
+        if has_committed {
+            self.members.note_commit(group.nodes());
+            self.runs.forgive_faults(&Work::Pass(id));
+        }
+        has_committed
+    }
+
+    /// Writes down what an attempt has cost so far, if any job has an answer from it.
+    fn note_cost(&mut self, run: RunId, id: PassId) {
+        if !self.tables.jobs.has_answer_from(run) {
+            return;
+        }
+        let snapshot = self.passes[id].record.snapshot;
+        let counted = self.tables.jobs.report(run).map_or(0, |earlier| earlier.group.forming_bytes);
+        let forming_bytes = counted + self.runs.take_forming_bytes(snapshot);
+        let attempt = self.runs.get(run).expect("it has just reported");
+        let (_, progress) = attempt.pass().expect("it is an attempt at a pass");
+        let is_peer = |layout: &&Layout| layout.group.spans_ring() == attempt.group.spans_ring();
+        let among = self.runs.layouts_of(snapshot).filter(is_peer).count() as u32;
+        let group = GroupReport { layout: Some(progress.layout.0), among, forming_bytes };
+        let report = reports::of_attempt(self.view(), attempt, progress, group);
+        self.tables.jobs.insert_report(report, &mut self.cx);
+    }
+
+    /// Ends a pass that has no job left, or else withdraws its closed lanes. A checkpoint may have waited for them.
+    pub(super) fn after_lanes_close(&mut self, id: PassId) {
+        let pass = &self.passes[id];
+        if pass.jobs().next().is_none() {
+            self.close_pass(id);
+            return;
+        }
+        let work = Work::Pass(id);
+        self.runs.withdraw(&work, pass.record.closed_lanes(), self.members.roster(), &mut self.cx);
+        if let Some(run) = self.runs.attempt_at(&work).map(|attempt| attempt.run) {
+            self.commit_checkpoint(run, id);
+        }
+    }
+
+    /// Commits the latest checkpoint of an attempt that may be committed, if there is one.
+    fn commit_checkpoint(&mut self, run: RunId, id: PassId) {
+        let record = &self.passes[id].record;
+        let Some(superstep) = self.runs.take_checkpoint(run, record.closed_lanes()) else { return };
+        // An attempt that was stalled may be behind the one that stood in for it.
+        if record.checkpoint.is_some_and(|committed| committed.number > superstep) {
+            return;
+        }
+        let attempt = self.runs.get(run).expect("it is running");
+        let checkpoint = run.checkpoint(superstep);
+        self.replication.add(checkpoint, record.snapshot, &attempt.replicas);
+        self.members.note_commit(attempt.group.nodes());
+        self.runs.forgive_faults(&Work::Pass(id));
+        self.replace_checkpoint(id, Some(checkpoint));
+        for job in self.passes[id].jobs() {
+            self.tables.jobs.note_checkpoint(job, superstep);
+            self.members.crashes_mut().clear(&Suspect::Job(job));
+        }
+    }
+
+    /// Commits a pass's checkpoint, or with `None` gives it up. The one that it had is deleted.
+    pub(super) fn replace_checkpoint(&mut self, id: PassId, checkpoint: Option<Object>) {
+        if let Some(earlier) = self.passes.replace_checkpoint(id, checkpoint, &mut self.cx) {
+            self.replication.discard(earlier, self.members.roster(), &mut self.cx);
+        }
+    }
+
+    /// Ends a pass, with its attempts and its checkpoint. The caller ends its jobs or queues them again.
+    pub(super) fn close_pass(&mut self, id: PassId) -> PassRecord {
+        self.runs.abandon(&Work::Pass(id), self.members.roster(), &mut self.cx);
+        self.replace_checkpoint(id, None);
+        self.passes.remove(id)
+    }
+
+    /// Ends a pass, and gives the jobs that are still in it back to the queue.
+    pub(super) fn split_pass(&mut self, id: PassId) {
+        let record = self.close_pass(id);
+        for (lane, jobs) in record.lanes.iter().zip(record.jobs_by_lane) {
+            jobs.into_iter().for_each(|job| self.requeue(job, lane));
+        }
+    }
+
+    /// Queues a job that has left a lane without its answer.
+    fn requeue(&mut self, id: JobId, lane: &Job) {
+        // Unless they are bound to results, the jobs of a lane differ only in these two fields, and nothing has to be
+        // parsed again.
+        let JobRecord { line, uses, .. } = &self.tables.jobs[id];
+        let job = match uses.is_empty() && lane.uses.is_empty() {
+            true => Ok(Job { name: line.name.clone(), user: line.user.clone(), ..lane.clone() }),
+            false => line.parse(),
+        };
+        self.enqueue(id, job);
+    }
+}

@@ -1,0 +1,36 @@
+//! An algorithm for the tests of lanes, which must not depend on which of the real ones share a pass.
+
+use phantom_algorithms::{Planned, SharedAlgorithm, Sources};
+use phantom_engine::{Graph, Needs, Result};
+use serde::Deserialize;
+
+/// Jobs of one `team` share a pass. No pretended node runs it.
+#[derive(Deserialize)]
+pub struct Tally {
+    team: Option<u32>,
+}
+
+impl SharedAlgorithm for Tally {
+    const SOURCES: Sources = Sources::Optional;
+    const LANES: usize = 8;
+
+    fn columns(&self) -> &'static [&'static str] {
+        &["score"]
+    }
+
+    async fn run(_: &[Self], _: &mut Graph) -> Result<()> {
+        Ok(())
+    }
+
+    fn needs(_: &[Planned<Self>], _: usize) -> Needs {
+        Needs::default()
+    }
+
+    fn can_share(jobs: &[Planned<Self>]) -> bool {
+        jobs.len() <= Self::LANES && jobs.iter().all(|it| it.job.team == jobs[0].job.team)
+    }
+
+    fn sweeps(&self, _: usize) -> f64 {
+        1.0
+    }
+}

@@ -1,0 +1,100 @@
+//! What the members of one attempt at a pass have stored, until it is committed: lanes' answers, and checkpoints.
+//!
+//! Lanes end one by one, and each can be committed as soon as every member has reported it. A pass that resumes from a
+//! checkpoint never answers the lanes that had ended before it, so a checkpoint waits here until those are committed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use phantom_protocol::{Answer, Answers, LaneSet, PassReport};
+
+use crate::ids::NodeId;
+
+#[derive(Default)]
+pub struct Stored {
+    /// By lane, merged over the members that have reported it.
+    answers: BTreeMap<usize, Reported<Result<Answer, String>>>,
+    /// By superstep, with the lanes that had been answered by then.
+    checkpoints: BTreeMap<u64, Reported<LaneSet>>,
+    /// What the pass had cost each member when it last reported an answer.
+    costs: BTreeMap<NodeId, PassReport>,
+}
+
+struct Reported<T> {
+    value: T,
+    by: BTreeSet<NodeId>,
+}
+
+impl<T> Reported<T> {
+    fn by_nobody(value: T) -> Self {
+        Self { value, by: BTreeSet::new() }
+    }
+}
+
+impl Stored {
+    /// Notes a member's answers, and says whether it was the last of so many `members` to report any of them.
+    pub fn note_answers(&mut self, node: NodeId, answers: Answers, cost: PassReport, members: usize) -> bool {
+        self.costs.insert(node, cost);
+        let mut is_any_whole = false;
+        for (lane, answer) in answers.into_iter().filter(|&(lane, _)| lane < LaneSet::CAPACITY) {
+            let merged =
+                self.answers.entry(lane).or_insert_with(|| Reported::by_nobody(Ok(Answer::default())));
+            if merged.by.insert(node) {
+                merge(&mut merged.value, answer);
+                is_any_whole |= merged.by.len() == members;
+            }
+        }
+        is_any_whole
+    }
+
+    /// Notes a member's parts of a checkpoint, and says whether it was the last of so many `members`.
+    pub fn note_checkpoint(
+        &mut self,
+        node: NodeId,
+        superstep: u64,
+        answered: LaneSet,
+        members: usize,
+    ) -> bool {
+        let checkpoint = self.checkpoints.entry(superstep).or_insert_with(|| Reported::by_nobody(answered));
+        checkpoint.by.insert(node) && checkpoint.by.len() == members
+    }
+
+    /// Takes out the answers that all `members` have stored.
+    pub fn take_answers(&mut self, members: usize) -> Answers {
+        let whole = self.answers.extract_if(.., |_, answer| answer.by.len() == members);
+        whole.map(|(lane, answer)| (lane, answer.value)).collect()
+    }
+
+    /// Takes out the latest checkpoint that all `members` have stored, and that leaves out only `closed` lanes.
+    pub fn take_checkpoint(&mut self, closed: LaneSet, members: usize) -> Option<u64> {
+        let is_ready = |it: &Reported<LaneSet>| it.by.len() == members && closed.covers(it.value);
+        let (&superstep, _) = self.checkpoints.iter().rfind(|(_, checkpoint)| is_ready(checkpoint))?;
+        self.checkpoints.retain(|&pending, _| pending > superstep);
+        Some(superstep)
+    }
+
+    /// What the pass has cost, as far as the members have said. Their timelines can be merged only if they have all
+    /// spoken of the same superstep.
+    pub fn cost(&self) -> PassReport {
+        let mut total = PassReport::default();
+        self.costs.values().for_each(|cost| total.merge(cost));
+        if self.costs.values().any(|cost| cost.supersteps != total.supersteps) {
+            total.timeline.clear();
+        }
+        total
+    }
+}
+
+/// A lane fails if it fails on any member, with the reason of one that knows it.
+fn merge(merged: &mut Result<Answer, String>, answer: Result<Answer, String>) {
+    match (merged, answer) {
+        (Ok(merged), Ok(answer)) => {
+            merged.rows += answer.rows;
+            merged.iterations = answer.iterations;
+            merged.sampled.extend(answer.sampled);
+            merged.sampled.sort();
+        }
+        (Err(known), Err(_)) if !known.is_empty() => {}
+        (merged, Err(reason)) => *merged = Err(reason),
+        (Err(_), Ok(_)) => {}
+    }
+}

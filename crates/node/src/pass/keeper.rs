@@ -1,0 +1,137 @@
+//! Takes a pass's checkpoints and answers from the engine, and stores them in the background.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use phantom_engine::{Answer, Keeper};
+use phantom_protocol::{Event, Fault, LaneSet, PassReport};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use super::answers::{News, Writer};
+use super::{Requests, parts};
+use crate::inputs::Lookups;
+use crate::local_graph::LocalGraph;
+use crate::routes::LatestRoutes;
+use crate::run::Run;
+
+/// Supersteps can take microseconds, and nobody reads progress that fast.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Its tasks end when it is dropped.
+pub struct NodeKeeper {
+    run: Run,
+    routes: LatestRoutes,
+    requests: watch::Receiver<Requests>,
+    lookups: Lookups,
+    /// When progress is next worth reporting. All members are at the same superstep, so only one does.
+    next_progress: Option<Mutex<Instant>>,
+    faults: mpsc::Sender<Fault>,
+    /// The lanes that the engine has answered in this attempt.
+    answered: Mutex<LaneSet>,
+    /// To the writer of answers. It carries at most two messages for each lane, and one more.
+    news: mpsc::UnboundedSender<News>,
+    saving: Mutex<JoinSet<()>>,
+    _writing: JoinSet<()>,
+}
+
+impl NodeKeeper {
+    /// Also returns where the first fault in storing anything will arrive. The pass must then give up, because all
+    /// else would go to the same disks and fail too.
+    pub fn start(
+        run: &Run,
+        graph: &Arc<LocalGraph>,
+        sharing: bool,
+        lookups: Lookups,
+        routes: LatestRoutes,
+        requests: watch::Receiver<Requests>,
+    ) -> (Self, mpsc::Receiver<Fault>) {
+        let (faults, first_fault) = mpsc::channel(1);
+        let (news, inbox) = mpsc::unbounded_channel();
+        let writer = Writer::new(run.clone(), graph.clone(), sharing, routes.clone(), requests.clone());
+        let writer_faults = faults.clone();
+        let mut writing = JoinSet::new();
+        writing.spawn(async move {
+            let Err(fault) = writer.run(inbox).await;
+            let _ = writer_faults.try_send(fault);
+        });
+        let keeper = Self {
+            run: run.clone(),
+            routes,
+            requests,
+            lookups,
+            next_progress: (graph.peers.rank == 0).then(|| Mutex::new(Instant::now())),
+            faults,
+            answered: Mutex::default(),
+            news,
+            saving: Mutex::default(),
+            _writing: writing,
+        };
+        (keeper, first_fault)
+    }
+
+    /// Notes that the engine has ended. A checkpoint that is still on its way would only delay the last answers.
+    pub fn finish(&self, cost: PassReport) {
+        self.saving.lock().abort_all();
+        if self.next_progress.is_some() {
+            self.run.report(Event::Computed);
+        }
+        self.tell_writer(News::Finished(cost));
+    }
+
+    fn tell_writer(&self, news: News) {
+        // If the writer has gone, it has sent the fault that ends the pass.
+        let _ = self.news.send(news);
+    }
+}
+
+impl Keeper for NodeKeeper {
+    fn progress(&self, superstep: u64) {
+        let Some(mut next) = self.next_progress.as_ref().map(Mutex::lock) else { return };
+        if Instant::now() >= *next {
+            *next = Instant::now() + PROGRESS_INTERVAL;
+            self.run.report(Event::Reached(superstep));
+        }
+    }
+
+    fn withdrawn(&self) -> u64 {
+        self.requests.borrow().withdrawn.0
+    }
+
+    fn cost(&self, so_far: PassReport) {
+        self.tell_writer(News::Cost(so_far));
+    }
+
+    fn answer(&self, lane: usize, answer: Result<Answer, String>) -> BoxFuture<'static, ()> {
+        let (held, released) = oneshot::channel();
+        self.answered.lock().insert(lane);
+        self.tell_writer(News::Answer { lane, answer, held });
+        released.map(drop).boxed()
+    }
+
+    fn checkpoint(&self, superstep: u64, states: Vec<Bytes>) -> BoxFuture<'static, ()> {
+        let run = self.run.clone();
+        let routes = self.routes.clone();
+        let faults = self.faults.clone();
+        let answered = *self.answered.lock();
+        let parts = parts::seal(states, &self.lookups, run.node.config.build_id);
+        let checkpoint = [(run.id.checkpoint(superstep), parts)];
+        let (ended, end) = oneshot::channel::<()>();
+        let mut saving = self.saving.lock();
+        while saving.try_join_next().is_some() {}
+        saving.spawn(async move {
+            match routes.attempt(&run, |routes| run.store(&checkpoint, routes)).await {
+                Ok(((), version)) => run.report(Event::Checkpointed(superstep, answered, version)),
+                Err(fault) => drop(faults.try_send(fault)),
+            }
+            drop(checkpoint);
+            drop(ended);
+        });
+        end.map(drop).boxed()
+    }
+}

@@ -1,0 +1,91 @@
+//! This node's part in one attempt at a pass: its inputs, its checkpoints and its outputs.
+//!
+//! The engine computes and knows no disk. This module gives it the jobs' inputs and the checkpoint to resume from. The
+//! [`keeper`] takes its checkpoints and [`answers`], and both are stored while it goes on computing. A checkpoint's
+//! [`parts`] also hold the inputs, so a pass that resumes evaluates no filter.
+
+mod answers;
+mod keeper;
+mod parts;
+
+use std::sync::Arc;
+
+use phantom_engine::{Budget, Cadence, Stop};
+use phantom_protocol::{Event, Fault, LaneSet, Pass};
+use tokio::sync::watch;
+
+use self::keeper::NodeKeeper;
+use crate::inputs::{InputReader, Lookups};
+use crate::local_graph::LocalGraph;
+use crate::routes::LatestRoutes;
+use crate::run::{Channel, Run};
+
+/// What the leader has asked of a pass since it started.
+#[derive(Clone, Copy, Default)]
+pub struct Requests {
+    pub withdrawn: LaneSet,
+}
+
+/// Ends only by failing or by being stopped. Until the leader has committed the outputs, it may want them elsewhere.
+pub async fn run(
+    run: &Run,
+    graph: Arc<LocalGraph>,
+    order: Pass,
+    routes: LatestRoutes,
+    requests: watch::Receiver<Requests>,
+) -> Result<Event, Fault> {
+    // Opened first: a member whose inputs are slow to read must not look absent to the others.
+    let exchange = run.exchange(&graph.peers, Channel::Work);
+    let (lookups, resume) = match order.resume {
+        Some(checkpoint) => {
+            let (stored, _) = routes.attempt(run, |routes| run.fetch_parts(checkpoint, routes)).await?;
+            let (lookups, states) = parts::open(stored, &graph, &order.jobs, run.node.config.build_id)?;
+            (lookups, Some(states))
+        }
+        None => (look_up(run, &graph, &order, &routes).await?, None),
+    };
+    let inputs = lookups.inputs(&order.jobs, &graph);
+
+    // Reading the inputs leaves free memory on the heap, which the large arrays of the pass could not reuse.
+    run.node.workers.release_memory();
+
+    let (keeper, mut faults) = NodeKeeper::start(run, &graph, order.sharing, lookups, routes, requests);
+    let keeper = Arc::new(keeper);
+    let pass = phantom_engine::Pass {
+        layout: graph.layout.clone(),
+        exchange,
+        workers: run.node.workers.clone(),
+        copies: order.copies,
+        budget: Budget { width: order.width, bytes: order.memory, census: order.census },
+        cadence: order.checkpoint_every.map_or(Cadence::Adaptive, Cadence::Every),
+        resume,
+        keeper: keeper.clone(),
+    };
+    let cost = tokio::select! {
+        biased;
+        Some(fault) = faults.recv() => return Err(fault),
+        outcome = run.node.config.algorithms.run(pass, inputs) => outcome.map_err(fault_of)?,
+    };
+    keeper.finish(cost);
+    Err(faults.recv().await.expect("the keeper holds a sender"))
+}
+
+async fn look_up(
+    run: &Run,
+    graph: &LocalGraph,
+    order: &Pass,
+    routes: &LatestRoutes,
+) -> Result<Lookups, Fault> {
+    let look_up = async |routes| {
+        let reader = InputReader { node: &run.node, graph, routes, sharing: order.sharing };
+        reader.look_up(&order.jobs, order.withdrawn, &order.directory).await
+    };
+    Ok(routes.attempt(run, look_up).await?.0)
+}
+
+fn fault_of(stop: Stop) -> Fault {
+    match stop {
+        Stop::Broken(broken) => broken.into(),
+        Stop::ForeignCheckpoint => Fault::RefusedCheckpoint("it does not match its program".into()),
+    }
+}

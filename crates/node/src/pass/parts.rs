@@ -1,0 +1,87 @@
+//! A checkpoint's part for one shard: the engine's state, what the jobs' filters and sources came to in that shard, the
+//! length of the state, and the id of the build.
+//!
+//! The state is a program's raw memory, so any change to the algorithm or the engine may change its meaning without
+//! changing its size. Only the build that wrote a part therefore opens it.
+
+use bytes::Bytes;
+use phantom_format::jobs::Job;
+use phantom_protocol::Fault;
+use phantom_runtime::version::BuildId;
+
+use crate::inputs::Lookups;
+use crate::local_graph::LocalGraph;
+use crate::lookup::Answer;
+
+/// Makes a part of the engine's state of each shard.
+pub fn seal(states: Vec<Bytes>, lookups: &Lookups, build: BuildId) -> Vec<Bytes> {
+    states.into_iter().zip(lookups.by_shard()).map(|(state, lookup)| seal_one(state, lookup, build)).collect()
+}
+
+/// The inverse of [`seal`], for a pass of these jobs.
+pub fn open(
+    parts: Vec<Bytes>,
+    graph: &LocalGraph,
+    jobs: &[Job],
+    build: BuildId,
+) -> Result<(Lookups, Vec<Bytes>), Fault> {
+    let sizes = graph.layout.numbering.sizes();
+    let opened = parts.into_iter().zip(sizes).map(|(part, vertices)| open_one(part, vertices, build));
+    let (by_shard, states) = opened.collect::<Result<_, _>>()?;
+    Ok((Lookups::checked(by_shard, jobs).ok_or_else(other_inputs)?, states))
+}
+
+fn seal_one(state: Bytes, lookup: &Answer, BuildId(build): BuildId) -> Bytes {
+    let trailer = [&lookup.encode()[..], &(state.len() as u64).to_le_bytes(), &build].concat();
+    // Nothing else holds the state, so this takes over its allocation instead of copying it.
+    let mut part = Vec::from(state);
+    part.reserve_exact(trailer.len());
+    part.extend(trailer);
+    part.into()
+}
+
+fn open_one(part: Bytes, vertices: usize, BuildId(build): BuildId) -> Result<(Answer, Bytes), Fault> {
+    let other_build = || Fault::RefusedCheckpoint("it was written by another build of Phantom".into());
+    let body = part.strip_suffix(&build).ok_or_else(other_build)?;
+    let (body, length) = body.split_last_chunk().ok_or_else(other_inputs)?;
+    let (state, lookup) =
+        body.split_at_checked(u64::from_le_bytes(*length) as usize).ok_or_else(other_inputs)?;
+    Ok((Answer::decode(lookup, vertices).ok_or_else(other_inputs)?, part.slice(..state.len())))
+}
+
+fn other_inputs() -> Fault {
+    Fault::RefusedCheckpoint("it does not hold the inputs of these jobs".into())
+}
+
+#[cfg(test)]
+mod tests {
+    use phantom_format::columns::Bitmap;
+
+    use super::*;
+
+    const BUILD: BuildId = BuildId([7; 16]);
+
+    fn sealed() -> (Answer, Bytes) {
+        let chosen: Bitmap = (0..100).map(|index| index % 3 == 0).collect();
+        let lookup = Answer { verdicts: vec![Err("a bad date".into()), Ok(chosen)], found: vec![(2, 99)] };
+        let part = seal_one(Bytes::from_static(b"state"), &lookup, BUILD);
+        (lookup, part)
+    }
+
+    #[test]
+    fn a_part_gives_back_its_state_and_its_inputs() {
+        let (lookup, part) = sealed();
+        assert_eq!(open_one(part, 100, BUILD).unwrap(), (lookup, Bytes::from_static(b"state")));
+    }
+
+    #[test]
+    fn a_part_of_another_build_or_shard_or_length_is_refused() {
+        let (_, part) = sealed();
+        assert!(open_one(part.clone(), 100, BuildId([8; 16])).is_err());
+        for vertices in [64, 99, 129] {
+            assert!(open_one(part.clone(), vertices, BUILD).is_err(), "{vertices}");
+        }
+        let without_state_or_inputs = part.slice(part.len() - size_of::<u64>() - BUILD.0.len()..);
+        assert!(open_one(without_state_or_inputs, 100, BUILD).is_err());
+    }
+}
