@@ -5,6 +5,8 @@ from typing import Literal, NamedTuple
 
 from ._command import Command, StrPath
 
+Model = Literal["payments", "rmat", "chung-lu", "geometric", "hyperbolic", "chains", "rough"]
+
 
 class Generated(NamedTuple):
     """Where `generate` wrote a graph."""
@@ -19,7 +21,7 @@ def generate(
     out: StrPath,
     *,
     edges: int,
-    model: Literal["payments", "rmat", "chung-lu", "geometric", "hyperbolic", "chains"] = "payments",
+    model: Model = "payments",
     pad_bytes: int = 0,
     seed: int = 0,
 ) -> Generated:

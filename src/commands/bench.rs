@@ -40,7 +40,7 @@ pub struct Args {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Graph")]
 struct Generated {
-    /// rmat, chung-lu, payments, geometric, hyperbolic or chains
+    /// rmat, chung-lu, payments, geometric, hyperbolic, chains or rough
     #[arg(long, default_value = "payments")]
     model: Model,
     /// How many edges to draw

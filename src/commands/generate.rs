@@ -11,7 +11,7 @@ use crate::units::parse_count;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// rmat, chung-lu, payments, geometric, hyperbolic or chains
+    /// rmat, chung-lu, payments, geometric, hyperbolic, chains or rough
     #[arg(long)]
     model: Model,
     /// How many edges to draw, such as 1e8

@@ -73,11 +73,13 @@ fn standard_graph() -> Spec {
 fn the_graphs_and_nights_are_frozen() {
     let graphs =
         Model::ALL.map(|model| Whole::of(&Spec { pad_bytes: 20, ..Spec::new(model, 400_000) }).checksum());
-    let nights = [Night::Standard, Night::Distinct].map(|night| {
-        phantom_runtime::checksum(format_batch(&standard_graph().night(night).unwrap()).as_bytes())
-    });
-    assert_eq!(graphs, [3954679, 634443875, 132785179, 876465929, 3529969335, 3497354082]);
-    assert_eq!(nights, [3993139903, 3067547693]);
+    let nights = |spec: Spec| {
+        [Night::Standard, Night::Distinct]
+            .map(|night| phantom_runtime::checksum(format_batch(&spec.night(night).unwrap()).as_bytes()))
+    };
+    assert_eq!(graphs, [3954679, 634443875, 132785179, 876465929, 3529969335, 3497354082, 2094513829]);
+    assert_eq!(nights(standard_graph()), [3993139903, 3067547693]);
+    assert_eq!(nights(Spec::new(Model::Rough, 100_000_000)), [3646531547, 1026712118]);
 }
 
 #[test]
@@ -113,15 +115,7 @@ fn depth(edges: &[(i64, i64)]) -> usize {
         neighbours.entry(src).or_default().push(dst);
         neighbours.entry(dst).or_default().push(src);
     }
-    let mut seen = BTreeSet::from([edges[0].0]);
-    let mut frontier = vec![edges[0].0];
-    let mut hops = 0;
-    while !frontier.is_empty() {
-        let reached = frontier.iter().flat_map(|vertex| &neighbours[vertex]);
-        frontier = reached.copied().filter(|&vertex| seen.insert(vertex)).collect();
-        hops += 1;
-    }
-    hops
+    reach(&neighbours, edges[0].0).1
 }
 
 #[test]
@@ -134,6 +128,51 @@ fn chains_are_deep_and_the_spatial_graphs_have_hubs_and_few_repeats() {
         assert!(distinct.len() > 340_000, "{model}: {} distinct edges", distinct.len());
         assert!(busiest > 50 * 20, "{model}: the busiest vertex has {busiest} edges");
     }
+}
+
+/// How many vertices a search along the edges reaches from `source`, and in how many hops.
+fn reach(successors: &BTreeMap<i64, Vec<i64>>, source: i64) -> (usize, usize) {
+    let mut seen = BTreeSet::from([source]);
+    let mut frontier = vec![source];
+    let mut hops = 0;
+    while !frontier.is_empty() {
+        let reached = frontier.iter().filter_map(|vertex| successors.get(vertex)).flatten();
+        frontier = reached.copied().filter(|&vertex| seen.insert(vertex)).collect();
+        hops += 1;
+    }
+    (seen.len(), hops - 1)
+}
+
+#[test]
+fn the_rough_night_has_sources_of_every_reach_and_filters_without_hubs() {
+    let spec = Spec::new(Model::Rough, 400_000);
+    let graph = Whole::of(&spec);
+    let night = spec.night(Night::Standard).unwrap();
+    let mut successors: BTreeMap<i64, Vec<i64>> = BTreeMap::new();
+    graph.edges.iter().for_each(|&(src, dst)| successors.entry(src).or_default().push(dst));
+    let betweenness: Vec<_> = night.iter().filter(|job| job.algorithm == "betweenness").collect();
+    let sources = betweenness.iter().flat_map(|job| job.sources.iter().flatten());
+    let kinds = tally(sources.map(|source| {
+        let Id::Int(source) = source else { panic!("ids are integers") };
+        match reach(&successors, *source) {
+            (1, _) => "nothing",
+            (..=1024, _) => "a chain or an island",
+            (_, ..30) => "the core and no long chain",
+            _ => "the core and long chains",
+        }
+    }));
+    assert_eq!((night.len(), betweenness.len()), (200, 20));
+    assert_eq!(
+        Vec::from_iter(kinds.into_keys()),
+        ["a chain or an island", "nothing", "the core and long chains"]
+    );
+
+    let degrees = tally(graph.edges.iter().flat_map(|&(src, dst)| [src, dst]));
+    let hubs: BTreeSet<_> =
+        degrees.into_iter().filter(|&(_, degree)| degree > 500).map(|(id, _)| id).collect();
+    let filters = night.iter().filter_map(|job| job.filter.as_deref());
+    assert!(hubs.len() >= 8);
+    assert!(filters.filter(|filter| graph.passing(filter).is_disjoint(&hubs)).count() >= 40);
 }
 
 #[test]

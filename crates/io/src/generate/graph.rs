@@ -8,6 +8,7 @@ use std::ops::Range;
 use crate::generate::chains::Chains;
 use crate::generate::payments::Payments;
 use crate::generate::random::{Permutation, PowerLaw, Random, Stream};
+use crate::generate::rough::Rough;
 use crate::generate::spatial::Spatial;
 use crate::generate::{Model, Spec};
 use crate::tables::{Chunk, Ids};
@@ -27,12 +28,13 @@ pub enum Shape {
     Payments(Payments),
     Spatial(Spatial),
     Chains(Chains),
+    Rough(Rough),
 }
 
 impl Graph {
     pub fn new(spec: &Spec) -> Self {
         let edge_factor = match spec.model {
-            Model::Rmat => 16,
+            Model::Rmat | Model::Rough => 16,
             Model::Chains => 8,
             _ => 20,
         };
@@ -54,6 +56,7 @@ impl Graph {
                 (wanted, 63, Shape::Spatial(Spatial::hyperbolic(spec.seed, wanted, spec.edges)))
             }
             Model::Chains => (wanted, 63, Shape::Chains(Chains::new(wanted))),
+            Model::Rough => (wanted, 63, Shape::Rough(Rough::new(spec.seed, wanted))),
         };
         Self { spec: spec.clone(), vertices, shape, ids: Permutation::new(spec.seed, id_bits) }
     }
@@ -73,6 +76,7 @@ impl Graph {
             Shape::Payments(payments) => payments.edge(row, random),
             Shape::Spatial(spatial) => spatial.edge(random),
             Shape::Chains(chains) => chains.edge(random),
+            Shape::Rough(rough) => rough.edge(row, random),
         }
     }
 

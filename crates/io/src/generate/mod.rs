@@ -6,9 +6,9 @@
 //!
 //! Benchmarks compare commits on these graphs and nights, so they are frozen: a test pins their checksums.
 //!
-//! `graph` maps a row's number to its edge, with the larger models in `payments`, `spatial` and `chains`, and
-//! `properties` does the same for a vertex. `night` writes the jobs, and `files` writes everything to a folder. All
-//! draw from `random`.
+//! `graph` maps a row's number to its edge, with the larger models in `payments`, `spatial`, `chains` and
+//! `rough`, and `properties` does the same for a vertex. `night` writes the jobs, and `files` writes everything to a
+//! folder. All draw from `random`.
 
 mod chains;
 mod files;
@@ -17,6 +17,7 @@ mod night;
 mod payments;
 mod properties;
 mod random;
+mod rough;
 mod spatial;
 
 use std::fmt;
@@ -48,12 +49,22 @@ pub enum Model {
     Hyperbolic,
     /// Chains of 4,096 vertices with a few links between them, and 8 edges a vertex.
     Chains,
+    /// The payments model with payment processors, dead ends, long chains and islands, and 16 edges a vertex. Its
+    /// nights have sources in all of those, more filters that remove the hubs, and more betweenness.
+    Rough,
 }
 
 impl Model {
     /// Every model.
-    pub const ALL: [Self; 6] =
-        [Self::Rmat, Self::ChungLu, Self::Payments, Self::Geometric, Self::Hyperbolic, Self::Chains];
+    pub const ALL: [Self; 7] = [
+        Self::Rmat,
+        Self::ChungLu,
+        Self::Payments,
+        Self::Geometric,
+        Self::Hyperbolic,
+        Self::Chains,
+        Self::Rough,
+    ];
 }
 
 impl fmt::Display for Model {
@@ -65,6 +76,7 @@ impl fmt::Display for Model {
             Self::Geometric => "geometric",
             Self::Hyperbolic => "hyperbolic",
             Self::Chains => "chains",
+            Self::Rough => "rough",
         })
     }
 }
@@ -76,7 +88,7 @@ impl FromStr for Model {
         let known = Self::ALL.into_iter().find(|model| model.to_string() == name);
         known.ok_or_else(|| {
             format!(
-                "unknown model {name:?}; choose rmat, chung-lu, payments, geometric, hyperbolic or chains"
+                "unknown model {name:?}; choose rmat, chung-lu, payments, geometric, hyperbolic, chains or rough"
             )
         })
     }

@@ -3,6 +3,9 @@
 //! The mix is a guess at a fraud team's work, fixed before any engine was timed on it. Where a choice
 //! could make an engine look fast, the harder option is taken: a source always has an edge inside its job's subgraph,
 //! many searches have no depth limit, and the median filter keeps over a third of the vertices.
+//!
+//! The rough graph's nights differ in three ways, so that their jobs are not all alike. Sources also lie in its
+//! chains, dead ends and islands, more filters remove the hubs, and betweenness is a tenth of the jobs.
 
 use std::collections::BTreeSet;
 
@@ -11,9 +14,10 @@ use phantom_format::jobs::{Id, Job};
 use serde_json::json;
 
 use crate::filter::Filter;
-use crate::generate::graph::Graph;
+use crate::generate::graph::{Graph, Shape};
 use crate::generate::properties::{self, COUNTRIES};
 use crate::generate::random::{Random, Stream};
+use crate::generate::rough::Rough;
 
 /// Which of the two nights.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,6 +41,8 @@ impl Night {
 /// How many jobs of each algorithm a night has.
 const MIX: [(&str, usize); 5] =
     [("bfs", 90), ("pagerank", 40), ("cc", 28), ("kcore", 26), ("betweenness", 16)];
+const ROUGH_MIX: [(&str, usize); 5] =
+    [("bfs", 86), ("pagerank", 40), ("cc", 28), ("kcore", 26), ("betweenness", 20)];
 const USERS: u64 = 40;
 const REPEAT_ONE_IN: usize = 10;
 /// How many edges are drawn to choose sources from.
@@ -56,11 +62,15 @@ const COMMON_FILTERS: [(&str, u64); 10] = [
     ("balance >= 100", 4),
 ];
 
+/// What analysts of the rough graph add to a filter to see past the hubs, and how often.
+const WITHOUT_HUBS: [(&str, u64); 2] = [("kind <> 'merchant'", 3), ("kind = 'personal'", 2)];
+
 pub fn jobs(graph: &Graph, night: Night) -> Vec<Job> {
     let random = &mut Random::new(graph.spec.seed, Stream::Night, 0);
     let mut writer = JobWriter::new(graph, night);
     let mut jobs: Vec<Job> = Vec::new();
-    for (algorithm, count) in MIX {
+    let mix = if writer.rough.is_some() { ROUGH_MIX } else { MIX };
+    for (algorithm, count) in mix {
         let first = jobs.len();
         for made in 0..count {
             let number = jobs.len();
@@ -90,6 +100,7 @@ pub fn jobs(graph: &Graph, night: Night) -> Vec<Job> {
 /// Writes jobs that suit one graph, which it knows by a sample of its edges.
 struct JobWriter<'a> {
     graph: &'a Graph,
+    rough: Option<&'a Rough>,
     night: Night,
     edges: Vec<(u64, u64)>,
     fields: Vec<Field>,
@@ -101,10 +112,19 @@ struct JobWriter<'a> {
 impl<'a> JobWriter<'a> {
     fn new(graph: &'a Graph, night: Night) -> Self {
         let mut random = Random::new(graph.spec.seed, Stream::Night, 1);
-        let edges: Vec<_> = (0..SAMPLED_EDGES).map(|_| graph.edge(random.below(graph.spec.edges))).collect();
+        let rough = match &graph.shape {
+            Shape::Rough(rough) => Some(rough),
+            _ => None,
+        };
+        let mut draw_row = || match rough {
+            Some(rough) => rough.row_of_interest(graph.spec.edges, &mut random),
+            None => random.below(graph.spec.edges),
+        };
+        let edges: Vec<_> = (0..SAMPLED_EDGES).map(|_| graph.edge(draw_row())).collect();
         let columns = properties::columns(graph, edges.iter().flat_map(|&(src, dst)| [src, dst]));
         Self {
             graph,
+            rough,
             night,
             edges,
             fields: properties::fields(&graph.spec),
@@ -115,16 +135,31 @@ impl<'a> JobWriter<'a> {
 
     fn job(&mut self, algorithm: &str, number: u64) -> Job {
         let seed = self.graph.spec.seed;
-        let (params, source_count) = parameters(algorithm, &mut Random::new(seed, Stream::Job, number));
+        let mut random = Random::new(seed, Stream::Job, number);
+        let (params, source_count) = match (algorithm, self.rough) {
+            ("betweenness", Some(_)) => rough_betweenness(&mut random),
+            _ => parameters(algorithm, &mut random),
+        };
         let (filter, inside) = self.filter(&mut Random::new(seed, Stream::Filter, number));
         let backwards = params.get("direction").is_some_and(|direction| direction == "in");
         let mut random = Random::new(seed, Stream::Source, number);
         let sources: BTreeSet<_> = (0..source_count)
             .map(|_| inside[random.below(inside.len() as u64) as usize])
-            .map(|(src, dst)| Id::Int(self.graph.id(if backwards { dst } else { src })))
+            .map(|edge| Id::Int(self.graph.id(self.source_on(edge, backwards))))
             .collect();
         let sources = (source_count > 0).then(|| sources.into_iter().collect());
         Job { algorithm: algorithm.to_owned(), filter, sources, params, ..Job::default() }
+    }
+
+    /// The end from which a search can follow the edge. On a rough graph's fringe it is the outer end instead,
+    /// from which a search may go nowhere.
+    fn source_on(&self, (src, dst): (u64, u64), backwards: bool) -> u64 {
+        let outer = src.max(dst);
+        match self.rough {
+            Some(rough) if !rough.is_in_core(outer) => outer,
+            _ if backwards => dst,
+            _ => src,
+        }
     }
 
     /// A filter, and the sampled edges that it keeps, of which there is at least one.
@@ -136,6 +171,8 @@ impl<'a> JobWriter<'a> {
                 true => random.weighted(&COMMON_FILTERS).to_owned(),
                 false => personal_filter(random),
             };
+            let removes_hubs = self.rough.is_some() && !text.contains("kind") && random.percent(25);
+            let text = if removes_hubs { without_hubs(&text, random) } else { text };
             let inside = self.edges_inside(&text);
             if !inside.is_empty() && (standard || self.filters_used.insert(text.clone())) {
                 return (Some(text), inside);
@@ -196,6 +233,24 @@ fn parameters(algorithm: &str, random: &mut Random) -> (serde_json::Map<String, 
         _ => 0,
     };
     (params, sources)
+}
+
+/// The parameters of a betweenness job with 1 to 16 sources, and how many of them it names.
+fn rough_betweenness(random: &mut Random) -> (serde_json::Map<String, serde_json::Value>, u64) {
+    let mut params = serde_json::Map::new();
+    let sources = random.between(1, 16);
+    if random.percent(75) {
+        return (params, sources);
+    }
+    params.insert("samples".to_owned(), json!(sources));
+    params.insert("seed".to_owned(), json!(random.below(1000)));
+    (params, 0)
+}
+
+/// A filter that removes the hubs, either in place of `filter` or as well.
+fn without_hubs(filter: &str, random: &mut Random) -> String {
+    let no_hubs = random.weighted(&WITHOUT_HUBS);
+    if random.percent(50) { no_hubs.to_owned() } else { format!("{no_hubs} AND ({filter})") }
 }
 
 /// A filter with an analyst's own thresholds, which keeps from a few percent of the vertices to nearly all.

@@ -50,9 +50,20 @@ impl Payments {
     /// The ends of edge number `row`. The rings' edges come first.
     #[inline]
     pub fn edge(&self, row: u64, random: &mut Random) -> (u64, u64) {
-        if row < self.rings * EDGES_A_RING {
+        if self.is_ring_row(row) {
             return self.ring_edge(row / EDGES_A_RING, row % EDGES_A_RING);
         }
+        self.payment(random)
+    }
+
+    #[inline]
+    pub fn is_ring_row(&self, row: u64) -> bool {
+        row < self.rings * EDGES_A_RING
+    }
+
+    /// The ends of an edge that is not a ring's.
+    #[inline]
+    pub fn payment(&self, random: &mut Random) -> (u64, u64) {
         let account = self.activity.draw(random);
         let resident = account / self.towns;
         let town = account % self.towns;

@@ -67,11 +67,15 @@ pub fn columns(graph: &Graph, vertices: impl Iterator<Item = u64>) -> Vec<Column
 
 fn row(graph: &Graph, vertex: u64) -> [Value<'static>; FIELDS.len()] {
     let seed = graph.spec.seed;
-    let mut random = Random::new(seed, Stream::Vertex, vertex);
-    let (region, place_in_ring) = match &graph.shape {
-        Shape::Payments(payments) => (Some(payments.region(vertex)), payments.place_in_ring(vertex)),
-        _ => (None, None),
+    let (vertex, payments) = match &graph.shape {
+        Shape::Payments(payments) => (vertex, Some(payments)),
+        Shape::Rough(rough) if rough.is_in_core(vertex) => (vertex, Some(&rough.core)),
+        Shape::Rough(rough) => (rough.takes_properties_from(vertex), None),
+        _ => (vertex, None),
     };
+    let region = payments.map(|payments| payments.region(vertex));
+    let place_in_ring = payments.and_then(|payments| payments.place_in_ring(vertex));
+    let mut random = Random::new(seed, Stream::Vertex, vertex);
     let risk = if place_in_ring.is_some() { random.between(9_000, 9_999) } else { random.low(10_000) };
     let country = match region {
         Some(region) if random.percent(93) => Random::new(seed, Stream::Region, region).weighted(&COUNTRIES),

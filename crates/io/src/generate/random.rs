@@ -16,6 +16,9 @@ pub enum Stream {
     Filter,
     Source,
     Layer,
+    DeadEnd,
+    Block,
+    Unlike,
 }
 
 /// SplitMix64 (Steele, Lea and Flood, 2014).
