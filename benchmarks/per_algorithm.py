@@ -29,10 +29,11 @@ class Cluster:
         ).stdout
         self.one_group = ["--groups", 1] if "--groups" in usage else []
 
-    def run(self, *words):
+    def run(self, *words, timeout=None):
         command = [self.binary, *map(str, words), "--json"]
         environment = {**os.environ, "PHANTOM_CLUSTER": str(self.folder)}
-        return json.loads(subprocess.run(command, env=environment, check=True, capture_output=True).stdout)
+        ended = subprocess.run(command, env=environment, check=True, capture_output=True, timeout=timeout)
+        return json.loads(ended.stdout)
 
     def measure(self, jobs):
         processes = [Path("/proc", str(node["pid"])) for node in self.run("status")["nodes"]]

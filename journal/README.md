@@ -67,6 +67,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 
 **Measuring**
 - [The synthetic graphs and the two nights](night.md)
+- [A rough graph, and random nights that look for cliffs](rough-night.md)
 - [A reference that can be believed](reference.md)
 - [The baseline](baseline.md)
 - [Making the peers as fast as we could](peer-baselines.md)
