@@ -98,7 +98,7 @@ impl Rough {
 
     fn fringe_edge(&self, row: u64, random: &mut Random) -> Option<(u64, u64)> {
         let vertex = self.dead_ends.start + row / ROWS_A_FRINGE_VERTEX;
-        let is_first_row = row % ROWS_A_FRINGE_VERTEX == 0;
+        let is_first_row = row.is_multiple_of(ROWS_A_FRINGE_VERTEX);
         if self.dead_ends.contains(&vertex) {
             self.dead_end_edge(vertex, is_first_row, random)
         } else if self.chains.contains(&vertex) {
