@@ -41,14 +41,19 @@ pub fn has_same_graph(a: &Job, b: &Job) -> bool {
     a.filter == b.filter && a.sources == b.sources && a.sources_where == b.sources_where && a.share == b.share
 }
 
+/// The position of the first of some jobs that has the same filter and sources as one of them.
+pub fn first_alike(jobs: &[&Job], job: &Job) -> usize {
+    jobs.iter().position(|other| has_same_graph(other, job)).expect("the job is among them")
+}
+
 fn planned<A: SharedAlgorithm>(jobs: &[&Job]) -> Vec<Planned<A>> {
-    let plan = |(position, &job): (usize, &&Job)| Planned {
+    let plan = |&job: &&Job| Planned {
         job: parameters(job),
         is_filtered: job.filter.is_some(),
         sources: planned_sources(job),
-        first_alike: jobs[..position].iter().position(|other| has_same_graph(other, job)).unwrap_or(position),
+        first_alike: first_alike(jobs, job),
     };
-    jobs.iter().enumerate().map(plan).collect()
+    jobs.iter().map(plan).collect()
 }
 
 /// How many sources to plan for. Nobody knows yet how many a filter will pick, so that counts as enough to fill any

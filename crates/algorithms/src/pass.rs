@@ -7,6 +7,7 @@ use phantom_engine::{Address, Found, JobGraph, MOST_JOBS, Pass, PassReport, Runn
 use phantom_format::columns::Bitmap;
 use phantom_format::jobs::Job;
 
+use crate::entry::first_alike;
 use crate::registry::Registry;
 
 /// A job, with what this node has looked up for it.
@@ -53,6 +54,7 @@ impl Registry {
             graphs.push(JobGraph {
                 selection,
                 source_set,
+                first_alike: first_alike(&jobs, &input.job),
                 columns: (entry.check)(&input.job).unwrap_or_default(),
                 failure: failure.or_else(|| sources.as_ref().err().cloned()),
                 sources: sources.unwrap_or_else(|_| Some(Arc::default())),

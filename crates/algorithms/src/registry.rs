@@ -9,7 +9,7 @@ const STANDARD: &[Entry] = &[
     Entry::of::<Alone<crate::bfs::Bfs>>("bfs"),
     Entry::of::<Alone<crate::cc::Components>>("cc"),
     Entry::of::<Alone<crate::kcore::Cores>>("kcore"),
-    Entry::of::<Alone<crate::pagerank::PageRank>>("pagerank"),
+    Entry::of::<crate::pagerank::PageRank>("pagerank"),
     Entry::of::<Alone<crate::betweenness::Betweenness>>("betweenness"),
     Entry::of::<Alone<crate::communities::Communities>>("communities"),
     Entry::of::<Alone<crate::scc::StrongComponents>>("scc"),

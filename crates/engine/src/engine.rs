@@ -38,7 +38,7 @@ pub(crate) struct Engine {
 /// What the barrier of a superstep merges: the superstep's own value, and what every pass must agree on.
 #[derive(Clone, Copy, PartialEq, Pod, Zeroable)]
 #[repr(C, packed)]
-pub(crate) struct Tally<M: Merge> {
+pub(crate) struct Tally<M> {
     pub value: M,
     /// A bit for each job that some node has been told to drop.
     withdrawn: u64,

@@ -22,15 +22,45 @@ pub struct Cost {
     pub mirror_bits: u64,
     /// For each message slot of one side.
     pub slot_bits: u64,
+    /// For each merging mirror, and each slot that ends here, if [slots remember](slots_remember) their values.
+    pub remembered_bits: u64,
+    /// For each master, if slots bring values and do not remember them.
+    pub inbox_bits: u64,
+    /// For each edge that leaves a master.
+    pub edge_bits: u64,
     /// For each end of each edge.
     pub edge_end_bytes: u64,
     /// How many tables have a counter for each neighbour.
     pub counter_tables: u64,
     /// For each node, whatever it holds.
     pub node_bytes: u64,
+    /// How many of the bits for each master checkpoints leave out.
+    pub unsaved_bits: u64,
+}
+
+/// Whether message slots keep the last value that they carried, where a superstep can use that. They do if mirrors hold
+/// values too, and if those and all masters twice over can be numbered in 31 bits.
+pub(crate) fn slots_remember(census: &Census, copies: Copies) -> bool {
+    copies == Copies::Stored
+        && census.mirrors > 0
+        && 2 * census.vertices + census.mirrors + census.slots < 1 << 31
 }
 
 impl Cost {
+    /// No memory at all.
+    pub const NOTHING: Self = Self {
+        vertex_bits: 0,
+        mirror_bits: 0,
+        slot_bits: 0,
+        remembered_bits: 0,
+        inbox_bits: 0,
+        edge_bits: 0,
+        edge_end_bytes: 0,
+        counter_tables: 0,
+        node_bytes: 0,
+        unsaved_bits: 0,
+    };
+
     /// So many bits for each vertex. A set takes one.
     pub fn bits(vertex_bits: usize) -> Self {
         Self { vertex_bits: vertex_bits as u64, ..Self::default() }
@@ -49,12 +79,26 @@ impl Cost {
     /// Its bytes on a node.
     pub fn on(self, census: &Census, copies: Copies) -> u64 {
         let mirrors = if copies == Copies::Stored { census.mirrors } else { 0 };
-        let bits =
-            census.vertices * self.vertex_bits + mirrors * self.mirror_bits + census.slots * self.slot_bits;
-        bits / 8
-            + 2 * census.edges * self.edge_end_bytes
-            + census.counter_bytes * self.counter_tables
-            + self.node_bytes
+        let arriving = match slots_remember(census, copies) {
+            true => (census.mirrors + census.slots) * self.remembered_bits,
+            false => census.vertices * self.inbox_bits * u64::from(census.slots > 0),
+        };
+        let bits = census.vertices * self.vertex_bits
+            + mirrors * self.mirror_bits
+            + census.slots * self.slot_bits
+            + census.edges * self.edge_bits
+            + arriving;
+        bits / 8 + self.bytes_of_tables(census)
+    }
+
+    /// The bytes of a checkpoint of it, before they are compressed.
+    fn saved(self, census: &Census) -> u64 {
+        census.vertices * self.vertex_bits.saturating_sub(self.unsaved_bits) / 8
+            + self.bytes_of_tables(census)
+    }
+
+    fn bytes_of_tables(self, census: &Census) -> u64 {
+        2 * census.edges * self.edge_end_bytes + census.counter_bytes * self.counter_tables + self.node_bytes
     }
 
     pub(crate) fn combine(self, other: Self, both: impl Fn(u64, u64) -> u64) -> Self {
@@ -62,6 +106,10 @@ impl Cost {
             vertex_bits: both(self.vertex_bits, other.vertex_bits),
             mirror_bits: both(self.mirror_bits, other.mirror_bits),
             slot_bits: both(self.slot_bits, other.slot_bits),
+            remembered_bits: both(self.remembered_bits, other.remembered_bits),
+            inbox_bits: both(self.inbox_bits, other.inbox_bits),
+            edge_bits: both(self.edge_bits, other.edge_bits),
+            unsaved_bits: both(self.unsaved_bits, other.unsaved_bits),
             edge_end_bytes: both(self.edge_end_bytes, other.edge_end_bytes),
             counter_tables: both(self.counter_tables, other.counter_tables),
             node_bytes: both(self.node_bytes, other.node_bytes),
@@ -90,6 +138,8 @@ impl Mul<usize> for Cost {
 pub struct Needs {
     /// The most containers that it holds together.
     pub state: Cost,
+    /// What it would use beyond that, for speed, if so much were [spare](crate::Graph::spare_bytes).
+    pub optional: Cost,
     /// The most bytes a vertex that one operation holds until it ends.
     pub scratch_bytes: usize,
     /// The most bytes that a row of output takes.
@@ -101,6 +151,7 @@ impl Needs {
     pub fn max(self, other: Self) -> Self {
         Self {
             state: self.state.max(other.state),
+            optional: self.optional.max(other.optional),
             scratch_bytes: self.scratch_bytes.max(other.scratch_bytes),
             row_bytes: self.row_bytes.max(other.row_bytes),
         }
@@ -118,6 +169,8 @@ pub struct Footprint {
     pub leaving: u64,
     /// The jobs' subgraphs, and the history that checkpoints replay.
     pub fixed: u64,
+    /// What would make it quicker if it were granted as well. It is no part of the [`total`](Self::total).
+    pub optional: u64,
 }
 
 impl Footprint {
@@ -128,16 +181,17 @@ impl Footprint {
         let row = needs.row_bytes as u64;
         let outputs = census.vertices
             * (UNPACKED_ROW + row + WAITING_OUTPUTS.min(row * (jobs as u64).saturating_sub(1)));
-        let checkpoint = Cost { mirror_bits: 0, slot_bits: 0, ..needs.state }.on(census, copies);
+        let checkpoint = needs.state.saved(census);
         Self {
             state: needs.state.on(census, copies) + confinement,
             scratch: census.vertices * needs.scratch_bytes as u64,
             leaving: outputs.max(checkpoint),
             fixed: census.vertices * (jobs as u64 + 1) / 8 + HISTORY_BYTES,
+            optional: needs.optional.on(census, copies),
         }
     }
 
-    /// All of it.
+    /// All that it cannot do without.
     pub fn total(self) -> u64 {
         self.state + self.scratch + self.leaving + self.fixed
     }

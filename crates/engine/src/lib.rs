@@ -31,6 +31,7 @@
 //! |---|---|
 //! | along edges, merged on the way | [`edge_map`](Graph::edge_map), and [`Search`] on top of it |
 //! | along edges, one message at a time | [`sparse_push`](Graph::sparse_push) |
+//! | along all edges, for many jobs at once | a [`Walk`] |
 //! | with the vertex at any address | [`send_to`](Graph::send_to), [`read`](Graph::read) |
 //! | with all vertices | [`reduce`](Graph::reduce), [`aggregate`](Graph::aggregate) |
 //!
@@ -51,7 +52,7 @@
 //! - `run` starts a pass's program, and `graph` is what that calls.
 //! - `state` has the containers. `footprint` says what memory they need, which `rehearsal` and `meter` can find out, and
 //!   `checkpoint` saves and replays them.
-//! - `edge_map`, `sparse_push` and `addressed` are the supersteps, over `scatter`, `wire` and `channel`.
+//! - `edge_map`, `walk`, `sparse_push` and `addressed` are the supersteps, over `scatter`, `wire` and `channel`.
 //! - `sweep`, `shard` and `vertex` lend vertices to threads, on behalf of `engine`.
 
 mod addressed;
@@ -84,6 +85,7 @@ mod sweep;
 #[cfg(test)]
 mod tests;
 mod vertex;
+mod walk;
 mod wire;
 
 pub use direction::Direction;
@@ -106,3 +108,4 @@ pub use state::{
     Vertices,
 };
 pub use vertex::Vertex;
+pub use walk::{Arrival, Walk};

@@ -31,8 +31,14 @@ pub fn rehearse<T>(
     let engine = empty_engine();
     let subgraph = Subgraph { vertices: engine.context.vertices.clone(), is_whole: !is_filtered };
     let sources = has_sources.then(Arc::default);
-    let job =
-        JobGraph { selection: Selection(subgraph), sources, source_set: None, columns: &[], failure: None };
+    let job = JobGraph {
+        selection: Selection(subgraph),
+        sources,
+        source_set: None,
+        first_alike: 0,
+        columns: &[],
+        failure: None,
+    };
     let budget = Budget { width: 1, bytes: 0, census: Census::default() };
     let mut graph = Graph::new(engine, vec![job], None, budget, 0);
     let has_ended = matches!(program(&mut graph).now_or_never(), Some(Ok(_)));

@@ -36,6 +36,8 @@ pub struct JobGraph {
     pub sources: Option<Arc<[Address]>>,
     /// Its sources if a filter has picked them, all in its graph. They may be too many for any node to list.
     pub source_set: Option<Selection>,
+    /// The position of the pass's first job with the same filter and sources, which may be its own.
+    pub first_alike: usize,
     /// The names of its output's columns beside `id`.
     pub columns: &'static [&'static str],
     /// Why it has no answer, if that is known before it runs.

@@ -2,6 +2,7 @@
 //!
 //! Stored forms name a vertex by its index in its shard, so they are the same on any layout.
 
+use std::ops::Range;
 use std::slice;
 
 use bytemuck::Pod;
@@ -122,6 +123,11 @@ impl<'a> Shard<'a> {
     pub fn index_of(self, master: usize) -> Option<usize> {
         let (position, index) = self.numbering().split(master);
         (position == self.position).then_some(index)
+    }
+
+    /// The ranges of masters that it has, in index order.
+    pub fn masters(self) -> impl Iterator<Item = Range<usize>> {
+        self.runs().map(|run| run.masters)
     }
 
     fn runs(self) -> impl Iterator<Item = ShardRun> {

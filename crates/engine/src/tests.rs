@@ -68,7 +68,14 @@ async fn ring(cadence: Cadence, resume: Option<Vec<Bytes>>, saved: &Arc<Saved>) 
 
 fn whole_graph(runner: &mut Runner) -> Vec<JobGraph> {
     let selection = runner.select(None);
-    vec![JobGraph { selection, sources: None, source_set: None, columns: &["count"], failure: None }]
+    vec![JobGraph {
+        selection,
+        sources: None,
+        source_set: None,
+        first_alike: 0,
+        columns: &["count"],
+        failure: None,
+    }]
 }
 
 /// Makes a program of a block that is given the graph and gives one job's output.

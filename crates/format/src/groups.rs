@@ -4,9 +4,9 @@
 //! Stored blocks of edges and a layout's adjacency lists are made of such groups.
 
 #[cfg(not(target_feature = "avx2"))]
-pub use self::plain::{nonzero, running_sums, skip, unpack};
+pub use self::plain::{keep, nonzero, running_sums, skip, spread, transpose, unpack};
 #[cfg(target_feature = "avx2")]
-pub use self::vector::{nonzero, running_sums, skip, unpack};
+pub use self::vector::{keep, nonzero, running_sums, skip, spread, transpose, unpack};
 
 /// The numbers in a group.
 pub const GROUP: usize = 8;
@@ -36,6 +36,29 @@ pub fn pack(group: &Group, width: usize, window: &mut [u8; WINDOW]) {
     window[width / 2..][..16].copy_from_slice(&(four(4) << shared_bits | u128::from(shared)).to_le_bytes());
 }
 
+/// For each set of bits, their places in ascending order.
+static KEPT: [[u8; GROUP]; 256] = PLACES.0;
+
+/// For each set of bits and each place, how many bits come before it, or -1 if its own is clear.
+static SPREAD: [[i8; GROUP]; 256] = PLACES.1;
+
+const PLACES: ([[u8; GROUP]; 256], [[i8; GROUP]; 256]) = {
+    let mut kept = [[0; GROUP]; 256];
+    let mut spread = [[-1; GROUP]; 256];
+    let mut next = 0;
+    while next < kept.len() * GROUP {
+        let bits = next / GROUP;
+        let place = next % GROUP;
+        if bits >> place & 1 == 1 {
+            let before = (bits & ((1 << place) - 1)).count_ones();
+            kept[bits][before as usize] = place as u8;
+            spread[bits][place] = before as i8;
+        }
+        next += 1;
+    }
+    (kept, spread)
+};
+
 #[cfg(any(test, not(target_feature = "avx2")))]
 mod plain {
     use super::*;
@@ -55,6 +78,24 @@ mod plain {
     #[inline]
     pub fn skip(numbers: Group, count: usize) -> Group {
         std::array::from_fn(|i| numbers.get(i + count).copied().unwrap_or(0))
+    }
+
+    /// Moves the numbers whose bit is set to the front. What follows them means nothing.
+    #[inline]
+    pub fn keep(numbers: Group, kept: u8) -> Group {
+        KEPT[usize::from(kept)].map(|place| numbers[usize::from(place)])
+    }
+
+    /// The inverse of [`keep`], with zeros where the bit is clear.
+    #[inline]
+    pub fn spread(numbers: Group, kept: u8) -> Group {
+        SPREAD[usize::from(kept)].map(|place| numbers.get(place as usize).copied().unwrap_or(0))
+    }
+
+    /// Swaps the rows and the columns of a square.
+    #[inline]
+    pub fn transpose(rows: [Group; GROUP]) -> [Group; GROUP] {
+        std::array::from_fn(|column| rows.map(|row| row[column]))
     }
 
     /// A bit for each number that is not zero.
@@ -151,6 +192,58 @@ mod vector {
             let lanes = _mm256_add_epi32(cast([0u32, 1, 2, 3, 4, 5, 6, 7]), _mm256_set1_epi32(count as i32));
             let exists = _mm256_cmpgt_epi32(_mm256_set1_epi32(GROUP as i32), lanes);
             cast(_mm256_and_si256(_mm256_permutevar8x32_epi32(cast(numbers), lanes), exists))
+        }
+    }
+
+    /// Moves the numbers whose bit is set to the front. What follows them means nothing.
+    #[inline(always)]
+    pub fn keep(numbers: Group, kept: u8) -> Group {
+        // SAFETY: as in `unpack`.
+        unsafe {
+            let places = _mm256_cvtepu8_epi32(_mm_cvtsi64_si128(cast(KEPT[usize::from(kept)])));
+            cast(_mm256_permutevar8x32_epi32(cast(numbers), places))
+        }
+    }
+
+    /// The inverse of [`keep`], with zeros where the bit is clear.
+    #[inline(always)]
+    pub fn spread(numbers: Group, kept: u8) -> Group {
+        // SAFETY: as in `unpack`.
+        unsafe {
+            let places = _mm256_cvtepi8_epi32(_mm_cvtsi64_si128(cast(SPREAD[usize::from(kept)])));
+            cast(_mm256_andnot_si256(
+                _mm256_srai_epi32::<31>(places),
+                _mm256_permutevar8x32_epi32(cast(numbers), places),
+            ))
+        }
+    }
+
+    /// Swaps the rows and the columns of a square.
+    #[inline(always)]
+    pub fn transpose(rows: [Group; GROUP]) -> [Group; GROUP] {
+        // SAFETY: as in `unpack`.
+        unsafe {
+            let rows: [__m256i; GROUP] = cast(rows);
+            let pairs = [0, 2, 4, 6].map(|row| {
+                [
+                    _mm256_unpacklo_epi32(rows[row], rows[row + 1]),
+                    _mm256_unpackhi_epi32(rows[row], rows[row + 1]),
+                ]
+            });
+            let [upper, lower] = [0, 2].map(|pair| {
+                let [[a, b], [c, d]] = [pairs[pair], pairs[pair + 1]];
+                [
+                    _mm256_unpacklo_epi64(a, c),
+                    _mm256_unpackhi_epi64(a, c),
+                    _mm256_unpacklo_epi64(b, d),
+                    _mm256_unpackhi_epi64(b, d),
+                ]
+            });
+            let left =
+                [0, 1, 2, 3].map(|column| _mm256_permute2x128_si256::<0x20>(upper[column], lower[column]));
+            let right =
+                [0, 1, 2, 3].map(|column| _mm256_permute2x128_si256::<0x31>(upper[column], lower[column]));
+            cast([left, right])
         }
     }
 

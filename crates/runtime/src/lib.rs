@@ -17,5 +17,5 @@ mod workers;
 
 pub use checksum::checksum;
 pub use memory::Pages;
-pub use prefetch::prefetch;
+pub use prefetch::{prefetch, prefetch_address};
 pub use workers::Workers;

@@ -299,7 +299,7 @@ async fn a_lane_is_not_sent_to_vertices_outside_its_subgraph() {
 #[tokio::test]
 async fn a_sweep_over_damping_sends_no_more_than_one_of_its_jobs() {
     let rig = Rig::new(&skewed(5000, 50_000), USUAL);
-    let rank = |i: usize| json!({"algorithm": "pagerank", "damping": 0.99 - i as f64 / 32.0, "iterations": 31 - i / 2});
+    let rank = |i: usize| json!({"algorithm": "pagerank", "damping": 0.99 - i as f64 / 32.0, "iterations": 30 - i / 2});
     let (one, _) = rig.check(&pass([rank(0)]), Cadence::Adaptive, None).await;
     let (all, _) = rig.check(&pass((0..32).map(rank)), Cadence::Adaptive, None).await;
     assert!(all.bytes_sent < one.bytes_sent * 11 / 10, "{} and {}", all.bytes_sent, one.bytes_sent);

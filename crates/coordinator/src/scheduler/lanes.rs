@@ -13,9 +13,6 @@ use crate::ids::LayoutId;
 use crate::runs::{Layout, memory};
 use crate::view::View;
 
-/// A job of fewer sweeps would not win back the time for a compact copy of its subgraph.
-const WORTH_COPYING: f64 = 4.0;
-
 /// What a layout leaves for passes when nothing else is on its nodes.
 #[derive(Clone, Copy)]
 pub struct Room {
@@ -60,11 +57,10 @@ impl Room {
         }
     }
 
-    /// Raises a small grant so that its pass can copy a filter's subgraph, if that leaves most of the `free` bytes.
+    /// Raises a grant by the memory that would make its pass quicker, as far as half of the `free` bytes that it leaves.
     pub fn with_room_to_copy(&self, grant: Grant, lanes: &[&Job], free: u64) -> Grant {
-        let would_gain = |job: &&Job| job.filter.is_some() && self.algorithms.sweeps(job) >= WORTH_COPYING;
-        let wanted = if lanes.iter().any(would_gain) { self.census.bytes.min(free / 3) } else { 0 };
-        Grant { bytes: grant.bytes.max(wanted), ..grant }
+        let optional = self.algorithms.footprint(lanes, &self.census, grant.copies, grant.width).optional;
+        Grant { bytes: grant.bytes + optional.min(free.saturating_sub(grant.bytes) / 2), ..grant }
     }
 
     fn grant_with(&self, lanes: &[&Job], copies: Copies, width: usize) -> Grant {

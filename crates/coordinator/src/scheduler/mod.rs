@@ -36,7 +36,6 @@ use phantom_api::{BatchId, JobId};
 use phantom_format::jobs::Job;
 use phantom_protocol::RunId;
 
-pub use self::cost::Hardware;
 use self::decision::{Candidate, Obstacle, Verdict, Wait};
 pub use self::decision::{Decision, Grant, NewPass};
 use self::dispatch::Dispatcher;

@@ -72,6 +72,11 @@ impl Graph {
         Vertices { bits: self.jobs[job].selection.0.vertices.clone(), ..self.vertices() }
     }
 
+    /// The vertices of the whole snapshot.
+    pub fn all_vertices(&self) -> Vertices {
+        Vertices { bits: self.engine.context.vertices.clone(), ..self.vertices() }
+    }
+
     /// Whether a job has a filter.
     pub fn is_filtered(&self, job: usize) -> bool {
         !self.jobs[job].selection.0.is_whole
@@ -80,6 +85,11 @@ impl Graph {
     /// Whether two jobs have the same filter.
     pub fn has_same_vertices(&self, job: usize, other: usize) -> bool {
         Arc::ptr_eq(&self.jobs[job].selection.0.vertices, &self.jobs[other].selection.0.vertices)
+    }
+
+    /// Whether two jobs have the same filter, and are sure to have the same sources.
+    pub fn has_same_graph(&self, job: usize, other: usize) -> bool {
+        self.jobs[job].first_alike == self.jobs[other].first_alike
     }
 
     /// A new field that says which of some sets each vertex is in. The first set is the lowest bit.

@@ -1,0 +1,275 @@
+//! PageRank by power iteration, personalised if a job names sources (Page et al., 1999). With damping d and the set of
+//! sources S, which is all vertices if there are none:
+//!
+//! ```text
+//! rank(v) = d × Σ rank(u) / out_degree(u), over the edges u → v
+//!         + (1 − d + d × dangling) / |S|,  if v is in S
+//! ```
+//!
+//! where `dangling` is the total rank of the vertices with no out-edge. With a `tolerance` it stops once an iteration
+//! changes the ranks by less, in L1.
+//!
+//! One lane answers all jobs that differ only in damping and iterations. With damping d, iteration k changes the ranks
+//! x by d^k times a vector that does not depend on d. So a job with damping r·d, where r ≤ 1, has after n iterations the
+//! ranks r^n·x(n) + (1 − r)·Σ r^k·x(k), summed over k < n. No weight is negative, so its relative error is no larger
+//! than that of x.
+
+use std::cmp::Reverse;
+
+use phantom_engine::{Arrival, Cost, Field, Graph, Needs, Result, Sum, Walk, ones};
+use serde::Deserialize;
+
+use crate::algorithm::{Planned, SharedAlgorithm, Sources};
+use crate::edge_column::EdgeColumn;
+
+/// Narrowing a walk costs about as much as this many of its steps save afterwards.
+const WORTH_NARROWING: u64 = 4;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct PageRank {
+    damping: f64,
+    iterations: u64,
+    tolerance: Option<f64>,
+    #[serde(rename = "weight")]
+    _weight: Option<EdgeColumn>,
+}
+
+impl Default for PageRank {
+    fn default() -> Self {
+        Self { damping: 0.85, iterations: 20, tolerance: None, _weight: None }
+    }
+}
+
+/// The equation, for each lane of a walk.
+fn equation(walk: &Walk, jobs: &[PageRank]) -> impl Fn(Arrival) -> f64 + Copy + use<> {
+    let mut damping = [0.0; Walk::MOST_LANES];
+    let mut share_of_a_source = [0.0; Walk::MOST_LANES];
+    for (lane, &job) in walk.jobs().iter().enumerate() {
+        damping[lane] = jobs[job].damping;
+        share_of_a_source[lane] = 1.0 / walk.sources(lane).max(1) as f64;
+    }
+    move |Arrival { lane, received, dangling, is_source }| {
+        let d = damping[lane];
+        d * received + is_source * (1.0 - d + d * dangling) * share_of_a_source[lane]
+    }
+}
+
+impl SharedAlgorithm for PageRank {
+    const SOURCES: Sources = Sources::Optional;
+    const LANES: usize = Walk::MOST_LANES;
+
+    fn columns(&self) -> &'static [&'static str] {
+        &["rank"]
+    }
+
+    async fn run(jobs: &[Self], graph: &mut Graph) -> Result<()> {
+        let mut leaders = leaders(jobs.iter(), |job, other| graph.has_same_graph(job, other));
+        let members: Vec<(usize, usize)> = ones(graph.open_jobs()).map(|job| (job, leaders[job])).collect();
+        leaders = members.iter().map(|&(_, leader)| leader).collect();
+        leaders.sort_unstable();
+        leaders.dedup();
+
+        let steps = jobs.iter().map(Self::steps).max().unwrap_or(0);
+        let width = width(leaders.len(), steps, graph.width());
+        if leaders.len() > width {
+            // Lanes of like size go together, since a walk reads each edge that any of its lanes has.
+            let subgraphs = Vec::from_iter((0..jobs.len()).map(|job| graph.vertices_of(job)));
+            let sizes = graph.count_each(&subgraphs).await?;
+            leaders.sort_by_key(|&leader| Reverse(sizes[leader]));
+        }
+        for leaders in leaders.chunks(width) {
+            let members = members.iter().filter(|(_, leader)| leaders.contains(leader));
+            let members: Vec<Member> =
+                members.map(|&(job, leader)| Member::new(graph, jobs, job, leader)).collect();
+            if members.iter().any(|member| graph.is_open(member.job)) {
+                let steps = members.iter().map(|member| jobs[member.job].steps()).max().unwrap_or(0);
+                let walk = Walk::new(graph, leaders.to_vec(), steps).await?;
+                iterate(graph, jobs, &members, walk).await?;
+            }
+        }
+        Ok(())
+    }
+
+    fn needs(jobs: &[Planned<Self>], width: usize) -> Needs {
+        let (lanes, followers) = count_lanes(jobs);
+        let steps = jobs.iter().map(|it| it.job.steps()).max().unwrap_or(0);
+        let needs = Walk::needs(self::width(lanes, steps, width), steps);
+        Needs {
+            state: needs.state + Cost::bytes(size_of::<f64>()) * followers,
+            row_bytes: size_of::<f32>(),
+            ..needs
+        }
+    }
+
+    /// Short jobs may take turns in the lanes. A long one would keep the others waiting, so each has a lane from the start.
+    fn can_share(jobs: &[Planned<Self>]) -> bool {
+        let most_lanes = Walk::most_lanes(jobs[0].job.steps());
+        jobs.iter().all(|it| Walk::most_lanes(it.job.steps()) == most_lanes)
+            && (most_lanes == Walk::MOST_LANES || count_lanes(jobs).0 <= most_lanes)
+    }
+
+    fn check(&self, _: bool) -> Result<(), String> {
+        if let Some(tolerance @ ..0.0) = self.tolerance {
+            return Err(format!("`tolerance` is {tolerance}: it must be at least 0"));
+        }
+        match self.damping {
+            0.0..1.0 => Ok(()),
+            damping => Err(format!("`damping` is {damping}: it must be at least 0 and below 1")),
+        }
+    }
+
+    fn sweeps(&self, _: usize) -> f64 {
+        // Each iteration changes the ranks by at most `damping` times as much as the last, and the first by at most 2.
+        let enough =
+            self.tolerance.map_or(f64::INFINITY, |tolerance| 1.0 + (tolerance / 2.0).log(self.damping));
+        enough.min(self.iterations as f64).max(0.0)
+    }
+}
+
+impl PageRank {
+    /// The steps to make its walk for. A change is a difference of nearly equal ranks, and needs their full precision.
+    fn steps(&self) -> u64 {
+        if self.tolerance.is_some() { Walk::ENDLESS } else { self.iterations }
+    }
+}
+
+/// How many lanes run at once, if so many are needed and memory allows so many short ones.
+fn width(lanes: usize, steps: u64, allowed: usize) -> usize {
+    if Walk::most_lanes(steps) == Walk::MOST_LANES { lanes.clamp(1, allowed) } else { lanes.max(1) }
+}
+
+/// For each job, the job whose lane answers it: the first with the highest damping, among those with the same graph.
+fn leaders<'a>(
+    jobs: impl Iterator<Item = &'a PageRank>,
+    has_same_graph: impl Fn(usize, usize) -> bool,
+) -> Vec<usize> {
+    let jobs: Vec<&PageRank> = jobs.collect();
+    let is_fixed = |job: usize| jobs[job].tolerance.is_none();
+    let leader_of = |job: usize| {
+        let family =
+            (0..jobs.len()).filter(|&other| is_fixed(job) && is_fixed(other) && has_same_graph(job, other));
+        family.min_by(|&a, &b| jobs[b].damping.total_cmp(&jobs[a].damping)).unwrap_or(job)
+    };
+    (0..jobs.len()).map(leader_of).collect()
+}
+
+/// How many lanes some jobs need, and how many of the jobs have less damping than their lane.
+fn count_lanes(jobs: &[Planned<PageRank>]) -> (usize, usize) {
+    let leaders =
+        leaders(jobs.iter().map(|it| &it.job), |job, other| jobs[job].first_alike == jobs[other].first_alike);
+    let lanes = leaders.iter().enumerate().filter(|&(job, &leader)| job == leader);
+    let followers =
+        jobs.iter().zip(&leaders).filter(|&(it, &leader)| it.job.damping < jobs[leader].job.damping);
+    (lanes.count(), followers.count())
+}
+
+/// A job that a walk answers.
+struct Member {
+    job: usize,
+    /// The job that its lane was made for.
+    leader: usize,
+    /// 1 − r.
+    gap: f64,
+    /// The sum over earlier iterations, unless the gap is zero.
+    earlier: Option<Field<f64>>,
+}
+
+impl Member {
+    fn new(graph: &mut Graph, jobs: &[PageRank], job: usize, leader: usize) -> Self {
+        let [own, highest] = [job, leader].map(|job| jobs[job].damping);
+        let gap = if own < highest { (highest - own) / highest } else { 0.0 };
+        Self { job, leader, gap, earlier: (gap > 0.0).then(|| graph.field()) }
+    }
+
+    fn lane(&self, walk: &Walk) -> usize {
+        walk.jobs().iter().position(|&job| job == self.leader).expect("the lane of an open job is kept")
+    }
+
+    /// r^k.
+    fn weight(&self, iteration: u64) -> f64 {
+        (1.0 - self.gap).powf(iteration as f64)
+    }
+
+    async fn answer(&self, graph: &mut Graph, walk: &Walk, job: &PageRank, iteration: u64) {
+        let lane = self.lane(walk);
+        let weight = self.weight(iteration);
+        let mut output = graph.output(&graph.vertices_of(self.job), |v| {
+            weight * walk.amount(v, lane) + self.earlier.as_ref().map_or(0.0, |earlier| earlier.get(v))
+        });
+        output.iterations = job.tolerance.map(|_| iteration);
+        graph.answer(self.job, output).await;
+    }
+}
+
+/// Iterates until every member is answered or withdrawn, in ever fewer lanes.
+async fn iterate(graph: &mut Graph, jobs: &[PageRank], members: &[Member], mut walk: Walk) -> Result<()> {
+    let open = |graph: &Graph| Vec::from_iter(members.iter().filter(|member| graph.is_open(member.job)));
+    let mut rank = equation(&walk, jobs);
+    walk.start(graph, rank);
+    let mut iteration = graph.start_loop(0)?;
+    loop {
+        for member in open(graph).into_iter().filter(|member| jobs[member.job].iterations == *iteration) {
+            member.answer(graph, &walk, &jobs[member.job], *iteration).await;
+        }
+        let running = open(graph);
+        let Some(last) = running.iter().map(|member| jobs[member.job].iterations).max() else {
+            return Ok(());
+        };
+        let lanes = running.iter().fold(0, |lanes, member| lanes | 1 << member.lane(&walk));
+        if walk.can_narrow(lanes) && last - *iteration >= WORTH_NARROWING {
+            walk = walk.narrow(graph, lanes).await?;
+            rank = equation(&walk, jobs);
+            iteration = graph.start_loop(*iteration)?;
+            continue;
+        }
+
+        add_to_earlier_sums(graph, &walk, &running, *iteration);
+        walk.step(graph, lanes, rank).await?;
+        *iteration += 1;
+        for member in converged(graph, jobs, &walk, running).await? {
+            member.answer(graph, &walk, &jobs[member.job], *iteration).await;
+        }
+        graph.next_round(&iteration)?;
+    }
+}
+
+/// Adds this iteration's term to the sums of the jobs that have less damping than their lane.
+fn add_to_earlier_sums(graph: &mut Graph, walk: &Walk, members: &[&Member], iteration: u64) {
+    for (lane, &leader) in walk.jobs().iter().enumerate() {
+        let followers = members.iter().filter(|member| member.leader == leader);
+        let sums: Vec<_> =
+            followers.filter_map(|it| Some((it.earlier.as_ref()?, it.gap * it.weight(iteration)))).collect();
+        if !sums.is_empty() {
+            graph.vertex_map(&graph.vertices_of(leader), |v| {
+                let rank = walk.amount(v, lane);
+                sums.iter().for_each(|(sum, weight)| sum.update(v, |sum| sum + weight * rank));
+            });
+        }
+    }
+}
+
+/// Those of some jobs whose ranks the last step changed by less than their tolerance.
+async fn converged<'a>(
+    graph: &mut Graph,
+    jobs: &[PageRank],
+    walk: &Walk,
+    mut members: Vec<&'a Member>,
+) -> Result<Vec<&'a Member>> {
+    members.retain(|member| jobs[member.job].tolerance.is_some());
+    if members.is_empty() {
+        return Ok(members);
+    }
+    let lanes: Vec<usize> = members.iter().map(|member| member.lane(walk)).collect();
+    let vertices = graph.all_vertices();
+    let changes = graph.reduce(&vertices, |v| {
+        let mut changes = [Sum(0.0); Walk::MOST_LANES];
+        lanes
+            .iter()
+            .for_each(|&lane| changes[lane] = Sum((walk.amount(v, lane) - walk.last_amount(v, lane)).abs()));
+        changes
+    });
+    let changes = changes.await?;
+    members.retain(|member| Some(changes[member.lane(walk)].0) < jobs[member.job].tolerance);
+    Ok(members)
+}

@@ -1,0 +1,79 @@
+//! Each master's out-degree in each lane's subgraph, in a byte unless it is a hub's.
+
+use super::MOST_LANES;
+use crate::cells::Cells;
+use crate::vertex::Context;
+
+/// Stands in a master's first lane if any of its degrees is this or more.
+const HUB: u8 = u8::MAX;
+
+/// A master whose degrees do not fit in bytes, and those degrees.
+pub(super) type Hub = (u32, [u32; MOST_LANES]);
+
+pub(super) struct Degrees {
+    /// By master and lane.
+    bytes: Cells<u8>,
+    width: usize,
+    /// In order of master.
+    hubs: Vec<Hub>,
+}
+
+impl Degrees {
+    /// Degrees that are still to be [set](Self::set).
+    pub fn new(context: &Context, width: usize) -> Self {
+        let len = context.masters() * width;
+        Self { bytes: Cells::unzeroed(len, len, &context.workers, &context.pool), width, hubs: Vec::new() }
+    }
+
+    pub fn size(&self) -> usize {
+        self.bytes.len() + size_of_val(&self.hubs[..])
+    }
+
+    /// Sets a master's degrees, or else lists them for [`add_hubs`](Self::add_hubs).
+    ///
+    /// # Safety
+    /// No other thread may touch this master's degrees meanwhile.
+    #[inline]
+    pub unsafe fn set<const W: usize>(&self, master: usize, degrees: [f64; W], hubs: &mut Vec<Hub>) {
+        // SAFETY: by the caller's promise.
+        let bytes = unsafe { &self.bytes.share().as_chunks::<W>().0[master] };
+        bytes.iter().zip(degrees).for_each(|(byte, degree)| byte.set(degree as u8));
+        if degrees.iter().fold(false, |is_hub, &degree| is_hub | (degree >= HUB.into())) {
+            bytes[0].set(HUB);
+            hubs.push((
+                master as u32,
+                std::array::from_fn(|lane| degrees.get(lane).map_or(0, |&it| it as u32)),
+            ));
+        }
+    }
+
+    pub fn add_hubs(&mut self, hubs: Vec<Vec<Hub>>) {
+        self.hubs.extend(hubs.into_iter().flatten());
+        self.hubs.sort_unstable_by_key(|&(master, _)| master);
+    }
+
+    /// A master's degrees in all lanes.
+    #[inline(always)]
+    pub fn get<const W: usize>(&self, master: usize) -> [f64; W] {
+        // SAFETY: degrees are written only while they are being counted.
+        let bytes = unsafe { &self.bytes.share().as_chunks::<W>().0[master] };
+        if bytes[0].get() == HUB {
+            let degrees = self.of_hub(master);
+            return std::array::from_fn(|lane| degrees[lane].into());
+        }
+        std::array::from_fn(|lane| i32::from(bytes[lane].get()).into())
+    }
+
+    /// A master's degree in one lane.
+    #[inline(always)]
+    pub fn in_lane(&self, master: usize, lane: usize) -> u32 {
+        // SAFETY: as in `get`.
+        let bytes = unsafe { &self.bytes.share()[master * self.width..] };
+        if bytes[0].get() == HUB { self.of_hub(master)[lane] } else { bytes[lane].get().into() }
+    }
+
+    #[cold]
+    fn of_hub(&self, master: usize) -> &[u32; MOST_LANES] {
+        &self.hubs[self.hubs.partition_point(|&(hub, _)| (hub as usize) < master)].1
+    }
+}

@@ -1,0 +1,236 @@
+//! Preparing a walk on this node, and the second half of a step: each master adds up what has reached it, and works out
+//! what it sends next, while the sum is still in the cache.
+
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+
+use super::amounts::{Amounts, Half};
+use super::code::{Code, Format, for_format};
+use super::degrees::{Degrees, Hub};
+use super::route::Route;
+use super::traffic::Step;
+use super::{Arrival, MOST_LANES, Walk};
+use crate::bits::Bits;
+use crate::engine::Engine;
+use crate::error::Result;
+use crate::merge::{Merge, Or};
+use crate::scatter::Stripes;
+use crate::state::Field;
+use crate::vertex::Context;
+
+/// A plain copy of the rows takes about two steps to make, so a walk of fewer than this many makes none.
+pub(super) const WORTH_COPYING: u64 = 6;
+
+/// What a walk derives from the layout. Checkpoints hold none of it.
+pub(super) struct Kernel {
+    /// The masters that are in any lane.
+    members: Bits,
+    /// By mark: the lanes that a master is in, or that a message slot carries.
+    lanes: Vec<AtomicU16>,
+    pub degrees: Degrees,
+    route: Route,
+    /// Whether it has taken a step, which has left bases for the next one's differences.
+    has_stepped: bool,
+}
+
+/// What all masters are settled with.
+pub(super) struct Settling<'a, F> {
+    pub context: &'a Context,
+    pub amounts: &'a Amounts,
+    pub sources: &'a Field<u16>,
+    /// The lanes that go on. The others become zero.
+    pub open: u16,
+    /// Absent at the start, when nothing has been sent and all of each lane is dangling.
+    pub dangling: Option<[f64; MOST_LANES]>,
+    pub amount: F,
+}
+
+impl Kernel {
+    /// It takes up to two barriers, which no replay needs, and overwrites the half that is not the present one.
+    pub async fn prepare(engine: &mut Engine, walk: &Walk, plain_bytes: usize) -> Result<Self> {
+        let context = engine.context.clone();
+        let amounts = &*walk.amounts;
+        let lanes = Vec::from_iter((0..context.layout.marks()).map(|_| AtomicU16::new(u16::MAX)));
+        let members = context.new_set();
+        engine.sweep(&context.vertices, &|run| {
+            for (first, masters) in run.words(&context.vertices) {
+                let mut in_any_lane = 0;
+                for v in run.vertices(first, masters) {
+                    lanes[v.master].store(walk.lanes.get(v), Relaxed);
+                    in_any_lane |= u64::from(walk.lanes.get(v) != 0) << (v.master % 64);
+                }
+                members.insert_word(first, in_any_lane);
+            }
+        });
+        let route = |side| Route::new(&context, side, amounts.width, amounts.words, amounts.remembers);
+        let degrees = Degrees::new(&context, amounts.width);
+        let mut kernel =
+            Self { members, lanes, degrees, route: route(usize::from(walk.is_filtered)), has_stepped: false };
+        if walk.is_filtered {
+            engine.find_lanes_of_slots(&kernel.lanes, amounts.width).await?;
+            kernel.count_degrees(engine, walk).await?;
+            // The old route's inbox is free for the new one.
+            kernel.route.inbox = None;
+            kernel.route = route(0);
+        } else {
+            let hubs = for_format!(walk.format, amounts.width, kernel.copy_degrees(engine));
+            kernel.degrees.add_hubs(hubs);
+        }
+
+        if walk.steps >= WORTH_COPYING {
+            // With many lanes the time goes on reading values, and a copy gains only what it leaves out.
+            let most_eighths = if amounts.words >= 8 { 6 } else { 8 };
+            kernel.route.make_plain(&context, &kernel.lanes, most_eighths, plain_bytes);
+        }
+        let size = kernel.members.size()
+            + size_of_val(&kernel.lanes[..])
+            + kernel.degrees.size()
+            + kernel.route.size();
+        amounts.derived_bytes.store(size, Relaxed);
+        Ok(kernel)
+    }
+
+    #[expect(clippy::extra_unused_type_parameters, reason = "it is called for a format")]
+    fn copy_degrees<C, const W: usize, const WORDS: usize>(&self, engine: &mut Engine) -> Vec<Vec<Hub>> {
+        engine.fold(&self.members, Vec::new, |hubs, v| {
+            // SAFETY: the vertex is lent to this thread.
+            unsafe { self.degrees.set(v.master, [v.degree_in_snapshot().out.into(); W], hubs) }
+        })
+    }
+
+    /// Has every vertex send a one backwards in each of its lanes.
+    async fn count_degrees(&mut self, engine: &mut Engine, walk: &Walk) -> Result<()> {
+        let amounts = &*walk.amounts;
+        let format = if walk.format == Format::Narrow { Format::Count } else { walk.format };
+        let half = amounts.half().other();
+        for_format!(format, amounts.width, self.fill_with_ones(engine, amounts, half));
+        let step = self.step(&engine.context, &engine.stripes, amounts, format, half, u16::MAX);
+        engine.channel.exchange::<Or<u8>>(&step, &[]).await?;
+        let hubs = for_format!(format, amounts.width, self.set_degrees(&engine.context, amounts, half));
+        self.degrees.add_hubs(hubs);
+        Ok(())
+    }
+
+    fn fill_with_ones<C: Code, const W: usize, const WORDS: usize>(
+        &self,
+        engine: &mut Engine,
+        amounts: &Amounts,
+        half: Half,
+    ) {
+        engine.sweep(&self.members, &|run| {
+            // SAFETY: a thread writes only the rows of its run.
+            let rows = unsafe { &amounts.rows::<[C; W]>()[amounts.rows_of(half)] };
+            let one = C::of(1.0);
+            run.for_each(&self.members, |v| {
+                let lanes = self.lanes[v.master].load(Relaxed);
+                rows[v.master]
+                    .set(std::array::from_fn(|lane| if lanes >> lane & 1 == 1 { one } else { C::zeroed() }));
+            });
+        });
+    }
+
+    fn set_degrees<C: Code, const W: usize, const WORDS: usize>(
+        &self,
+        context: &Context,
+        amounts: &Amounts,
+        half: Half,
+    ) -> Vec<Vec<Hub>> {
+        let all = Mutex::new(Vec::new());
+        self.route.for_sums::<C, W>(context, amounts, Some(half), &self.members, &|masters, sums| {
+            let mut hubs = Vec::new();
+            self.members.for_each(masters.clone(), |master| {
+                // SAFETY: each master's sum is given once.
+                unsafe { self.degrees.set(master, sums[master - masters.start], &mut hubs) }
+            });
+            all.lock().extend((!hubs.is_empty()).then_some(hubs));
+        });
+        all.into_inner()
+    }
+
+    /// Sends the present values down the message slots, and merges a value across the cluster at the barrier.
+    pub async fn send<M: Merge>(
+        &mut self,
+        engine: &mut Engine,
+        format: Format,
+        amounts: &Amounts,
+        open: u16,
+        value: M,
+    ) -> Result<M> {
+        let step = self.step(&engine.context, &engine.stripes, amounts, format, amounts.half(), open);
+        let total = engine.channel.exchange(&step, &[value]).await?;
+        self.has_stepped = true;
+        Ok(total[0])
+    }
+
+    fn step<'a>(
+        &'a self,
+        context: &'a Context,
+        stripes: &'a Stripes,
+        amounts: &'a Amounts,
+        format: Format,
+        half: Half,
+        open: u16,
+    ) -> Step<'a> {
+        let has_bases = self.has_stepped && amounts.remembers;
+        Step {
+            context,
+            stripes,
+            route: &self.route,
+            amounts,
+            format,
+            half,
+            lanes: &self.lanes,
+            open,
+            has_bases,
+        }
+    }
+
+    /// Gives every master its next amount, and makes those the present ones. No vertex may be lent.
+    pub fn settle<C: Code, const W: usize, const WORDS: usize>(
+        &self,
+        settling: &Settling<impl Fn(Arrival) -> f64 + Sync>,
+    ) {
+        let Settling { context, amounts, open, amount, .. } = settling;
+        let half = amounts.half();
+        let total = Mutex::new([0.0; MOST_LANES]);
+        let sent = settling.dangling.map(|_| half);
+        self.route.for_sums::<C, W>(context, amounts, sent, &self.members, &|masters, sums| {
+            // SAFETY: sums read only the present half, each master's is given once, and nothing writes the sources.
+            let (next, sources) = unsafe {
+                (&amounts.rows::<[C; W]>()[amounts.rows_of(half.other())], settling.sources.share(context))
+            };
+            let dangling = settling.dangling.unwrap_or([1.0; _]);
+            let mut now_dangling = [0.0; W];
+            for (first, members) in self.members.words(masters.clone()) {
+                for master in crate::bits::ones(first, members) {
+                    let sum = &sums[master - masters.start];
+                    let is_in = indicators::<W>(self.lanes[master].load(Relaxed) & open);
+                    let is_source = indicators::<W>(sources[master].get());
+                    let degrees = self.degrees.get::<W>(master);
+                    let mut shares = [0.0; W];
+                    for lane in 0..W {
+                        let received = sum[lane] * C::SCALE;
+                        let arrival =
+                            Arrival { lane, received, dangling: dangling[lane], is_source: is_source[lane] };
+                        let amount = is_in[lane] * amount(arrival);
+                        let edges = if degrees[lane] > 1.0 { degrees[lane] } else { 1.0 };
+                        // The difference is 1 for a vertex with no out-edge, and else 0.
+                        now_dangling[lane] += amount * (edges - degrees[lane]);
+                        shares[lane] = amount / edges;
+                    }
+                    next[master].set(shares.map(C::of));
+                }
+            }
+            total.lock().iter_mut().zip(now_dangling).for_each(|(total, part)| *total += part);
+        });
+        *amounts.dangling.lock() = total.into_inner();
+        amounts.turn();
+    }
+}
+
+/// For each lane, 1 if its bit is set and else 0. Multiplying by that takes no branch, and is done for all lanes at once.
+#[inline(always)]
+fn indicators<const W: usize>(lanes: u16) -> [f64; W] {
+    std::array::from_fn(|lane| f64::from(i32::from(lanes) >> lane & 1))
+}

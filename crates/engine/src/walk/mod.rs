@@ -1,0 +1,281 @@
+//! Random walks on the subgraphs of up to sixteen jobs at once.
+//!
+//! In each lane every vertex has an *amount*. A step shares each amount equally among the vertex's out-edges in that
+//! lane's subgraph, and the program says what a vertex's next amount is, given the shares that reached it. A vertex's
+//! shares lie side by side in one cache line, so a step of sixteen lanes reads no more lines than a step of one.
+//!
+//! Every vertex sends in every step, so nothing is pushed and nothing says who sends:
+//!
+//! - [`amounts`] holds the shares, in one of the forms of [`code`], and [`degrees`] what they were divided by.
+//! - [`traffic`] carries them down the message [`slots`], as [`differences`], and takes the step's only barrier.
+//! - [`kernel`] then has each master sum its row, in the [`blocks`] of a [`route`], and settles it at once.
+
+mod amounts;
+mod blocks;
+mod code;
+mod degrees;
+mod differences;
+mod kernel;
+mod route;
+mod slots;
+mod traffic;
+
+use std::sync::Arc;
+
+use self::amounts::{Amounts, Half};
+use self::code::{Code, Double, Format, MOST_NARROW_STEPS, Narrow, for_format};
+use self::kernel::{Kernel, Settling, WORTH_COPYING};
+use crate::cells::Cells;
+use crate::error::Result;
+use crate::footprint::{Cost, Needs, slots_remember};
+use crate::graph::Graph;
+use crate::lanes::ones;
+use crate::merge::Sum;
+use crate::state::{Field, Vertices};
+use crate::vertex::{PassId, Vertex};
+
+const MOST_LANES: usize = 16;
+
+/// What is reserved for plain copies of the rows. It holds all of a subgraph that has a third of the vertices.
+const PLAIN: Cost = Cost { edge_bits: 4, vertex_bits: 16, ..Cost::NOTHING };
+
+/// A walk in progress.
+///
+/// Amounts must never be negative, and those of one lane must sum to at most 1. If the program only adds them and scales
+/// them by factors that are not negative, each ends within 1e-6 of its exact value, relatively, or is below 1e-37.
+pub struct Walk {
+    /// The job whose subgraph and sources each lane has.
+    jobs: Vec<usize>,
+    /// How many sources each lane has.
+    source_counts: Vec<u64>,
+    /// For each master, the lanes that it is in, and those that it is a source of.
+    lanes: Field<u16>,
+    sources: Field<u16>,
+    is_filtered: bool,
+    /// The most steps that it was made for.
+    steps: u64,
+    format: Format,
+    amounts: Arc<Amounts>,
+    /// Absent in a replay.
+    kernel: Option<Kernel>,
+    pass: PassId,
+}
+
+/// What one vertex has learnt in one lane during a step.
+#[derive(Clone, Copy)]
+pub struct Arrival {
+    /// It is below [`Walk::MOST_LANES`], and may be one that the walk does not use.
+    pub lane: usize,
+    /// The sum of the shares that came along its in-edges.
+    pub received: f64,
+    /// The total amount of the lane's vertices that have no out-edge, and so sent nothing.
+    pub dangling: f64,
+    /// 1 if it is among the lane's sources, and else 0.
+    pub is_source: f64,
+}
+
+impl Walk {
+    /// The most lanes of any walk.
+    pub const MOST_LANES: usize = MOST_LANES;
+
+    /// The number of steps to give for a walk whose amounts must have the full precision of `f64`.
+    pub const ENDLESS: u64 = u64::MAX;
+
+    /// The most lanes of a walk of so many steps. A long one stores its amounts more precisely, in more bytes.
+    pub fn most_lanes(steps: u64) -> usize {
+        MOST_LANES / Format::for_steps(steps).words()
+    }
+
+    /// The memory of a walk of so many lanes and steps.
+    pub fn needs(lanes: usize, steps: u64) -> Needs {
+        let width = lanes.next_power_of_two() as u64;
+        let row_bits = 32 * width * Format::for_steps(steps).words() as u64;
+        let state = Cost {
+            // Two rows, the degrees, three sets of lanes, and while it is made two sets for each lane.
+            vertex_bits: 2 * row_bits + 8 * width + 3 * 16 + 1 + 2 * width,
+            unsaved_bits: row_bits + 10 * width + 16,
+            slot_bits: 2 * 16,
+            remembered_bits: row_bits,
+            inbox_bits: 64 * width,
+            // Each hub has the degrees of all lanes, and at least 255 edges.
+            edge_bits: 3,
+            node_bytes: row_bits / 8,
+            ..Cost::NOTHING
+        };
+        let copies_rows = steps >= WORTH_COPYING;
+        let all_plain = Cost { edge_bits: if width < 8 { 32 } else { 16 }, vertex_bits: 32, ..Cost::NOTHING };
+        Needs {
+            state: if copies_rows { state + PLAIN } else { state },
+            optional: if copies_rows { all_plain } else { Cost::NOTHING },
+            // Lanes are set aside while the walk is narrowed.
+            scratch_bytes: if width > 1 { row_bits as usize / 16 } else { 0 },
+            ..Needs::default()
+        }
+    }
+
+    /// Makes a walk of at most so many steps, with a lane for each of some jobs. Call [`start`](Self::start) next.
+    ///
+    /// # Panics
+    /// If the jobs are more than [`most_lanes`](Self::most_lanes).
+    pub async fn new(graph: &mut Graph, jobs: Vec<usize>, steps: u64) -> Result<Self> {
+        assert!(jobs.len() <= Self::most_lanes(steps), "a walk has a lane for each job");
+        let vertices: Vec<Vertices> = jobs.iter().map(|&job| graph.vertices_of(job)).collect();
+        let sources: Vec<Vertices> = jobs.iter().map(|&job| graph.sources_of(job).clone()).collect();
+        let format = Format::for_steps(steps);
+        let width = jobs.len().next_power_of_two();
+        let remembers = slots_remember(&graph.budget.census, graph.engine.copies);
+        let mut walk = Self {
+            source_counts: graph.count_each(&sources).await?,
+            lanes: graph.lane_masks(&vertices),
+            sources: graph.lane_masks(&sources),
+            is_filtered: jobs.iter().any(|&job| graph.is_filtered(job)),
+            jobs,
+            steps,
+            format,
+            amounts: {
+                let engine = &graph.engine;
+                engine.containers.track(Amounts::new(
+                    &engine.context,
+                    width,
+                    width * format.words(),
+                    remembers,
+                ))
+            },
+            kernel: None,
+            pass: graph.engine.context.pass,
+        };
+        drop(sources);
+        if !graph.engine.is_replaying() {
+            walk.prepare(graph).await?;
+        }
+        Ok(walk)
+    }
+
+    async fn prepare(&mut self, graph: &mut Graph) -> Result<()> {
+        let plain_bytes = graph.spare_bytes() + PLAIN.on(&graph.budget.census, graph.engine.copies);
+        self.kernel = Some(Kernel::prepare(&mut graph.engine, self, plain_bytes as usize).await?);
+        Ok(())
+    }
+
+    /// The job of each lane.
+    pub fn jobs(&self) -> &[usize] {
+        &self.jobs
+    }
+
+    /// How many sources a lane has. If its job names none, those are all its vertices.
+    pub fn sources(&self, lane: usize) -> u64 {
+        self.source_counts[lane]
+    }
+
+    /// Gives each vertex its first amount, as after a step in which nothing was received and 1 was dangling.
+    pub fn start(&mut self, graph: &mut Graph, amount: impl Fn(Arrival) -> f64 + Sync) {
+        self.settle(graph, u16::MAX, None, amount);
+    }
+
+    /// Takes a step in the lanes whose bit is set, and ends all others for good. It is one superstep.
+    pub async fn step(
+        &mut self,
+        graph: &mut Graph,
+        lanes: u16,
+        amount: impl Fn(Arrival) -> f64 + Sync,
+    ) -> Result<()> {
+        assert!(graph.engine.context.pass == self.pass, "a walk is used only in the pass that made it");
+        if graph.engine.begin::<[Sum<f64>; MOST_LANES]>().await?.is_some() {
+            return Ok(());
+        }
+        if self.kernel.is_none() {
+            self.prepare(graph).await?;
+        }
+        let kernel = self.kernel.as_mut().expect("it has been prepared");
+        let dangling_here = self.amounts.dangling.lock().map(Sum);
+        let tally = graph.engine.tally(dangling_here);
+        let total = kernel.send(&mut graph.engine, self.format, &self.amounts, lanes, tally).await?;
+        self.settle(graph, lanes, Some(total.value.map(|Sum(dangling)| dangling)), amount);
+        graph.engine.end(total);
+        Ok(())
+    }
+
+    fn settle(
+        &mut self,
+        graph: &mut Graph,
+        open: u16,
+        dangling: Option<[f64; MOST_LANES]>,
+        amount: impl Fn(Arrival) -> f64 + Sync,
+    ) {
+        let Some(kernel) = &self.kernel else { return };
+        let context = &*graph.engine.context;
+        assert!(context.pass == self.pass, "a walk is used only in the pass that made it");
+        let settling =
+            Settling { context, amounts: &self.amounts, sources: &self.sources, open, dangling, amount };
+        for_format!(amounts: self.format, self.amounts.width, kernel.settle(&settling));
+    }
+
+    /// The amount of a vertex in a lane whose subgraph has it.
+    #[inline(always)]
+    pub fn amount(&self, v: Vertex, lane: usize) -> f64 {
+        self.amount_in(self.amounts.half(), v, lane)
+    }
+
+    /// Its amount before the last step, unless the walk has been narrowed since.
+    #[inline(always)]
+    pub fn last_amount(&self, v: Vertex, lane: usize) -> f64 {
+        self.amount_in(self.amounts.half().other(), v, lane)
+    }
+
+    #[inline(always)]
+    fn amount_in(&self, half: Half, v: Vertex, lane: usize) -> f64 {
+        let master = v.place_in(self.pass);
+        let Some(kernel) = self.kernel.as_ref().filter(|_| self.lanes.get(v) >> lane & 1 == 1) else {
+            return 0.0;
+        };
+        let place = (self.amounts.rows_of(half).start + master) * self.amounts.width + lane;
+        // SAFETY: amounts are written only while the walk is borrowed exclusively.
+        let share = unsafe {
+            match self.format {
+                Format::Double => self.amounts.rows::<Double>()[place].get().term(),
+                _ => self.amounts.rows::<Narrow>()[place].get().term() * Narrow::SCALE,
+            }
+        };
+        share * f64::from(kernel.degrees.in_lane(master, lane).max(1))
+    }
+
+    /// Whether [`narrow`](Self::narrow) would make steps cheaper if only these lanes went on.
+    pub fn can_narrow(&self, lanes: u16) -> bool {
+        (lanes.count_ones() as usize).next_power_of_two() < self.amounts.width
+    }
+
+    /// A walk of only some of its lanes, in the same order and with the same amounts.
+    pub async fn narrow(self, graph: &mut Graph, lanes: u16) -> Result<Self> {
+        let context = graph.engine.context.clone();
+        assert!(context.pass == self.pass, "a walk is used only in the pass that made it");
+        let jobs: Vec<usize> = ones(lanes).map(|lane| self.jobs[lane]).collect();
+        let words_a_lane = self.format.words();
+        let kept: Vec<usize> =
+            ones(lanes).flat_map(|lane| lane * words_a_lane..(lane + 1) * words_a_lane).collect();
+        let dangling: Vec<f64> = ones(lanes).map(|lane| self.amounts.dangling.lock()[lane]).collect();
+        let len = context.masters() * kept.len();
+        let aside = Cells::<u32>::new(len, len, &context.workers);
+        self.amounts.for_each_row(&mut graph.engine, |master, row| {
+            // SAFETY: the master is lent to this thread.
+            let aside = unsafe { &aside.share()[master * kept.len()..] };
+            kept.iter().zip(aside).for_each(|(&word, aside)| aside.set(row[word].get()));
+        });
+        let steps = self.steps;
+        drop(self);
+
+        let narrower = Self::new(graph, jobs, steps).await?;
+        narrower.amounts.for_each_row(&mut graph.engine, |master, row| {
+            // SAFETY: as above.
+            let aside = unsafe { &aside.share()[master * kept.len()..][..kept.len()] };
+            aside.iter().zip(row).for_each(|(aside, word)| word.set(aside.get()));
+        });
+        narrower.amounts.dangling.lock()[..dangling.len()].copy_from_slice(&dangling);
+        Ok(narrower)
+    }
+}
+
+impl Format {
+    fn for_steps(steps: u64) -> Self {
+        if steps <= MOST_NARROW_STEPS { Self::Narrow } else { Self::Double }
+    }
+}

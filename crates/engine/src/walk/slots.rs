@@ -1,0 +1,173 @@
+//! Runs of message slots, and which lanes each slot carries.
+//!
+//! A slot carries a lane if that lane's subgraph has a vertex at each of its ends. Each node finds the lanes at its own
+//! ends and tells them to the other, so that both know what will travel.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
+
+use phantom_format::groups::{self, GROUP, WINDOW};
+use phantom_layout::Layout;
+use phantom_runtime::varint;
+use phantom_transport::{Broken, Exchange};
+
+use crate::channel::{Traffic, WORTH_FORKING};
+use crate::engine::Engine;
+use crate::merge::Or;
+
+/// Consecutive message slots of one kind, from this node to a peer.
+#[derive(Clone)]
+pub(super) struct SlotRun {
+    /// The side that they leave by.
+    side: usize,
+    pub peer: usize,
+    /// Whether they start at mirrors, end at mirrors or are phantoms: 0, 1 or 2.
+    kind: usize,
+    /// Their marks here.
+    pub marks: Range<usize>,
+}
+
+impl SlotRun {
+    /// All slots of a side. Peers take turns, starting after this node, so that none hears from everyone at once.
+    pub fn all(layout: &Layout, side: usize) -> impl Iterator<Item = Self> {
+        let rank = layout.numbering.rank();
+        let peers = (rank + 1..layout.numbering.nodes()).chain(0..rank);
+        let of_peer = move |peer| {
+            (0..3).map(move |kind| Self { side, peer, kind, marks: marks(layout, side, peer, kind) })
+        };
+        peers.flat_map(of_peer).filter(|run| !run.marks.is_empty())
+    }
+
+    pub fn starts_at_mirrors(&self) -> bool {
+        self.kind == 0
+    }
+
+    /// Some of its slots.
+    pub fn part(&self, marks: Range<usize>) -> Self {
+        Self { marks, ..*self }
+    }
+
+    /// Its slots in runs of at most `most`.
+    pub fn split(self, most: usize) -> impl Iterator<Item = Self> {
+        self.marks.clone().step_by(most).map(move |first| self.part(first..self.marks.end.min(first + most)))
+    }
+
+    /// Says which slots these are, in terms that the peer knows.
+    pub fn write(&self, layout: &Layout, out: &mut Vec<u8>) {
+        let offset = self.marks.start - marks(layout, self.side, self.peer, self.kind).start;
+        for number in [self.side * 3 + self.kind, offset, self.marks.len()] {
+            varint::put(out, number as u64);
+        }
+    }
+
+    /// The marks at which the slots that a peer has named end here.
+    pub fn read(layout: &Layout, peer: usize, bytes: &mut &[u8]) -> Option<Range<usize>> {
+        let mut number = || varint::read_u32(bytes).map(|number| number as usize);
+        let side_and_kind = number().filter(|&both| both < 6)?;
+        let all = marks(layout, 1 - side_and_kind / 3, peer, [1, 0, 2][side_and_kind % 3]);
+        let first = all.start + number()?;
+        Some(first..first + number()?).filter(|marks| marks.end <= all.end)
+    }
+}
+
+fn marks(layout: &Layout, side: usize, peer: usize, kind: usize) -> Range<usize> {
+    let slots = &layout.sides[side].peers[peer];
+    let first_mirror = layout.sides[side].mirror_proxies().start;
+    let first_terminal = layout.first_terminal_marks()[side];
+    let (first, numbers) = [
+        (first_mirror, &slots.mirrors),
+        (first_terminal, &slots.mirrored),
+        (first_terminal, &slots.phantoms),
+    ][kind];
+    first + numbers.start..first + numbers.end
+}
+
+impl Engine {
+    /// Is given the lanes of each master, the first of `lanes` by mark, and fills in those of each message slot.
+    pub(super) async fn find_lanes_of_slots(
+        &mut self,
+        lanes: &[AtomicU16],
+        width: usize,
+    ) -> Result<(), Broken> {
+        const SLOTS_A_BATCH: usize = 1 << 14;
+        let layout = &*self.context.layout;
+        let runs = [0, 1].into_iter().flat_map(|side| SlotRun::all(layout, side));
+        let runs: Vec<SlotRun> = runs.flat_map(|run| run.split(SLOTS_A_BATCH)).collect();
+        self.context.workers.map(&runs, |run| {
+            let side = &layout.sides[run.side];
+            let of_master = |master: phantom_layout::Entry| lanes[master.number()].load(Relaxed);
+            if run.starts_at_mirrors() {
+                for mark in run.marks.clone() {
+                    let members = side.members.row(mark - side.mirror_proxies().start);
+                    lanes[mark].store(members.fold(0, |near, member| near | of_master(member)), Relaxed);
+                }
+            } else {
+                let first = layout.first_terminal_marks()[run.side];
+                side.terminals.for_each(
+                    run.marks.start - first..run.marks.end - first,
+                    |terminal, master| {
+                        lanes[first + terminal].store(of_master(master), Relaxed);
+                    },
+                );
+            }
+        });
+        self.channel.exchange::<Or<u8>>(&Telling { layout, runs, lanes, width }, &[]).await?;
+        Ok(())
+    }
+}
+
+/// Each end of each slot tells the other its lanes. If it has heard first, it tells only those that both have.
+struct Telling<'a> {
+    layout: &'a Layout,
+    runs: Vec<SlotRun>,
+    lanes: &'a [AtomicU16],
+    /// The bits that a slot's lanes take.
+    width: usize,
+}
+
+impl Telling<'_> {
+    fn hear(&self, from: usize, mut bytes: &[u8]) -> Option<()> {
+        let marks = SlotRun::read(self.layout, from, &mut bytes)?;
+        for slots in self.lanes[marks].chunks(GROUP) {
+            for (near, far) in slots.iter().zip(groups::unpack(bytes.first_chunk()?, self.width)) {
+                near.store(near.load(Relaxed) & far as u16, Relaxed);
+            }
+            bytes = &bytes[self.width..];
+        }
+        Some(())
+    }
+}
+
+impl Traffic for Telling<'_> {
+    type Scratch = ();
+
+    fn tasks(&self) -> usize {
+        self.runs.len()
+    }
+
+    fn heavy(&self) -> bool {
+        self.lanes.len() >= 16 * WORTH_FORKING
+    }
+
+    fn produce(&self, task: usize, (): &mut (), exchange: &Exchange) {
+        let run = &self.runs[task];
+        let packed_bytes = run.marks.len().div_ceil(GROUP) * self.width + WINDOW;
+        let mut out = exchange.buffer(packed_bytes + 32);
+        run.write(self.layout, &mut out);
+        let start = out.len();
+        out.resize(start + packed_bytes, 0);
+        for (slots, at) in self.lanes[run.marks.clone()].chunks(GROUP).zip((start..).step_by(self.width)) {
+            let group = std::array::from_fn(|i| slots.get(i).map_or(0, |lanes| lanes.load(Relaxed).into()));
+            groups::pack(
+                &group,
+                self.width,
+                out[at..].first_chunk_mut().expect("there is room for a window"),
+            );
+        }
+        exchange.send(run.peer, out);
+    }
+
+    fn consume(&self, from: usize, bytes: &[u8], (): &mut (), _: bool) {
+        self.hear(from, bytes).expect("a batch is as it was written");
+    }
+}

@@ -1,0 +1,228 @@
+//! The first half of a step: every message slot carries its value to the other node.
+//!
+//! Where slots *remember*, the receiver keeps each slot's value, and only its difference from the last one travels. The
+//! sender's base is what its master held a step ago, or what its merging mirror last sent. The transport delivers each
+//! batch once, and a pass that resumes starts from bases of zero, so both ends always have the same base. Where slots
+//! do not remember, whole values travel, and are added to their masters' inboxes as they arrive.
+
+use std::cell::Cell;
+use std::convert::identity;
+use std::ops::Range;
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
+
+use phantom_format::groups::GROUP;
+use phantom_runtime::prefetch;
+use phantom_transport::Exchange;
+
+use super::amounts::{Amounts, Half};
+use super::blocks;
+use super::code::{Code, Format, for_format};
+use super::differences::{Codec, Run};
+use super::route::{Route, Section};
+use super::slots::SlotRun;
+use crate::cells::AHEAD;
+use crate::channel::{Traffic, WORTH_FORKING};
+use crate::scatter::{Sink, Staging, Stripes};
+use crate::vertex::Context;
+
+/// A batch is sent once it has this many bytes.
+const FULL_BATCH: usize = 40 << 10;
+
+/// One step's traffic.
+pub(super) struct Step<'a> {
+    pub context: &'a Context,
+    pub stripes: &'a Stripes,
+    pub route: &'a Route,
+    pub amounts: &'a Amounts,
+    pub format: Format,
+    /// Where the masters' values are.
+    pub half: Half,
+    /// By mark.
+    pub lanes: &'a [AtomicU16],
+    /// The lanes that still travel.
+    pub open: u16,
+    /// Whether every slot remembers the last step's value, and the other half has the masters'.
+    pub has_bases: bool,
+}
+
+/// What a thread reuses from batch to batch.
+#[derive(Default)]
+pub(super) struct Scratch {
+    blocks: blocks::Scratch,
+    codec: Codec,
+    differences: Vec<u32>,
+    lanes: Vec<u16>,
+    masters: Vec<u32>,
+}
+
+impl Traffic for Step<'_> {
+    type Scratch = Scratch;
+
+    const LARGE_BATCH: usize = 4 << 10;
+
+    fn tasks(&self) -> usize {
+        self.route.batches.len()
+    }
+
+    fn heavy(&self) -> bool {
+        let side = &self.context.layout.sides[self.route.side];
+        side.members.len() + side.terminal_count() >= 2 * WORTH_FORKING
+    }
+
+    fn produce(&self, task: usize, scratch: &mut Scratch, exchange: &Exchange) {
+        let mut batch = None;
+        let sections = &self.route.batches[task];
+        for (position, section) in sections.iter().enumerate() {
+            let out = batch.get_or_insert_with(|| exchange.buffer(FULL_BATCH + (20 << 10)));
+            for_format!(self.format, self.amounts.width, self.write(section, scratch, out));
+            let is_last = position + 1 == sections.len();
+            if let Some(out) = batch.take_if(|out| out.len() >= FULL_BATCH || (is_last && !out.is_empty())) {
+                exchange.send(section.slots.peer, out);
+            }
+        }
+    }
+
+    fn consume(&self, from: usize, mut bytes: &[u8], scratch: &mut Scratch, alone: bool) {
+        while !bytes.is_empty() {
+            let read =
+                for_format!(self.format, self.amounts.width, self.read(from, &mut bytes, scratch, alone));
+            read.expect("a batch is as it was written");
+        }
+    }
+}
+
+impl Step<'_> {
+    /// Appends a section to a batch.
+    fn write<C: Code, const W: usize, const WORDS: usize>(
+        &self,
+        section: &Section,
+        scratch: &mut Scratch,
+        out: &mut Vec<u8>,
+    ) {
+        let layout = &*self.context.layout;
+        let marks = section.slots.marks.clone();
+        self.make_room(marks.clone(), WORDS, scratch);
+        let differences = scratch.differences.as_chunks_mut::<WORDS>().0;
+        let less =
+            |a: [u32; WORDS], b: [u32; WORDS]| std::array::from_fn(|word| a[word].wrapping_sub(b[word]));
+        // SAFETY: nothing writes masters' values before the barrier, and a merging mirror's base is only this section's.
+        let rows = unsafe { self.amounts.rows::<[u32; WORDS]>() };
+        if let Some(block) = &section.members {
+            // SAFETY: as above. Members are masters.
+            let values = unsafe { self.amounts.values::<[C; W]>(self.half) };
+            let Some(sums) = block.sums(self.route.merging(layout), Some(values), &mut scratch.blocks) else {
+                return;
+            };
+            for ((mark, sum), difference) in marks.zip(sums).zip(differences.iter_mut()) {
+                *difference = bytemuck::cast(sum.map(|sum| C::of(sum * C::SCALE)));
+                if self.amounts.remembers {
+                    let base = rows[self.amounts.row_of_slot(mark)].replace(*difference);
+                    *difference = if self.has_bases { less(*difference, base) } else { *difference };
+                }
+            }
+        } else {
+            let now = &rows[self.amounts.rows_of(self.half)];
+            let before = &rows[self.amounts.rows_of(self.half.other())];
+            let masters = self.masters_at(self.route.side, marks, &mut scratch.masters);
+            for (i, (&master, difference)) in masters.iter().zip(differences.iter_mut()).enumerate() {
+                let later = masters[(i + AHEAD / 2).min(masters.len() - 1)] as usize;
+                prefetch(now, later);
+                *difference = now[master as usize].get();
+                if self.has_bases {
+                    prefetch(before, later);
+                    *difference = less(*difference, before[master as usize].get());
+                }
+            }
+        }
+        section.slots.write(layout, out);
+        scratch.codec.write(Run { differences, lanes: &scratch.lanes, words_a_lane: WORDS / W }, out);
+    }
+
+    /// Takes the next section from a batch.
+    fn read<C: Code, const W: usize, const WORDS: usize>(
+        &self,
+        from: usize,
+        bytes: &mut &[u8],
+        scratch: &mut Scratch,
+        alone: bool,
+    ) -> Option<()> {
+        let layout = &*self.context.layout;
+        let marks = SlotRun::read(layout, from, bytes)?;
+        self.make_room(marks.clone(), WORDS, scratch);
+        let differences = scratch.differences.as_chunks_mut::<WORDS>().0;
+        scratch.codec.read(Run { differences, lanes: &scratch.lanes, words_a_lane: WORDS / W }, bytes)?;
+
+        let Some(inbox) = &self.route.inbox else {
+            let first = self.amounts.row_of_slot(self.route.index_of(layout, marks.start));
+            // SAFETY: a slot gets one value in a step, and that is read only after the barrier.
+            let rows = unsafe { &self.amounts.rows::<[u32; WORDS]>()[first..][..marks.len()] };
+            for (row, difference) in rows.iter().zip(differences) {
+                let base = if self.has_bases { row.get() } else { [0; WORDS] };
+                row.set(std::array::from_fn(|word| base[word].wrapping_add(difference[word])));
+            }
+            return Some(());
+        };
+        // SAFETY: before the barrier, an inbox is touched only with its stripe locked, or by the only thread at work.
+        let inbox = unsafe { inbox.share() }.as_chunks().0;
+        let adding = Adding::<C, W> { inbox, values: bytemuck::cast_slice(&scratch.differences) };
+        let mut staging = Staging::to(adding, (!alone).then_some(self.stripes));
+        let mut add = |position: usize, master: usize| {
+            staging.add(scratch.lanes[position] & self.lanes[master].load(Relaxed) != 0, master, position);
+        };
+        let entering = 1 - self.route.side;
+        if marks.start < layout.proxies() {
+            let side = &layout.sides[entering];
+            let copies: Vec<usize> = marks.map(|mark| mark - side.mirror_proxies().start).collect();
+            side.members.for_rows(
+                &copies,
+                |&copy| copy,
+                identity,
+                |position, members| {
+                    members.for_each(|member| add(position, member.number()));
+                },
+            );
+        } else {
+            let masters = self.masters_at(entering, marks, &mut scratch.masters);
+            masters.iter().enumerate().for_each(|(position, &master)| add(position, master as usize));
+        }
+        Some(())
+    }
+
+    /// Notes which lanes some slots carry, and makes room for their differences.
+    fn make_room(&self, marks: Range<usize>, words: usize, scratch: &mut Scratch) {
+        let slots = marks.len().next_multiple_of(GROUP);
+        scratch.lanes.clear();
+        scratch.lanes.extend(self.lanes[marks].iter().map(|lanes| lanes.load(Relaxed) & self.open));
+        scratch.lanes.resize(slots, 0);
+        scratch.differences.resize(slots * words, 0);
+    }
+
+    /// The masters at some of a side's terminals.
+    fn masters_at<'m>(&self, side: usize, marks: Range<usize>, masters: &'m mut Vec<u32>) -> &'m [u32] {
+        let layout = &self.context.layout;
+        let first = layout.first_terminal_marks()[side];
+        masters.clear();
+        let terminals = marks.start - first..marks.end - first;
+        layout.sides[side].terminals.for_each(terminals, |_, master| masters.push(master.number() as u32));
+        masters
+    }
+}
+
+/// Adds `values[value]` to a master's inbox.
+struct Adding<'a, C, const W: usize> {
+    inbox: &'a [[Cell<f64>; W]],
+    values: &'a [[C; W]],
+}
+
+impl<C: Code, const W: usize> Sink for Adding<'_, C, W> {
+    fn apply<Guard>(&self, updates: &[(u32, u32)], lock: impl FnOnce() -> Guard) {
+        let load = |&(master, _): &(u32, u32)| prefetch(self.inbox, master as usize);
+        updates.iter().take(AHEAD / 2).for_each(load);
+        let _lock = lock();
+        for (i, &(master, value)) in updates.iter().enumerate() {
+            updates.get(i + AHEAD / 2).into_iter().for_each(load);
+            let terms = self.values[value as usize].map(C::term);
+            self.inbox[master as usize].iter().zip(terms).for_each(|(sum, term)| sum.set(sum.get() + term));
+        }
+    }
+}
