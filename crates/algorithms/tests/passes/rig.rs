@@ -59,10 +59,12 @@ pub struct Checkpoint {
 /// By superstep.
 pub type Saved = BTreeMap<u64, Checkpoint>;
 
+/// By job: the supersteps that had ended when it did, and its answer.
+type Answers = BTreeMap<usize, (u64, Result<Answer, String>)>;
+
 /// What a pass made on one node.
 pub struct Outcome {
-    /// By job: the supersteps that had ended when it did, and its answer.
-    pub answers: BTreeMap<usize, (u64, Result<Answer, String>)>,
+    pub answers: Answers,
     pub report: PassReport,
 }
 
@@ -73,7 +75,7 @@ struct Recorder {
     superstep: AtomicU64,
     /// In this attempt or an earlier one.
     answered: AtomicU64,
-    answers: Mutex<BTreeMap<usize, (u64, Result<Answer, String>)>>,
+    answers: Mutex<Answers>,
 }
 
 impl Keeper for Recorder {

@@ -69,6 +69,7 @@ pub(super) struct Scratch {
     expanded: Plain,
     chunk: Vec<Entry>,
     chunk_ends: Vec<(u32, u32)>,
+    lanes: Vec<u16>,
     sums: Vec<f64>,
 }
 
@@ -95,7 +96,7 @@ impl Block {
     }
 
     /// Makes a plain copy of the entries that have a lane in common with their row, if those are at most `most_eighths`
-    /// of all, and takes its memory from `room`.
+    /// of all, and takes its memory from `room`. Says whether it did.
     pub fn make_plain(
         &mut self,
         table: Table,
@@ -104,9 +105,12 @@ impl Block {
         most_eighths: usize,
         room: &AtomicUsize,
         scratch: &mut Scratch,
-    ) {
+    ) -> bool {
         self.expand(table, scratch);
         let Plain { indices, ends } = &mut scratch.expanded;
+        // These reads are at random, and overlap only in a loop of their own.
+        scratch.lanes.clear();
+        scratch.lanes.extend(indices.iter().map(|&index| lanes_at(index as usize)));
         let mut lengths = vec![0u32; self.piece.rows.len()];
         let mut kept = 0;
         let mut start = 0;
@@ -116,7 +120,7 @@ impl Block {
             // Which entries stay is too random for a branch, so each is written and only those are counted.
             for position in start..if lanes == 0 { start } else { *end as usize } {
                 indices[kept] = indices[position];
-                kept += usize::from(lanes_at(indices[kept] as usize) & lanes != 0);
+                kept += usize::from(scratch.lanes[position] & lanes != 0);
             }
             lengths[*row as usize] += (kept - first_kept) as u32;
             start = *end as usize;
@@ -129,6 +133,7 @@ impl Block {
         {
             self.plain = Some(Plain::by_length(&indices[..kept], ends, lengths, rows));
         }
+        self.plain.is_some()
     }
 
     /// The sum of each of its rows, lane by lane, which is zero if there are no values. A hub's sum is given for only one

@@ -37,7 +37,7 @@ impl Codec {
         for (rows, carried) in run.differences.as_chunks::<GROUP>().0.iter().zip(carried) {
             let columns = to_columns(rows);
             for word in 0..WORDS {
-                let kept = groups::keep(columns[word].map(zigzag), carried[word]);
+                let kept = groups::keep(zigzag(columns[word]), carried[word]);
                 self.columns[ends[word]..][..GROUP].copy_from_slice(&kept);
                 ends[word] += carried[word].count_ones() as usize;
             }
@@ -92,7 +92,7 @@ impl Codec {
             for word in 0..WORDS {
                 let kept =
                     *self.columns[starts[word]..].first_chunk().expect("a column has room for a group more");
-                columns[word] = groups::spread(kept, carried[word]).map(unzigzag);
+                columns[word] = unzigzag(groups::spread(kept, carried[word]));
                 starts[word] += carried[word].count_ones() as usize;
             }
             *rows = to_rows(&columns);
@@ -129,27 +129,34 @@ fn padded(bytes: &[u8]) -> [u8; WINDOW] {
 
 /// Makes small differences of either sign small numbers.
 #[inline(always)]
-fn zigzag(difference: u32) -> u32 {
-    difference << 1 ^ (difference as i32 >> 31) as u32
+fn zigzag(mut group: Group) -> Group {
+    for difference in &mut group {
+        *difference = *difference << 1 ^ (*difference as i32 >> 31) as u32;
+    }
+    group
 }
 
 #[inline(always)]
-fn unzigzag(number: u32) -> u32 {
-    number >> 1 ^ (number & 1).wrapping_neg()
+fn unzigzag(mut group: Group) -> Group {
+    for number in &mut group {
+        *number = *number >> 1 ^ (*number & 1).wrapping_neg();
+    }
+    group
 }
 
 /// For each lane, a bit for each of eight slots that has it.
 #[inline(always)]
 fn transpose_bits(lanes: &[u16; GROUP]) -> [u8; 16] {
-    let squares = [0, 8].map(|shift| {
-        let mut square = u64::from_le_bytes(lanes.map(|lanes| (lanes >> shift) as u8));
+    let mut squares = [[0; GROUP]; 2];
+    for (half, bytes) in squares.iter_mut().enumerate() {
+        let mut square = u64::from_le_bytes(std::array::from_fn(|slot| (lanes[slot] >> (8 * half)) as u8));
         for (distance, corner) in [(7, 0x00aa_00aa_00aa_00aa), (14, 0x0000_cccc_0000_cccc), (28, 0xf0f0_f0f0)]
         {
             let difference = (square ^ square >> distance) & corner;
             square ^= difference ^ difference << distance;
         }
-        square.to_le_bytes()
-    });
+        *bytes = square.to_le_bytes();
+    }
     bytemuck::cast(squares)
 }
 

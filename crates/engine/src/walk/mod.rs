@@ -22,10 +22,12 @@ mod traffic;
 
 use std::sync::Arc;
 
+use phantom_runtime::prefetch;
+
 use self::amounts::{Amounts, Half};
 use self::code::{Code, Double, Format, MOST_NARROW_STEPS, Narrow, for_format};
 use self::kernel::{Kernel, Settling, WORTH_COPYING};
-use crate::cells::Cells;
+use crate::cells::{AHEAD, Cells};
 use crate::error::Result;
 use crate::footprint::{Cost, Needs, slots_remember};
 use crate::graph::Graph;
@@ -231,6 +233,9 @@ impl Walk {
         let place = (self.amounts.rows_of(half).start + master) * self.amounts.width + lane;
         // SAFETY: amounts are written only while the walk is borrowed exclusively.
         let share = unsafe {
+            // Vertices are visited in order, but too few of a subgraph's for the processor to see that.
+            let rows = self.amounts.rows::<u32>();
+            prefetch(rows, place * self.format.words() + AHEAD * self.amounts.words);
             match self.format {
                 Format::Double => self.amounts.rows::<Double>()[place].get().term(),
                 _ => self.amounts.rows::<Narrow>()[place].get().term() * Narrow::SCALE,

@@ -21,6 +21,9 @@ const WORDS_A_BLOCK: usize = 4096;
 /// A thread takes this many consecutive blocks at a time, so that it stays within one community for a while.
 const BLOCKS_A_TASK: usize = 16;
 
+/// Is given some masters and their sums.
+type Visitor<'a, const W: usize> = dyn Fn(Range<usize>, &[[f64; W]]) + Sync + 'a;
+
 /// Slots to one peer whose values are worked out together.
 pub(super) struct Section {
     pub slots: SlotRun,
@@ -120,12 +123,15 @@ impl Route {
         let beyond = self.terminal_marks_beyond_indices(layout);
         let lanes_at = |index: usize| lanes[index + if index < proxies { 0 } else { beyond }].load(Relaxed);
         let copy = |blocks: &mut dyn Iterator<Item = &mut Block>, table: Table, first_mark: usize| {
-            let mut scratch = Scratch::default();
-            // Once the room is nearly used up, hardly any block would fit.
-            for block in blocks.take_while(|_| room.load(Relaxed) > bytes / 64) {
+            let mut scratch = SCRATCH.take();
+            // Neighbouring blocks are alike, so after one that is not copied the rest are not tried.
+            for block in blocks {
                 let lanes_of_row = |row: usize| lanes[first_mark + row].load(Relaxed);
-                block.make_plain(table, lanes_of_row, lanes_at, most_eighths, &room, &mut scratch);
+                if !block.make_plain(table, lanes_of_row, lanes_at, most_eighths, &room, &mut scratch) {
+                    break;
+                }
             }
+            SCRATCH.set(scratch);
         };
         let arriving = self.arriving(layout);
         let merging = self.merging(layout);
@@ -146,7 +152,7 @@ impl Route {
         amounts: &Amounts,
         sent: Option<Half>,
         members: &Bits,
-        visit: &(dyn Fn(Range<usize>, &[[f64; W]]) + Sync),
+        visit: &Visitor<W>,
     ) {
         let table = self.arriving(&context.layout);
         let together = (self.blocks.len() / context.workers.threads() / 8).clamp(1, BLOCKS_A_TASK);
