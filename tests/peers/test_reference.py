@@ -125,6 +125,9 @@ def questions(graph, sources):
     yield bfs, {"sources": sources, "paths": True}
     yield bfs, {"sources": sources, "paths": True, "direction": "in", "max_depth": 2}
     yield bfs, {"sources": sources, "paths": True, "direction": "both"}
+    # Nothing leads to these sources, so every `parent` is NULL.
+    unreached = [v for v in graph if not graph.in_degree(v)][:4]
+    yield bfs, {"sources": unreached, "paths": True, "direction": "in", "max_depth": 2}
     yield degree, {}
     yield cc, {}
     yield scc, {}
@@ -169,7 +172,11 @@ def induce(graph, folder, condition):
     database.register("ids", pa.table({"id": list(graph)}))
     database.register("vertices", pq.read_table(folder / "vertices.parquet"))
     rows = database.sql(f"SELECT id FROM ids LEFT JOIN vertices USING (id) WHERE {condition or 'true'}")
-    return graph.subgraph(v for (v,) in rows.fetchall()).copy()
+    kept = {v for (v,) in rows.fetchall()}
+    # `graph.subgraph` may list its vertices in the order of a set, which for strings changes with every run.
+    subgraph = graph.copy()
+    subgraph.remove_nodes_from(v for v in graph if v not in kept)
+    return subgraph
 
 
 def verify(binary, folder, answers):
@@ -179,6 +186,9 @@ def verify(binary, folder, answers):
         result.mkdir(parents=True, exist_ok=True)
         ids = list(next(iter(columns.values())))
         table = {"id": ids} | {name: [values[v] for v in ids] for name, values in columns.items()}
+        if "parent" in table:
+            # Arrow cannot infer the type of a column that holds only NULLs.
+            table["parent"] = pa.array(table["parent"], pa.array(ids).type)
         pq.write_table(pa.table(table), result / "part.parquet")
     (folder / "jobs.jsonl").write_text("".join(json.dumps(job) + "\n" for job, _ in answers))
     flags = "--edges edges.parquet --vertices vertices.parquet --results results --json"
