@@ -53,7 +53,7 @@ async fn regions_of_towns_are_found_and_packed_into_even_shards() {
     let (on_a_node, side_by_side) = locality(&snapshot, 4, &edges);
     assert!(on_a_node > 0.78 && side_by_side > 0.7, "{on_a_node}, {side_by_side}");
     assert!(
-        snapshot.summary.shards.iter().all(|shard| shard.vertices.abs_diff(5000) < 250),
+        snapshot.summary.shards.iter().all(|shard| shard.vertices.abs_diff(5000) < 100),
         "{:?}",
         snapshot.summary
     );
