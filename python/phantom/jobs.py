@@ -164,7 +164,7 @@ class Job:
         path_to: Id | None = None,
         with_columns: str | Sequence[str] = (),
     ) -> pandas.DataFrame:
-        """As `to_arrow`, as a pandas frame."""
+        """As `to_arrow`, as a pandas frame. Integers other than `id` are `Int64`, exact beside NULLs."""
         return self.to_arrow(top=top, ids=ids, path_to=path_to, with_columns=with_columns).to_pandas()
 
 

@@ -69,7 +69,7 @@ async fn stage(
     let fields = rows.fields().await?;
     let open = || {
         let out = BufWriter::with_capacity(1 << 20, table.folder.stage(file.shard, run.id.0)?);
-        let mut writer = ParquetWriter::new(out, &fields)?;
+        let mut writer = ParquetWriter::for_result(out, &fields)?;
         writer.annotate(LABEL_KEY, &table.label);
         writer.columnwise()
     };

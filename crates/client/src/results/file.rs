@@ -59,7 +59,7 @@ impl ResultFile {
             .make_in(path, create_private);
         let draft = draft.map_err(|cause| folder.error(cause))?;
         let file = draft.as_file().try_clone().map_err(|cause| folder.error(cause))?;
-        let writer = ParquetWriter::new(BufWriter::with_capacity(1 << 20, file), fields);
+        let writer = ParquetWriter::for_result(BufWriter::with_capacity(1 << 20, file), fields);
         let mut writer = writer.map_err(|cause| folder.error(cause))?;
         writer.annotate(LABEL_KEY, destination.label);
         Ok(Self { writer, draft, folder })

@@ -1,5 +1,6 @@
 //! Writes columns as a Parquet file that any reader understands.
 
+use std::collections::HashMap;
 use std::io::{self, Write};
 use std::sync::Arc;
 
@@ -13,6 +14,7 @@ use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter};
 use parquet::schema::types::ColumnPath;
 use phantom_format::columns::{Column, Field, Kind};
+use serde_json::json;
 
 use super::convert;
 
@@ -29,9 +31,19 @@ pub struct ParquetWriter<W: Write + Send> {
 impl<W: Write + Send> ParquetWriter<W> {
     /// Starts a file of the given `fields` in `out`.
     pub fn new(out: W, fields: &[Field]) -> io::Result<Self> {
+        Self::with_metadata(out, fields, HashMap::new())
+    }
+
+    /// Starts a file of a job's result, whose first field is `id`.
+    pub fn for_result(out: W, fields: &[Field]) -> io::Result<Self> {
+        Self::with_metadata(out, fields, HashMap::from([("pandas".to_owned(), pandas_types(&fields[1..]))]))
+    }
+
+    fn with_metadata(out: W, fields: &[Field], metadata: HashMap<String, String>) -> io::Result<Self> {
         let to_arrow =
             |field: &Field| arrow_schema::Field::new(&field.name, convert::type_of(field.kind), true);
-        let schema = Arc::new(Schema::new(fields.iter().map(to_arrow).collect::<Vec<_>>()));
+        let schema =
+            Arc::new(Schema::new_with_metadata(Vec::from_iter(fields.iter().map(to_arrow)), metadata));
         let mut properties = WriterProperties::builder()
             .set_compression(Compression::SNAPPY)
             .set_dictionary_enabled(false)
@@ -70,6 +82,20 @@ impl<W: Write + Send> ParquetWriter<W> {
         out.flush()?;
         Ok(out)
     }
+}
+
+/// Tells pandas to read these fields into types that can hold a NULL. Left to itself, it reads a column of integers
+/// that has one as floats, which rounds every id above 2^53.
+fn pandas_types(nullable: &[Field]) -> String {
+    let describe = |Field { name, kind }: &Field| {
+        let (logical, held_as) = match kind {
+            Kind::Int => ("int64", "Int64"),
+            Kind::Bool => ("bool", "boolean"),
+            _ => return None,
+        };
+        Some(json!({"name": name, "field_name": name, "pandas_type": logical, "numpy_type": held_as}))
+    };
+    json!({"index_columns": [], "columns": Vec::from_iter(nullable.iter().filter_map(describe))}).to_string()
 }
 
 /// Writes a file while holding only one column of one row group, however many columns there are.
