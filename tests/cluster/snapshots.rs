@@ -128,3 +128,19 @@ fn the_rmat_night_verifies() -> Result<()> {
 fn the_chung_lu_night_verifies() -> Result<()> {
     generated_night_verifies("chung-lu")
 }
+
+#[test]
+fn id_in_a_filter_is_the_vertexs_id_even_if_another_column_has_that_name() -> Result<()> {
+    let fixture = Fixture::start("--nodes 2 --threads 1")?;
+    let edges = fixture.write("edges.csv", "src,dst\n1,2\n2,3\n")?;
+    let vertices = fixture.write("vertices.csv", "id,account,age\n3,1,10\n2,2,20\n1,3,30\n")?;
+    let load = fixture.command("load g --id account").path("--edges", edges).path("--vertices", vertices);
+    let graph: serde_json::Value = load.json()?;
+    assert!(graph["warnings"].to_string().contains("`id` was left out"), "{graph}");
+
+    let job = json!({"algorithm": "bfs", "sources_where": "id = 1", "where": "id < 3"});
+    fixture.submit("g", &[job])?.arg("--wait").succeed()?;
+    let rows: serde_json::Value = fixture.command("result 1 --top 9 --with age").json()?;
+    assert_eq!(rows, json!([{"id": 1, "distance": 0, "age": 10}, {"id": 2, "distance": 1, "age": 20}]));
+    Ok(())
+}

@@ -173,8 +173,8 @@ async fn evaluate(
         let mut columns = BTreeMap::new();
         for name in names {
             let column = match shard.snapshot.fields.iter().position(|field| field.name == *name) {
-                Some(field) => shard.property(field, &chunks, chunk).await?,
-                None => whole[name].take(indices.iter().copied().map(Some)).into(),
+                Some(field) if name != "id" => shard.property(field, &chunks, chunk).await?,
+                _ => whole[name].take(indices.iter().copied().map(Some)).into(),
             };
             bytes += Column::memory(&column);
             columns.insert(name.as_str(), column);

@@ -59,10 +59,11 @@ impl Snapshot {
             .map(move |piece| Self::blob(id, shard, piece))
     }
 
-    /// The columns that a filter may name: the properties, then `id`.
+    /// The columns that a filter may name: the properties, then `id`. An early snapshot may have a property that is
+    /// called `id` too, which no filter sees.
     pub fn filterable(&self) -> Vec<Field> {
         let id = Field::new("id", if self.text_ids { Kind::Text } else { Kind::Int });
-        self.fields.iter().cloned().chain([id]).collect()
+        self.fields.iter().filter(|field| field.name != "id").cloned().chain([id]).collect()
     }
 }
 

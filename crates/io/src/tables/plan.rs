@@ -46,9 +46,16 @@ impl Input {
             edge_fields
                 .extend(all.into_iter().skip(2).filter(|field| filter.columns().contains(&&*field.name)));
         }
-        let (vertex_fields, skipped) = self.fields(&vertices, &id, ids)?;
+        let (mut vertex_fields, skipped) = self.fields(&vertices, &id, ids)?;
         let left_out = |name| format!("the column `{name}` was left out; a property cannot have its type");
         let mut warnings: Vec<_> = skipped.iter().map(left_out).collect();
+        // In filters and results, `id` is the vertex's id, whatever the file calls that column.
+        if vertex_fields.extract_if(1.., |field| field.name == "id").count() > 0 {
+            let ids = id[0].name;
+            warnings.push(format!(
+                "the column `id` was left out, because `id` stands for `{ids}` in filters and results; rename it to keep it"
+            ));
+        }
         warnings.extend(warnings::about(self, &edges, &edge_fields, &ends, ids));
         warnings.extend(warnings::about(self, &vertices, &vertex_fields, &id, ids));
         Ok(Plan {
