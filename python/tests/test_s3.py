@@ -11,6 +11,7 @@ import pytest
 from moto.server import ThreadedMotoServer
 
 import phantom
+from phantom._command import Command
 
 
 @pytest.fixture(scope="module")
@@ -158,3 +159,20 @@ def test_a_delta_table_is_refused_at_its_root_and_from_inside(s3, cluster):
 def test_a_list_of_tables_is_one_table(s3, cluster):
     s3.put_object(Bucket="graphs", Key="monday.csv", Body=b"src,dst\n1,2")
     assert cluster.load("days", ["s3://graphs/monday.csv", {"src": [3], "dst": [4]}]).edges == 2
+
+
+def test_a_prefix_in_an_export_root_belongs_to_the_first_user_who_exports_into_it(s3, tmp_path):
+    s3.put_object(Bucket="graphs", Key="shared/official/monday/notes.txt", Body=b"the operator's")
+    Command()("up", dir=tmp_path, nodes=2, threads=1, export_root="s3://graphs/shared/")
+    with phantom.local(nodes=2, dir=tmp_path) as cluster:
+        cluster.load("g", "s3://graphs/small.csv")
+        tokens = [cluster._command("token issue", user)["token"] for user in ("owner@bank", "intruder")]
+        owner, intruder = (phantom.connect(tmp_path, token=token).graph("g").cc() for token in tokens)
+        for _ in range(2):
+            owner.export("s3://graphs/shared/team/monday")
+        before = keys(s3, "shared/")
+        for folder in ["team/monday", "team/tuesday", "official/tuesday"]:
+            with pytest.raises(phantom.PhantomError, match="is not yours"):
+                intruder.export(f"s3://graphs/shared/{folder}")
+        assert keys(s3, "shared/") == before
+        intruder.export("s3://graphs/shared/team-2")

@@ -53,7 +53,7 @@ impl Args {
                 to: to.clone(),
                 with: with.clone(),
                 join: *join,
-                user: None,
+                ..Default::default()
             };
             let watch = |progress: f64, waiting: Option<String>| {
                 bar.set_position((1000.0 * (before as f64 + progress * share) / wanted.len() as f64) as u64);

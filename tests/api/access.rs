@@ -159,6 +159,8 @@ fn users_export_only_into_the_roots_and_the_operator_anywhere() -> Result<()> {
     export(&site.bob, "exports/bob").fail(&["another user's"])?;
 
     fs::create_dir_all(site.path("exports/trap"))?;
+    export(&site.ann, "exports/trap").succeed()?;
+    fs::remove_dir_all(site.path("exports/trap/near"))?;
     fs::create_dir(site.path("private"))?;
     for link in ["exports/link", "exports/trap/near"] {
         std::os::unix::fs::symlink(site.path("private"), site.path(link))?;
@@ -171,4 +173,38 @@ fn users_export_only_into_the_roots_and_the_operator_anywhere() -> Result<()> {
     export(&site.ann, "exports/trap").fail(&["link"])?;
     assert_eq!(fs::read_dir(site.path("private"))?.count(), 0);
     export(site.operator.trim(), "private").succeed().map(drop)
+}
+
+#[test]
+fn a_user_can_neither_remove_nor_forge_what_another_has_exported() -> Result<()> {
+    let site = Site::start("")?;
+    let (owner, intruder) = (&site.ann, &site.bob);
+    let export = |token: &str, words: &str, to: &str| {
+        site.command(token, &format!("export {words}")).path("--to", site.path("exports").join(to))
+    };
+    export(owner, "1", "team/monday").succeed()?;
+    export(owner, "1", "").succeed()?;
+    export(site.operator.trim(), "1", "official").succeed()?;
+    // Job 2 has a result that could take the place of job 1's. Job 3 fails, so its export would remove a table.
+    for algorithm in ["cc", "no such"] {
+        fs::write(site.path("jobs.jsonl"), format!(r#"{{"name": "near", "algorithm": "{algorithm}"}}"#))?;
+        let _ = site.command(intruder, "submit g --wait").arg(site.path("jobs.jsonl")).succeed();
+    }
+    let listing = || Command::new("find", "").arg(site.path("exports")).words("-printf %p:%i,").succeed();
+    let before = listing()?.stdout;
+
+    for to in ["team/monday", "team/monday/near", "team/tuesday", "team", "official", "near", ""] {
+        for words in ["2", "3", "2 --join"] {
+            let clue =
+                if to.is_empty() && words.contains("join") { "all users share" } else { "is not yours" };
+            export(intruder, words, to).fail(&[clue])?;
+        }
+    }
+    assert_eq!(listing()?.stdout, before);
+
+    export(intruder, "2", "elsewhere").succeed()?;
+    export(owner, "1 --join", "team/tuesday").succeed()?;
+    // The operator can let a second user in.
+    fs::write(site.path("exports/team/.owner-bob"), "")?;
+    export(intruder, "2", "team/monday").succeed().map(drop)
 }

@@ -24,6 +24,9 @@ pub struct ExportRequest {
     /// The user whose token came with it. The server sets it, and leaves it empty for the operator.
     #[serde(skip)]
     pub user: Option<String>,
+    /// For a user, the export root that holds `to`. The server sets it too.
+    #[serde(skip)]
+    pub root: Option<String>,
 }
 
 /// How far an export has come. One that failed is an error.

@@ -2,11 +2,13 @@
 //!
 //! Only names and footers pass through the coordinator. [`staging`] says why each step may be interrupted and repeated.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use phantom_api::{ErrorKind, Export, ExportRequest, Result};
+use phantom_io::tables::owners;
 use phantom_io::tables::staging::{self, Folder};
 use phantom_protocol::{ExportFile, ExportPlan};
 use phantom_runtime::Workers;
@@ -39,7 +41,7 @@ pub async fn export(
             Ok(true) => {
                 let workers = workers.clone();
                 let exporter = Exporter { leadership: leadership.clone(), workers, key: key.clone(), plan };
-                tokio::spawn(exporter.run(request.to));
+                tokio::spawn(exporter.run(request));
             }
             Ok(false) => {}
             Err(reason) => {
@@ -63,8 +65,18 @@ struct Exporter {
 
 impl Exporter {
     /// It goes on without its client, and ends with the leader's term.
-    async fn run(self, destination: String) {
-        let outcome = match self.stage(destination.clone()).await {
+    async fn run(self, request: ExportRequest) {
+        let outcome = self.write(&request).await;
+        let error = outcome.as_ref().err().map(ToString::to_string);
+        info!(destination = request.to, tables = self.plan.tables.len(), error, "an export has ended");
+        self.leadership.act(|cluster| cluster.end_export(&self.key, outcome));
+    }
+
+    async fn write(&self, request: &ExportRequest) -> Result<()> {
+        if let (Some(user), Some(root)) = (&request.user, &request.root) {
+            self.claim(user, root).await?;
+        }
+        match self.stage(request.to.clone()).await {
             Ok(()) => self.for_each_folder(Folder::publish).await.map(drop),
             Err(error) => {
                 let discard = |folder: &Folder| {
@@ -73,10 +85,26 @@ impl Exporter {
                 };
                 self.for_each_folder(discard).await.and(Err(error))
             }
-        };
-        let error = outcome.as_ref().err().map(ToString::to_string);
-        info!(destination, tables = self.plan.tables.len(), error, "an export has ended");
-        self.leadership.act(|cluster| cluster.end_export(&self.key, outcome));
+        }
+    }
+
+    /// Fails unless every table lies in a folder that is the user's, or now becomes theirs.
+    async fn claim(&self, user: &str, root: &str) -> Result<()> {
+        let folders = self.plan.tables.iter().map(|table| owners::top_folder(root, &table.folder.path));
+        let shared =
+            || ErrorKind::Forbidden.because(format!("all users share {root}; choose a folder in it"));
+        for folder in folders.collect::<Option<BTreeSet<_>>>().ok_or_else(shared)? {
+            let refusal = format!(
+                "{folder} is not yours; choose another folder, or have the operator create {}",
+                owners::mark(&folder, user)
+            );
+            self.leadership.confirm().await?;
+            let user = user.to_owned();
+            if !self.workers.blocking(move || owners::claim(&folder, &user)).await.map_err(invalid)? {
+                return Err(ErrorKind::Forbidden.because(refusal));
+            }
+        }
+        Ok(())
     }
 
     async fn stage(&self, destination: String) -> Result<()> {

@@ -56,24 +56,24 @@ impl Roots {
 }
 
 /// The one spelling of a folder that an export writes to, which need not exist yet. If `roots` are given, it must lie
-/// under one of them once its links are resolved. Blocks on the disk.
-pub(crate) fn destination(path: &str, roots: Option<&Roots>) -> Result<String> {
+/// under one of them once its links are resolved, and that root is returned too. Blocks on the disk.
+pub(crate) fn destination(path: &str, roots: Option<&Roots>) -> Result<(String, Option<String>)> {
     const LONGEST: usize = 1024;
     if path.len() > LONGEST || path.split('/').any(|segment| segment == "..") {
         return Err(
             ErrorKind::Invalid.because(format!("a destination has at most {LONGEST} bytes, and no `..`"))
         );
     }
-    let admitted = if path.starts_with("s3://") {
-        roots.is_none_or(|roots| roots.holds_object(path)).then(|| path.trim_end_matches('/').to_owned())
-    } else {
-        let is_allowed = |path: &PathBuf| {
-            let is_under =
-                |root: &String| resolve_new(Path::new(root)).is_some_and(|root| path.starts_with(root));
-            roots.is_none_or(|roots| roots.0.iter().any(is_under))
-        };
-        resolve_new(Path::new(path)).filter(is_allowed).and_then(|path| path.to_str().map(str::to_owned))
-    };
+    let admitted = spelling(path).and_then(|spelled| match roots {
+        None => Some((spelled, None)),
+        Some(roots) if path.starts_with("s3://") && !roots.holds_object(path) => None,
+        Some(roots) => {
+            let all = roots.0.iter().filter_map(|root| spelling(root));
+            let innermost =
+                all.filter(|root| Path::new(&spelled).starts_with(root)).max_by_key(String::len)?;
+            Some((spelled, Some(innermost)))
+        }
+    });
     admitted.ok_or_else(|| match roots {
         None => ErrorKind::Invalid.because(format!("cannot write to {path}: it leads through a broken link")),
         Some(roots) => ErrorKind::Forbidden.because(format!(
@@ -81,6 +81,13 @@ pub(crate) fn destination(path: &str, roots: Option<&Roots>) -> Result<String> {
             roots.describe()
         )),
     })
+}
+
+fn spelling(path: &str) -> Option<String> {
+    match path.starts_with("s3://") {
+        true => Some(path.trim_end_matches('/').to_owned()),
+        false => resolve_new(Path::new(path))?.to_str().map(str::to_owned),
+    }
 }
 
 /// A path with the links resolved in as much of it as exists.

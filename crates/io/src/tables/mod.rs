@@ -8,7 +8,7 @@
 //! 2. Any process then streams any split as [`Chunk`]s, with the same rows every time. `parquet` and `csv` decode,
 //!    `file` and `s3` fetch the bytes, and `memory` refuses what cannot fit.
 //!
-//! [`output`] looks after the folder that a result is written to.
+//! [`output`] looks after the folder that a result is written to, and [`owners`] says which user may export to it.
 
 mod csv;
 mod error;
@@ -17,6 +17,7 @@ mod lake;
 mod listing;
 mod memory;
 pub mod output;
+pub mod owners;
 mod parquet;
 mod plan;
 mod s3;

@@ -12,7 +12,7 @@ use crate::body::Parsed;
 /// Has the nodes write results as Parquet.
 ///
 /// Repeat the request, with the same key, until its state is `done`. Users may export only their own results, and only
-/// into the roots that the operator allows.
+/// into folders of their own in the roots that the operator allows.
 #[utoipa::path(post, path = "/v1/exports", params(Wait), request_body = ExportRequest,
     responses((status = OK, body = Export)))]
 pub async fn export(
@@ -29,7 +29,7 @@ pub async fn export(
         let roots = request.user.is_some().then(|| server.export_roots.clone());
         let to = request.to;
         let admit = tokio::task::spawn_blocking(move || crate::roots::destination(&to, roots.as_ref()));
-        request.to = admit.await.expect("resolving a path does not panic")?;
+        (request.to, request.root) = admit.await.expect("resolving a path does not panic")?;
         server.service.export(request, wait.duration()).await
     };
     Ok(Json(body.memory.spend_on(export).await?))
