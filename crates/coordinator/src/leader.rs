@@ -195,7 +195,11 @@ impl Leadership {
         };
         tokio::select! {
             biased;
-            reason = self.leader.deposed() => warn!(%reason, "no longer leading"),
+            // Stepping down must not wait for the state, or for anyone who still holds it.
+            reason = self.leader.deposed() => {
+                warn!(%reason, "no longer leading");
+                return Ok(());
+            }
             () = release => {}
             () = tick => {}
         }

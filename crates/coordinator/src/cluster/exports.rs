@@ -65,9 +65,10 @@ impl Cluster {
         self.cx.wake_scheduler();
     }
 
+    /// Ends an export at any stage. A leader that is deposed ends it while the nodes still write and report.
     pub fn end_export(&mut self, key: &ExportKey, outcome: Result<()>) {
+        self.end_staging(key);
         self.exports.end(key, outcome, self.cx.now());
-        self.cx.announce_end();
     }
 }
 

@@ -8,6 +8,7 @@ mod calls;
 mod commits;
 mod copies;
 mod crashes;
+mod exports;
 mod groups;
 mod hedge;
 mod history;
