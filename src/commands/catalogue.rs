@@ -34,7 +34,7 @@ pub struct Restore {
     dir: Option<PathBuf>,
     #[command(flatten)]
     etcd: EtcdFlags,
-    /// Restore although the store holds a catalogue, which is then lost
+    /// Restore although the store holds a catalogue of the same cluster, which is then lost
     #[arg(long)]
     replace: bool,
 }
@@ -65,6 +65,17 @@ impl Restore {
         let backup = Backup::decode(&bytes).with_context(unusable)?;
         let records = backup.contents.len();
         let catalogue = self.open_store()?;
+        match catalogue.peek().await {
+            Ok(stored) => ensure!(
+                !phantom_coordinator::is_of_another_cluster(&backup.contents, &stored),
+                "{} is a backup of another cluster than the one in this store, and nothing was changed; to use it all \
+                 the same, restore it into an empty store, as docs/backup.md says",
+                self.file.display()
+            ),
+            // A damaged catalogue is what a restore is for.
+            Err(error) if error.is_damage() => {}
+            Err(error) => return Err(error).with_context(unusable),
+        }
         ensure!(
             self.replace || catalogue.is_blank().await?,
             "the store holds a catalogue, which may be newer than the backup; back that one up if it can be \

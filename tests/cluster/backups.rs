@@ -134,3 +134,21 @@ fn a_backup_takes_the_place_of_a_plain_file_and_of_nothing_else() -> Result<()> 
     ensure!(fixture.path("latest").is_symlink() && fs::metadata(fixture.path("monday"))?.len() > 0);
     Ok(())
 }
+
+#[test]
+fn a_backup_of_another_cluster_is_refused_and_changes_nothing() -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    let etcd = Etcd::start(folder.path())?;
+    let other = Fixture::start("--nodes 2 --threads 1")?;
+    for store in [String::new(), format!("--etcd {}", etcd.urls().join(","))] {
+        let fixture = Fixture::start(&format!("--nodes 2 --threads 1 {store}"))?;
+        other.command("catalogue backup").arg(fixture.path("foreign")).succeed()?;
+        fixture.load("g", &sample(), "")?;
+        run_and_back_up(&fixture, "ranks")?;
+        fixture.cluster.down()?;
+        restore(&fixture, "foreign").arg("--replace").fail(&["another cluster"])?;
+        fixture.cluster.up()?;
+        fixture.check_result("ranks", &sample().reference(), &job("ranks"))?;
+    }
+    Ok(())
+}

@@ -16,7 +16,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use bytes::{Buf, BufMut, Bytes};
 use phantom_runtime::version::CATALOGUE;
 
-use crate::change::{Contents, apply, as_changes, decode_write, encode_write};
+use crate::change::{Change, Contents, apply, as_changes, decode_write, encode_write};
 use crate::store::Error;
 
 const MAGIC: &[u8] = b"phantom catalogue\n";
@@ -73,7 +73,7 @@ impl Backup {
 
     /// The contents that a restore in this term writes.
     pub(crate) fn into_restored(mut self, term: u64) -> Contents {
-        self.contents.insert(RESTORED.into(), term.to_string().into());
+        apply(&mut self.contents, mark_as_restored(term));
         self.contents
     }
 }
@@ -81,6 +81,11 @@ impl Backup {
 /// The term that a restore at this time takes. Leaders change too seldom for any catalogue to be far past it.
 pub fn term_of_clock(now: SystemTime) -> u64 {
     now.duration_since(UNIX_EPOCH + TERM_ORIGIN).unwrap_or_default().as_secs()
+}
+
+/// The change after which a catalogue counts as restored in this term.
+pub fn mark_as_restored(term: u64) -> Change {
+    Change::Put(RESTORED.into(), term.to_string().into())
 }
 
 /// The term in which these contents were last restored from a backup, if they ever were. They may lack any

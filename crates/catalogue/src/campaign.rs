@@ -72,6 +72,11 @@ impl Catalogue {
         Ok(log.term())
     }
 
+    /// What the store holds. This deposes nobody.
+    pub async fn peek(&self) -> Result<Contents, Error> {
+        crate::log::peek(&*self.store).await
+    }
+
     /// Whether nothing was ever written to the store.
     pub async fn is_blank(&self) -> Result<bool, Error> {
         Ok(self.store.head().await?.is_none())

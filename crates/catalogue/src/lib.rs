@@ -21,7 +21,7 @@ mod log;
 pub mod store;
 mod term;
 
-pub use backup::{Backup, restored_in_term, term_of_clock};
+pub use backup::{Backup, mark_as_restored, restored_in_term, term_of_clock};
 pub use campaign::Catalogue;
 pub use change::{Change, Contents};
 pub use leader::Leader;

@@ -80,12 +80,7 @@ impl Log {
                 last_heartbeat = Instant::now();
             }
         }
-        let mut rest = &bytes[..];
-        while !rest.is_empty() {
-            let changes = decode_write(&mut rest);
-            self.apply(changes.ok_or_else(|| Error::damaged("the catalogue's log is damaged"))?);
-        }
-        Ok(())
+        Ok(for_each_write(&bytes, |changes| self.apply(changes))?)
     }
 
     /// Commits the changes atomically. With none, it only shows that the leader is alive.
@@ -150,6 +145,36 @@ impl Log {
             }
         }
     }
+}
+
+/// What the log holds, read without taking over. It fails if a leader compacts the log meanwhile.
+pub(crate) async fn peek(store: &dyn Store) -> Result<Contents, Error> {
+    let seen = store.head().await?;
+    let head = Head::decode_or_blank(seen.as_deref())?;
+    let mut bytes = Vec::new();
+    for first in (head.start..head.end).step_by(RECORDS_PER_READ as usize) {
+        let numbers = first..head.end.min(first + RECORDS_PER_READ);
+        let records = store.records(numbers.clone()).await?;
+        if records.len() != numbers.count() {
+            return Err(match store.head().await? == seen {
+                true => Error::damaged("records are missing from the catalogue's log"),
+                false => Error::new("a coordinator is writing to the catalogue; stop it first"),
+            });
+        }
+        bytes.extend(records.concat());
+    }
+    let mut contents = Contents::new();
+    for_each_write(&bytes, |changes| {
+        changes.into_iter().for_each(|change| _ = apply(&mut contents, change))
+    })?;
+    Ok(contents)
+}
+
+fn for_each_write(mut log: &[u8], mut visit: impl FnMut(Vec<Change>)) -> Result<(), Error> {
+    while !log.is_empty() {
+        visit(decode_write(&mut log).ok_or_else(|| Error::damaged("the catalogue's log is damaged"))?);
+    }
+    Ok(())
 }
 
 /// Repeats a swap until its outcome is known. If an earlier try got through, the head is already ours.

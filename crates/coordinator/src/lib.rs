@@ -59,6 +59,7 @@ use crate::leader::Leadership;
 use crate::single_flight::SingleFlight;
 pub use crate::sizing::estimate;
 pub use crate::source::{input, spec};
+pub use crate::tables::is_of_another_cluster;
 
 /// One coordinator's settings.
 #[derive(Clone, Debug)]

@@ -52,26 +52,33 @@ pub struct Swap {
 pub struct Error {
     message: String,
     is_unsupported: bool,
+    is_damage: bool,
 }
 
 impl Error {
     /// An error with this message.
     pub fn new(message: impl Display) -> Self {
-        Self { message: message.to_string(), is_unsupported: false }
+        Self { message: message.to_string(), is_unsupported: false, is_damage: false }
     }
 
     /// Damage that only a restore can mend.
     pub(crate) fn damaged(what: impl Display) -> Self {
-        Self::new(format_args!("{what}; restore a backup with `phantom catalogue restore` (docs/backup.md)"))
+        let message = format!("{what}; restore a backup with `phantom catalogue restore` (docs/backup.md)");
+        Self { is_damage: true, ..Self::new(message) }
     }
 
     pub(crate) fn unsupported(what: impl Display, error: Unsupported) -> Self {
-        Self { message: format!("cannot use {what}: {error}"), is_unsupported: true }
+        Self { is_unsupported: true, ..Self::new(format_args!("cannot use {what}: {error}")) }
     }
 
     /// Says which file or folder the error concerns.
     pub(crate) fn in_place(self, path: &Path) -> Self {
         Self { message: format!("{}: {}", path.display(), self.message), ..self }
+    }
+
+    /// Whether the store answered, but with something that is not a catalogue.
+    pub fn is_damage(&self) -> bool {
+        self.is_damage
     }
 
     /// Whether the catalogue is in a format that this build must leave alone.

@@ -20,8 +20,10 @@ use phantom_storage::Object;
 
 pub use self::jobs::Jobs;
 pub use self::quotas::Quotas;
-use self::records::{BatchRecord, CheckpointRecord, JobRecord, NodeRecord, PassRecord, SnapshotRecord};
-pub use self::root::Root;
+use self::records::{
+    BatchRecord, CheckpointRecord, JobRecord, NodeRecord, PassRecord, RootRecord, SnapshotRecord,
+};
+pub use self::root::{Root, is_of_another_cluster};
 use self::set_aside::Reader;
 pub use self::set_aside::SetAside;
 pub use self::snapshots::Snapshots;
@@ -55,8 +57,10 @@ impl Tables {
         new_id: ClusterId,
         cx: &mut Context,
     ) -> Result<(Self, OtherRows), String> {
-        let root = Root::read(contents, abandoned, new_id, cx)?;
+        let root = Root::read(contents, term, abandoned, new_id, cx)?;
         let mut reader = Reader::new(contents, term, abandoned);
+        // The root has been read or replaced. This reports one that was unreadable, and keeps a copy.
+        reader.table::<RootRecord>();
         let snapshots = reader.table::<SnapshotRecord>();
         let batches = reader.table::<BatchRecord>();
         let missing_snapshot = |id: RunId| (!snapshots.contains_key(&id)).then(|| format!("snapshot {id}"));

@@ -5,17 +5,19 @@
 //! disks. A stamp that the catalogue never drew proves it older than the nodes, and the coordinator stops.
 //!
 //! A catalogue that was restored from a backup is known to be old. The coordinator leads on it, but keeps the
-//! snapshots and outputs that it does not list until the operator gives them up.
+//! snapshots and outputs that it does not list until the operator gives them up. A catalogue whose root cannot be read
+//! is of unknown age, so it gets a new root and is treated in the same way. The root's name still gives the cluster's id.
 
 use std::ops::Range;
+use std::time::{Duration, UNIX_EPOCH};
 
 use phantom_api::{BatchId, ErrorKind, JobId, Result};
-use phantom_catalogue::{Contents, restored_in_term};
+use phantom_catalogue::{Contents, mark_as_restored, restored_in_term, term_of_clock};
 use phantom_protocol::{ClusterId, NodeHello, RunId, Term};
 use phantom_storage::{Kind, Object};
 use tracing::warn;
 
-use super::records::{History, Record, RootRecord};
+use super::records::{BatchRecord, History, JobRecord, NodeRecord, Record, RootRecord};
 use crate::context::Context;
 
 /// The term of a restore counts seconds, and ids of jobs and batches go on from this many for each second. No
@@ -34,25 +36,29 @@ pub struct Root {
 }
 
 impl Root {
-    /// The root cannot be set aside like other records: without it nothing shows that the catalogue is this
-    /// cluster's, or that it is up to date.
+    /// Reads the root for the leader of `term`. A blank catalogue becomes that of the cluster `new_id`.
     pub(super) fn read(
         contents: &Contents,
+        term: Term,
         abandoned: Term,
         new_id: ClusterId,
         cx: &mut Context,
     ) -> Result<Self, String> {
+        let mut restored_in = restored_in_term(contents).map(Term);
         let mut record = match RootRecord::rows(contents).next() {
             None => RootRecord { cluster: new_id, batches: 0, jobs: 0, history: History::default() },
             Some((_, Ok(record))) => record,
             Some((name, Err(error))) => {
-                return Err(format!(
-                    "the catalogue's record {name} cannot be read, so restore a backup: {error}"
-                ));
+                let unreadable =
+                    || format!("the catalogue's record {name} cannot be read, so restore a backup: {error}");
+                let record = rebuild(contents, cx.timestamp()).ok_or_else(unreadable)?;
+                let last_term = Term(term.0 - 1);
+                cx.write(mark_as_restored(last_term.0));
+                restored_in = Some(last_term);
+                record
             }
         };
         record.history.closed = record.history.closed.max(abandoned);
-        let restored_in = restored_in_term(contents).map(Term);
         if let Some(restored) = restored_in {
             record.history.closed = record.history.closed.max(restored);
             record.jobs = record.jobs.max(restored.0 * IDS_PER_TERM);
@@ -135,4 +141,29 @@ impl Root {
             );
         }
     }
+}
+
+/// A root in place of one that cannot be read, with counters beyond every id that was given out. Removed jobs leave no
+/// record, so as after a restore it is the clock that keeps their ids from being used again.
+fn rebuild(contents: &Contents, timestamp: u64) -> Option<RootRecord> {
+    let by_clock = term_of_clock(UNIX_EPOCH + Duration::from_millis(timestamp)) * IDS_PER_TERM;
+    Some(RootRecord {
+        cluster: ClusterId(keys::<RootRecord>(contents).next()?),
+        batches: keys::<BatchRecord>(contents).fold(by_clock, u64::max),
+        jobs: keys::<JobRecord>(contents).fold(by_clock, u64::max),
+        history: History::default(),
+    })
+}
+
+/// The numbers in the names of a table's records, whether or not those can be read.
+fn keys<R: Record>(contents: &Contents) -> impl Iterator<Item = u64> {
+    contents.keys().filter_map(|name| name.strip_prefix(R::TABLE)?.strip_prefix('/')?.parse().ok())
+}
+
+/// Whether restoring `backup` would destroy another cluster's catalogue. One that no node has joined does not count,
+/// because a coordinator that starts on an empty disk makes such a one.
+pub fn is_of_another_cluster(backup: &Contents, stored: &Contents) -> bool {
+    let has_nodes = NodeRecord::rows(stored).next().is_some();
+    let cluster = |contents| keys::<RootRecord>(contents).next();
+    has_nodes && cluster(stored).is_some_and(|own| Some(own) != cluster(backup))
 }

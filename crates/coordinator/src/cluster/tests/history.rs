@@ -111,3 +111,49 @@ fn a_restored_backup_keeps_the_outputs_that_it_does_not_list_until_the_operator_
     rig.wait(30);
     assert!(rig.disks.iter().flatten().all(|((object, _), _)| object.kind == Kind::Snapshot));
 }
+
+fn with_unreadable_root(mut contents: Contents) -> Contents {
+    let (_, root) = contents.iter_mut().find(|(name, _)| name.starts_with("cluster/")).unwrap();
+    *root = "?".into();
+    contents
+}
+
+#[test]
+fn an_unreadable_root_deletes_nothing_unasked_even_if_the_catalogue_is_also_old() {
+    let (mut rig, backup) = job_done_since_backup();
+    let disks = rig.disks.clone();
+    let cluster = rig.root()["cluster"].clone();
+    rig.lead_on(with_unreadable_root(backup), 2, Config { seed: 77, ..config() });
+    for _ in 0..2 {
+        rig.rejoin(0..4);
+        rig.wait(30);
+        assert!(rig.cluster.check_history().is_ok());
+        assert_eq!((&rig.disks, &rig.root()["cluster"]), (&disks, &cluster));
+        rig.change_leader();
+    }
+    rig.lead_on(rig.catalogue.clone(), 5, Config { abandoned_term: 1, ..config() });
+    rig.rejoin(0..4);
+    rig.wait(30);
+    assert_ne!(rig.disks, disks);
+}
+
+#[test]
+fn an_unreadable_root_gives_out_no_id_again() {
+    let (mut rig, _) = job_done_since_backup();
+    rig.act(|cluster| cluster.remove_job(JobId(1))).unwrap();
+    let in_2027 = Config { started_at: 1_800_000_000_000, ..config() };
+    rig.lead_on(with_unreadable_root(rig.catalogue.clone()), 2, in_2027);
+    rig.rejoin(0..4);
+    rig.submit(vec![lone(0, "a")]);
+    assert!(rig.cluster.job_statuses().iter().map(|job| job.id).max() > Some(JobId(1)));
+}
+
+#[test]
+fn a_backup_may_replace_its_own_clusters_catalogue_or_one_that_no_node_has_joined() {
+    let (mut rig, backup) = job_done_since_backup();
+    assert!(!crate::is_of_another_cluster(&backup, &with_unreadable_root(rig.catalogue.clone())));
+    rig.lead_on(Contents::new(), 1, Config { seed: 77, ..config() });
+    rig.act(|_| ());
+    assert!(!crate::is_of_another_cluster(&backup, &rig.catalogue));
+    assert!(crate::is_of_another_cluster(&rig.catalogue, &backup));
+}

@@ -26,8 +26,7 @@ fn with_every_kind_of_record() -> Rig {
 
 #[test]
 fn whichever_record_is_unreadable_it_is_reported_and_no_result_is_lost() {
-    let names = with_every_kind_of_record().catalogue.into_keys();
-    for name in names.filter(|name| !name.starts_with("cluster/")) {
+    for name in with_every_kind_of_record().catalogue.into_keys() {
         let mut rig = with_every_kind_of_record();
         let sound = rig.catalogue.insert(name.clone(), "{\"id\":".into()).unwrap();
         rig.restart();
