@@ -14,8 +14,10 @@ use crate::disk::{Disk, File};
 use crate::extent::damaged;
 use crate::{BlobId, Extent};
 
-/// The last byte of a pack: an ASCII digit, after three letters that every version of the format keeps.
+/// The last byte of a pack: an ASCII digit, after three letters that every version of the format keeps. No checksum
+/// covers it, so only digits with an odd number of set bits are used, and one flipped bit never makes another version.
 pub(crate) const VERSION: u8 = b'1';
+const _: () = assert!(VERSION.count_ones() % 2 == 1);
 const MAGIC: &[u8; 4] = &[b'P', b'H', b'P', VERSION];
 const FOOTER_BYTES: u64 = 16;
 /// Write-back is started after each this many bytes, so that the disk works while the draft is still growing.
@@ -49,13 +51,14 @@ impl PackId {
         (MAGIC.starts_with(&letters) && version.is_ascii_digit()).then_some(version)
     }
 
-    /// Whether the file is certainly in this build's format. No checksum covers the magic, so one flipped bit in it is
-    /// allowed for, unless that makes it name another version.
+    /// Whether the file is certainly in this build's format. One flipped bit in the magic is allowed for. If it is in
+    /// the version, the file might be a damaged pack of another format, so its table must also pass this one's checks.
     pub fn has_this_format(self, disk: &dyn Disk) -> bool {
-        let flipped_bits = |magic| (u32::from_le_bytes(magic) ^ u32::from_le_bytes(*MAGIC)).count_ones();
-        match self.version(disk) {
-            Some(version) => version == VERSION,
-            None => self.magic(disk).is_some_and(|magic| flipped_bits(magic) == 1),
+        let Some(magic) = self.magic(disk) else { return false };
+        match (u32::from_le_bytes(magic) ^ u32::from_le_bytes(*MAGIC)).count_ones() {
+            0 => true,
+            1 => self.version(disk).is_none() || self.read_table_ending_in(&magic, disk).is_ok(),
+            _ => false,
         }
     }
 
@@ -68,13 +71,17 @@ impl PackId {
 
     /// Reads and checks the table at the end of the pack's file.
     pub fn read_table(self, disk: &dyn Disk) -> io::Result<Table> {
+        self.read_table_ending_in(MAGIC, disk)
+    }
+
+    fn read_table_ending_in(self, magic: &[u8; 4], disk: &dyn Disk) -> io::Result<Table> {
         let file = disk.open(&self.file())?;
         let table_end = file.size()?.checked_sub(FOOTER_BYTES).ok_or(damaged("the file is too short"))?;
         let mut footer = [0; FOOTER_BYTES as usize];
         file.read_at(table_end, &mut footer)?;
         let size = u64::from_le_bytes(footer[..8].try_into().expect("eight bytes"));
         let checksum = u32::from_le_bytes(footer[8..12].try_into().expect("four bytes"));
-        let offset = table_end.checked_sub(size).filter(|_| footer.ends_with(MAGIC));
+        let offset = table_end.checked_sub(size).filter(|_| footer.ends_with(magic));
         let offset = offset.ok_or(damaged("the footer is not a pack's"))?;
 
         let table = postcard::from_bytes::<Table>(&Extent { offset, size, checksum }.read(&*file)?).ok();

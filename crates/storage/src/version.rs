@@ -30,7 +30,7 @@ pub(crate) fn open_values(disk: &dyn Disk) -> Result<Values> {
 }
 
 /// Fails if a pack is of another version. No checksum covers a pack's version, so a single pack whose version
-/// is one bit away from this build's is let through: the store leaves it unused, and its blobs are repaired.
+/// is one bit away from this build's is let through: the store does not use it, and its blobs are repaired.
 fn check_packs(disk: &dyn Disk) -> Result<()> {
     let mut suspects = 0;
     for pack in disk.list()?.iter().filter_map(|name| PackId::of_file(name)) {

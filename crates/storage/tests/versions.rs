@@ -78,16 +78,19 @@ async fn packs_of_another_version_are_refused_untouched() {
 async fn a_flipped_bit_in_the_version_of_a_pack_does_not_stop_the_node_and_what_may_be_another_version_is_kept()
  {
     let flipped = (0..32).map(|bit| (u32::from_le_bytes(*b"PHP1") ^ 1 << bit).to_le_bytes());
-    for magic in flipped.chain([*b"ZIP!"]) {
+    for (magic, has_our_table) in flipped.chain([*b"ZIP!"]).flat_map(|magic| [(magic, true), (magic, false)])
+    {
         let disk = used_disk().await;
-        end_with(&disk, PACKS[1], &magic);
+        let wrong_checksum = if has_our_table { &b""[..] } else { b"????" };
+        end_with(&disk, PACKS[1], &[wrong_checksum, &magic].concat());
         let before = files(&disk)[PACKS[1]].clone();
         let store = open(&disk).await.unwrap();
         assert_eq!(store.get(blob(1)).await, Err(Error::Missing(blob(1))));
         put(&store, blob(1)).await;
         assert!(open(&disk).await.unwrap().get(blob(1)).await.is_ok());
         store.retain(|_, _| false).await.unwrap();
-        let may_be_another_format = matches!(&magic, b"PHP0" | b"PHP3" | b"PHP5" | b"PHP9" | b"ZIP!");
+        let ends_in_another_digit = matches!(&magic, b"PHP0" | b"PHP3" | b"PHP5" | b"PHP9");
+        let may_be_another_format = &magic == b"ZIP!" || (ends_in_another_digit && !has_our_table);
         assert_eq!(files(&disk).get(PACKS[1]), may_be_another_format.then_some(&before), "{magic:?}");
     }
 }

@@ -20,6 +20,11 @@ fn every_promise_holds_through_storms_of_faults() {
 }
 
 #[test]
+fn a_pack_with_a_flipped_bit_in_its_version_is_not_left_behind() {
+    storm(8399).unwrap();
+}
+
+#[test]
 fn a_starved_host_evicts_nobody_and_interrupts_no_job() {
     let setbacks: Vec<_> = (0..20).into_par_iter().map(|seed| setbacks_when_starved(seed).unwrap()).collect();
     assert_eq!(setbacks, [0; 20]);
