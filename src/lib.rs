@@ -133,7 +133,9 @@ pub fn main(algorithms: Registry) -> ExitCode {
     let outcome = runtime.block_on(run(cli, algorithms, &console));
     // Nothing that is still running matters, and a blocked disk must not hold up the exit.
     runtime.shutdown_background();
-    outcome.map_or_else(|error| console.fail(&error), |()| ExitCode::SUCCESS)
+    outcome
+        .inspect_err(daemon::logging::tell_starter)
+        .map_or_else(|error| console.fail(&error), |()| ExitCode::SUCCESS)
 }
 
 async fn run(Cli { command, target, .. }: Cli, algorithms: Registry, console: &Console) -> Result<()> {

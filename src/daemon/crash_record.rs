@@ -13,8 +13,14 @@ use libc::c_int;
 
 const ABORTED: &str = "aborted";
 
-/// The signals of a crash. A panic and a failed allocation both end in `SIGABRT`.
-const FATAL_SIGNALS: [c_int; 5] = [libc::SIGABRT, libc::SIGSEGV, libc::SIGBUS, libc::SIGILL, libc::SIGFPE];
+/// The signals of a crash, and what the log says of each. A panic and a failed allocation both end in `SIGABRT`.
+const FATAL_SIGNALS: [(c_int, &str); 5] = [
+    (libc::SIGABRT, "fatal: SIGABRT; a panic or a failed allocation is described above\n"),
+    (libc::SIGSEGV, "fatal: SIGSEGV, from a stack overflow or a bad address\n"),
+    (libc::SIGBUS, "fatal: SIGBUS, from memory or a mapped file that cannot be read\n"),
+    (libc::SIGILL, "fatal: SIGILL; this processor may lack an instruction that the build uses\n"),
+    (libc::SIGFPE, "fatal: SIGFPE, from an arithmetic fault\n"),
+];
 
 /// The record's descriptor, for the signal handler.
 static RECORD: AtomicI32 = AtomicI32::new(-1);
@@ -29,8 +35,8 @@ pub fn open(dir: &Path) -> Option<String> {
         phantom_runtime::private::file_options().write(true).create(true).truncate(true).open(&path);
     if let Ok(file) = created.and_then(|mut file| writeln!(file, "{kills}").map(|()| file)) {
         RECORD.store(file.into_raw_fd(), Relaxed);
-        FATAL_SIGNALS.into_iter().for_each(mark_on_signal);
     }
+    FATAL_SIGNALS.into_iter().for_each(|(signal, _)| mark_on_signal(signal));
     crash.map(String::from)
 }
 
@@ -59,9 +65,12 @@ fn memory_kills() -> String {
 
 fn mark_on_signal(signal: c_int) {
     extern "C" fn mark_and_die(signal: c_int) {
-        // SAFETY: both calls are allowed in a signal handler, and the descriptor is never closed.
+        let reason =
+            FATAL_SIGNALS.iter().find(|(fatal, _)| *fatal == signal).map_or("", |(_, reason)| reason);
+        // SAFETY: these calls are allowed in a signal handler, and neither descriptor is ever closed.
         unsafe {
             libc::write(RECORD.load(Relaxed), ABORTED.as_ptr().cast(), ABORTED.len());
+            libc::write(libc::STDERR_FILENO, reason.as_ptr().cast(), reason.len());
             libc::raise(signal);
         }
     }

@@ -1,10 +1,12 @@
 //! A log file that cannot fill its disk.
 //!
-//! A full log is copied to `NAME.1` and then emptied. Renaming it would be cheaper, but a local cluster's processes
-//! also have it open as their stderr, and a panic's message must land in the current log.
+//! A full log is copied to `NAME.1` and then emptied. Renaming it would be cheaper, but the process
+//! also has it open as its stderr, and a panic's message must land in the current log.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::fd::{AsFd, AsRawFd};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 pub struct LogFile {
@@ -16,6 +18,19 @@ pub struct LogFile {
 impl LogFile {
     pub fn open(path: &Path, most_bytes: u64) -> anyhow::Result<Self> {
         Ok(Self { file: crate::files::append_privately(path)?, path: path.to_owned(), most_bytes })
+    }
+
+    /// Makes this file the process's stderr, and returns the former one unless that was this file already. A panic, a
+    /// failed allocation and a fatal signal all say why only there.
+    pub fn replace_stderr(&self) -> io::Result<Option<File>> {
+        let former = File::from(io::stderr().as_fd().try_clone_to_owned()?);
+        let identity = |file: &File| file.metadata().map(|metadata| (metadata.dev(), metadata.ino()));
+        let is_another = identity(&former)? != identity(&self.file)?;
+        // SAFETY: both descriptors are open, and stderr is replaced in one step, so it is never closed.
+        if unsafe { libc::dup2(self.file.as_raw_fd(), libc::STDERR_FILENO) } < 0 {
+            return Err(io::Error::last_os_error());
+        }
+        Ok(is_another.then_some(former))
     }
 
     fn rotate_if_full(&self) -> io::Result<()> {

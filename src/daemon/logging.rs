@@ -1,7 +1,9 @@
 //! Structured logs.
 
+use std::fs::File;
+use std::io::Write;
 use std::path::PathBuf;
-use std::sync::Mutex;
+use std::sync::{Mutex, OnceLock};
 
 use anyhow::{Context, Result};
 use tracing::Level;
@@ -12,6 +14,16 @@ use tracing_subscriber::prelude::*;
 use super::log_file::LogFile;
 
 const LOG_BYTES: u64 = 16 << 20;
+
+/// Where stderr led before the log file took its place.
+static FORMER_STDERR: OnceLock<File> = OnceLock::new();
+
+/// Tells whoever started this process why it ends, since its stderr may now be the log file.
+pub fn tell_starter(error: &anyhow::Error) {
+    if let Some(mut stderr) = FORMER_STDERR.get() {
+        let _ = writeln!(stderr, "error: {error:#}");
+    }
+}
 
 #[derive(clap::Args)]
 #[group(id = "logging")]
@@ -33,8 +45,12 @@ impl Args {
         let writer = match &self.log_file {
             None => BoxMakeWriter::new(std::io::stderr),
             Some(path) => {
-                let file = LogFile::open(path, LOG_BYTES).map(Mutex::new);
-                BoxMakeWriter::new(file.with_context(|| format!("cannot write to {}", path.display()))?)
+                let unusable = || format!("cannot write to {}", path.display());
+                let file = LogFile::open(path, LOG_BYTES).with_context(unusable)?;
+                if let Some(stderr) = file.replace_stderr().with_context(unusable)? {
+                    FORMER_STDERR.get_or_init(|| stderr);
+                }
+                BoxMakeWriter::new(Mutex::new(file))
             }
         };
         // A full disk or a closed pipe must not take the process down with its log.

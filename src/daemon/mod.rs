@@ -9,7 +9,7 @@ pub mod coordinator;
 mod crash_record;
 pub mod host;
 mod log_file;
-mod logging;
+pub mod logging;
 pub mod node;
 pub mod pid_file;
 

@@ -11,6 +11,11 @@ use crate::samples::Sample;
 /// Signals a node while the job `endless` runs, starts it again, and returns the job's state after that.
 fn strike(fixture: &Fixture, node: usize, signal: &str) -> Result<String> {
     fixture.await_job("endless", |job| job.state == "running")?;
+    restart(fixture, node, signal)?;
+    Ok(fixture.job("endless")?.state)
+}
+
+fn restart(fixture: &Fixture, node: usize, signal: &str) -> Result<()> {
     let victim = fixture.cluster.status()?.nodes.remove(node);
     victim.signal(signal)?;
     eventually(|| (!victim.is_alive()).then_some(()).context("it is still alive"))?;
@@ -19,8 +24,7 @@ fn strike(fixture: &Fixture, node: usize, signal: &str) -> Result<String> {
     eventually(|| {
         let successor = fixture.cluster.status()?.nodes.remove(node);
         (successor.pid != victim.pid && successor.state == "up").then_some(()).context("it is not back")
-    })?;
-    Ok(fixture.job("endless")?.state)
+    })
 }
 
 #[test]
@@ -38,4 +42,21 @@ fn a_job_outlasts_any_number_of_kills_but_fails_at_the_third_crash() -> Result<(
     let reason = fixture.job("endless")?.error.unwrap_or_default();
     ensure!(reason.contains("crashed nodes 3 times") && reason.contains("aborted"), "{reason}");
     fixture.check("g", &sample.reference(), &[json!({"algorithm": "cc"})], "")
+}
+
+#[test]
+fn a_node_says_in_its_log_file_why_it_ended_wherever_its_stderr_leads() -> Result<()> {
+    let fixture = Fixture::start("--nodes 2 --threads 1")?;
+    let log = || std::fs::read_to_string(fixture.cluster.dir().join("logs/node-0.log"));
+    // After the first round, the node is one whose stderr leads nowhere.
+    for signal in ["KILL", "SEGV", "ABRT"] {
+        restart(&fixture, 0, signal)?;
+        ensure!(signal == "KILL" || log()?.contains(&format!("fatal: SIG{signal}")), "{}", log()?);
+    }
+
+    // A second process cannot have the same folder, and says so in both places.
+    let command = fixture.cluster.status()?.nodes.remove(0).command;
+    let stderr = String::from_utf8(Command::new(&command[0]).args(&command[1..]).output()?.stderr)?;
+    ensure!(stderr.contains("cannot take") && log()?.contains("cannot take"), "{stderr}");
+    Ok(())
 }
