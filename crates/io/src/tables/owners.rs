@@ -13,7 +13,7 @@ use phantom_runtime::private;
 use crate::tables::output::files_in;
 use crate::tables::{Error, s3};
 
-const MARK_PREFIX: &str = ".owner-";
+pub(super) const MARK_PREFIX: &str = ".owner-";
 
 /// Held while a folder is given to a user. Only the leader does that, so two users cannot both be first.
 static CLAIMING: Mutex<()> = Mutex::new(());

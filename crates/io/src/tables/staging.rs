@@ -24,7 +24,7 @@ use crate::tables::file::File;
 use crate::tables::output::{
     RESULT_FILE, SUCCESS_FILE, exported_part, files_in, is_draft, is_table, remove, version_and_shard,
 };
-use crate::tables::{Error, parquet, s3};
+use crate::tables::{Error, owners, parquet, s3};
 
 const STAGED_PREFIX: &str = ".staged-";
 
@@ -184,7 +184,7 @@ impl Folder {
                 let reason = "Phantom did not write this, and it would be read as part of the table; \
                               move it, or choose another folder";
                 return Err(Error::at(file, reason));
-            } else {
+            } else if !name.starts_with(owners::MARK_PREFIX) {
                 has_others = true;
             }
         }
