@@ -140,12 +140,14 @@ fn an_unreadable_root_deletes_nothing_unasked_even_if_the_catalogue_is_also_old(
 #[test]
 fn an_unreadable_root_gives_out_no_id_again() {
     let (mut rig, _) = job_done_since_backup();
-    rig.act(|cluster| cluster.remove_job(JobId(1))).unwrap();
+    // A million jobs have been removed since, and have left no record.
+    rig.act(|cluster| cluster.tables.root.draw_ids(1_000_000, &mut cluster.cx));
+    let last = JobId(rig.root()["jobs"].as_u64().unwrap());
     let in_2027 = Config { started_at: 1_800_000_000_000, ..config() };
     rig.lead_on(with_unreadable_root(rig.catalogue.clone()), 2, in_2027);
     rig.rejoin(0..4);
     rig.submit(vec![lone(0, "a")]);
-    assert!(rig.cluster.job_statuses().iter().map(|job| job.id).max() > Some(JobId(1)));
+    assert!(rig.cluster.job_statuses().iter().map(|job| job.id).max() > Some(last));
 }
 
 #[test]
