@@ -55,3 +55,31 @@ bounded, at 10,000 rows and 4 MiB.
 
 No directory says which shard has a vertex. Each step of a path therefore asks every node, and so does naming a component
 by its string id. Both would be one request with a stored directory.
+
+## Whose a folder is
+
+In a shared root, one user could remove another's table by exporting a failed job of the same name, or put a table of their own in
+its place, with a valid `_SUCCESS`.
+
+| option | |
+|---|---|
+| The user's name in each file's footer | It protects only tables that exist. Anyone could still write tomorrow's folder, or one that a failed job has emptied |
+| Users write only in `ROOT/<user>/` | It needs no state, but refuses ordinary destinations, and teams cannot share one |
+| Owners in the catalogue | They would outlive the folders, and go back with a restore |
+| **An empty `.owner-USER` in each folder directly in a root** | It covers all that is below, goes with the folder, and needs only a listing on S3. A name can be taken by whoever comes first, unless the operator has reserved it |
+
+## The deposed leader that never came back
+
+Once in 368 faults, a leader that was deposed during an export did not return as a standby, and its log ended at "no longer
+leading". The first guess was that stepping down had blocked on a lock. It had not: the process had aborted.
+
+The exporter ended its export when it found the term over, and left the attempt running. If a session then handed in one more
+"file staged", the state machine found an attempt without its export, and panicked. The message went to stderr, which need not be
+the log file. With 2,000 small tables, six nodes, `--failure-timeout 3s` and a freeze of about 2 s, the leader died in 37 of 63 freezes.
+Ending an export now stops its attempts in the same step, and it died in none of 50. Stepping down no longer takes the state's lock
+either, and `--log-file` takes the place of stderr.
+
+## Ids in pandas
+
+pandas reads a column of integers that has a NULL as floats, which rounds ids above 2⁵³. Converting in `to_pandas()` would have mended
+only that call, and most results are read with `read_parquet`. So the files themselves carry pandas' own metadata, which names `Int64`.
