@@ -86,7 +86,7 @@ impl Engine {
     /// Runs `work` on each of the node's shards, in parallel.
     pub fn for_each_shard<R: Send>(&mut self, work: impl Fn(Shard) -> R + Sync) -> Vec<R> {
         // SAFETY: `&mut self` shows that no vertex of the pass is lent.
-        unsafe { Shard::map(&self.context, work) }
+        unsafe { Shard::map(&self.context, 0..self.context.layout.numbering.sizes().len(), work) }
     }
 
     /// Whether work on vertices and barriers are being skipped, on the way to a checkpoint.

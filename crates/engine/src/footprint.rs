@@ -5,7 +5,7 @@ use std::ops::{Add, Mul};
 use phantom_format::pass::Copies;
 use phantom_layout::Census;
 
-use crate::checkpoint::HISTORY_BYTES;
+use crate::checkpoint::{HISTORY_BYTES, WAVES};
 
 /// The bytes that a row of output takes until its part is packed.
 const UNPACKED_ROW: u64 = 8;
@@ -181,7 +181,8 @@ impl Footprint {
         let row = needs.row_bytes as u64;
         let outputs = census.vertices
             * (UNPACKED_ROW + row + WAITING_OUTPUTS.min(row * (jobs as u64).saturating_sub(1)));
-        let checkpoint = needs.state.saved(census);
+        // Of a checkpoint, one wave is being compressed while another is on its way.
+        let checkpoint = needs.state.saved(census) * 3 / WAVES as u64;
         Self {
             state: needs.state.on(census, copies) + confinement,
             scratch: census.vertices * needs.scratch_bytes as u64,

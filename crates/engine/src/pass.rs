@@ -8,6 +8,7 @@ use phantom_format::pass::{Copies, PassReport};
 use phantom_layout::{Census, Layout};
 use phantom_runtime::Workers;
 use phantom_transport::Exchange;
+use tokio::sync::mpsc;
 
 /// What one node needs to take part in a pass.
 pub struct Pass {
@@ -23,8 +24,8 @@ pub struct Pass {
     pub budget: Budget,
     /// How often to save.
     pub cadence: Cadence,
-    /// A checkpoint of the same jobs to start from, one part for each of its shards.
-    pub resume: Option<Vec<Bytes>>,
+    /// Whether it starts from a checkpoint of the same jobs, which its keeper has.
+    pub resumes: bool,
     /// Who is told of progress, and given answers and checkpoints.
     pub keeper: Arc<dyn Keeper>,
 }
@@ -79,7 +80,11 @@ pub trait Keeper: Send + Sync {
     /// The future ends when the output no longer takes memory; the engine may drop it sooner.
     fn answer(&self, job: usize, answer: Result<Answer, String>) -> BoxFuture<'static, ()>;
 
-    /// Starts storing the state after a superstep, one part for each of the node's shards, in the background. The
-    /// future ends when the parts are on two machines or that has failed; the engine may drop it sooner.
-    fn checkpoint(&self, superstep: u64, parts: Vec<Bytes>) -> BoxFuture<'static, ()>;
+    /// Starts storing the state after a superstep in the background. One part comes for each of the node's shards, in
+    /// order, and the pass waits until the last has been taken or the receiver is dropped. If fewer come, the checkpoint is
+    /// void. The future ends when the parts are on two machines or that has failed; the engine may drop it sooner.
+    fn checkpoint(&self, superstep: u64, parts: mpsc::Receiver<Bytes>) -> BoxFuture<'static, ()>;
+
+    /// Reads the part that the checkpoint to resume from has for one of the node's shards.
+    fn saved_part(&self, position: usize) -> BoxFuture<'_, Bytes>;
 }

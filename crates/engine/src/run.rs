@@ -61,8 +61,8 @@ impl Runner {
         let checkpoints = Checkpoints::new(pass.keeper.clone(), pass.cadence);
         let context = Context::new(pass.layout, pass.workers);
         let mut engine = Engine::new(context, Some(driver), checkpoints, pass.copies);
-        if let Some(parts) = pass.resume {
-            engine.checkpoints.resume(parts, &engine.context, &mut engine.channel).await?;
+        if pass.resumes {
+            engine.checkpoints.resume(&engine.context, &mut engine.channel).await?;
         }
         Ok(Self { engine, keeper: pass.keeper, budget: pass.budget })
     }

@@ -24,13 +24,19 @@ pub(crate) struct Shard<'a> {
 }
 
 impl<'a> Shard<'a> {
-    /// Runs `work` on each shard in parallel.
+    /// Runs `work` on the shards at some positions, in parallel.
     ///
     /// # Safety
     /// No vertex of the pass may be lent meanwhile.
-    pub unsafe fn map<R: Send>(context: &'a Context, work: impl Fn(Self) -> R + Sync) -> Vec<R> {
-        let sizes = context.layout.numbering.sizes().enumerate();
-        context.workers.map(sizes, |(position, len)| work(Self { context, position, len }))
+    pub unsafe fn map<R: Send>(
+        context: &'a Context,
+        positions: Range<usize>,
+        work: impl Fn(Self) -> R + Sync,
+    ) -> Vec<R> {
+        let numbering = &context.layout.numbering;
+        context
+            .workers
+            .map(positions, |position| work(Self { context, position, len: numbering.shard_size(position) }))
     }
 
     /// Its vertices, in index order.

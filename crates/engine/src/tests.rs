@@ -11,6 +11,7 @@ use phantom_format::graph::{Part, Values, build_shards};
 use phantom_harness::fuzz::fuzz;
 use phantom_layout::{Assignment, Layout, Mirroring};
 use phantom_runtime::Workers;
+use tokio::sync::mpsc;
 
 use crate::checkpoint::{Persist, refill};
 use crate::*;
@@ -20,7 +21,8 @@ const VERTICES: i64 = 100;
 /// Keeps every checkpoint, and the distinct counts in each output.
 #[derive(Default)]
 struct Saved {
-    checkpoints: Mutex<Vec<Vec<Bytes>>>,
+    resume: Option<Vec<Bytes>>,
+    checkpoints: Arc<Mutex<Vec<Vec<Bytes>>>>,
     answers: Mutex<Vec<Result<Vec<u32>, String>>>,
 }
 
@@ -41,14 +43,22 @@ impl Keeper for Saved {
         async {}.boxed()
     }
 
-    fn checkpoint(&self, _: u64, parts: Vec<Bytes>) -> BoxFuture<'static, ()> {
-        self.checkpoints.lock().push(parts);
-        async {}.boxed()
+    fn checkpoint(&self, _: u64, mut parts: mpsc::Receiver<Bytes>) -> BoxFuture<'static, ()> {
+        let checkpoints = self.checkpoints.clone();
+        let keep = async move {
+            let only_part = parts.recv().await;
+            checkpoints.lock().push(Vec::from_iter(only_part));
+        };
+        tokio::spawn(keep).map(drop).boxed()
+    }
+
+    fn saved_part(&self, position: usize) -> BoxFuture<'_, Bytes> {
+        async move { self.resume.as_ref().unwrap()[position].clone() }.boxed()
     }
 }
 
 /// One node with one shard of a ring, in which each vertex points at the next.
-async fn ring(cadence: Cadence, resume: Option<Vec<Bytes>>, saved: &Arc<Saved>) -> Result<Runner, Stop> {
+async fn ring(cadence: Cadence, saved: &Arc<Saved>) -> Result<Runner, Stop> {
     let shards = build_shards(&[], &Vec::from_iter((0..VERTICES).map(|v| (v, (v + 1) % VERTICES))), 1);
     let assignment = Assignment { ranks: vec![0], sizes: vec![VERTICES as u32], nodes: 1 };
     let workers = Workers::inline();
@@ -60,7 +70,7 @@ async fn ring(cadence: Cadence, resume: Option<Vec<Bytes>>, saved: &Arc<Saved>) 
         workers,
         copies: Copies::Stored,
         cadence,
-        resume,
+        resumes: saved.resume.is_some(),
         keeper: saved.clone(),
     };
     Runner::join(pass).await
@@ -98,8 +108,8 @@ async fn run(
     cadence: Cadence,
     resume: Option<Vec<Bytes>>,
 ) -> Result<(Vec<u32>, Vec<Vec<Bytes>>), Stop> {
-    let saved = Arc::default();
-    let mut runner = ring(cadence, resume, &saved).await?;
+    let saved = Arc::new(Saved { resume, ..Saved::default() });
+    let mut runner = ring(cadence, &saved).await?;
     let jobs = whole_graph(&mut runner);
     runner.run(program, jobs, 0).await?;
     let answer = saved.answers.lock().remove(0).unwrap();
@@ -320,7 +330,7 @@ async fn containers(graph: &mut Graph, is_empty: bool) -> Result<Vec<Touch>> {
 
 /// A graph that the test drives by hand.
 async fn plain_graph() -> Graph {
-    let mut runner = ring(Cadence::Adaptive, None, &Arc::default()).await.unwrap();
+    let mut runner = ring(Cadence::Adaptive, &Arc::default()).await.unwrap();
     let jobs = whole_graph(&mut runner);
     runner.into_graph(jobs, 0)
 }

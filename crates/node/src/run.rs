@@ -95,11 +95,6 @@ impl Run {
         order
     }
 
-    /// Reads the part that an object has for each routed shard.
-    pub async fn fetch_parts(&self, object: Object, routes: Routes) -> Result<Vec<Bytes>, Fault> {
-        self.fetch(routes.iter().map(|route| (object.blob(route.shard, 0), route)).collect()).await
-    }
-
     /// Stores each object's part for each routed shard, and returns once all are fsynced at all their replicas.
     pub async fn store(&self, objects: &[(Object, Vec<Bytes>)], routes: Routes) -> Result<(), Fault> {
         let upload = self.upload();

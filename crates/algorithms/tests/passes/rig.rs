@@ -17,6 +17,7 @@ use phantom_layout::{Assignment, Census, Layout, Mirroring};
 use phantom_reference::{Cell, Graph, Value, solve};
 use phantom_runtime::Workers;
 use phantom_transport::{MeshConfig, Routing, loopback_with};
+use tokio::sync::mpsc;
 
 const SHARDS: u32 = 12;
 
@@ -71,6 +72,7 @@ pub struct Outcome {
 struct Recorder {
     shards: Vec<usize>,
     saved: Arc<Mutex<Saved>>,
+    resume: Vec<Bytes>,
     withdrawal: Withdrawal,
     superstep: AtomicU64,
     /// In this attempt or an earlier one.
@@ -93,12 +95,22 @@ impl Keeper for Recorder {
         Box::pin(async {})
     }
 
-    fn checkpoint(&self, superstep: u64, parts: Vec<Bytes>) -> BoxFuture<'static, ()> {
-        let mut saved = self.saved.lock();
-        let checkpoint = saved.entry(superstep).or_default();
-        checkpoint.parts.extend(self.shards.iter().copied().zip(parts));
-        checkpoint.answered = self.answered.load(Relaxed);
-        Box::pin(async {})
+    fn checkpoint(&self, superstep: u64, mut parts: mpsc::Receiver<Bytes>) -> BoxFuture<'static, ()> {
+        let saved = self.saved.clone();
+        let shards = self.shards.clone();
+        saved.lock().entry(superstep).or_default().answered = self.answered.load(Relaxed);
+        let keep = async move {
+            for shard in shards {
+                let Some(part) = parts.recv().await else { return };
+                saved.lock().entry(superstep).or_default().parts.insert(shard, part);
+            }
+        };
+        let kept = tokio::spawn(keep);
+        Box::pin(async { kept.await.expect("keeping a part does not panic") })
+    }
+
+    fn saved_part(&self, position: usize) -> BoxFuture<'_, Bytes> {
+        Box::pin(async move { self.resume[position].clone() })
     }
 }
 
@@ -170,6 +182,10 @@ impl Rig {
             let recorder = Arc::new(Recorder {
                 shards: node.shards.clone(),
                 saved: saved.clone(),
+                resume: resume
+                    .iter()
+                    .flat_map(|it| node.shards.iter().map(|shard| it.parts[shard].clone()))
+                    .collect(),
                 withdrawal: if exchange.rank() == 0 { self.withdrawal } else { Withdrawal::default() },
                 superstep: AtomicU64::new(0),
                 answered: AtomicU64::new(resume.map_or(0, |checkpoint| checkpoint.answered)),
@@ -182,7 +198,7 @@ impl Rig {
                 copies: self.shape.copies,
                 budget,
                 cadence,
-                resume: resume.map(|it| node.shards.iter().map(|shard| it.parts[shard].clone()).collect()),
+                resumes: resume.is_some(),
                 keeper: recorder.clone(),
             };
             let inputs = jobs.iter().map(|job| self.input(node, job)).collect();

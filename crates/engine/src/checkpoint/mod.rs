@@ -14,12 +14,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytemuck::Pod;
-use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use self::history::{Cursor, History};
+pub(crate) use self::parts::WAVES;
 #[cfg(test)]
 pub(crate) use self::persist::refill;
 pub(crate) use self::persist::{Containers, Persist, take};
@@ -74,10 +75,7 @@ pub(crate) struct Checkpoints {
 
 enum Mode {
     Live,
-    Replaying {
-        parts: Vec<Bytes>,
-        cursor: Cursor,
-    },
+    Replaying(Cursor),
     /// A replay that never ends, in which every barrier answers as it would on the empty graph.
     Rehearsing,
 }
@@ -87,15 +85,11 @@ impl Checkpoints {
         Self { keeper: Some(keeper), cadence, mode: Mode::Live, ..Self::rehearsal() }
     }
 
-    /// Starts a replay up to the checkpoint that has these parts.
-    pub async fn resume(
-        &mut self,
-        parts: Vec<Bytes>,
-        context: &Context,
-        channel: &mut Channel,
-    ) -> Result<(), Stop> {
-        self.history = History::from_bytes(parts::share_history(&parts, context, channel).await?);
-        self.mode = Mode::Replaying { parts, cursor: Cursor::default() };
+    /// Starts a replay up to the checkpoint that the keeper has.
+    pub async fn resume(&mut self, context: &Context, channel: &mut Channel) -> Result<(), Stop> {
+        let keeper = self.keeper.as_deref().expect("a rehearsal does not resume");
+        self.history = History::from_bytes(parts::share_history(keeper, context, channel).await?);
+        self.mode = Mode::Replaying(Cursor::default());
         Ok(())
     }
 
@@ -144,7 +138,7 @@ impl Checkpoints {
     fn next_entry<'a>(&'a mut self, empty: &'a [u8]) -> Result<Option<&'a [u8]>, Stop> {
         match &mut self.mode {
             Mode::Live => Ok(None),
-            Mode::Replaying { cursor, .. } => {
+            Mode::Replaying(cursor) => {
                 let entry = self.history.next(cursor).filter(|entry| entry.len() == empty.len());
                 entry.map(Some).ok_or(Stop::ForeignCheckpoint)
             }
@@ -159,7 +153,7 @@ impl Checkpoints {
     /// Starts a loop and gives its number. A replay changes `state` to that of the loop's last round.
     pub fn start_loop(&mut self, state: &mut [u8]) -> Result<u64, Stop> {
         let offset = match &self.mode {
-            Mode::Replaying { cursor, .. } => cursor.offset,
+            Mode::Replaying(cursor) => cursor.offset,
             _ => self.history.bytes().len(),
         };
         match self.next_entry(state)?.map(Vec::from) {
@@ -179,7 +173,7 @@ impl Checkpoints {
         match self.mode {
             Mode::Live => self.history.replace_from(self.loops[depth].1, state),
             // The history has only the last round of each loop.
-            Mode::Replaying { .. } => return Err(Stop::ForeignCheckpoint),
+            Mode::Replaying(_) => return Err(Stop::ForeignCheckpoint),
             Mode::Rehearsing => {}
         }
         Ok(())
@@ -216,10 +210,11 @@ impl Checkpoints {
         context: &Context,
         containers: &Containers,
     ) -> Result<bool, Stop> {
-        if let Mode::Replaying { parts, cursor } = &self.mode
+        let Some(keeper) = &self.keeper else { return Ok(false) };
+        if let Mode::Replaying(cursor) = &self.mode
             && self.history.ends_at(cursor)
         {
-            parts::restore(superstep, parts, context, containers).ok_or(Stop::ForeignCheckpoint)?;
+            parts::restore(superstep, &**keeper, context, containers).await.ok_or(Stop::ForeignCheckpoint)?;
             self.mode = Mode::Live;
             self.last_superstep = superstep;
         }
@@ -233,13 +228,14 @@ impl Checkpoints {
         if let Some((write, _)) = self.writing.take() {
             write.await;
         }
-        let Some(keeper) = &self.keeper else { return Ok(false) };
         let began = Instant::now();
-        let parts = parts::save(superstep, self.history.bytes(), context, containers);
+        let (out, parts) = mpsc::channel(parts::wave_size(context));
+        let write = keeper.checkpoint(superstep, parts);
+        parts::save(superstep, self.history.bytes(), context, containers, out).await;
         self.saved_at = began;
         self.saved_bytes = self.state_bytes;
         self.due_at = Some(Instant::now() + SHORTEST_INTERVAL.max(began.elapsed() * INTERVAL_PER_STALL));
-        self.writing = Some((keeper.checkpoint(superstep, parts), Instant::now()));
+        self.writing = Some((write, began));
         self.last_superstep = superstep;
         Ok(true)
     }

@@ -1,19 +1,44 @@
 //! The stored form of a checkpoint: one part for each shard, so that any later layout can restore it.
 //!
 //! A part holds the number of the superstep, the pass's history if its shard is the snapshot's first, and then each
-//! container's section.
+//! container's section. Parts are made and read a few at a time, so a checkpoint needs little memory beside the state.
+
+use std::ops::Range;
 
 use bytes::Bytes;
+use futures::future::join_all;
+use tokio::sync::mpsc;
 
 use super::persist::{Containers, read_section, refill, take, write_section};
 use crate::channel::Channel;
 use crate::error::Stop;
 use crate::merge::{Max, Or};
+use crate::pass::Keeper;
 use crate::shard::Shard;
 use crate::vertex::Context;
 
-/// Encodes each of the node's shards. No vertex of the pass may be lent.
-pub(super) fn save(superstep: u64, history: &[u8], context: &Context, containers: &Containers) -> Vec<Bytes> {
+/// A node's shards are saved and restored in this many waves. While one is encoded, the last is on its way.
+pub(crate) const WAVES: usize = 8;
+
+/// How many shards a wave has.
+pub(super) fn wave_size(context: &Context) -> usize {
+    context.layout.numbering.sizes().len().div_ceil(WAVES).max(1)
+}
+
+/// The positions of the shards of each wave.
+fn waves(context: &Context) -> impl Iterator<Item = Range<usize>> {
+    let shards = context.layout.numbering.sizes().len();
+    (0..shards).step_by(wave_size(context)).map(move |first| first..shards.min(first + wave_size(context)))
+}
+
+/// Encodes each of the node's shards, for as long as they are wanted. No vertex of the pass may be lent.
+pub(super) async fn save(
+    superstep: u64,
+    history: &[u8],
+    context: &Context,
+    containers: &Containers,
+    out: mpsc::Sender<Bytes>,
+) {
     let containers = containers.live();
     let save_shard = |shard: Shard| {
         let mut part = Vec::from(superstep.to_ne_bytes());
@@ -24,43 +49,52 @@ pub(super) fn save(superstep: u64, history: &[u8], context: &Context, containers
             container.save(shard, &mut plain);
             write_section(&mut part, &plain);
         }
-        part.into_boxed_slice().into()
+        Bytes::from(part.into_boxed_slice())
     };
-    // SAFETY: the checkpoints are part of the engine, and their owner has borrowed it exclusively.
-    unsafe { Shard::map(context, save_shard) }
+    for wave in waves(context) {
+        // SAFETY: the checkpoints are part of the engine, and their owner has borrowed it exclusively.
+        for part in unsafe { Shard::map(context, wave, save_shard) } {
+            if out.send(part).await.is_err() {
+                return;
+            }
+        }
+    }
 }
 
 /// Refills the containers, unless the parts are not what they would have saved at this superstep.
-pub(super) fn restore(
+pub(super) async fn restore(
     superstep: u64,
-    parts: &[Bytes],
+    keeper: &dyn Keeper,
     context: &Context,
     containers: &Containers,
 ) -> Option<()> {
     let containers = containers.live();
-    let restore_shard = |shard: Shard| {
-        let mut part = &parts.get(shard.position)?[..];
-        take::<u64>(&mut part).filter(|&saved_at| saved_at == superstep)?;
-        read_section(&mut part)?;
-        for container in &containers {
-            refill(&**container, shard, &read_section(&mut part)?)?;
-        }
-        part.is_empty().then_some(())
-    };
-    // SAFETY: as in `save`.
-    let restored = unsafe { Shard::map(context, restore_shard) };
-    (restored.len() == parts.len() && restored.iter().all(Option::is_some)).then_some(())
+    for wave in waves(context) {
+        let parts = join_all(wave.clone().map(|position| keeper.saved_part(position))).await;
+        let restore_shard = |shard: Shard| {
+            let mut part = &parts[shard.position - wave.start][..];
+            take::<u64>(&mut part).filter(|&saved_at| saved_at == superstep)?;
+            read_section(&mut part)?;
+            for container in &containers {
+                refill(&**container, shard, &read_section(&mut part)?)?;
+            }
+            part.is_empty().then_some(())
+        };
+        // SAFETY: as in `save`.
+        unsafe { Shard::map(context, wave.clone(), restore_shard) }.into_iter().collect::<Option<()>>()?;
+    }
+    Some(())
 }
 
 /// Has the node with the history tell it to all others.
 pub(super) async fn share_history(
-    parts: &[Bytes],
+    keeper: &dyn Keeper,
     context: &Context,
     channel: &mut Channel,
 ) -> Result<Vec<u8>, Stop> {
     let read = |part: &Bytes| read_section(&mut part.get(size_of::<u64>()..)?);
     let here = match holds_history(context, 0) {
-        true => parts.first().and_then(read),
+        true => read(&keeper.saved_part(0).await),
         false => Some(Vec::new()),
     };
     const UNREADABLE: u64 = u64::MAX;

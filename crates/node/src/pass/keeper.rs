@@ -8,7 +8,8 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use phantom_engine::{Answer, Keeper};
-use phantom_protocol::{Event, Fault, LaneSet, PassReport};
+use phantom_protocol::{Event, Fault, LaneSet, Pass, PassReport};
+use phantom_storage::Object;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -18,7 +19,7 @@ use super::{Requests, parts};
 use crate::inputs::Lookups;
 use crate::local_graph::LocalGraph;
 use crate::routes::LatestRoutes;
-use crate::run::Run;
+use crate::run::{Routes, Run};
 
 /// Supersteps can take microseconds, and nobody reads progress that fast.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(20);
@@ -28,7 +29,9 @@ pub struct NodeKeeper {
     run: Run,
     routes: LatestRoutes,
     requests: watch::Receiver<Requests>,
-    lookups: Lookups,
+    graph: Arc<LocalGraph>,
+    lookups: Arc<Lookups>,
+    resume: Option<Object>,
     /// When progress is next worth reporting. All members are at the same superstep, so only one does.
     next_progress: Option<Mutex<Instant>>,
     faults: mpsc::Sender<Fault>,
@@ -46,14 +49,14 @@ impl NodeKeeper {
     pub fn start(
         run: &Run,
         graph: &Arc<LocalGraph>,
-        sharing: bool,
+        order: &Pass,
         lookups: Lookups,
         routes: LatestRoutes,
         requests: watch::Receiver<Requests>,
     ) -> (Self, mpsc::Receiver<Fault>) {
         let (faults, first_fault) = mpsc::channel(1);
         let (news, inbox) = mpsc::unbounded_channel();
-        let writer = Writer::new(run.clone(), graph.clone(), sharing, routes.clone(), requests.clone());
+        let writer = Writer::new(run.clone(), graph.clone(), order.sharing, routes.clone(), requests.clone());
         let writer_faults = faults.clone();
         let mut writing = JoinSet::new();
         writing.spawn(async move {
@@ -64,7 +67,9 @@ impl NodeKeeper {
             run: run.clone(),
             routes,
             requests,
-            lookups,
+            graph: graph.clone(),
+            lookups: Arc::new(lookups),
+            resume: order.resume,
             next_progress: (graph.peers.rank == 0).then(|| Mutex::new(Instant::now())),
             faults,
             answered: Mutex::default(),
@@ -114,24 +119,60 @@ impl Keeper for NodeKeeper {
         released.map(drop).boxed()
     }
 
-    fn checkpoint(&self, superstep: u64, states: Vec<Bytes>) -> BoxFuture<'static, ()> {
+    fn checkpoint(&self, superstep: u64, states: mpsc::Receiver<Bytes>) -> BoxFuture<'static, ()> {
         let run = self.run.clone();
         let routes = self.routes.clone();
         let faults = self.faults.clone();
         let answered = *self.answered.lock();
-        let parts = parts::seal(states, &self.lookups, run.node.config.build_id);
-        let checkpoint = [(run.id.checkpoint(superstep), parts)];
+        let lookups = self.lookups.clone();
         let (ended, end) = oneshot::channel::<()>();
         let mut saving = self.saving.lock();
         while saving.try_join_next().is_some() {}
         saving.spawn(async move {
-            match routes.attempt(&run, |routes| run.store(&checkpoint, routes)).await {
-                Ok(((), version)) => run.report(Event::Checkpointed(superstep, answered, version)),
+            // The states come only once, so if the routes change meanwhile this checkpoint is given up.
+            let states = Mutex::new(Some(states));
+            let store = |routes| store_checkpoint(&run, superstep, states.lock().take(), &lookups, routes);
+            match routes.attempt(&run, store).await {
+                Ok((true, version)) => run.report(Event::Checkpointed(superstep, answered, version)),
+                Ok((false, _)) => {}
                 Err(fault) => drop(faults.try_send(fault)),
             }
-            drop(checkpoint);
             drop(ended);
         });
         end.map(drop).boxed()
     }
+
+    fn saved_part(&self, position: usize) -> BoxFuture<'_, Bytes> {
+        let checkpoint = self.resume.expect("the engine asks only if the pass resumes");
+        let read = move |routes| parts::read(&self.run, checkpoint, routes, &self.graph, position);
+        Box::pin(async move {
+            match self.routes.attempt(&self.run, read).await {
+                Ok(((_, state), _)) => state,
+                Err(fault) => {
+                    // The fault ends the pass, and this future with it.
+                    drop(self.faults.try_send(fault));
+                    std::future::pending().await
+                }
+            }
+        })
+    }
+}
+
+/// Stores each shard's state as it comes, and says whether all came.
+async fn store_checkpoint(
+    run: &Run,
+    superstep: u64,
+    states: Option<mpsc::Receiver<Bytes>>,
+    lookups: &Lookups,
+    routes: Routes,
+) -> Result<bool, Fault> {
+    let Some(mut states) = states else { return Ok(false) };
+    let upload = run.upload();
+    for (route, lookup) in routes.iter().zip(lookups.by_shard()) {
+        let Some(state) = states.recv().await else { return Ok(false) };
+        let part = parts::seal(state, lookup, run.node.config.build_id);
+        upload.add(run.id.checkpoint(superstep).blob(route.shard, 0), part, &route.replicas).await?;
+    }
+    upload.finish().await?;
+    Ok(true)
 }

@@ -36,20 +36,21 @@ pub async fn run(
 ) -> Result<Event, Fault> {
     // Opened first: a member whose inputs are slow to read must not look absent to the others.
     let exchange = run.exchange(&graph.peers, Channel::Work);
-    let (lookups, resume) = match order.resume {
+    let lookups = match order.resume {
         Some(checkpoint) => {
-            let (stored, _) = routes.attempt(run, |routes| run.fetch_parts(checkpoint, routes)).await?;
-            let (lookups, states) = parts::open(stored, &graph, &order.jobs, run.node.config.build_id)?;
-            (lookups, Some(states))
+            routes
+                .attempt(run, |routes| parts::read_lookups(run, checkpoint, routes, &graph, &order.jobs))
+                .await?
+                .0
         }
-        None => (look_up(run, &graph, &order, &routes).await?, None),
+        None => look_up(run, &graph, &order, &routes).await?,
     };
     let inputs = lookups.inputs(&order.jobs, &graph);
 
     // Reading the inputs leaves free memory on the heap, which the large arrays of the pass could not reuse.
     run.node.workers.release_memory();
 
-    let (keeper, mut faults) = NodeKeeper::start(run, &graph, order.sharing, lookups, routes, requests);
+    let (keeper, mut faults) = NodeKeeper::start(run, &graph, &order, lookups, routes, requests);
     let keeper = Arc::new(keeper);
     let pass = phantom_engine::Pass {
         layout: graph.layout.clone(),
@@ -58,7 +59,7 @@ pub async fn run(
         copies: order.copies,
         budget: Budget { width: order.width, bytes: order.memory, census: order.census },
         cadence: order.checkpoint_every.map_or(Cadence::Adaptive, Cadence::Every),
-        resume,
+        resumes: order.resume.is_some(),
         keeper: keeper.clone(),
     };
     let cost = tokio::select! {
