@@ -19,6 +19,18 @@ pub const MAX_EXPORT_REQUEST_BYTES: usize = 512 << 10;
 /// The most columns in an exported table.
 pub const MAX_EXPORT_COLUMNS: usize = 2000;
 
+/// The most bytes in an export's destination. That is the longest key in S3.
+pub const MAX_DESTINATION_BYTES: usize = 1024;
+
+/// The most bytes in the paths, labels and column names of an export's tables. Every node is sent all of them.
+pub const MAX_EXPORT_PLAN_BYTES: usize = 8 << 20;
+
+/// The most parts that an export reads: its results times their snapshot's shards. The leader keeps track of each.
+pub const MAX_EXPORT_PARTS: usize = 2 << 20;
+
+/// The most chunks of vertex columns that a result's manifest lists.
+pub const MAX_MANIFEST_CHUNKS: usize = 250_000;
+
 /// The most rows of a result that the nodes pick for one request.
 pub const MAX_ROWS: usize = 10_000;
 

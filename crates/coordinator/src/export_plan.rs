@@ -1,12 +1,14 @@
 //! Turns a request for an export into tables, and refuses one that could not be written.
 //!
 //! It reads each job's line to learn its columns, so like [admission](crate::admission) it runs outside the leader's lock.
+//! A request may name thousands of tables and thousands of properties, so no table repeats the properties, in work or in
+//! bytes.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use phantom_algorithms::Registry;
-use phantom_api::{ErrorKind, ExportRequest, JobId, MAX_EXPORT_COLUMNS, Result};
+use phantom_api::{ErrorKind, ExportRequest, JobId, MAX_EXPORT_COLUMNS, MAX_EXPORT_PARTS, MAX_EXPORT_PLAN_BYTES, Result};
 use phantom_io::tables::staging::Folder;
 use phantom_protocol::{ClusterId, ExportPlan, ExportTable, ExportedResult, RunId, Snapshot};
 use phantom_storage::Object;
@@ -46,14 +48,28 @@ pub fn plan(request: &ExportRequest, subject: Subject, algorithms: Registry) -> 
         shards: Vec::new(),
     };
     let snapshot = subject.snapshot.clone().unwrap_or_else(|| no_snapshot().into());
-    let table = |path: String, jobs: &[EndedJob]| {
+    let invalid = |reason: String| ErrorKind::Invalid.because(reason);
+    check_parts(&subject.jobs, &snapshot).map_err(invalid)?;
+    let mut common_names = BTreeSet::from(["id".to_owned()]);
+    common_names.append(&mut check_names(request.with.iter(), &common_names).map_err(invalid)?);
+    let properties = Fingerprint::of(&request.with);
+    let mut plan_bytes = 0;
+    let mut table = |path: String, jobs: &[EndedJob]| {
         let results = jobs.iter().filter_map(|job| Some(result(job, job.output?, request.join, algorithms)));
         let results = results.collect::<Result<Vec<_>, String>>()?;
-        check_names(results.iter().flat_map(|result| &result.names).chain(&request.with))?;
-        let version = Fingerprint::of(&(subject.cluster, &results, &request.with, request.join));
+        check_names(results.iter().flat_map(|result| &result.names), &common_names)?;
+        let version = Fingerprint::of(&(subject.cluster, &results, &properties, request.join));
         let shards = if results.is_empty() { 0 } else { snapshot.shards.len() as u32 };
         let folder = Folder { path, version: version.as_str()[..16].to_owned(), shards };
-        Ok(ExportTable { folder, label: label(request, &subject, jobs), results })
+        let table = ExportTable { folder, label: label(&subject, jobs), results };
+        plan_bytes += text_bytes(&table);
+        if plan_bytes > MAX_EXPORT_PLAN_BYTES {
+            return Err(format!(
+                "the paths, jobs and column names of an export may take {MAX_EXPORT_PLAN_BYTES} bytes; \
+                 export fewer jobs at a time"
+            ));
+        }
+        Ok(table)
     };
     let tables = if request.join {
         table(request.to.clone(), &subject.jobs).map(|table| vec![table])
@@ -62,7 +78,7 @@ pub fn plan(request: &ExportRequest, subject: Subject, algorithms: Registry) -> 
             |job: &EndedJob| table(format!("{}/{}", request.to, job.line.name), std::slice::from_ref(job));
         check_folders(&subject.jobs).and_then(|()| subject.jobs.iter().map(own_table).collect())
     };
-    let tables = tables.map_err(|reason| ErrorKind::Invalid.because(reason))?;
+    let tables = tables.map_err(invalid)?;
     Ok(ExportPlan { snapshot, properties: subject.properties, is_joined: request.join, tables })
 }
 
@@ -81,18 +97,39 @@ fn result(
     Ok(ExportedResult { output, names })
 }
 
-/// Spark and DuckDB ignore the case of a column's name, so names that differ only in that collide too.
-fn check_names<'a>(names: impl Iterator<Item = &'a String>) -> Result<(), String> {
-    let mut seen = BTreeSet::from(["id".to_owned()]);
+fn check_parts(jobs: &[EndedJob], snapshot: &Snapshot) -> Result<(), String> {
+    let results = jobs.iter().filter(|job| job.output.is_some()).count();
+    let shards = snapshot.shards.len();
+    if results * shards > MAX_EXPORT_PARTS {
+        let most = MAX_EXPORT_PARTS / shards;
+        return Err(format!("the snapshot has {shards} shards, so export at most {most} results at a time"));
+    }
+    Ok(())
+}
+
+/// Returns `names` in lower case, if a table can have them beside the columns that are `taken`. Spark and DuckDB ignore
+/// the case of a column's name, so names that differ only in that collide too.
+fn check_names<'a>(
+    names: impl Iterator<Item = &'a String>,
+    taken: &BTreeSet<String>,
+) -> Result<BTreeSet<String>, String> {
+    let mut seen = BTreeSet::new();
     for name in names {
-        if !seen.insert(name.to_lowercase()) {
+        let lower_case = name.to_lowercase();
+        if taken.contains(&lower_case) || !seen.insert(lower_case) {
             return Err(format!("the table would have two columns called `{name}`; leave one out"));
         }
-        if seen.len() > MAX_EXPORT_COLUMNS {
+        if taken.len() + seen.len() > MAX_EXPORT_COLUMNS {
             return Err(format!("a table has at most {MAX_EXPORT_COLUMNS} columns; export fewer at a time"));
         }
     }
-    Ok(())
+    Ok(seen)
+}
+
+/// The bytes that a request decides of a table's entry in the plan.
+fn text_bytes(table: &ExportTable) -> usize {
+    let names = table.results.iter().flat_map(|result| &result.names);
+    table.folder.path.len() + table.label.len() + names.map(String::len).sum::<usize>()
 }
 
 fn check_folders(jobs: &[EndedJob]) -> Result<(), String> {
@@ -103,11 +140,10 @@ fn check_folders(jobs: &[EndedJob]) -> Result<(), String> {
     }
 }
 
-fn label(request: &ExportRequest, subject: &Subject, jobs: &[EndedJob]) -> String {
+fn label(subject: &Subject, jobs: &[EndedJob]) -> String {
     let describe = |EndedJob { id, line, .. }: &EndedJob| {
         let spec = (line.json().len() <= LONGEST_QUOTED_JOB).then_some(line);
         json!({"job": id, "name": line.name, "spec": spec})
     };
-    json!({"graph": subject.graph, "jobs": Vec::from_iter(jobs.iter().map(describe)), "with": request.with})
-        .to_string()
+    json!({"graph": subject.graph, "jobs": Vec::from_iter(jobs.iter().map(describe))}).to_string()
 }

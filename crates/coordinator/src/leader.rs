@@ -5,6 +5,7 @@
 //! caught up and has thereby proved that this coordinator still leads.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use phantom_api::{ErrorKind, Result};
 use phantom_catalogue::{Backup, Contents, Deposed, Leader};
-use phantom_protocol::{Order, Term};
+use phantom_protocol::{Event, Fault, Order, Report, Term};
 use phantom_runtime::Workers;
 use phantom_transport::Sender;
 use tokio::sync::{mpsc, watch};
@@ -166,9 +167,9 @@ impl Leadership {
             while let Some(order) =
                 tokio::time::timeout(heartbeat, orders.recv()).await.unwrap_or(Some(Order::Heartbeat))
             {
-                if wire.send(&order).await.is_err() {
-                    return;
-                }
+                let Err(error) = wire.send(&order).await else { continue };
+                let Some(refusal) = refusal_of(&order, &error) else { return };
+                self.act(|cluster| cluster.hear(session, refusal));
             }
         };
         (session, send)
@@ -205,4 +206,20 @@ impl Leadership {
         }
         self.state.lock().cluster.check_history()
     }
+}
+
+/// What to report on a node's behalf if an order that starts a run was too long to be sent. The run then fails as it
+/// would on the node, and the session goes on. Otherwise every attempt would evict every node.
+fn refusal_of(order: &Order, error: &io::Error) -> Option<Report> {
+    if error.kind() != io::ErrorKind::FileTooLarge {
+        return None;
+    }
+    let reason = format!("its order cannot be sent to a node: {error}");
+    let (run, fault) = match *order {
+        // After this fault a pass's jobs run one by one, and the order for one job is short enough.
+        Order::Pass(run, _) => (run, Fault::OutOfMemory(reason)),
+        Order::Load(run, _) | Order::Build(run, _) | Order::Export(run, _) => (run, Fault::Input(reason)),
+        _ => return None,
+    };
+    Some(Report::Run(run, Event::Failed(fault)))
 }

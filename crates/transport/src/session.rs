@@ -28,8 +28,16 @@ pub(crate) fn halves<Out, In>(Connection { reader, writer, .. }: Connection) -> 
 
 impl<T: Serialize> Sender<T> {
     /// Sends a message, waiting while the connection is full. If this is cancelled, drop the session.
+    ///
+    /// A message that the other end would refuse as too long fails with [`io::ErrorKind::FileTooLarge`]. None of it is
+    /// sent, so the session can go on.
     pub async fn send(&mut self, message: &T) -> io::Result<()> {
-        frame::write(&mut self.writer, &frame::encode(message)?).await?;
+        let body = frame::encode(message)?;
+        if body.len() > MAX_MESSAGE_BYTES {
+            let reason = format!("it has {} bytes, and a message may have {MAX_MESSAGE_BYTES}", body.len());
+            return Err(io::Error::new(io::ErrorKind::FileTooLarge, reason));
+        }
+        frame::write(&mut self.writer, &body).await?;
         self.writer.flush().await
     }
 }

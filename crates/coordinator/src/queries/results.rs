@@ -1,9 +1,9 @@
 //! Where a job's result is, and whether it still exists. A result is the job's output and its snapshot's ids.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use phantom_api::{
-    Blob, ErrorKind, ExportRequest, JobId, MAX_BATCH_JOBS, MAX_EXPORT_COLUMNS, Manifest, ManifestPart, Result,
+    Blob, ErrorKind, ExportRequest, JobId, MAX_BATCH_JOBS, MAX_DESTINATION_BYTES, MAX_EXPORT_COLUMNS, MAX_MANIFEST_CHUNKS, Manifest, ManifestPart, Result,
 };
 use phantom_format::graph::Piece;
 use phantom_protocol::{Answer, Route, Snapshot, StoredResult, blob_name};
@@ -52,7 +52,7 @@ pub fn stored(view: View, id: JobId, columns: &[&str], with: &[String]) -> Resul
         );
     }
     let record = &view.tables.snapshots[job.snapshot];
-    let properties = with.iter().map(|name| property(view, record, name)).collect::<Result<Vec<_>>>()?;
+    let properties = properties(view, record, with)?;
     let columns = columns.iter().map(|&name| name.to_owned()).collect();
     Ok(StoredResult { snapshot: record.shape.clone(), output, columns, properties })
 }
@@ -61,6 +61,7 @@ pub fn stored(view: View, id: JobId, columns: &[&str], with: &[String]) -> Resul
 pub fn manifest(view: View, id: JobId, columns: &[&str], with: &[String]) -> Result<Manifest> {
     let StoredResult { snapshot, output, columns, properties } = stored(view, id, columns, with)?;
     let (_, answer) = output_of(view.tables.jobs.job(id)?)?;
+    check_chunks(&snapshot, &properties)?;
     let holders = |object| view.replication.holders(object).unwrap_or_default();
     let of_output = holders(output);
     let of_ids = holders(snapshot.id.ids());
@@ -87,6 +88,18 @@ pub fn manifest(view: View, id: JobId, columns: &[&str], with: &[String]) -> Res
     Ok(Manifest { columns, rows: answer.rows, parts })
 }
 
+/// Refuses a manifest that would be too long to put together under the leader's lock.
+fn check_chunks(snapshot: &Snapshot, properties: &[usize]) -> Result<()> {
+    let shards = 0..snapshot.shards.len() as u32;
+    let of_shard = |shard| properties.iter().flat_map(move |&property| snapshot.column(shard, property));
+    if shards.flat_map(of_shard).nth(MAX_MANIFEST_CHUNKS).is_some() {
+        return Err(ErrorKind::Refused.because(format!(
+            "those columns are stored in more than {MAX_MANIFEST_CHUNKS} chunks; ask for fewer, or use `phantom export`"
+        )));
+    }
+    Ok(())
+}
+
 /// The jobs that an export names, if its user may read them and they can go into one export.
 pub fn export_subject(view: View, request: &ExportRequest) -> Result<Subject> {
     let invalid = |reason: &str| Err(ErrorKind::Invalid.because(reason));
@@ -94,6 +107,9 @@ pub fn export_subject(view: View, request: &ExportRequest) -> Result<Subject> {
         return invalid(&format!(
             "an export has 1 to {MAX_BATCH_JOBS} jobs, and {MAX_EXPORT_COLUMNS} columns at most"
         ));
+    }
+    if request.to.len() > MAX_DESTINATION_BYTES {
+        return invalid(&format!("an export's destination has at most {MAX_DESTINATION_BYTES} bytes"));
     }
     let mut jobs = Vec::new();
     let mut snapshots = BTreeSet::new();
@@ -117,12 +133,11 @@ pub fn export_subject(view: View, request: &ExportRequest) -> Result<Subject> {
     }
     // Jobs that have no result may have outlived their snapshot.
     let record = snapshots.first().map(|&id| &view.tables.snapshots[id]);
-    let properties =
-        record.iter().flat_map(|record| request.with.iter().map(|name| property(view, record, name)));
+    let properties = record.map(|record| properties(view, record, &request.with)).transpose()?;
     Ok(Subject {
         cluster: view.tables.root.cluster(),
         graph: record.map(|record| record.graph.name.clone()).unwrap_or_default(),
-        properties: properties.collect::<Result<_>>()?,
+        properties: properties.unwrap_or_default(),
         snapshot: record.map(|record| record.shape.clone()),
         jobs,
     })
@@ -161,8 +176,11 @@ fn absence(is_lost: bool) -> ErrorKind {
     if is_lost { ErrorKind::Lost } else { ErrorKind::Unavailable }
 }
 
-/// The position of a property that can be read.
-fn property(view: View, snapshot: &SnapshotRecord, name: &str) -> Result<usize> {
+/// The positions of some properties, if they can be read.
+fn properties(view: View, snapshot: &SnapshotRecord, names: &[String]) -> Result<Vec<usize>> {
+    if names.is_empty() {
+        return Ok(Vec::new());
+    }
     let id = snapshot.id();
     if snapshot.removed {
         return Err(ErrorKind::Conflict.because("the job's snapshot was removed, and its columns with it"));
@@ -170,8 +188,11 @@ fn property(view: View, snapshot: &SnapshotRecord, name: &str) -> Result<usize> 
     if view.replication.lacks_shards(id) {
         return Err(absence(view.is_lost(id)).because(view.describe_loss(id)));
     }
-    snapshot.shape.fields.iter().position(|field| field.name == name).ok_or_else(|| {
+    let fields = snapshot.shape.fields.iter().enumerate();
+    let positions: BTreeMap<_, _> = fields.map(|(position, field)| (&field.name, position)).collect();
+    let unknown = |name| {
         ErrorKind::Invalid
             .because(format!("the snapshot has no column `{name}`; `phantom graphs` lists them"))
-    })
+    };
+    names.iter().map(|name| positions.get(name).copied().ok_or_else(|| unknown(name))).collect()
 }
