@@ -12,13 +12,16 @@ use phantom_storage::Object;
 use super::Cluster;
 use crate::queries::results;
 use crate::queries::uses::{Lack, outputs_used_by};
+use crate::replication::Survey;
 use crate::tables::records::{End, PassRecord};
 
 impl Cluster {
     /// Queues or fails each waiting job whose fate is now known. A failure wakes further jobs, down any chain.
     pub(super) fn release_dependants(&mut self) {
+        // Queueing a job or failing it changes no copy and no node, so one survey serves for all.
+        let mut survey = Survey::default();
         while let Some(id) = self.dependants.next_due() {
-            match outputs_used_by(self.view(), &self.tables.jobs[id]) {
+            match outputs_used_by(self.view(), &mut survey, &self.tables.jobs[id]) {
                 Ok(outputs) => {
                     let mut job = self.dependants.remove(id).expect("only a waiting job is due");
                     job.bind(outputs);

@@ -7,9 +7,10 @@ use phantom_api::{Batch, BatchId, ErrorKind, JobId, JobPage, JobState, JobStatus
 use phantom_protocol::Snapshot;
 
 use super::results;
-use super::uses::{Lack, outputs_used_by};
+use super::uses::{Lack, lack_of};
 use crate::admission::{CheckedBatch, EarlierJobs};
 use crate::job_line::JobLine;
+use crate::replication::Survey;
 use crate::runs::Work;
 use crate::scheduler::Scheduler;
 use crate::tables::records::{End, JobRecord, Use};
@@ -139,8 +140,8 @@ fn statuses_with_specs(view: View, scheduler: &Scheduler, jobs: &[&JobRecord]) -
     statuses.map(|(status, job)| JobStatus { spec: Some(job.line.spec()), ..status }).collect()
 }
 
-fn why_waiting(view: View, scheduler: &Scheduler, job: &JobRecord) -> String {
-    outputs_used_by(view, job).map_or_else(Lack::into_reason, |_| scheduler.why_job_waits(view, job))
+fn why_waiting(view: View, scheduler: &Scheduler, survey: &mut Survey, job: &JobRecord) -> String {
+    lack_of(view, survey, job).map_or_else(|| scheduler.why_job_waits(view, job), Lack::into_reason)
 }
 
 fn statuses<'a>(
@@ -151,6 +152,7 @@ fn statuses<'a>(
     let has_attempt = |work: Work| view.runs.attempt_at(&work).is_some() || view.runs.is_stalled(&work);
     let attempted = view.passes.iter().filter(|pass| has_attempt(Work::Pass(pass.record.id)));
     let running: BTreeSet<_> = attempted.flat_map(|pass| pass.jobs()).collect();
+    let mut survey = Survey::default();
     let status = |job: &JobRecord| {
         let (state, error) = match &job.end {
             None if running.contains(&job.id) => (JobState::Running, None),
@@ -162,7 +164,7 @@ fn statuses<'a>(
             Some((_, End::Cancelled)) => (JobState::Cancelled, None),
         };
         let batch = view.tables.jobs.batch_of(job);
-        let stored_on = job.output().map(|(output, _)| view.replication.machines_with(output, view.members));
+        let stored_on = job.output().map(|(output, _)| survey.machines_with(view.replication, output, view.members));
         JobStatus {
             id: job.id,
             name: job.line.name.clone(),
@@ -172,7 +174,7 @@ fn statuses<'a>(
             resumed_from: job.resumed_from.clone(),
             stored_on: stored_on.unwrap_or_default(),
             error,
-            waiting: (state == JobState::Queued).then(|| why_waiting(view, scheduler, job)),
+            waiting: (state == JobState::Queued).then(|| why_waiting(view, scheduler, &mut survey, job)),
             batch: batch.id,
             graph: batch.graph.clone(),
             user: job.line.user.clone(),

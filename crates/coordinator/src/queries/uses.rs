@@ -1,13 +1,14 @@
 //! Whether the results that a job uses can be read.
 
 use phantom_format::jobs::UsedResult;
+use phantom_storage::Object;
 
 use super::results;
+use crate::replication::Survey;
 use crate::tables::records::{End, JobRecord, Use};
 use crate::view::View;
 
-/// Why a job cannot be given a result that it uses. The most final comes last.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
+/// Why a job cannot be given a result that it uses.
 pub enum Lack {
     /// That job has not ended.
     Unfinished(String),
@@ -24,39 +25,56 @@ impl Lack {
     }
 }
 
-/// The outputs that a job's filters read, or the gravest reason that they cannot.
-pub fn outputs_used_by(view: View, job: &JobRecord) -> Result<Vec<UsedResult>, Lack> {
-    let mut outputs = Vec::new();
-    let mut gravest = None;
-    for used in &job.uses {
-        match output_of(view, job, used) {
-            Ok(output) => outputs.push(output),
-            Err(lack) => gravest = gravest.max(Some(lack)),
-        }
-    }
-    gravest.map_or(Ok(outputs), Err)
+/// A [`Lack`] that has not been put into words, since only one of a job's is told. The most final comes last.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Cause {
+    Unfinished,
+    Unreachable,
+    /// With the clause that says why.
+    Permanent(&'static str),
 }
 
-fn output_of(view: View, dependant: &JobRecord, used: &Use) -> Result<UsedResult, Lack> {
-    let Ok(job) = view.tables.jobs.job(used.job) else {
-        return Err(Lack::Permanent(format!("it uses job {}, which has been removed", used.job)));
+/// The gravest reason that a job's filters cannot read what it uses, if there is any.
+pub fn lack_of(view: View, survey: &mut Survey, job: &JobRecord) -> Option<Lack> {
+    let causes = job.uses.iter().filter_map(|used| Some((output_of(view, survey, job, used).err()?, used.job)));
+    let (cause, id) = causes.max()?;
+    let name = match view.tables.jobs.job(id) {
+        Ok(used) => format!("job {id} ({:?})", used.line.name),
+        Err(_) => format!("job {id}"),
     };
-    let name = || format!("job {} ({:?})", job.id, job.line.name);
-    let permanent = |clause: &str| Err(Lack::Permanent(format!("it uses {}, {clause}", name())));
-    match &job.end {
-        _ if job.snapshot != dependant.snapshot => permanent("which is on another snapshot"),
-        None => Err(Lack::Unfinished(format!("it waits for {}, whose result it uses", name()))),
-        Some((_, End::Failed(_))) => permanent("which failed"),
-        Some((_, End::Cancelled)) => permanent("which was cancelled"),
+    Some(match cause {
+        Cause::Unfinished => Lack::Unfinished(format!("it waits for {name}, whose result it uses")),
+        Cause::Unreachable => Lack::Unreachable(format!("it waits for a copy of the result of {name}")),
+        Cause::Permanent(clause) => Lack::Permanent(format!("it uses {name}, {clause}")),
+    })
+}
+
+/// The outputs that a job's filters read, or the gravest reason that they cannot.
+pub fn outputs_used_by(view: View, survey: &mut Survey, job: &JobRecord) -> Result<Vec<UsedResult>, Lack> {
+    if let Some(lack) = lack_of(view, survey, job) {
+        return Err(lack);
+    }
+    let bind = |used: &Use| {
+        let (output, _) = view.tables.jobs[used.job].output().expect("nothing is lacking");
+        let Use { alias, columns, .. } = used.clone();
+        UsedResult { alias, run: output.run, lane: output.number, columns }
+    };
+    Ok(job.uses.iter().map(bind).collect())
+}
+
+fn output_of(view: View, survey: &mut Survey, dependant: &JobRecord, used: &Use) -> Result<Object, Cause> {
+    let job = view.tables.jobs.job(used.job).or(Err(Cause::Permanent("which has been removed")))?;
+    match job.end {
+        _ if job.snapshot != dependant.snapshot => Err(Cause::Permanent("which is on another snapshot")),
+        None => Err(Cause::Unfinished),
+        Some((_, End::Failed(_))) => Err(Cause::Permanent("which failed")),
+        Some((_, End::Cancelled)) => Err(Cause::Permanent("which was cancelled")),
         Some(_) if results::is_lost(view, job) && !view.members.expects_nodes() => {
-            permanent("whose result is lost; rerun that job, and then this one")
-        }
-        Some((_, End::Done(output, _))) if !view.replication.is_reachable(*output, view.members.roster()) => {
-            Err(Lack::Unreachable(format!("it waits for a copy of the result of {}", name())))
+            Err(Cause::Permanent("whose result is lost; rerun that job, and then this one"))
         }
         Some((_, End::Done(output, _))) => {
-            let Use { alias, columns, .. } = used.clone();
-            Ok(UsedResult { alias, run: output.run, lane: output.number, columns })
+            let is_reachable = survey.is_reachable(view.replication, output, view.members.roster());
+            is_reachable.then_some(output).ok_or(Cause::Unreachable)
         }
     }
 }

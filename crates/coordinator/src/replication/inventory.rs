@@ -6,7 +6,7 @@
 //! All outputs on one snapshot normally lie on the same nodes, so they share one [`Holdings`].
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use phantom_protocol::RunId;
 use phantom_storage::{Object, ShardCopy, Stock};
@@ -44,7 +44,13 @@ pub struct Entry {
     holdings: Arc<Holdings>,
     /// Whether repair has failed to join its damaged copies, as they now are, into whole ones.
     is_unjoinable: bool,
+    /// Whether `holdings` have a whole copy of every shard, once someone has asked.
+    has_every_shard: OnceLock<bool>,
 }
+
+/// Is equal for entries that share their holdings and pieces. It means nothing once the inventory has changed.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub struct Arrangement(*const Holdings, *const u32);
 
 impl Entry {
     /// The nodes with a whole copy of each shard.
@@ -62,6 +68,10 @@ impl Entry {
         self.holdings.keys().copied()
     }
 
+    pub fn arrangement(&self) -> Arrangement {
+        Arrangement(Arc::as_ptr(&self.holdings), self.pieces.as_ptr())
+    }
+
     fn copies(&self) -> impl Iterator<Item = (NodeId, ShardCopy)> {
         self.holdings.iter().flat_map(|(&node, copies)| copies.iter().map(move |&copy| (node, copy)))
     }
@@ -71,11 +81,13 @@ impl Entry {
     }
 
     fn has_every_shard(&self) -> bool {
-        let mut found = vec![false; self.pieces.len()];
-        for (_, copy) in self.copies() {
-            found[copy.shard as usize] |= self.is_complete(copy);
-        }
-        !found.contains(&false)
+        *self.has_every_shard.get_or_init(|| {
+            let mut found = vec![false; self.pieces.len()];
+            for (_, copy) in self.copies() {
+                found[copy.shard as usize] |= self.is_complete(copy);
+            }
+            !found.contains(&false)
+        })
     }
 
     /// Whether each shard's copies have, between them, as many pieces as a whole one.
@@ -115,7 +127,7 @@ impl Inventory {
         let holdings =
             self.share(Arc::new(by_node.into_iter().map(|(node, copies)| (node, copies.into())).collect()));
         self.commits.0 += 1;
-        let entry = Entry { snapshot, pieces, committed: self.commits, holdings, is_unjoinable: false };
+        let entry = Entry { snapshot, pieces, committed: self.commits, holdings, is_unjoinable: false, has_every_shard: OnceLock::new() };
         self.entries.insert(object, entry);
         self.unsettled.insert(object);
     }
@@ -154,6 +166,7 @@ impl Inventory {
             });
             entry.holdings = replacement.clone();
             entry.is_unjoinable = false;
+            entry.has_every_shard.take();
             self.unsettled.insert(object);
         }
         !replacements.is_empty()
@@ -182,6 +195,7 @@ impl Inventory {
         let Some(copies) = entry.holdings.get(&node) else { return };
         let rest = copies.iter().copied().filter(|copy| copy.shard != shard).collect();
         set_copies(Arc::make_mut(&mut entry.holdings), node, rest);
+        entry.has_every_shard.take();
     }
 
     pub fn holds_anything(&self, node: NodeId) -> bool {

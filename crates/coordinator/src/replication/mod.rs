@@ -7,6 +7,7 @@
 
 mod inventory;
 mod repair;
+mod survey;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,8 +16,9 @@ use std::time::Duration;
 use phantom_protocol::{Fault, Order, RunId, ShardSize, Snapshot};
 use phantom_storage::{Kind, Object, Stock};
 
-use self::inventory::{CommitCount, Entry, Inventory};
+use self::inventory::{CommitCount, Inventory};
 use self::repair::{PlannedTask, RepairPlan, is_body};
+pub use self::survey::Survey;
 use crate::context::Context;
 use crate::ids::NodeId;
 use crate::membership::{Membership, Roster};
@@ -74,7 +76,7 @@ impl Replication {
         self.holders(snapshot.body()).or_else(|| self.holders(snapshot.ids())).expect("a snapshot has ids")
     }
 
-    /// Whether other nodes can get at every shard of an object.
+    /// Whether other nodes can get at every shard of an object. A [`Survey`] answers that for many.
     pub fn is_reachable(&self, object: Object, roster: &Roster) -> bool {
         self.holders(object)
             .is_some_and(|holders| holders.iter().all(|nodes| !roster.addresses(nodes).is_empty()))
@@ -103,31 +105,14 @@ impl Replication {
 
     /// How many shards of snapshots and outputs are on too few machines.
     pub fn under_replicated(&self, members: &Membership) -> u64 {
+        let mut survey = Survey::default();
         let durable = self.inventory.unsettled().filter(|(object, _)| object.kind != Kind::Checkpoint);
-        durable.map(|(_, entry)| short_shards(entry, members) as u64).sum()
-    }
-
-    /// The machines that have an output. One that may only be reconnecting is among them until its copies have been
-    /// rebuilt elsewhere.
-    pub fn machines_with(&self, output: Object, members: &Membership) -> Vec<String> {
-        let Some(entry) = self.inventory.get(output) else { return Vec::new() };
-        let mut departed = self.inventory.departed_holders(output).peekable();
-        let still_count = departed.peek().is_some() && short_shards(entry, members) > 0;
-        let holders = entry.holders().chain(departed.filter(|_| still_count));
-        let roster = members.roster();
-        let machines: BTreeSet<_> =
-            holders.filter(|&node| roster.contains(node)).map(|node| &roster.process(node).machine).collect();
-        machines.into_iter().cloned().collect()
+        durable.map(|(_, entry)| survey.short_shards(entry, members) as u64).sum()
     }
 
     pub fn is_repair_due(&self, now: Duration) -> bool {
         now >= self.next_round_at
     }
-}
-
-/// How many of an object's shards are on too few machines.
-fn short_shards(entry: &Entry, members: &Membership) -> usize {
-    entry.whole().iter().filter(|nodes| members.roster().count_machines(*nodes) < members.copies()).count()
 }
 
 /// Changes.

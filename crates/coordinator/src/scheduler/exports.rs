@@ -11,6 +11,7 @@ use phantom_protocol::{ExportPlan, Fault, ShardSize};
 use super::decision::Decision;
 use super::layouts;
 use crate::ids::NodeId;
+use crate::replication::Survey;
 use crate::runs::memory;
 use crate::view::View;
 use crate::work::Export;
@@ -67,7 +68,8 @@ fn try_to_start(view: View, export: &Export) -> Step {
             ErrorKind::Conflict.because("a result or its snapshot was removed during the export"),
         );
     }
-    let is_reachable = |&object: &_| view.replication.is_reachable(object, members.roster());
+    let mut survey = Survey::default();
+    let mut is_reachable = |&object: &_| survey.is_reachable(view.replication, object, members.roster());
     if let Some(&object) = objects.iter().find(|object| !is_reachable(object)) {
         let reason = "both copies of a part of a result or its snapshot are lost or down";
         return match view.replication.is_lost(object, members) && !may_heal {

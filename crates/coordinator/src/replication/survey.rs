@@ -1,0 +1,52 @@
+//! Questions about the copies of many objects at once.
+//!
+//! One such question looks at every shard, and a listing asks it of thousands of outputs under the leader's lock. Nearly
+//! all of those lie on the same nodes, so a [`Survey`] looks once at each arrangement of copies and remembers the answer.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use phantom_storage::Object;
+
+use super::Replication;
+use super::inventory::{Arrangement, Entry};
+use crate::membership::{Membership, Roster};
+
+/// Answers that hold only until replication or membership changes, so a survey is never kept beyond one event.
+#[derive(Default)]
+pub struct Survey {
+    reachable: BTreeMap<Arrangement, bool>,
+    short_shards: BTreeMap<Arrangement, usize>,
+}
+
+impl Survey {
+    /// As [`Replication::is_reachable`].
+    pub fn is_reachable(&mut self, replication: &Replication, object: Object, roster: &Roster) -> bool {
+        let Some(entry) = replication.inventory.get(object) else { return false };
+        *self.reachable.entry(entry.arrangement()).or_insert_with(|| replication.is_reachable(object, roster))
+    }
+
+    /// The machines that have an output. One that may only be reconnecting is among them until its copies have been
+    /// rebuilt elsewhere.
+    pub fn machines_with(
+        &mut self,
+        replication: &Replication,
+        output: Object,
+        members: &Membership,
+    ) -> Vec<String> {
+        let Some(entry) = replication.inventory.get(output) else { return Vec::new() };
+        let mut departed = replication.inventory.departed_holders(output).peekable();
+        let still_count = departed.peek().is_some() && self.short_shards(entry, members) > 0;
+        let holders = entry.holders().chain(departed.filter(|_| still_count));
+        let roster = members.roster();
+        let machines: BTreeSet<_> =
+            holders.filter(|&node| roster.contains(node)).map(|node| &roster.process(node).machine).collect();
+        machines.into_iter().cloned().collect()
+    }
+
+    /// How many of an object's shards are on too few machines.
+    pub(super) fn short_shards(&mut self, entry: &Entry, members: &Membership) -> usize {
+        let is_short = |nodes: &&Vec<_>| members.roster().count_machines(*nodes) < members.copies();
+        let count = || entry.whole().iter().filter(is_short).count();
+        *self.short_shards.entry(entry.arrangement()).or_insert_with(count)
+    }
+}
