@@ -5,7 +5,7 @@ from ..inputs import UNKNOWN_VERTEX
 from .history import ENDED, History, jobs_in
 
 COMMANDS = ["load", "submit", "result", "jobs", "graphs", "cancel", "rerun", "rm", "drain", "export"]
-NOT_IDEMPOTENT = ["load", "rerun", "rm", "drain"]
+NOT_IDEMPOTENT = ["load", "rm", "drain"]
 
 
 def nothing_fails_without_cause(history: History):

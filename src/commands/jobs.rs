@@ -1,6 +1,6 @@
 //! `jobs`, `cancel`, `rerun` and `rm`: list jobs, and act on those that are named or on a whole batch.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -106,12 +106,13 @@ impl Selection {
         let ids = self.resolve(client, lacks_result).await?;
         // A job that uses a failed one would fail again at once, so it is queued after that one.
         let mut pending = for_each_job(&ids, |id| client.job(id)).await?;
+        let endings: BTreeMap<_, _> = pending.iter().map(|job| (job.id, job.ended_at)).collect();
         let mut jobs = Vec::new();
         while !pending.is_empty() {
             let ids: BTreeSet<_> = pending.iter().map(|job| job.id).collect();
             let ready = pending.extract_if(.., |job| !job.uses.iter().any(|used| ids.contains(used)));
             let ready: Vec<_> = ready.map(|job| job.id).collect();
-            jobs.extend(for_each_job(&ready, |id| client.rerun(id)).await?);
+            jobs.extend(for_each_job(&ready, |id| client.rerun(id, endings[&id])).await?);
         }
         console.answer(&jobs, describe(&jobs));
         Ok(())

@@ -99,8 +99,10 @@ pub trait Service: Send + Sync {
     /// Cancels a job. One that has ended stays as it is.
     async fn cancel(&self, id: JobId) -> Result<JobStatus>;
 
-    /// Queues again, under the same id, a job that failed, was cancelled or lost its output.
-    async fn rerun(&self, id: JobId) -> Result<JobStatus>;
+    /// Queues again, under the same id, a job that failed, was cancelled or lost its output. Any other stays as it is.
+    ///
+    /// So does one whose [`ended_at`](JobStatus::ended_at) is not the one given: it has been run again already.
+    async fn rerun(&self, id: JobId, ended_at: Option<u64>) -> Result<JobStatus>;
 
     /// Forgets a job that has ended, and deletes its output.
     async fn remove_job(&self, id: JobId) -> Result<()>;

@@ -119,9 +119,12 @@ impl Client {
         self.post(&format!("/v1/jobs/{id}/cancel"), &()).await
     }
 
-    /// Queues again a job that failed, was cancelled or lost its output.
-    pub async fn rerun(&self, id: JobId) -> Result<JobStatus> {
-        self.post(&format!("/v1/jobs/{id}/rerun"), &()).await
+    /// Queues again a job that failed, was cancelled or lost its output. Any other stays as it is.
+    ///
+    /// Given the job's [`ended_at`](JobStatus::ended_at), it runs once however often the request has to be repeated.
+    pub async fn rerun(&self, id: JobId, ended_at: Option<u64>) -> Result<JobStatus> {
+        let condition = ended_at.map(|time| format!("?ended_at={time}")).unwrap_or_default();
+        self.post(&format!("/v1/jobs/{id}/rerun{condition}"), &()).await
     }
 
     /// Forgets a job that has ended, and deletes its output.

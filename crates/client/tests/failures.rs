@@ -144,7 +144,7 @@ async fn a_busy_leader_is_asked_again_but_a_full_quota_is_final() {
         *tries.lock() += 1;
         Act::Refuse(if *tries.lock() < 3 { ErrorKind::Busy } else { ErrorKind::OverQuota })
     });
-    assert_eq!(client(&[&leader.await]).rerun(JobId(1)).await.unwrap_err().kind, ErrorKind::OverQuota);
+    assert_eq!(client(&[&leader.await]).rerun(JobId(1), None).await.unwrap_err().kind, ErrorKind::OverQuota);
 }
 
 #[tokio::test]

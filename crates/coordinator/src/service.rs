@@ -135,10 +135,10 @@ impl Service for Coordinator {
         self.leadership()?.ask(cancel).await
     }
 
-    async fn rerun(&self, id: JobId) -> Result<JobStatus> {
+    async fn rerun(&self, id: JobId, ended_at: Option<u64>) -> Result<JobStatus> {
         let leadership = self.leadership()?;
         if let Some((line, uses, snapshot)) =
-            leadership.query(|view, _| jobs::prepare_rerun(view, id)).await?
+            leadership.query(|view, _| jobs::prepare_rerun(view, id, ended_at)).await?
         {
             let checked_on = snapshot.id;
             let algorithms = self.algorithms;
@@ -147,7 +147,7 @@ impl Service for Coordinator {
             // The thread keeps the turn, because it goes on even if the client hangs up.
             let check = move || (admission::check_job(&line, &uses, &snapshot, algorithms), turn);
             let (verdict, _turn) = self.workers.blocking(check).await;
-            leadership.ask(|cluster| cluster.accept_rerun(id, checked_on, verdict)).await?;
+            leadership.ask(|cluster| cluster.accept_rerun(id, ended_at, checked_on, verdict)).await?;
         }
         self.job(id).await
     }

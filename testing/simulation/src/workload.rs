@@ -184,10 +184,8 @@ impl Workload {
                 );
                 self.client.world.tally.add("jobs failed by a bad disk, and rerun", 1);
                 self.client.wait(PATIENCE)?;
-                // A repeated request finds it done.
-                call!(self.rerun(id))?
-                    .map(drop)
-                    .or_else(|e| (e.kind == ErrorKind::Conflict).then_some(()).ok_or(e))?;
+                let ended_at = job.ended_at;
+                call!(self.rerun(id, ended_at))??;
             }
             JobState::Done => {
                 self.jobs.entry(id).and_modify(|(_, state)| *state = JobState::Done);

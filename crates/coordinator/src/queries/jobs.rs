@@ -107,13 +107,15 @@ pub type Rerun = (JobLine, Vec<Use>, Arc<Snapshot>);
 
 /// The job to check and the snapshot to check it against, if it has ended and may run again. That is its own
 /// snapshot, or a later one with the same name and the same input.
-pub fn prepare_rerun(view: View, id: JobId) -> Result<Option<Rerun>> {
+///
+/// A request may be a repeat whose first answer was lost. So there is nothing to do, and no error, if the job has its
+/// result, or if it has ended again since `ended_at`.
+pub fn prepare_rerun(view: View, id: JobId, ended_at: Option<u64>) -> Result<Option<Rerun>> {
     let job = view.tables.jobs.job(id)?;
-    if job.end.is_none() {
+    let Some((latest_end, _)) = job.end else { return Ok(None) };
+    let has_result = job.output().is_some() && !results::is_missing(view, job);
+    if has_result || ended_at.is_some_and(|seen| seen != latest_end) {
         return Ok(None);
-    }
-    if job.output().is_some() && !results::is_missing(view, job) {
-        return Err(ErrorKind::Conflict.because(format!("job {id} is done, and its output is intact")));
     }
     let batch = view.tables.jobs.batch_of(job);
     let snapshot = view.tables.snapshots.named(&batch.graph)?;

@@ -138,11 +138,19 @@ pub async fn cancel(State(server): Shared, Owned(job): Owned) -> Reply<JobStatus
     Ok(Json(server.service.cancel(job.id).await?))
 }
 
-/// Queues again a job that failed, was cancelled or lost its output.
-#[utoipa::path(post, path = "/v1/jobs/{id}/rerun", params(("id" = JobId, Path)),
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Ending {
+    /// The job's `ended_at`, as the caller last saw it. If that has changed, the job stays as it is, so that a repeated
+    /// request runs it once.
+    ended_at: Option<u64>,
+}
+
+/// Queues again a job that failed, was cancelled or lost its output. Any other stays as it is.
+#[utoipa::path(post, path = "/v1/jobs/{id}/rerun", params(("id" = JobId, Path), Ending),
     responses((status = OK, body = JobStatus)))]
-pub async fn rerun(State(server): Shared, Owned(job): Owned) -> Reply<JobStatus> {
-    Ok(Json(server.service.rerun(job.id).await?))
+pub async fn rerun(State(server): Shared, Owned(job): Owned, Query(ending): Query<Ending>) -> Reply<JobStatus> {
+    Ok(Json(server.service.rerun(job.id, ending.ended_at).await?))
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -153,7 +153,7 @@ impl Service for Night {
         unused()
     }
 
-    async fn rerun(&self, _: JobId) -> Result<JobStatus> {
+    async fn rerun(&self, _: JobId, _: Option<u64>) -> Result<JobStatus> {
         unused()
     }
 

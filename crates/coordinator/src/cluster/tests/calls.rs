@@ -19,8 +19,13 @@ impl Cluster {
     }
 
     pub fn rerun(&mut self, id: JobId) -> Result<()> {
-        let Some((line, uses, snapshot)) = jobs::prepare_rerun(self.view(), id)? else { return Ok(()) };
-        self.accept_rerun(id, snapshot.id, admission::check_job(&line, &uses, &snapshot, self.algorithms))
+        self.rerun_if(id, None)
+    }
+
+    pub fn rerun_if(&mut self, id: JobId, ended_at: Option<u64>) -> Result<()> {
+        let Some((line, uses, snapshot)) = jobs::prepare_rerun(self.view(), id, ended_at)? else { return Ok(()) };
+        let verdict = admission::check_job(&line, &uses, &snapshot, self.algorithms);
+        self.accept_rerun(id, ended_at, snapshot.id, verdict)
     }
 
     pub fn job_page(&self, user: Option<&str>, after: JobId) -> JobPage {

@@ -95,3 +95,27 @@ fn a_file_that_was_rewritten_at_the_same_size_is_another_input() {
     assert_eq!(fingerprint("src,dst\n1,2\n", 1), fingerprint("src,dst\n1,2\n", 1));
     assert_ne!(fingerprint("src,dst\n1,2\n", 1), fingerprint("src,dst\n3,4\n", 2));
 }
+
+#[test]
+fn a_repeated_rerun_succeeds_and_changes_nothing_whatever_became_of_the_first() {
+    let mut rig = Rig::new(2, None);
+    rig.submit(vec![lone(0, "analyst")]);
+    let id = JobId(1);
+    rig.act(|cluster| cluster.cancel(id)).unwrap();
+    let first_end = rig.job(1).ended_at;
+    let rerun = |rig: &mut Rig, ended_at| {
+        rig.wait(1);
+        rig.act(|cluster| cluster.rerun_if(id, ended_at)).unwrap();
+        rig.job(1).state
+    };
+    assert_eq!(rerun(&mut rig, first_end), JobState::Running);
+    assert_eq!(rerun(&mut rig, first_end), JobState::Running);
+    rig.act(|cluster| cluster.cancel(id)).unwrap();
+    assert_eq!(rerun(&mut rig, first_end), JobState::Cancelled);
+
+    let second_end = rig.job(1).ended_at;
+    assert_eq!(rerun(&mut rig, second_end), JobState::Running);
+    rig.finish();
+    assert_eq!(rerun(&mut rig, second_end), JobState::Done);
+    assert_eq!(rerun(&mut rig, None), JobState::Done);
+}
