@@ -106,7 +106,7 @@ enum Command {
 }
 
 /// A broken invariant ends the process, and the cluster restores from a checkpoint. This is a hook rather
-/// than `panic = "abort"` so that `phantom_io::tables` can except the Parquet decoder's panics on damaged files.
+/// than `panic = "abort"` so that [`phantom_runtime::contain`] can except the panics of code that is not trusted.
 fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use phantom_engine::{Needs, Program};
 use phantom_format::jobs::Job;
+use phantom_runtime::contain;
 
 use crate::algorithm::{Planned, SharedAlgorithm, Sources};
 
@@ -27,9 +28,11 @@ impl Entry {
         Self {
             name,
             lanes: A::LANES,
-            check: check::<A>,
+            check: |job| {
+                contain(|| check::<A>(job)).map_err(|panic| format!("the algorithm panicked: {panic}"))?
+            },
             sweeps: |job| parameters::<A>(job).sweeps(planned_sources(job)),
-            can_share: |jobs| A::can_share(&planned(jobs)),
+            can_share: can_share::<A>,
             needs: |jobs, width| A::needs(&planned(jobs), width),
             program: program::<A>,
         }
@@ -54,6 +57,13 @@ fn planned<A: SharedAlgorithm>(jobs: &[&Job]) -> Vec<Planned<A>> {
         first_alike: first_alike(jobs, job),
     };
     jobs.iter().map(plan).collect()
+}
+
+/// Each job was planned alone before it was queued. If planning them together panics, they run apart.
+fn can_share<A: SharedAlgorithm>(jobs: &[&Job]) -> bool {
+    let jobs = planned::<A>(jobs);
+    let needs = contain(|| A::can_share(&jobs).then(|| A::needs(&jobs, A::LANES)));
+    matches!(needs, Ok(Some(_)))
 }
 
 /// How many sources to plan for. Nobody knows yet how many a filter will pick, so that counts as enough to fill any

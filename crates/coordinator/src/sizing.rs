@@ -1,10 +1,12 @@
 //! Predicts a node's memory before anything runs, from the same sums that admit work.
 
 use phantom_algorithms::{Copies, Registry};
-use phantom_api::{ErrorKind, Estimate, EstimateRequest, Graph, Result};
+use phantom_api::{ErrorKind, Estimate, EstimateRequest, Graph, MAX_BATCH_JOBS, Result};
 use phantom_ingest::Source;
 use phantom_protocol::memory::{PROCESS, Shares};
 use serde_json::json;
+
+use crate::admission::{rehearse, shorten};
 
 /// How much of its reservation a job makes resident. The rest is room for a checkpoint's copy, and pages of
 /// vertices that never take part. Fitted to the runs in `journal/estimate.md`.
@@ -46,11 +48,14 @@ pub(crate) fn estimate_on(
     up: usize,
     algorithms: Registry,
 ) -> Result<Estimate> {
-    let invalid = |reason: String| ErrorKind::Invalid.because(reason);
+    let invalid = |reason: String| ErrorKind::Invalid.because(shorten(reason));
     let EstimateRequest { vertices, edges, nodes, mirroring, mut jobs, .. } = request;
     let nodes = nodes.map_or(up, |nodes| nodes as usize);
     if nodes == 0 || (snapshot.is_none() && vertices.and(edges).is_none()) {
         return Err(invalid("name a snapshot, or give the numbers of vertices, edges and nodes".into()));
+    }
+    if jobs.len() > MAX_BATCH_JOBS {
+        return Err(invalid(format!("an estimate covers at most {MAX_BATCH_JOBS} jobs")));
     }
     let mut graph = snapshot.unwrap_or_default();
     (graph.vertices, graph.edges) = (vertices.unwrap_or(graph.vertices), edges.unwrap_or(graph.edges));
@@ -70,7 +75,8 @@ pub(crate) fn estimate_on(
     let phantom_layout::Estimate { census, build_peak } = layout(&graph, nodes);
     let mut reserved = 0;
     for line in &jobs {
-        let job = phantom_format::jobs::parse_job(line).and_then(|job| algorithms.check(&job).map(|()| job));
+        let check = |job| rehearse(&job, algorithms).and_then(|()| algorithms.check(&job)).map(|()| job);
+        let job = phantom_format::jobs::parse_job(line).and_then(check);
         let job = job.map_err(|reason| invalid(format!("job {}: {reason}", line["name"])))?;
         reserved = reserved.max(algorithms.memory(&[&job], &census, Copies::Stored));
     }

@@ -6,6 +6,7 @@
 //! - [`Pages`] and [`prefetch`] serve the large arrays that graph work reads at random.
 
 mod checksum;
+mod contain;
 mod fork;
 pub mod memory;
 mod prefetch;
@@ -16,6 +17,7 @@ pub mod version;
 mod workers;
 
 pub use checksum::checksum;
+pub use contain::contain;
 pub use memory::Pages;
 pub use prefetch::{prefetch, prefetch_address};
 pub use workers::Workers;

@@ -5,6 +5,7 @@
 //! on a blocking thread, and hands the verdicts back. The state machine accepts them only if the snapshot is
 //! still the one that they were checked against.
 
+mod rehearsal;
 mod uses;
 
 use std::collections::BTreeSet;
@@ -16,6 +17,7 @@ use phantom_format::jobs::{Id, Job, check_name};
 use phantom_protocol::{RunId, Snapshot};
 use serde_json::Value;
 
+pub use self::rehearsal::rehearse;
 pub use self::uses::{EarlierJobs, PlannedUse, ids_used_by};
 use self::uses::{Resolver, check_filter, refuse_circles};
 use crate::job_line::JobLine;
@@ -66,7 +68,7 @@ pub fn check_batch(
     if let Some(snapshot) = snapshot {
         let vertices = snapshot.vertices();
         jobs.iter_mut().for_each(|line| line.limit_samples(vertices));
-        let parsed: Vec<_> = jobs.iter().map(JobLine::parse).collect();
+        let parsed: Vec<_> = jobs.iter().map(|line| read_job(line, algorithms)).collect();
         refuse_circles(&parsed).map_err(invalid)?;
         let resolver = Resolver::new(&jobs, &parsed, earlier, algorithms);
         for job in parsed {
@@ -87,7 +89,14 @@ pub fn check_batch(
 
 /// Reads a line of a batch, and checks all that can be checked without running it.
 pub fn check_job(line: &JobLine, uses: &[Use], snapshot: &Snapshot, algorithms: Registry) -> Verdict {
-    line.parse().and_then(|job| check_parsed(job, uses, snapshot, algorithms)).map_err(shorten)
+    read_job(line, algorithms).and_then(|job| check_parsed(job, uses, snapshot, algorithms)).map_err(shorten)
+}
+
+/// Reads a line as a job that is safe to plan, though it may be wrong.
+pub fn read_job(line: &JobLine, algorithms: Registry) -> Verdict {
+    let job = line.parse()?;
+    rehearse(&job, algorithms)?;
+    Ok(job)
 }
 
 fn check_parsed(job: Job, uses: &[Use], snapshot: &Snapshot, algorithms: Registry) -> Verdict {

@@ -36,6 +36,7 @@ use phantom_catalogue::Contents;
 use phantom_protocol::{ClusterId, Order, RunId, Term};
 
 use crate::Config;
+use crate::admission::{read_job, rehearse};
 use crate::context::{Context, Effects};
 use crate::membership::{Coordinators, Membership};
 use crate::replication::Replication;
@@ -220,7 +221,8 @@ impl Cluster {
         }
     }
 
-    /// Puts each job that has not ended back in its stored pass, or else in the queue.
+    /// Puts each job that has not ended back in its stored pass, or else in the queue. Another build may have accepted
+    /// it, so it is rehearsed again.
     fn reopen_work(&mut self, stored_passes: Vec<PassRecord>) {
         let mut unplaced: BTreeSet<_> = self.tables.jobs.open().map(|job| job.id).collect();
         for mut record in stored_passes {
@@ -233,7 +235,9 @@ impl Cluster {
                 });
             }
             let jobs: Vec<_> = record.jobs_by_lane.concat();
-            let Some(checkpoint) = record.checkpoint.filter(|_| !jobs.is_empty()) else {
+            let can_resume =
+                !jobs.is_empty() && record.lanes.iter().all(|job| rehearse(job, self.algorithms).is_ok());
+            let Some(checkpoint) = record.checkpoint.filter(|_| can_resume) else {
                 record.deletions().into_iter().for_each(|change| self.cx.write(change));
                 unplaced.extend(jobs);
                 continue;
@@ -243,7 +247,7 @@ impl Cluster {
             self.passes.insert(record);
         }
         for id in unplaced {
-            self.enqueue(id, self.tables.jobs[id].line.parse());
+            self.enqueue(id, read_job(&self.tables.jobs[id].line, self.algorithms));
         }
         let orphans = self.tables.jobs.open().filter(|job| self.tables.snapshots[job.snapshot].removed);
         for id in orphans.map(|job| job.id).collect::<Vec<_>>() {

@@ -4,31 +4,14 @@
 //! lies. Elsewhere a panic means a broken invariant and ends the process, but a user's file must not be
 //! able to end a node. A decoder owns all the state that it touches, and is dropped after an error.
 
-use std::cell::Cell;
 use std::fmt::Display;
-use std::panic::{self, AssertUnwindSafe};
-use std::sync::Once;
 
 use crate::tables::Error;
 use crate::tables::file::File;
 
-thread_local!(static CONTAINED: Cell<bool> = const { Cell::new(false) });
-
 /// Runs `decode` on some of `file`. If it panics, the process's own hook does not hear of it.
 pub fn contain<T, E: Display>(file: &File, decode: impl FnOnce() -> Result<T, E>) -> Result<T, Error> {
-    static WRAP_HOOK: Once = Once::new();
-    WRAP_HOOK.call_once(|| {
-        let outer = panic::take_hook();
-        panic::set_hook(Box::new(move |panic| {
-            if !CONTAINED.get() {
-                outer(panic);
-            }
-        }));
-    });
-    CONTAINED.set(true);
-    let outcome = panic::catch_unwind(AssertUnwindSafe(decode));
-    CONTAINED.set(false);
-    match outcome {
+    match phantom_runtime::contain(decode) {
         Ok(Ok(value)) => Ok(value),
         Ok(Err(error)) => Err(damaged(file, error)),
         Err(_) => Err(Error::at(file, "cannot be read as Parquet: it is damaged")),
