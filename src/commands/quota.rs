@@ -40,7 +40,7 @@ impl Action {
 }
 
 fn is_in_bytes(resource: Resource) -> bool {
-    matches!(resource, Resource::JobBytes | Resource::LoadBytes)
+    matches!(resource, Resource::JobBytes | Resource::LoadBytes | Resource::StoredBytes)
 }
 
 fn parse_setting(text: &str) -> Result<(Resource, Option<u64>), String> {

@@ -30,11 +30,14 @@ pub enum Resource {
     LoadBytes,
     /// Requests that are being answered at once.
     Requests,
+    /// One copy of the user's snapshots, and 8 bytes for each row of their results. A load counts at its size until
+    /// it ends. Queued jobs fail once their user is over the limit.
+    StoredBytes,
 }
 
 impl Resource {
     /// Every resource.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::QueuedJobs,
         Self::KeptJobs,
         Self::JobBytes,
@@ -42,9 +45,12 @@ impl Resource {
         Self::Snapshots,
         Self::LoadBytes,
         Self::Requests,
+        Self::StoredBytes,
     ];
 
     /// The limit where the operator has set none. One user can keep a night of 200 jobs for years.
+    ///
+    /// The coordinator lowers that of [`StoredBytes`](Self::StoredBytes) to what the disks have room for.
     pub fn default_limit(self) -> u64 {
         match self {
             Self::QueuedJobs => 20_000,
@@ -54,6 +60,7 @@ impl Resource {
             Self::Snapshots => 100,
             Self::LoadBytes => 16 << 40,
             Self::Requests => 64,
+            Self::StoredBytes => 1 << 50,
         }
     }
 
@@ -62,6 +69,7 @@ impl Resource {
         let remedy = match self {
             Self::QueuedJobs => "wait for jobs to end or cancel some",
             Self::KeptJobs | Self::JobBytes | Self::ResultRows => "remove old jobs with `phantom rm`",
+            Self::StoredBytes => "remove old jobs or snapshots with `phantom rm`",
             Self::Snapshots => "remove a snapshot",
             Self::LoadBytes => "load less",
             Self::Requests => "send fewer requests at once",

@@ -10,7 +10,7 @@ use phantom_api::Process;
 use phantom_protocol::memory::Shares;
 use phantom_runtime::Workers;
 use phantom_runtime::version::BuildId;
-use phantom_storage::{Disk, Replicas, Store};
+use phantom_storage::{Disk, FreeSpace, Replicas, Store};
 use phantom_transport::{Address, Client, Mesh, MeshConfig, Network, Routing};
 
 use crate::cache::Cache;
@@ -53,6 +53,8 @@ pub struct Context {
     /// For the messages of supersteps.
     pub mesh: Mesh,
     pub disk: Arc<MeteredDisk>,
+    /// As it was last measured. A heartbeat must not wait for the disk.
+    pub free_space: Mutex<Option<FreeSpace>>,
     /// The blobs on that disk.
     pub store: Store,
     /// All nodes' disks.
@@ -98,6 +100,7 @@ impl Context {
             stamping: tokio::sync::Mutex::default(),
             unreported_crash: Mutex::new(config.last_crash.clone()),
             padding_client: Client::new(network.clone()),
+            free_space: Mutex::default(),
             disk,
             config,
             network,

@@ -84,6 +84,7 @@ pub async fn start(
             () = follow_leaders(&node) => {}
             () = server.serve(listener) => {}
             () = upkeep::run(&node.store) => {}
+            () = upkeep::measure_free_space(&node) => {}
         }
     };
     Ok((handle, life))

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use phantom_storage::FreeSpace;
 use phantom_storage::Disk;
 use phantom_storage::disk::File;
 use tokio::time::Instant;
@@ -118,6 +119,10 @@ impl Disk for MeteredDisk {
 
     fn sync(&self) -> io::Result<()> {
         self.meter.time(|| self.disk.sync())
+    }
+
+    fn free_space(&self) -> Option<FreeSpace> {
+        self.disk.free_space()
     }
 }
 

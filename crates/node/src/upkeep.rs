@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use phantom_storage::{Object, Stock, Store};
+use phantom_storage::{Disk, Object, Stock, Store};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 use tracing::warn;
@@ -14,6 +14,7 @@ use crate::context::Context;
 const SCRUB_BYTES_A_SECOND: u64 = 8 << 20;
 const SCRUB_REST: Duration = Duration::from_secs(20);
 const COMPACTION_INTERVAL: Duration = Duration::from_secs(5);
+const FREE_SPACE_INTERVAL: Duration = Duration::from_secs(1);
 /// The most orders to delete that are carried out together.
 const DELETIONS_AT_ONCE: usize = 4096;
 
@@ -37,6 +38,16 @@ pub async fn run(store: &Store) {
         }
     };
     tokio::select! { biased; () = scrub => {}, () = compact => {} }
+}
+
+/// Keeps the node's figure of its free space up to date, for as long as it is polled.
+pub async fn measure_free_space(node: &Context) {
+    loop {
+        let disk = node.disk.clone();
+        let free_space = node.workers.blocking(move || disk.free_space()).await;
+        *node.free_space.lock() = free_space;
+        sleep(FREE_SPACE_INTERVAL).await;
+    }
 }
 
 /// Carries out orders to delete. Those that arrive while the disk is busy are done together, so that any number of

@@ -4,6 +4,7 @@
 //! the leader orders a [`Measurement`] of the suspect and of a few of its peers, and each answers with a [`Speed`].
 
 use phantom_runtime::memory::Usage;
+use phantom_storage::FreeSpace;
 use phantom_transport::Address;
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +24,8 @@ pub enum Resource {
 pub struct Vitals {
     /// The memory of the process.
     pub memory: Usage,
+    /// The room on its disk, if that is known.
+    pub free_space: Option<FreeSpace>,
     /// How many of its compute threads its affinity and its quota let it run at once.
     pub cores: usize,
     /// Whether one of its timers was late, for whatever reason.

@@ -184,6 +184,7 @@ impl Cluster {
     pub fn reconcile(&mut self) -> Effects {
         // Before the nodes are back, every result would look lost.
         if self.members.is_assembled() {
+            self.enforce_storage_quotas();
             self.release_dependants();
         }
         if self.members.is_steady() && self.cx.take_wakeup() {

@@ -1,5 +1,7 @@
 //! The requests of clients that change something. Their checks are in [`queries`](crate::queries).
 
+use std::collections::BTreeSet;
+
 use phantom_api::{BatchId, ErrorKind, JobId, QuotaChange, Result, Token};
 use phantom_format::jobs::Job;
 use phantom_layout::Mirroring;
@@ -37,6 +39,7 @@ impl Cluster {
             return Err(outdated(&graph));
         }
         self.tables.jobs.quotas().allow_jobs(&lines)?;
+        users::allow_results(self.view(), &lines)?;
 
         self.prepare_for_batch(snapshot, lines.len());
         let (batch, ids) = self.tables.root.draw_ids(lines.len(), &mut self.cx);
@@ -90,6 +93,20 @@ impl Cluster {
         let batch = self.delete_job(id);
         self.tables.jobs.remove_batch_if_empty(batch, &self.tables.set_aside, &mut self.cx);
         Ok(())
+    }
+
+    /// Fails the jobs that have yet to start of each user whom a new result has taken over their limit on storage. A
+    /// result's size is known only when it exists, and one batch could otherwise fill any disk.
+    pub(super) fn enforce_storage_quotas(&mut self) {
+        for user in self.tables.jobs.take_users_with_new_results() {
+            let Err(refusal) = users::allow_storage(self.view(), &user, 0) else { continue };
+            let in_passes: BTreeSet<_> = self.passes.iter().flat_map(|pass| pass.jobs()).collect();
+            let own = self.tables.jobs.open().filter(|job| job.line.user.as_ref() == Some(&user));
+            let unstarted: Vec<_> = own.map(|job| job.id).filter(|id| !in_passes.contains(id)).collect();
+            for id in unstarted {
+                self.withdraw(id, End::Failed(format!("{refusal}; then rerun the job")));
+            }
+        }
     }
 
     /// Queues a job that is in no pass, or fails it if it cannot run.

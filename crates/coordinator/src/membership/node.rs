@@ -5,6 +5,7 @@ use std::time::Duration;
 use phantom_api::{NodeStatus, ProcessState};
 use phantom_protocol::NodeHello;
 use phantom_protocol::memory::Usage;
+use phantom_storage::FreeSpace;
 use phantom_transport::Address;
 
 use super::health::Finding;
@@ -38,6 +39,8 @@ pub(super) struct Session {
     pub address: Address,
     /// The compute threads that it can run at once, as of its last heartbeat.
     pub threads: usize,
+    /// As of its last heartbeat.
+    pub free_space: Option<FreeSpace>,
     /// Whether a run of this epoch has depended on it, so that its failure may interrupt work.
     pub is_engaged: bool,
     /// Whether it is left out because it and another node cannot reach each other.
@@ -63,6 +66,7 @@ impl Node {
             id,
             address: hello.address.clone(),
             threads: hello.threads,
+            free_space: None,
             is_engaged: false,
             is_cut_off: false,
             slow: None,

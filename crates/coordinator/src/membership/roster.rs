@@ -54,6 +54,20 @@ impl Roster {
         self.nodes[&node].session.as_ref().map_or(0, |session| session.threads)
     }
 
+    /// The room on all nodes' disks, if any has said. A disk that several nodes share counts once. A node that is down
+    /// counts as an average one, so that an outage does not shrink anyone's quota.
+    pub fn free_disk_bytes(&self) -> Option<u64> {
+        let mut disks = BTreeMap::new();
+        let mut heard = 0;
+        for session in self.nodes.values().filter_map(|node| node.session.as_ref()) {
+            let Some(free) = session.free_space else { continue };
+            disks.insert((session.address.host(), free.device), free.bytes);
+            heard += 1;
+        }
+        let bytes = disks.into_values().fold(0, u64::saturating_add);
+        Some(bytes.checked_div(heard)?.saturating_mul(self.nodes.len() as u64))
+    }
+
     /// What to expect of the network among these nodes.
     pub fn link_among(&self, nodes: &[NodeId]) -> Link {
         let mut hosts = nodes.iter().filter_map(|node| Some(self.nodes[node].address()?.host()));

@@ -24,6 +24,9 @@ impl Membership {
         if let Some(session) = node.session.as_mut().filter(|_| vitals.cores > 0) {
             session.threads = vitals.cores;
         }
+        if let Some(session) = &mut node.session {
+            session.free_space = vitals.free_space;
+        }
         self.health.note_vitals(id, vitals, self.now);
     }
 

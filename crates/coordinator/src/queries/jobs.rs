@@ -6,8 +6,8 @@ use std::sync::Arc;
 use phantom_api::{Batch, BatchId, ErrorKind, JobId, JobPage, JobState, JobStatus, Result, Submission};
 use phantom_protocol::Snapshot;
 
-use super::results;
 use super::uses::{Lack, lack_of};
+use super::{results, users};
 use crate::admission::{CheckedBatch, EarlierJobs};
 use crate::job_line::JobLine;
 use crate::replication::Survey;
@@ -134,6 +134,7 @@ pub fn prepare_rerun(view: View, id: JobId, ended_at: Option<u64>) -> Result<Opt
         return Err(ErrorKind::Lost.because(view.describe_loss(snapshot.id())));
     }
     view.tables.jobs.quotas().allow_rerun(&job.line)?;
+    users::allow_results(view, [&job.line])?;
     Ok(Some((job.line.clone(), job.uses.clone(), snapshot.shape.clone())))
 }
 

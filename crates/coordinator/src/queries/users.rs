@@ -4,12 +4,18 @@ use std::collections::BTreeSet;
 
 use phantom_api::{Quota, Resource, Result};
 
+use crate::job_line::JobLine;
 use crate::view::View;
+
+/// What a row of a result counts as. Parts are packed and hold no ids, so most take less.
+const ROW_BYTES: u64 = 8;
 
 /// One user's quota, or with `None` that of every user who has no limits of their own.
 pub fn quota(view: View, user: Option<&str>) -> Quota {
     let mut quota = view.tables.jobs.quotas().of(user);
     quota.used.extend(user.map(|user| (Resource::Snapshots, snapshots_of(view, user))));
+    quota.used.extend(user.map(|user| (Resource::StoredBytes, stored_bytes(view, user))));
+    quota.limits.insert(Resource::StoredBytes, storage_limit(view, user));
     quota
 }
 
@@ -24,7 +30,40 @@ pub fn quotas(view: View) -> Vec<Quota> {
 pub fn allow_load(view: View, user: &str, bytes: u64) -> Result<()> {
     let quotas = view.tables.jobs.quotas();
     quotas.allow(user, Resource::Snapshots, snapshots_of(view, user) + 1)?;
-    quotas.allow(user, Resource::LoadBytes, bytes)
+    quotas.allow(user, Resource::LoadBytes, bytes)?;
+    allow_storage(view, user, bytes)
+}
+
+/// Refuses to queue jobs for any user who stores more than they may.
+pub fn allow_results<'a>(view: View, lines: impl IntoIterator<Item = &'a JobLine>) -> Result<()> {
+    let users: BTreeSet<_> = lines.into_iter().filter_map(|line| line.user.as_deref()).collect();
+    users.into_iter().try_for_each(|user| allow_storage(view, user, 0))
+}
+
+/// Fails if so many more bytes would take a user over their limit on what they store.
+pub fn allow_storage(view: View, user: &str, bytes: u64) -> Result<()> {
+    let wanted = stored_bytes(view, user).saturating_add(bytes);
+    if wanted == 0 {
+        return Ok(());
+    }
+    let limit = storage_limit(view, Some(user));
+    if wanted > limit { Err(Resource::StoredBytes.refusal(user, wanted, limit)) } else { Ok(()) }
+}
+
+/// Unless the operator has chosen a limit, a user may store as much as the disks still have room for. One user can
+/// thus fill half of them, and each further one half of the rest. This is the dynamic threshold of Choudhury and Hahne.
+fn storage_limit(view: View, user: Option<&str>) -> u64 {
+    let room = || Some(view.members.roster().free_disk_bytes()? / view.members.copies() as u64);
+    let chosen = view.tables.jobs.quotas().chosen_limit(user, Resource::StoredBytes);
+    chosen.or_else(room).unwrap_or(Resource::StoredBytes.default_limit())
+}
+
+fn stored_bytes(view: View, user: &str) -> u64 {
+    let graphs = view.tables.snapshots.listed().map(|snapshot| &snapshot.graph);
+    let loaded = graphs.filter(|graph| graph.user.as_deref() == Some(user)).map(|graph| graph.bytes);
+    let loading = view.loads.of_user(user).map(|load| load.source.bytes());
+    let rows = view.tables.jobs.quotas().used(user, Resource::ResultRows);
+    loaded.chain(loading).fold(rows.saturating_mul(ROW_BYTES), u64::saturating_add)
 }
 
 /// How many snapshots a user has loaded or is loading.

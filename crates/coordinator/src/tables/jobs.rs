@@ -122,6 +122,11 @@ impl Jobs {
         &self.quotas
     }
 
+    /// The users who have gained a result since this was last asked.
+    pub fn take_users_with_new_results(&mut self) -> BTreeSet<String> {
+        self.quotas.take_grown()
+    }
+
     pub fn set_quota(&mut self, change: &QuotaChange, cx: &mut Context) {
         self.quotas.set(change, cx);
     }

@@ -4,7 +4,7 @@
 //! that the operator loaded count against nobody. All jobs together are limited too, because the leader keeps them in
 //! its memory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use phantom_api::{ErrorKind, Quota, QuotaChange, Resource, Result};
 
@@ -26,6 +26,8 @@ pub struct Quotas {
     records: BTreeMap<String, QuotaRecord>,
     /// By user. It is kept up to date job by job, so that a submission does not have to count all jobs.
     usage: BTreeMap<String, Usage>,
+    /// The users whose results have grown since that was last asked.
+    grown: BTreeSet<String>,
     all_jobs: u64,
     all_job_bytes: u64,
 }
@@ -53,7 +55,7 @@ fn cost(job: &JobRecord) -> [(Resource, u64); 4] {
 impl Quotas {
     /// The stored limits, with no job counted yet.
     pub(super) fn new(records: BTreeMap<String, QuotaRecord>) -> Self {
-        Self { records, usage: BTreeMap::new(), all_jobs: 0, all_job_bytes: 0 }
+        Self { records, usage: BTreeMap::new(), grown: BTreeSet::new(), all_jobs: 0, all_job_bytes: 0 }
     }
 
     /// Counts a job. Before it changes or is removed, it must be [released](Self::release).
@@ -61,6 +63,9 @@ impl Quotas {
         self.all_jobs += 1;
         self.all_job_bytes += job.line.bytes();
         let Some(user) = &job.line.user else { return };
+        if job.output().is_some() {
+            self.grown.insert(user.clone());
+        }
         let usage = self.usage.entry(user.clone()).or_default();
         for (resource, amount) in cost(job) {
             *usage.entry(resource).or_default() += amount;
@@ -81,9 +86,18 @@ impl Quotas {
         }
     }
 
-    pub fn limit(&self, user: &str, resource: Resource) -> u64 {
+    pub(super) fn take_grown(&mut self) -> BTreeSet<String> {
+        std::mem::take(&mut self.grown)
+    }
+
+    /// The limit that the operator has set for a user, or else for all. With `None` it is the one for all.
+    pub fn chosen_limit(&self, user: Option<&str>, resource: Resource) -> Option<u64> {
         let set_for = |user| self.records.get(user)?.limits.get(&resource).copied();
-        set_for(user).or_else(|| set_for(ALL_USERS)).unwrap_or(resource.default_limit())
+        user.and_then(set_for).or_else(|| set_for(ALL_USERS))
+    }
+
+    fn limit(&self, user: &str, resource: Resource) -> u64 {
+        self.chosen_limit(Some(user), resource).unwrap_or(resource.default_limit())
     }
 
     /// Refuses to let a user have `wanted` of a resource in all, if that is over their limit.
@@ -159,7 +173,8 @@ impl Quotas {
         }
     }
 
-    fn used(&self, user: &str, resource: Resource) -> u64 {
+    /// How much of a resource a user's jobs take.
+    pub fn used(&self, user: &str, resource: Resource) -> u64 {
         self.usage.get(user).and_then(|usage| usage.get(&resource)).copied().unwrap_or(0)
     }
 }

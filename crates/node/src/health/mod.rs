@@ -75,6 +75,7 @@ impl<'a> Monitor<'a> {
         let earlier = std::mem::replace(&mut self.last, Counters::read(self.node));
         Vitals {
             memory: phantom_runtime::memory::usage(),
+            free_space: *self.node.free_space.lock(),
             cores: self.node.workers.usable_cores(),
             was_stalled: self.stalls.take_finding(),
             seconds: (self.last.at - earlier.at).as_secs_f64(),

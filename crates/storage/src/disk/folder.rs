@@ -2,13 +2,13 @@
 
 use std::fs::{self, TryLockError};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use phantom_runtime::private;
 
-use super::{Disk, File};
+use super::{Disk, File, FreeSpace};
 
 /// A real folder, locked against other processes.
 pub struct Folder {
@@ -74,6 +74,13 @@ impl Disk for Folder {
 
     fn sync(&self) -> io::Result<()> {
         self.handle.sync_all()
+    }
+
+    fn free_space(&self) -> Option<FreeSpace> {
+        let device = self.handle.metadata().ok()?.dev();
+        // Some file systems have no size, and say that it is zero.
+        let blocks = rustix::fs::fstatvfs(&self.handle).ok().filter(|blocks| blocks.f_blocks > 0)?;
+        Some(FreeSpace { device, bytes: blocks.f_bavail.saturating_mul(blocks.f_frsize) })
     }
 }
 

@@ -7,6 +7,16 @@ use std::io;
 
 pub use folder::Folder;
 pub use memory::{Fault, MemoryDisk};
+use serde::{Deserialize, Serialize};
+
+/// The room that is left on a file system.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FreeSpace {
+    /// Tells the file system from the others of its host, since several nodes may share one.
+    pub device: u64,
+    /// How much more it can take.
+    pub bytes: u64,
+}
 
 /// One flat folder of files. A name survives a power loss only after [`Disk::sync`].
 pub trait Disk: Send + Sync + 'static {
@@ -22,6 +32,10 @@ pub trait Disk: Send + Sync + 'static {
     fn remove(&self, name: &str) -> io::Result<()>;
     /// Makes all creations, renamings and removals so far durable.
     fn sync(&self) -> io::Result<()>;
+    /// How much room is left, if the disk can say.
+    fn free_space(&self) -> Option<FreeSpace> {
+        None
+    }
 }
 
 /// An open file. Its contents survive a power loss only after [`File::sync`].

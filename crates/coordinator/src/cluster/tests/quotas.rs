@@ -1,6 +1,7 @@
 //! Quotas, and the limits of one batch.
 
 use phantom_api::{ErrorKind, QuotaChange, Resource};
+use phantom_storage::FreeSpace;
 
 use super::*;
 use crate::admission;
@@ -138,4 +139,42 @@ fn what_is_listed_of_a_job_is_short_whatever_it_said() {
     assert_eq!(rig.try_submit(vec![huge]), Err(ErrorKind::Invalid));
     let many = (0..=api::MAX_BATCH_JOBS).map(|number| lone(number, "eve")).collect();
     assert_eq!(rig.try_submit(many), Err(ErrorKind::Invalid));
+}
+
+/// Has every node say that a disk of its own has so much room.
+fn report_free_space(rig: &mut Rig, bytes: u64) {
+    let vitals = Vitals { free_space: Some(FreeSpace { device: 1, bytes }), ..Vitals::default() };
+    (0..rig.sessions.len()).for_each(|node| rig.tell(node, Report::Heartbeat(vitals)));
+}
+
+#[test]
+fn by_default_a_user_stores_no_more_than_the_disks_have_room_for() {
+    let mut rig = Rig::new(2, None);
+    report_free_space(&mut rig, 1 << 20);
+    assert_eq!(rig.try_load("large", "greedy", 1 << 17), Err(ErrorKind::OverQuota));
+
+    // Each result has two rows, so there is room for one.
+    report_free_space(&mut rig, 20);
+    rig.submit((0..100).map(|number| lone(number, "greedy")).collect());
+    rig.submit(vec![lone(0, "modest")]);
+    while !rig.passes.is_empty() {
+        rig.finish();
+    }
+    let jobs = rig.cluster.job_statuses();
+    assert!(jobs.iter().filter(|job| job.state == JobState::Done).count() < 10);
+    assert!(rig.job(100).error.unwrap().contains("stored_bytes"));
+    assert_eq!(rig.job(101).state, JobState::Done);
+    assert_eq!(rig.try_submit(vec![lone(0, "greedy")]), Err(ErrorKind::OverQuota));
+    assert_eq!(rig.act(|cluster| cluster.rerun(JobId(100))).unwrap_err().kind, ErrorKind::OverQuota);
+
+    rig.limit(Some("greedy"), Resource::StoredBytes, Some(1 << 20));
+    rig.act(|cluster| cluster.rerun(JobId(100))).unwrap();
+}
+
+#[test]
+fn an_outage_does_not_shrink_the_default_limit_on_storage() {
+    let mut rig = Rig::new(4, None);
+    report_free_space(&mut rig, 1000);
+    rig.kill(3);
+    assert_eq!(rig.cluster.quota(Some("analyst")).limits[&Resource::StoredBytes], 2000);
 }
