@@ -62,6 +62,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [The Python client and deployment](python.md)
 - [Who may do what, and what TLS costs](security.md)
 - [Bounding requests and connections](limits.md)
+- [A bound for every route, rehearsal at admission, and a quota that follows the disks](route-bounds.md)
 - [Tracing an update and adding an algorithm, from the documents alone](first-reader.md)
 - [Reading it all again, and trying it as a stranger](second-reading.md)
 

@@ -108,7 +108,10 @@ impl Fixture {
     /// Runs a command on a batch with one job for each fault and note.
     fn run_batch(&self, words: &str, jobs: &[(&str, &str)]) -> Result<String> {
         let line = |(name, (fault, note)): (usize, &(&str, &str))| {
-            format!("{}\n", json!({"name": name.to_string(), "algorithm": "faulty", "fault": fault, "note": note}))
+            format!(
+                "{}\n",
+                json!({"name": name.to_string(), "algorithm": "faulty", "fault": fault, "note": note})
+            )
         };
         let batch = self.folder.path().join("jobs.jsonl");
         std::fs::write(&batch, jobs.iter().enumerate().map(line).collect::<String>())?;
@@ -126,7 +129,10 @@ impl Fixture {
 
     fn check_no_node_has_failed(&self) -> Result<()> {
         let status: Value = self.cluster.command("status").json()?;
-        ensure!(status["nodes"].as_array().into_iter().flatten().all(|node| node["failures"] == 0), "{status}");
+        ensure!(
+            status["nodes"].as_array().into_iter().flatten().all(|node| node["failures"] == 0),
+            "{status}"
+        );
         Ok(())
     }
 }
@@ -143,7 +149,8 @@ fn a_job_that_panics_when_it_is_planned_fails_alone() -> Result<()> {
         ("panics_as_a_family", "b"),
         ("none", ""),
     ];
-    let outcomes = ["fault in check", "fault in sweeps", "fault in run", "done", "done", "done", "done", "done"];
+    let outcomes =
+        ["fault in check", "fault in sweeps", "fault in run", "done", "done", "done", "done", "done"];
     fixture.run_batch("submit g --wait", &jobs)?;
     fixture.check_outcomes(&outcomes)?;
     fixture.cluster.command("rerun --batch 1").succeed()?;

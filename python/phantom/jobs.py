@@ -98,7 +98,7 @@ class Job:
         self._command("cancel", self.id)
 
     def rerun(self) -> None:
-        """Queues it again after it failed, was cancelled or lost its output."""
+        """Queues it again after it failed, was cancelled or lost its output. Otherwise it stays as it is."""
         self._command("rerun", self.id)
 
     def remove(self) -> None:

@@ -21,7 +21,7 @@ fn open_descriptors(process: &Value) -> Result<usize> {
     Ok(fs::read_dir(format!("/proc/{}/fd", process["pid"]))?.count())
 }
 
-fn peak_memory(process: &Value) -> Result<u64> {
+pub fn peak_memory(process: &Value) -> Result<u64> {
     let status = fs::read_to_string(format!("/proc/{}/status", process["pid"]))?;
     let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).context("no peak")?;
     Ok(line.trim().trim_end_matches(" kB").parse::<u64>()? << 10)
@@ -53,7 +53,7 @@ impl Site {
         submit.path("--out", self.path("out")).succeed().map(drop)
     }
 
-    fn processes(&self) -> Result<Value> {
+    pub fn processes(&self) -> Result<Value> {
         self.cluster.command("status").json()
     }
 
@@ -226,6 +226,28 @@ fn many_reruns_of_a_large_job_at_once_take_the_memory_of_few() -> Result<()> {
     thread::scope(|scope| {
         for _ in 0..24 {
             scope.spawn(|| assert_eq!(site.send(Some(&site.bob), "POST", &path, "").unwrap().status, 200));
+        }
+    });
+    let growth = peak_memory(coordinator)? - before;
+    ensure!(growth < 256 * MIB, "the coordinator grew by {} MiB", growth / MIB);
+    Ok(())
+}
+
+#[test]
+fn many_small_batches_that_use_a_large_job_take_the_memory_of_one() -> Result<()> {
+    let site = Site::start("")?;
+    let job = format!(r#"{{"name": "a", "algorithm": "cc", "colours": [{}1]}}"#, "1,".repeat(2 << 20));
+    assert_eq!(site.submit_as_bob(0, &job)?, 200);
+    let large = site.job["id"].as_u64().context("no id")? + 1;
+    let dependant = json!({"name": "a", "algorithm": "cc", "uses": {"large": large}}).to_string();
+    let coordinator = &site.processes()?["coordinators"][0];
+    let before = peak_memory(coordinator)?;
+
+    thread::scope(|scope| {
+        for key in 1..=24 {
+            let site = &site;
+            let dependant = &dependant;
+            scope.spawn(move || assert_eq!(site.submit_as_bob(key, dependant).unwrap(), 200));
         }
     });
     let growth = peak_memory(coordinator)? - before;

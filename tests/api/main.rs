@@ -1,6 +1,7 @@
 //! The HTTP API and what operators rely on, against real processes.
 
 mod access;
+mod bounds;
 mod fuzz;
 mod limits;
 mod operations;

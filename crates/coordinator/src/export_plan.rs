@@ -8,7 +8,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use phantom_algorithms::Registry;
-use phantom_api::{ErrorKind, ExportRequest, JobId, MAX_EXPORT_COLUMNS, MAX_EXPORT_PARTS, MAX_EXPORT_PLAN_BYTES, Result};
+use phantom_api::{
+    ErrorKind, ExportRequest, JobId, MAX_EXPORT_COLUMNS, MAX_EXPORT_PARTS, MAX_EXPORT_PLAN_BYTES, Result,
+};
 use phantom_io::tables::staging::Folder;
 use phantom_protocol::{ClusterId, ExportPlan, ExportTable, ExportedResult, RunId, Snapshot};
 use phantom_storage::Object;
@@ -89,7 +91,8 @@ fn result(
     algorithms: Registry,
 ) -> Result<ExportedResult, String> {
     let name = &job.line.name;
-    let names = match algorithms.columns(&job.line.parse()?)? {
+    let unknown = || format!("this build does not know the algorithm or the parameters of job {}", job.id);
+    let names = match job.line.columns(algorithms).ok_or_else(unknown)? {
         [] if is_joined => vec![name.clone()],
         columns if is_joined => columns.iter().map(|column| format!("{name}_{column}")).collect(),
         columns => columns.iter().map(|&column| column.to_owned()).collect(),
@@ -146,4 +149,43 @@ fn label(subject: &Subject, jobs: &[EndedJob]) -> String {
         json!({"job": id, "name": line.name, "spec": spec})
     };
     json!({"graph": subject.graph, "jobs": Vec::from_iter(jobs.iter().map(describe))}).to_string()
+}
+
+#[cfg(test)]
+mod tests {
+    use phantom_protocol::ShardSize;
+
+    use super::*;
+
+    /// Plans an export of so many results, on a snapshot of so many shards.
+    fn plan_of(results: usize, shards: usize, to: &str) -> Result<ExportPlan> {
+        let job = |number: usize| EndedJob {
+            id: JobId(number as u64),
+            line: JobLine::new(&json!({"name": number.to_string(), "algorithm": "cc"})).unwrap(),
+            output: Some(RunId(2).output(number)),
+        };
+        let snapshot = Snapshot {
+            id: RunId(1),
+            fields: Vec::new(),
+            text_ids: false,
+            mirroring: Default::default(),
+            shards: vec![ShardSize(1, 4); shards],
+        };
+        let subject = Subject {
+            cluster: ClusterId(1),
+            graph: "g".into(),
+            snapshot: Some(snapshot.into()),
+            properties: Vec::new(),
+            jobs: (0..results).map(job).collect(),
+        };
+        plan(&ExportRequest { to: to.into(), ..Default::default() }, subject, Registry::standard())
+    }
+
+    #[test]
+    fn a_night_on_a_thousand_nodes_is_planned_but_too_many_parts_or_bytes_are_refused() {
+        plan_of(200, 8000, "/exports").unwrap();
+        plan_of(10_000, 128, "/exports").unwrap();
+        assert!(plan_of(10_000, 8000, "/exports").unwrap_err().message.contains("8000 shards"));
+        assert!(plan_of(10_000, 128, &"/long".repeat(200)).unwrap_err().message.contains("fewer jobs"));
+    }
 }

@@ -5,8 +5,10 @@
 //! to the catalogue is then a copy of bytes.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
+use parking_lot::Mutex;
+use phantom_algorithms::Registry;
 use phantom_format::jobs::{Id, Job, parse_job};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::Value;
@@ -14,6 +16,10 @@ use serde_json::value::RawValue;
 
 /// No algorithm has a longer name. A longer one is cut, because every listing of jobs repeats it.
 const LONGEST_ALGORITHM: usize = 64;
+
+/// Parsing a job takes up to fifty times its text, and a tiny request can ask for that. So no budget for requests' bodies
+/// bounds it, and jobs above this size are parsed again one at a time.
+const LARGE_JOB_BYTES: usize = 64 << 10;
 
 /// One line of a batch, which may not be a valid job. It is stored as that line, and is cheap to clone.
 #[derive(Clone, Debug)]
@@ -29,6 +35,8 @@ pub struct JobLine {
     /// A hash of all but its name and user, which is equal for jobs that ask the same.
     pub question: u64,
     json: Arc<RawValue>,
+    /// Once someone has asked.
+    columns: Arc<OnceLock<Option<&'static [&'static str]>>>,
 }
 
 impl JobLine {
@@ -51,6 +59,7 @@ impl JobLine {
             most_samples: 0,
             question: question.finish(),
             json: json.into(),
+            columns: Arc::default(),
         })
     }
 
@@ -73,6 +82,21 @@ impl JobLine {
     /// The same, for a client.
     pub fn spec(&self) -> Arc<RawValue> {
         self.json.clone()
+    }
+
+    /// Whether it is too long to be parsed by many requests at once.
+    pub fn is_large(&self) -> bool {
+        self.json().len() > LARGE_JOB_BYTES
+    }
+
+    /// The names of its result's columns beside `id`, unless the job is wrong. The first call parses it, and blocks.
+    pub fn columns(&self, algorithms: Registry) -> Option<&'static [&'static str]> {
+        static PARSING_A_LARGE_JOB: Mutex<()> = Mutex::new(());
+        *self.columns.get_or_init(|| {
+            let _turn = self.is_large().then(|| PARSING_A_LARGE_JOB.lock());
+            let job = self.parse().ok()?;
+            algorithms.columns(&job).ok()
+        })
     }
 
     /// Reads the line as a job. This takes time in proportion to its length, but does not parse its filter.

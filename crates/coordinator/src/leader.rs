@@ -16,10 +16,11 @@ use phantom_api::{ErrorKind, Result};
 use phantom_catalogue::{Backup, Contents, Deposed, Leader};
 use phantom_protocol::{Event, Fault, Order, Report, Term};
 use phantom_runtime::Workers;
+use phantom_runtime::memory::allocations_of_this_thread;
 use phantom_transport::Sender;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout_at};
-use tracing::warn;
+use tracing::{info, warn};
 
 use crate::Config;
 use crate::cluster::Cluster;
@@ -29,6 +30,9 @@ use crate::scheduler::Scheduler;
 use crate::view::View;
 
 const TICK: Duration = Duration::from_millis(100);
+
+/// An event that makes fewer allocations than this is not worth a line in the log.
+const HEAVY_EVENT_ALLOCATIONS: u64 = 100_000;
 
 /// Orders, and the write that must succeed before they are sent.
 type Deferred = (BoxFuture<'static, Result<(), Deposed>>, Vec<(SessionId, Order)>);
@@ -47,9 +51,20 @@ struct State {
     /// Bounded by the protocol: a node is sent a few orders for each run, and is dropped if it falls silent.
     outboxes: BTreeMap<SessionId, mpsc::UnboundedSender<Order>>,
     sessions_opened: u64,
+    /// The most allocations that one event of this term has made.
+    heaviest_event: u64,
 }
 
 impl State {
+    /// Heartbeats wait while an event holds the lock, so the log shows each event that is the heaviest so far. Work is
+    /// counted in allocations, which lets a test hold it to a bound on any machine.
+    fn note_work(&mut self, allocations: u64) {
+        if allocations > self.heaviest_event.max(HEAVY_EVENT_ALLOCATIONS) {
+            self.heaviest_event = allocations;
+            info!(allocations, "an event has held the leader's lock for more work than any before it");
+        }
+    }
+
     fn send(&self, orders: Vec<(SessionId, Order)>) {
         for (session, order) in orders {
             // A session that has just ended is about to say so.
@@ -75,7 +90,8 @@ impl Leadership {
         let now = started.elapsed();
         let cluster = workers.blocking(move || Cluster::restore(config, term, &contents, now)).await;
         let cluster = cluster.map_err(|reason| ErrorKind::Invalid.because(reason))?;
-        let state = Mutex::new(State { cluster, outboxes: BTreeMap::new(), sessions_opened: 0 });
+        let state =
+            Mutex::new(State { cluster, outboxes: BTreeMap::new(), sessions_opened: 0, heaviest_event: 0 });
         let (deferred, pending) = mpsc::unbounded_channel();
         let leadership = Arc::new(Self { state, leader, started, deferred, news: watch::Sender::default() });
         leadership.act(|_| {});
@@ -85,6 +101,7 @@ impl Leadership {
     /// Applies an event to the state, and sets its effects in motion.
     pub fn act<T>(&self, event: impl FnOnce(&mut Cluster) -> T) -> T {
         let mut state = self.state.lock();
+        let allocations_before = allocations_of_this_thread();
         state.cluster.advance(self.started.elapsed());
         let outcome = event(&mut state.cluster);
         let Effects { changes, orders, after_commit, hang_ups, ended } = state.cluster.reconcile();
@@ -97,6 +114,7 @@ impl Leadership {
         if ended {
             self.news.send_replace(());
         }
+        state.note_work(allocations_of_this_thread() - allocations_before);
         outcome
     }
 
@@ -210,7 +228,7 @@ impl Leadership {
 
 /// What to report on a node's behalf if an order that starts a run was too long to be sent. The run then fails as it
 /// would on the node, and the session goes on. Otherwise every attempt would evict every node.
-fn refusal_of(order: &Order, error: &io::Error) -> Option<Report> {
+pub fn refusal_of(order: &Order, error: &io::Error) -> Option<Report> {
     if error.kind() != io::ErrorKind::FileTooLarge {
         return None;
     }

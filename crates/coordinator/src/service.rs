@@ -20,16 +20,12 @@ use crate::{Coordinator, admission, exporter, rows, sizing, source};
 /// How long one request waits for a load's plan, which finds most mistakes in the input. Clients wait longer.
 const PLANNING: Duration = Duration::from_secs(5);
 
-/// A request for a rerun is tiny however large its job is, so no budget for bodies bounds it. Jobs above this size
-/// are rerun one at a time.
-const LARGE_JOB_BYTES: usize = 64 << 10;
-
 impl Coordinator {
     /// The names of a job's columns beside `id`. There are none for a job that is unknown or wrong.
     async fn columns_of(&self, id: JobId) -> Result<&'static [&'static str]> {
         let line = self.leadership()?.peek(|view| view.tables.jobs.job(id).map(|job| job.line.clone()));
         let algorithms = self.algorithms;
-        let columns = self.workers.blocking(move || algorithms.columns(&line.ok()?.parse().ok()?).ok()).await;
+        let columns = self.workers.blocking(move || line.ok()?.columns(algorithms)).await;
         Ok(columns.unwrap_or_default())
     }
 }
@@ -142,8 +138,7 @@ impl Service for Coordinator {
         {
             let checked_on = snapshot.id;
             let algorithms = self.algorithms;
-            let is_large = line.json().len() > LARGE_JOB_BYTES;
-            let turn = if is_large { Some(self.large_rerun.clone().lock_owned().await) } else { None };
+            let turn = if line.is_large() { Some(self.large_rerun.clone().lock_owned().await) } else { None };
             // The thread keeps the turn, because it goes on even if the client hangs up.
             let check = move || (admission::check_job(&line, &uses, &snapshot, algorithms), turn);
             let (verdict, _turn) = self.workers.blocking(check).await;

@@ -7,9 +7,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use phantom_storage::FreeSpace;
-use phantom_storage::Disk;
 use phantom_storage::disk::File;
+use phantom_storage::{Disk, FreeSpace};
 use tokio::time::Instant;
 
 pub struct MeteredDisk {

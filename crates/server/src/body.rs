@@ -23,6 +23,7 @@ use crate::access::Caller;
 use crate::budget::Lease;
 use crate::failure::Failure;
 use crate::limits::MAX_PARSED_BYTES;
+use crate::routes::Bound;
 
 /// A body must arrive within this time, plus a second for every [`SLOWEST_UPLOAD`] bytes.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
@@ -39,8 +40,8 @@ const SMALLEST_GRANT: usize = 512 << 10;
 /// received, because the quota of requests bounds that well enough.
 const SMALL_BODY_BYTES: usize = 128 << 10;
 
-/// A request's JSON body of at most `MAX_BYTES`, with the memory that it was granted.
-pub(crate) struct Parsed<T, const MAX_BYTES: usize> {
+/// A request's JSON body within its route's [`Bound`], with the memory that it was granted.
+pub(crate) struct Parsed<T> {
     pub value: T,
     pub memory: Grant,
 }
@@ -61,7 +62,7 @@ impl Grant {
     }
 }
 
-impl<T, const MAX_BYTES: usize> FromRequest<Arc<Server>> for Parsed<T, MAX_BYTES>
+impl<T> FromRequest<Arc<Server>> for Parsed<T>
 where
     T: DeserializeOwned + Send + 'static,
 {
@@ -75,15 +76,16 @@ where
                 .because("the request needs the header `Content-Type: application/json`")
                 .into());
         }
-        let announced = request.body().size_hint().exact().map_or(MAX_BYTES, |bytes| bytes as usize);
-        let expected = announced.min(MAX_BYTES);
+        let max_bytes = request.extensions().get::<Bound>().expect("every route has a bound").request;
+        let announced = request.body().size_hint().exact().map_or(max_bytes, |bytes| bytes as usize);
+        let expected = announced.min(max_bytes);
 
         let is_small = expected <= SMALL_BODY_BYTES;
         let text = if is_small {
-            receive(request, expected, MAX_BYTES).await?.into()
+            receive(request, expected, max_bytes).await?.into()
         } else {
             let upload = server.limits.uploads.take(caller.name(), expected).await;
-            upload.attach(receive(request, expected, MAX_BYTES).await?.into())
+            upload.attach(receive(request, expected, max_bytes).await?.into())
         };
         let scan = spawn_blocking(move || (parsed_bytes(&text), text));
         let (needed, text) = scan.await.expect("scanning does not panic");

@@ -28,7 +28,6 @@ mod traffic;
 
 pub use address::Address;
 pub use connection_limit::{ConnectionLimit, Eviction, Place, party_at};
-pub use frame::MAX_MESSAGE_BYTES;
 pub use handshake::Secret;
 pub use mesh::{
     Broken, Epoch, Exchange, ExchangeStats, MAX_BATCH, Merge, Mesh, MeshConfig, Received, Routing, loopback,

@@ -48,3 +48,23 @@ impl<T: DeserializeOwned> Receiver<T> {
         frame::decode(&frame::read(&mut self.reader, MAX_MESSAGE_BYTES).await?)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_message_that_is_too_long_is_refused_by_its_sender_and_the_session_goes_on() {
+        let (near, far) = tokio::io::duplex(64);
+        let mut sender = Sender::<Bytes> { writer: Box::new(near), message: PhantomData };
+        let mut receiver = Receiver::<Bytes> { reader: Reader::new(Box::new(far)), message: PhantomData };
+        let send = async {
+            let refusal = sender.send(&vec![0; MAX_MESSAGE_BYTES].into()).await.unwrap_err();
+            assert_eq!(refusal.kind(), io::ErrorKind::FileTooLarge);
+            sender.send(&"short".into()).await.unwrap();
+        };
+        tokio::join!(send, async { assert_eq!(receiver.receive().await.unwrap(), "short") });
+    }
+}

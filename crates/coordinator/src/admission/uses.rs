@@ -69,7 +69,7 @@ impl<'a> Resolver<'a> {
         let names = lines.iter().map(|line| line.name.as_str());
         Self {
             in_batch: names.zip(parsed.iter().map(columns).enumerate()).collect(),
-            earlier: earlier.iter().map(|(&id, line)| (id, columns(&line.parse()))).collect(),
+            earlier: earlier.iter().map(|(&id, line)| (id, line.columns(algorithms))).collect(),
         }
     }
 

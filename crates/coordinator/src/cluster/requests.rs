@@ -65,8 +65,16 @@ impl Cluster {
     }
 
     /// Queues a job afresh, with the verdict of checking it against the snapshot `checked_on`.
-    pub fn accept_rerun(&mut self, id: JobId, ended_at: Option<u64>, checked_on: RunId, verdict: Verdict) -> Result<()> {
-        let Some((line, uses, snapshot)) = jobs::prepare_rerun(self.view(), id, ended_at)? else { return Ok(()) };
+    pub fn accept_rerun(
+        &mut self,
+        id: JobId,
+        ended_at: Option<u64>,
+        checked_on: RunId,
+        verdict: Verdict,
+    ) -> Result<()> {
+        let Some((line, uses, snapshot)) = jobs::prepare_rerun(self.view(), id, ended_at)? else {
+            return Ok(());
+        };
         if snapshot.id != checked_on {
             return Err(outdated(&self.tables.snapshots[snapshot.id].graph.name));
         }

@@ -167,7 +167,8 @@ fn statuses<'a>(
             Some((_, End::Cancelled)) => (JobState::Cancelled, None),
         };
         let batch = view.tables.jobs.batch_of(job);
-        let stored_on = job.output().map(|(output, _)| survey.machines_with(view.replication, output, view.members));
+        let stored_on =
+            job.output().map(|(output, _)| survey.machines_with(view.replication, output, view.members));
         JobStatus {
             id: job.id,
             name: job.line.name.clone(),

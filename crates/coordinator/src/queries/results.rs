@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use phantom_api::{
-    Blob, ErrorKind, ExportRequest, JobId, MAX_BATCH_JOBS, MAX_DESTINATION_BYTES, MAX_EXPORT_COLUMNS, MAX_MANIFEST_CHUNKS, Manifest, ManifestPart, Result,
+    Blob, ErrorKind, ExportRequest, JobId, MAX_BATCH_JOBS, MAX_DESTINATION_BYTES, MAX_EXPORT_COLUMNS,
+    MAX_MANIFEST_CHUNKS, Manifest, ManifestPart, Result,
 };
 use phantom_format::graph::Piece;
 use phantom_protocol::{Answer, Route, Snapshot, StoredResult, blob_name};

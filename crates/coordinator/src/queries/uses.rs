@@ -36,7 +36,8 @@ enum Cause {
 
 /// The gravest reason that a job's filters cannot read what it uses, if there is any.
 pub fn lack_of(view: View, survey: &mut Survey, job: &JobRecord) -> Option<Lack> {
-    let causes = job.uses.iter().filter_map(|used| Some((output_of(view, survey, job, used).err()?, used.job)));
+    let causes =
+        job.uses.iter().filter_map(|used| Some((output_of(view, survey, job, used).err()?, used.job)));
     let (cause, id) = causes.max()?;
     let name = match view.tables.jobs.job(id) {
         Ok(used) => format!("job {id} ({:?})", used.line.name),

@@ -127,7 +127,14 @@ impl Inventory {
         let holdings =
             self.share(Arc::new(by_node.into_iter().map(|(node, copies)| (node, copies.into())).collect()));
         self.commits.0 += 1;
-        let entry = Entry { snapshot, pieces, committed: self.commits, holdings, is_unjoinable: false, has_every_shard: OnceLock::new() };
+        let entry = Entry {
+            snapshot,
+            pieces,
+            committed: self.commits,
+            holdings,
+            is_unjoinable: false,
+            has_every_shard: OnceLock::new(),
+        };
         self.entries.insert(object, entry);
         self.unsettled.insert(object);
     }

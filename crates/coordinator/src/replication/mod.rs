@@ -16,7 +16,7 @@ use std::time::Duration;
 use phantom_protocol::{Fault, Order, RunId, ShardSize, Snapshot};
 use phantom_storage::{Kind, Object, Stock};
 
-use self::inventory::{CommitCount, Inventory};
+use self::inventory::{CommitCount, Entry, Inventory};
 use self::repair::{PlannedTask, RepairPlan, is_body};
 pub use self::survey::Survey;
 use crate::context::Context;

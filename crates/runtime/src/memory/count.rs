@@ -22,6 +22,12 @@ static THREADS: AtomicUsize = AtomicUsize::new(0);
 thread_local! {
     /// It has a constant initial value and no destructor, so using it never allocates.
     static STRIPE: Cell<Option<usize>> = const { Cell::new(None) };
+    static ALLOCATIONS: Cell<u64> = const { Cell::new(0) };
+}
+
+/// How many allocations this thread has made. It is a measure of work that does not depend on the machine or its load.
+pub fn allocations_of_this_thread() -> u64 {
+    ALLOCATIONS.get()
 }
 
 /// The bytes that are allocated now, on the heap and as [`Pages`](super::Pages). The heap is counted only in a
@@ -40,6 +46,7 @@ pub(super) fn growth() -> u64 {
 /// Counts an allocation, or a release if `bytes` is negative.
 #[inline]
 pub(super) fn add(bytes: i64) {
+    ALLOCATIONS.set(ALLOCATIONS.get() + u64::from(bytes > 0));
     let stripe = STRIPE.get().unwrap_or_else(choose_stripe);
     let pending = &PENDING[stripe % STRIPES].0;
     if (pending.fetch_add(bytes, Relaxed) + bytes).abs() >= BATCH {

@@ -21,7 +21,7 @@ pub(crate) mod stop;
 
 pub use allocator::CountingAllocator;
 pub use budget::{OutOfMemory, Usage, check, on_pressure, set_limit, usage};
-pub use count::allocated;
+pub use count::{allocated, allocations_of_this_thread};
 pub(crate) use heap::trim;
 pub use heap::tune_heap;
 pub use pages::Pages;

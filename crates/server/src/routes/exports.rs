@@ -2,7 +2,7 @@
 
 use axum::extract::{Query, State};
 use axum::{Extension, Json};
-use phantom_api::{Export, ExportRequest, MAX_EXPORT_REQUEST_BYTES};
+use phantom_api::{Export, ExportRequest};
 
 use super::graphs::check_absolute;
 use super::{Reply, Shared, Wait};
@@ -19,7 +19,7 @@ pub async fn export(
     State(server): Shared,
     Extension(caller): Extension<Caller>,
     Query(wait): Query<Wait>,
-    body: Parsed<ExportRequest, MAX_EXPORT_REQUEST_BYTES>,
+    body: Parsed<ExportRequest>,
 ) -> Reply<Export> {
     let mut request = body.value;
     check_absolute(&request.to)?;

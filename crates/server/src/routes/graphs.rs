@@ -2,10 +2,7 @@
 
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
-use phantom_api::{
-    ErrorKind, Estimate, EstimateRequest, Files, Graph, Load, LoadRequest, MAX_BATCH_BYTES,
-    MAX_LOAD_REQUEST_BYTES, Result, Source,
-};
+use phantom_api::{ErrorKind, Estimate, EstimateRequest, Files, Graph, Load, LoadRequest, Result, Source};
 
 use super::{Reply, Shared, Wait, check_name};
 use crate::Roots;
@@ -28,7 +25,7 @@ pub async fn load(
     State(server): Shared,
     Extension(caller): Extension<Caller>,
     Query(wait): Query<Wait>,
-    body: Parsed<LoadRequest, MAX_LOAD_REQUEST_BYTES>,
+    body: Parsed<LoadRequest>,
 ) -> Reply<Load> {
     let mut request = body.value;
     check_name("snapshot", &request.name)?;
@@ -75,9 +72,6 @@ pub async fn remove_graph(
 /// Predicts a node's peak memory.
 #[utoipa::path(post, path = "/v1/estimate", request_body = EstimateRequest,
     responses((status = OK, body = Estimate)))]
-pub async fn estimate(
-    State(server): Shared,
-    body: Parsed<EstimateRequest, MAX_BATCH_BYTES>,
-) -> Reply<Estimate> {
+pub async fn estimate(State(server): Shared, body: Parsed<EstimateRequest>) -> Reply<Estimate> {
     Ok(Json(body.memory.spend_on(async move { server.service.estimate(body.value).await }).await?))
 }

@@ -8,8 +8,7 @@ use axum::http::request::Parts;
 use axum::{Extension, Json};
 use phantom_api::ErrorKind::{Forbidden, Invalid};
 use phantom_api::{
-    Batch, BatchId, BatchReport, JobId, JobReport, JobStatus, MAX_BATCH_BYTES, MAX_ROWS_REQUEST_BYTES,
-    Manifest, Result, Rows, RowsRequest, Submission,
+    Batch, BatchId, BatchReport, JobId, JobReport, JobStatus, Manifest, Result, Rows, RowsRequest, Submission,
 };
 use serde::Deserialize;
 use serde_json::Value;
@@ -45,7 +44,7 @@ impl FromRequestParts<Arc<Server>> for Owned {
 pub async fn submit(
     State(server): Shared,
     Extension(caller): Extension<Caller>,
-    body: Parsed<Submission, MAX_BATCH_BYTES>,
+    body: Parsed<Submission>,
 ) -> Reply<Batch> {
     let mut request = body.value;
     if request.checkpoint_every == Some(0) {
@@ -149,7 +148,11 @@ pub struct Ending {
 /// Queues again a job that failed, was cancelled or lost its output. Any other stays as it is.
 #[utoipa::path(post, path = "/v1/jobs/{id}/rerun", params(("id" = JobId, Path), Ending),
     responses((status = OK, body = JobStatus)))]
-pub async fn rerun(State(server): Shared, Owned(job): Owned, Query(ending): Query<Ending>) -> Reply<JobStatus> {
+pub async fn rerun(
+    State(server): Shared,
+    Owned(job): Owned,
+    Query(ending): Query<Ending>,
+) -> Reply<JobStatus> {
     Ok(Json(server.service.rerun(job.id, ending.ended_at).await?))
 }
 
@@ -184,7 +187,7 @@ pub async fn rows(
     State(server): Shared,
     Extension(caller): Extension<Caller>,
     Owned(job): Owned,
-    body: Parsed<RowsRequest, MAX_ROWS_REQUEST_BYTES>,
+    body: Parsed<RowsRequest>,
 ) -> Reply<Rows> {
     let _turn = server.limits.pick(&caller).await;
     let service = server.service.clone();

@@ -1,5 +1,7 @@
-//! The coordinator's routes. The OpenAPI file is made from the same list that serves them.
+//! The coordinator's routes. The OpenAPI file is made from the same list that serves them, in which each has its
+//! [`Bound`].
 
+mod bound;
 mod cluster;
 mod exports;
 mod graphs;
@@ -12,14 +14,17 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::body::Bytes;
-use axum::extract::{DefaultBodyLimit, MatchedPath, Request, State};
+use axum::extract::{MatchedPath, Request, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::middleware::{Next, from_fn, from_fn_with_state, map_response};
 use axum::response::Response;
 use axum::routing::get;
 use axum::{Json, Router};
-use phantom_api::{Error, ErrorKind, Result};
+use phantom_api::{
+    Error, ErrorKind, MAX_BATCH_BYTES, MAX_BATCH_JOBS, MAX_EXPORT_REQUEST_BYTES, MAX_JOB_BYTES,
+    MAX_LOAD_REQUEST_BYTES, MAX_MANIFEST_CHUNKS, MAX_ROWS_BYTES, MAX_ROWS_REQUEST_BYTES, Result,
+};
 use serde::Deserialize;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{self, ContentBuilder, Ref, ResponseBuilder};
@@ -27,47 +32,67 @@ use utoipa::{IntoParams, OpenApi};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+pub(crate) use self::bound::Bound;
+use self::bound::{KIB, MIB, Routes};
 use crate::access::Authenticated;
 use crate::failure::{self, Failure};
 use crate::{Server, access, dashboard, limits};
-
-/// The most bytes in a body that a route reads without [`Parsed`](crate::body::Parsed), and so outside any budget.
-const SMALL_REQUEST_BYTES: usize = 16 << 10;
 
 type Shared = State<Arc<Server>>;
 type Reply<T> = Result<Json<T>, Failure>;
 
 /// The routes that need a token.
 fn guarded() -> OpenApiRouter<Arc<Server>> {
-    OpenApiRouter::new()
-        .routes(routes!(cluster::status))
-        .routes(routes!(cluster::drain))
-        .routes(routes!(cluster::backup))
-        .routes(routes!(cluster::metrics))
-        .routes(routes!(cluster::users))
-        .routes(routes!(cluster::issue_token, cluster::revoke_token))
-        .routes(routes!(quotas::quotas, quotas::set_quota))
-        .routes(routes!(graphs::graphs, graphs::load))
-        .routes(routes!(graphs::remove_graph))
-        .routes(routes!(loads::loads))
-        .routes(routes!(loads::cancel_load))
-        .routes(routes!(graphs::estimate))
-        .routes(routes!(jobs::submit))
-        .routes(routes!(jobs::batch))
-        .routes(routes!(jobs::batch_report))
-        .routes(routes!(job_list::jobs))
-        .routes(routes!(jobs::job, jobs::remove_job))
-        .routes(routes!(jobs::cancel))
-        .routes(routes!(jobs::rerun))
-        .routes(routes!(jobs::result))
-        .routes(routes!(jobs::rows))
-        .routes(routes!(jobs::job_report))
-        .routes(routes!(exports::export))
+    // A job's status has a name, a user and a reason, which are cut short, and the ids of the jobs that it uses.
+    let batch = Bound::answering(MAX_BATCH_JOBS * 4 * KIB, 128 * MIB);
+    // One job's status also quotes the job.
+    let job = Bound::answering(MAX_JOB_BYTES + 64 * KIB, 64 * MIB);
+    // A job is parsed again to check it or to name its columns, and takes many times its text meanwhile.
+    let parsed_job = Bound { memory: 640 * MIB, ..job };
+    // A backup copies every kept job, and a cancellation writes again each job that it fails. This allows four copies
+    // of one user's default `job_bytes`, and grows with the quotas.
+    let kept_jobs = 1024 * MIB;
+    let catalogue = |memory| Bound { answer: None, memory, ..Bound::SMALL };
+    Routes::default()
+        .with(routes!(cluster::status), Bound::SMALL)
+        .with(routes!(cluster::drain), Bound::SMALL)
+        .with(routes!(cluster::backup), catalogue(kept_jobs))
+        .with(routes!(cluster::metrics), Bound::SMALL)
+        .with(routes!(cluster::users), Bound::SMALL)
+        .with(routes!(cluster::issue_token, cluster::revoke_token), Bound::SMALL)
+        .with(routes!(quotas::quotas, quotas::set_quota), Bound::SMALL)
+        .with(routes!(graphs::graphs), catalogue(64 * MIB))
+        .with(routes!(graphs::load), Bound::answering(8 * MIB, 128 * MIB).taking(MAX_LOAD_REQUEST_BYTES))
+        .with(routes!(graphs::remove_graph), Bound::SMALL)
+        .with(routes!(loads::loads), Bound::SMALL)
+        .with(routes!(loads::cancel_load), Bound::SMALL)
+        .with(routes!(graphs::estimate), Bound { memory: 640 * MIB, ..Bound::SMALL }.taking(MAX_BATCH_BYTES))
+        .with(routes!(jobs::submit), Bound { memory: 640 * MIB, ..batch }.taking(MAX_BATCH_BYTES))
+        .with(routes!(jobs::batch), batch)
+        .with(routes!(jobs::batch_report), Bound { memory: batch.memory, ..Bound::SMALL })
+        .with(routes!(job_list::jobs), catalogue(batch.memory))
+        .with(routes!(jobs::job, jobs::remove_job), job)
+        .with(routes!(jobs::cancel), Bound { memory: kept_jobs, ..job })
+        .with(routes!(jobs::rerun), parsed_job)
+        .with(routes!(jobs::result), Bound { answer: Some(MAX_MANIFEST_CHUNKS * 512), ..parsed_job })
+        .with(
+            routes!(jobs::rows),
+            Bound { answer: Some(6 * MAX_ROWS_BYTES), ..parsed_job }.taking(MAX_ROWS_REQUEST_BYTES),
+        )
+        .with(routes!(jobs::job_report), job)
+        .with(
+            routes!(exports::export),
+            Bound { memory: 640 * MIB, ..Bound::SMALL }.taking(MAX_EXPORT_REQUEST_BYTES),
+        )
+        .into_router()
 }
 
 /// The routes that need none.
 fn open() -> OpenApiRouter<Arc<Server>> {
-    OpenApiRouter::new().routes(routes!(cluster::alive)).routes(routes!(cluster::ready))
+    Routes::default()
+        .with(routes!(cluster::alive), Bound::SMALL)
+        .with(routes!(cluster::ready), Bound::SMALL)
+        .into_router()
 }
 
 impl Server {
@@ -82,7 +107,6 @@ impl Server {
             .merge(open())
             .merge(dashboard::routes())
             .route("/openapi.json", get(([(CONTENT_TYPE, "application/json")], description)))
-            .layer(DefaultBodyLimit::max(SMALL_REQUEST_BYTES))
             .layer(map_response(failure::as_json))
             .layer(from_fn(log))
             .with_state(server)

@@ -104,3 +104,21 @@ fn a_snapshot_whose_columns_names_would_swell_the_catalogue_is_refused() {
     let error = crate::source::plan(serde_json::from_value(source).unwrap()).err().unwrap();
     assert!(error.contains("names of the vertices' columns"), "{error}");
 }
+
+#[test]
+fn the_jobs_of_a_pass_whose_order_is_too_long_to_send_run_one_by_one() {
+    let mut rig = Rig::new(2, None);
+    rig.submit(vec![search(1), search(2)]);
+    let (run, orders) = rig.pass();
+    assert_eq!(orders[&0].jobs.len(), 2);
+    let order = Order::Pass(run, orders[&0].clone());
+    let refusal = |kind: std::io::ErrorKind| crate::leader::refusal_of(&order, &kind.into());
+    assert!(refusal(std::io::ErrorKind::BrokenPipe).is_none());
+    rig.tell(0, refusal(std::io::ErrorKind::FileTooLarge).unwrap());
+    for _ in 0..2 {
+        rig.wait(1);
+        assert_eq!(rig.pass().1[&0].jobs.len(), 1);
+        rig.finish();
+    }
+    assert!(rig.cluster.job_statuses().iter().all(|job| job.state == JobState::Done));
+}

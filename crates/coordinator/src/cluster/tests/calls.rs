@@ -23,7 +23,9 @@ impl Cluster {
     }
 
     pub fn rerun_if(&mut self, id: JobId, ended_at: Option<u64>) -> Result<()> {
-        let Some((line, uses, snapshot)) = jobs::prepare_rerun(self.view(), id, ended_at)? else { return Ok(()) };
+        let Some((line, uses, snapshot)) = jobs::prepare_rerun(self.view(), id, ended_at)? else {
+            return Ok(());
+        };
         let verdict = admission::check_job(&line, &uses, &snapshot, self.algorithms);
         self.accept_rerun(id, ended_at, snapshot.id, verdict)
     }
