@@ -165,6 +165,8 @@ fn whatever_is_sent_the_answer_is_documented_and_the_cluster_works_on() -> Resul
             let answer = site.send(Some(token), &method, &path, &body).with_context(what)?;
             match answer.status {
                 200 => *accepted.entry(format!("{method} {route}")).or_default() += 1,
+                // A request's head may have 16 KiB, and a longer one is refused before any route sees it.
+                431 if path.len() > 16_000 => {}
                 400..500 if kinds.contains(&answer.json().with_context(what)?["kind"]) => {}
                 _ => anyhow::bail!("{}: {answer:?}", what()),
             }
