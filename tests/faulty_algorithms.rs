@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use libtest_mimic::{Arguments, Trial};
-use phantom::engine::{self, Direction, Graph, Key, Min, Output};
-use phantom::{Algorithm, Registry};
+use phantom::engine::{self, Direction, Graph, Key, Min, Needs, Output};
+use phantom::{Algorithm, Planned, Registry, SharedAlgorithm};
 use phantom_harness::{Cluster, eventually};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -32,9 +32,9 @@ enum Fault {
     None,
     PanicsInCheck,
     PanicsInSweeps,
-    PanicsInIsAlike,
+    PanicsInCanShare,
     PanicsInRun,
-    PanicsAsAFamily,
+    PanicsInSharedNeeds,
     NeverReturns,
     /// It runs for ever until the command has been "upgraded", and from then on it panics.
     PanicsAfterUpgrade,
@@ -60,19 +60,6 @@ impl Algorithm for Faulty {
         1.0
     }
 
-    fn is_alike(&self, other: &Self) -> bool {
-        assert!(self.fault != Fault::PanicsInIsAlike, "a fault in is_alike");
-        self.fault == other.fault
-    }
-
-    fn is_family(jobs: &[Self]) -> bool {
-        jobs.iter().all(|job| job.fault == Fault::PanicsAsAFamily)
-    }
-
-    async fn run_family(_jobs: &[Self], _graph: &mut Graph) -> engine::Result<Vec<Output>> {
-        panic!("a fault in run_family")
-    }
-
     async fn run(&self, graph: &mut Graph) -> engine::Result<Output> {
         let vertices = graph.vertices();
         let mailbox = graph.mailbox::<Min<i64>>();
@@ -86,6 +73,43 @@ impl Algorithm for Faulty {
         }
         graph.edge_map(Direction::Out, &mailbox, &vertices).await?;
         Ok(graph.output(&vertices, |v| Key(v.key())))
+    }
+}
+
+/// The same algorithm, as one whose jobs may share a pass.
+#[derive(Deserialize)]
+#[serde(transparent)]
+struct Together(Faulty);
+
+impl SharedAlgorithm for Together {
+    const LANES: usize = 2;
+
+    fn columns(&self) -> &'static [&'static str] {
+        self.0.columns()
+    }
+
+    fn sweeps(&self, sources: usize) -> f64 {
+        self.0.sweeps(sources)
+    }
+
+    fn can_share(jobs: &[Planned<Self>]) -> bool {
+        assert!(jobs.iter().all(|it| it.job.0.fault != Fault::PanicsInCanShare), "a fault in can_share");
+        jobs.len() <= Self::LANES
+    }
+
+    fn needs(jobs: &[Planned<Self>], _width: usize) -> Needs {
+        let first = &jobs[0].job.0;
+        assert!(jobs.len() == 1 || first.fault != Fault::PanicsInSharedNeeds, "a fault in needs");
+        engine::rehearse(async |graph| first.run(graph).await, false, false)
+    }
+
+    async fn run(jobs: &[Self], graph: &mut Graph) -> engine::Result<()> {
+        for (position, job) in jobs.iter().enumerate() {
+            graph.enter(position);
+            let output = job.0.run(graph).await?;
+            graph.answer(position, output).await;
+        }
+        Ok(())
     }
 }
 
@@ -108,9 +132,10 @@ impl Fixture {
     /// Runs a command on a batch with one job for each fault and note.
     fn run_batch(&self, words: &str, jobs: &[(&str, &str)]) -> Result<String> {
         let line = |(name, (fault, note)): (usize, &(&str, &str))| {
+            let algorithm = if fault.contains("share") { "together" } else { "faulty" };
             format!(
                 "{}\n",
-                json!({"name": name.to_string(), "algorithm": "faulty", "fault": fault, "note": note})
+                json!({"name": name.to_string(), "algorithm": algorithm, "fault": fault, "note": note})
             )
         };
         let batch = self.folder.path().join("jobs.jsonl");
@@ -143,10 +168,10 @@ fn a_job_that_panics_when_it_is_planned_fails_alone() -> Result<()> {
         ("panics_in_check", ""),
         ("panics_in_sweeps", ""),
         ("panics_in_run", ""),
-        ("panics_in_is_alike", "a"),
-        ("panics_in_is_alike", "b"),
-        ("panics_as_a_family", "a"),
-        ("panics_as_a_family", "b"),
+        ("panics_in_can_share", "a"),
+        ("panics_in_can_share", "b"),
+        ("panics_in_shared_needs", "a"),
+        ("panics_in_shared_needs", "b"),
         ("none", ""),
     ];
     let outcomes =
@@ -184,7 +209,9 @@ fn rehearsals_that_never_end_are_given_up_and_take_few_threads() -> Result<()> {
 
 fn main() -> ExitCode {
     if std::env::current_exe().is_ok_and(|path| path.ends_with(COMMAND)) {
-        return phantom::main(Registry::standard().with::<Faulty>("faulty"));
+        return phantom::main(
+            Registry::standard().with::<Faulty>("faulty").with_shared::<Together>("together"),
+        );
     }
     macro_rules! trials {
         ($($test:ident),*) => { vec![$(Trial::test(stringify!($test), || Ok($test()?))),*] };

@@ -11,7 +11,7 @@ use std::thread;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use phantom_algorithms::{Copies, Registry};
+use phantom_algorithms::{Copies, Registry, WIDTHS};
 use phantom_format::jobs::Job;
 use phantom_layout::Census;
 use phantom_runtime::contain;
@@ -37,7 +37,10 @@ pub fn rehearse(job: &Job, algorithms: Registry) -> Result<(), String> {
 fn ask_for_costs(job: &Job, algorithms: Registry) -> Result<(), String> {
     let ask = || {
         algorithms.sweeps(job);
-        algorithms.memory(&[job], &Census::default(), Copies::Stored);
+        let widest = algorithms.width(job);
+        for width in WIDTHS.into_iter().filter(|&width| width <= widest) {
+            algorithms.footprint(&[job], &Census::default(), Copies::Stored, width);
+        }
     };
     contain(ask).map_err(|panic| {
         format!("{} panicked when it was rehearsed on the empty graph: {panic}", job.algorithm)
