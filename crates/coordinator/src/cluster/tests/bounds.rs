@@ -108,7 +108,8 @@ fn a_snapshot_whose_columns_names_would_swell_the_catalogue_is_refused() {
 #[test]
 fn the_jobs_of_a_pass_whose_order_is_too_long_to_send_run_one_by_one() {
     let mut rig = Rig::new(2, None);
-    rig.submit(vec![search(1), search(2)]);
+    let job = |source: u64| json!({"name": source.to_string(), "algorithm": "tally", "sources": [source]});
+    rig.submit(vec![job(1), job(2)]);
     let (run, orders) = rig.pass();
     assert_eq!(orders[&0].jobs.len(), 2);
     let order = Order::Pass(run, orders[&0].clone());
