@@ -19,7 +19,7 @@ the event was the alternative, but reachability also depends on which nodes are 
 
 Reading for the rest of the class found five more products: a manifest's columns times shards, `with` times the snapshot's
 columns, `status` over every unsettled output's shards, an estimate of any number of jobs, and tiny requests that each parse
-a stored job of 8 MiB again. Checking such a job takes about 400 MB.
+a stored job of 8 MiB again. Checking such a job takes about 400 MB, and 24 small batches that used one of half that size took 3,102 MiB.
 
 A sender now refuses a message that its peer would, and the leader fails that run as if the node had. Measuring each order in the
 state machine would have put the encoding under its lock.
@@ -30,6 +30,7 @@ The list of routes takes none without a `Bound`, which the OpenAPI file publishe
 that file at its largest input, and fails for one that it has not driven. Time is no measure on a shared host, so work under the
 leader's lock is counted in allocations. The heaviest event is a manifest at its limit, with 1.9 million, and the test allows 3 million.
 
+With a look at every shard for each use, as before, submitting the waiting batch makes 59 million, and the test fails.
 The count does not see a loop that allocates nothing. The test also knows only the largest inputs that someone thought of.
 Two of the first declarations were wrong guesses that it caught: a rerun of the longest job takes 400 MB, and cancelling a job that
 10,000 others use takes 96 MB, because all their records are written again.
