@@ -38,7 +38,7 @@ class JobStatus:
     state: Literal["queued", "running", "done", "failed", "cancelled"]
     superstep: int
     resumed_from: list[int]
-    """The supersteps at which it restarted after a failure."""
+    """The supersteps at which it restarted, after a failure or a move."""
     stored_on: list[str]
     rows: int | None
     error: str | None
@@ -47,6 +47,10 @@ class JobStatus:
     """Why it has not started, for every job that is queued."""
     spec: Mapping[str, Any] | None = None
     """The job as it was submitted."""
+    pieces: int = 1
+    """Into how many pieces its sources are split. `superstep` is that of the least advanced."""
+    moves: int = 0
+    """How often the scheduler has stopped it to run it elsewhere."""
 
     @property
     def ended(self) -> bool:

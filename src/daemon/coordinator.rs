@@ -32,6 +32,9 @@ pub struct Args {
     /// Keep one copy of everything instead of two, for a cluster of one machine
     #[arg(long)]
     single_copy: bool,
+    /// For fault tests: split jobs and move passes at random
+    #[arg(long, hide = true, env = "PHANTOM_RESTLESS")]
+    restless: bool,
     #[command(flatten)]
     policy: Policy,
     #[command(flatten)]
@@ -117,6 +120,7 @@ impl Args {
             copies: if self.single_copy { 1 } else { 2 },
             failure_timeout,
             abandoned_term: self.policy.abandon_term.unwrap_or(0),
+            is_restless: self.restless,
             seed: host::random(),
             started_at: UNIX_EPOCH.elapsed()?.as_millis() as u64,
         };

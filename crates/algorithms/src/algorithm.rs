@@ -1,6 +1,7 @@
 //! What an algorithm provides: an [`Algorithm`] is written for one job, and a [`SharedAlgorithm`] for many at once.
 
 use phantom_engine::{Graph, Needs, Output, Result, rehearse};
+use phantom_format::jobs::Share;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -61,6 +62,14 @@ pub trait SharedAlgorithm: DeserializeOwned + Send + Sync + 'static {
 
     /// As in [`Algorithm`], for a job that runs alone.
     fn sweeps(&self, sources: usize) -> f64;
+
+    /// Over how many sources a job's answer is a sum, if it is one, given how many it names. Such a job may be split
+    /// into pieces that run apart and are added up. The program must then run only the job's share of its sources, and
+    /// give every share the same rows, with only real numbers that are neither negative nor NULL. Adding them up costs
+    /// one more rounding to 32 bits.
+    fn summed_sources(&self, _sources: usize) -> Option<u64> {
+        None
+    }
 }
 
 /// What is known of a job before its pass runs.
@@ -71,6 +80,8 @@ pub struct Planned<A> {
     pub is_filtered: bool,
     /// How many sources it names. If a filter picks them, they are taken to be enough to fill any pass's lanes.
     pub sources: usize,
+    /// Which of its sources it runs, be they named, picked or sampled.
+    pub share: Share,
     /// The position of the pass's first job with the same filter and sources, which may be its own.
     pub first_alike: usize,
 }

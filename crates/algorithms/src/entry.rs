@@ -17,6 +17,8 @@ pub struct Entry {
     /// Gives the output's columns.
     pub check: fn(&Job) -> Result<&'static [&'static str], String>,
     pub sweeps: fn(&Job) -> f64,
+    /// Of the whole job, whatever its share.
+    pub summed_sources: fn(&Job) -> Option<u64>,
     pub can_share: fn(&[&Job]) -> bool,
     /// Is also given the width.
     pub needs: fn(&[&Job], usize) -> Needs,
@@ -32,6 +34,7 @@ impl Entry {
                 contain(|| check::<A>(job)).map_err(|panic| format!("the algorithm panicked: {panic}"))?
             },
             sweeps: |job| parameters::<A>(job).sweeps(planned_sources(job)),
+            summed_sources: |job| parameters::<A>(job).summed_sources(planned_sources(job)),
             can_share: can_share::<A>,
             needs: |jobs, width| A::needs(&planned(jobs), width),
             program: program::<A>,
@@ -54,6 +57,7 @@ fn planned<A: SharedAlgorithm>(jobs: &[&Job]) -> Vec<Planned<A>> {
         job: parameters(job),
         is_filtered: job.filter.is_some(),
         sources: planned_sources(job),
+        share: job.share,
         first_alike: first_alike(jobs, job),
     };
     jobs.iter().map(plan).collect()
@@ -76,6 +80,9 @@ fn planned_sources(job: &Job) -> usize {
 fn check<A: SharedAlgorithm>(job: &Job) -> Result<&'static [&'static str], String> {
     let algorithm: A = serde_path_to_error::deserialize(&job.params).map_err(plainly)?;
     let name = &job.algorithm;
+    if !job.share.is_whole() && algorithm.summed_sources(planned_sources(job)).is_none() {
+        return Err(format!("a job of {name} cannot be split"));
+    }
     match (A::SOURCES, job.sources.as_deref()) {
         (Sources::Never, Some(_)) => return Err(format!("unknown field `sources`: {name} takes none")),
         (Sources::Never, None) if job.has_sources() => {

@@ -59,7 +59,15 @@ impl Registry {
 
     /// About how many times a job visits every edge of its graph, if it runs alone. It is 0 for a job that is wrong.
     pub fn sweeps(self, job: &Job) -> f64 {
-        self.checked(job).map_or(0.0, |entry| (entry.sweeps)(job))
+        let Ok(entry) = self.checked(job) else { return 0.0 };
+        let fraction = |sources: u64| job.share.len_of(sources).max(1) as f64 / sources.max(1) as f64;
+        (entry.sweeps)(job) * (entry.summed_sources)(job).map_or(1.0, fraction)
+    }
+
+    /// How many sources a job's share has, if its answer is a sum over them and so can be computed in pieces. Those that
+    /// a filter picks are not known yet, and their number is a guess.
+    pub fn summed_sources(self, job: &Job) -> Option<u64> {
+        Some(job.share.len_of((self.checked(job).ok()?.summed_sources)(job)?))
     }
 
     /// A job's algorithm, if the job is right. A stored job may have been checked by another build.

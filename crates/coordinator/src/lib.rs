@@ -76,6 +76,8 @@ pub struct Config {
     pub failure_timeout: Duration,
     /// The operator's word that what the catalogue has forgotten of this term and earlier ones is given up.
     pub abandoned_term: u64,
+    /// For fault tests: whether to split jobs and move passes at random, as well as where that pays.
+    pub is_restless: bool,
     /// A random number, which names the cluster if its catalogue is blank, and from which runs are counted.
     pub seed: u64,
     /// The time of day now, in milliseconds since 1970. From here on only Tokio's clock is read.

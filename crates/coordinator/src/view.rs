@@ -2,13 +2,14 @@
 
 use phantom_algorithms::Registry;
 use phantom_api::JobId;
+use phantom_format::jobs::Job;
 use phantom_protocol::RunId;
 
 use crate::context::Context;
 use crate::membership::Membership;
 use crate::replication::Replication;
 use crate::runs::{Attempt, Runs, Work};
-use crate::tables::Tables;
+use crate::tables::{MOST_PIECES, Tables};
 use crate::work::{Load, Loads, Pass, Passes};
 
 #[derive(Clone, Copy)]
@@ -54,6 +55,14 @@ impl<'a> View<'a> {
     /// The jobs on a snapshot that have not ended.
     pub fn open_jobs_on(self, snapshot: RunId) -> Vec<JobId> {
         self.tables.jobs.open().filter(|job| job.snapshot == snapshot).map(|job| job.id).collect()
+    }
+
+    /// Into how many pieces a queued share of a job may be split. It is 1 if the job's answer is no sum over its sources.
+    pub fn most_ways_to_split(self, id: JobId, job: &Job) -> u32 {
+        let pieces = self.tables.jobs[id].split.as_ref().map_or(1, |split| split.pieces().len());
+        let room = (MOST_PIECES + 1).saturating_sub(pieces) as u64;
+        let numberable = u64::from(u32::MAX / job.share.count);
+        self.algorithms.summed_sources(job).unwrap_or(1).min(room).min(numberable).max(1) as u32
     }
 
     /// What to tell the user of a snapshot that lacks a shard.

@@ -72,6 +72,11 @@ pub trait Keeper: Send + Sync {
     /// A bit for each job whose answer is no longer wanted. The nodes need not learn of it at the same time.
     fn withdrawn(&self) -> u64;
 
+    /// Whether a checkpoint is wanted now, whatever the cadence. It is made once every node's keeper says so.
+    fn wants_checkpoint(&self) -> bool {
+        false
+    }
+
     /// Tells what the pass has cost this node so far. It comes before each answer.
     fn cost(&self, _so_far: PassReport) {}
 

@@ -63,6 +63,8 @@ pub struct Context {
     pub cache: Cache,
     pub computing_runs: ComputingRuns,
     pub stopped_runs: StoppedRuns,
+    /// Held while the pieces of a job are added up for one shard.
+    pub summing: tokio::sync::Mutex<()>,
     /// The highest stamp that a leader has given, which may not be on the disk yet.
     pub latest_stamp: AtomicU64,
     /// Held while a stamp is written down.
@@ -96,6 +98,7 @@ impl Context {
             cache: Cache::new(shares.cache),
             computing_runs: ComputingRuns::default(),
             stopped_runs: StoppedRuns::default(),
+            summing: tokio::sync::Mutex::default(),
             latest_stamp: AtomicU64::default(),
             stamping: tokio::sync::Mutex::default(),
             unreported_crash: Mutex::new(config.last_crash.clone()),

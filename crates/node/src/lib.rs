@@ -12,7 +12,7 @@
 //!   stores each shard's `columns`, through a `cache`. `filters` may also read other jobs' results, whose string ids
 //!   are in the `directory`. `holders` sends such questions to the right nodes.
 //!
-//! An `export` is a run too, in which each node works alone. Picking a few `rows` is only a request.
+//! An `export` and the `sum` of a job's pieces are runs too, in which each node works alone. Picking a few `rows` is only a request.
 //!
 //! The `routes` of a pass say which nodes those are, and where it stores.
 //! `running` stops runs, `memory` holds them to the node's limit, and `upkeep` looks after the disk meanwhile.
@@ -43,6 +43,7 @@ mod rows;
 mod run;
 mod running;
 mod session;
+mod sum;
 mod topology;
 mod upkeep;
 

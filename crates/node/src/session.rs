@@ -26,7 +26,7 @@ use crate::reports::ReportQueue;
 use crate::routes::{LatestRoutes, RouteUpdates};
 use crate::run::Run;
 use crate::running::RunHandle;
-use crate::{export, load, memory, pass, upkeep};
+use crate::{export, load, memory, pass, sum, upkeep};
 
 /// How a session ended.
 pub enum Ending {
@@ -167,10 +167,12 @@ impl Session {
                 let graph = graph.expect("a pass is ordered only on a layout that was reported built");
                 let (routes, updates) =
                     LatestRoutes::new(order.routes.clone().into(), graph.peers.members.clone());
-                let (requests, latest) = watch::channel(Requests { withdrawn: order.withdrawn });
+                let (requests, latest) =
+                    watch::channel(Requests { withdrawn: order.withdrawn, checkpoints: 0 });
                 self.passes.insert(id, PassControls { routes: updates, requests });
                 self.start(id, |run| async move { pass::run(&run, graph, order, routes, latest).await });
             }
+            Order::Sum(id, order) => self.start(id, |run| async move { sum::run(&run, order).await }),
             Order::Export(id, order) => self.start(id, |run| async move { export::run(&run, order).await }),
             Order::Reroute(id, version, routes) => {
                 if let Some(pass) = self.passes.get(&id) {
@@ -178,6 +180,7 @@ impl Session {
                 }
             }
             Order::Withdraw(id, lanes) => self.ask_pass(id, |requests| requests.withdrawn = lanes),
+            Order::Checkpoint(id) => self.ask_pass(id, |requests| requests.checkpoints += 1),
             Order::Stop(id) => {
                 self.runs.remove(&id);
                 self.graphs.remove(&id);

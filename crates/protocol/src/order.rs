@@ -31,12 +31,16 @@ pub enum Order {
     Build(RunId, Build),
     /// Run a pass.
     Pass(RunId, Pass),
+    /// Add up the outputs of a job's pieces.
+    Sum(RunId, Sum),
     /// Stage some files of an export.
     Export(RunId, Export),
     /// Store what a pass has not yet had committed on other replicas, and ask other sources. The pass goes on.
     Reroute(RunId, RouteVersion, Vec<Route>),
     /// Nobody wants these lanes of a pass any more: their answers are committed, or their jobs have left. The set only grows.
     Withdraw(RunId, LaneSet),
+    /// Have a pass make a checkpoint as soon as it can.
+    Checkpoint(RunId),
     /// Abandon a run, and drop its layout if it built one.
     Stop(RunId),
     /// Repair the disk, then report the [stock](crate::Report::Stock).
@@ -122,6 +126,15 @@ pub struct Pass {
     /// For filters that read other jobs' results on a snapshot with string ids.
     pub directory: Directory,
     /// For each shard that the node owns, in order.
+    pub routes: Vec<Route>,
+}
+
+/// One node's part in adding up a job that was split. The sum is the run's first output.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sum {
+    /// The output of each piece.
+    pub terms: Arc<[Object]>,
+    /// For each shard that the node adds up.
     pub routes: Vec<Route>,
 }
 

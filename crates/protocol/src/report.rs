@@ -86,6 +86,8 @@ pub enum Event {
     Finished(Answers, PassReport, RouteVersion),
     /// A node outside the group has let a pass down, which now waits to be [rerouted](crate::Order::Reroute).
     Hindered(Fault, RouteVersion),
+    /// The node's parts of a sum are fsynced at all their replicas.
+    Summed,
     /// A file of an export is staged.
     Staged(ExportFile),
     /// The node has staged all its files.

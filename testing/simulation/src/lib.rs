@@ -29,8 +29,8 @@ mod workload;
 mod world;
 
 pub use scenario::{
-    Crash, crash_during_commits, crash_during_dependent_search, dependent_storm, grouped_storm, sparse_storm,
-    storm, structure_storm,
+    Crash, crash_during_commits, crash_during_dependent_search, crash_during_split_jobs, dependent_storm,
+    grouped_storm, restless_storm, sparse_storm, storm, structure_storm,
 };
 pub use slowness::{Ailment, slow_nodes_during};
 pub use starvation::setbacks_when_starved;

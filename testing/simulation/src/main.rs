@@ -3,7 +3,9 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use phantom_simulation::{Tally, dependent_storm, grouped_storm, sparse_storm, storm, structure_storm};
+use phantom_simulation::{
+    Tally, dependent_storm, grouped_storm, restless_storm, sparse_storm, storm, structure_storm,
+};
 use rayon::prelude::*;
 
 /// Simulates clusters under random faults, and checks every promise.
@@ -30,13 +32,17 @@ struct Args {
     /// As --groups, with jobs that use each other's results.
     #[arg(long)]
     uses: bool,
+    /// As --groups, under leaders that split jobs and move passes at random.
+    #[arg(long)]
+    restless: bool,
 }
 
 fn main() -> ExitCode {
-    let Args { seeds, from, replay, sparse, groups, structure, uses } = Args::parse();
+    let Args { seeds, from, replay, sparse, groups, structure, uses, restless } = Args::parse();
     let storm = match (sparse, groups) {
         _ if structure => structure_storm,
         _ if uses => dependent_storm,
+        _ if restless => restless_storm,
         (true, _) => sparse_storm,
         (_, true) => grouped_storm,
         _ => storm,

@@ -23,33 +23,46 @@ use crate::Tally;
 use crate::client::Client;
 use crate::faults::{Adversary, Storm};
 use crate::network::NetworkModel;
-use crate::workload::Workload;
+use crate::workload::{ENDLESS, Workload};
 use crate::world::{Shape, World};
 
 /// Runs batches on a random cluster and graph until a storm of random faults is over.
 pub fn storm(seed: u64) -> Result<Tally> {
-    storm_on(seed, |spec| spec, job_pools, false)
+    storm_on(seed, |spec| spec, job_pools, Setting::OneGroup)
 }
 
 /// As [`storm`], on a graph so sparse that it falls into communities, which makes the load move vertices.
 pub fn sparse_storm(seed: u64) -> Result<Tally> {
-    storm_on(seed, |spec| Spec { vertices: Some(spec.edges), ..spec }, job_pools, false)
+    storm_on(seed, |spec| Spec { vertices: Some(spec.edges), ..spec }, job_pools, Setting::OneGroup)
 }
 
 /// As [`storm`], on up to three more machines, with each batch in another number of groups. Groups are thus formed,
 /// lost, mended and dissolved while the faults go on.
 pub fn grouped_storm(seed: u64) -> Result<Tally> {
-    storm_on(seed, |spec| spec, job_pools, true)
+    storm_on(seed, |spec| spec, job_pools, Setting::Groups)
 }
 
 /// As [`grouped_storm`], with the algorithms and parameters that the standard night does not have.
 pub fn structure_storm(seed: u64) -> Result<Tally> {
-    storm_on(seed, |spec| spec, structure_pools, true)
+    storm_on(seed, |spec| spec, structure_pools, Setting::Groups)
 }
 
 /// As [`grouped_storm`], with jobs that use each other's results.
 pub fn dependent_storm(seed: u64) -> Result<Tally> {
-    storm_on(seed, |spec| spec, dependent_pools, true)
+    storm_on(seed, |spec| spec, dependent_pools, Setting::Groups)
+}
+
+/// As [`grouped_storm`], under leaders that split jobs, take lanes back and move passes at random. Some batches have a job
+/// that never ends, which the others must not wait for.
+pub fn restless_storm(seed: u64) -> Result<Tally> {
+    storm_on(seed, |spec| spec, restless_pools, Setting::Restless)
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Setting {
+    OneGroup,
+    Groups,
+    Restless,
 }
 
 /// Jobs to draw from: first a pool, and then one of its jobs.
@@ -59,8 +72,9 @@ fn storm_on(
     seed: u64,
     reshape: fn(Spec) -> Spec,
     pools: fn(&Spec) -> Result<Pools>,
-    in_groups: bool,
+    setting: Setting,
 ) -> Result<Tally> {
+    let in_groups = setting != Setting::OneGroup;
     let random = &mut SmallRng::seed_from_u64(seed);
     let machines = random.random_range(if in_groups { 2..=8 } else { 2..=5 });
     let shape = Shape {
@@ -73,6 +87,7 @@ fn storm_on(
             delay_probability: pick(random, [0.0, 0.0005, 0.003]),
             replay_probability: pick(random, [0.0, 0.02, 0.3]),
         },
+        is_restless: setting == Setting::Restless,
     };
     let model = pick(random, [Model::Rmat, Model::ChungLu, Model::Payments]);
     let spec =
@@ -93,12 +108,16 @@ fn storm_on(
                 job_pools.choose(random).and_then(|pool| pool.choose(random)).expect("no pool is empty");
             Job { name: format!("job-{i}"), ..job.clone() }
         };
-        let jobs = with_those_used((0..6).map(job).collect(), &job_pools);
+        let mut jobs = with_those_used((0..6).map(job).collect(), &job_pools);
         let checkpoint_every = pick(random, [None, Some(1), Some(2), Some(5)]);
         let sharing = random.random_ratio(4, 5);
         let cancel = random.random_ratio(1, 4);
         let groups =
             if in_groups { NonZeroU32::new(pick(random, [0, 1, 2, 2, 2, 3, 3, 4, 100])) } else { None };
+        if shape.is_restless && sharing && random.random_ratio(1, 3) {
+            let endless = json!({"name": ENDLESS, "algorithm": "pagerank", "iterations": 1u64 << 40});
+            jobs.insert(0, serde_json::from_value(endless)?);
+        }
         workload.run(&jobs, checkpoint_every, sharing, cancel, groups)?;
         node_to_drain.take().into_iter().try_for_each(|node| workload.drain(node))?;
         if workload.client.adversary.is_finished() {
@@ -122,7 +141,7 @@ pub enum Crash {
 /// before that step.
 pub fn crash_during_commits(crash: Crash, groups: Option<NonZeroU32>) -> Result<Option<Tally>> {
     let job = [serde_json::from_value(json!({"name": "job", "algorithm": "pagerank", "iterations": 6}))?];
-    crash_during(&job, crash, groups)
+    crash_during(&job, crash, groups, false)
 }
 
 /// As [`crash_during_commits`], with a search whose graph and sources come from another job's result.
@@ -132,13 +151,27 @@ pub fn crash_during_dependent_search(crash: Crash) -> Result<Option<Tally>> {
         "where": "c.core >= 2", "sources_where": "c.core = 2",
     });
     let cores = json!({"name": "cores", "algorithm": "kcore"});
-    crash_during(&[serde_json::from_value(search)?, serde_json::from_value(cores)?], crash, None)
+    crash_during(&[serde_json::from_value(search)?, serde_json::from_value(cores)?], crash, None, false)
 }
 
-fn crash_during(jobs: &[Job], crash: Crash, groups: Option<NonZeroU32>) -> Result<Option<Tally>> {
+/// As [`crash_during_commits`], with jobs that a restless leader may split, so that pieces and their sums are committed.
+pub fn crash_during_split_jobs(crash: Crash) -> Result<Option<Tally>> {
+    let job =
+        |seed: u32| json!({"name": seed.to_string(), "algorithm": "betweenness", "samples": 2, "seed": seed});
+    let jobs: Vec<Job> = (0..3).map(job).map(serde_json::from_value).collect::<Result<_, _>>()?;
+    crash_during(&jobs, crash, None, true)
+}
+
+fn crash_during(
+    jobs: &[Job],
+    crash: Crash,
+    groups: Option<NonZeroU32>,
+    is_restless: bool,
+) -> Result<Option<Tally>> {
     let network_model = NetworkModel { latency: 2, delay_probability: 0.0, replay_probability: 0.0 };
     let nodes = groups.map_or(3, |groups| 2 * groups.get() as usize);
-    let shape = Shape { machines: nodes, nodes, coordinators: 2, routing: Routing::Auto, network_model };
+    let shape =
+        Shape { machines: nodes, nodes, coordinators: 2, routing: Routing::Auto, network_model, is_restless };
     let has_crashed = Rc::new(Cell::new(false));
     let adversary = CrashAtStep { has_crashed: has_crashed.clone(), back_at: None };
     let client = Client::new(World::new(shape, SmallRng::seed_from_u64(0)), adversary);
@@ -236,6 +269,26 @@ fn dependent_pools(_: &Spec) -> Result<Pools> {
         ]);
     }
     Ok(vec![jobs.into_iter().map(serde_json::from_value).collect::<Result<_, _>>()?])
+}
+
+/// Sums over sources that are sampled, named or picked, and jobs that share a pass but end at different times.
+fn restless_pools(spec: &Spec) -> Result<Pools> {
+    let mut sums = vec![
+        json!({"name": "cores", "algorithm": "kcore"}),
+        json!({"name": "", "algorithm": "betweenness", "samples": 7, "seed": 1}),
+        json!({"name": "", "algorithm": "betweenness", "samples": 3, "where": "risk > 0.2"}),
+        json!({"name": "", "algorithm": "betweenness", "uses": {"c": "cores"}, "sources_where": "c.core >= 2 AND risk > 0.9"}),
+    ];
+    let night = spec.night(phantom_io::generate::Night::Standard)?;
+    let sources: Vec<_> = night.iter().flat_map(|job| job.sources.iter().flatten()).take(6).collect();
+    sums.push(json!({"name": "", "algorithm": "betweenness", "sources": sources}));
+    let ranks =
+        [2, 5, 11].map(|iterations| json!({"name": "", "algorithm": "pagerank", "iterations": iterations}));
+    let parse = |jobs: &[serde_json::Value]| {
+        jobs.iter().cloned().map(serde_json::from_value).collect::<Result<_, _>>()
+    };
+    let searches = night.iter().filter(|job| job.algorithm == "bfs").cloned().collect();
+    Ok(vec![parse(&sums)?, parse(&ranks)?, searches])
 }
 
 /// Adds to a batch the jobs of the pools that it uses, and those that they use.

@@ -37,8 +37,14 @@ pub enum Ailment {
 /// each change in the list of nodes that count as slow.
 pub fn slow_nodes_during(ailment: Ailment, nodes: Range<HostId>, seed: u64) -> Result<Vec<Vec<String>>> {
     let network_model = NetworkModel { latency: 2, delay_probability: 0.0, replay_probability: 0.0 };
-    let shape =
-        Shape { machines: NODES, nodes: NODES, coordinators: 1, routing: Routing::Auto, network_model };
+    let shape = Shape {
+        machines: NODES,
+        nodes: NODES,
+        coordinators: 1,
+        routing: Routing::Auto,
+        network_model,
+        is_restless: false,
+    };
     let world = World::new(shape, SmallRng::seed_from_u64(seed));
     let adversary = Slowness { ailment, nodes, stopped_at: Duration::ZERO, is_over: false };
     let job = [serde_json::from_value(json!({"name": "job", "algorithm": "pagerank", "iterations": 6}))?];

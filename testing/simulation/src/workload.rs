@@ -21,6 +21,8 @@ use crate::client::Client;
 use crate::oracle::Oracle;
 
 const GRAPH: &str = "graph";
+/// The name of a job that never ends. It is cancelled once the rest of its batch has ended.
+pub const ENDLESS: &str = "endless";
 const PATIENCE: Duration = Duration::from_secs(1);
 
 /// Calls a method of the leading coordinator until it answers. The arguments before a `;` are cloned for each
@@ -103,9 +105,7 @@ impl Workload {
         let first = batch.jobs[0].id;
         if cancel {
             self.client.wait(PATIENCE / 20)?;
-            if call!(self.cancel(first))??.state == JobState::Cancelled {
-                self.jobs.entry(first).and_modify(|(_, state)| *state = JobState::Cancelled);
-            }
+            self.cancel(first)?;
         }
         while batch.jobs.iter().any(|job| !self.jobs[&job.id].1.has_ended()) {
             let ended = batch.ended() + 1;
@@ -117,10 +117,24 @@ impl Workload {
                 .iter()
                 .try_for_each(|job| self.check_status(job).with_context(|| format!("{job:?}")))?;
             self.check_disks()?;
+            let mut open = batch.jobs.iter().filter(|job| !self.jobs[&job.id].1.has_ended());
+            if let (Some(last), None) = (open.next(), open.next())
+                && last.name == ENDLESS
+            {
+                self.client.world.tally.add("batches that ended beside an endless job", 1);
+                self.cancel(last.id)?;
+            }
         }
         if groups.is_some() {
             let report = call!(self.batch_report(id))??;
             self.client.world.tally.add("batches that ran in several groups", (report.groups > 1).into());
+        }
+        Ok(())
+    }
+
+    fn cancel(&mut self, id: JobId) -> Result<()> {
+        if call!(self.cancel(id))??.state == JobState::Cancelled {
+            self.jobs.entry(id).and_modify(|(_, state)| *state = JobState::Cancelled);
         }
         Ok(())
     }
@@ -195,6 +209,10 @@ impl Workload {
                     .world
                     .tally
                     .add(&format!("resumed from a checkpoint: {}", job.algorithm), resumed.into());
+                let tally = &mut self.client.world.tally;
+                tally.add("answers checked that were added up from pieces", (job.pieces > 1).into());
+                tally.add("pieces resumed from a checkpoint", (job.pieces > 1 && resumed).into());
+                tally.add("answers checked of jobs that were moved", (job.moves > 0).into());
                 self.read(id)?;
             }
         }

@@ -39,6 +39,8 @@ pub struct Shape {
     pub coordinators: usize,
     pub routing: Routing,
     pub network_model: NetworkModel,
+    /// Whether its leaders split jobs and move passes at random.
+    pub is_restless: bool,
 }
 
 pub struct World {
@@ -203,6 +205,7 @@ impl World {
             copies: 2,
             failure_timeout: FAILURE_TIMEOUT,
             abandoned_term: 0,
+            is_restless: self.shape.is_restless,
             seed,
             started_at: self.now().as_millis() as u64,
         };

@@ -3,8 +3,9 @@
 use std::num::NonZeroU32;
 
 use phantom_simulation::{
-    Ailment, Crash, Tally, crash_during_commits, crash_during_dependent_search, dependent_storm,
-    grouped_storm, setbacks_when_starved, slow_nodes_during, sparse_storm, storm, structure_storm,
+    Ailment, Crash, Tally, crash_during_commits, crash_during_dependent_search, crash_during_split_jobs,
+    dependent_storm, grouped_storm, restless_storm, setbacks_when_starved, slow_nodes_during, sparse_storm,
+    storm, structure_storm,
 };
 use rayon::prelude::*;
 
@@ -129,4 +130,30 @@ fn a_search_from_another_jobs_result_resumes_from_its_checkpoints() {
     };
     let tally = (0..).map_while(run).fold(Tally::default(), Tally::merge);
     assert!(tally.get("resumed from a checkpoint: bfs") > 0, "{tally}");
+}
+
+#[test]
+fn every_promise_holds_while_jobs_are_split_and_passes_are_moved() {
+    let run =
+        |seed| restless_storm(seed).unwrap_or_else(|error| panic!("seed {seed}, --restless: {error:#}"));
+    let tally = (0..100).into_par_iter().map(run).reduce(Tally::default, Tally::merge);
+    for event in [
+        "answers checked that were added up from pieces",
+        "pieces resumed from a checkpoint",
+        "answers checked of jobs that were moved",
+        "batches that ended beside an endless job",
+    ] {
+        assert!(tally.get(event) >= 20, "{tally}");
+    }
+}
+
+#[test]
+fn the_power_may_fail_at_every_step_of_committing_pieces_and_their_sums() {
+    [Some(0), None].into_par_iter().for_each(|node| {
+        let crashes = (0..).map(|step| node.map_or(Crash::Leader(step), |node| Crash::Node(node, step)));
+        let run =
+            |crash| crash_during_split_jobs(crash).unwrap_or_else(|error| panic!("{crash:?}: {error:#}"));
+        let tally = crashes.map_while(run).fold(Tally::default(), Tally::merge);
+        assert!(tally.get("answers checked that were added up from pieces") > 0, "{tally}");
+    });
 }

@@ -21,7 +21,8 @@ impl Cluster {
     /// Commits all that every member of an attempt has stored. The pass ends if the attempt is complete, or if it has
     /// no job left.
     pub(super) fn commit_stored(&mut self, run: RunId, id: PassId, is_complete: bool) {
-        let has_committed = self.commit_answers(run, id);
+        let mut failures = Vec::new();
+        let has_committed = self.commit_answers(run, id, &mut failures);
         if has_committed {
             self.stamp();
         }
@@ -35,6 +36,8 @@ impl Cluster {
         } else {
             self.commit_checkpoint(run, id);
         }
+        // This comes last, because a job's other pieces may be all that is left of this pass.
+        failures.into_iter().for_each(|(job, reason)| self.withdraw(job, End::Failed(reason)));
     }
 
     fn finish_pass(&mut self, run: RunId, id: PassId) {
@@ -49,8 +52,9 @@ impl Cluster {
         self.split_pass(id);
     }
 
-    /// Ends the jobs whose lanes every member has stored, and says whether there were any.
-    fn commit_answers(&mut self, run: RunId, id: PassId) -> bool {
+    /// Closes the lanes that every member has stored, and says whether there were any. Their jobs and pieces are done, or
+    /// are added to `failures`.
+    fn commit_answers(&mut self, run: RunId, id: PassId, failures: &mut Vec<(JobId, String)>) -> bool {
         let answers = self.runs.take_answers(run);
         let attempt = self.runs.get(run).expect("it has just reported");
         let (_, progress) = attempt.pass().expect("it is an attempt at a pass");
@@ -69,17 +73,23 @@ impl Cluster {
             if answer.is_ok() {
                 self.replication.add(output, snapshot, &replicas);
             }
+            let share = self.passes[id].record.lanes[lane].share;
             for job in jobs {
-                self.tables.jobs.note_superstep(job, supersteps);
-                self.end_job(
-                    job,
-                    answer.clone().map_or_else(End::Failed, |answer| End::Done(output, answer)),
-                );
+                self.tables.jobs.note_superstep(job, share, supersteps);
+                match answer.clone() {
+                    Ok(answer) if share.is_whole() => self.end_job(job, End::Done(output, answer)),
+                    Ok(answer) => {
+                        self.tables.jobs.finish_piece(job, share, output, answer, &mut self.cx);
+                        self.members.crashes_mut().clear(&Suspect::Job(job));
+                    }
+                    Err(reason) => failures.push((job, reason)),
+                }
             }
         }
         if has_committed {
             self.members.note_commit(group.nodes());
             self.runs.forgive_faults(&Work::Pass(id));
+            self.cx.wake_scheduler();
         }
         has_committed
     }
@@ -129,9 +139,12 @@ impl Cluster {
         self.members.note_commit(attempt.group.nodes());
         self.runs.forgive_faults(&Work::Pass(id));
         self.replace_checkpoint(id, Some(checkpoint));
-        for job in self.passes[id].jobs() {
-            self.tables.jobs.note_checkpoint(job, superstep);
+        for (job, share) in self.passes[id].pieces() {
+            self.tables.jobs.note_checkpoint(job, share, superstep);
             self.members.crashes_mut().clear(&Suspect::Job(job));
+        }
+        if self.passes[id].destination.is_some() {
+            self.stop_to_move(id);
         }
     }
 
@@ -158,7 +171,7 @@ impl Cluster {
     }
 
     /// Queues a job that has left a lane without its answer.
-    fn requeue(&mut self, id: JobId, lane: &Job) {
+    pub(super) fn requeue(&mut self, id: JobId, lane: &Job) {
         // Unless they are bound to results, the jobs of a lane differ only in these two fields, and nothing has to be
         // parsed again.
         let JobRecord { line, uses, .. } = &self.tables.jobs[id];

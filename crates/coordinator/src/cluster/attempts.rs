@@ -50,6 +50,9 @@ impl Cluster {
             Decision::RecallSlowNodes(jobs) => self.recall_slow_nodes(jobs.into_iter().map(Need::Job)),
             Decision::DropCheckpoint(id) => self.replace_checkpoint(id, None),
             Decision::SplitPass(id) => self.split_pass(id),
+            Decision::SplitJob(id, share, ways) => self.split_job(id, share, ways),
+            Decision::TakeBack(id, lanes) => self.take_back(id, lanes),
+            Decision::MovePass(id, layout) => self.move_pass(id, layout),
             Decision::FailJob(id, reason) => self.withdraw(id, End::Failed(reason)),
             Decision::FailJobsOn(snapshot, reason) => self.fail_jobs_on(snapshot, &reason),
             Decision::FailLoad(key, error) => self.fail_load(&key, error),
@@ -96,6 +99,7 @@ impl Cluster {
             return self.split_pass(id);
         }
         self.passes.note_width(id, grant.width);
+        self.passes.set_destination(id, None);
         let pass = &self.passes[id];
         let directory = self.directory_for(&pass.record);
         let PassRecord { snapshot, options, checkpoint, ref lanes, .. } = pass.record;
@@ -136,7 +140,8 @@ impl Cluster {
         let resumed_at = checkpoint.map(|checkpoint| checkpoint.number);
         let superstep = resumed_at.unwrap_or(0);
         info!(%run, algorithm = lanes[0].algorithm, lanes = lanes.len(), width = grant.width, superstep, memory = grant.bytes, layout = %grant.layout.0, "a pass starts");
-        pass.jobs().for_each(|job| self.tables.jobs.note_start(job, resumed_at, &mut self.cx));
+        pass.pieces()
+            .for_each(|(job, share)| self.tables.jobs.note_start(job, share, resumed_at, &mut self.cx));
     }
 
     /// Gives new routes to the passes that wait for them. One that cannot have any is stopped, and waits like any other.

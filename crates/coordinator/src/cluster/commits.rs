@@ -29,6 +29,8 @@ impl Cluster {
         if let Some((work, milestone)) = self.runs.hear(run, node, event) {
             match (work, milestone) {
                 (Work::Export(key), milestone) => self.on_export_milestone(run, &key, milestone),
+                (Work::Sum(id), Milestone::Failed(fault)) => self.on_sum_fault(run, id, &fault),
+                (Work::Sum(id), Milestone::Complete) => self.commit_sum(run, id),
                 (work, Milestone::Failed(fault)) => self.on_fault(run, work, node, &fault),
                 (work, Milestone::Hindered(fault)) => self.on_hindrance(run, work, &fault),
                 (Work::Load(key), Milestone::Complete) => self.commit_load(run, &key),
@@ -36,7 +38,9 @@ impl Cluster {
                 (Work::Pass(id), Milestone::Complete) => self.commit_stored(run, id, true),
                 (Work::Pass(id), Milestone::Stored) => self.commit_stored(run, id, false),
                 (Work::Pass(id), Milestone::Superstep(superstep)) => {
-                    self.passes[id].jobs().for_each(|job| self.tables.jobs.note_superstep(job, superstep));
+                    for (job, share) in self.passes[id].pieces() {
+                        self.tables.jobs.note_superstep(job, share, superstep);
+                    }
                 }
                 _ => self.cx.wake_scheduler(),
             }

@@ -91,14 +91,13 @@ impl Cluster {
             }
             Work::Layout(snapshot) => self.fail_build(snapshot, &fault.to_string()),
             Work::Pass(id) => self.fail_pass(id, &fault.to_string()),
-            Work::Export(_) => unreachable!("an export counts its own faults"),
+            Work::Sum(_) | Work::Export(_) => unreachable!("sums and exports count their own faults"),
         }
     }
 
     /// Fails work that has been found to crash its nodes.
     pub(super) fn fail_suspect(&mut self, suspect: Suspect, what_it_did: &str) {
         match suspect {
-            Suspect::Job(id) if !self.tables.jobs.is_open(id) => {}
             Suspect::Job(id) => self.withdraw(id, End::Failed(format!("the job {what_it_did}"))),
             Suspect::Load(key) => {
                 self.fail_load(&key, ErrorKind::Refused.because(format!("the load {what_it_did}")))
@@ -125,7 +124,7 @@ impl Cluster {
 
     fn fail_pass(&mut self, id: PassId, reason: &str) {
         for job in self.close_pass(id).jobs_by_lane.concat() {
-            self.end_job(job, End::Failed(reason.to_owned()));
+            self.withdraw(job, End::Failed(reason.to_owned()));
         }
     }
 

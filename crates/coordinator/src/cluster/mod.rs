@@ -8,6 +8,7 @@
 //! - [`slow`]: when slow nodes are looked for, and when they are used all the same;
 //! - [`attempts`]: the scheduler's decisions, and the attempts that they start;
 //! - [`commits`], [`answers`] and [`faults`]: how those come out;
+//! - [`pieces`] and [`moves`]: splitting a job and adding it up, and taking work from a group;
 //! - [`exports`]: the attempts that write results out;
 //! - [`uses`]: jobs that wait for other jobs' results.
 //!
@@ -20,8 +21,11 @@ mod attempts;
 mod commits;
 mod exports;
 mod faults;
+mod moves;
 mod nodes;
+mod pieces;
 mod requests;
+mod restless;
 mod slow;
 #[cfg(test)]
 mod tests;
@@ -35,6 +39,7 @@ use phantom_api::{Result, Status};
 use phantom_catalogue::Contents;
 use phantom_protocol::{ClusterId, Order, RunId, Term};
 
+use self::restless::Restless;
 use crate::Config;
 use crate::admission::{read_job, rehearse};
 use crate::context::{Context, Effects};
@@ -43,7 +48,7 @@ use crate::replication::Replication;
 use crate::runs::Runs;
 use crate::scheduler::{Round, Scheduler};
 use crate::tables::Tables;
-use crate::tables::records::{End, PassRecord};
+use crate::tables::records::{End, JobRecord, PassRecord};
 use crate::view::View;
 use crate::work::{Dependants, Exports, Loads, Passes};
 
@@ -67,6 +72,8 @@ pub struct Cluster {
     exports: Exports,
     runs: Runs,
     scheduler: Scheduler,
+    /// Only in fault tests.
+    restless: Option<Restless>,
     reviewed_at: Duration,
     /// Whether a failure has spared some runs, and so has not ended the epoch.
     is_epoch_overdue: bool,
@@ -102,6 +109,7 @@ impl Cluster {
             exports: Exports::default(),
             runs: Runs::default(),
             scheduler: Scheduler::default(),
+            restless: config.is_restless.then(|| Restless::new(config.seed ^ term.0)),
             reviewed_at: now,
             is_epoch_overdue: false,
             needing_slow_nodes: BTreeSet::new(),
@@ -166,6 +174,7 @@ impl Cluster {
             self.end_overdue_epoch();
             self.loads.forget_old_failures(now);
             self.dependants.wake_stranded();
+            self.ask_again_for_checkpoints();
             self.exports.forget_old_outcomes(now);
             if !self.members.is_in_flux() {
                 self.replication.forget_departures();
@@ -189,7 +198,12 @@ impl Cluster {
         }
         if self.members.is_steady() && self.cx.take_wakeup() {
             self.reroute_passes();
+            self.call_off_moves_to_lost_layouts();
+            self.start_sums();
+            // A piece that must be computed again may use other jobs' results.
+            self.release_dependants();
             self.start_exports();
+            self.act_restlessly();
             let mut round = Round::default();
             loop {
                 let Self { algorithms, cx, tables, members, replication, loads, passes, runs, .. } = self;
@@ -204,6 +218,16 @@ impl Cluster {
         if self.check_history().is_ok() { effects } else { Effects::default() }
     }
 
+    fn act_restlessly(&mut self) {
+        while let Some(mut restless) = self.restless.take() {
+            let decision = restless.decide(self.view());
+            self.restless = Some(restless);
+            let Some(decision) = decision else { return };
+            self.carry_out(decision);
+            self.release_dependants();
+        }
+    }
+
     /// Has the nodes remember the write that is being put together, so that they can tell if it is ever forgotten.
     fn stamp(&mut self) {
         let stamp = self.tables.root.draw_stamp(&mut self.cx);
@@ -216,38 +240,47 @@ impl Cluster {
     fn list_stored_objects(&mut self) {
         self.tables.snapshots.iter().for_each(|snapshot| self.replication.add_snapshot(snapshot, &[]));
         for job in self.tables.jobs.all() {
-            if let Some((output, _)) = job.output() {
-                self.replication.add(output, job.snapshot, &[]);
-            }
+            job.stored_objects().for_each(|object| self.replication.add(object, job.snapshot, &[]));
         }
     }
 
-    /// Puts each job that has not ended back in its stored pass, or else in the queue. Another build may have accepted
-    /// it, so it is rehearsed again.
+    /// Puts each share of a job that has yet to be computed back in its stored pass, or else in the queue. Another build
+    /// may have accepted it, so it is rehearsed again.
     fn reopen_work(&mut self, stored_passes: Vec<PassRecord>) {
-        let mut unplaced: BTreeSet<_> = self.tables.jobs.open().map(|job| job.id).collect();
+        let pieces = |job: &JobRecord| job.unfinished_shares().into_iter().zip(std::iter::repeat(job.id));
+        let mut unplaced: BTreeSet<_> = self.tables.jobs.open().flat_map(pieces).collect();
         for mut record in stored_passes {
-            // While the pass or its jobs were set aside, they may have gone on without each other.
-            for jobs in &mut record.jobs_by_lane {
-                jobs.retain(|&id| {
-                    let is_on_its_snapshot =
-                        self.tables.jobs.job(id).is_ok_and(|job| job.snapshot == record.snapshot);
-                    is_on_its_snapshot && unplaced.remove(&id)
-                });
-            }
-            let jobs: Vec<_> = record.jobs_by_lane.concat();
-            let can_resume =
-                !jobs.is_empty() && record.lanes.iter().all(|job| rehearse(job, self.algorithms).is_ok());
-            let Some(checkpoint) = record.checkpoint.filter(|_| can_resume) else {
+            let Some(checkpoint) = record.checkpoint else {
                 record.deletions().into_iter().for_each(|change| self.cx.write(change));
-                unplaced.extend(jobs);
                 continue;
             };
+            // While the pass or its jobs were set aside, they may have gone on without each other.
+            for (jobs, lane) in record.jobs_by_lane.iter_mut().zip(record.lanes.iter()) {
+                let belongs = |job: &JobRecord| {
+                    job.snapshot == record.snapshot
+                        && job.split.as_ref().is_none_or(|it| it.used == lane.used)
+                };
+                jobs.retain(|&id| {
+                    self.tables.jobs.job(id).is_ok_and(belongs) && unplaced.remove(&(lane.share, id))
+                });
+            }
+            let can_resume = record.open_lanes().next().is_some()
+                && record.lanes.iter().all(|job| rehearse(job, self.algorithms).is_ok());
+            if !can_resume {
+                record.deletions().into_iter().for_each(|change| self.cx.write(change));
+                for (jobs, lane) in record.jobs_by_lane.iter().zip(record.lanes.iter()) {
+                    unplaced.extend(jobs.iter().map(|&id| (lane.share, id)));
+                }
+                continue;
+            }
+            let id = record.id;
             self.replication.add(checkpoint, record.snapshot, &[]);
-            jobs.into_iter().for_each(|job| self.tables.jobs.note_checkpoint(job, checkpoint.number));
             self.passes.insert(record);
+            for (job, share) in self.passes[id].pieces() {
+                self.tables.jobs.note_checkpoint(job, share, checkpoint.number);
+            }
         }
-        for id in unplaced {
+        for id in BTreeSet::from_iter(unplaced.into_iter().map(|(_, id)| id)) {
             self.enqueue(id, read_job(&self.tables.jobs[id].line, self.algorithms));
         }
         let orphans = self.tables.jobs.open().filter(|job| self.tables.snapshots[job.snapshot].removed);

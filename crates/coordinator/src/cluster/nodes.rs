@@ -125,6 +125,9 @@ impl Cluster {
     fn reroute_around(&mut self, nodes: &[NodeId]) {
         let stores_there =
             |attempt: &Attempt| attempt.replicas.iter().flatten().any(|node| nodes.contains(node));
+        // A sum is too short to be worth rerouting.
+        let is_doomed = |attempt: &Attempt| matches!(attempt.work, Work::Sum(_)) && stores_there(attempt);
+        self.runs.stop_where(is_doomed, self.members.roster(), &mut self.cx);
         self.runs.invalidate_routes_where(stores_there, &mut self.cx);
     }
 
@@ -154,6 +157,11 @@ impl Cluster {
         warn!(node = self.members.roster().process(reporter).id, %fault, "a run has met a fault");
         // Other groups may share some of its nodes. If the fault concerns them too, they will meet it themselves.
         self.interrupt(|attempt| attempt.group.nodes() == group.nodes());
+        self.let_cause_pass(fault);
+    }
+
+    /// Lets nothing start for a moment, and has a blob that could not be read looked for meanwhile.
+    pub(super) fn let_cause_pass(&mut self, fault: &Fault) {
         self.members.pause(SETTLING);
         if let Fault::Unreadable(_) = fault {
             self.replication.request_all_listings();
@@ -213,7 +221,7 @@ impl Cluster {
         let least_silence = if has_groups {
             // Other groups need only store elsewhere, which costs little.
             Duration::ZERO
-        } else if self.runs.attempts().all(|attempt| attempt.pass().is_some()) {
+        } else if self.runs.attempts().all(|attempt| matches!(attempt.work, Work::Pass(_) | Work::Sum(_))) {
             // A layout that is begun cannot be stopped, so the silence must already have cost as much.
             let largest = self.runs.layouts().map(|layout| layout.memory()).max().unwrap_or(0);
             Duration::from_secs_f64(largest as f64 / LAYOUT_BYTES_A_SECOND)
@@ -287,6 +295,7 @@ fn workload(view: View, attempts: &[&Attempt]) -> Workload {
             Work::Load(key) => suspects.push(Suspect::Load(key.clone())),
             Work::Layout(snapshot) => suspects.push(Suspect::Layout(*snapshot)),
             Work::Pass(id) => suspects.extend(view.passes[*id].jobs().map(Suspect::Job)),
+            Work::Sum(id) => suspects.push(Suspect::Job(*id)),
             // One that crashes its nodes stages nothing, and is given up for that.
             Work::Export(_) => {}
         }

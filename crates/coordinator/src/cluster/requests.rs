@@ -6,6 +6,7 @@ use phantom_api::{BatchId, ErrorKind, JobId, QuotaChange, Result, Token};
 use phantom_format::jobs::Job;
 use phantom_layout::Mirroring;
 use phantom_protocol::RunId;
+use phantom_storage::Object;
 
 use super::Cluster;
 use crate::admission::{CheckedBatch, Verdict, outdated, shorten};
@@ -58,9 +59,8 @@ impl Cluster {
     }
 
     pub fn cancel(&mut self, id: JobId) -> Result<()> {
-        if self.tables.jobs.job(id)?.end.is_none() {
-            self.withdraw(id, End::Cancelled);
-        }
+        self.tables.jobs.job(id)?;
+        self.withdraw(id, End::Cancelled);
         Ok(())
     }
 
@@ -117,32 +117,43 @@ impl Cluster {
         }
     }
 
-    /// Queues a job that is in no pass, or fails it if it cannot run.
+    /// Queues what no pass has of a job, or fails the job if it cannot run.
     pub(super) fn enqueue(&mut self, id: JobId, verdict: Verdict) {
+        // The other pieces of a job may have been given up together with it.
+        if !self.tables.jobs.is_open(id) {
+            return;
+        }
+        self.scheduler.dequeue(&self.tables.jobs[id]);
         match verdict {
             Ok(job) if job.uses.is_empty() => self.hand_to_scheduler(id, job),
             Ok(job) => self.dependants.insert(id, job),
-            Err(reason) => self.end_job(id, End::Failed(reason)),
+            Err(reason) => self.withdraw(id, End::Failed(reason)),
         }
     }
 
     /// Queues a job that has nothing to wait for but its turn.
     pub(super) fn hand_to_scheduler(&mut self, id: JobId, job: Job) {
-        let record = &self.tables.jobs[id];
-        let sweeps = self.algorithms.sweeps(&job);
-        self.scheduler.enqueue(record, self.tables.jobs.batch_of(record), job, sweeps);
+        self.queue_pieces(id, &job);
         self.cx.wake_scheduler();
     }
 
-    /// Ends a job that is queued or in a pass. The pass goes on for as long as anyone wants one of its answers.
+    /// Ends a job without an answer, wherever its pieces are, unless it has ended. A pass goes on for as long as anyone
+    /// wants one of its answers.
     pub(super) fn withdraw(&mut self, id: JobId, end: End) {
-        if !self.scheduler.dequeue(&self.tables.jobs[id])
-            && let Some(pass) = self.passes.of_job(id)
-        {
+        if !self.tables.jobs.is_open(id) {
+            return;
+        }
+        self.scheduler.dequeue(&self.tables.jobs[id]);
+        self.leave_passes(id);
+        self.give_up_pieces(id);
+        self.end_job(id, end);
+    }
+
+    pub(super) fn leave_passes(&mut self, id: JobId) {
+        for pass in self.passes.of_job(id) {
             self.passes.remove_job(pass, id);
             self.after_lanes_close(pass);
         }
-        self.end_job(id, end);
     }
 
     /// Ends a job that is neither queued nor in a pass any more.
@@ -157,16 +168,24 @@ impl Cluster {
     /// Deletes a job that has ended, and whatever only it needed. Returns its batch.
     fn delete_job(&mut self, id: JobId) -> BatchId {
         let job = self.tables.jobs.remove(id, &self.tables.set_aside, &mut self.cx);
-        if let Some((output, _)) = job.output().filter(|(output, _)| !self.tables.jobs.refers_to(*output)) {
-            if self.tables.set_aside.may_refer_to(RunId(output.run)) {
-                // Identical jobs share an output, and one of them may be set aside.
-                self.replication.unlist(output);
-            } else {
-                self.replication.discard(output, self.members.roster(), &mut self.cx);
-            }
+        if let Some((output, _)) = job.output() {
+            self.release_output(output);
             self.release_ids(job.snapshot);
         }
         job.batch
+    }
+
+    /// Deletes an output, unless some job still has it.
+    pub(super) fn release_output(&mut self, output: Object) {
+        if self.tables.jobs.refers_to(output) {
+            return;
+        }
+        if self.tables.set_aside.may_refer_to(RunId(output.run)) {
+            // Identical jobs share an output, and one of them may be set aside.
+            self.replication.unlist(output);
+        } else {
+            self.replication.discard(output, self.members.roster(), &mut self.cx);
+        }
     }
 }
 

@@ -45,7 +45,7 @@ impl Cluster {
     /// Stops an attempt that has run out of memory without the slow nodes.
     pub(super) fn retry_with_slow_nodes(&mut self, run: RunId) {
         let work: Vec<_> = match &self.runs.get(run).expect("it has just reported").work {
-            Work::Export(_) => Vec::new(),
+            Work::Sum(_) | Work::Export(_) => Vec::new(),
             Work::Load(key) => vec![Need::Load(key.clone())],
             Work::Layout(snapshot) => {
                 self.view().open_jobs_on(*snapshot).into_iter().map(Need::Job).collect()

@@ -29,7 +29,7 @@ impl Cluster {
                 }
                 Err(Lack::Unfinished(_)) => {}
                 Err(Lack::Unreachable(_)) => self.dependants.note_stranded(id),
-                Err(Lack::Permanent(reason)) => self.end_job(id, End::Failed(reason)),
+                Err(Lack::Permanent(reason)) => self.withdraw(id, End::Failed(reason)),
             }
         }
     }

@@ -158,7 +158,10 @@ fn statuses<'a>(
     let mut survey = Survey::default();
     let status = |job: &JobRecord| {
         let (state, error) = match &job.end {
-            None if running.contains(&job.id) => (JobState::Running, None),
+            // A job that lacks only the sum of its pieces takes no further turn.
+            None if running.contains(&job.id) || job.unfinished_shares().is_empty() => {
+                (JobState::Running, None)
+            }
             None => (JobState::Queued, scheduler.obstacle_to(view, job).cloned()),
             Some((_, End::Done(..))) => {
                 (JobState::Done, results::is_lost(view, job).then(|| results::LOST.into()))
@@ -176,6 +179,8 @@ fn statuses<'a>(
             superstep: job.superstep,
             checkpointed_superstep: job.checkpointed_superstep,
             resumed_from: job.resumed_from.clone(),
+            moves: job.moves,
+            pieces: job.split.as_ref().map_or(1, |split| split.pieces().len() as u32),
             stored_on: stored_on.unwrap_or_default(),
             error,
             waiting: (state == JobState::Queued).then(|| why_waiting(view, scheduler, &mut survey, job)),

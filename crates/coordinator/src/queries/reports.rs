@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use phantom_api::{BatchId, BatchReport, Cost, ErrorKind, JobId, JobReport, Result, Superstep};
-use phantom_protocol::{RunId, Step};
+use phantom_protocol::Step;
 
 use super::results;
 use crate::runs::{Attempt, PassProgress};
@@ -13,17 +13,28 @@ use crate::view::View;
 
 pub fn of_job(view: View, id: JobId) -> Result<JobReport> {
     let job = view.tables.jobs.job(id)?;
-    let (output, answer) = results::output_of(job)?;
-    let report = view.tables.jobs.report(RunId(output.run)).ok_or_else(|| {
+    let (_, answer) = results::output_of(job)?;
+    let reports: Option<Vec<_>> = job.runs().into_iter().map(|run| view.tables.jobs.report(run)).collect();
+    let unreadable = || {
         ErrorKind::NotFound.because(format!("the report of job {id} cannot be read; see `phantom status`"))
-    })?;
+    };
+    let reports = reports.ok_or_else(unreadable)?;
+    // A job that was split has several passes. It is shown the last to end, with what all of them add up to.
+    let report = reports.iter().max_by_key(|report| report.ended_at).ok_or_else(unreadable)?;
+    let first_start = reports.iter().map(|report| report.started_at).min().unwrap_or(report.started_at);
+    let cost = Cost {
+        seconds: report.cost.seconds + (report.started_at - first_start) as f64 / 1e3,
+        supersteps: reports.iter().map(|report| report.cost.supersteps).sum(),
+        bytes_sent: reports.iter().map(|report| report.cost.bytes_sent).sum(),
+        ..report.cost.clone()
+    };
     Ok(JobReport {
         id,
         name: job.line.name.clone(),
         wait_seconds: wait_of(view, job).unwrap_or_default(),
-        cost: report.cost.clone(),
-        compute_seconds: report.compute_seconds,
-        checkpoints: report.checkpoints,
+        cost,
+        compute_seconds: reports.iter().map(|report| report.compute_seconds).sum(),
+        checkpoints: reports.iter().map(|report| report.checkpoints).sum(),
         jobs_in_pass: report.jobs,
         sources: answer.sampled.iter().map(|id| serde_json::json!(id)).collect(),
         iterations: answer.iterations,
@@ -34,9 +45,8 @@ pub fn of_job(view: View, id: JobId) -> Result<JobReport> {
 pub fn of_batch(view: View, id: BatchId) -> Result<BatchReport> {
     let batch = view.tables.jobs.batch(id)?;
     let jobs = view.tables.jobs.of_batch(batch);
-    let runs = jobs.clone().filter_map(|job| Some(RunId(job.output()?.0.run)));
-    let passes: BTreeMap<_, _> =
-        runs.clone().filter_map(|run| Some((run, view.tables.jobs.report(run)?))).collect();
+    let runs = jobs.clone().flat_map(JobRecord::runs);
+    let passes: BTreeMap<_, _> = runs.filter_map(|run| Some((run, view.tables.jobs.report(run)?))).collect();
     let costs = || passes.values().map(|pass| &pass.cost);
     let most = |of: fn(&Cost) -> u64| costs().map(of).max().unwrap_or(0);
 
@@ -56,8 +66,8 @@ pub fn of_batch(view: View, id: BatchId) -> Result<BatchReport> {
     let percentile = |rank: usize| waits.get((waits.len() * rank).div_ceil(100).saturating_sub(1)).copied();
     Ok(BatchReport {
         id,
-        jobs: jobs.count() as u32,
-        done: runs.count() as u32,
+        jobs: jobs.clone().count() as u32,
+        done: jobs.filter(|job| job.output().is_some()).count() as u32,
         passes: passes.len() as u32,
         groups,
         cost: Cost {

@@ -1,4 +1,4 @@
-//! One attempt at a load, a layout, a pass or an export, and what its members have reported so far.
+//! One attempt at a load, a layout, a pass, a sum or an export, and what its members have reported so far.
 //!
 //! Something counts only when *every* member of *one* attempt has reported it. A member reports its part of a
 //! snapshot, checkpoint or output once that is fsynced on all its replicas, so the last report allows the commit.
@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use phantom_api::JobId;
 use phantom_ingest::Summary;
 use phantom_protocol::{Event, ExportFile, Fault, PassReport, RouteVersion, RunId};
 
@@ -24,6 +25,8 @@ pub enum Work {
     /// A layout of this snapshot.
     Layout(RunId),
     Pass(PassId),
+    /// Adding up the pieces of this job.
+    Sum(JobId),
     Export(ExportKey),
 }
 
@@ -55,6 +58,8 @@ pub enum Progress {
     Load(LoadProgress),
     Layout(LayoutProgress),
     Pass(PassProgress),
+    /// A sum has the rows of its pieces, so there is nothing to merge.
+    Sum,
     /// Each file of an export counts by itself, so there is nothing to merge.
     Export,
 }
@@ -193,7 +198,7 @@ impl Attempt {
                 }
             }
             (Progress::Export, Event::Staged(file)) => return Some(Milestone::Staged(file)),
-            (Progress::Export, Event::Exported) => {}
+            (Progress::Sum, Event::Summed) | (Progress::Export, Event::Exported) => {}
             _ => return None,
         }
         self.unfinished.remove(&node);

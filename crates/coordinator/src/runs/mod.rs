@@ -1,6 +1,6 @@
 //! Runs: what the nodes are doing now, which layouts they keep, and how much of their memory that takes.
 //!
-//! Loads, layouts, passes and exports share one life cycle. An [`Attempt`] is [started](Runs::start) on a [`Group`] under a
+//! Loads, layouts, passes, sums and exports share one life cycle. An [`Attempt`] is [started](Runs::start) on a [`Group`] under a
 //! run number that is never used again. It [hears](Runs::hear) its members' reports until it is complete and
 //! [finished](Runs::finish), or until it is [stopped](Runs::stop). A stopped attempt is forgotten, so its late
 //! reports commit nothing. An attempt at a load or a layout leaves a [`Layout`] behind, which passes then run on.

@@ -4,7 +4,7 @@ use std::fmt;
 
 use phantom_algorithms::Copies;
 use phantom_api::{Error, JobId};
-use phantom_format::jobs::Job;
+use phantom_format::jobs::{Job, Share};
 use phantom_protocol::RunId;
 
 use super::cost::Rates;
@@ -42,6 +42,12 @@ pub enum Decision {
     DropCheckpoint(PassId),
     /// Gives a pass's jobs back to the queue, to start afresh.
     SplitPass(PassId),
+    /// Replaces a queued share of a job by so many smaller ones, up to [`View::most_ways_to_split`](crate::view::View).
+    SplitJob(JobId, Share, u32),
+    /// Gives the jobs of these lanes back to the queue, and the rest of the pass goes on. It must have no checkpoint.
+    TakeBack(PassId, Vec<usize>),
+    /// Stops a running pass at a recent checkpoint, asking for one if need be, so that it can resume on this layout.
+    MovePass(PassId, LayoutId),
     FailJob(JobId, String),
     /// Fails every job on this snapshot that has not ended.
     FailJobsOn(RunId, String),

@@ -93,9 +93,11 @@ impl Scheduler {
         self.plans.require_larger_groups(snapshot, nodes);
     }
 
-    /// Takes a job out of the queue, and says whether it was there.
-    pub fn dequeue(&mut self, record: &JobRecord) -> bool {
-        self.queue.remove(record).is_some()
+    /// Takes all of a job's pieces out of the queue.
+    pub fn dequeue(&mut self, record: &JobRecord) {
+        while let Some(share) = self.queue.get(record).map(|queued| queued.job.share) {
+            self.queue.remove(record, share);
+        }
     }
 
     /// The next thing to do, or `None` when the round is over.
@@ -275,8 +277,8 @@ impl Scheduler {
         if let Some(&Candidate::Job(id)) = candidate {
             self.queue.take_turn(&view.tables.jobs[id].line.user);
         }
-        for &job in pass.jobs_by_lane.iter().flatten() {
-            self.queue.remove(&view.tables.jobs[job]);
+        for (lane, jobs) in pass.lanes.iter().zip(&pass.jobs_by_lane) {
+            jobs.iter().for_each(|&job| drop(self.queue.remove(&view.tables.jobs[job], lane.share)));
         }
     }
 

@@ -153,7 +153,7 @@ fn companions<'a>(view: View, queue: &'a Queue, first: &Queued) -> Vec<&'a Queue
         return Vec::new();
     }
     let may_join = |other: &&Queued| {
-        other.id != first.id
+        (other.id, other.job.share) != (first.id, first.job.share)
             && other.snapshot == first.snapshot
             && other.options == first.options
             && !crashes.is_isolated(other.id)

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use phantom_api::{BatchId, JobId};
-use phantom_format::jobs::Job;
+use phantom_format::jobs::{Job, Share};
 use phantom_protocol::RunId;
 
 use crate::tables::records::{BatchRecord, JobRecord, Options};
@@ -35,13 +35,13 @@ pub struct Queued {
 pub struct Queue {
     by_user: BTreeMap<User, UserQueue>,
     /// The expresses, which are in their users' queues too.
-    expresses: BTreeMap<JobId, User>,
+    expresses: BTreeMap<(JobId, Share), User>,
     turns: u64,
 }
 
 #[derive(Default)]
 pub struct UserQueue {
-    jobs: BTreeMap<JobId, Queued>,
+    jobs: BTreeMap<(JobId, Share), Queued>,
     /// When the user last had the first job of a pass, counted in turns.
     last_turn: u64,
 }
@@ -56,23 +56,27 @@ impl UserQueue {
 impl Queue {
     pub fn push(&mut self, record: &JobRecord, batch: &BatchRecord, job: Job, sweeps: f64) {
         let JobRecord { id, snapshot, .. } = *record;
+        let key = (id, job.share);
         let options = batch.options;
         let is_small_batch = batch.jobs.end.0 - batch.jobs.start.0 <= EXPRESS_BATCH;
         if is_small_batch && sweeps <= EXPRESS_SWEEPS && options.required_groups().is_none() {
-            self.expresses.insert(id, record.line.user.clone());
+            self.expresses.insert(key, record.line.user.clone());
         }
         let queued =
             Queued { id, job, question: record.line.question, snapshot, batch: batch.id, options, sweeps };
-        self.by_user.entry(record.line.user.clone()).or_default().jobs.insert(id, queued);
+        self.by_user.entry(record.line.user.clone()).or_default().jobs.insert(key, queued);
     }
 
+    /// The first of a job's pieces that is queued.
     pub fn get(&self, record: &JobRecord) -> Option<&Queued> {
-        self.by_user.get(&record.line.user)?.jobs.get(&record.id)
+        let jobs = &self.by_user.get(&record.line.user)?.jobs;
+        let (_, first) = jobs.range((record.id, Share::WHOLE)..).next()?;
+        Some(first).filter(|first| first.id == record.id)
     }
 
-    pub fn remove(&mut self, record: &JobRecord) -> Option<Queued> {
-        self.expresses.remove(&record.id);
-        self.by_user.get_mut(&record.line.user)?.jobs.remove(&record.id)
+    pub fn remove(&mut self, record: &JobRecord, share: Share) -> Option<Queued> {
+        self.expresses.remove(&(record.id, share));
+        self.by_user.get_mut(&record.line.user)?.jobs.remove(&(record.id, share))
     }
 
     /// The jobs on a snapshot that the scheduler looks at, user by user.

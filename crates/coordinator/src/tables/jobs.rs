@@ -7,12 +7,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Index};
 
 use phantom_api::{BatchId, ErrorKind, JobId, QuotaChange, Result};
-use phantom_protocol::RunId;
+use phantom_format::jobs::{Share, UsedResult};
+use phantom_protocol::{Answer, RunId};
 use phantom_storage::Object;
 
 use super::quotas::Quotas;
 use super::records::{BatchRecord, End, JobRecord, Record, ReportRecord};
 use super::set_aside::SetAside;
+use super::split::{Piece, Split};
 use crate::context::Context;
 
 pub struct Jobs {
@@ -26,7 +28,11 @@ pub struct Jobs {
     open: BTreeSet<JobId>,
     /// Each job whose result is in use, paired with each job that uses it and has not ended.
     uses: BTreeSet<(JobId, JobId)>,
-    /// How many jobs have each output as their result. Identical jobs share one.
+    /// The split jobs that have not ended, and whose pieces all have outputs.
+    summable: BTreeSet<JobId>,
+    /// How many jobs each run has answered, wholly or in part.
+    answers_by_run: Counts<RunId>,
+    /// How many jobs have each output as their result, or as a piece of it. Identical jobs share one.
     results_by_output: Counts<Object>,
     results_by_snapshot: Counts<RunId>,
 }
@@ -46,6 +52,8 @@ impl Jobs {
             quotas,
             open: BTreeSet::new(),
             uses: BTreeSet::new(),
+            summable: BTreeSet::new(),
+            answers_by_run: Counts(BTreeMap::new()),
             results_by_output: Counts(BTreeMap::new()),
             results_by_snapshot: Counts(BTreeMap::new()),
         };
@@ -78,6 +86,11 @@ impl Jobs {
         self.open.iter().map(|id| &self.jobs[id])
     }
 
+    /// The jobs that lack only the sum of their pieces, the oldest first.
+    pub fn summable(&self) -> impl Iterator<Item = JobId> {
+        self.summable.iter().copied()
+    }
+
     /// The jobs that use this one's result and have not ended.
     pub fn dependants(&self, id: JobId) -> impl Iterator<Item = JobId> {
         self.uses.range((id, JobId(0))..=(id, JobId(u64::MAX))).map(|&(_, dependant)| dependant)
@@ -104,14 +117,14 @@ impl Jobs {
         self.reports.get(&run)
     }
 
-    /// Whether any job has this output as its result.
+    /// Whether any job has this output as its result, or as a piece of it.
     pub fn refers_to(&self, output: Object) -> bool {
         self.results_by_output.0.contains_key(&output)
     }
 
     /// Whether any job has an output of this run, and so needs its report.
     pub fn has_answer_from(&self, run: RunId) -> bool {
-        self.results_by_output.0.range(run.output(0)..=run.output(usize::MAX)).next().is_some()
+        self.answers_by_run.0.contains_key(&run)
     }
 
     pub fn has_results_on(&self, snapshot: RunId) -> bool {
@@ -148,52 +161,83 @@ impl Jobs {
         self.reports.insert(report.run, report);
     }
 
-    /// Records that an attempt has begun, from a checkpoint at this superstep or else from the beginning.
-    pub fn note_start(&mut self, id: JobId, checkpoint: Option<u64>, cx: &mut Context) {
+    /// Records that an attempt at one share of a job has begun, from a checkpoint at this superstep or else from the
+    /// beginning.
+    pub fn note_start(&mut self, id: JobId, share: Share, checkpoint: Option<u64>, cx: &mut Context) {
         let job = self.job_mut(id);
-        job.superstep = checkpoint.unwrap_or(0);
-        job.checkpointed_superstep = checkpoint;
-        match job.started_at {
-            Some(_) => job.resumed_from.push(job.superstep),
-            None => job.started_at = Some(cx.timestamp()),
-        }
+        let superstep = checkpoint.unwrap_or(0);
+        let is_restart = match &mut job.split {
+            Some(split) => std::mem::replace(&mut split.unfinished_mut(share).has_started, true),
+            None => job.started_at.is_some(),
+        };
+        job.resumed_from.extend(is_restart.then_some(superstep));
+        job.started_at.get_or_insert(cx.timestamp());
+        set_progress(job, share, |_| (superstep, checkpoint));
         cx.write(job.put());
     }
 
     /// Progress is only shown to clients, so it is not worth a write.
-    pub fn note_superstep(&mut self, id: JobId, superstep: u64) {
-        let job = self.job_mut(id);
-        job.superstep = job.superstep.max(superstep);
+    pub fn note_superstep(&mut self, id: JobId, share: Share, superstep: u64) {
+        set_progress(self.job_mut(id), share, |(reached, checkpoint)| (reached.max(superstep), checkpoint));
     }
 
     /// This needs no write either, because the pass's record has the checkpoint.
-    pub fn note_checkpoint(&mut self, id: JobId, superstep: u64) {
-        self.note_superstep(id, superstep);
-        self.job_mut(id).checkpointed_superstep = Some(superstep);
+    pub fn note_checkpoint(&mut self, id: JobId, share: Share, superstep: u64) {
+        set_progress(self.job_mut(id), share, |(reached, _)| (reached.max(superstep), Some(superstep)));
+    }
+
+    /// It is written when the job starts again.
+    pub fn note_move(&mut self, id: JobId) {
+        self.job_mut(id).moves += 1;
+    }
+
+    /// Replaces one share of a job that is bound to the `used` results by so many smaller ones.
+    pub fn split(&mut self, id: JobId, share: Share, ways: u32, used: Vec<UsedResult>, cx: &mut Context) {
+        self.change(id, cx, |job| job.split.get_or_insert_with(|| Split::whole(used)).divide(share, ways));
+    }
+
+    pub fn finish_piece(
+        &mut self,
+        id: JobId,
+        share: Share,
+        output: Object,
+        answer: Answer,
+        cx: &mut Context,
+    ) {
+        self.change(id, cx, |job| split_of(job).unfinished_mut(share).output = Some((output, answer)));
+    }
+
+    /// Has the pieces with these outputs computed again.
+    pub fn forget_pieces(&mut self, id: JobId, outputs: &[Object], set_aside: &SetAside, cx: &mut Context) {
+        let runs = self.jobs[&id].runs();
+        self.change(id, cx, |job| split_of(job).forget(outputs));
+        self.release_reports(runs, set_aside, cx);
+    }
+
+    /// Makes a job whole again, with nothing computed.
+    pub fn unsplit(&mut self, id: JobId, set_aside: &SetAside, cx: &mut Context) {
+        let runs = self.jobs[&id].runs();
+        self.change(id, cx, |job| job.split = None);
+        self.release_reports(runs, set_aside, cx);
+    }
+
+    /// The answer of a job whose pieces have been added up. The job must be ended next.
+    pub fn take_answer_of_pieces(&mut self, id: JobId) -> Answer {
+        split_of(self.job_mut(id)).take_answer()
     }
 
     pub fn end(&mut self, id: JobId, end: End, cx: &mut Context) {
-        let mut job = self.jobs.remove(&id).expect("a job stays until it has ended");
-        self.count_out(&job);
-        job.end = Some((cx.timestamp(), end));
-        self.insert(job, cx);
+        let now = cx.timestamp();
+        self.change(id, cx, |job| job.end = Some((now, end)));
         cx.announce_end();
     }
 
-    /// Deletes a job, and the report of its pass if that was the last of the pass's results.
+    /// Deletes a job, and the report of each pass whose last result that was.
     pub fn remove(&mut self, id: JobId, set_aside: &SetAside, cx: &mut Context) -> JobRecord {
         let job = self.jobs.remove(&id).expect("the job exists");
         self.count_out(&job);
         cx.write(job.delete());
-        if let Some((output, _)) = job.output() {
-            let run = RunId(output.run);
-            if !self.has_answer_from(run)
-                && !set_aside.may_refer_to(run)
-                && let Some(report) = self.reports.remove(&run)
-            {
-                cx.write(report.delete());
-            }
-        }
+        self.release_reports(job.runs(), set_aside, cx);
         job
     }
 
@@ -208,6 +252,27 @@ impl Jobs {
         }
     }
 
+    /// Changes a job, writes it, and keeps the indexes true.
+    fn change(&mut self, id: JobId, cx: &mut Context, change: impl FnOnce(&mut JobRecord)) {
+        let mut job = self.jobs.remove(&id).expect("a job stays until it has ended");
+        self.count_out(&job);
+        change(&mut job);
+        show_least_advanced(&mut job);
+        self.insert(job, cx);
+    }
+
+    /// Deletes the reports of those of these runs that no job needs.
+    fn release_reports(&mut self, runs: BTreeSet<RunId>, set_aside: &SetAside, cx: &mut Context) {
+        for run in runs {
+            if !self.has_answer_from(run)
+                && !set_aside.may_refer_to(run)
+                && let Some(report) = self.reports.remove(&run)
+            {
+                cx.write(report.delete());
+            }
+        }
+    }
+
     fn job_mut(&mut self, id: JobId) -> &mut JobRecord {
         self.jobs.get_mut(&id).expect("a job stays until it has ended")
     }
@@ -218,8 +283,12 @@ impl Jobs {
             self.open.insert(job.id);
             self.uses.extend(job.uses.iter().map(|used| (used.job, job.id)));
         }
-        if let Some((output, _)) = job.output() {
-            self.results_by_output.increment(output);
+        if job.end.is_none() && job.unfinished_shares().is_empty() {
+            self.summable.insert(job.id);
+        }
+        job.runs().into_iter().for_each(|run| self.answers_by_run.increment(run));
+        job.stored_objects().for_each(|object| self.results_by_output.increment(object));
+        if job.output().is_some() {
             self.results_by_snapshot.increment(job.snapshot);
         }
     }
@@ -230,10 +299,37 @@ impl Jobs {
         for used in &job.uses {
             self.uses.remove(&(used.job, job.id));
         }
-        if let Some((output, _)) = job.output() {
-            self.results_by_output.decrement(output);
+        self.summable.remove(&job.id);
+        job.runs().into_iter().for_each(|run| self.answers_by_run.decrement(run));
+        job.stored_objects().for_each(|object| self.results_by_output.decrement(object));
+        if job.output().is_some() {
             self.results_by_snapshot.decrement(job.snapshot);
         }
+    }
+}
+
+fn split_of(job: &mut JobRecord) -> &mut Split {
+    job.split.as_mut().expect("the job has pieces")
+}
+
+/// The superstep that has been reached, and that of the last checkpoint.
+type Progress = (u64, Option<u64>);
+
+fn set_progress(job: &mut JobRecord, share: Share, change: impl FnOnce(Progress) -> Progress) {
+    let (superstep, checkpoint) = match job.split.as_mut().map(|split| split.unfinished_mut(share)) {
+        Some(Piece { superstep, checkpointed_superstep, .. }) => (superstep, checkpointed_superstep),
+        None => (&mut job.superstep, &mut job.checkpointed_superstep),
+    };
+    (*superstep, *checkpoint) = change((*superstep, *checkpoint));
+    show_least_advanced(job);
+}
+
+/// Gives a split job the progress of its least advanced piece. Once all have ended it keeps that of the last.
+fn show_least_advanced(job: &mut JobRecord) {
+    let unfinished = || job.split.iter().flat_map(Split::unfinished);
+    if let Some(superstep) = unfinished().map(|piece| piece.superstep).min() {
+        job.checkpointed_superstep = unfinished().map(|piece| piece.checkpointed_superstep).min().flatten();
+        job.superstep = superstep;
     }
 }
 

@@ -9,6 +9,7 @@ pub mod records;
 mod root;
 mod set_aside;
 mod snapshots;
+mod split;
 mod tokens;
 
 use std::collections::BTreeMap;
@@ -27,6 +28,7 @@ pub use self::root::{Root, is_of_another_cluster};
 use self::set_aside::Reader;
 pub use self::set_aside::SetAside;
 pub use self::snapshots::Snapshots;
+pub use self::split::MOST_PIECES;
 pub use self::tokens::Tokens;
 use crate::context::Context;
 

@@ -2,7 +2,7 @@
 //!
 //! Later builds must read what this one writes, so a field is never renamed on disk, and a new one has a default.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt::Display;
 use std::num::NonZeroU32;
 use std::ops::{Range, RangeInclusive};
@@ -10,12 +10,13 @@ use std::sync::Arc;
 
 use phantom_api::{BatchId, Cost, Graph, JobId, Process, Resource, Superstep, Token};
 use phantom_catalogue::{Change, Contents};
-use phantom_format::jobs::Job;
+use phantom_format::jobs::{Job, Share};
 use phantom_protocol::{Answer, ClusterId, LaneSet, RunId, Snapshot, Term};
 use phantom_storage::Object;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::split::Split;
 use crate::fingerprint::Fingerprint;
 use crate::ids::PassId;
 use crate::job_line::JobLine;
@@ -183,6 +184,12 @@ pub struct JobRecord {
     pub line: JobLine,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub uses: Vec<Use>,
+    /// Its pieces, if its sources have been divided. Its progress is then that of the least advanced.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub split: Option<Split>,
+    /// How many of its restarts the scheduler chose, to run it elsewhere.
+    #[serde(default)]
+    pub moves: u32,
     pub started_at: Option<u64>,
     pub superstep: u64,
     pub checkpointed_superstep: Option<u64>,
@@ -210,11 +217,39 @@ impl JobRecord {
             snapshot,
             line,
             uses,
+            split: None,
+            moves: 0,
             started_at: None,
             superstep: 0,
             checkpointed_superstep: None,
             resumed_from: Vec::new(),
             end: None,
+        }
+    }
+
+    /// The shares of its sources that have yet to be computed, if it has not ended.
+    pub fn unfinished_shares(&self) -> Vec<Share> {
+        match &self.split {
+            Some(split) => split.unfinished().map(|piece| piece.share).collect(),
+            None => vec![Share::WHOLE],
+        }
+    }
+
+    /// The outputs of its pieces, which it keeps until it ends.
+    pub fn terms(&self) -> impl Iterator<Item = Object> {
+        self.split.iter().filter(|_| self.end.is_none()).flat_map(Split::outputs)
+    }
+
+    /// Its result, or what it has of it so far.
+    pub fn stored_objects(&self) -> impl Iterator<Item = Object> {
+        self.output().map(|(output, _)| output).into_iter().chain(self.terms())
+    }
+
+    /// The attempts at passes that have answered it, or any of its pieces.
+    pub fn runs(&self) -> BTreeSet<RunId> {
+        match &self.split {
+            Some(split) => split.outputs().map(|output| RunId(output.run)).collect(),
+            None => self.output().map(|(output, _)| RunId(output.run)).into_iter().collect(),
         }
     }
 

@@ -5,23 +5,36 @@
 
 use std::collections::BTreeMap;
 use std::ops::Index;
+use std::time::Duration;
 
 use phantom_api::JobId;
+use phantom_format::jobs::Share;
 use phantom_storage::Object;
 
 use crate::context::Context;
-use crate::ids::PassId;
+use crate::ids::{LayoutId, PassId};
 use crate::tables::records::{CheckpointRecord, PassRecord, Record};
 
 pub struct Pass {
     pub record: PassRecord,
     /// How often it has been suspended to make room for other work.
     pub suspensions: u32,
+    /// Where the scheduler wants it to go on. A running pass that has one stops at its next checkpoint.
+    pub destination: Option<LayoutId>,
+    /// When this leader last committed a checkpoint of it.
+    pub saved_at: Duration,
 }
 
 impl Pass {
+    /// A job is listed once for each of its pieces that is here.
     pub fn jobs(&self) -> impl Iterator<Item = JobId> + Clone {
         self.record.jobs_by_lane.iter().flatten().copied()
+    }
+
+    /// The jobs, each with the share of its sources that it has here.
+    pub fn pieces(&self) -> impl Iterator<Item = (JobId, Share)> {
+        let lanes = self.record.jobs_by_lane.iter().zip(self.record.lanes.iter());
+        lanes.flat_map(|(jobs, lane)| jobs.iter().map(|&job| (job, lane.share)))
     }
 }
 
@@ -40,12 +53,23 @@ impl Passes {
         self.open.values()
     }
 
-    pub fn of_job(&self, job: JobId) -> Option<PassId> {
-        self.iter().find(|pass| pass.jobs().any(|other| other == job)).map(|pass| pass.record.id)
+    /// The passes that have a job, or any of its pieces.
+    pub fn of_job(&self, job: JobId) -> Vec<PassId> {
+        self.iter().filter(|pass| pass.jobs().any(|other| other == job)).map(|pass| pass.record.id).collect()
+    }
+
+    /// The shares of a job that are in passes.
+    pub fn shares_of(&self, job: JobId) -> Vec<Share> {
+        self.iter()
+            .flat_map(Pass::pieces)
+            .filter(|&(other, _)| other == job)
+            .map(|(_, share)| share)
+            .collect()
     }
 
     pub fn insert(&mut self, record: PassRecord) {
-        self.open.insert(record.id, Pass { record, suspensions: 0 });
+        self.open
+            .insert(record.id, Pass { record, suspensions: 0, destination: None, saved_at: Duration::ZERO });
     }
 
     /// The pass must have no checkpoint, or it would stay in the catalogue.
@@ -76,7 +100,8 @@ impl Passes {
         checkpoint: Option<Object>,
         cx: &mut Context,
     ) -> Option<Object> {
-        let record = &mut self.pass_mut(id).record;
+        let Pass { record, saved_at, .. } = self.pass_mut(id);
+        *saved_at = cx.now();
         let earlier = std::mem::replace(&mut record.checkpoint, checkpoint);
         match (earlier, checkpoint) {
             (None, Some(_)) => cx.write(record.put()),
@@ -92,6 +117,15 @@ impl Passes {
     /// This needs no write: the width changes only while the pass has no checkpoint, and is stored with its first.
     pub fn note_width(&mut self, id: PassId, width: usize) {
         self.pass_mut(id).record.width = Some(width);
+    }
+
+    pub fn set_destination(&mut self, id: PassId, destination: Option<LayoutId>) {
+        self.pass_mut(id).destination = destination;
+    }
+
+    /// Calls off the moves to layouts for which `exists` does not hold.
+    pub fn retain_destinations(&mut self, exists: impl Fn(LayoutId) -> bool) {
+        self.open.values_mut().for_each(|pass| pass.destination = pass.destination.filter(|&to| exists(to)));
     }
 
     pub fn note_suspension(&mut self, id: PassId) {

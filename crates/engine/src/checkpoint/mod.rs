@@ -200,7 +200,9 @@ impl Checkpoints {
         self.state_bytes = state_bytes;
         let untimed_bytes = state_bytes.saturating_sub(2 * self.saved_bytes);
         let interval = SHORTEST_INTERVAL.max(Duration::from_secs(untimed_bytes / FIRST_INTERVAL_RATE));
-        self.writing.is_none() && Some(Instant::now()) >= self.due_at.max(Some(self.saved_at + interval))
+        let is_due = self.cadence == Cadence::Adaptive
+            && Some(Instant::now()) >= self.due_at.max(Some(self.saved_at + interval));
+        self.writing.is_none() && (is_due || self.keeper.iter().any(|keeper| keeper.wants_checkpoint()))
     }
 
     /// Called before a superstep: ends a replay that has arrived, or saves if it is time. Says whether it saved.
@@ -218,10 +220,9 @@ impl Checkpoints {
             self.mode = Mode::Live;
             self.last_superstep = superstep;
         }
-        let is_due = match self.cadence {
-            Cadence::Adaptive => std::mem::take(&mut self.agreed),
-            Cadence::Every(steps) => superstep - self.last_superstep >= steps.max(1),
-        };
+        let is_next = |steps: u64| superstep - self.last_superstep >= steps.max(1);
+        let is_due = std::mem::take(&mut self.agreed)
+            || matches!(self.cadence, Cadence::Every(steps) if is_next(steps));
         if !is_due || self.is_replaying() {
             return Ok(false);
         }

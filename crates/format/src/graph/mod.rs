@@ -22,6 +22,7 @@ mod piece;
 mod segment;
 mod shard;
 mod standing;
+mod sum;
 mod topology;
 
 pub use block::{Link, Way, pack_block};
@@ -35,4 +36,5 @@ pub use piece::{Order, Piece, decode_column, read_column};
 pub use segment::Segment;
 pub use shard::{MAX_SHARD_VERTICES, ShardId, shard_of};
 pub use standing::Standing;
+pub use sum::{NotSummable, PartSum};
 pub use topology::Topology;

@@ -1,6 +1,7 @@
 //! Takes a pass's checkpoints and answers from the engine, and stores them in the background.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -37,6 +38,8 @@ pub struct NodeKeeper {
     faults: mpsc::Sender<Fault>,
     /// The lanes that the engine has answered in this attempt.
     answered: Mutex<LaneSet>,
+    /// How many checkpoints the leader had asked for when the last was made.
+    checkpoints_served: AtomicU64,
     /// To the writer of answers. It carries at most two messages for each lane, and one more.
     news: mpsc::UnboundedSender<News>,
     saving: Mutex<JoinSet<()>>,
@@ -73,6 +76,7 @@ impl NodeKeeper {
             next_progress: (graph.peers.rank == 0).then(|| Mutex::new(Instant::now())),
             faults,
             answered: Mutex::default(),
+            checkpoints_served: AtomicU64::default(),
             news,
             saving: Mutex::default(),
             _writing: writing,
@@ -108,6 +112,10 @@ impl Keeper for NodeKeeper {
         self.requests.borrow().withdrawn.0
     }
 
+    fn wants_checkpoint(&self) -> bool {
+        self.requests.borrow().checkpoints > self.checkpoints_served.load(Relaxed)
+    }
+
     fn cost(&self, so_far: PassReport) {
         self.tell_writer(News::Cost(so_far));
     }
@@ -123,6 +131,7 @@ impl Keeper for NodeKeeper {
         let run = self.run.clone();
         let routes = self.routes.clone();
         let faults = self.faults.clone();
+        self.checkpoints_served.store(self.requests.borrow().checkpoints, Relaxed);
         let answered = *self.answered.lock();
         let lookups = self.lookups.clone();
         let (ended, end) = oneshot::channel::<()>();

@@ -24,6 +24,8 @@ use crate::run::{Channel, Run};
 #[derive(Clone, Copy, Default)]
 pub struct Requests {
     pub withdrawn: LaneSet,
+    /// How many times it has asked for a checkpoint.
+    pub checkpoints: u64,
 }
 
 /// Ends only by failing or by being stopped. Until the leader has committed the outputs, it may want them elsewhere.

@@ -27,6 +27,8 @@ impl Night {
                 algorithm: ["bfs", "cc", "kcore", "pagerank", "betweenness"][number as usize % 5].into(),
                 graph: "night".into(),
                 state,
+                moves: 0,
+                pieces: 1,
                 resumed_from: if number == 121 { vec![8] } else { vec![] },
                 submitted_at: start,
                 started_at: (state != JobState::Queued).then_some(start + number * 9000),

@@ -3,7 +3,7 @@
 use super::*;
 
 /// Four nodes that run one pass, in which lane `n` is job `n + 1`.
-fn three_lanes() -> Rig {
+pub fn three_lanes() -> Rig {
     let mut rig = Rig::new(4, None);
     rig.submit(
         (0..3).map(|i| json!({"name": format!("j{i}"), "algorithm": "tally", "sources": [i]})).collect(),
@@ -23,11 +23,6 @@ fn withdrawn(rig: &Rig) -> LaneSet {
     first
 }
 
-fn restart(rig: &mut Rig) {
-    rig.change_leader();
-    (0..4).for_each(|node| rig.start(node));
-}
-
 #[test]
 fn a_job_is_done_when_every_member_has_stored_its_lane_and_the_pass_goes_on() {
     let mut rig = three_lanes();
@@ -44,7 +39,7 @@ fn a_job_that_is_done_keeps_its_answer_and_its_report_when_its_pass_is_interrupt
     rig.report.supersteps = 7;
     rig.checkpoint(5, 0..4);
     rig.answer(0, 0..4);
-    restart(&mut rig);
+    rig.hand_over();
     rig.wait(30);
     assert_eq!((rig.running(), withdrawn(&rig)), (vec![2, 3], lanes(&[0])));
     assert_eq!((rig.job(1).stored_on.len(), rig.job(1).resumed_from), (4, vec![]));
@@ -77,7 +72,7 @@ fn a_job_that_is_run_again_does_not_return_to_a_lane_that_its_checkpoint_has_dro
     rig.act(|cluster| cluster.cancel(JobId(1))).unwrap();
     rig.checkpoint(5, 0..4);
     rig.act(|cluster| cluster.rerun(JobId(1))).unwrap();
-    restart(&mut rig);
+    rig.hand_over();
     assert_eq!((rig.passes.len(), withdrawn(&rig)), (2, lanes(&[0])));
     assert_eq!((rig.job(1).resumed_from, rig.job(2).resumed_from), (vec![0], vec![5]));
 }
@@ -116,7 +111,7 @@ fn removing_a_used_result_costs_no_other_job_its_checkpoint() {
     rig.checkpoint(5, 0..4);
     rig.act(|cluster| cluster.cancel(JobId(2))).unwrap();
     rig.act(|cluster| cluster.remove_job(JobId(1))).unwrap();
-    restart(&mut rig);
+    rig.hand_over();
     assert_eq!(rig.job(3).resumed_from, [5]);
 }
 
@@ -130,6 +125,6 @@ fn a_job_with_a_checkpoint_no_longer_needs_the_result_that_it_uses() {
     rig.finish();
     rig.checkpoint(5, 0..4);
     rig.disks.iter_mut().for_each(|disk| disk.retain(|&(object, _), _| object.kind != Kind::Output));
-    restart(&mut rig);
+    rig.hand_over();
     assert_eq!((rig.running(), rig.job(2).resumed_from), (vec![2], vec![5]));
 }

@@ -13,6 +13,8 @@ mod groups;
 mod hedge;
 mod history;
 mod identity;
+mod moves;
+mod pieces;
 mod quotas;
 mod runs;
 mod set_aside;
@@ -35,7 +37,7 @@ use phantom_ingest::{ShardSummary, Summary};
 use phantom_layout::{Census, Mirroring};
 use phantom_protocol::{
     Answer, Answers, Event, Fault, Hello, LaneSet, NodeHello, Order, Pass, RepairTask, Report, Resource,
-    Route, RouteVersion, RunId, Speed, Term, Vitals,
+    Route, RouteVersion, RunId, Speed, Sum, Term, Vitals,
 };
 use phantom_storage::{Holding, Kind, Object, Stock};
 use phantom_transport::{Address, Epoch};
@@ -44,6 +46,7 @@ use serde_json::{Value, json};
 use super::Cluster;
 use crate::Config;
 use crate::ids::SessionId;
+use crate::scheduler::Decision;
 use crate::source::Request;
 
 /// For each shard of each object, a bit for each piece.
@@ -71,6 +74,7 @@ fn config() -> Config {
         copies: 2,
         failure_timeout,
         abandoned_term: 0,
+        is_restless: false,
         seed: 1,
         started_at: 0,
     }
@@ -111,6 +115,10 @@ struct Rig {
     silent: Range<usize>,
     /// The passes that nodes are running, with each member's order.
     passes: BTreeMap<RunId, BTreeMap<usize, Pass>>,
+    /// The sums that nodes are working on, with each member's order.
+    sums: BTreeMap<RunId, BTreeMap<usize, Sum>>,
+    /// The passes that have been asked for a checkpoint.
+    asked_to_save: Vec<RunId>,
     /// The latest routes of those that have been rerouted.
     versions: BTreeMap<RunId, RouteVersion>,
 }
@@ -141,6 +149,8 @@ impl Rig {
             loads_hang: false,
             cores: vec![8; nodes],
             silent: 0..0,
+            sums: BTreeMap::new(),
+            asked_to_save: Vec::new(),
             versions: BTreeMap::new(),
             passes,
         };
@@ -238,8 +248,16 @@ impl Rig {
                 ));
             }
             Order::Stamp(stamp) => self.stamps[node] = self.stamps[node].max(Some(stamp)),
-            Order::Epoch(_) => self.passes.clear(),
-            Order::Stop(run) => drop(self.passes.remove(&run)),
+            Order::Sum(run, sum) => drop(self.sums.entry(run).or_default().insert(node, sum)),
+            Order::Checkpoint(run) => self.asked_to_save.push(run),
+            Order::Epoch(_) => {
+                self.passes.clear();
+                self.sums.clear();
+            }
+            Order::Stop(run) => {
+                self.passes.remove(&run);
+                self.sums.remove(&run);
+            }
             Order::Delete(objects) => self.disks[node].retain(|(object, _), _| !objects.contains(object)),
             Order::Repair(task) => {
                 self.tasks.push(task.clone());
@@ -329,6 +347,17 @@ impl Rig {
         self.term += 1;
         self.cluster = Cluster::restore(config(), Term(self.term), &self.catalogue, self.now).unwrap();
         self.passes.clear();
+        self.sums.clear();
+    }
+
+    /// As [`Self::change_leader`], and every node joins the new one.
+    fn hand_over(&mut self) {
+        self.change_leader();
+        (0..self.sessions.len()).for_each(|node| self.start(node));
+    }
+
+    fn decide(&mut self, decision: Decision) {
+        self.act(|cluster| cluster.carry_out(decision));
     }
 
     fn wait(&mut self, seconds: u32) {

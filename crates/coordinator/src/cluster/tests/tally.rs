@@ -4,7 +4,7 @@ use phantom_algorithms::{Planned, SharedAlgorithm, Sources};
 use phantom_engine::{Graph, Needs, Result};
 use serde::Deserialize;
 
-/// Jobs of one `team` share a pass. No pretended node runs it.
+/// Jobs of one `team` share a pass, and one that has sources can be split. No pretended node runs it.
 #[derive(Deserialize)]
 pub struct Tally {
     team: Option<u32>,
@@ -30,7 +30,11 @@ impl SharedAlgorithm for Tally {
         jobs.len() <= Self::LANES && jobs.iter().all(|it| it.job.team == jobs[0].job.team)
     }
 
-    fn sweeps(&self, _: usize) -> f64 {
-        1.0
+    fn sweeps(&self, sources: usize) -> f64 {
+        sources.max(1) as f64
+    }
+
+    fn summed_sources(&self, sources: usize) -> Option<u64> {
+        Some(sources as u64)
     }
 }

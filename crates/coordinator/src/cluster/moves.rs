@@ -1,0 +1,74 @@
+//! Taking work from a group while it runs: a whole pass at a checkpoint, or some lanes before it has any.
+//!
+//! Neither loses a checkpoint, and neither is a path of its own. A pass that is moved is stopped, and waits like one that
+//! a fault has interrupted. Lanes that are taken back are withdrawn like those of cancelled jobs.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use phantom_protocol::Order;
+use tracing::info;
+
+use super::Cluster;
+use crate::ids::{LayoutId, PassId};
+use crate::runs::Work;
+
+/// So little work is quicker to do again than to save.
+const RECENT: Duration = Duration::from_millis(500);
+
+impl Cluster {
+    pub(super) fn move_pass(&mut self, id: PassId, destination: LayoutId) {
+        self.passes.set_destination(id, Some(destination));
+        let Some(attempt) = self.runs.attempt_at(&Work::Pass(id)) else { return };
+        if self.cx.now() < attempt.started_at.max(self.passes[id].saved_at) + RECENT {
+            return self.stop_to_move(id);
+        }
+        self.ask_for_checkpoint(id);
+    }
+
+    /// A member gives up a checkpoint if its routes change while it saves, so a move asks until one is committed.
+    pub(super) fn ask_again_for_checkpoints(&mut self) {
+        let moving = self.passes.iter().filter(|pass| pass.destination.is_some()).map(|pass| pass.record.id);
+        moving.collect::<Vec<_>>().into_iter().for_each(|id| self.ask_for_checkpoint(id));
+    }
+
+    fn ask_for_checkpoint(&mut self, id: PassId) {
+        let Some(attempt) = self.runs.attempt_at(&Work::Pass(id)) else { return };
+        for &node in attempt.group.nodes() {
+            self.members.roster().send(node, Order::Checkpoint(attempt.run), &mut self.cx);
+        }
+    }
+
+    /// Stops the attempt at a pass that has little to lose now, if the pass is to be moved.
+    pub(super) fn stop_to_move(&mut self, id: PassId) {
+        self.call_off_moves_to_lost_layouts();
+        let pass = &self.passes[id];
+        let Some((attempt, destination)) = self.runs.attempt_at(&Work::Pass(id)).zip(pass.destination) else {
+            return;
+        };
+        let run = attempt.run;
+        info!(%run, layout = %destination.0, "a pass is stopped, to go on in another group");
+        pass.jobs().for_each(|job| self.tables.jobs.note_move(job));
+        self.runs.stop(run, self.members.roster(), &mut self.cx);
+    }
+
+    pub(super) fn call_off_moves_to_lost_layouts(&mut self) {
+        self.passes.retain_destinations(|id| self.runs.layouts().any(|layout| layout.id == id));
+    }
+
+    pub(super) fn take_back(&mut self, id: PassId, lanes: Vec<usize>) {
+        let record = &self.passes[id].record;
+        assert!(record.checkpoint.is_none(), "a job never leaves its checkpoint behind");
+        let computed = record.lanes.clone();
+        let mut leaving = Vec::new();
+        for lane in BTreeSet::from_iter(lanes) {
+            leaving.extend(self.passes.close_lane(id, lane).into_iter().map(|job| (job, lane)));
+        }
+        info!(pass = %id, jobs = leaving.len(), "jobs are taken back from a pass");
+        self.after_lanes_close(id);
+        for (job, lane) in leaving {
+            self.tables.jobs.note_move(job);
+            self.requeue(job, &computed[lane]);
+        }
+    }
+}

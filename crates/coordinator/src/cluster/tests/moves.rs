@@ -1,0 +1,72 @@
+//! Taking a pass, or some of its lanes, from the group that runs it.
+
+use super::answers::three_lanes;
+use super::*;
+use crate::ids::{LayoutId, PassId};
+
+fn pass_and_layout(rig: &Rig) -> (PassId, LayoutId) {
+    (rig.cluster.passes.iter().next().unwrap().record.id, LayoutId(rig.pass().1[&0].layout))
+}
+
+#[test]
+fn a_pass_that_is_moved_first_saves_its_progress() {
+    let mut rig = three_lanes();
+    rig.checkpoint(5, 0..4);
+    rig.wait(2);
+    let (run, _) = rig.pass();
+    let (pass, layout) = pass_and_layout(&rig);
+    rig.decide(Decision::MovePass(pass, layout));
+    assert_eq!((rig.pass().0, rig.asked_to_save.clone()), (run, vec![run; 4]));
+
+    rig.checkpoint(9, 0..4);
+    assert_eq!(rig.pass().1[&0].resume, Some(run.checkpoint(9)));
+    assert_eq!((rig.job(1).resumed_from, rig.job(1).moves), (vec![9], 1));
+    rig.checkpoint(12, 0..4);
+    assert_eq!(rig.job(1).resumed_from, [9]);
+}
+
+#[test]
+fn a_move_asks_again_if_its_checkpoint_does_not_come() {
+    let mut rig = three_lanes();
+    rig.wait(2);
+    let (run, _) = rig.pass();
+    let (pass, layout) = pass_and_layout(&rig);
+    rig.decide(Decision::MovePass(pass, layout));
+    rig.checkpoint(5, 0..3);
+    rig.asked_to_save.clear();
+    rig.wait(1);
+    assert_eq!(rig.asked_to_save, [run; 4]);
+}
+
+#[test]
+fn a_pass_that_has_just_saved_is_moved_at_once() {
+    let mut rig = three_lanes();
+    rig.wait(2);
+    rig.checkpoint(5, 0..4);
+    let (pass, layout) = pass_and_layout(&rig);
+    rig.decide(Decision::MovePass(pass, layout));
+    assert_eq!((rig.job(1).resumed_from, rig.asked_to_save.len()), (vec![5], 0));
+}
+
+#[test]
+fn a_pass_goes_on_where_it_is_if_its_destination_has_gone() {
+    let mut rig = three_lanes();
+    rig.wait(2);
+    let (pass, _) = pass_and_layout(&rig);
+    rig.decide(Decision::MovePass(pass, LayoutId(RunId(0))));
+    rig.checkpoint(5, 0..4);
+    assert_eq!((rig.running(), rig.job(1).resumed_from), (vec![1, 2, 3], vec![]));
+}
+
+#[test]
+fn a_lane_that_is_taken_back_runs_elsewhere_and_its_first_answer_does_not_count() {
+    let mut rig = three_lanes();
+    let (run, orders) = rig.pass();
+    rig.decide(Decision::TakeBack(pass_and_layout(&rig).0, vec![1]));
+    assert_eq!((rig.passes.len(), rig.pass().1[&0].withdrawn), (2, LaneSet::from_iter([1])));
+
+    orders.iter().for_each(|(&node, order)| rig.finish_on(node, run, order));
+    assert_eq!(rig.running(), [2]);
+    rig.finish();
+    assert_eq!((rig.job(2).state, rig.job(2).moves), (JobState::Done, 1));
+}
