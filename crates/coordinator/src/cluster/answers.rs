@@ -148,9 +148,12 @@ impl Cluster {
         }
     }
 
-    /// Commits a pass's checkpoint, or with `None` gives it up. The one that it had is deleted.
+    /// Commits a pass's checkpoint, or with `None` gives it up. The one that it had is deleted, unless lanes that
+    /// were taken back share it.
     pub(super) fn replace_checkpoint(&mut self, id: PassId, checkpoint: Option<Object>) {
-        if let Some(earlier) = self.passes.replace_checkpoint(id, checkpoint, &mut self.cx) {
+        if let Some(earlier) = self.passes.replace_checkpoint(id, checkpoint, &mut self.cx)
+            && self.passes.iter().all(|pass| pass.record.checkpoint != Some(earlier))
+        {
             self.replication.discard(earlier, self.members.roster(), &mut self.cx);
         }
     }
@@ -165,13 +168,17 @@ impl Cluster {
     /// Ends a pass, and gives the jobs that are still in it back to the queue.
     pub(super) fn split_pass(&mut self, id: PassId) {
         let record = self.close_pass(id);
+        self.requeue_lanes(record);
+    }
+
+    pub(super) fn requeue_lanes(&mut self, record: PassRecord) {
         for (lane, jobs) in record.lanes.iter().zip(record.jobs_by_lane) {
             jobs.into_iter().for_each(|job| self.requeue(job, lane));
         }
     }
 
     /// Queues a job that has left a lane without its answer.
-    pub(super) fn requeue(&mut self, id: JobId, lane: &Job) {
+    fn requeue(&mut self, id: JobId, lane: &Job) {
         // Unless they are bound to results, the jobs of a lane differ only in these two fields, and nothing has to be
         // parsed again.
         let JobRecord { line, uses, .. } = &self.tables.jobs[id];

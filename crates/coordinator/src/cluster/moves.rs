@@ -1,7 +1,9 @@
-//! Taking work from a group while it runs: a whole pass at a checkpoint, or some lanes before it has any.
+//! Taking work from a group while it runs: a whole pass at a checkpoint, or some of its lanes.
 //!
 //! Neither loses a checkpoint, and neither is a path of its own. A pass that is moved is stopped, and waits like one that
-//! a fault has interrupted. Lanes that are taken back are withdrawn like those of cancelled jobs.
+//! a fault has interrupted. Lanes that are taken back are withdrawn like those of cancelled jobs. If the pass has no
+//! checkpoint their jobs are queued again. Otherwise they become a second pass, which resumes from the same checkpoint
+//! with all the other lanes withdrawn.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -12,6 +14,7 @@ use tracing::info;
 use super::Cluster;
 use crate::ids::{LayoutId, PassId};
 use crate::runs::Work;
+use crate::tables::records::{PassRecord, Record};
 
 /// So little work is quicker to do again than to save.
 const RECENT: Duration = Duration::from_millis(500);
@@ -58,17 +61,27 @@ impl Cluster {
 
     pub(super) fn take_back(&mut self, id: PassId, lanes: Vec<usize>) {
         let record = &self.passes[id].record;
-        assert!(record.checkpoint.is_none(), "a job never leaves its checkpoint behind");
-        let computed = record.lanes.clone();
-        let mut leaving = Vec::new();
+        let mut taken = PassRecord {
+            id: PassId(self.cx.fresh_run()),
+            lanes: record.lanes.clone(),
+            jobs_by_lane: vec![Vec::new(); record.lanes.len()],
+            ..*record
+        };
         for lane in BTreeSet::from_iter(lanes) {
-            leaving.extend(self.passes.close_lane(id, lane).into_iter().map(|job| (job, lane)));
+            taken.jobs_by_lane[lane] = self.passes.close_lane(id, lane);
         }
-        info!(pass = %id, jobs = leaving.len(), "jobs are taken back from a pass");
-        self.after_lanes_close(id);
-        for (job, lane) in leaving {
-            self.tables.jobs.note_move(job);
-            self.requeue(job, &computed[lane]);
+        let jobs = taken.jobs_by_lane.concat();
+        info!(pass = %id, jobs = jobs.len(), "jobs are taken back from a pass");
+        jobs.iter().for_each(|&job| self.tables.jobs.note_move(job));
+        if taken.checkpoint.is_some() && !jobs.is_empty() {
+            // The next leader gives a job to the newest pass that lists it, so the old record may stay as it is.
+            self.cx.write(taken.put());
+            self.passes.insert(taken);
+            self.cx.wake_scheduler();
+            self.after_lanes_close(id);
+        } else {
+            self.after_lanes_close(id);
+            self.requeue_lanes(taken);
         }
     }
 }

@@ -59,7 +59,7 @@ impl Restless {
 
     fn disturb(&mut self, view: View, pass: &Pass, attempt: &Attempt) -> Option<Decision> {
         let record = &pass.record;
-        if record.checkpoint.is_none() && self.random.random() {
+        if self.random.random() {
             let (lane, _) = record.open_lanes().choose(&mut self.random)?;
             return Some(Decision::TakeBack(record.id, vec![lane]));
         }

@@ -44,7 +44,8 @@ pub enum Decision {
     SplitPass(PassId),
     /// Replaces a queued share of a job by so many smaller ones, up to [`View::most_ways_to_split`](crate::view::View).
     SplitJob(JobId, Share, u32),
-    /// Gives the jobs of these lanes back to the queue, and the rest of the pass goes on. It must have no checkpoint.
+    /// Takes these lanes from a pass, whose other lanes go on. Their jobs are queued again, or if the pass has a
+    /// checkpoint, they wait as a second pass that resumes from it.
     TakeBack(PassId, Vec<usize>),
     /// Stops a running pass at a recent checkpoint, asking for one if need be, so that it can resume on this layout.
     MovePass(PassId, LayoutId),

@@ -70,3 +70,36 @@ fn a_lane_that_is_taken_back_runs_elsewhere_and_its_first_answer_does_not_count(
     rig.finish();
     assert_eq!((rig.job(2).state, rig.job(2).moves), (JobState::Done, 1));
 }
+
+/// Takes the second of three lanes from a pass that has saved at superstep 5, and returns that checkpoint.
+fn take_back_after_checkpoint(rig: &mut Rig) -> Object {
+    let checkpoint = rig.pass().0.checkpoint(5);
+    rig.checkpoint(5, 0..4);
+    rig.decide(Decision::TakeBack(pass_and_layout(rig).0, vec![1]));
+    checkpoint
+}
+
+#[test]
+fn a_lane_that_is_taken_back_keeps_its_checkpoint_for_as_long_as_it_needs_it() {
+    let mut rig = three_lanes();
+    let checkpoint = take_back_after_checkpoint(&mut rig);
+    let second = rig.passes.last_key_value().unwrap().1[&0].clone();
+    assert_eq!((second.resume, second.withdrawn), (Some(checkpoint), LaneSet::from_iter([0, 2])));
+
+    let is_stored = |rig: &Rig| rig.disks.iter().any(|disk| disk.contains_key(&(checkpoint, 0)));
+    rig.finish();
+    rig.hand_over();
+    assert_eq!((rig.running(), rig.job(2).resumed_from, is_stored(&rig)), (vec![2], vec![5, 5], true));
+    rig.checkpoint(9, 0..4);
+    assert!(!is_stored(&rig));
+}
+
+#[test]
+fn a_new_leader_leaves_a_lane_that_was_taken_back_in_the_pass_that_has_its_latest_checkpoint() {
+    let mut rig = three_lanes();
+    take_back_after_checkpoint(&mut rig);
+    rig.passes.pop_first();
+    rig.checkpoint(9, 0..4);
+    rig.hand_over();
+    assert_eq!([1, 2, 3].map(|id| rig.job(id).resumed_from), [vec![5], vec![5, 9], vec![5]]);
+}
