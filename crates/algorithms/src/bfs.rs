@@ -1,11 +1,13 @@
 //! Breadth-first search: each reached vertex's distance to the nearest source, and with `paths` its parent.
 
 use bytemuck::{Pod, Zeroable};
-use phantom_engine::{Direction, Graph, Key, Levels, Merge, Output, Result, Search, Vertices};
+use phantom_engine::{
+    Cost, Direction, Extent, Graph, Key, Levels, Merge, Needs, Output, OutputRow, Result, Searched, Searches,
+    Start, ones,
+};
 use serde::Deserialize;
 
-use crate::algorithm::{Algorithm, Sources};
-use crate::deep;
+use crate::algorithm::{Planned, SharedAlgorithm, Sources};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -17,34 +19,42 @@ pub struct Bfs {
     paths: bool,
 }
 
-impl Algorithm for Bfs {
+impl SharedAlgorithm for Bfs {
     const SOURCES: Sources = Sources::Required;
+    const LANES: usize = Searches::LANES;
 
     fn columns(&self) -> &'static [&'static str] {
         if self.paths { &["distance", "parent"] } else { &["distance"] }
     }
 
-    async fn run(&self, graph: &mut Graph) -> Result<Output> {
-        let sources = graph.sources();
-        let mut distance = graph.levels();
-        graph.add_level(&mut distance, &sources);
+    async fn run(jobs: &[Self], graph: &mut Graph) -> Result<()> {
+        while graph.open_jobs() != 0 {
+            let together = ones(graph.open_jobs()).take(graph.width());
+            let starts = together.map(|job| jobs[job].start(job, graph)).collect();
+            let mut searches = Searches::new(graph, starts);
+            while !searches.is_empty() {
+                for Searched { job, levels, .. } in searches.advance(graph).await? {
+                    let output = match jobs[job].paths {
+                        true => jobs[job].with_parents(job, graph, &levels).await?,
+                        false => graph.output_distances(&levels),
+                    };
+                    graph.answer(job, output).await;
+                }
+            }
+        }
+        Ok(())
+    }
 
-        let mut search = Search::new(graph, &sources, self.direction);
-        while Some(search.depth()) != self.max_depth {
-            if !self.paths && search.is_too_deep(graph, self.max_depth).await? {
-                drop(search);
-                return self.by_cascades(graph, &sources).await;
-            }
-            if !search.advance(graph).await? {
-                break;
-            }
-            graph.add_level(&mut distance, search.frontier());
+    fn needs(jobs: &[Planned<Self>], width: usize) -> Needs {
+        // Failed or withdrawn jobs may bring any others together, so the deepest are reserved for.
+        let mut depths: Vec<u64> = jobs.iter().map(|it| it.job.depth()).collect();
+        depths.sort_unstable();
+        let searches = Searches::needs(depths.into_iter().rev().take(width).map(Extent::Hops));
+        if !jobs.iter().any(|it| it.job.paths) {
+            return Needs { row_bytes: u32::PACKED_BYTES, ..searches };
         }
-        if self.paths {
-            drop(search);
-            return self.with_parents(graph, &distance).await;
-        }
-        Ok(graph.output(distance.members(), |v| distance.get(v)))
+        let state = searches.state + Cost::of_mailbox::<Parent>();
+        Needs { state, row_bytes: <(u32, Option<Key>)>::PACKED_BYTES, ..searches }
     }
 
     fn sweeps(&self, _: usize) -> f64 {
@@ -59,20 +69,30 @@ impl Algorithm for Bfs {
 }
 
 impl Bfs {
-    async fn by_cascades(&self, graph: &mut Graph, sources: &Vertices) -> Result<Output> {
-        let distance = deep::distances::<u32>(graph, sources, self.direction, self.max_depth).await?;
-        let reached = graph.filter(&graph.vertices(), |v| distance.get(v) != deep::UNREACHED);
-        Ok(graph.output(&reached, |v| distance.get(v)))
+    fn depth(&self) -> u64 {
+        self.max_depth.unwrap_or(u64::MAX)
+    }
+
+    fn start(&self, job: usize, graph: &mut Graph) -> Start {
+        let sources = graph.sources_of(job);
+        Start {
+            job,
+            within: graph.vertices_of(job),
+            sources,
+            direction: self.direction,
+            extent: Extent::Hops(self.depth()),
+        }
     }
 
     /// Finds all parents in one more superstep, so that the search itself still takes one bit a message. Of a vertex's
     /// neighbours, none is more than one step nearer, so the nearest with the smallest id is its parent.
-    async fn with_parents(&self, graph: &mut Graph, distance: &Levels) -> Result<Output> {
+    async fn with_parents(&self, job: usize, graph: &mut Graph, distance: &Levels) -> Result<Output> {
+        graph.enter(job);
         let reached = distance.members();
         let offers = graph.mailbox();
         graph.vertex_map(reached, |v| {
             let distance = distance.get(v);
-            if Some(u64::from(distance)) != self.max_depth {
+            if u64::from(distance) < self.depth() {
                 offers.send(v, Parent { distance, key: v.key() });
             }
         });

@@ -6,8 +6,8 @@ use crate::algorithm::{Algorithm, Alone, SharedAlgorithm};
 use crate::entry::Entry;
 
 const STANDARD: &[Entry] = &[
-    Entry::of::<Alone<crate::bfs::Bfs>>("bfs"),
-    Entry::of::<Alone<crate::cc::Components>>("cc"),
+    Entry::of::<crate::bfs::Bfs>("bfs"),
+    Entry::of::<crate::cc::Components>("cc"),
     Entry::of::<Alone<crate::kcore::Cores>>("kcore"),
     Entry::of::<crate::pagerank::PageRank>("pagerank"),
     Entry::of::<Alone<crate::betweenness::Betweenness>>("betweenness"),

@@ -5,7 +5,7 @@
 //! of colouring (Orzan, 2004) take the rest. Every phase needs a superstep for each hop, so long chains are slow.
 
 use phantom_engine::{
-    Address, Direction, Field, Graph, Key, Max, Min, Output, Result, Search, Sum, Vertex, VertexSet,
+    Address, Direction, Extent, Field, Graph, Key, Max, Min, Output, Result, Sum, Vertex, VertexSet,
 };
 use serde::Deserialize;
 
@@ -67,15 +67,10 @@ async fn trim(graph: &mut Graph, remaining: &VertexSet) -> Result<()> {
 
 /// Removes and returns the component of a hub: the vertices that it reaches, and that reach it.
 async fn take_giant(graph: &mut Graph, remaining: &VertexSet) -> Result<VertexSet> {
-    let Min(hub) = graph.reduce(remaining, |v| Min(v.address())).await?;
-    let start = graph.set();
-    graph.at(hub, |v| start.insert(v));
-    let mut giant = graph.copy(remaining);
-    for direction in [Direction::Out, Direction::In] {
-        let mut search = Search::new(graph, &start, direction);
-        while search.advance(graph).await? {}
-        giant = graph.filter(&giant, |v| !search.unseen().contains(v));
-    }
+    let hub = graph.hubs(std::slice::from_ref(remaining)).await?.remove(0);
+    let forwards = graph.search(&hub, Direction::Out, Extent::Reach).await?;
+    let backwards = graph.search(&hub, Direction::In, Extent::Reach).await?;
+    let giant = graph.filter(forwards.members(), |v| backwards.members().contains(v));
     graph.vertex_map(&giant, |v| remaining.remove(v));
     Ok(giant)
 }

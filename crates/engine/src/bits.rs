@@ -106,6 +106,12 @@ impl Bits {
         }
     }
 
+    /// Removes bits from the word that starts at bit `first`, whatever other threads do. Gives those that it had.
+    #[inline]
+    pub fn take_word(&self, first: usize, bits: u64) -> u64 {
+        if self.word(first) & bits == 0 { 0 } else { self.words[first / 64].fetch_and(!bits, Relaxed) & bits }
+    }
+
     /// Adds bits to the word that starts at bit `first`. A second thread in the same [`BLOCK`] at once would lose bits.
     #[inline]
     pub fn insert_word(&self, first: usize, bits: u64) {
@@ -264,7 +270,7 @@ pub(crate) fn transpose(rows: &mut [u64; 64]) {
 
 /// The bits of a word whose first bit has the number `first` that lie in `range`.
 #[inline]
-fn clip(first: usize, range: &Range<usize>) -> u64 {
+pub(crate) fn clip(first: usize, range: &Range<usize>) -> u64 {
     let from = |bit: usize| u64::MAX.unbounded_shl(bit.saturating_sub(first).min(64) as u32);
     from(range.start) & !from(range.end)
 }

@@ -46,6 +46,13 @@ pub(crate) struct Tally<M> {
     is_unready: u8,
 }
 
+impl<M: Merge> Tally<M> {
+    /// The same tally with another value, for a superstep whose history should hold less than its barrier merged.
+    pub fn with<N: Merge>(self, value: N) -> Tally<N> {
+        Tally { value, withdrawn: self.withdrawn, is_unready: self.is_unready }
+    }
+}
+
 impl<M: Merge> Merge for Tally<M> {
     const NOTHING: Self = Self { value: M::NOTHING, withdrawn: 0, is_unready: 0 };
 

@@ -29,7 +29,8 @@
 //!
 //! | | |
 //! |---|---|
-//! | along edges, merged on the way | [`edge_map`](Graph::edge_map), and [`Search`] on top of it |
+//! | along edges, merged on the way | [`edge_map`](Graph::edge_map) |
+//! | along paths of any length | [`search`](Graph::search), which is one of [`Searches`] |
 //! | along edges, one message at a time | [`sparse_push`](Graph::sparse_push) |
 //! | along all edges, for many jobs at once | a [`Walk`] |
 //! | with the vertex at any address | [`send_to`](Graph::send_to), [`read`](Graph::read) |
@@ -67,6 +68,7 @@ mod edge_map;
 mod engine;
 mod error;
 mod footprint;
+mod forest;
 mod graph;
 mod lanes;
 mod merge;
@@ -74,13 +76,16 @@ mod meter;
 mod numbers;
 mod pass;
 mod plan;
+mod post;
 mod records;
 mod rehearsal;
 mod run;
 mod scatter;
+mod search;
 mod shard;
 mod sparse_push;
 mod state;
+mod stream;
 mod sweep;
 #[cfg(test)]
 mod tests;
@@ -102,6 +107,7 @@ pub use phantom_transport::Broken;
 pub use records::{Records, replicate_records};
 pub use rehearsal::rehearse;
 pub use run::{Found, JobGraph, MOST_JOBS, Program, Runner, Selection};
+pub use search::{Extent, Searched, Searches, Start};
 pub use sparse_push::{Edges, Protocol, Pushed};
 pub use state::{
     Aggregator, Counters, Field, Items, Levels, List, Mailbox, Message, Row, Stack, Table, VertexSet,

@@ -92,6 +92,7 @@ merge!(Min<u32>, u32::MAX, Ord::min);
 merge!(Min<u64>, u64::MAX, Ord::min);
 merge!(Min<i64>, i64::MAX, Ord::min);
 merge!(Min<Address>, Address(u64::MAX), Ord::min);
+merge!(Min<[u64; 2]>, [u64::MAX; 2], Ord::min);
 merge!(Min<[u64; 3]>, [u64::MAX; 3], Ord::min);
 merge!(Max<u32>, 0, Ord::max);
 merge!(Max<u64>, 0, Ord::max);

@@ -53,6 +53,12 @@ impl<'a> Shard<'a> {
         masters.map(move |master| unsafe { Vertex::lend(self.context, master) })
     }
 
+    /// The words that hold those members, in index order: the first master of each, and its bits.
+    #[inline]
+    pub fn words(self, set: &Bits) -> impl Iterator<Item = (usize, u64)> {
+        self.runs().flat_map(|run| set.words(run.masters))
+    }
+
     /// Maps its [`members`](Self::members). The loops are written out, which makes them several times as quick.
     #[inline]
     pub fn map_members<R>(self, set: &Bits, len: usize, mut map: impl FnMut(Vertex<'a>) -> R) -> Vec<R> {

@@ -23,6 +23,12 @@ pub fn width(group: &Group) -> usize {
     (u32::BITS - group.iter().fold(0, |union, number| union | number).leading_zeros()) as usize
 }
 
+/// Keeps the first `count` numbers, and makes the others zero.
+#[inline(always)]
+pub fn take(numbers: Group, count: usize) -> Group {
+    std::array::from_fn(|i| if (i as i32) < count as i32 { numbers[i] } else { 0 })
+}
+
 /// Writes a group to the first `width` bytes of a window, and may overwrite the rest.
 #[inline]
 pub fn pack(group: &Group, width: usize, window: &mut [u8; WINDOW]) {

@@ -31,6 +31,9 @@ pub struct PassReport {
     pub state_bytes: u64,
     /// The peak memory of batches in flight.
     pub buffer_bytes: u64,
+    /// The rows and entries that its kernel looked at, for tests of what a superstep costs. It stays on its node.
+    #[serde(skip)]
+    pub work: u64,
     /// The supersteps in order. A long pass has several in each entry.
     pub timeline: Vec<Step>,
 }
@@ -68,6 +71,7 @@ impl PassReport {
         self.bytes_sent += other.bytes_sent;
         self.state_bytes += other.state_bytes;
         self.buffer_bytes += other.buffer_bytes;
+        self.work += other.work;
         self.timeline.resize(self.timeline.len().max(other.timeline.len()), Step::default());
         for (mine, theirs) in self.timeline.iter_mut().zip(&other.timeline) {
             let nodes = mine.nodes + theirs.nodes;

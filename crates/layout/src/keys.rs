@@ -22,6 +22,12 @@ impl Keys {
         signed(self.0.get(index))
     }
 
+    /// The smallest of the 64 keys from an index on, which is a multiple of 64.
+    #[inline]
+    pub fn least_from(&self, index: usize) -> i64 {
+        signed(self.0.least_in_frame(index))
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = i64> {
         self.0.range(0..self.0.len()).map(signed)
     }

@@ -16,12 +16,8 @@ fn strip() -> Vec<(i64, i64)> {
     layers(4, DEPTH).into_iter().chain(back).chain(shortcuts).collect()
 }
 
-fn searches() -> [Value; 6] {
+fn searches() -> [Value; 2] {
     [
-        json!({"algorithm": "bfs", "sources": [0]}),
-        json!({"algorithm": "bfs", "sources": [4000, 4700], "direction": "in"}),
-        json!({"algorithm": "bfs", "sources": [0], "direction": "both", "where": "bucket < 9"}),
-        json!({"algorithm": "bfs", "sources": [0], "max_depth": 700}),
         json!({"algorithm": "betweenness", "sources": [0]}),
         json!({"algorithm": "betweenness", "sources": [0], "where": "bucket < 9"}),
     ]

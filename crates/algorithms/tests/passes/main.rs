@@ -2,6 +2,7 @@
 
 mod deep;
 mod rig;
+mod searches;
 mod sharing;
 mod structure;
 
@@ -173,7 +174,14 @@ async fn every_checkpoint_resumes_to_the_right_answer_on_another_layout() {
     let mut resumed = 0;
     for pass in passes() {
         let (whole, saved) = before.check(&pass, Cadence::Every(1), None).await;
-        assert_eq!(saved.len() as u64, whole.supersteps.saturating_sub(1));
+        if pass[0].algorithm == "cc" {
+            // The few supersteps that join pieces across nodes have no checkpoint between them.
+            let points: Vec<u64> =
+                [0].into_iter().chain(saved.keys().copied()).chain([whole.supersteps]).collect();
+            assert!(points.windows(2).all(|pair| pair[1] - pair[0] <= 20), "{points:?}");
+        } else {
+            assert_eq!(saved.len() as u64, whole.supersteps.saturating_sub(1));
+        }
         for (superstep, parts) in saved {
             let (rest, _) = after.check(&pass, Cadence::Adaptive, Some(&parts)).await;
             let run: u64 = rest.timeline.iter().map(|step| step.supersteps).sum();
@@ -371,7 +379,8 @@ async fn the_footprint_is_within_a_fifth_of_what_a_pass_holds() {
         lanes(2, json!({"algorithm": "betweenness", "samples": 8})),
         lanes(8, json!({"algorithm": "kcore", "k": 5})),
         lanes(1, json!({"algorithm": "kcore"})),
-        lanes(1, json!({"algorithm": "cc"})),
+        lanes(8, json!({"algorithm": "cc"})),
+        lanes(8, json!({"algorithm": "bfs", "sources": [0], "max_depth": 3})),
         lanes(1, json!({"algorithm": "triangles"})),
         lanes(1, json!({"algorithm": "communities", "iterations": 1})),
     ] {

@@ -57,6 +57,12 @@ pub struct Checkpoint {
     answered: u64,
 }
 
+impl Checkpoint {
+    pub fn largest_part(&self) -> usize {
+        self.parts.values().map(Bytes::len).max().unwrap_or(0)
+    }
+}
+
 /// By superstep.
 pub type Saved = BTreeMap<u64, Checkpoint>;
 
@@ -220,6 +226,10 @@ impl Rig {
     ) -> (PassReport, Saved) {
         let saved = Arc::new(Mutex::new(Saved::new()));
         let outcomes = self.run(jobs, cadence, resume, &saved).await;
+        // A pass does not wait for its last checkpoint to be written.
+        while Arc::strong_count(&saved) > 1 {
+            tokio::task::yield_now().await;
+        }
         for (i, job) in jobs.iter().enumerate() {
             let excused = resume.map_or(0, |checkpoint| checkpoint.answered) | self.withdrawal.jobs;
             if excused >> i & 1 == 1 && outcomes.iter().all(|outcome| !outcome.answers.contains_key(&i)) {

@@ -15,7 +15,7 @@ mod local;
 mod pull;
 mod push;
 mod remote;
-mod rows;
+pub(crate) mod rows;
 pub(crate) mod sieve;
 mod step;
 

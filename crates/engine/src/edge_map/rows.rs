@@ -6,7 +6,7 @@ use crate::bits::{Bits, ones};
 
 /// Which rows of a piece to read.
 #[derive(Clone, Copy)]
-pub(super) enum Rows<'a> {
+pub(crate) enum Rows<'a> {
     Every,
     /// Those in a set, whose given bit stands for row 0.
     In(&'a Bits, usize),

@@ -13,7 +13,7 @@ use crate::merge::Merge;
 use crate::meter::Meter;
 use crate::pass::{Budget, Keeper};
 use crate::run::{JobGraph, MOST_JOBS};
-use crate::state::{Aggregator, Field, Items, Levels, Mailbox, Message, Stack, Table, VertexSet, Vertices};
+use crate::state::{Aggregator, Field, Items, Mailbox, Message, Stack, Table, VertexSet, Vertices};
 use crate::vertex::Vertex;
 
 /// A job's graph: the vertices that pass its filter, and the edges between them.
@@ -116,11 +116,6 @@ impl Graph {
     /// A new stack, empty.
     pub fn stack(&mut self) -> Stack {
         Stack::new(&self.engine, self.meter.charge(Cost::bytes(Stack::VERTEX_BYTES)))
-    }
-
-    /// New levels, of which there are none yet.
-    pub fn levels(&mut self) -> Levels {
-        Levels::new(&self.engine, self.meter.charge(Cost::bits(Levels::VERTEX_BITS)))
     }
 
     /// A new table, in which each vertex has as many items as `len` gives it, up to the limit of their kind.

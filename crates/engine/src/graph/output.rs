@@ -14,7 +14,7 @@ use crate::checkpoint::{Persist, take};
 use crate::footprint::Needs;
 use crate::pass::Answer;
 use crate::shard::Shard;
-use crate::state::Vertices;
+use crate::state::{Levels, Vertices};
 use crate::vertex::Vertex;
 
 /// One job's output on one node. Checkpoints hold it, so a pass may go on after making it.
@@ -58,12 +58,32 @@ impl Persist for Parts {
 impl Graph {
     /// Makes an output with a row for each member of a set.
     pub fn output<R: OutputRow>(&mut self, set: &Vertices, row: impl Fn(Vertex) -> R + Sync) -> Output {
+        self.output_by_shard(set, |shard, len| shard.map_members(&set.bits, len, &row))
+    }
+
+    /// Makes an output of the distance of each vertex that a search has reached. It reads 64 of them at a time.
+    pub fn output_distances(&mut self, levels: &Levels) -> Output {
+        self.output_by_shard(levels.members(), |shard, len| {
+            let mut distances = Vec::with_capacity(len);
+            for (first, members) in shard.words(&levels.members().bits) {
+                levels.planes.read_word(first, members, &mut distances);
+            }
+            distances
+        })
+    }
+
+    /// `rows` is given a shard and how many members it has.
+    fn output_by_shard<R: OutputRow>(
+        &mut self,
+        set: &Vertices,
+        rows: impl Fn(Shard, usize) -> Vec<R> + Sync,
+    ) -> Output {
         self.meter.note(Needs { row_bytes: R::PACKED_BYTES, ..Needs::default() });
         let engine = &mut self.engine;
         let is_replaying = engine.is_replaying();
         let parts = engine.for_each_shard(|shard| match is_replaying {
             true => Default::default(),
-            false => encode(shard, &set.bits, &row),
+            false => encode(shard, &set.bits, &rows),
         });
         Output {
             parts: engine.containers.track(Parts(Mutex::new(parts))),
@@ -75,8 +95,8 @@ impl Graph {
 }
 
 /// One shard's part of an output, with its number of rows.
-fn encode<R: OutputRow>(shard: Shard, set: &Bits, row: impl Fn(Vertex) -> R) -> (u64, Bytes) {
+fn encode<R: OutputRow>(shard: Shard, set: &Bits, rows: impl Fn(Shard, usize) -> Vec<R>) -> (u64, Bytes) {
     let members = Bitmap::from_words(shard.bitmap(set), shard.len);
-    let rows = shard.map_members(set, members.count(), row);
+    let rows = rows(shard, members.count());
     (rows.len() as u64, Part { rows: members, columns: R::columns(rows) }.encode().into())
 }

@@ -3,7 +3,7 @@
 use phantom_layout::Address;
 
 use super::handle::Graph;
-use crate::state::{Levels, Mailbox, Message, Stack, VertexSet, Vertices};
+use crate::state::{Mailbox, Message, Stack, VertexSet, Vertices};
 use crate::vertex::Vertex;
 
 impl Graph {
@@ -66,12 +66,6 @@ impl Graph {
             // SAFETY: the address is valid, and the engine is borrowed, so no other vertex is lent.
             visit(unsafe { Vertex::lend(context, master) });
         }
-    }
-
-    /// Makes the members of a set, which must be in no level yet, the next level.
-    pub fn add_level(&mut self, levels: &mut Levels, set: &Vertices) {
-        let sets = levels.add(&self.engine);
-        self.engine.copy_members(&set.bits, &sets);
     }
 
     /// Puts a copy of a set on top of a stack.

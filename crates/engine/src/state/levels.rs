@@ -1,32 +1,30 @@
-//! A small number for each vertex, in as few bits as the largest needs.
+//! The distance of each vertex that a search has reached, in as few bits as the largest needs.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use super::set::Vertices;
-use crate::bits::Bits;
+use crate::bits::{Bits, ones};
+use crate::checkpoint::{Persist, take};
 use crate::engine::Engine;
 use crate::meter::Charge;
+use crate::shard::Shard;
 use crate::vertex::Vertex;
 
-/// Disjoint sets of vertices, numbered from 0 as they are added, such as the levels of a search.
+/// The vertices that a search has reached, and the distance of each.
 ///
-/// It keeps one set for each bit of the numbers, so a search of depth 7 takes 3 bits a vertex where a
+/// It keeps one set for each bit of the distances, so a search of depth 7 takes 3 bits a vertex where a
 /// [`Field`](crate::Field) would take 32.
 pub struct Levels {
     members: Vertices,
-    /// `planes[b]` holds the vertices whose level has bit `b` set.
-    planes: Vec<Arc<Bits>>,
-    len: u32,
+    pub(crate) planes: Arc<Planes>,
+    _charge: Charge,
 }
 
 impl Levels {
-    /// What is reserved for each vertex: enough for 256 levels. More use the room that is kept for checkpoints.
-    pub(crate) const VERTEX_BITS: usize = 1 + 8;
-
-    pub(crate) fn new(engine: &Engine, charge: Charge) -> Self {
-        let bits = engine.containers.track(engine.context.new_set());
-        let members = Vertices { bits, pass: engine.context.pass, _charge: Some(Arc::new(charge)) };
-        Self { members, planes: Vec::new(), len: 0 }
+    /// Levels in which these vertices have the distance 0.
+    pub(crate) fn new(engine: &Engine, members: Vertices, charge: Charge) -> Self {
+        let planes = Planes { planes: Default::default(), masters: engine.context.masters() };
+        Self { members, planes: engine.containers.track(planes), _charge: charge }
     }
 
     /// The vertices that are in any level.
@@ -34,23 +32,107 @@ impl Levels {
         &self.members
     }
 
-    /// The number of a member's level.
+    /// The distance of a member.
     #[inline]
     pub fn get(&self, v: Vertex) -> u32 {
-        let master = v.place_in(self.members.pass);
-        // SAFETY: the vertex is of the planes' pass, and is lent.
-        let bit = |plane: &Bits| u32::from(unsafe { plane.contains_lent(master) });
-        self.planes.iter().rfold(0, |level, plane| level << 1 | bit(plane))
+        self.planes.get(v.place_in(self.members.pass))
+    }
+}
+
+/// A number for each master. Plane `b` is the set of those whose number has bit `b`, and is made when it is first needed.
+pub(crate) struct Planes {
+    planes: [OnceLock<Bits>; u32::BITS as usize],
+    masters: usize,
+}
+
+impl Planes {
+    fn made(&self) -> impl Iterator<Item = &Bits> {
+        self.planes.iter().map_while(OnceLock::get)
     }
 
-    /// Begins the next level, and gives the sets that its members must join.
-    pub(crate) fn add(&mut self, engine: &Engine) -> Vec<&Bits> {
-        let level = self.len;
-        self.len += 1;
-        if level.is_power_of_two() {
-            self.planes.push(engine.containers.track(engine.context.new_set()));
+    /// A plane. Those below it are made too, so that the planes have no gap.
+    #[inline]
+    fn plane(&self, bit: usize) -> &Bits {
+        self.planes[bit].get().unwrap_or_else(|| {
+            let planes =
+                self.planes[..=bit].iter().map(|plane| plane.get_or_init(|| Bits::new(self.masters)));
+            planes.fold(None, |_, plane| Some(plane)).expect("the range is not empty")
+        })
+    }
+
+    /// The planes in which a number has its bits.
+    pub fn of_number(&self, number: u32) -> impl Iterator<Item = &Bits> {
+        ones(0, number.into()).map(|bit| self.plane(bit))
+    }
+
+    #[inline]
+    pub fn get(&self, master: usize) -> u32 {
+        self.made().enumerate().map(|(bit, plane)| u32::from(plane.contains(master)) << bit).sum()
+    }
+
+    /// Changes a master's number. No other thread may be writing.
+    #[inline]
+    pub fn change(&self, master: usize, from: u32, to: u32) {
+        self.of_number(from & !to).for_each(|plane| plane.remove(master));
+        self.of_number(to & !from).for_each(|plane| _ = plane.insert(master));
+    }
+
+    /// Sets to zero the numbers above `limit` among the 64 masters from `first` on. Says whose numbers were above it,
+    /// and whose are equal to it.
+    #[inline]
+    pub fn clear_above(&self, first: usize, limit: u32) -> (u64, u64) {
+        let mut above = 0;
+        let mut equal = u64::MAX;
+        let mut unread = limit;
+        for plane in self.made() {
+            let ours = plane.word(first);
+            let limits = u64::from(unread & 1).wrapping_neg();
+            above = ours & !limits | above & !(ours ^ limits);
+            equal &= !(ours ^ limits);
+            unread >>= 1;
         }
-        let planes = self.planes.iter().enumerate().filter(|(bit, _)| level >> bit & 1 == 1);
-        planes.map(|(_, plane)| &**plane).chain([&*self.members.bits]).collect()
+        if unread != 0 {
+            return (0, 0);
+        }
+        self.made().for_each(|plane| plane.remove_word(first, above));
+        (above, equal)
+    }
+
+    /// Appends the numbers of some of the 64 masters from `first` on.
+    #[inline]
+    pub fn read_word(&self, first: usize, members: u64, numbers: &mut Vec<u32>) {
+        if members.count_ones() < 8 {
+            return numbers.extend(ones(first, members).map(|master| self.get(master)));
+        }
+        let mut all = [[0; 32]; 2];
+        for (bit, plane) in self.made().enumerate() {
+            let word = plane.word(first);
+            for (half, numbers) in [word as u32, (word >> 32) as u32].into_iter().zip(&mut all) {
+                numbers.iter_mut().zip(0..).for_each(|(number, i)| *number |= (half >> i & 1) << bit);
+            }
+        }
+        let mut left = members;
+        // Knowing the count beforehand spares each number a check for room.
+        numbers.extend((0..members.count_ones()).map(|_| {
+            let number = all.as_flattened()[left.trailing_zeros() as usize % 64];
+            left &= left.wrapping_sub(1);
+            number
+        }));
+    }
+}
+
+impl Persist for Planes {
+    fn size(&self) -> usize {
+        self.made().map(Bits::size).sum()
+    }
+
+    fn save(&self, shard: Shard, out: &mut Vec<u8>) {
+        out.push(self.made().count() as u8);
+        self.made().for_each(|plane| plane.save(shard, out));
+    }
+
+    fn restore(&self, shard: Shard, saved: &mut &[u8]) -> Option<()> {
+        let count = take::<u8>(saved).map(usize::from).filter(|&count| count <= self.planes.len())?;
+        (0..count).try_for_each(|bit| self.plane(bit).restore(shard, saved))
     }
 }

@@ -157,6 +157,11 @@ impl<T: Pod> Batch<T> {
     }
 }
 
+/// The tag of an encoded batch, which may tell of what type its values are.
+pub(crate) fn tag_of(bytes: &[u8]) -> usize {
+    varint::read_u32(&mut &bytes[1..]).expect("a batch is as it was written") as usize
+}
+
 fn as_bytes<T: Pod>(values: &[T]) -> &[u8] {
     if size_of::<T>() == 0 { &[] } else { bytemuck::cast_slice(values) }
 }

@@ -265,6 +265,22 @@ impl Sums<'_> {
         Some(self.sum)
     }
 
+    /// The sums that are left in the present group, and then the last of them again.
+    #[inline(always)]
+    pub fn next_group(&mut self) -> Group {
+        let skipped = self.position % GROUP;
+        let count = (GROUP - skipped).min(self.end - self.position);
+        let width = self.width(self.position);
+        let byte = (self.bit - skipped * width) / 8;
+        let window = self.deltas.bytes[byte..byte + WINDOW].try_into().expect("that is a window");
+        let deltas = groups::take(groups::skip(groups::unpack(window, width), skipped), count);
+        let sums = groups::running_sums(deltas, 0, [self.sum; GROUP]);
+        self.sum = sums[GROUP - 1];
+        self.position += count;
+        self.bit += count * width;
+        sums
+    }
+
     /// Writes as many sums as fit in `out` before its last group, which it may overwrite, and says how many.
     ///
     /// `restarts(i)` has a bit for each of the eight sums from the `i`-th on that starts again from zero. The

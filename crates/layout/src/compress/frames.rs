@@ -205,6 +205,12 @@ impl Frames {
         self.get_in(self.headers[index / FRAME], index)
     }
 
+    /// The least number of the frame that holds an index.
+    #[inline]
+    pub fn least_in_frame(&self, index: usize) -> u64 {
+        self.headers[index / FRAME].least
+    }
+
     /// The numbers at `index` and after it. Mostly one load has both.
     #[inline(always)]
     pub fn get_two(&self, index: usize) -> [u64; 2] {

@@ -103,12 +103,12 @@ impl Lists {
     /// Rows are mostly short and far apart, and reaching one takes several dependent loads. So each of those loads is
     /// made for many rows in a loop of its own, in which the processor overlaps them.
     #[inline]
-    pub fn for_rows<T>(
-        &self,
+    pub fn for_rows<'a, T>(
+        &'a self,
         items: &[T],
         row: impl Fn(&T) -> usize,
         part: impl Fn(Range<usize>) -> Range<usize>,
-        mut visit: impl FnMut(usize, Entries),
+        mut visit: impl FnMut(usize, Entries<'a>),
     ) {
         if items.is_empty() {
             return;

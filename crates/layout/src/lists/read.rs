@@ -18,6 +18,13 @@ impl Entries<'_> {
         self.0.position == self.0.end
     }
 
+    /// Reads up to eight entries with no branch, and repeats the last to make up the number. If none was left, they
+    /// mean nothing, but are still entries that the lists could hold.
+    #[inline(always)]
+    pub fn next_group(&mut self) -> [Entry; GROUP] {
+        bytemuck::cast(self.0.next_group())
+    }
+
     /// Moves entries to the start of `out`, and says how many. The last eight places are only overwritten.
     #[inline(always)]
     pub fn unpack(&mut self, out: &mut [Entry]) -> usize {

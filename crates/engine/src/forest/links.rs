@@ -1,0 +1,244 @@
+//! Joining pieces across nodes, by a union-find in which following a pointer to another node takes a barrier.
+//!
+//! A root is hooked under any piece that comes before it in a scrambled order. Such trees are about log n deep whatever
+//! the graph (Jayanti and Tarjan, PODC 2016), and so that many barriers join them all. Pointer jumping then brings each
+//! component's smallest key to all of its pieces.
+
+use bytemuck::Pod;
+use phantom_transport::Broken;
+
+use super::local::{Pieces, SIDE};
+use crate::bits::Bits;
+use crate::channel::{Channel, WORTH_FORKING};
+use crate::merge::Or;
+use crate::post::{Letter, Post, down_slots};
+use crate::vertex::Context;
+
+/// A piece on any node: the rank in the high half, and the element at its root in the low half.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Pod, bytemuck::Zeroable)]
+#[repr(transparent)]
+pub(super) struct Piece(u64);
+
+/// Two pieces that are in one component.
+pub(super) type Link = (Piece, Piece);
+
+impl Piece {
+    fn new(rank: u32, root: u32) -> Self {
+        Self(u64::from(rank) << 32 | u64::from(root))
+    }
+
+    fn rank(self) -> u32 {
+        (self.0 >> 32) as u32
+    }
+
+    fn root(self) -> u32 {
+        self.0 as u32
+    }
+
+    /// Its place in the scrambled order. No two have the same, and the search's piece on rank 0 comes first.
+    fn place(self) -> u64 {
+        let mix = |x: u64| (x ^ x >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        mix(mix(self.0))
+    }
+
+    fn letter<T>(self, value: T) -> Letter<T> {
+        Letter { peer: self.rank(), slot: self.root(), value }
+    }
+}
+
+/// Takes a superstep. Gives the letters that have come for each job, and whether `flag` was set on any node.
+async fn exchange<T: Pod + Send + Sync>(
+    channel: &mut Channel,
+    letters: Vec<Vec<Letter<T>>>,
+    flag: bool,
+) -> Result<(Vec<Vec<Letter<T>>>, bool), Broken> {
+    let post = Post::new(letters);
+    let flags = channel.exchange(&post, &[Or(u8::from(flag))]).await?;
+    channel.end_superstep();
+    Ok((post.into_arrived(), flags[0] != Or(0)))
+}
+
+/// Finds each forest's links, given the message slots that its members have. Most of those lead to no member, so a
+/// bit first asks, and only a slot that has members at both ends is answered with a piece.
+///
+/// All the members at one end of such a slot are neighbours of one vertex at the other, so this also joins pieces.
+pub(super) async fn find(
+    context: &Context,
+    channel: &mut Channel,
+    forests: &[Pieces],
+    cut: Vec<Bits>,
+) -> Result<Vec<Vec<Link>>, Broken> {
+    let Context { layout, workers, .. } = context;
+    let rank = layout.numbering.rank() as u32;
+    let questions = workers.map(cut, |cut| {
+        down_slots(layout, SIDE, cut.iter(0..layout.marks()).map(|mark| (mark, ())).collect())
+    });
+    let (questions, _) = exchange(channel, questions, false).await?;
+
+    let chunks = questions
+        .iter()
+        .enumerate()
+        .flat_map(|(job, all)| all.chunks(WORTH_FORKING).map(move |it| (job, it)));
+    let answered = workers.map(chunks, |(job, questions)| {
+        let forest = &forests[job];
+        let answer = |question: &Letter<()>| {
+            let mark = question.mark(layout, 1 - SIDE);
+            let mut first = None;
+            layout.for_each_master(1 - SIDE, mark, |master| {
+                if let Some(element) = forest.element(master) {
+                    forest.unite(*first.get_or_insert(element), element);
+                }
+            });
+            first.map(|element| (mark, element))
+        };
+        (job, questions.iter().filter_map(answer).collect::<Vec<_>>())
+    });
+    drop(questions);
+    let answers = workers.map(forests.iter().enumerate(), |(job, forest)| {
+        let answers = answered.iter().filter(|(of, _)| *of == job).flat_map(|(_, answers)| answers);
+        down_slots(layout, 1 - SIDE, answers.map(|&(mark, element)| (mark, forest.root(element))).collect())
+    });
+    drop(answered);
+    let (answers, _) = exchange(channel, answers, false).await?;
+
+    Ok(workers.map(forests.iter().zip(answers), |(forest, answers)| {
+        let mut links = vec![(Piece::new(rank, 0), Piece::new(0, 0))];
+        for answer in answers {
+            layout.for_each_master(SIDE, answer.mark(layout, SIDE), |master| {
+                let link =
+                    |element| (Piece::new(rank, forest.root(element)), Piece::new(answer.peer, answer.value));
+                links.extend(forest.element(master).map(link).filter(|link| links.last() != Some(link)));
+            });
+        }
+        links
+    }))
+}
+
+/// Joins the linked pieces, and gives each the smallest key of its component.
+pub(super) async fn join(
+    context: &Context,
+    channel: &mut Channel,
+    forests: &[Pieces],
+    mut links: Vec<Vec<Link>>,
+) -> Result<(), Broken> {
+    let workers = &context.workers;
+    let rank = context.layout.numbering.rank() as u32;
+    let mut trees = workers.map(forests, |pieces| Trees::new(pieces, rank));
+    loop {
+        let letters = workers.map(trees.iter_mut().zip(links), |(trees, links)| trees.hook(links));
+        let has_letters = letters.iter().any(|letters| !letters.is_empty());
+        let (letters, any_had_letters) = exchange(channel, letters, has_letters).await?;
+        if !any_had_letters {
+            break;
+        }
+        let link = |letter: Letter<Piece>| (Piece::new(rank, letter.slot), letter.value);
+        links = letters.into_iter().map(|letters| letters.into_iter().map(link).collect()).collect();
+    }
+    loop {
+        let (questions, _) = exchange(channel, workers.map(&mut trees, Trees::ask), false).await?;
+        let replies =
+            workers.map(trees.iter_mut().zip(questions), |(trees, questions)| trees.reply(questions));
+        let is_above = |reply: &Letter<Reply>| reply.value.ancestor != Piece::new(rank, reply.slot);
+        let has_jumped = replies.iter().flatten().any(is_above);
+        let (replies, any_has_jumped) = exchange(channel, replies, has_jumped).await?;
+        workers.map(trees.iter_mut().zip(replies), |(trees, replies)| trees.jump(replies));
+        if !any_has_jumped {
+            return Ok(());
+        }
+    }
+}
+
+/// What a piece tells those that point at it.
+#[derive(Clone, Copy, Pod, bytemuck::Zeroable)]
+#[repr(C)]
+struct Reply {
+    ancestor: Piece,
+    least: i64,
+}
+
+/// One job's pointers between pieces, as far as they start on this node.
+struct Trees<'a> {
+    pieces: &'a Pieces,
+    rank: u32,
+    /// For each element, one more than its position in `hooked`, or else 0.
+    positions: Vec<u32>,
+    /// The pieces here that are not roots, each with its parent.
+    hooked: Vec<(u32, Piece)>,
+}
+
+impl<'a> Trees<'a> {
+    fn new(pieces: &'a Pieces, rank: u32) -> Self {
+        Self { pieces, rank, positions: vec![0; pieces.len()], hooked: Vec::new() }
+    }
+
+    /// A piece's furthest ancestor that this node knows of: a root here, or a piece elsewhere.
+    fn top(&self, mut piece: Piece) -> Piece {
+        while piece.rank() == self.rank
+            && let Some(position) = self.positions[piece.root() as usize].checked_sub(1)
+        {
+            piece = self.hooked[position as usize].1;
+        }
+        piece
+    }
+
+    /// Joins what it can. Each other link goes on to the node of its later end.
+    fn hook(&mut self, links: Vec<Link>) -> Vec<Letter<Piece>> {
+        let mut letters = Vec::new();
+        for (one, other) in links {
+            let mut ends = [self.top(one), self.top(other)];
+            ends.sort_unstable_by_key(|end| end.place());
+            let [earlier, later] = ends;
+            if later.rank() != self.rank && earlier != later {
+                letters.push(later.letter(earlier));
+            } else if earlier != later {
+                self.hooked.push((later.root(), earlier));
+                self.positions[later.root() as usize] = self.hooked.len() as u32;
+            }
+        }
+        letters.sort_unstable();
+        letters.dedup();
+        letters
+    }
+
+    /// Points each piece at its top, and tells that its smallest key. One letter serves all pieces with the same top.
+    fn ask(&mut self) -> Vec<Letter<i64>> {
+        let mut questions = Vec::new();
+        for position in 0..self.hooked.len() {
+            let (root, parent) = self.hooked[position];
+            let top = self.top(parent);
+            self.hooked[position].1 = top;
+            match top.rank() == self.rank {
+                true => self.pieces.offer(top.root(), self.pieces.least(root)),
+                false => questions.push(top.letter(self.pieces.least(root))),
+            }
+        }
+        questions.sort_unstable();
+        questions.dedup_by_key(|question| (question.peer, question.slot));
+        questions
+    }
+
+    fn reply(&mut self, mut questions: Vec<Letter<i64>>) -> Vec<Letter<Reply>> {
+        questions.sort_unstable();
+        questions.iter().for_each(|question| self.pieces.offer(question.slot, question.value));
+        let reply = |Letter { peer, slot, .. }| {
+            let value =
+                Reply { ancestor: self.top(Piece::new(self.rank, slot)), least: self.pieces.least(slot) };
+            Letter { peer, slot, value }
+        };
+        questions.into_iter().map(reply).collect()
+    }
+
+    /// Each piece takes its parent's key, and points at the ancestor that the parent knows of.
+    fn jump(&mut self, mut replies: Vec<Letter<Reply>>) {
+        let sender = |reply: &Letter<Reply>| Piece::new(reply.peer, reply.slot);
+        replies.sort_unstable_by_key(sender);
+        for (root, parent) in &mut self.hooked {
+            let reply = match replies.binary_search_by_key(parent, sender) {
+                Ok(position) => replies[position].value,
+                Err(_) => Reply { ancestor: *parent, least: self.pieces.least(parent.root()) },
+            };
+            self.pieces.offer(*root, reply.least);
+            *parent = reply.ancestor;
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Union-find over what searches have left of their graphs, for many jobs with the same barriers.
+//!
+//! Each node first joins its own vertices into *pieces* ([`local`]). Pieces that a message slot connects are then
+//! joined by a union-find whose pointers cross nodes ([`links`]). Both are specific to a layout, so no checkpoint could
+//! hold them. On several nodes this takes about log n supersteps, which the history records as one entry.
+
+mod links;
+mod local;
+
+use bytemuck::{Pod, Zeroable};
+
+use self::local::Pieces;
+use crate::error::Result;
+use crate::footprint::{Cost, Needs};
+use crate::graph::{Graph, Key, Output};
+use crate::merge::{Max, Merge};
+use crate::search::Searched;
+
+/// The share of a node's vertices and edges that is all of them.
+const WHOLE: u32 = 1 << 16;
+
+/// What forests of that share take in all, with their letters.
+const FORESTS: Cost = Cost { vertex_bits: 8 * 20, slot_bits: 8 * 16, ..Cost::NOTHING };
+
+/// Memory for one more whole graph is asked for with so many searches. Most leave a small part of theirs.
+const SEARCHES_A_WHOLE: usize = 4;
+
+/// What a replay must know of a joining.
+#[derive(Clone, Copy, PartialEq, Pod, Zeroable)]
+#[repr(C)]
+struct Joined {
+    /// A bit for each search that took part.
+    taken: u64,
+    further_supersteps: u64,
+}
+
+/// Every node has the same.
+impl Merge for Joined {
+    const NOTHING: Self = Self { taken: 0, further_supersteps: 0 };
+
+    fn merge(self, other: Self) -> Self {
+        if self == Self::NOTHING { other } else { self }
+    }
+}
+
+impl Graph {
+    /// The memory that [`name_components`](Self::name_components) takes, beside that of so many searches.
+    pub fn naming_needs(searches: usize) -> Needs {
+        // Each forest also has two bits for each master, and one for each mark.
+        Needs {
+            state: Cost { slot_bits: FORESTS.slot_bits + 2 * searches as u64, ..Cost::NOTHING },
+            optional: FORESTS * (searches / SEARCHES_A_WHOLE),
+            scratch_bytes: (FORESTS.vertex_bits as usize + 3 * searches).div_ceil(8),
+            row_bytes: size_of::<Key>(),
+        }
+    }
+
+    /// Finds the connected components of some jobs' graphs, given a search of each that went both ways from one vertex.
+    /// An output has the smallest key in each vertex's component.
+    ///
+    /// It takes as many of the searches as its memory allows, and at least one.
+    pub async fn name_components(&mut self, searches: &mut Vec<Searched>) -> Result<Vec<(usize, Output)>> {
+        let mut forests = Vec::new();
+        let Joined { mut taken, .. } = match self.engine.begin::<Joined>().await? {
+            Some(recalled) => {
+                self.engine.channel.report.supersteps += recalled.further_supersteps;
+                recalled
+            }
+            None => self.join(searches, &mut forests).await?,
+        };
+        let taken = searches.extract_if(.., |_| {
+            let is_taken = taken & 1 == 1;
+            taken >>= 1;
+            is_taken
+        });
+        let mut forests = forests.into_iter();
+        let output = |Searched { job, .. }| {
+            // A replay has no forest, and asks for no row.
+            let forest = forests.next();
+            let name = |master| forest.as_ref().map_or(0, |forest| forest.name(master));
+            (job, self.output(&self.vertices_of(job), |v| Key(name(v.master))))
+        };
+        Ok(taken.map(output).collect())
+    }
+
+    /// Makes the forests of some of the searches.
+    async fn join(&mut self, searches: &[Searched], forests: &mut Vec<Pieces>) -> Result<Joined> {
+        let context = self.engine.context.clone();
+        let graphs: Vec<_> = searches.iter().map(|searched| self.vertices_of(searched.job)).collect();
+        let left = context.workers.map(searches.iter().zip(&graphs), |(searched, graph)| {
+            let left = local::left_over(&context, &graph.bits, searched);
+            let share = local::share_of_node(&context.layout, &left);
+            (left, Max((share * f64::from(WHOLE)) as u32))
+        });
+        let tallies: Vec<_> = left.iter().map(|&(_, share)| self.engine.tally(share)).collect();
+        let shares = self.engine.channel.reduce(&tallies).await?;
+
+        let spare = self.spare_bytes() / FORESTS.on(&self.budget.census, self.engine.copies).max(1);
+        let mut room = u64::from(WHOLE).saturating_mul(1 + spare);
+        let mut taken = 0;
+        let mut lanes = Vec::new();
+        for (number, ((left, _), share)) in left.into_iter().zip(&shares).enumerate() {
+            let Max(share) = share.value;
+            if let Some(rest) = room.checked_sub(share.min(WHOLE).into()) {
+                room = rest;
+                taken |= 1 << number;
+                lanes.push((left, &searches[number]));
+            }
+        }
+
+        let searches: Vec<&Searched> = lanes.iter().map(|&(_, searched)| searched).collect();
+        *forests = context.workers.map(lanes, |(left, searched)| Pieces::new(&context, left, searched));
+        let cut = local::join_all(&context, &self.engine.plan, forests);
+        let channel = &mut self.engine.channel;
+        let supersteps_before = channel.report.supersteps;
+        let is_alone = context.layout.numbering.nodes() == 1;
+        let touching =
+            if is_alone { Vec::new() } else { links::find(&context, channel, forests, cut).await? };
+        local::name_all(&context, forests, &searches);
+        if !is_alone {
+            links::join(&context, channel, forests, touching).await?;
+        }
+        let further_supersteps = channel.report.supersteps - supersteps_before;
+        Ok(self.engine.end(shares[0].with(Joined { taken, further_supersteps })))
+    }
+}

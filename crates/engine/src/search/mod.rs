@@ -1,0 +1,208 @@
+//! Breadth-first searches from any number of sources, up to 64 at once with one barrier a superstep for all.
+//!
+//! Each search is a [`lane`] with sets of its own, so it has its own graph, direction and depth, and costs nothing once
+//! it has ended. It moves in one of two ways, as the nodes agree at each barrier:
+//!
+//! - While its levels are thin it runs [`ahead`]: each node follows it for many levels on one thread, and corrects any
+//!   distance that another node turns out to have a shorter way for (Moore, 1959).
+//! - A level that is heavy on some node gets a superstep to itself ([`level`]), in which a message is a bit. It goes
+//!   top-down or bottom-up as is cheaper (Beamer et al., SC 2012). The lanes that go bottom-up share one reading of the
+//!   edges ([`pull`]), as in MS-BFS (Then et al., VLDB 2014).
+//!
+//! A checkpoint holds only the lanes' sets. What the nodes had agreed on is found out again by running ahead.
+
+mod ahead;
+mod hop;
+mod lane;
+mod level;
+mod pull;
+mod remote;
+mod senders;
+mod signals;
+
+use std::ops::Add;
+
+use bytemuck::{Pod, Zeroable};
+
+use self::hop::Room;
+use self::lane::{Lane, Way};
+use self::level::Level;
+use self::remote::RemoteHalf;
+use crate::direction::Direction;
+use crate::engine::Engine;
+use crate::error::Result;
+use crate::footprint::{Cost, Needs};
+use crate::graph::Graph;
+use crate::merge::{Merge, Or};
+use crate::meter::Charge;
+use crate::post::Post;
+use crate::state::{Levels, VertexSet, Vertices};
+
+/// How far a search goes, and what it records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Extent {
+    /// It finds the distance of each vertex that is at most so many hops away.
+    Hops(u64),
+    /// It finds only which vertices can be reached, and gives them all the distance 0. That needs no corrections.
+    Reach,
+}
+
+/// A search that has yet to begin.
+pub struct Start {
+    /// The job that it is for. It is dropped when that job is closed.
+    pub job: usize,
+    /// The vertices that it may visit.
+    pub within: Vertices,
+    /// Some of those.
+    pub sources: VertexSet,
+    /// Which way it follows the edges.
+    pub direction: Direction,
+    /// How far it goes.
+    pub extent: Extent,
+}
+
+/// A search that has ended or has been stopped.
+pub struct Searched {
+    /// As it was given at the start.
+    pub job: usize,
+    /// What it has reached.
+    pub levels: Levels,
+    /// Those of them from which it has yet to go on. There are none if it has ended.
+    pub frontier: Vertices,
+}
+
+/// Searches that advance together.
+pub struct Searches {
+    /// Those that have not been handed back.
+    lanes: Vec<Lane>,
+    room: Room,
+    _charge: Charge,
+}
+
+/// Where a lane stands on a node after a superstep. Merged, it decides the lane's next.
+#[derive(Clone, Copy, PartialEq, Pod, Zeroable)]
+#[repr(C)]
+struct Front {
+    /// No vertex with a smaller distance has yet to go on. It is [`NOWHERE`] if no vertex at all has.
+    nearest: u32,
+    /// The nearest level that is heavy, if any is known to be.
+    heavy: u32,
+}
+
+/// No vertex has this distance.
+const NOWHERE: u32 = u32::MAX;
+
+impl Merge for Front {
+    const NOTHING: Self = Self { nearest: NOWHERE, heavy: NOWHERE };
+
+    fn merge(self, other: Self) -> Self {
+        Self { nearest: self.nearest.min(other.nearest), heavy: self.heavy.min(other.heavy) }
+    }
+}
+
+impl Searches {
+    /// The most that can advance together.
+    pub const LANES: usize = 64;
+
+    /// The memory that searches of these extents take together.
+    pub fn needs(extents: impl IntoIterator<Item = Extent>) -> Needs {
+        let lanes: Vec<Cost> = extents.into_iter().map(Lane::cost).collect();
+        let room = Room::needs(lanes.len());
+        Needs { state: lanes.into_iter().fold(room.state, Cost::add), ..room }
+    }
+
+    /// Begins some searches.
+    pub fn new(graph: &mut Graph, starts: Vec<Start>) -> Self {
+        assert!(starts.len() <= Self::LANES, "each search has a bit of a word");
+        let room = Room::needs(starts.len());
+        graph.meter.note(room);
+        let _charge = graph.meter.charge(room.state);
+        Self { lanes: Lane::start_all(graph, starts), room: Room::default(), _charge }
+    }
+
+    /// Whether all have been handed back or dropped.
+    pub fn is_empty(&self) -> bool {
+        self.lanes.is_empty()
+    }
+
+    /// Takes one superstep, which moves each search on by at least a level. Hands back those that have ended.
+    pub async fn advance(&mut self, graph: &mut Graph) -> Result<Vec<Searched>> {
+        self.lanes.retain(|lane| graph.is_open(lane.job));
+        let mut ended = self.advance_all(&mut graph.engine).await?;
+        ended.retain(|searched| graph.is_open(searched.job));
+        Ok(ended)
+    }
+
+    /// Hands back those that have not ended. Unless a search is of [`Extent::Reach`], its distances may be too large.
+    pub fn stop(self) -> Vec<Searched> {
+        self.lanes.into_iter().map(Lane::finish).collect()
+    }
+
+    async fn advance_all(&mut self, engine: &mut Engine) -> Result<Vec<Searched>> {
+        if self.lanes.is_empty() {
+            return Ok(Vec::new());
+        }
+        // The history has only which lanes go on. That seldom changes, so a deep search does not make it grow.
+        let Or(mut going_on) = match engine.begin().await? {
+            Some(recalled) => recalled,
+            None => self.superstep(engine).await?,
+        };
+        let ended = self.lanes.extract_if(.., |_| {
+            let has_ended = going_on & 1 == 0;
+            going_on >>= 1;
+            has_ended
+        });
+        Ok(ended.map(Lane::finish).collect())
+    }
+
+    /// Gives a bit for each lane that goes on.
+    async fn superstep(&mut self, engine: &mut Engine) -> Result<Or<u64>> {
+        let context = engine.context.clone();
+        let layout = &*context.layout;
+        self.lanes.iter_mut().enumerate().for_each(|(number, lane)| lane.number = number);
+        let prepared = context.workers.map(&self.lanes, |lane| match lane.way {
+            Way::Ahead => ahead::run(layout, lane, &self.room),
+            Way::Turning | Way::ByLevel => (level::prepare(layout, lane), Default::default()),
+        });
+        let (fronts, offers): (Vec<Front>, Vec<_>) = prepared.into_iter().unzip();
+        let tallies: Vec<_> = fronts.into_iter().map(|front| engine.tally(front)).collect();
+
+        let offers = Post::new(offers.into_flattened());
+        let level = Level::new(&context, &engine.plan, &self.room, &self.lanes);
+        let totals = engine.channel.exchange(&RemoteHalf::prepare(&level, &offers), &tallies).await?;
+        level.deliver();
+        let arrived = offers.into_arrived();
+        let arrived = self.lanes.iter().zip(arrived.as_chunks().0);
+        let arrived = arrived.filter(|(_, offers)| offers.iter().any(|offers| !offers.is_empty()));
+        context.workers.map(arrived, |(lane, offers)| ahead::accept(layout, lane, offers));
+
+        engine.channel.report.work += std::mem::take(self.room.work.get_mut()) as u64;
+
+        let mut going_on = 0;
+        for (lane, total) in self.lanes.iter_mut().zip(&totals) {
+            let front = total.value;
+            lane.agree(front);
+            going_on |= u64::from(front.nearest != NOWHERE) << lane.number;
+        }
+        Ok(engine.end(totals[0].with(Or(going_on))))
+    }
+}
+
+impl Graph {
+    /// Searches the graph from a set of its vertices.
+    pub async fn search(
+        &mut self,
+        sources: &Vertices,
+        direction: Direction,
+        extent: Extent,
+    ) -> Result<Levels> {
+        let sources = self.copy(sources);
+        let start = Start { job: 0, within: self.vertices(), sources, direction, extent };
+        let mut searches = Searches::new(self, vec![start]);
+        loop {
+            if let Some(searched) = searches.advance_all(&mut self.engine).await?.pop() {
+                return Ok(searched.levels);
+            }
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! The frontiers of the lanes that pull, transposed into a mask for each proxy. One load then tells which of them a
+//! neighbour is in.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicU8, AtomicU16, AtomicU32, AtomicU64, Ordering::Relaxed};
+
+use phantom_layout::{Layout, Piece, Terminals};
+use phantom_runtime::prefetch;
+
+use super::hop::{Room, Table};
+use super::lane::Lane;
+use super::pull::{Masks, Pull, by_lane};
+use crate::bits::{BLOCK, Bits, transpose};
+use crate::cells::Words;
+use crate::vertex::Context;
+
+/// Some lanes and their masks. Bit `i` of a mask is for `lanes[i]`.
+pub(super) struct Senders<'a> {
+    pub lanes: Vec<&'a Lane>,
+    masks: Option<Words>,
+    /// Where those go back to.
+    room: &'a Room,
+}
+
+/// The bits of the narrowest mask for so many lanes. One lane needs none, since its frontier will do.
+pub(super) fn mask_bits(lanes: usize) -> usize {
+    if lanes > 1 { lanes.next_power_of_two().max(8) } else { 0 }
+}
+
+/// Evaluates `$body` with `$masks` as the senders' [`Masks`], whichever type they have.
+macro_rules! with_masks {
+    ($senders:expr, |$masks:ident| $body:expr) => {
+        match (mask_bits($senders.lanes.len()), $senders.masks.as_deref().unwrap_or_default()) {
+            (0, _) => with_masks!($masks = &*$senders.lanes[0].frontier, $body),
+            (8, words) => with_masks!($masks = AtomicU8::divide(words), $body),
+            (16, words) => with_masks!($masks = AtomicU16::divide(words), $body),
+            (32, words) => with_masks!($masks = AtomicU32::divide(words), $body),
+            (_, words) => with_masks!($masks = AtomicU64::divide(words), $body),
+        }
+    };
+    ($masks:ident = $value:expr, $body:expr) => {{
+        let $masks = $value;
+        $body
+    }};
+}
+
+impl<'a> Senders<'a> {
+    /// Makes the masks of some ranges of proxies.
+    pub fn gather(context: &Context, room: &'a Room, lanes: Vec<&'a Lane>, proxies: &[Range<usize>]) -> Self {
+        const TOGETHER: usize = 4 * BLOCK;
+        let mut senders = Self { lanes, masks: room.masks.lock().take(), room };
+        let len = context.layout.proxies().div_ceil(64) * mask_bits(senders.lanes.len());
+        if len == 0 {
+            return senders;
+        }
+        senders.masks.take_if(|masks| masks.len() < len);
+        senders.masks.get_or_insert_with(|| Words::zeroed(len, &context.workers));
+        let parts = |all: &Range<usize>| {
+            let end = all.end;
+            (all.start / 64 * 64..end).step_by(TOGETHER).map(move |start| start..end.min(start + TOGETHER))
+        };
+        context.workers.map(proxies.iter().flat_map(parts), |part| {
+            with_masks!(senders, |masks| fill(masks, &senders.lanes, part));
+        });
+        senders
+    }
+
+    /// Finds the wanted proxies of a piece that have a sender in their row. Only `active` lanes take part.
+    ///
+    /// `found` is called in ascending order of proxy, with a lane's position, the first proxy of a word, and bits.
+    pub fn pull(
+        &self,
+        layout: &Layout,
+        table: &Table,
+        piece: &Piece,
+        active: u64,
+        found: impl FnMut(usize, usize, u64),
+    ) {
+        let pull = Pull { layout, lanes: &self.lanes, table, piece, active };
+        self.room.count(with_masks!(self, |masks| pull.run(masks, found)));
+    }
+
+    /// Says, for each lane, which of up to 64 terminals have their master in its frontier.
+    pub fn behind(&self, all: &Terminals, terminals: Range<usize>) -> [u64; 64] {
+        let mut square = [0; 64];
+        let first = terminals.start;
+        with_masks!(self, |masks| {
+            all.for_each(terminals, |terminal, master| {
+                square[(terminal - first) % 64] = masks.load(master.number())
+            })
+        });
+        by_lane(&mut square, self.lanes.len());
+        square
+    }
+}
+
+impl Drop for Senders<'_> {
+    fn drop(&mut self) {
+        *self.room.masks.lock() = self.masks.take();
+    }
+}
+
+fn fill(masks: impl Masks, lanes: &[&Lane], proxies: Range<usize>) {
+    for first in proxies.step_by(64) {
+        let mut square = [0; 64];
+        square.iter_mut().zip(lanes).for_each(|(row, lane)| *row = lane.frontier.word(first));
+        transpose(&mut square);
+        (first..).zip(square).for_each(|(proxy, mask)| masks.store(proxy, mask));
+    }
+}
+
+impl Masks for &Bits {
+    #[inline(always)]
+    fn load(self, proxy: usize) -> u64 {
+        self.contains(proxy).into()
+    }
+
+    /// What a pull has found joins the frontier a word at a time instead.
+    fn store(self, _: usize, _: u64) {}
+
+    /// A set is small enough to stay in the cache.
+    fn prefetch(self, _: usize) {}
+}
+
+/// A mask of one width.
+trait Mask: Sized {
+    fn divide(words: &[AtomicU64]) -> &[Self];
+}
+
+macro_rules! mask {
+    ($($type:ty),*) => {$(
+        impl Mask for $type {
+            fn divide(words: &[AtomicU64]) -> &[Self] {
+                // SAFETY: a word holds a whole number of these, suitably aligned. The words belong to one `Senders`,
+                // which uses one width, so no accesses of different sizes race.
+                unsafe { std::slice::from_raw_parts(words.as_ptr().cast(), size_of_val(words) / size_of::<Self>()) }
+            }
+        }
+
+        impl Masks for &[$type] {
+            #[inline(always)]
+            fn load(self, proxy: usize) -> u64 {
+                self[proxy].load(Relaxed).into()
+            }
+
+            #[inline(always)]
+            fn store(self, proxy: usize, lanes: u64) {
+                self[proxy].store(lanes as _, Relaxed);
+            }
+
+            #[inline(always)]
+            fn prefetch(self, proxy: usize) {
+                prefetch(self, proxy);
+            }
+        }
+    )*};
+}
+
+mask!(AtomicU8, AtomicU16, AtomicU32, AtomicU64);

@@ -1,0 +1,174 @@
+//! The signals of a level on the wire, and their way into the lanes at the other end.
+//!
+//! A level sends far too many to handle one by one. So a batch's value is a word of 64 message slots' signals in one
+//! lane, and the words of all lanes for the same slots follow each other. Words of zeros are left out, and the batch
+//! squeezes the zeros out of the others.
+
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+
+use phantom_layout::Layout;
+use phantom_runtime::Workers;
+use phantom_transport::Exchange;
+
+use super::level::Level;
+use crate::bits::{Bits, ones, transpose};
+use crate::cells::Words;
+use crate::vertex::Context;
+use crate::wire::Batch;
+
+/// With more signals than this in all lanes, 64 terminals are served sooner by their masks than one signal at a time.
+const WORTH_TRANSPOSING: u32 = 64;
+
+/// The kinds of message slots, by what they end in at this node and at the other. Both number each kind alike.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Kind {
+    MirrorHere,
+    MirrorThere,
+    Phantom,
+}
+
+impl Kind {
+    pub const ALL: [Self; 3] = [Self::MirrorHere, Self::MirrorThere, Self::Phantom];
+
+    /// The marks of a side's slots of this kind with one peer.
+    pub fn marks(self, layout: &Layout, side: usize, peer: usize) -> Range<usize> {
+        let [mirrors, terminals] = layout.marks_to(side, peer);
+        let first_phantom = terminals.start + layout.sides[side].peers[peer].mirrored.len();
+        match self {
+            Self::MirrorHere => mirrors,
+            Self::MirrorThere => terminals.start..first_phantom,
+            Self::Phantom => first_phantom..terminals.end,
+        }
+    }
+}
+
+/// Sends signals down one kind of slots to one peer.
+pub(super) struct Signals<'a> {
+    batch: &'a mut Batch<u64>,
+    exchange: &'a Exchange,
+    peer: usize,
+    lanes: usize,
+    /// The word that holds the mark of the first such slot.
+    first_word: usize,
+}
+
+impl<'a> Signals<'a> {
+    pub fn new(
+        level: &Level,
+        side: usize,
+        peer: usize,
+        kind: Kind,
+        batch: &'a mut Batch<u64>,
+        exchange: &'a Exchange,
+    ) -> Self {
+        let first_mark = kind.marks(&level.context.layout, side, peer).start;
+        batch.clear(first_tag(level) + ((first_mark % 64 * Kind::ALL.len() + kind as usize) * 2 + side));
+        Self { batch, exchange, peer, lanes: level.lanes.len(), first_word: first_mark / 64 }
+    }
+
+    /// Adds a lane's signals for the 64 marks from `first` on. Words and then lanes must come in ascending order.
+    #[inline]
+    pub fn add(&mut self, lane: usize, first: usize, bits: u64) {
+        if bits != 0 {
+            self.batch.add(
+                (first / 64 - self.first_word) * self.lanes + lane,
+                bits,
+                self.peer,
+                self.exchange,
+            );
+        }
+    }
+
+    pub fn finish(self) {
+        self.batch.send(self.peer, self.exchange);
+    }
+}
+
+/// The tags below this are those of the offers, which have one for each lane and side.
+pub(super) fn first_tag(level: &Level) -> usize {
+    2 * level.lanes.len()
+}
+
+/// Takes in a batch. A signal puts its read copy in its lane's frontier, or else reaches its master.
+pub(super) fn absorb(level: &Level, from: usize, batch: &Batch<u64>) {
+    let layout = &*level.context.layout;
+    let lanes = level.lanes;
+    let tag = batch.tag - first_tag(level);
+    let side = 1 - tag % 2;
+    let kind = [Kind::MirrorThere, Kind::MirrorHere, Kind::Phantom][tag / 2 % Kind::ALL.len()];
+    let skipped = tag / 2 / Kind::ALL.len();
+    let marks = kind.marks(layout, side, from);
+    let mut position = 0;
+    while let Some(&slot) = batch.slots.get(position) {
+        let word = slot as usize / lanes.len();
+        let of_word = batch.slots[position..].iter().map(|&slot| slot as usize - word * lanes.len());
+        let count = of_word.clone().take_while(|&lane| lane < lanes.len()).count();
+        // The sender's first word begins before its first slot.
+        let first = marks.start + (word * 64).saturating_sub(skipped);
+        let words =
+            batch.values[position..][..count].iter().map(|bits| bits >> if word == 0 { skipped } else { 0 });
+        let signals = of_word.zip(words);
+        position += count;
+
+        if kind == Kind::MirrorHere {
+            for (lane, bits) in signals {
+                let spread = u128::from(bits) << (first % 64);
+                lanes[lane].frontier.merge_word(first / 64, spread as u64);
+                lanes[lane].frontier.merge_word(first / 64 + 1, (spread >> 64) as u64);
+            }
+            continue;
+        }
+        let terminals = &layout.sides[side].terminals;
+        let first_terminal = first - level.plan.first_terminal[side];
+        if signals.clone().map(|(_, bits)| bits.count_ones()).sum::<u32>() <= WORTH_TRANSPOSING {
+            for (lane, bits) in signals {
+                for master in ones(first_terminal, bits).map(|terminal| terminals.get(terminal).number()) {
+                    lanes[lane].reach(master / 64 * 64, 1 << (master % 64));
+                }
+            }
+            continue;
+        }
+        let mut masks = [0; 64];
+        signals.for_each(|(lane, bits)| masks[lane] = bits);
+        transpose(&mut masks);
+        let inbox = level.room.inbox.get_or_init(|| Inbox::new(level.context));
+        let mut used = inbox.used.appender();
+        terminals.for_each(
+            first_terminal..first_terminal + (marks.end - first).min(64),
+            |terminal, master| {
+                inbox.masks[master.number()].fetch_or(masks[(terminal - first_terminal) % 64], Relaxed);
+                used.insert(master.number() / 64);
+            },
+        );
+    }
+}
+
+/// For each master, the lanes in which signals have come for it by their masks.
+pub(super) struct Inbox {
+    masks: Words,
+    /// A bit for each 64 masters that may have any.
+    used: Bits,
+}
+
+impl Inbox {
+    fn new(context: &Context) -> Self {
+        let masks = Words::zeroed(context.masters(), &Workers::inline());
+        Self { masks, used: Bits::new(context.masters() / 64) }
+    }
+
+    /// Lets the signals reach their masters, and empties itself.
+    pub fn deliver(&self, level: &Level) {
+        level.context.workers.map(self.used.words(0..self.masks.len() / 64), |(first_word, used)| {
+            for first in ones(first_word, used).map(|word| word * 64) {
+                let masks = &self.masks[first..first + 64];
+                let mut square = std::array::from_fn(|master| masks[master].load(Relaxed));
+                masks.iter().for_each(|mask| mask.store(0, Relaxed));
+                transpose(&mut square);
+                let reached = level.lanes.iter().zip(square).filter(|&(_, masters)| masters != 0);
+                reached.for_each(|(lane, masters)| lane.reach(first, masters));
+            }
+        });
+        self.used.clear_from(0);
+    }
+}
