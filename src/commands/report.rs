@@ -40,8 +40,9 @@ pub fn describe_batch(report: &BatchReport) -> String {
     let BatchReport { id, jobs, done, passes, groups, cost, .. } = report;
     let median = time(report.median_wait_seconds);
     let slowest = time(report.p99_wait_seconds);
+    let busy = report.busy.map_or("not known".into(), |busy| format!("{:.0}%", 100.0 * busy));
     format!(
-        "Batch {id}: {done} of {jobs} jobs done, in {passes} passes\n{}  groups       {groups}\n  wait         median {median}, slowest 1% {slowest}\n",
+        "Batch {id}: {done} of {jobs} jobs done, in {passes} passes\n{}  groups       {groups}\n  busy         {busy}\n  wait         median {median}, slowest 1% {slowest}\n",
         describe_cost(cost),
     )
 }

@@ -93,4 +93,65 @@ pub struct BatchReport {
     pub median_wait_seconds: f64,
     /// The wait that only the slowest 1% of its jobs exceed.
     pub p99_wait_seconds: f64,
+    /// The nodes' processor time during the batch, for whatever work, over their threads' time. If the leader changed
+    /// meanwhile it is of the time since then, and it is null if none of the batch's time is known.
+    #[serde(default)]
+    pub busy: Option<f64>,
+    /// Where the time went.
+    #[serde(default)]
+    pub timeline: BatchTimeline,
+}
+
+/// When each group of nodes worked on a batch. Its size is bounded, however many passes and nodes there are.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct BatchTimeline {
+    /// How busy the cluster was in each of up to 120 equal parts of the batch's `seconds`. It is null for a part that
+    /// came before the present leader.
+    pub busy: Vec<Option<f64>>,
+    /// In the order in which they began. After 127 of them, one more row stands for all the others.
+    pub groups: Vec<GroupTimeline>,
+}
+
+/// What one group of nodes did for a batch.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct GroupTimeline {
+    /// The name of its first node. It is empty in the row that stands for several groups.
+    pub first_node: String,
+    /// How many nodes it has.
+    pub nodes: u32,
+    /// By their starts. Passes that ran at once overlap.
+    pub spans: Vec<Span>,
+}
+
+/// One attempt at a pass, a layout or a sum. A batch has at most 512 spans, and beyond that neighbours are joined.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Span {
+    /// The pass's algorithm, `layout` while the group is formed, `sum` while a split job's pieces are added up, or
+    /// `mixed` for unlike spans that were joined.
+    pub work: String,
+    /// In seconds since the batch was submitted.
+    pub start: f64,
+    /// Likewise. It is the present for one that still runs.
+    pub end: f64,
+    /// How it came out.
+    pub state: SpanState,
+    /// How many attempts it stands for.
+    pub attempts: u32,
+    /// How many of the batch's jobs they began with.
+    pub jobs: u32,
+    /// How many supersteps they ran, if they are complete.
+    pub supersteps: u64,
+}
+
+/// How an attempt came out.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum SpanState {
+    /// It ran to its end.
+    #[default]
+    Complete,
+    /// It met a fault, was suspended or moved, or its jobs were cancelled.
+    Stopped,
+    /// It has not ended.
+    Running,
 }

@@ -8,6 +8,7 @@
 //! | `service`, `exporter`, `rows`, `sessions`, `leader` | the I/O: clients' calls, exports' folders, nodes' connections, and one term as leader |
 //! | `cluster` | the state machine, which passes each event to the parts that it concerns |
 //! | `queries` | the state as clients see it |
+//! | `activity` | how busy the cluster has been, and each batch's timeline |
 //! | `scheduler` | the queue, and the policies that decide what runs next from a read-only `view` |
 //! | `runs` | attempts, with one life cycle for every kind; the layouts on the nodes; each node's memory |
 //! | `work` | the loads, passes and exports that have not ended |
@@ -18,6 +19,7 @@
 //!
 //! This crate must not know how a pass computes, how blobs are laid out on a disk, or what HTTP is.
 
+mod activity;
 mod admission;
 mod cluster;
 mod context;

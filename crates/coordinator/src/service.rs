@@ -179,7 +179,7 @@ impl Service for Coordinator {
     }
 
     async fn batch_report(&self, id: BatchId) -> Result<BatchReport> {
-        self.leadership()?.query(|view, _| reports::of_batch(view, id)).await
+        self.leadership()?.ask(|cluster| reports::of_batch(cluster.view(), cluster.activity(), id)).await
     }
 
     async fn quota(&self, user: &str) -> Result<Quota> {

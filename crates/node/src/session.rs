@@ -41,7 +41,7 @@ pub enum Ending {
 /// Follows a leader's orders until the session ends.
 pub async fn follow(node: &Arc<Context>, connection: Connection) -> Ending {
     let Connection { coordinator, mut reports, mut orders, cluster, epoch } = connection;
-    let (queue, mut unsent) = ReportQueue::new();
+    let (queue, mut unsent) = ReportQueue::new(&node.workers);
     let receive_orders = async {
         leader::record_cluster(node, cluster).await;
         let mut session = Session::new(node.clone(), queue.clone(), epoch);
@@ -242,6 +242,7 @@ impl Session {
     {
         let node = self.node.clone();
         let reports = self.reports.clone();
+        reports.report_processor_time();
         let (run, holders) = Run::new(id, self.epoch, node.clone(), reports.clone());
         let work = work(run);
         let task = self.tasks.spawn(async move {

@@ -50,6 +50,13 @@ pub enum Report {
     Hello(Box<Hello>),
     /// A sign of life, with what the node has observed of itself.
     Heartbeat(Vitals),
+    /// The processor time that the node has used since it last said, for whatever work.
+    Processor {
+        /// In core-seconds.
+        used: f64,
+        /// Within how many of the last seconds.
+        period: f64,
+    },
     /// News of a run.
     Run(RunId, Event),
     /// Ends a [repair task](crate::RepairTask): all that is on the disk now, and what went wrong, if anything did.

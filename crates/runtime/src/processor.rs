@@ -14,6 +14,15 @@ impl Workers {
         }
     }
 
+    /// For how long all threads of the process have run. No thread spins while it waits, so all of that is work.
+    pub fn processor_time(&self) -> Duration {
+        if self.is_simulated() {
+            return Duration::ZERO;
+        }
+        let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+        Duration::try_from(time).unwrap_or_default()
+    }
+
     /// For how long the calling thread has been running, or waiting in a run queue, since it started. A delay that
     /// this does not explain is not due to load. It is `None` if the system does not say.
     pub fn runnable_time(&self) -> Option<Duration> {

@@ -60,6 +60,8 @@ export function recoveries({ nodes, coordinators }, jobs) {
     ...byMachine(nodes.filter((node) => node.failures > 0 || node.state === "down")).map(machine),
     ...jobs.filter(({ resumed_from }) => resumed_from.length > 0).map(job),
   ];
+  const failed = jobs.filter(({ state }) => state === "failed").length;
+  if (failed > 0) lines.push(line("failed", plural(failed, "job"), "failed; the queue says why"));
   const heading = h(".heading", {}, h("h2", {}, "Failures and recoveries"));
   return [heading, lines.length > 0 ? h("ul", {}, lines) : h("p.quiet", {}, "Nothing has failed.")];
 }

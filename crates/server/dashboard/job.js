@@ -4,6 +4,7 @@ import { bar, count, dot, h, legend, plural, shares, size, sum, time } from "./v
 
 const PHASES = ["compute", "transfer", "barrier"];
 const MOST_COLUMNS = 96;
+const MOST_SOURCES = 8;
 
 const block = (title, ...content) => h("div", {}, h("h3", {}, title), ...content);
 
@@ -23,6 +24,7 @@ export function details(job, report) {
       block("Rows", count(job.rows ?? 0)),
       block("Sent", size(report.bytes_sent)),
       block("Pass", plural(report.jobs_in_pass, "job"))),
+    report.sources.length > 0 && block("Sampled sources", sources(report.sources)),
     block(plural(report.supersteps, "superstep"), ...timeline(report.timeline)),
     block("Remote neighbours", ...bar([
       ["mirrors", mirrors, plural(mirrors, "mirror")],
@@ -34,6 +36,11 @@ export function details(job, report) {
       ["buffers", buffer_bytes, `buffers ${size(buffer_bytes)}`],
     ])),
   ];
+}
+
+function sources(ids) {
+  const more = ids.length > MOST_SOURCES ? ` and ${count(ids.length - MOST_SOURCES)} more` : "";
+  return h("p.sources", {}, ids.slice(0, MOST_SOURCES).join(", ") + more);
 }
 
 function progress(job) {

@@ -1,5 +1,6 @@
 // Polls the API and redraws the page. It uses only the public routes, with the viewer's own token.
 
+import { largestBatch, timeline } from "./batch.js";
 import { health, machines, recoveries } from "./cluster.js";
 import { details } from "./job.js";
 import { figures, filters, rows, tonight } from "./night.js";
@@ -8,13 +9,19 @@ import { dot, h, patch } from "./view.js";
 const REFRESH = 1500;
 
 const $ = (selector) => document.querySelector(selector);
-const choice = { state: "all", search: "", selected: null };
+const choice = { state: "all", search: "", selected: null, batch: null };
 let known = null;
+
+/** Keeps the digits of an integer in a list, such as a vertex's id, if a double would round it. */
+function keepIdsExact(_, value, context) {
+  const isRounded = Array.isArray(this) && Number.isInteger(value) && !Number.isSafeInteger(value);
+  return isRounded ? (context?.source ?? "an id too large for this browser") : value;
+}
 
 async function call(path, method = "GET") {
   const headers = { Authorization: `Bearer ${sessionStorage.token}` };
   const response = await fetch(`v1/${path}`, { method, headers, signal: AbortSignal.timeout(10_000) });
-  const answer = await response.json();
+  const answer = JSON.parse(await response.text(), keepIdsExact);
   if (!response.ok) throw answer;
   return answer;
 }
@@ -27,7 +34,10 @@ async function refresh() {
     choice.selected ??= jobs.findLast((job) => job.state === "done")?.id;
     const job = jobs.find(({ id }) => id === choice.selected);
     const report = job?.state === "done" ? await call(`jobs/${job.id}/report`) : null;
-    known = { status, jobs, job, report };
+    const batchId = jobs.some(({ batch }) => batch === choice.batch) ? choice.batch : largestBatch(jobs);
+    // A user may not see the report of a batch that holds other users' jobs too.
+    const batch = batchId === undefined ? null : await call(`batches/${batchId}/report`).catch(() => null);
+    known = { status, jobs, job, report, batch };
     draw();
   } catch (error) {
     if (error.kind === "unauthenticated") delete sessionStorage.token;
@@ -43,10 +53,11 @@ function showSignIn(shown) {
 }
 
 function draw() {
-  const { status, jobs, job, report } = known;
+  const { status, jobs, job, report, batch } = known;
   $("#about").textContent = `led by ${status.coordinators.find(({ leader }) => leader)?.id}`;
   patch($("#health"), [health(status)]);
   patch($("#night"), figures(jobs, status, Date.now()));
+  patch($("#batch"), timeline(batch));
   patch($("#states"), filters(choice.state));
   patch($("#jobs"), rows(jobs, choice, Date.now()));
   patch($("#job"), details(job, report));
@@ -59,7 +70,10 @@ async function act({ target }) {
   if (cancel && confirm(`Cancel job ${cancel}?`)) {
     await call(`jobs/${cancel}/cancel`, "POST").catch((error) => alert(error.message));
   }
-  if (job) choice.selected = Number(job);
+  if (job) {
+    choice.selected = Number(job);
+    choice.batch = known.jobs.find(({ id }) => id === choice.selected)?.batch;
+  }
   if (state) choice.state = state;
   await refresh();
 }

@@ -6,13 +6,14 @@ use axum::routing::get;
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
-const FILES: [(&str, &str, &str); 8] = [
+const FILES: [(&str, &str, &str); 9] = [
     ("/", "text/html; charset=utf-8", include_str!("../dashboard/index.html")),
     ("/style.css", "text/css; charset=utf-8", include_str!("../dashboard/style.css")),
     ("/logo.svg", "image/svg+xml", include_str!("../dashboard/logo.svg")),
     ("/main.js", SCRIPT, include_str!("../dashboard/main.js")),
     ("/view.js", SCRIPT, include_str!("../dashboard/view.js")),
     ("/night.js", SCRIPT, include_str!("../dashboard/night.js")),
+    ("/batch.js", SCRIPT, include_str!("../dashboard/batch.js")),
     ("/job.js", SCRIPT, include_str!("../dashboard/job.js")),
     ("/cluster.js", SCRIPT, include_str!("../dashboard/cluster.js")),
 ];

@@ -45,6 +45,7 @@ impl Cluster {
         let (_, progress) = attempt.pass().expect("it is an attempt at a pass");
         let seconds = (self.cx.now() - attempt.started_at).as_secs_f64();
         let supersteps = progress.report.supersteps;
+        self.activity.note_complete(run, supersteps);
         info!(%run, seconds, supersteps, state_bytes = progress.report.state_bytes, "a pass has ended");
         if self.passes[id].jobs().next().is_some() {
             warn!(%run, "the pass has not answered all its jobs, so those are queued again");

@@ -77,6 +77,7 @@ impl Cluster {
         let attempt = self.runs.finish(run, self.members.roster(), &mut self.cx);
         let seconds = (self.cx.now() - attempt.started_at).as_secs_f64();
         info!(%run, nodes = attempt.group.nodes().len(), seconds, "a layout is built");
+        self.activity.note_complete(run, 0);
         self.members.crashes_mut().clear(&Suspect::Layout(snapshot));
     }
 }

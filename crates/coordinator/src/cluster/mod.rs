@@ -41,6 +41,7 @@ use phantom_protocol::{ClusterId, Order, RunId, Term};
 
 use self::restless::Restless;
 use crate::Config;
+use crate::activity::Activity;
 use crate::admission::{read_job, rehearse};
 use crate::context::{Context, Effects};
 use crate::membership::{Coordinators, Membership};
@@ -74,6 +75,7 @@ pub struct Cluster {
     scheduler: Scheduler,
     /// Only in fault tests.
     restless: Option<Restless>,
+    activity: Activity,
     reviewed_at: Duration,
     /// Whether a failure has spared some runs, and so has not ended the epoch.
     is_epoch_overdue: bool,
@@ -94,6 +96,7 @@ impl Cluster {
             algorithms: config.algorithms,
             tables,
             coordinators: Coordinators::new(config.process, rows.coordinators, &mut cx),
+            activity: Activity::new(cx.timestamp()),
             cx,
             members: Membership::new(
                 rows.nodes,
@@ -129,6 +132,10 @@ impl Cluster {
         &self.scheduler
     }
 
+    pub fn activity(&self) -> &Activity {
+        &self.activity
+    }
+
     pub fn status(&self) -> Status {
         Status {
             nodes: self.members.roster().statuses(),
@@ -152,6 +159,7 @@ impl Cluster {
     /// Sets the time for the events that follow.
     pub fn advance(&mut self, now: Duration) {
         self.cx.advance(now);
+        self.activity.usage.advance(self.cx.timestamp());
         self.members.advance(now);
     }
 
@@ -162,6 +170,8 @@ impl Cluster {
         for node in self.members.tick(&mut self.cx) {
             self.fail_node(node);
         }
+        self.activity.usage.set_threads(self.members.roster().threads_in_all());
+        self.record_activity();
         self.consider_hedging();
         if self.members.review_health(&mut self.cx) {
             self.update_ring();
@@ -213,6 +223,7 @@ impl Cluster {
                 self.carry_out(decision);
                 self.release_dependants();
             }
+            self.record_activity();
         }
         let effects = self.cx.take_effects();
         if self.check_history().is_ok() { effects } else { Effects::default() }
@@ -225,6 +236,16 @@ impl Cluster {
             let Some(decision) = decision else { return };
             self.carry_out(decision);
             self.release_dependants();
+        }
+    }
+
+    /// Brings the timelines up to date, and writes down those of the batches that have ended.
+    fn record_activity(&mut self) {
+        let Self { algorithms, cx, tables, members, replication, loads, passes, runs, .. } = self;
+        let view = View { algorithms: *algorithms, cx, tables, members, replication, loads, passes, runs };
+        self.activity.observe(view);
+        for (batch, activity) in self.activity.take_ended_batches(view) {
+            self.tables.jobs.note_activity(batch, activity, &mut self.cx);
         }
     }
 

@@ -45,6 +45,7 @@ impl Cluster {
         }
         match report {
             Report::Heartbeat(vitals) => self.members.note_vitals(node, vitals),
+            Report::Processor { used, period } => self.activity.usage.add(used, period),
             Report::Measured(resource, round, speed) => self.members.note_speed(node, resource, round, speed),
             Report::Run(run, event) => self.on_run_event(run, node, event),
             Report::Stock(stock, fault) => self.on_repair_done(node, &stock, fault),

@@ -105,6 +105,7 @@ impl Cluster {
     }
 
     pub(super) fn commit_sum(&mut self, run: RunId, id: JobId) {
+        self.activity.note_complete(run, 0);
         let attempt = self.runs.finish(run, self.members.roster(), &mut self.cx);
         self.runs.abandon(&Work::Sum(id), self.members.roster(), &mut self.cx);
         let terms: Vec<_> = self.tables.jobs[id].terms().collect();

@@ -46,7 +46,16 @@ impl Cluster {
         let (batch, ids) = self.tables.root.draw_ids(lines.len(), &mut self.cx);
         let options = Options { checkpoint_every, sharing: !no_sharing, groups };
         let submitted_at = self.cx.timestamp();
-        let record = BatchRecord { id: batch, key, graph, input, jobs: ids.clone(), options, submitted_at };
+        let record = BatchRecord {
+            id: batch,
+            key,
+            graph,
+            input,
+            jobs: ids.clone(),
+            options,
+            submitted_at,
+            activity: None,
+        };
         self.tables.jobs.insert_batch(record, &mut self.cx);
         self.stamp();
         for (((id, line), verdict), uses) in (ids.start.0..).map(JobId).zip(lines).zip(verdicts).zip(uses) {

@@ -54,6 +54,11 @@ impl Roster {
         self.nodes[&node].session.as_ref().map_or(0, |session| session.threads)
     }
 
+    /// The same of all nodes together.
+    pub fn threads_in_all(&self) -> usize {
+        self.nodes.keys().map(|&node| self.threads(node)).sum()
+    }
+
     /// The room on all nodes' disks, if any has said. A disk that several nodes share counts once. A node that is down
     /// counts as an average one, so that an outage does not shrink anyone's quota.
     pub fn free_disk_bytes(&self) -> Option<u64> {

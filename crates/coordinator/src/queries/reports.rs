@@ -7,8 +7,9 @@ use phantom_api::{BatchId, BatchReport, Cost, ErrorKind, JobId, JobReport, Resul
 use phantom_protocol::Step;
 
 use super::results;
+use crate::activity::Activity;
 use crate::runs::{Attempt, PassProgress};
-use crate::tables::records::{GroupReport, JobRecord, ReportRecord};
+use crate::tables::records::{ActivityRecord, GroupReport, JobRecord, ReportRecord};
 use crate::view::View;
 
 pub fn of_job(view: View, id: JobId) -> Result<JobReport> {
@@ -42,7 +43,7 @@ pub fn of_job(view: View, id: JobId) -> Result<JobReport> {
     })
 }
 
-pub fn of_batch(view: View, id: BatchId) -> Result<BatchReport> {
+pub fn of_batch(view: View, activity: &Activity, id: BatchId) -> Result<BatchReport> {
     let batch = view.tables.jobs.batch(id)?;
     let jobs = view.tables.jobs.of_batch(batch);
     let runs = jobs.clone().flat_map(JobRecord::runs);
@@ -60,7 +61,8 @@ pub fn of_batch(view: View, id: BatchId) -> Result<BatchReport> {
         figures.sort_unstable();
         figures.iter().rev().take(groups as usize).sum()
     };
-    let ended_at = jobs.clone().map(|job| job.end.as_ref().map_or(view.cx.timestamp(), |&(at, _)| at)).max();
+    let ended_at = view.tables.jobs.end_of(batch, view.cx.timestamp());
+    let ActivityRecord { busy, timeline } = activity.of_batch(view, batch);
     let mut waits: Vec<_> = jobs.clone().filter_map(|job| wait_of(view, job)).collect();
     waits.sort_by(f64::total_cmp);
     let percentile = |rank: usize| waits.get((waits.len() * rank).div_ceil(100).saturating_sub(1)).copied();
@@ -71,7 +73,7 @@ pub fn of_batch(view: View, id: BatchId) -> Result<BatchReport> {
         passes: passes.len() as u32,
         groups,
         cost: Cost {
-            seconds: ended_at.unwrap_or(0).saturating_sub(batch.submitted_at) as f64 / 1e3,
+            seconds: ended_at.saturating_sub(batch.submitted_at) as f64 / 1e3,
             supersteps: costs().map(|cost| cost.supersteps).sum(),
             bytes_sent: passes.values().map(|pass| pass.cost.bytes_sent + pass.group.forming_bytes).sum(),
             mirrors: in_all_groups(|cost| cost.mirrors),
@@ -82,6 +84,8 @@ pub fn of_batch(view: View, id: BatchId) -> Result<BatchReport> {
         },
         median_wait_seconds: percentile(50).unwrap_or_default(),
         p99_wait_seconds: percentile(99).unwrap_or_default(),
+        busy,
+        timeline,
     })
 }
 

@@ -12,7 +12,7 @@ use phantom_protocol::{Answer, RunId};
 use phantom_storage::Object;
 
 use super::quotas::Quotas;
-use super::records::{BatchRecord, End, JobRecord, Record, ReportRecord};
+use super::records::{ActivityRecord, BatchRecord, End, JobRecord, Record, ReportRecord};
 use super::set_aside::SetAside;
 use super::split::{Piece, Split};
 use crate::context::Context;
@@ -113,6 +113,15 @@ impl Jobs {
         self.jobs.range(batch.jobs.clone()).map(|(_, job)| job)
     }
 
+    pub fn has_open_jobs(&self, batch: &BatchRecord) -> bool {
+        self.open.range(batch.jobs.clone()).next().is_some()
+    }
+
+    /// When the last of a batch's jobs ended, or `now` if one has not.
+    pub fn end_of(&self, batch: &BatchRecord, now: u64) -> u64 {
+        self.of_batch(batch).map(|job| job.end.as_ref().map_or(now, |&(at, _)| at)).max().unwrap_or(0)
+    }
+
     pub fn report(&self, run: RunId) -> Option<&ReportRecord> {
         self.reports.get(&run)
     }
@@ -148,6 +157,12 @@ impl Jobs {
         cx.write(batch.put());
         self.batch_by_key.insert(batch.key.clone(), batch.id);
         self.batches.insert(batch.id, batch);
+    }
+
+    pub fn note_activity(&mut self, id: BatchId, activity: ActivityRecord, cx: &mut Context) {
+        let batch = self.batches.get_mut(&id).expect("the batch exists");
+        batch.activity = Some(activity);
+        cx.write(batch.put());
     }
 
     pub fn insert(&mut self, job: JobRecord, cx: &mut Context) {

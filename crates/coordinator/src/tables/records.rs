@@ -8,7 +8,7 @@ use std::num::NonZeroU32;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
-use phantom_api::{BatchId, Cost, Graph, JobId, Process, Resource, Superstep, Token};
+use phantom_api::{BatchId, BatchTimeline, Cost, Graph, JobId, Process, Resource, Superstep, Token};
 use phantom_catalogue::{Change, Contents};
 use phantom_format::jobs::{Job, Share};
 use phantom_protocol::{Answer, ClusterId, LaneSet, RunId, Snapshot, Term};
@@ -157,6 +157,16 @@ pub struct BatchRecord {
     pub jobs: Range<JobId>,
     pub options: Options,
     pub submitted_at: u64,
+    /// It is written when the last of its jobs ends.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub activity: Option<ActivityRecord>,
+}
+
+/// Where a batch's time went.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ActivityRecord {
+    pub busy: Option<f64>,
+    pub timeline: BatchTimeline,
 }
 
 /// How a batch asked for its jobs to be run.

@@ -69,7 +69,7 @@ fn guarded() -> OpenApiRouter<Arc<Server>> {
         .with(routes!(graphs::estimate), Bound { memory: 640 * MIB, ..Bound::SMALL }.taking(MAX_BATCH_BYTES))
         .with(routes!(jobs::submit), Bound { memory: 640 * MIB, ..batch }.taking(MAX_BATCH_BYTES))
         .with(routes!(jobs::batch), batch)
-        .with(routes!(jobs::batch_report), Bound { memory: batch.memory, ..Bound::SMALL })
+        .with(routes!(jobs::batch_report), Bound::answering(256 * KIB, batch.memory))
         .with(routes!(job_list::jobs), catalogue(batch.memory))
         .with(routes!(jobs::job, jobs::remove_job), job)
         .with(routes!(jobs::cancel), Bound { memory: kept_jobs, ..job })

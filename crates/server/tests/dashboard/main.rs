@@ -54,6 +54,9 @@ async fn open(night: Arc<Night>, path: &str) -> String {
         "--virtual-time-budget=5000",
         "--dump-dom",
     ]);
+    if let Ok(file) = std::env::var("DASHBOARD_SCREENSHOT") {
+        chromium.arg("--window-size=1500,1300").arg(format!("--screenshot={file}"));
+    }
     // The page must work with no network, and the browser has no business on one.
     chromium.arg("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1").arg("--no-proxy-server");
     chromium.arg(format!("--user-data-dir={}", profile.path().display())).arg(url);
@@ -81,6 +84,21 @@ async fn a_night_of_1000_nodes_and_200_jobs_is_all_there() {
 async fn the_expected_finish_follows_from_the_pace_so_far() {
     let page = open(Arc::new(Night::new()), "/frozen#token=right").await;
     assert!(page.contains("in about 13 min"), "120 jobs took 20 minutes, and 80 are left");
+}
+
+#[tokio::test]
+async fn the_timeline_draws_every_pass_to_scale_and_points_out_the_tail() {
+    let page = open(Arc::new(Night::new()), "/#token=right").await;
+    assert!(page.contains("120 of 200 jobs in 20 min, 26% busy, a tail of 15 min"), "{page}");
+    assert_eq!(page.matches(r#"class="span "#).count(), 512);
+    assert!(page.contains(r#"data-outcome="running" style="left: 8.33%; width: 91.67%;""#));
+    assert_eq!(page.matches(r#"class="track""#).count(), 129, "two passes of one group ran at once");
+}
+
+#[tokio::test]
+async fn an_id_that_a_double_cannot_hold_is_shown_exactly() {
+    let page = open(Arc::new(Night::new()), "/#token=right").await;
+    assert!(page.contains(&night::EXTREME_IDS.map(|id| id.to_string()).join(", ")));
 }
 
 #[tokio::test]

@@ -9,6 +9,9 @@ use phantom_api::*;
 pub const NOW: u64 = 1_700_000_000_000;
 pub const HOSTILE_NAME: &str = "<img src=x id=injected>";
 
+/// A double holds none of them.
+pub const EXTREME_IDS: [i64; 3] = [(1 << 53) + 1, i64::MAX, i64::MIN + 1];
+
 pub struct Night(Mutex<Vec<JobStatus>>);
 
 impl Night {
@@ -56,6 +59,26 @@ fn node(number: u64) -> NodeStatus {
         failures: down.into(),
         slow: (number == 3).then(|| "its link carries 25.0 MB/s, against 400.0 on other machines".into()),
     }
+}
+
+/// As large as a timeline can be. After five minutes of the twenty, one group goes on alone.
+fn timeline() -> BatchTimeline {
+    let span =
+        |work: &str, start, end| Span { work: work.into(), start, end, attempts: 1, ..Span::default() };
+    let group = |number: u32| {
+        let shift = f64::from(number * 37 % 50);
+        let last = match number {
+            40 => Span { state: SpanState::Running, ..span("betweenness", 100.0, 1200.0) },
+            41 => Span { state: SpanState::Stopped, ..span(HOSTILE_NAME, 200.0, 260.0) },
+            _ => span("bfs", 200.0 + shift, 250.0 + shift),
+        };
+        let mut spans = vec![span("layout", 0.0, 30.0), span("pagerank", 30.0, 120.0 + shift)];
+        spans.extend([span("cc", 120.0 + shift, 200.0), last]);
+        spans.sort_by(|one, other| one.start.total_cmp(&other.start));
+        GroupTimeline { first_node: format!("node-{}", 7 * number), nodes: 7, spans }
+    };
+    let busy = (0..120).map(|part| Some(if part < 30 { 0.9 } else { 0.05 })).collect();
+    BatchTimeline { busy, groups: (0..128).map(group).collect() }
 }
 
 fn unused<T>() -> Result<T> {
@@ -112,7 +135,8 @@ impl Service for Night {
         };
         let cost =
             Cost { supersteps: 5000, mirrors: 1234, phantoms: 5678, graph_bytes: 1 << 30, ..Cost::default() };
-        Ok(JobReport { id, cost, timeline: vec![step; 5000], ..JobReport::default() })
+        let sources = EXTREME_IDS.map(serde_json::Value::from).into();
+        Ok(JobReport { id, cost, sources, timeline: vec![step; 5000], ..JobReport::default() })
     }
 
     async fn tokens(&self) -> Result<Vec<Token>> {
@@ -151,8 +175,8 @@ impl Service for Night {
         unused()
     }
 
-    async fn batch(&self, _: BatchId, _: usize, _: Duration) -> Result<Batch> {
-        unused()
+    async fn batch(&self, id: BatchId, _: usize, _: Duration) -> Result<Batch> {
+        Ok(Batch { id, graph: "night".into(), jobs: self.0.lock().unwrap().clone() })
     }
 
     async fn rerun(&self, _: JobId, _: Option<u64>) -> Result<JobStatus> {
@@ -175,8 +199,18 @@ impl Service for Night {
         unused()
     }
 
-    async fn batch_report(&self, _: BatchId) -> Result<BatchReport> {
-        unused()
+    async fn batch_report(&self, id: BatchId) -> Result<BatchReport> {
+        let cost = Cost { seconds: 1200.0, ..Cost::default() };
+        let timeline = timeline();
+        Ok(BatchReport {
+            id,
+            jobs: 200,
+            done: 120,
+            cost,
+            busy: Some(0.26),
+            timeline,
+            ..BatchReport::default()
+        })
     }
 
     async fn backup(&self) -> Result<bytes::Bytes> {

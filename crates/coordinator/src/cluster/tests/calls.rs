@@ -51,7 +51,7 @@ impl Cluster {
     }
 
     pub fn batch_report(&self, id: BatchId) -> Result<BatchReport> {
-        reports::of_batch(self.view(), id)
+        reports::of_batch(self.view(), self.activity(), id)
     }
 
     pub fn graphs(&self) -> Vec<Graph> {

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use super::*;
-use crate::queries::reports;
 
 const GIB: u64 = 1 << 30;
 
@@ -131,7 +130,7 @@ fn more_groups_than_nodes_are_as_many_as_there_can_be() {
     let mut rig = Rig::new(3, None);
     let batch = rig.submit_to("g", pageranks(48), 100);
     rig.finish_all();
-    let report = reports::of_batch(rig.cluster.view(), batch).unwrap();
+    let report = rig.cluster.batch_report(batch).unwrap();
     assert_eq!((report.done, report.groups), (48, 3));
     assert_eq!(report.cost.bytes_sent, 3 * FETCHED_BYTES);
 }
@@ -143,7 +142,7 @@ fn batches_that_ask_for_different_numbers_of_groups_each_get_theirs() {
     let batches =
         asked.map(|groups| rig.submit_to("g", (0..12).map(|number| lone(number, "ann")).collect(), groups));
     rig.finish_all();
-    assert_eq!(batches.map(|batch| reports::of_batch(rig.cluster.view(), batch).unwrap().groups), asked);
+    assert_eq!(batches.map(|batch| rig.cluster.batch_report(batch).unwrap().groups), asked);
     assert_eq!(rig.done(), 36);
 }
 
@@ -179,7 +178,7 @@ fn an_output_that_was_stored_on_a_lost_machine_is_not_committed_until_it_is_stor
     rig.finish_on(2, run, &members[&2]);
     let done = rig.cluster.job_statuses().into_iter().find(|job| job.state == JobState::Done).unwrap();
     assert_eq!(done.stored_on, ["m1", "m2", "m3"]);
-    let report = reports::of_job(rig.cluster.view(), done.id).unwrap();
+    let report = rig.cluster.job_report(done.id).unwrap();
     assert_eq!(report.jobs_in_pass as usize, members[&2].jobs.len());
 }
 
@@ -272,6 +271,6 @@ fn an_earlier_batchs_groups_are_not_added_to_the_number_asked_for_when_a_silent_
     rig.silent = 0..0;
     rig.wait(1);
     rig.finish_all();
-    let report = reports::of_batch(rig.cluster.view(), batch).unwrap();
+    let report = rig.cluster.batch_report(batch).unwrap();
     assert_eq!((report.done, report.groups), (60, 5));
 }

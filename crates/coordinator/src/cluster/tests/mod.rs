@@ -1,6 +1,7 @@
 //! The state machine against nodes that only pretend: they keep a list for a disk, and a pass does what the
 //! test tells it to.
 
+mod activity;
 mod answers;
 mod backfill;
 mod bounds;

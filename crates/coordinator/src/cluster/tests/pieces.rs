@@ -228,7 +228,7 @@ fn the_report_of_a_split_job_has_all_its_passes_and_sampled_sources() {
     rig.hand_over();
     let report = reports::of_job(rig.cluster.view(), JobId(1)).unwrap();
     assert_eq!((report.cost.bytes_sent, report.sources), (80, (0..10).map(|id| json!(id)).collect()));
-    assert_eq!(reports::of_batch(rig.cluster.view(), api::BatchId(1)).unwrap().passes, 2);
+    assert_eq!(rig.cluster.batch_report(api::BatchId(1)).unwrap().passes, 2);
     rig.act(|cluster| cluster.remove_job(JobId(1))).unwrap();
     assert!(rig.catalogue.keys().all(|name| !name.starts_with("report/")));
 }
