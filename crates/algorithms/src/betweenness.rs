@@ -9,11 +9,13 @@
 //!
 //! A vertex's score is the sum of its dependencies.
 
-use phantom_engine::{Direction, Field, Graph, Output, Real, Result, Search, Vertices};
+use phantom_engine::{Dependency, Graph, Needs, Result, Sample, ShortestPaths};
 use serde::Deserialize;
 
-use crate::algorithm::{Algorithm, Sources};
-use crate::deep;
+use crate::algorithm::{Planned, SharedAlgorithm, Sources};
+
+/// No job joins a pass that has this many sources already. By then jobs with like filters can fill its lanes together.
+const ENOUGH_SOURCES: usize = 16 * ShortestPaths::LANES;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -22,28 +24,38 @@ pub struct Betweenness {
     seed: Option<i128>,
 }
 
-impl Algorithm for Betweenness {
+/// Brandes' equation for one vertex v, given σ(v) and the sum of what each next vertex w has passed back.
+fn dependency(sigma: f64, sum: f64) -> Dependency {
+    let delta = sigma * sum;
+    Dependency { own: delta, passed_back: (1.0 + delta) / sigma }
+}
+
+impl SharedAlgorithm for Betweenness {
     const SOURCES: Sources = Sources::Optional;
+    const LANES: usize = ShortestPaths::LANES;
 
     fn columns(&self) -> &'static [&'static str] {
         &["score"]
     }
 
-    async fn run(&self, graph: &mut Graph) -> Result<Output> {
-        let (sources, sampled) = match self.samples {
-            Some(samples) => graph.sample(samples, self.seed.unwrap_or(0) as u64).await?.into_iter().unzip(),
-            None => (graph.list_sources().await?, Vec::new()),
-        };
-        let score = graph.field();
-        // A job with no source still searches once, so that its rehearsal sees the containers.
-        for source in 0..sources.len().max(1) {
-            let start = graph.set();
-            sources.get(source).into_iter().for_each(|&source| graph.at(source, |v| start.insert(v)));
-            add_dependencies(graph, &start, &score).await?;
+    async fn run(jobs: &[Self], graph: &mut Graph) -> Result<()> {
+        let samples = Vec::from_iter(jobs.iter().map(Self::sample));
+        let mut sources = graph.list_sources(&samples).await?;
+        let mut paths = ShortestPaths::new(graph, &sources).await?;
+        while let Some((job, score)) = paths.next_job(graph, dependency).await? {
+            let mut output = graph.output(&graph.vertices_of(job), |v| score.get(v));
+            output.sampled = std::mem::take(&mut sources[job].sampled);
+            graph.answer(job, output).await;
         }
-        let mut output = graph.output(&graph.vertices(), |v| score.get(v));
-        output.sampled = sampled;
-        Ok(output)
+        Ok(())
+    }
+
+    fn needs(jobs: &[Planned<Self>], width: usize) -> Needs {
+        ShortestPaths::needs(jobs.len(), sources_of(jobs), width)
+    }
+
+    fn can_share(jobs: &[Planned<Self>]) -> bool {
+        sources_of(&jobs[..jobs.len() - 1]) < ENOUGH_SOURCES
     }
 
     fn check(&self, has_sources: bool) -> Result<(), String> {
@@ -59,35 +71,14 @@ impl Algorithm for Betweenness {
     }
 }
 
-/// Adds each vertex's dependency on the graph's one source to its score.
-async fn add_dependencies(graph: &mut Graph, source: &Vertices, score: &Field<f64>) -> Result<()> {
-    let sigma = graph.field();
-    let level = graph.set();
-    let mut levels = graph.stack();
-
-    // A vertex's paths are the sum of those of its neighbours one level nearer, which is what the search carries.
-    let mut search = Search::carrying(graph, source, Direction::Out, Real::ONE);
-    loop {
-        if search.is_too_deep(graph, None).await? {
-            drop(search);
-            return deep::add_dependencies(graph, source, score).await;
-        }
-        if !search.advance_with(graph, |v, paths| sigma.set(v, paths)).await? {
-            break;
-        }
-        graph.push_set(&mut levels, search.frontier());
+impl Betweenness {
+    fn sample(&self) -> Option<Sample> {
+        self.samples.map(|count| Sample { count, seed: self.seed.unwrap_or(0) as u64 })
     }
-    // The last frontier was empty. The source is in no level, since it does not depend on itself.
-    graph.pop_set(&mut levels, &level);
+}
 
-    let mailbox = search.into_mailbox();
-    while graph.pop_set(&mut levels, &level) {
-        graph.edge_map(Direction::In, &mailbox, &level).await?;
-        graph.send(&mailbox, &level, |v| {
-            let delta = (sigma.get(v) * mailbox.received(v)).to_f64();
-            score.update(v, |score| score + delta);
-            Real::new(1.0 + delta) / sigma.get(v)
-        });
-    }
-    Ok(())
+/// How many sources some jobs have together.
+fn sources_of(jobs: &[Planned<Betweenness>]) -> usize {
+    let count = |it: &Planned<Betweenness>| it.job.samples.map_or(it.sources, |samples| samples as usize);
+    jobs.iter().map(count).fold(0, usize::saturating_add)
 }

@@ -55,6 +55,7 @@ impl Registry {
                 selection,
                 source_set,
                 first_alike: first_alike(&jobs, &input.job),
+                share: input.job.share,
                 columns: (entry.check)(&input.job).unwrap_or_default(),
                 failure: failure.or_else(|| sources.as_ref().err().cloned()),
                 sources: sources.unwrap_or_else(|_| Some(Arc::default())),

@@ -10,7 +10,7 @@ const STANDARD: &[Entry] = &[
     Entry::of::<crate::cc::Components>("cc"),
     Entry::of::<Alone<crate::kcore::Cores>>("kcore"),
     Entry::of::<crate::pagerank::PageRank>("pagerank"),
-    Entry::of::<Alone<crate::betweenness::Betweenness>>("betweenness"),
+    Entry::of::<crate::betweenness::Betweenness>("betweenness"),
     Entry::of::<Alone<crate::communities::Communities>>("communities"),
     Entry::of::<Alone<crate::scc::StrongComponents>>("scc"),
     Entry::of::<Alone<crate::degree::Degrees>>("degree"),

@@ -75,6 +75,7 @@ mod merge;
 mod meter;
 mod numbers;
 mod pass;
+mod paths;
 mod plan;
 mod post;
 mod records;
@@ -96,11 +97,11 @@ mod wire;
 pub use direction::Direction;
 pub use error::{Error, Result, Stop};
 pub use footprint::{Cost, Footprint, Needs};
-pub use graph::{Graph, Key, Loop, Output, OutputCell, OutputRow, OutputValue, Search};
+pub use graph::{Graph, Key, Loop, Output, OutputCell, OutputRow, OutputValue, Sample, Search, SourceList};
 pub use lanes::{LaneMask, ones};
 pub use merge::{Max, Merge, Min, Or, Sum};
-pub use numbers::Real;
 pub use pass::{Answer, Budget, Cadence, Keeper, Pass};
+pub use paths::{Dependency, ShortestPaths, Totals};
 pub use phantom_format::pass::{Copies, PassReport, Step};
 pub use phantom_layout::{Address, Degree};
 pub use phantom_transport::Broken;
@@ -110,8 +111,7 @@ pub use run::{Found, JobGraph, MOST_JOBS, Program, Runner, Selection};
 pub use search::{Extent, Searched, Searches, Start};
 pub use sparse_push::{Edges, Protocol, Pushed};
 pub use state::{
-    Aggregator, Counters, Field, Items, Levels, List, Mailbox, Message, Row, Stack, Table, VertexSet,
-    Vertices,
+    Aggregator, Counters, Field, Items, Levels, List, Mailbox, Message, Row, Table, VertexSet, Vertices,
 };
 pub use vertex::Vertex;
 pub use walk::{Arrival, Walk};

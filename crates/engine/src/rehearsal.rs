@@ -3,6 +3,7 @@
 use std::sync::{Arc, LazyLock};
 
 use futures::FutureExt;
+use phantom_format::jobs::Share;
 use phantom_format::pass::Copies;
 use phantom_layout::{Assignment, Census, Layout, Mirroring};
 use phantom_runtime::Workers;
@@ -36,6 +37,7 @@ pub fn rehearse<T>(
         sources,
         source_set: None,
         first_alike: 0,
+        share: Share::WHOLE,
         columns: &[],
         failure: None,
     };

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use phantom_bsp::Driver;
 use phantom_format::columns::Bitmap;
+use phantom_format::jobs::Share;
 use phantom_format::pass::PassReport;
 use phantom_layout::Address;
 
@@ -38,6 +39,8 @@ pub struct JobGraph {
     pub source_set: Option<Selection>,
     /// The position of the pass's first job with the same filter and sources, which may be its own.
     pub first_alike: usize,
+    /// Which of its sources it runs, if its answer is a sum over them.
+    pub share: Share,
     /// The names of its output's columns beside `id`.
     pub columns: &'static [&'static str],
     /// Why it has no answer, if that is known before it runs.

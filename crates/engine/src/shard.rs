@@ -131,18 +131,13 @@ impl<'a> Shard<'a> {
         masters.try_for_each(|master| take(saved).map(|item| items[master].set(item)))
     }
 
-    /// The index of a master, if it is in this shard.
-    pub fn index_of(self, master: usize) -> Option<usize> {
-        let (position, index) = self.numbering().split(master);
-        (position == self.position).then_some(index)
-    }
-
     /// The ranges of masters that it has, in index order.
     pub fn masters(self) -> impl Iterator<Item = Range<usize>> {
         self.runs().map(|run| run.masters)
     }
 
-    fn runs(self) -> impl Iterator<Item = ShardRun> {
+    /// Its vertices, in runs whose indices and masters are both consecutive.
+    pub fn runs(self) -> impl Iterator<Item = ShardRun> {
         self.numbering().runs(self.position)
     }
 

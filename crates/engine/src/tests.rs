@@ -83,6 +83,7 @@ fn whole_graph(runner: &mut Runner) -> Vec<JobGraph> {
         sources: None,
         source_set: None,
         first_alike: 0,
+        share: Default::default(),
         columns: &["count"],
         failure: None,
     }]

@@ -3,14 +3,10 @@
 //! Here a vertex acts as soon as it can, so a search runs on within a node, and takes a barrier only to cross to
 //! another. [`Search::is_too_deep`](phantom_engine::Search::is_too_deep) says when that pays.
 
-mod dependencies;
-
 use std::marker::PhantomData;
 
 use bytemuck::Pod;
 use phantom_engine::{Direction, Edges, Graph, Protocol, Result, Row, Table, VertexSet, Vertices};
-
-pub use self::dependencies::add_dependencies;
 
 /// The distance of a vertex that no source reaches.
 pub const UNREACHED: u32 = u32::MAX;

@@ -1,5 +1,6 @@
 //! Whole passes, checked against the reference.
 
+mod betweenness;
 mod deep;
 mod rig;
 mod searches;

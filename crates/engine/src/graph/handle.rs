@@ -13,7 +13,7 @@ use crate::merge::Merge;
 use crate::meter::Meter;
 use crate::pass::{Budget, Keeper};
 use crate::run::{JobGraph, MOST_JOBS};
-use crate::state::{Aggregator, Field, Items, Mailbox, Message, Stack, Table, VertexSet, Vertices};
+use crate::state::{Aggregator, Field, Items, Mailbox, Message, Table, VertexSet, Vertices};
 use crate::vertex::Vertex;
 
 /// A job's graph: the vertices that pass its filter, and the edges between them.
@@ -111,11 +111,6 @@ impl Graph {
     pub fn aggregator<M: Merge>(&mut self, value: M) -> Aggregator<M> {
         let charge = self.meter.charge(Cost { node_bytes: size_of::<M>() as u64, ..Cost::default() });
         Aggregator::new(&self.engine, value, charge)
-    }
-
-    /// A new stack, empty.
-    pub fn stack(&mut self) -> Stack {
-        Stack::new(&self.engine, self.meter.charge(Cost::bytes(Stack::VERTEX_BYTES)))
     }
 
     /// A new table, in which each vertex has as many items as `len` gives it, up to the limit of their kind.

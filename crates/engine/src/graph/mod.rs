@@ -2,7 +2,7 @@
 //!
 //! [`handle`] defines [`Graph`] and makes containers. The other files each add one family of methods: work on this
 //! node's vertices ([`vertex_map`]), the ways to communicate ([`edges`], [`addresses`], [`reduce`]), what is built
-//! on those ([`search`], [`sources`]), and the [`output`]. [`jobs`] is for programs that answer several
+//! on those ([`search`], [`sources`], [`listing`]), and the [`output`]. [`jobs`] is for programs that answer several
 //! jobs together, and [`loops`] for those that run for long.
 
 mod addresses;
@@ -10,6 +10,7 @@ mod depth;
 mod edges;
 mod handle;
 mod jobs;
+mod listing;
 mod loops;
 mod output;
 mod reduce;
@@ -19,6 +20,7 @@ mod sources;
 mod vertex_map;
 
 pub use self::handle::Graph;
+pub use self::listing::{Sample, SourceList};
 pub use self::loops::Loop;
 pub use self::output::Output;
 pub use self::row::{Key, OutputCell, OutputRow, OutputValue};

@@ -3,7 +3,7 @@
 use phantom_layout::Address;
 
 use super::handle::Graph;
-use crate::state::{Mailbox, Message, Stack, VertexSet, Vertices};
+use crate::state::{Mailbox, Message, VertexSet, Vertices};
 use crate::vertex::Vertex;
 
 impl Graph {
@@ -66,15 +66,5 @@ impl Graph {
             // SAFETY: the address is valid, and the engine is borrowed, so no other vertex is lent.
             visit(unsafe { Vertex::lend(context, master) });
         }
-    }
-
-    /// Puts a copy of a set on top of a stack.
-    pub fn push_set(&mut self, stack: &mut Stack, set: &Vertices) {
-        stack.push(&mut self.engine, &set.bits);
-    }
-
-    /// Moves the top set of a stack into `set`, in place of its members. Returns false if the stack is empty.
-    pub fn pop_set(&mut self, stack: &mut Stack, set: &VertexSet) -> bool {
-        stack.pop(&mut self.engine, &set.bits).is_some()
     }
 }

@@ -54,44 +54,6 @@ impl Narrow {
     }
 }
 
-/// `fraction × 2^exponent`, for the path counts of grid-like graphs. The fraction is 0, or from 1 to 2.
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C)]
-pub(crate) struct Wide {
-    pub fraction: f64,
-    pub exponent: i64,
-}
-
-impl Wide {
-    pub const NOTHING: Self = Self { fraction: 0.0, exponent: 0 };
-
-    /// `value × 2^exponent`.
-    pub fn new(value: f64, exponent: i64) -> Self {
-        if value < f64::MIN_POSITIVE {
-            return Self::NOTHING;
-        }
-        let fraction_bits = value.to_bits() & ((1 << 52) - 1);
-        let shift = (value.to_bits() >> 52) as i64 - 1023;
-        Self { fraction: f64::from_bits(fraction_bits | 1f64.to_bits()), exponent: exponent + shift }
-    }
-
-    pub fn to_f64(self) -> f64 {
-        self.fraction * two_to(self.exponent)
-    }
-
-    pub fn plus(self, other: Self) -> Self {
-        if self.fraction == 0.0 {
-            return other;
-        }
-        if other.fraction == 0.0 {
-            return self;
-        }
-        let exponent = self.exponent.max(other.exponent);
-        let aligned = |number: Self| number.fraction * two_to(number.exponent - exponent);
-        Self::new(aligned(self) + aligned(other), exponent)
-    }
-}
-
 /// Zero if the power is too small for an `f64`, and infinite if it is too large.
 fn two_to(power: i64) -> f64 {
     f64::from_bits(((power.clamp(-1023, 1024) + 1023) as u64) << 52)

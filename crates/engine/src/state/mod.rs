@@ -6,7 +6,6 @@ mod field;
 mod levels;
 mod mailbox;
 mod set;
-mod stack;
 pub(crate) mod table;
 
 pub use self::aggregator::Aggregator;
@@ -14,5 +13,4 @@ pub use self::field::Field;
 pub use self::levels::Levels;
 pub use self::mailbox::{Mailbox, Message};
 pub use self::set::{VertexSet, Vertices};
-pub use self::stack::Stack;
 pub use self::table::{Counters, Items, List, Row, Table};

@@ -75,7 +75,8 @@ impl<T: Pod> Batch<T> {
         }
     }
 
-    fn encode(&mut self, out: &mut Vec<u8>) {
+    /// Appends its bytes, for a message that has more in it. It must not be empty.
+    pub fn encode(&mut self, out: &mut Vec<u8>) {
         let count = self.slots.len();
         let first = self.slots[0];
         let extent = (self.slots[count - 1] - first) as usize + 1;

@@ -1,0 +1,154 @@
+//! What betweenness costs, and when its jobs are answered.
+
+use phantom_algorithms::PassReport;
+use phantom_format::jobs::Share;
+
+use super::*;
+
+const CORE: i64 = 20_000;
+
+fn from(sources: impl IntoIterator<Item = i64>) -> Value {
+    json!({"algorithm": "betweenness", "sources": Vec::from_iter(sources)})
+}
+
+fn chain(vertices: std::ops::Range<i64>) -> impl Iterator<Item = (i64, i64)> {
+    (vertices.start + 1..vertices.end).map(|v| (v - 1, v))
+}
+
+/// Every vertex of the core reaches most others in a few hops.
+fn core() -> Vec<(i64, i64)> {
+    let scattered = |v: i64, i: i64| ((v * 8 + i) as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40;
+    (0..CORE).flat_map(|v| (0..8).map(move |i| (v, scattered(v * v % 9973 + v, i) as i64 % CORE))).collect()
+}
+
+/// A chain of 300 leaves the core, another of 200 leads into it, and a third of 30 is on its own.
+fn rough() -> Vec<(i64, i64)> {
+    let chains = [0..300, 300..500, 500..530].map(|it| chain(CORE + it.start..CORE + it.end));
+    core().into_iter().chain(chains.into_iter().flatten()).chain([(0, CORE), (CORE + 499, 1)]).collect()
+}
+
+async fn cost(rig: &Rig, jobs: impl IntoIterator<Item = Value>) -> PassReport {
+    rig.check(&pass(jobs), Cadence::Adaptive, None).await.0
+}
+
+#[tokio::test]
+async fn thin_levels_and_dead_ends_cost_only_what_they_reach() {
+    for shape in [SHAPES[0], SHAPES[1], USUAL] {
+        let plain = cost(&Rig::new(&core(), shape), [from([1, 2])]).await;
+        let rig = Rig::new(&rough(), shape);
+        let mixed = cost(&rig, [from([1, 2, CORE + 500, CORE + 520, CORE + 529])]).await;
+        assert!(mixed.supersteps > 600);
+        assert!(mixed.work < plain.work * 11 / 10, "{} and {} on {shape:?}", mixed.work, plain.work);
+        assert!(cost(&rig, [from([CORE, CORE + 500])]).await.work < 3000);
+    }
+}
+
+#[tokio::test]
+async fn sources_share_their_dense_levels_however_far_from_the_core_they_start() {
+    let rig = Rig::new(&rough(), SHAPES[0]);
+    let one = cost(&rig, [from([1])]).await.work;
+    let staggered = cost(&rig, [from((0..16).map(|i| CORE + 300 + 12 * i))]).await.work;
+    assert!(staggered < 2 * one, "{staggered} and {one}");
+}
+
+#[tokio::test]
+async fn spare_memory_spares_the_backward_pass_its_search_and_its_requests() {
+    let edges = core();
+    let mut costs = Vec::new();
+    for spare_bytes in [0, 3_000_000, PLENTY] {
+        costs.push(cost(&Rig::new(&edges, Shape { spare_bytes, ..USUAL }), [from(0..16)]).await);
+    }
+    assert!(costs[2].work < costs[0].work && costs[1].work <= costs[0].work, "{costs:?}");
+    assert!(costs[2].bytes_sent < costs[0].bytes_sent, "{costs:?}");
+}
+
+#[tokio::test]
+async fn numbers_travel_only_along_shortest_paths() {
+    // Source and hubs reach everyone in two hops, so no edge of the core is on a shortest path.
+    let hubs = (0..CORE).flat_map(|v| [(-1 - v % 16, -100), (-100, -200 - v % 4), (-200 - v % 4, v)]);
+    let rig = Rig::new(&Vec::from_iter(hubs.chain(core())), SHAPES[5]);
+    let cut_edges: u64 = rig.census().iter().map(|census| census.phantoms).sum();
+    let sent = cost(&rig, [from(-16..0)]).await.bytes_sent;
+    // A ninth of the edges carry 16 numbers each way. Sixteen bytes on each of the others would be more than all that.
+    assert!(sent < 13 * cut_edges, "{sent} bytes on {cut_edges} edges");
+}
+
+#[tokio::test]
+async fn a_rough_graph_resumes_from_any_superstep_on_any_layout() {
+    let edges = rough();
+    let rigs = SHAPES.map(|shape| Rig::placed(&edges, shape));
+    let mut filtered = from([0, CORE + 300]);
+    filtered["where"] = json!("bucket < 10");
+    let jobs = pass([from([1, 2, CORE + 470, CORE + 490, CORE + 510]), filtered, from(3..15)]);
+    for before in [&rigs[1], &rigs[2]] {
+        let (_, saved) = before.check(&jobs, Cadence::Every(5), None).await;
+        for (checkpoint, after) in saved.values().step_by(saved.len().div_ceil(40)).zip(rigs.iter().cycle()) {
+            after.check(&jobs, Cadence::Adaptive, Some(checkpoint)).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_tail_that_comes_to_a_dense_region_goes_back_to_levels() {
+    let fan = (1000..200_000).flat_map(|v| [(999, v), (v, v / 2 + 500), (v, v + 1)]);
+    let edges = Vec::from_iter(chain(0..1000).chain(fan));
+    let report = cost(&Rig::placed(&edges, SHAPES[1]), [from([0, 900])]).await;
+    assert!(report.supersteps > 2000, "{} supersteps", report.supersteps);
+}
+
+#[tokio::test]
+async fn a_search_may_be_deeper_than_a_round_has_levels() {
+    let report = cost(&Rig::new(&path(100_000), SHAPES[0]), [from([0, 5, 99_000])]).await;
+    assert!(report.supersteps < 140_000, "{} supersteps", report.supersteps);
+}
+
+#[tokio::test]
+async fn roundings_do_not_add_up_with_depth() {
+    // Nearly every edge crosses between nodes, and every level has inexact numbers to pass back.
+    let rig = Rig::new(&layers(5, 330), Shape { spare_bytes: PLENTY, ..SHAPES[5] });
+    cost(&rig, [from(0..3)]).await;
+}
+
+#[tokio::test]
+async fn jobs_with_few_sources_are_answered_first_and_a_withdrawn_job_is_dropped() {
+    let mut rig = Rig::new(&core(), USUAL);
+    let jobs = pass([from(100..132), from(0..16), from(200..600)]);
+    rig.withdrawal = Withdrawal { from_superstep: 70, jobs: 0b100 };
+    let outcome = &rig.run(&jobs, Cadence::Adaptive, None, &Arc::default()).await[0];
+    let answered_at = |job: usize| outcome.answers[&job].0;
+    assert!(answered_at(1) * 2 < answered_at(0), "{} and {}", answered_at(1), answered_at(0));
+    assert!(!outcome.answers.contains_key(&2) && outcome.report.supersteps < 74);
+}
+
+#[tokio::test]
+async fn checkpoints_do_not_grow_with_the_sources_that_have_ended() {
+    let rig = Rig::new(&Vec::from_iter((0..30_000).map(|v| (v, v / 7))), Shape { width: 1, ..SHAPES[0] });
+    let jobs = pass([json!({"algorithm": "betweenness", "samples": 6000, "seed": 1})]);
+    let (report, saved) = rig.check(&jobs, Cadence::Every(10_000), None).await;
+    assert!(report.supersteps > 60_000);
+    assert_eq!(saved.len() as u64, (report.supersteps - 1) / 10_000, "the history never outgrew its limit");
+    rig.check(&jobs, Cadence::Adaptive, saved.values().last()).await;
+}
+
+#[tokio::test]
+async fn a_share_runs_just_its_own_sources_on_any_layout() {
+    let edges = path(500);
+    let rigs = [Rig::new(&edges, SHAPES[0]), Rig::new(&edges, USUAL)];
+    let answer = async |rig: &Rig, job: &Value, share: Share| {
+        let jobs = [Job { share, ..pass([job.clone()]).remove(0) }];
+        let mut outcomes = rig.run(&jobs, Cadence::Adaptive, None, &Arc::default()).await;
+        outcomes[0].answers.remove(&0).unwrap().1.unwrap()
+    };
+    let sample = json!({"algorithm": "betweenness", "samples": 70, "seed": 3});
+    let all = answer(&rigs[0], &sample, Share::WHOLE).await.sampled;
+    for (index, share) in Share::WHOLE.split(3).into_iter().enumerate() {
+        let own = Vec::from_iter(all.iter().copied().skip(index).step_by(3));
+        for rig in &rigs {
+            let piece = answer(rig, &sample, share).await;
+            assert_eq!(piece.sampled, own);
+            assert_eq!(piece.parts, answer(rig, &from(own.clone()), Share::WHOLE).await.parts);
+        }
+    }
+    let empty = answer(&rigs[0], &from([7]), Share::WHOLE.split(2)[1]).await;
+    assert_eq!(empty.parts, answer(&rigs[0], &from([499]), Share::WHOLE).await.parts);
+}

@@ -1,0 +1,129 @@
+//! What a vertex holds for its lanes: a bit in each of some masks, and one number.
+
+use std::sync::atomic::{AtomicU16, AtomicU64, Ordering::Relaxed};
+
+use bytemuck::{Pod, Zeroable};
+use phantom_runtime::{Workers, prefetch};
+
+use crate::cells::Words;
+use crate::channel::WORTH_FORKING;
+
+/// A bit for each source of a round.
+pub(super) type Lanes = u16;
+
+/// The most sources in a round.
+pub const MOST_SOURCES: usize = Lanes::BITS as usize;
+
+/// A master or a message slot, with some of its lanes.
+#[derive(Clone, Copy, Default, Pod, Zeroable)]
+#[repr(C, packed(2))]
+pub(super) struct Member {
+    pub number: u32,
+    pub lanes: Lanes,
+}
+
+impl Member {
+    #[inline]
+    pub fn new(number: usize, lanes: Lanes) -> Self {
+        Self { number: number as u32, lanes }
+    }
+
+    #[inline]
+    pub fn number(self) -> usize {
+        self.number as usize
+    }
+}
+
+/// An edge, and the lanes in which it lies on a shortest path.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed(2))]
+pub(super) struct Link {
+    pub from: u32,
+    pub to: u32,
+    pub lanes: Lanes,
+}
+
+/// Calls `visit` with each member of a list, in parallel if they are many.
+#[inline]
+pub(super) fn for_each_member(workers: &Workers, members: &[Member], visit: impl Fn(Member) + Sync) {
+    workers.for_each(members.len().div_ceil(WORTH_FORKING), |task| {
+        members[task * WORTH_FORKING..].iter().take(WORTH_FORKING).for_each(|&member| visit(member));
+    });
+}
+
+/// Some lanes for each master. Threads that write one master's at once would lose bits.
+pub(super) struct Masks {
+    words: Words,
+    masters: usize,
+}
+
+impl Masks {
+    pub fn new(masters: usize, workers: &Workers) -> Self {
+        Self { words: Words::zeroed(masters / 4 + 1, workers), masters }
+    }
+
+    /// The mask of each master, and then an empty one, which stands for every mirror.
+    #[inline]
+    pub fn all(&self) -> &[AtomicU16] {
+        // SAFETY: the words hold that many masks, and are never read or written in any other way.
+        unsafe { std::slice::from_raw_parts(self.words.as_ptr().cast(), self.masters + 1) }
+    }
+
+    #[inline]
+    pub fn get(&self, master: usize) -> Lanes {
+        self.all()[master].load(Relaxed)
+    }
+
+    #[inline]
+    pub fn set(&self, master: usize, lanes: Lanes) {
+        self.all()[master].store(lanes, Relaxed);
+    }
+}
+
+/// Rows of numbers, with one for each lane. Threads may work on different lanes of a row at once.
+pub(super) struct Numbers {
+    words: Words,
+    width: usize,
+}
+
+impl Numbers {
+    pub fn new(rows: usize, width: usize, workers: &Workers) -> Self {
+        Self { words: Words::zeroed(rows * width, workers), width }
+    }
+
+    pub fn size(&self) -> usize {
+        size_of_val(&*self.words)
+    }
+
+    /// A view that a loop can hold in registers.
+    #[inline]
+    pub fn view(&self) -> View<'_> {
+        View { words: &self.words, width: self.width }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct View<'a> {
+    words: &'a [AtomicU64],
+    width: usize,
+}
+
+impl View<'_> {
+    #[inline(always)]
+    pub fn get(self, row: usize, lane: usize) -> f64 {
+        f64::from_bits(self.words[row * self.width + lane].load(Relaxed))
+    }
+
+    #[inline(always)]
+    pub fn set(self, row: usize, lane: usize, value: f64) {
+        self.words[row * self.width + lane].store(value.to_bits(), Relaxed);
+    }
+
+    /// Starts loading those cache lines of a row that hold any of some lanes.
+    #[inline(always)]
+    pub fn prefetch(self, row: usize, lanes: Lanes) {
+        let lanes = u32::from(lanes);
+        prefetch(self.words, row * self.width + lanes.trailing_zeros() as usize);
+        prefetch(self.words, row * self.width + (lanes | 1).ilog2() as usize);
+    }
+}

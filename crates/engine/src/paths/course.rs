@@ -1,0 +1,210 @@
+//! The course of a round: what all nodes know of it, and what they decide from that. It names no vertex, so it is the
+//! same on any layout, and every shard's checkpoint holds it.
+
+use bytemuck::{Pod, Zeroable};
+use serde::{Deserialize, Serialize};
+
+use super::arrays::{Lanes, MOST_SOURCES};
+use super::formats::{Format, NARROW_LEVELS};
+use super::tail::WIDEST_TAIL;
+use crate::lanes::ones;
+use crate::merge::Merge;
+
+/// A round goes level by level no further than this, which bounds what it keeps for each level.
+const DEEPEST: usize = 1 << 16;
+
+/// A lane whose frontier has grown to one in this many edges is about to take in much of the graph.
+const SWELLING: u64 = 1024;
+
+/// A level with one in this many edges is worth a second barrier, at which its targets ask for what they want.
+const WORTH_ASKING: u64 = 128;
+
+/// About the supersteps of a tail that crosses few nodes. Searches that have come so far are taken to have as far to go.
+const TAIL_SUPERSTEPS: usize = 16;
+
+/// What a node brings to a barrier. Weights are in entries of the layout's lists.
+#[derive(Clone, Copy, Default, PartialEq, Pod, Zeroable)]
+#[repr(C)]
+pub(super) struct Survey {
+    /// The weight of the senders: in each lane, and in all.
+    pub lane_weights: [u64; MOST_SOURCES],
+    pub weight: u64,
+    /// The weight of the unseen vertices, and that of all.
+    pub unseen: u64,
+    pub whole: u64,
+    pub senders: u64,
+    /// On how many message slots numbers came in the level before.
+    pub arrivals: u64,
+    /// The lanes that have more to do.
+    pub busy: Lanes,
+    /// The lanes whose tail has turned out too wide.
+    pub too_wide: Lanes,
+    /// These are 1 if true of any node.
+    pub has_too_many_paths: u16,
+    pub lacks_record: u8,
+    pub lacks_room: u8,
+}
+
+impl Merge for Survey {
+    const NOTHING: Self = Self {
+        lane_weights: [0; _],
+        weight: 0,
+        unseen: 0,
+        whole: 0,
+        senders: 0,
+        arrivals: 0,
+        busy: 0,
+        too_wide: 0,
+        has_too_many_paths: 0,
+        lacks_record: 0,
+        lacks_room: 0,
+    };
+
+    fn merge(self, other: Self) -> Self {
+        Self {
+            lane_weights: std::array::from_fn(|lane| self.lane_weights[lane] + other.lane_weights[lane]),
+            weight: self.weight + other.weight,
+            unseen: self.unseen + other.unseen,
+            whole: self.whole + other.whole,
+            senders: self.senders + other.senders,
+            arrivals: self.arrivals + other.arrivals,
+            busy: self.busy | other.busy,
+            too_wide: self.too_wide | other.too_wide,
+            has_too_many_paths: self.has_too_many_paths | other.has_too_many_paths,
+            lacks_record: self.lacks_record | other.lacks_record,
+            lacks_room: self.lacks_room | other.lacks_room,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(super) enum Phase {
+    #[default]
+    BetweenRounds,
+    Forward,
+    /// These lanes have yet to be searched as tails. Unless they must, those that turn out wide go on by levels.
+    Tails {
+        lanes: Lanes,
+        must: bool,
+    },
+    Backward,
+}
+
+/// A level from which the forward pass has sent.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Step {
+    pub lanes: Lanes,
+    weight: u64,
+    is_heavy: bool,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Course {
+    pub phase: Phase,
+    /// The job of each lane.
+    pub jobs: Vec<usize>,
+    /// There is one for each level but the top one.
+    pub steps: Vec<Step>,
+    /// The lanes that may have a frontier.
+    pub alive: Lanes,
+    /// Whether the next level's targets ask for what they want.
+    pub asks: bool,
+    /// The lanes whose frontier has swollen.
+    swollen: Lanes,
+    lane_weights: [u64; MOST_SOURCES],
+    /// For how many levels no lane has joined those that move.
+    streak: usize,
+    /// The message slots that carried a number for each sender, as a moving average.
+    crossings: f64,
+    /// Levels that weigh more than this are few enough to send narrow numbers.
+    narrow_above: u64,
+}
+
+impl Course {
+    pub fn starting(jobs: Vec<usize>) -> Self {
+        let alive = ((1u32 << jobs.len()) - 1) as Lanes;
+        Self { phase: Phase::Forward, jobs, alive, ..Self::default() }
+    }
+
+    /// The lanes of some jobs.
+    pub fn lanes_of(&self, jobs: u64) -> Lanes {
+        self.jobs.iter().rfold(0, |lanes, job| lanes << 1 | (jobs >> job & 1) as Lanes)
+    }
+
+    /// The lanes that take the next step forward. Lanes share the reading of edges only if their dense levels fall in
+    /// the same supersteps, so one that has swollen waits for the others to swell or end.
+    pub fn moving(&self) -> Lanes {
+        match self.alive & !self.swollen {
+            0 => self.alive,
+            behind => behind,
+        }
+    }
+
+    /// Notes a step forward, and decides what follows. So many tails fit in memory at once.
+    pub fn advance(&mut self, survey: &Survey, nodes: usize, tails_at_once: usize) {
+        let lanes = self.moving();
+        self.alive &= survey.busy;
+        if lanes & survey.busy == 0 {
+            return;
+        }
+        let is_joined = self.steps.last().is_some_and(|last| lanes & !last.lanes != 0);
+        let is_heavy = survey.weight * WORTH_ASKING >= survey.whole;
+        self.streak = if is_joined { 1 } else { self.streak + 1 };
+        self.steps.push(Step { lanes, weight: survey.weight, is_heavy });
+        // While most vertices are unseen, most of what is sent is wanted.
+        self.asks = is_heavy && survey.weight * 16 > survey.unseen;
+        self.crossings += (survey.arrivals as f64 / survey.senders.max(1) as f64 - self.crossings) / 4.0;
+        for lane in ones(lanes) {
+            let weight = survey.lane_weights[lane];
+            let has_swollen = weight * SWELLING >= survey.whole && weight >= 2 * self.lane_weights[lane];
+            self.swollen |= Lanes::from(has_swollen) << lane;
+            self.lane_weights[lane] = weight;
+        }
+
+        let lanes = lanes & self.alive;
+        if survey.has_too_many_paths != 0 || self.steps.len() == DEEPEST {
+            self.phase = Phase::Tails { lanes: self.alive, must: true };
+        } else if nodes > 1 && self.favours_tails(lanes, nodes, tails_at_once) {
+            self.phase = Phase::Tails { lanes, must: false };
+        }
+    }
+
+    /// Whether tails would take fewer barriers than levels. A try may fail, so it is repeated only at twice the depth.
+    fn favours_tails(&self, lanes: Lanes, nodes: usize, tails_at_once: usize) -> bool {
+        let first_try = TAIL_SUPERSTEPS * turns(lanes, tails_at_once);
+        let is_due = self.streak.is_multiple_of(first_try) && (self.streak / first_try).is_power_of_two();
+        let is_thin = |lane: usize| self.lane_weights[lane] <= (WIDEST_TAIL * nodes) as u64;
+        is_due && self.crosses_seldom(lanes, tails_at_once) && ones(lanes).all(is_thin)
+    }
+
+    /// Whether paths cross between nodes seldom enough for the tails of some lanes. A tail makes its worst path's
+    /// crossings three times, and that path crosses far more often than most.
+    pub fn crosses_seldom(&self, lanes: Lanes, tails_at_once: usize) -> bool {
+        self.crossings * 8.0 * (turns(lanes, tails_at_once) as f64) < 1.0
+    }
+
+    /// Ends the forward pass.
+    pub fn turn_back(&mut self) {
+        let mut weights = Vec::from_iter(self.steps.iter().map(|step| step.weight));
+        weights.sort_unstable();
+        self.narrow_above = weights.iter().rev().nth(NARROW_LEVELS).copied().unwrap_or(0);
+        self.asks = false;
+        self.phase = Phase::Backward;
+    }
+
+    /// How numbers travel in the next step back.
+    pub fn backward_format(&self) -> Format {
+        let is_narrow = self.steps.last().is_some_and(|step| step.weight > self.narrow_above);
+        if is_narrow { Format::Narrow } else { Format::Double }
+    }
+
+    /// Notes a step back.
+    pub fn retreat(&mut self, survey: &Survey) {
+        self.steps.pop();
+        self.asks = survey.lacks_record != 0 && self.steps.last().is_some_and(|step| step.is_heavy);
+    }
+}
+
+fn turns(lanes: Lanes, at_once: usize) -> usize {
+    (lanes.count_ones() as usize).div_ceil(at_once).max(1)
+}

@@ -1,0 +1,184 @@
+//! Sums over the shortest paths from many sources: the two passes of Brandes' algorithm (2001).
+//!
+//! Sources go in *rounds* of up to sixteen, a lane each, whatever their jobs and filters. A round goes forward level by
+//! level and counts the paths to each vertex, and then back through the same levels. Only a fifth or so of the edges
+//! that a search reaches lie on a shortest path, so each level first finds those, with a bit for each lane, and touches
+//! numbers only along them.
+//!
+//! - `round` takes the steps, and `course` decides which. `levels` and `arrays` are what a node keeps meanwhile, and
+//!   `persist` saves that.
+//! - `carry` is one level's sums. It finds edges with a `scan`, or in the `record` of the forward pass. Its `remote`
+//!   half sends numbers down the message `slots`, in one of the `formats`, where the error bound is proved.
+//! - `tail` finishes a deep, thin search with far fewer barriers than it has levels.
+
+mod arrays;
+mod carry;
+mod course;
+mod formats;
+mod levels;
+mod persist;
+mod record;
+mod remote;
+mod round;
+mod scan;
+mod slots;
+mod tail;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use parking_lot::RwLock;
+use phantom_layout::Address;
+
+use self::arrays::{Lanes, MOST_SOURCES, Member};
+use self::carry::Arrays;
+use self::levels::Levels;
+use self::persist::Resting;
+use self::record::Record;
+use self::round::{OUT, Rounds};
+use self::tail::TAIL_BYTES;
+use crate::bits::Bits;
+use crate::cells::Words;
+use crate::error::Result;
+use crate::footprint::{Cost, Needs};
+use crate::graph::{Graph, OutputValue, SourceList};
+use crate::merge::{Max, Sum};
+use crate::vertex::{PassId, Vertex};
+
+/// What the backward pass works out for one vertex and one source.
+pub struct Dependency {
+    /// What it adds to the vertex's total.
+    pub own: f64,
+    /// What it adds to the sum of each vertex that is one step before it on a shortest path.
+    pub passed_back: f64,
+}
+
+/// The searches from the sources of a pass's jobs.
+pub struct ShortestPaths {
+    searches: Vec<Searches>,
+    rounds: Arc<Resting>,
+    /// The jobs whose last round has ended.
+    ended: u64,
+}
+
+/// What one job searches.
+struct Searches {
+    vertices: Arc<Bits>,
+    /// How many those are on all nodes.
+    size: u64,
+    sources: Vec<Address>,
+}
+
+/// The sum of each vertex's dependencies on all of one job's sources.
+pub struct Totals {
+    /// Absent if the job has no source.
+    sums: Option<Arc<Words>>,
+    pass: PassId,
+}
+
+impl Totals {
+    /// The total of a vertex.
+    #[inline]
+    pub fn get(&self, v: Vertex) -> f64 {
+        self.sums.as_ref().map_or(0.0, |sums| f64::from_bits(sums[v.place_in(self.pass)].load(Relaxed)))
+    }
+}
+
+impl ShortestPaths {
+    /// The most sources that are searched together.
+    pub const LANES: usize = MOST_SOURCES;
+
+    /// Prepares to search from the sources of each job of the pass, within that job's graph. Call it before the first superstep.
+    pub async fn new(graph: &mut Graph, sources: &[SourceList]) -> Result<Self> {
+        let masters = graph.engine.context.masters();
+        let size = |job: usize| Sum(graph.vertices_of(job).bits.count(0..masters) as u64);
+        let sizes = Vec::from_iter((0..sources.len()).map(size));
+        let sizes = graph.engine.channel.reduce(&sizes).await?;
+        let width = lanes_for(sources.iter().map(|list| list.addresses.len()).sum(), graph.width());
+        let context = &graph.engine.context;
+        let spare = usize::try_from(graph.spare_bytes()).unwrap_or(usize::MAX);
+        let rounds = Rounds {
+            course: Default::default(),
+            started: vec![0; sources.len()],
+            totals: vec![None; sources.len()],
+            arrays: Arrays::new(context.masters(), width, &context.workers),
+            levels: Levels::new(context.masters(), width),
+            record: Record::new(spare, context.layout.sides[OUT].neighbours.len()),
+            tails: None,
+            tails_at_once: width,
+            aside: None,
+            restored: None,
+            width,
+            arrivals: 0,
+        };
+        let searches = |(job, list): (usize, &SourceList)| Searches {
+            vertices: graph.vertices_of(job).bits,
+            size: sizes[job].0,
+            sources: list.addresses.clone(),
+        };
+        Ok(Self {
+            searches: sources.iter().enumerate().map(searches).collect(),
+            rounds: graph.engine.containers.track(Resting(RwLock::new(Some(rounds)))),
+            ended: 0,
+        })
+    }
+
+    /// Searches until some open job has had all its sources, and gives that job with its totals. The job must be
+    /// answered before the next call. Jobs with fewer sources come first.
+    ///
+    /// `equation` is called for each source with each other vertex that it reaches. It is given the number of shortest
+    /// paths to the vertex, and the sum of what was passed back to it. To keep them in range, the first may have been
+    /// divided by some factor and the second multiplied by it, which must multiply `passed_back` and leave `own` alone.
+    /// Totals are within 1e-6 of exact ones, if it only multiplies, divides and adds.
+    pub async fn next_job(
+        &mut self,
+        graph: &mut Graph,
+        equation: impl Fn(f64, f64) -> Dependency + Sync,
+    ) -> Result<Option<(usize, Totals)>> {
+        // The history holds only which jobs have ended, so it has a few entries for each job however long they take.
+        while self.ended & graph.open_jobs() == 0 {
+            if graph.open_jobs() == 0 {
+                return Ok(None);
+            }
+            let engine = &mut graph.engine;
+            let Max(ended) = match engine.begin().await? {
+                Some(recalled) => recalled,
+                None => {
+                    let mut rounds = self.rounds.0.write().take().expect("no superstep has failed");
+                    let total = rounds.superstep(engine, &self.searches, &equation).await?;
+                    engine.channel.report.work += std::mem::take(rounds.arrays.work.get_mut()) as u64;
+                    *self.rounds.0.write() = Some(rounds);
+                    engine.end(total.with(Max({ total.value }.0 | self.ended)))
+                }
+            };
+            self.ended = ended;
+        }
+        let job = (self.ended & graph.open_jobs()).trailing_zeros() as usize;
+        let sums = self.rounds.0.write().as_mut().and_then(|rounds| rounds.totals[job].take());
+        Ok(Some((job, Totals { sums, pass: graph.engine.context.pass })))
+    }
+
+    /// The memory that it takes at a width, for so many jobs that have at most so many sources together.
+    pub fn needs(jobs: usize, sources: usize, width: usize) -> Needs {
+        let width = lanes_for(sources, width);
+        let lane_bytes = size_of::<f64>() + size_of::<Member>();
+        let state =
+            Cost::bytes(width * lane_bytes + 3 * size_of::<Lanes>() + jobs.min(width) * size_of::<f64>());
+        Needs {
+            state: state + Cost { slot_bits: 8 * size_of::<Member>() as u64, ..Cost::bits(1) },
+            // A round of sixteen has a link for about every other edge, and one for each slot.
+            optional: Cost { edge_bits: (width as u64 + 12) * 2, slot_bits: 64, ..Cost::NOTHING },
+            scratch_bytes: scratch_bytes(width),
+            row_bytes: f64::VALUE_BYTES,
+        }
+    }
+}
+
+fn lanes_for(sources: usize, width: usize) -> usize {
+    sources.min(width).clamp(1, MOST_SOURCES)
+}
+
+/// What each master takes for a tail, or for the counts that the backward pass sets aside.
+fn scratch_bytes(width: usize) -> usize {
+    TAIL_BYTES.max(width * size_of::<u32>())
+}

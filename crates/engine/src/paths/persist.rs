@@ -1,0 +1,130 @@
+//! What a checkpoint holds of the rounds: their course, the jobs' sums, and the levels with their numbers.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use parking_lot::RwLock;
+use phantom_runtime::Workers;
+
+use super::arrays::{Lanes, Member};
+use super::course::{Course, Phase};
+use super::round::Rounds;
+use crate::cells::Words;
+use crate::checkpoint::{Persist, take};
+use crate::lanes::ones;
+use crate::shard::Shard;
+
+/// The rounds, while no superstep is using them.
+pub(super) struct Resting(pub RwLock<Option<Rounds>>);
+
+/// What every shard's part begins with: the course, how many sources each job has started, and which jobs have sums.
+type Header = (Course, Vec<usize>, u64);
+
+impl Persist for Resting {
+    fn size(&self) -> usize {
+        self.0.read().as_ref().map_or(0, |rounds| {
+            let totals = rounds.totals.iter().flatten().map(|totals| size_of_val::<[AtomicU64]>(totals));
+            let masks = 3 * size_of_val(rounds.arrays.senders.all());
+            rounds.arrays.numbers.size() + masks + rounds.levels.size() + totals.sum::<usize>()
+        })
+    }
+
+    fn save(&self, shard: Shard, out: &mut Vec<u8>) {
+        self.0.read().as_ref().expect("checkpoints are made between supersteps").save(shard, out);
+    }
+
+    fn restore(&self, shard: Shard, saved: &mut &[u8]) -> Option<()> {
+        self.0.write().as_mut()?.restore(shard, saved)
+    }
+}
+
+impl Rounds {
+    fn save(&self, shard: Shard, out: &mut Vec<u8>) {
+        let has_totals = self.totals.iter().rfold(0, |jobs, totals| jobs << 1 | u64::from(totals.is_some()));
+        let header = postcard::to_stdvec(&(&self.course, &self.started, has_totals));
+        out.extend(header.expect("plain data can be written"));
+        for totals in self.totals.iter().flatten() {
+            out.extend(masters_of(shard).flat_map(|master| totals[master].load(Relaxed).to_ne_bytes()));
+        }
+        if self.course.phase == Phase::BetweenRounds {
+            return;
+        }
+        out.extend(masters_of(shard).flat_map(|master| self.arrays.targets.get(master).to_ne_bytes()));
+        let runs = Vec::from_iter(shard.runs());
+        let numbers = self.arrays.numbers.view();
+        for members in
+            (0..self.levels.len()).map(|level| self.levels.level(level)).chain([self.levels.waiting()])
+        {
+            for run in &runs {
+                let position = |master: usize| members.partition_point(|member| member.number() < master);
+                for member in &members[position(run.masters.start)..position(run.masters.end)] {
+                    let index = member.number() - run.masters.start + run.indices.start;
+                    out.extend({ member.lanes }.to_ne_bytes());
+                    out.extend((index as u32).to_ne_bytes());
+                    ones(member.lanes)
+                        .for_each(|lane| out.extend(numbers.get(member.number(), lane).to_ne_bytes()));
+                }
+            }
+            // No member is without a lane, so this ends the list.
+            out.extend(Lanes::to_ne_bytes(0));
+        }
+    }
+
+    fn restore(&mut self, shard: Shard, saved: &mut &[u8]) -> Option<()> {
+        let ((course, started, has_totals), rest): (Header, _) = postcard::take_from_bytes(saved).ok()?;
+        *saved = rest;
+        let jobs = self.totals.len();
+        let is_of_this_pass = started.len() == jobs
+            && course.jobs.len() <= self.width
+            && course.jobs.iter().all(|&job| job < jobs);
+        is_of_this_pass.then_some(())?;
+        self.course = course;
+        self.started = started;
+        for job in ones(has_totals) {
+            let zeroed = || Arc::new(Words::zeroed(shard.context.masters(), &Workers::inline()));
+            let totals = self.totals.get_mut(job)?.get_or_insert_with(zeroed);
+            masters_of(shard)
+                .try_for_each(|master| take(saved).map(|total| totals[master].store(total, Relaxed)))?;
+        }
+        if self.course.phase == Phase::BetweenRounds {
+            return Some(());
+        }
+        masters_of(shard)
+            .try_for_each(|master| take(saved).map(|lanes| self.arrays.targets.set(master, lanes)))?;
+        let numbers = self.arrays.numbers.view();
+        let restored = self.restored.get_or_insert_default();
+        for level in 0..self.course.steps.len() + 2 {
+            while let lanes @ 1.. = take::<Lanes>(saved)? {
+                let master = shard
+                    .master_at(take::<u32>(saved)? as usize)
+                    .filter(|_| (lanes.ilog2() as usize) < self.width)?;
+                ones(lanes)
+                    .try_for_each(|lane| take(saved).map(|number| numbers.set(master, lane, number)))?;
+                let largest = ones(lanes).map(|lane| numbers.get(master, lane).to_bits()).max()?;
+                self.arrays.note_largest(largest);
+                restored.push((level as u32, Member::new(master, lanes)));
+            }
+        }
+        Some(())
+    }
+
+    /// Puts the members that the shards have given back into their levels.
+    pub fn finish_restoring(&mut self) {
+        let Some(mut restored) = self.restored.take() else { return };
+        // Each shard's members of a level are in order already, which a stable sort makes use of.
+        restored.sort_by_key(|&(level, member)| (level, member.number));
+        let members_of = |level: usize| {
+            let position = |level: usize| restored.partition_point(|&(other, _)| (other as usize) < level);
+            Vec::from_iter(restored[position(level)..position(level + 1)].iter().map(|&(_, member)| member))
+        };
+        let depth = self.course.steps.len();
+        (0..=depth).for_each(|level| self.levels.push(&members_of(level)));
+        self.levels.set_waiting(members_of(depth + 1));
+        self.levels.top().iter().for_each(|member| self.arrays.senders.set(member.number(), member.lanes));
+        self.record.restart(depth);
+    }
+}
+
+fn masters_of(shard: Shard) -> impl Iterator<Item = usize> {
+    shard.masters().flatten()
+}

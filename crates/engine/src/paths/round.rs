@@ -1,0 +1,352 @@
+//! One node's part in the rounds: starting one, and its steps forward and back.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use phantom_runtime::{Pages, Workers};
+
+use super::arrays::{Lanes, MOST_SOURCES, Masks, Member};
+use super::carry::{Arrays, Carry, Party, ROW_WEIGHT, sample, weight_of};
+use super::course::{Course, Phase, Survey};
+use super::formats::{Format, set_aside, take_back};
+use super::levels::Levels;
+use super::record::Record;
+use super::tail::Tails;
+use super::{Dependency, Searches};
+use crate::bits::{BLOCK, Bits};
+use crate::cells::Words;
+use crate::channel::WORTH_FORKING;
+use crate::engine::{Engine, Tally};
+use crate::error::Result;
+use crate::lanes::ones;
+use crate::merge::Max;
+use crate::vertex::Context;
+
+/// The side of the layout by which paths leave a vertex, and the side by which they enter it.
+pub(super) const OUT: usize = 0;
+pub(super) const IN: usize = 1;
+
+/// How many members ahead their numbers are loaded.
+const MEMBERS_AHEAD: usize = 16;
+
+pub(super) struct Rounds {
+    pub course: Course,
+    /// How many of each job's sources have been given a lane.
+    pub started: Vec<usize>,
+    /// The sums of each job that has begun and not been answered, by master.
+    pub totals: Vec<Option<Arc<Words>>>,
+    pub arrays: Arrays,
+    pub levels: Levels,
+    pub record: Record,
+    /// The tails that are being searched. A checkpoint does not hold them, so a pass that resumes begins them again.
+    pub tails: Option<Tails>,
+    /// It is halved whenever they turn out not to fit.
+    pub tails_at_once: usize,
+    /// The counts of paths of the level that the backward pass is at.
+    pub aside: Option<Pages<u32>>,
+    /// What a checkpoint has given back, until it has been put in order: each member with its level.
+    pub restored: Option<Vec<(u32, Member)>>,
+    pub width: usize,
+    pub arrivals: usize,
+}
+
+impl Rounds {
+    /// Runs one superstep, and gives the jobs whose last round it ended.
+    pub async fn superstep(
+        &mut self,
+        engine: &mut Engine,
+        searches: &[Searches],
+        equation: &(impl Fn(f64, f64) -> Dependency + Sync),
+    ) -> Result<Tally<Max<u64>>> {
+        let context = engine.context.clone();
+        let open_jobs = !engine.closed_jobs;
+        self.finish_restoring();
+        ones(engine.closed_jobs)
+            .take_while(|&job| job < searches.len())
+            .for_each(|job| self.totals[job] = None);
+        if self.course.phase == Phase::BetweenRounds {
+            self.start(&context, searches, open_jobs);
+        }
+        let open = self.course.lanes_of(open_jobs);
+        self.course.alive &= open;
+        let total = match self.course.phase {
+            Phase::Tails { lanes, must } => self.search_tails(engine, lanes & open, must, equation).await?,
+            Phase::Backward => self.step_back(engine, open, equation).await?,
+            _ => self.step_forward(engine).await?,
+        };
+        if self.course.phase == Phase::Forward && self.course.alive == 0 {
+            self.course.turn_back();
+            fill(&self.arrays.targets, &[], &context);
+        }
+        // The first level is the sources, which do not depend on themselves.
+        let is_over = self.course.phase == Phase::Backward && (self.course.steps.len() <= 1 || open == 0);
+        let mut ended = 0;
+        if is_over {
+            self.course = Course::default();
+            self.levels.clear(&self.arrays.senders, &context.workers);
+            let has_ended = |&job: &usize| self.started[job] == searches[job].sources.len();
+            ended = (0..searches.len()).filter(has_ended).fold(0, |ended, job| ended | 1 << job);
+        }
+        Ok(total.with(Max(ended)))
+    }
+
+    /// Gives the lanes to the next sources.
+    ///
+    /// The jobs that need the fewest rounds go first. A round costs about what its largest graph does, so jobs are then
+    /// taken by the size of their graph, and the lanes that must stay empty are those of the first round.
+    fn start(&mut self, context: &Context, searches: &[Searches], open_jobs: u64) {
+        let rounds_of = |job: usize| searches[job].sources.len().div_ceil(self.width);
+        let mut order = Vec::from_iter(ones(open_jobs).take_while(|&job| job < searches.len()));
+        order.sort_by_key(|&job| (rounds_of(job), searches[job].size));
+        let left = |job: usize| &searches[job].sources[self.started[job]..];
+        let all_left = order.iter().map(|&job| left(job).len()).sum::<usize>();
+        let sources = order.into_iter().flat_map(|job| left(job).iter().map(move |&address| (job, address)));
+        let lanes = Vec::from_iter(sources.take(all_left.saturating_sub(1) % self.width + 1));
+        self.course = Course::starting(lanes.iter().map(|&(job, _)| job).collect());
+        self.record.restart(0);
+        *self.arrays.has_too_many_paths.get_mut() = false;
+
+        let mut subgraphs = Vec::new();
+        for of_job in self.course.jobs.chunk_by(usize::eq) {
+            let job = of_job[0];
+            self.started[job] += of_job.len();
+            self.totals[job]
+                .get_or_insert_with(|| Arc::new(Words::zeroed(context.masters(), &context.workers)));
+            subgraphs.push((&*searches[job].vertices, self.course.lanes_of(1 << job)));
+        }
+        let Arrays { numbers, senders, targets: unseen, .. } = &self.arrays;
+        fill(unseen, &subgraphs, context);
+
+        let numbering = &context.layout.numbering;
+        let mut sources = Vec::new();
+        for (lane, &(_, address)) in lanes.iter().enumerate() {
+            let (rank, master) = numbering.locate(address);
+            if rank == numbering.rank() {
+                numbers.view().set(master, lane, 1.0);
+                unseen.set(master, unseen.get(master) & !(1 << lane));
+                senders.set(master, senders.get(master) | 1 << lane);
+                sources.push(master);
+            }
+        }
+        sources.sort_unstable();
+        sources.dedup();
+        self.levels
+            .push(&Vec::from_iter(sources.iter().map(|&master| Member::new(master, senders.get(master)))));
+    }
+
+    /// Counts the paths to the next level: σ(w) is the sum of σ(v) over the edges v → w from the frontier.
+    async fn step_forward(&mut self, engine: &mut Engine) -> Result<Tally<Survey>> {
+        let context = engine.context.clone();
+        let layout = &*context.layout;
+        let lanes = self.course.moving();
+        self.levels.select(lanes, &self.arrays.senders);
+        let frontier = self.levels.top();
+        let out = &layout.sides[OUT];
+        let mut survey = Survey {
+            whole: (ROW_WEIGHT * context.masters() + out.neighbours.len() + out.terminal_count()) as u64,
+            senders: frontier.len() as u64,
+            arrivals: self.arrivals as u64,
+            busy: self.levels.lanes(),
+            has_too_many_paths: self.arrays.has_too_many_paths.load(Relaxed).into(),
+            ..Survey::default()
+        };
+        for (position, stands_for) in sample(frontier.len()) {
+            let weight = (weight_of(out, frontier[position].number()) * stands_for) as u64;
+            survey.weight += weight;
+            ones(frontier[position].lanes).for_each(|lane| survey.lane_weights[lane] += weight);
+        }
+        // Weighing the unseen vertices would take longer than a thin level does.
+        survey.unseen = survey.whole;
+        if survey.weight * 256 >= survey.whole {
+            let unseen =
+                sample(context.masters()).filter(|&(master, _)| self.arrays.targets.get(master) & lanes != 0);
+            let weights =
+                unseen.map(|(master, stands_for)| weight_of(&layout.sides[IN], master) * stands_for);
+            survey.unseen = (weights.sum::<usize>() + context.masters() / 4) as u64;
+        }
+
+        let senders = Party {
+            masks: &self.arrays.senders,
+            members: Some(frontier),
+            side: OUT,
+            weight: survey.weight as usize,
+        };
+        let targets =
+            Party { masks: &self.arrays.targets, members: None, side: IN, weight: survey.unseen as usize };
+        let (total, arrivals) = self.carry(engine, lanes, senders, targets, survey).await?;
+        self.arrivals = arrivals;
+        let steps = self.course.steps.len();
+        self.course.advance(&{ total.value }, layout.numbering.nodes(), self.tails_at_once);
+        if self.course.steps.len() > steps {
+            self.record.end_level();
+            self.levels.retire_top(&self.arrays.senders, &context.workers);
+            self.levels.push_reached(&self.arrays, &context.workers);
+            std::mem::swap(&mut self.arrays.senders, &mut self.arrays.reached);
+        }
+        Ok(total)
+    }
+
+    /// Settles the level below the top one, from what the top one passes back.
+    async fn step_back(
+        &mut self,
+        engine: &mut Engine,
+        open: Lanes,
+        equation: &(impl Fn(f64, f64) -> Dependency + Sync),
+    ) -> Result<Tally<Survey>> {
+        let context = engine.context.clone();
+        let workers = &context.workers;
+        let depth = self.course.steps.len() - 1;
+        let lanes = self.course.steps[depth].lanes;
+        self.levels.select(lanes, &self.arrays.senders);
+        let level = self.levels.level(depth);
+        let mut aside = self.aside.take().unwrap_or_else(|| Pages::zeroed(context.masters() * self.width));
+        let parts = self.set_counts_aside(level, &mut aside, workers);
+
+        let party = |masks, members: &'_ [Member], side: usize| {
+            let weight = |(position, stands_for): (usize, usize)| {
+                weight_of(&context.layout.sides[side], members[position].number()) * stands_for
+            };
+            Party { masks, members: None, side, weight: sample(members.len()).map(weight).sum() }
+        };
+        let top = self.levels.top();
+        let senders = Party { members: Some(top), ..party(&self.arrays.senders, top, IN) };
+        let targets = Party { members: Some(level), ..party(&self.arrays.targets, level, OUT) };
+        let survey = Survey { lacks_record: (!self.record.has(depth - 1)).into(), ..Survey::default() };
+        let (total, _) = self.carry(engine, lanes & open, senders, targets, survey).await?;
+
+        workers.for_each(parts.len(), |part| self.settle(parts[part].0, parts[part].1, open, equation));
+        self.aside = Some(aside);
+        self.arrays.any_reached.clear_from(0);
+        self.levels.retire_top(&self.arrays.senders, workers);
+        self.levels.pop(lanes);
+        std::mem::swap(&mut self.arrays.senders, &mut self.arrays.targets);
+        self.course.retreat(&{ total.value });
+        Ok(total)
+    }
+
+    /// Adds up one level's numbers. Gives the barrier's tally, and on how many message slots numbers came.
+    async fn carry(
+        &self,
+        engine: &mut Engine,
+        lanes: Lanes,
+        senders: Party<'_>,
+        targets: Party<'_>,
+        survey: Survey,
+    ) -> Result<(Tally<Survey>, usize)> {
+        let tally = engine.tally(survey);
+        let Engine { context, plan, stripes, channel, .. } = engine;
+        let Context { layout, workers, .. } = &**context;
+        let is_forward = self.course.phase == Phase::Forward;
+        let record = self.record.if_open().filter(|_| is_forward);
+        let carry =
+            Carry { layout, plan, workers, stripes, arrays: &self.arrays, lanes, senders, targets, record };
+
+        let recorded =
+            self.course.steps.len().checked_sub(1).filter(|&depth| !is_forward && self.record.has(depth));
+        let mut requests = recorded.map(|depth| self.record.take_requests(depth));
+        if self.course.asks && layout.numbering.nodes() > 1 {
+            let asking = carry.ask();
+            channel.exchange::<Survey>(&asking, &[]).await?;
+            requests = Some(asking.requests.into_inner());
+        }
+        let sending =
+            carry.send(if is_forward { Format::Count } else { self.course.backward_format() }, requests);
+        match recorded {
+            Some(depth) => self.record.with_links(depth, |runs| carry.retrace(runs)),
+            None => carry.search_locally(),
+        }
+        let total = channel.exchange(&sending, &[tally]).await?;
+        Ok((total[0], sending.arrivals.into_inner()))
+    }
+
+    /// Makes a level's members the targets, and moves their counts of paths out of the way of their sums. Gives the
+    /// level in parts, each with its counts.
+    fn set_counts_aside<'a>(
+        &self,
+        level: &'a [Member],
+        mut aside: &'a mut [u32],
+        workers: &Workers,
+    ) -> Vec<(&'a [Member], &'a [u32])> {
+        let numbers = self.arrays.numbers.view();
+        let count =
+            |members: &[Member]| members.iter().map(|member| member.lanes.count_ones() as usize).sum();
+        let counts: Vec<usize> = workers.map(level.chunks(WORTH_FORKING), count);
+        let places =
+            counts.into_iter().map(|len| aside.split_off_mut(..len).expect("there is a place for each lane"));
+        workers.map(level.chunks(WORTH_FORKING).zip(places), |(members, places)| {
+            let mut next = 0;
+            for (i, member) in members.iter().enumerate() {
+                members
+                    .get(i + MEMBERS_AHEAD)
+                    .into_iter()
+                    .for_each(|later| numbers.prefetch(later.number(), later.lanes));
+                self.arrays.targets.set(member.number(), member.lanes);
+                for lane in ones(member.lanes) {
+                    places[next] = set_aside(numbers.get(member.number(), lane));
+                    next += 1;
+                }
+            }
+            (members, &*places)
+        })
+    }
+
+    /// Applies the equation to each lane of some targets, whose sums are complete.
+    fn settle(
+        &self,
+        members: &[Member],
+        counts: &[u32],
+        open: Lanes,
+        equation: &impl Fn(f64, f64) -> Dependency,
+    ) {
+        let numbers = self.arrays.numbers.view();
+        let mut totals: [&[AtomicU64]; MOST_SOURCES] = [&[]; _];
+        ones(open).for_each(|lane| totals[lane] = self.totals_of(lane));
+        let mut next = 0;
+        for (i, member) in members.iter().enumerate() {
+            members
+                .get(i + MEMBERS_AHEAD)
+                .into_iter()
+                .for_each(|later| numbers.prefetch(later.number(), later.lanes));
+            let master = member.number();
+            let reached = self.arrays.reached.get(master);
+            self.arrays.reached.set(master, 0);
+            for lane in ones(member.lanes) {
+                let sum = numbers.get(master, lane).to_bits() * u64::from(reached >> lane & 1);
+                let Dependency { own, passed_back } = equation(take_back(counts[next]), f64::from_bits(sum));
+                next += 1;
+                numbers.set(master, lane, passed_back);
+                totals[lane % MOST_SOURCES].get(master).into_iter().for_each(|total| add(total, own));
+            }
+        }
+    }
+
+    /// The sums of the job of an open lane.
+    pub fn totals_of(&self, lane: usize) -> &[AtomicU64] {
+        self.totals[self.course.jobs[lane]].as_deref().expect("a job has sums from its first round on")
+    }
+}
+
+/// Adds to a sum that no other thread is adding to.
+#[inline]
+pub(super) fn add(total: &AtomicU64, term: f64) {
+    total.store((f64::from_bits(total.load(Relaxed)) + term).to_bits(), Relaxed);
+}
+
+/// Gives each master the lanes of the sets that it is in, and no others.
+fn fill(masks: &Masks, sets: &[(&Bits, Lanes)], context: &Context) {
+    const TOGETHER: usize = 16 * BLOCK;
+    let masters = context.masters();
+    context.workers.for_each(masters.div_ceil(TOGETHER), |task| {
+        for first in (task * TOGETHER..masters.min((task + 1) * TOGETHER)).step_by(64) {
+            let mut word: [[Lanes; 16]; 4] = [[0; _]; _];
+            for &(set, lanes) in sets {
+                for (quarter, masks) in word.iter_mut().enumerate() {
+                    let bits = (set.word(first) >> (16 * quarter)) as u16;
+                    (0..16).for_each(|bit| masks[bit] |= if bits & 1 << bit != 0 { lanes } else { 0 });
+                }
+            }
+            let places = &masks.all()[first..masters.min(first + 64)];
+            places.iter().zip(word.as_flattened()).for_each(|(place, &lanes)| place.store(lanes, Relaxed));
+        }
+    });
+}
