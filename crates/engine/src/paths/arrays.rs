@@ -1,9 +1,9 @@
-//! What a vertex holds for its lanes: a bit in each of some masks, and one number.
+//! Sets of lanes: for each master as masks, and for some masters, slots or edges as lists.
 
-use std::sync::atomic::{AtomicU16, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 
 use bytemuck::{Pod, Zeroable};
-use phantom_runtime::{Workers, prefetch};
+use phantom_runtime::Workers;
 
 use crate::cells::Words;
 use crate::channel::WORTH_FORKING;
@@ -77,53 +77,5 @@ impl Masks {
     #[inline]
     pub fn set(&self, master: usize, lanes: Lanes) {
         self.all()[master].store(lanes, Relaxed);
-    }
-}
-
-/// Rows of numbers, with one for each lane. Threads may work on different lanes of a row at once.
-pub(super) struct Numbers {
-    words: Words,
-    width: usize,
-}
-
-impl Numbers {
-    pub fn new(rows: usize, width: usize, workers: &Workers) -> Self {
-        Self { words: Words::zeroed(rows * width, workers), width }
-    }
-
-    pub fn size(&self) -> usize {
-        size_of_val(&*self.words)
-    }
-
-    /// A view that a loop can hold in registers.
-    #[inline]
-    pub fn view(&self) -> View<'_> {
-        View { words: &self.words, width: self.width }
-    }
-}
-
-#[derive(Clone, Copy)]
-pub(super) struct View<'a> {
-    words: &'a [AtomicU64],
-    width: usize,
-}
-
-impl View<'_> {
-    #[inline(always)]
-    pub fn get(self, row: usize, lane: usize) -> f64 {
-        f64::from_bits(self.words[row * self.width + lane].load(Relaxed))
-    }
-
-    #[inline(always)]
-    pub fn set(self, row: usize, lane: usize, value: f64) {
-        self.words[row * self.width + lane].store(value.to_bits(), Relaxed);
-    }
-
-    /// Starts loading those cache lines of a row that hold any of some lanes.
-    #[inline(always)]
-    pub fn prefetch(self, row: usize, lanes: Lanes) {
-        let lanes = u32::from(lanes);
-        prefetch(self.words, row * self.width + lanes.trailing_zeros() as usize);
-        prefetch(self.words, row * self.width + (lanes | 1).ilog2() as usize);
     }
 }

@@ -4,27 +4,24 @@
 //! Backward, the senders are one level and the targets are the level before it. This module serves the edges within
 //! the node, and [`remote`](super::remote) those that leave it.
 
-use std::hint::select_unpredictable;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use phantom_layout::{Layout, Side};
 use phantom_runtime::{Workers, prefetch};
 
-use super::arrays::{Lanes, Link, Masks, Member, Numbers, View};
+use super::arrays::{Lanes, Link, Masks, Member};
+use super::numbers::{Numbers, View, blend, for_width, lanes_in};
 use super::record::Record;
 use super::remote::Letters;
 use super::scan::{Chunk, RowIs, Scan};
 use crate::bits::Bits;
-use crate::cells::AHEAD;
 use crate::channel::WORTH_FORKING;
-use crate::lanes::ones;
 use crate::plan::Plan;
 use crate::scatter::{Sink, Staging, Stripes};
 
-/// Counts of paths from 2^800 up are too large to go on with. The news takes a barrier to spread, and two more levels
-/// multiply a count by less than 2^128.
-const TOO_MANY_PATHS: u64 = (1023 + 800) << 52;
+/// How many updates ahead their numbers are loaded.
+const AHEAD: usize = 64;
 
 /// Finding a row costs about as much as reading this many entries.
 pub(super) const ROW_WEIGHT: usize = 4;
@@ -35,12 +32,10 @@ pub(super) struct Arrays {
     pub numbers: Numbers,
     pub senders: Masks,
     pub targets: Masks,
-    /// The lanes in which a target has received anything in this level. Its first term replaces its old number.
+    /// The lanes in which the forward pass has reached a target in this level. The first term replaces the old number.
     pub reached: Masks,
     /// The targets that have any such lane.
     pub any_reached: Bits,
-    /// Whether some count has come near the end of `f64`'s range.
-    pub has_too_many_paths: AtomicBool,
     /// How many rows, entries and links the pass has looked at.
     pub work: AtomicUsize,
     idle: Mutex<Vec<Scratch>>,
@@ -61,16 +56,8 @@ impl Arrays {
             targets: Masks::new(masters, workers),
             reached: Masks::new(masters, workers),
             any_reached: Bits::with_workers(masters, workers),
-            has_too_many_paths: AtomicBool::new(false),
             work: AtomicUsize::new(0),
             idle: Mutex::default(),
-        }
-    }
-
-    /// Notes the bits of the largest of some numbers.
-    pub fn note_largest(&self, bits: u64) {
-        if bits >= TOO_MANY_PATHS {
-            self.has_too_many_paths.store(true, Relaxed);
         }
     }
 
@@ -104,6 +91,7 @@ pub(super) struct Carry<'a> {
     pub arrays: &'a Arrays,
     /// The lanes that take part.
     pub lanes: Lanes,
+    pub is_forward: bool,
     pub senders: Party<'a>,
     pub targets: Party<'a>,
     /// Where to note the edges that it finds.
@@ -162,10 +150,15 @@ impl Carry<'_> {
     /// is doing so.
     pub fn add(&self, links: &[Link], is_reversed: bool, from: View, is_alone: bool) {
         let stripes = (!is_alone && self.workers.threads() > 1).then_some(self.stripes);
-        let mut staging = Staging::to(Sums { arrays: self.arrays, links, from, lanes: self.lanes }, stripes);
+        let sums = Sums { arrays: self.arrays, links, from, is_forward: self.is_forward };
+        let mut staging = Staging::to(sums, stripes);
         for (position, link) in links.iter().enumerate() {
-            let target = if is_reversed { link.from } else { link.to };
-            staging.add(true, target as usize, position);
+            let target = if is_reversed { link.from } else { link.to } as usize;
+            let lanes = link.lanes & self.lanes;
+            staging.add(lanes_in(0, lanes) != 0, target, 2 * position);
+            if lanes_in(1, self.lanes) != 0 {
+                staging.add(lanes_in(1, lanes) != 0, target, 2 * position + 1);
+            }
         }
     }
 }
@@ -189,46 +182,59 @@ pub(super) fn sample(len: usize) -> impl Iterator<Item = (usize, usize)> {
     std::iter::successors((len > 0).then_some(0), next).map(move |position| (position, stride(position)))
 }
 
-/// Takes updates that name a target and a link.
+/// Takes updates that name a target, and one line of a link's lanes.
 struct Sums<'a> {
     arrays: &'a Arrays,
     links: &'a [Link],
     from: View<'a>,
-    lanes: Lanes,
+    is_forward: bool,
 }
 
 impl Sink for Sums<'_> {
     #[inline]
     fn apply<Guard>(&self, updates: &[(u32, u32)], lock: impl FnOnce() -> Guard) {
-        let Self { arrays, links, from, lanes } = *self;
+        let mut lock = Some(lock);
+        let mut guard = None;
+        let mut lock = || guard = lock.take().map(|lock| lock());
+        for_width!(self.arrays.numbers.view().width, self.add(updates, &mut lock));
+    }
+}
+
+impl Sums<'_> {
+    fn add<const N: usize>(&self, updates: &[(u32, u32)], lock: &mut dyn FnMut()) {
+        let Self { arrays, links, from, is_forward } = *self;
         let numbers = arrays.numbers.view();
         let reached = arrays.reached.all();
-        let note = arrays.any_reached.inserter();
-        let ends = |&(target, position): &(u32, u32)| {
-            let link = links[position as usize];
-            ((link.from ^ link.to ^ target) as usize, target as usize, link.lanes & lanes)
+        let read = |&(target, half): &(u32, u32)| {
+            let link = links[half as usize / 2];
+            ((link.from ^ link.to ^ target) as usize, target as usize, half as usize % 2, link.lanes)
         };
-        let load = |(sender, target, lanes)| {
-            from.prefetch(sender, lanes);
-            numbers.prefetch(target, lanes);
-            prefetch(reached, target);
-        };
-        updates.iter().take(AHEAD / 2).map(ends).for_each(load);
-        let _lock = lock();
-        let mut largest = 0;
-        for (i, (sender, target, lanes)) in updates.iter().map(ends).enumerate() {
-            updates.get(i + AHEAD / 2).map(ends).into_iter().for_each(load);
-            let earlier = reached[target].load(Relaxed);
-            reached[target].store(earlier | lanes, Relaxed);
-            note(target);
-            for lane in ones(lanes) {
-                let so_far =
-                    select_unpredictable(earlier >> lane & 1 == 1, numbers.get(target, lane).to_bits(), 0);
-                let sum = f64::from_bits(so_far) + from.get(sender, lane);
-                numbers.set(target, lane, sum);
-                largest = largest.max(sum.to_bits());
+        let load = |(sender, target, line, _)| {
+            from.prefetch_line(sender, line);
+            numbers.prefetch_line(target, line);
+            if is_forward {
+                prefetch(reached, target);
             }
+        };
+        updates.iter().take(AHEAD).map(read).for_each(load);
+        lock();
+        for (i, (sender, target, line, lanes)) in updates.iter().map(read).enumerate() {
+            updates.get(i + AHEAD).map(read).into_iter().for_each(load);
+            let mut first_terms = 0;
+            if is_forward {
+                let earlier = reached[target].load(Relaxed);
+                let lanes = lanes & 0xff << (8 * line);
+                reached[target].store(earlier | lanes, Relaxed);
+                first_terms = lanes & !earlier;
+                if earlier == 0 {
+                    arrays.any_reached.insert(target);
+                }
+            }
+            let terms = from.line::<N>(sender, line).load();
+            let sums = numbers.line::<N>(target, line);
+            let old = sums.load();
+            let added = std::array::from_fn(|lane| old[lane] + terms[lane]);
+            sums.store(blend(lanes_in(line, first_terms), terms, blend(lanes_in(line, lanes), added, old)));
         }
-        arrays.note_largest(largest);
     }
 }

@@ -5,10 +5,11 @@
 //! that a search reaches lie on a shortest path, so each level first finds those, with a bit for each lane, and touches
 //! numbers only along them.
 //!
-//! - `round` takes the steps, and `course` decides which. `levels` and `arrays` are what a node keeps meanwhile, and
+//! - `round` takes the steps, and `course` decides which. `levels`, `arrays` and `numbers` are what a node keeps meanwhile, and
 //!   `persist` saves that.
 //! - `carry` is one level's sums. It finds edges with a `scan`, or in the `record` of the forward pass. Its `remote`
 //!   half sends numbers down the message `slots`, in one of the `formats`, where the error bound is proved.
+//! - `settle` applies the equation to a level whose sums are complete.
 //! - `tail` finishes a deep, thin search with far fewer barriers than it has levels.
 
 mod arrays;
@@ -16,11 +17,13 @@ mod carry;
 mod course;
 mod formats;
 mod levels;
+mod numbers;
 mod persist;
 mod record;
 mod remote;
 mod round;
 mod scan;
+mod settle;
 mod slots;
 mod tail;
 
@@ -46,6 +49,7 @@ use crate::merge::{Max, Sum};
 use crate::vertex::{PassId, Vertex};
 
 /// What the backward pass works out for one vertex and one source.
+#[derive(Clone, Copy)]
 pub struct Dependency {
     /// What it adds to the vertex's total.
     pub own: f64,
@@ -175,7 +179,7 @@ impl ShortestPaths {
 }
 
 fn lanes_for(sources: usize, width: usize) -> usize {
-    sources.min(width).clamp(1, MOST_SOURCES)
+    sources.min(width).clamp(1, MOST_SOURCES).next_power_of_two()
 }
 
 /// What each master takes for a tail, or for the counts that the backward pass sets aside.

@@ -100,8 +100,6 @@ impl Rounds {
                     .filter(|_| (lanes.ilog2() as usize) < self.width)?;
                 ones(lanes)
                     .try_for_each(|lane| take(saved).map(|number| numbers.set(master, lane, number)))?;
-                let largest = ones(lanes).map(|lane| numbers.get(master, lane).to_bits()).max()?;
-                self.arrays.note_largest(largest);
                 restored.push((level as u32, Member::new(master, lanes)));
             }
         }

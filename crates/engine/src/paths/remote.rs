@@ -15,9 +15,10 @@ use parking_lot::Mutex;
 use phantom_runtime::{Workers, varint};
 use phantom_transport::Exchange;
 
-use super::arrays::{Lanes, Link, MOST_SOURCES, Member, Numbers};
+use super::arrays::{Lanes, Link, MOST_SOURCES, Member};
 use super::carry::{Carry, Party, Scratch, split};
 use super::formats::Format;
+use super::numbers::Numbers;
 use super::scan::{Chunk, RowIs, Scan};
 use super::slots::{Stretch, slot_of};
 use crate::cells::AHEAD;

@@ -5,12 +5,13 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use phantom_runtime::{Pages, Workers};
 
-use super::arrays::{Lanes, MOST_SOURCES, Masks, Member};
+use super::arrays::{Lanes, Masks, Member};
 use super::carry::{Arrays, Carry, Party, ROW_WEIGHT, sample, weight_of};
 use super::course::{Course, Phase, Survey};
-use super::formats::{Format, set_aside, take_back};
+use super::formats::Format;
 use super::levels::Levels;
 use super::record::Record;
+use super::settle::Unsettled;
 use super::tail::Tails;
 use super::{Dependency, Searches};
 use crate::bits::{BLOCK, Bits};
@@ -26,8 +27,10 @@ use crate::vertex::Context;
 pub(super) const OUT: usize = 0;
 pub(super) const IN: usize = 1;
 
-/// How many members ahead their numbers are loaded.
-const MEMBERS_AHEAD: usize = 16;
+/// Counts of paths are looked at in one level of so many, and those from 2^700 up are too large to go on with. A lane
+/// that waits may miss a look, and each level multiplies a count by less than 2^32, so none passes 2^1000.
+const LEVELS_BETWEEN_LOOKS: usize = 4;
+const TOO_MANY_PATHS: f64 = f64::from_bits((1023 + 700) << 52);
 
 pub(super) struct Rounds {
     pub course: Course,
@@ -104,7 +107,6 @@ impl Rounds {
         let lanes = Vec::from_iter(sources.take(all_left.saturating_sub(1) % self.width + 1));
         self.course = Course::starting(lanes.iter().map(|&(job, _)| job).collect());
         self.record.restart(0);
-        *self.arrays.has_too_many_paths.get_mut() = false;
 
         let mut subgraphs = Vec::new();
         for of_job in self.course.jobs.chunk_by(usize::eq) {
@@ -147,7 +149,7 @@ impl Rounds {
             senders: frontier.len() as u64,
             arrivals: self.arrivals as u64,
             busy: self.levels.lanes(),
-            has_too_many_paths: self.arrays.has_too_many_paths.load(Relaxed).into(),
+            has_too_many_paths: self.has_too_many_paths(&context.workers).into(),
             ..Survey::default()
         };
         for (position, stands_for) in sample(frontier.len()) {
@@ -186,6 +188,20 @@ impl Rounds {
         Ok(total)
     }
 
+    /// Whether the frontier's counts have come near the end of `f64`'s range.
+    fn has_too_many_paths(&self, workers: &Workers) -> bool {
+        let depth = self.course.steps.len();
+        let numbers = self.arrays.numbers.view();
+        let is_too_large = |member: &Member| {
+            ones(member.lanes).any(|lane| numbers.get(member.number(), lane) >= TOO_MANY_PATHS)
+        };
+        depth * 32 >= 700
+            && depth.is_multiple_of(LEVELS_BETWEEN_LOOKS)
+            && workers
+                .map(self.levels.top().chunks(WORTH_FORKING), |part| part.iter().any(is_too_large))
+                .contains(&true)
+    }
+
     /// Settles the level below the top one, from what the top one passes back.
     async fn step_back(
         &mut self,
@@ -200,7 +216,7 @@ impl Rounds {
         self.levels.select(lanes, &self.arrays.senders);
         let level = self.levels.level(depth);
         let mut aside = self.aside.take().unwrap_or_else(|| Pages::zeroed(context.masters() * self.width));
-        let parts = self.set_counts_aside(level, &mut aside, workers);
+        let unsettled = Unsettled::new(level, &mut aside, &self.arrays, workers);
 
         let party = |masks, members: &'_ [Member], side: usize| {
             let weight = |(position, stands_for): (usize, usize)| {
@@ -214,9 +230,12 @@ impl Rounds {
         let survey = Survey { lacks_record: (!self.record.has(depth - 1)).into(), ..Survey::default() };
         let (total, _) = self.carry(engine, lanes & open, senders, targets, survey).await?;
 
-        workers.for_each(parts.len(), |part| self.settle(parts[part].0, parts[part].1, open, equation));
+        let jobs =
+            self.course.jobs.chunk_by(usize::eq).map(|of_job| self.course.lanes_of(1 << of_job[0]) & open);
+        let totals =
+            jobs.filter(|&lanes| lanes != 0).map(|lanes| (lanes, self.totals_of(lanes.ilog2() as usize)));
+        unsettled.settle(&Vec::from_iter(totals), equation, workers);
         self.aside = Some(aside);
-        self.arrays.any_reached.clear_from(0);
         self.levels.retire_top(&self.arrays.senders, workers);
         self.levels.pop(lanes);
         std::mem::swap(&mut self.arrays.senders, &mut self.arrays.targets);
@@ -238,8 +257,18 @@ impl Rounds {
         let Context { layout, workers, .. } = &**context;
         let is_forward = self.course.phase == Phase::Forward;
         let record = self.record.if_open().filter(|_| is_forward);
-        let carry =
-            Carry { layout, plan, workers, stripes, arrays: &self.arrays, lanes, senders, targets, record };
+        let carry = Carry {
+            layout,
+            plan,
+            workers,
+            stripes,
+            arrays: &self.arrays,
+            lanes,
+            is_forward,
+            senders,
+            targets,
+            record,
+        };
 
         let recorded =
             self.course.steps.len().checked_sub(1).filter(|&depth| !is_forward && self.record.has(depth));
@@ -259,77 +288,10 @@ impl Rounds {
         Ok((total[0], sending.arrivals.into_inner()))
     }
 
-    /// Makes a level's members the targets, and moves their counts of paths out of the way of their sums. Gives the
-    /// level in parts, each with its counts.
-    fn set_counts_aside<'a>(
-        &self,
-        level: &'a [Member],
-        mut aside: &'a mut [u32],
-        workers: &Workers,
-    ) -> Vec<(&'a [Member], &'a [u32])> {
-        let numbers = self.arrays.numbers.view();
-        let count =
-            |members: &[Member]| members.iter().map(|member| member.lanes.count_ones() as usize).sum();
-        let counts: Vec<usize> = workers.map(level.chunks(WORTH_FORKING), count);
-        let places =
-            counts.into_iter().map(|len| aside.split_off_mut(..len).expect("there is a place for each lane"));
-        workers.map(level.chunks(WORTH_FORKING).zip(places), |(members, places)| {
-            let mut next = 0;
-            for (i, member) in members.iter().enumerate() {
-                members
-                    .get(i + MEMBERS_AHEAD)
-                    .into_iter()
-                    .for_each(|later| numbers.prefetch(later.number(), later.lanes));
-                self.arrays.targets.set(member.number(), member.lanes);
-                for lane in ones(member.lanes) {
-                    places[next] = set_aside(numbers.get(member.number(), lane));
-                    next += 1;
-                }
-            }
-            (members, &*places)
-        })
-    }
-
-    /// Applies the equation to each lane of some targets, whose sums are complete.
-    fn settle(
-        &self,
-        members: &[Member],
-        counts: &[u32],
-        open: Lanes,
-        equation: &impl Fn(f64, f64) -> Dependency,
-    ) {
-        let numbers = self.arrays.numbers.view();
-        let mut totals: [&[AtomicU64]; MOST_SOURCES] = [&[]; _];
-        ones(open).for_each(|lane| totals[lane] = self.totals_of(lane));
-        let mut next = 0;
-        for (i, member) in members.iter().enumerate() {
-            members
-                .get(i + MEMBERS_AHEAD)
-                .into_iter()
-                .for_each(|later| numbers.prefetch(later.number(), later.lanes));
-            let master = member.number();
-            let reached = self.arrays.reached.get(master);
-            self.arrays.reached.set(master, 0);
-            for lane in ones(member.lanes) {
-                let sum = numbers.get(master, lane).to_bits() * u64::from(reached >> lane & 1);
-                let Dependency { own, passed_back } = equation(take_back(counts[next]), f64::from_bits(sum));
-                next += 1;
-                numbers.set(master, lane, passed_back);
-                totals[lane % MOST_SOURCES].get(master).into_iter().for_each(|total| add(total, own));
-            }
-        }
-    }
-
     /// The sums of the job of an open lane.
     pub fn totals_of(&self, lane: usize) -> &[AtomicU64] {
         self.totals[self.course.jobs[lane]].as_deref().expect("a job has sums from its first round on")
     }
-}
-
-/// Adds to a sum that no other thread is adding to.
-#[inline]
-pub(super) fn add(total: &AtomicU64, term: f64) {
-    total.store((f64::from_bits(total.load(Relaxed)) + term).to_bits(), Relaxed);
 }
 
 /// Gives each master the lanes of the sets that it is in, and no others.
