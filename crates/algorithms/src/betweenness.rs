@@ -67,11 +67,20 @@ impl SharedAlgorithm for Betweenness {
     }
 
     fn sweeps(&self, sources: usize) -> f64 {
-        2.0 + 1.3 * self.samples.map_or(sources as f64, |samples| samples as f64)
+        2.0 + 1.3 * self.count(sources) as f64
+    }
+
+    fn summed_sources(&self, sources: usize) -> Option<u64> {
+        Some(self.count(sources))
     }
 }
 
 impl Betweenness {
+    /// How many sources the whole job has at most, given how many it names.
+    fn count(&self, named: usize) -> u64 {
+        self.samples.unwrap_or(named as u64)
+    }
+
     fn sample(&self) -> Option<Sample> {
         self.samples.map(|count| Sample { count, seed: self.seed.unwrap_or(0) as u64 })
     }
@@ -79,6 +88,6 @@ impl Betweenness {
 
 /// How many sources some jobs have together.
 fn sources_of(jobs: &[Planned<Betweenness>]) -> usize {
-    let count = |it: &Planned<Betweenness>| it.job.samples.map_or(it.sources, |samples| samples as usize);
+    let count = |it: &Planned<Betweenness>| it.share.len_of(it.job.count(it.sources)) as usize;
     jobs.iter().map(count).fold(0, usize::saturating_add)
 }
