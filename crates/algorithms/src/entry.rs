@@ -56,7 +56,9 @@ fn planned<A: SharedAlgorithm>(jobs: &[&Job]) -> Vec<Planned<A>> {
     let plan = |&job: &&Job| Planned {
         job: parameters(job),
         is_filtered: job.filter.is_some(),
-        sources: planned_sources(job),
+        // However small a share of the picked sources is, it may still fill the lanes.
+        sources: planned_sources(job)
+            * if job.sources_where.is_some() { job.share.count as usize } else { 1 },
         share: job.share,
         first_alike: first_alike(jobs, job),
     };
