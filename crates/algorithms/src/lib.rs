@@ -12,7 +12,6 @@ mod bfs;
 mod cc;
 mod communities;
 mod cycles;
-mod deep;
 mod degree;
 mod edge_column;
 mod entry;
