@@ -8,7 +8,7 @@ use crate::entry::Entry;
 const STANDARD: &[Entry] = &[
     Entry::of::<crate::bfs::Bfs>("bfs"),
     Entry::of::<crate::cc::Components>("cc"),
-    Entry::of::<Alone<crate::kcore::Cores>>("kcore"),
+    Entry::of::<crate::kcore::Cores>("kcore"),
     Entry::of::<crate::pagerank::PageRank>("pagerank"),
     Entry::of::<crate::betweenness::Betweenness>("betweenness"),
     Entry::of::<Alone<crate::communities::Communities>>("communities"),

@@ -30,8 +30,8 @@ pub struct Cost {
     pub edge_bits: u64,
     /// For each end of each edge.
     pub edge_end_bytes: u64,
-    /// How many tables have a counter for each neighbour.
-    pub counter_tables: u64,
+    /// For each master with more neighbours than a byte can count.
+    pub hub_bytes: u64,
     /// For each node, whatever it holds.
     pub node_bytes: u64,
     /// How many of the bits for each master checkpoints leave out.
@@ -56,7 +56,7 @@ impl Cost {
         inbox_bits: 0,
         edge_bits: 0,
         edge_end_bytes: 0,
-        counter_tables: 0,
+        hub_bytes: 0,
         node_bytes: 0,
         unsaved_bits: 0,
     };
@@ -98,7 +98,7 @@ impl Cost {
     }
 
     fn bytes_of_tables(self, census: &Census) -> u64 {
-        2 * census.edges * self.edge_end_bytes + census.counter_bytes * self.counter_tables + self.node_bytes
+        2 * census.edges * self.edge_end_bytes + census.hubs * self.hub_bytes + self.node_bytes
     }
 
     pub(crate) fn combine(self, other: Self, both: impl Fn(u64, u64) -> u64) -> Self {
@@ -111,7 +111,7 @@ impl Cost {
             edge_bits: both(self.edge_bits, other.edge_bits),
             unsaved_bits: both(self.unsaved_bits, other.unsaved_bits),
             edge_end_bytes: both(self.edge_end_bytes, other.edge_end_bytes),
-            counter_tables: both(self.counter_tables, other.counter_tables),
+            hub_bytes: both(self.hub_bytes, other.hub_bytes),
             node_bytes: both(self.node_bytes, other.node_bytes),
         }
     }

@@ -76,6 +76,7 @@ mod meter;
 mod numbers;
 mod pass;
 mod paths;
+mod peeling;
 mod plan;
 mod post;
 mod records;
@@ -102,6 +103,7 @@ pub use lanes::{LaneMask, ones};
 pub use merge::{Max, Merge, Min, Or, Sum};
 pub use pass::{Answer, Budget, Cadence, Keeper, Pass};
 pub use paths::{Dependency, ShortestPaths, Totals};
+pub use peeling::{Peel, Peeled, Peeling, Shells, Subgraph};
 pub use phantom_format::pass::{Copies, PassReport, Step};
 pub use phantom_layout::{Address, Degree};
 pub use phantom_transport::Broken;
@@ -110,8 +112,6 @@ pub use rehearsal::rehearse;
 pub use run::{Found, JobGraph, MOST_JOBS, Program, Runner, Selection};
 pub use search::{Extent, Searched, Searches, Start};
 pub use sparse_push::{Edges, Protocol, Pushed};
-pub use state::{
-    Aggregator, Counters, Field, Items, Levels, List, Mailbox, Message, Row, Table, VertexSet, Vertices,
-};
+pub use state::{Aggregator, Field, Items, Levels, List, Mailbox, Message, Row, Table, VertexSet, Vertices};
 pub use vertex::Vertex;
 pub use walk::{Arrival, Walk};

@@ -15,8 +15,8 @@ pub struct Census {
     pub vertices: u64,
     /// Edges that leave those masters.
     pub edges: u64,
-    /// What it would take for each master to have a counter for each neighbour, [wide enough](count_width) for them all.
-    pub counter_bytes: u64,
+    /// Those of the masters that are [hubs](Self::is_hub).
+    pub hubs: u64,
     /// Copies of remote vertices.
     pub mirrors: u64,
     /// Those of the mirrors that copy an edge's source; the rest merge updates for its destination.
@@ -31,19 +31,19 @@ pub struct Census {
     pub mirror_bytes: u64,
 }
 
-/// The whole bytes that a count up to `most` takes.
-#[inline]
-pub fn count_width(most: u32) -> usize {
-    (most | 1).ilog2() as usize / 8 + 1
-}
-
 impl Census {
+    /// Whether a vertex with so many neighbours is counted as a hub: whether they are more than a byte can count.
+    #[inline]
+    pub fn is_hub(degree: u32) -> bool {
+        degree > u8::MAX.into()
+    }
+
     /// Combines two censuses, count by count.
     pub fn combine(self, other: Self, both: impl Fn(u64, u64) -> u64) -> Self {
         Self {
             vertices: both(self.vertices, other.vertices),
             edges: both(self.edges, other.edges),
-            counter_bytes: both(self.counter_bytes, other.counter_bytes),
+            hubs: both(self.hubs, other.hubs),
             mirrors: both(self.mirrors, other.mirrors),
             read_copies: both(self.read_copies, other.read_copies),
             phantoms: both(self.phantoms, other.phantoms),
@@ -75,11 +75,11 @@ impl Layout {
                     side.members.offsets_size() + (terminal_bytes as f64 * mirrored_share) as usize;
             }
         }
-        let counters = |degree: u32| u64::from(degree) * count_width(degree) as u64;
+        let degrees = self.degrees.undirected_in(0..self.numbering.masters());
         Census {
             vertices: vertices as u64,
             edges: self.degrees.edges(),
-            counter_bytes: self.degrees.undirected_in(0..self.numbering.masters()).map(counters).sum(),
+            hubs: degrees.filter(|&degree| Census::is_hub(degree)).count() as u64,
             mirrors: (self.proxies() - self.numbering.masters()) as u64,
             read_copies: self.sides[1].members.rows() as u64,
             phantoms: self.sides[0].peers.iter().map(|slots| slots.phantoms.len() as u64).sum(),
@@ -177,7 +177,7 @@ pub fn estimate(vertices: u64, edges: u64, nodes: usize, mode: Mirroring) -> Est
     let census = Census {
         vertices: masters as u64,
         edges: held as u64,
-        counter_bytes: 2 * 2 * held as u64,
+        hubs: masters.min(2.0 * held / 256.0) as u64,
         mirrors: mirrors as u64,
         read_copies: if mode == Mirroring::Partial { (mirrors / 2.0) as u64 } else { 0 },
         phantoms: phantoms as u64,

@@ -47,7 +47,7 @@ mod tables;
 mod terminals;
 
 pub use builder::Builder;
-pub use census::{Census, Estimate, count_width, estimate, estimate_stored};
+pub use census::{Census, Estimate, estimate, estimate_stored};
 pub use degrees::{Degree, Degrees};
 pub use entry::Entry;
 pub use layout::Layout;

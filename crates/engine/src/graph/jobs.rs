@@ -61,6 +61,12 @@ impl Graph {
         self.budget.width.max(1)
     }
 
+    /// How many nodes run the pass. It may be different when the pass resumes, so it may only steer what a
+    /// [`Loop`](crate::Loop) carries.
+    pub fn nodes(&self) -> usize {
+        self.engine.context.layout.numbering.nodes()
+    }
+
     /// The bytes that the program may take on each node beyond what it declared. It is the same on every node, but may
     /// be different when the pass resumes, so it must not change what a checkpoint holds.
     pub fn spare_bytes(&self) -> u64 {

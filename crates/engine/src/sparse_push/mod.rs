@@ -19,6 +19,7 @@ use self::local::deliver_locally;
 pub use self::protocol::{Edges, Protocol, Pushed};
 use self::receivers::Receivers;
 use self::senders::{Sender, WEIGHT, least_urgency_to_send, tasks};
+pub(crate) use self::sort::sort;
 use self::traffic::PushTraffic;
 use crate::bits::Bits;
 use crate::confinement::Subgraph;

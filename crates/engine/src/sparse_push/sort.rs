@@ -13,17 +13,22 @@ const DIGIT_BITS: u32 = 11;
 /// Below this many, clearing the counts costs more than comparing.
 const FEW: usize = 200;
 
-/// Sorts notes whose `to` is below `limit`, and keeps the order of those for one slot.
-pub(super) fn sort<'a>(mut notes: &'a mut [Note], mut spare: &'a mut [Note], limit: usize) -> &'a [Note] {
+/// Sorts notes whose `slot` is below `limit`, and keeps the order of those for one slot.
+pub(crate) fn sort<'a, T: Copy>(
+    mut notes: &'a mut [T],
+    mut spare: &'a mut [T],
+    limit: usize,
+    slot: impl Fn(&T) -> u32,
+) -> &'a [T] {
     if notes.len() < FEW {
-        notes.sort_by_key(|note| note.to);
+        notes.sort_by_key(slot);
         return notes;
     }
     let bits = usize::BITS - limit.leading_zeros();
     let width = bits.div_ceil(bits.div_ceil(DIGIT_BITS));
     spare = &mut spare[..notes.len()];
     for shift in (0..bits).step_by(width as usize) {
-        let digit = |note: &Note| (note.to >> shift & ((1 << width) - 1)) as usize % (1 << DIGIT_BITS);
+        let digit = |note: &T| (slot(note) >> shift & ((1 << width) - 1)) as usize % (1 << DIGIT_BITS);
         let mut places = [0u32; 1 << DIGIT_BITS];
         notes.iter().for_each(|note| places[digit(note)] += 1);
         places[..1 << width].iter_mut().fold(0, |before, count| before + std::mem::replace(count, before));
@@ -53,7 +58,7 @@ mod tests {
             let pairs = |notes: &[Note]| notes.iter().map(|note| (note.to, note.message)).collect::<Vec<_>>();
             let mut expected = pairs(&notes);
             expected.sort();
-            prop_assert_eq!(pairs(sort(&mut notes, &mut [Note::default(); 1000], limit as usize)), expected);
+            prop_assert_eq!(pairs(sort(&mut notes, &mut [Note::default(); 1000], limit as usize, |note| note.to)), expected);
         }
     }
 }

@@ -121,8 +121,8 @@ impl<P: Protocol> PushTraffic<'_, P> {
         let (mirrors, terminals) = notes[..in_all].split_at_mut(for_mirrors);
         let (spare_for_mirrors, spare_for_terminals) = spare.split_at_mut(for_mirrors);
         [
-            sort(mirrors, spare_for_mirrors, side.members.rows()),
-            sort(terminals, spare_for_terminals, side.terminal_count()),
+            sort(mirrors, spare_for_mirrors, side.members.rows(), |note| note.to),
+            sort(terminals, spare_for_terminals, side.terminal_count(), |note| note.to),
         ]
     }
 }

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytemuck::{Pod, Zeroable};
-use phantom_layout::count_width;
 use phantom_runtime::prefetch;
 
 use crate::bits::Bits;
@@ -20,7 +19,7 @@ use crate::shard::Shard;
 use crate::sweep::Run;
 use crate::vertex::{Context, PassId, Vertex};
 
-/// For each vertex, a value `T` and a [`Row`] of [`Counters`] or a [`List`]. All are zero at first.
+/// For each vertex, a value `T` and a [`Row`] of a [`List`]. All are zero at first.
 pub struct Table<T, I>(pub(crate) Arc<Rows<T, I>>);
 
 /// What the rows of a table hold.
@@ -28,12 +27,7 @@ pub trait Items: Sized + Send + Sync + 'static + sealed::Layout {}
 
 /// No rows at all, for a [sparse push](crate::Graph::sparse_push) that needs only the values.
 impl Items for () {}
-impl Items for Counters {}
 impl<T: Pod + Send + Sync> Items for List<T> {}
-
-/// Up to one counter for each neighbour. Counters wrap, and are only wide enough to count to their own number, so
-/// most take one byte.
-pub enum Counters {}
 
 /// Up to one `T` for each edge, in or out.
 pub struct List<T>(PhantomData<T>);
@@ -62,19 +56,6 @@ mod sealed {
 
         fn cost() -> Cost {
             Cost::default()
-        }
-    }
-
-    impl Layout for Counters {
-        const PER_NEIGHBOUR: u32 = 1;
-
-        #[inline]
-        fn width(len: u32) -> usize {
-            count_width(len)
-        }
-
-        fn cost() -> Cost {
-            Cost { counter_tables: 1, ..Cost::default() }
         }
     }
 
@@ -158,27 +139,6 @@ impl<I: Items> Row<'_, I> {
 #[derive(Clone, Copy)]
 #[repr(C, packed)]
 struct Unaligned<T>(T);
-
-impl Row<'_, Counters> {
-    /// One counter.
-    #[inline]
-    pub fn get(&self, column: u32) -> u32 {
-        u32::from_le(self.cell(column).get().0) & self.mask()
-    }
-
-    /// Adds to one counter.
-    #[inline]
-    pub fn add(&self, column: u32, amount: i32) {
-        let word = u32::from_le(self.cell(column).get().0);
-        let sum = word & !self.mask() | word.wrapping_add_signed(amount) & self.mask();
-        self.cell(column).set(Unaligned(sum.to_le()));
-    }
-
-    #[inline]
-    fn mask(&self) -> u32 {
-        u32::MAX >> (32 - 8 * count_width(self.len))
-    }
-}
 
 impl<T: Pod + Send + Sync> Row<'_, List<T>> {
     /// One item.
@@ -417,19 +377,6 @@ mod tests {
     fn rows_of_any_size_can_be_found_with_32_bits() {
         for bytes in [0, 1 << 35, (1 << 35) + 1, 1 << 36, 5 << 40] {
             assert!(bytes / unit_for(bytes) <= 1 << 31);
-        }
-    }
-
-    #[test]
-    fn a_counter_of_any_width_may_dip_below_zero_without_harm_to_the_next() {
-        for len in [3, 255, 256, 70_000] {
-            let bytes = vec![Cell::new(0); row_bytes::<Counters>(len)];
-            let row = Row::<Counters> { bytes: &bytes, len, items: PhantomData };
-            row.add(len - 2, -1);
-            row.add(len - 1, len as i32);
-            assert_eq!(row.get(len - 1), len);
-            row.add(len - 2, 3);
-            assert_eq!([3, 2, 1].map(|back| row.get(len - back)), [0, 2, len]);
         }
     }
 }

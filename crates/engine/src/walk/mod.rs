@@ -27,6 +27,7 @@ use phantom_runtime::prefetch;
 use self::amounts::{Amounts, Half};
 use self::code::{Code, Double, Format, MOST_NARROW_STEPS, Narrow, for_format};
 use self::kernel::{Kernel, Settling, WORTH_COPYING};
+pub(crate) use self::slots::SlotRun;
 use crate::cells::{AHEAD, Cells};
 use crate::error::Result;
 use crate::footprint::{Cost, Needs, slots_remember};

@@ -17,9 +17,9 @@ use crate::merge::Or;
 
 /// Consecutive message slots of one kind, from this node to a peer.
 #[derive(Clone)]
-pub(super) struct SlotRun {
+pub(crate) struct SlotRun {
     /// The side that they leave by.
-    side: usize,
+    pub side: usize,
     pub peer: usize,
     /// Whether they start at mirrors, end at mirrors or are phantoms: 0, 1 or 2.
     kind: usize,
@@ -40,6 +40,10 @@ impl SlotRun {
 
     pub fn starts_at_mirrors(&self) -> bool {
         self.kind == 0
+    }
+
+    pub fn ends_at_mirrors(&self) -> bool {
+        self.kind == 1
     }
 
     /// Some of its slots.
@@ -84,7 +88,7 @@ fn marks(layout: &Layout, side: usize, peer: usize, kind: usize) -> Range<usize>
 
 impl Engine {
     /// Is given the lanes of each master, the first of `lanes` by mark, and fills in those of each message slot.
-    pub(super) async fn find_lanes_of_slots(
+    pub(crate) async fn find_lanes_of_slots(
         &mut self,
         lanes: &[AtomicU16],
         width: usize,

@@ -1,0 +1,276 @@
+//! Counting each vertex's neighbours in sixteen subgraphs with one reading of its rows.
+//!
+//! Each master and message slot gets a mask of the lanes that it is in. A row is counted by spreading each entry's mask
+//! to a byte for each lane, and adding those as words. A mirror's members are counted on their own node.
+
+use std::convert::identity;
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use phantom_format::groups::GROUP;
+use phantom_layout::{Entry, Layout, Lists};
+use phantom_transport::{Broken, Exchange};
+
+use super::Subgraph;
+use super::counts::{Hubs, flags_to_bits, spread};
+use super::lane::Lane;
+use crate::bits::{BLOCK, ones};
+use crate::cells::Cells;
+use crate::channel::Traffic;
+use crate::direction::Direction;
+use crate::engine::Engine;
+use crate::merge::Or;
+use crate::vertex::Context;
+use crate::walk::SlotRun;
+use crate::wire::Batch;
+
+/// The subgraphs that are counted together.
+pub(super) const TOGETHER: usize = 16;
+
+/// A byte for each of them.
+type Bytes = u128;
+
+/// The rows that a thread counts at a time. They are few because hubs come together.
+const ROWS: usize = 512;
+
+/// The entries whose masks are fetched together.
+const CHUNK: usize = 2048;
+
+/// Fills a lane with all vertices, whose degrees the layout knows.
+pub(super) fn fill_with_all(context: &Context, lane: &Lane) {
+    let masters = context.masters();
+    context.workers.for_each(masters.div_ceil(BLOCK), |block| {
+        let block = block * BLOCK..masters.min((block + 1) * BLOCK);
+        context
+            .vertices
+            .words(block.clone())
+            .for_each(|(first, bits)| lane.remaining().insert_word(first, bits));
+        let degrees = context.layout.degrees.undirected_in(block.clone());
+        block.zip(degrees).for_each(|(master, degree)| lane.degrees.set(master, degree));
+    });
+    lane.open_all_slots(&context.layout);
+}
+
+/// Fills each of some lanes with a subgraph and its degrees.
+pub(super) async fn fill(
+    engine: &mut Engine,
+    hubs: &Hubs,
+    lanes: &[(&Lane, &Subgraph)],
+) -> Result<(), Broken> {
+    let context = engine.context.clone();
+    let layout = &*context.layout;
+    let masters = context.masters();
+    let masks = Cells::<u16>::pooled(layout.marks(), layout.marks(), &context.workers, &context.pool);
+    // SAFETY: an atomic number is laid out as a cell of one, and this is the only view of the array.
+    let masks = unsafe { &*(std::ptr::from_ref(masks.share()) as *const [AtomicU16]) };
+    context.workers.for_each(masters.div_ceil(BLOCK), |block| {
+        for first in (block * BLOCK..masters.min((block + 1) * BLOCK)).step_by(64) {
+            choose_vertices(layout, lanes, first, masks);
+        }
+    });
+    let lanes: Vec<&Lane> = lanes.iter().map(|&(lane, _)| lane).collect();
+    engine.find_lanes_of_slots(masks, lanes.len()).await?;
+    open_slots(&context, &lanes, masks);
+
+    // A slot that ends at a peer's mirror stands for any number of neighbours, which that peer counts.
+    let runs = [0, 1].into_iter().flat_map(|side| SlotRun::all(layout, side));
+    let runs: Vec<SlotRun> = runs.flat_map(|run| run.split(4 * ROWS)).collect();
+    context.workers.map(runs.iter().filter(|run| run.ends_at_mirrors()), |run| {
+        masks[run.marks.clone()].iter().for_each(|mask| mask.store(0, Relaxed));
+    });
+    let counting = Counting {
+        layout,
+        hubs,
+        masks,
+        mirrors: runs.into_iter().filter(SlotRun::starts_at_mirrors).collect(),
+        locks: lanes.iter().map(|_| Mutex::new(())).collect(),
+        lanes,
+    };
+    context.workers.for_each(masters.div_ceil(ROWS), |block| counting.count_masters(block * ROWS));
+    engine.channel.exchange::<Or<u8>>(&counting, &[]).await?;
+    Ok(())
+}
+
+/// Puts those of 64 masters in each lane that are in its subgraph, and makes their masks.
+fn choose_vertices(layout: &Layout, lanes: &[(&Lane, &Subgraph)], first: usize, masks: &[AtomicU16]) {
+    let mut degrees = [0; 64];
+    degrees.iter_mut().zip(layout.degrees.undirected_in(first..first + 64)).for_each(|(to, from)| *to = from);
+    let mut of_word = [0u16; 64];
+    for (position, (lane, subgraph)) in lanes.iter().enumerate() {
+        let has_enough = flags_to_bits(degrees.map(|degree| u8::from(degree >= subgraph.least_k)));
+        let members = subgraph.vertices.bits.word(first) & has_enough;
+        lane.remaining().insert_word(first, members);
+        let flags: [u8; 64] = bytemuck::cast(members.to_le_bytes().map(spread));
+        of_word.iter_mut().zip(flags).for_each(|(mask, flag)| *mask |= u16::from(flag) << position);
+    }
+    masks[first..].iter().zip(of_word).for_each(|(mask, lanes)| mask.store(lanes, Relaxed));
+}
+
+/// Opens each message slot in the lanes of its mask.
+fn open_slots(context: &Context, lanes: &[&Lane], masks: &[AtomicU16]) {
+    for (set, (first_mark, numbers)) in Lane::slot_ranges(&context.layout).into_iter().enumerate() {
+        context.workers.for_each(numbers.len().div_ceil(BLOCK), |block| {
+            for first in numbers.clone().skip(block * BLOCK).take(BLOCK).step_by(64) {
+                let masks = &masks[first_mark + first..first_mark + numbers.end];
+                let masks: [u16; 64] =
+                    std::array::from_fn(|i| masks.get(i).map_or(0, |mask| mask.load(Relaxed)));
+                for (position, lane) in lanes.iter().enumerate() {
+                    let open = flags_to_bits(masks.map(|mask| (mask >> position) as u8 & 1));
+                    lane.open[set].merge_word(first / 64, open);
+                }
+            }
+        });
+    }
+}
+
+/// The counting of masters' rows, and the traffic that adds what peers' mirrors have counted.
+struct Counting<'a> {
+    layout: &'a Layout,
+    hubs: &'a Hubs,
+    /// By mark.
+    masks: &'a [AtomicU16],
+    mirrors: Vec<SlotRun>,
+    lanes: Vec<&'a Lane>,
+    /// A thread adds to a lane's degrees only while it holds that lane's lock.
+    locks: Vec<Mutex<()>>,
+}
+
+impl Counting<'_> {
+    /// Sets the degrees of some masters to the neighbours that their own rows tell of.
+    fn count_masters(&self, first: usize) {
+        let masters = first..self.layout.numbering.masters().min(first + ROWS);
+        let rows: Vec<usize> =
+            masters.clone().filter(|&master| self.masks[master].load(Relaxed) != 0).collect();
+        let mut totals: [Bytes; ROWS] = [0; ROWS];
+        let mut of_hubs: Vec<(usize, [u32; TOGETHER])> = Vec::new();
+        let mut add = |master: usize, counts: Bytes| {
+            if !self.hubs.contains(master) {
+                return totals[master - first] += counts;
+            }
+            if of_hubs.last().is_none_or(|&(hub, _)| hub != master) {
+                of_hubs.push((master, [0; TOGETHER]));
+            }
+            let (_, totals) = of_hubs.last_mut().expect("the hub has been listed");
+            totals.iter_mut().zip(counts.to_le_bytes()).for_each(|(total, count)| *total += u32::from(count));
+        };
+        for flow in Direction::Both.flows() {
+            let side = &self.layout.sides[1 - flow.side];
+            let of_terminals = &self.masks[self.layout.first_terminal_marks()[1 - flow.side]..];
+            count_rows(&side.neighbours, &rows, self.masks, flow.skip_mutual, &mut add);
+            count_rows(&side.terminals_of, &rows, of_terminals, flow.skip_mutual, &mut add);
+        }
+        let totals: &[[u8; TOGETHER]] = bytemuck::cast_slice(&totals);
+        for (position, lane) in self.lanes.iter().enumerate() {
+            let degrees = lane.degrees.low()[masters.clone()].iter();
+            degrees.zip(totals).for_each(|(degree, total)| degree.store(total[position % TOGETHER], Relaxed));
+            of_hubs.iter().for_each(|&(hub, totals)| lane.degrees.add(hub, totals[position]));
+        }
+    }
+}
+
+impl Traffic for Counting<'_> {
+    type Scratch = Batch<Bytes>;
+
+    fn tasks(&self) -> usize {
+        self.mirrors.len()
+    }
+
+    fn heavy(&self) -> bool {
+        self.mirrors.len() > 1
+    }
+
+    fn produce(&self, task: usize, batch: &mut Self::Scratch, exchange: &Exchange) {
+        let run = &self.mirrors[task];
+        let side = &self.layout.sides[run.side];
+        let first = side.mirror_proxies().start;
+        let mask = |mirror: usize| self.masks[first + mirror].load(Relaxed);
+        let rows: Vec<usize> =
+            run.marks.clone().map(|mark| mark - first).filter(|&row| mask(row) != 0).collect();
+        let skip_mutual = Direction::Both.flows()[run.side].skip_mutual;
+        batch.clear(run.side);
+        count_rows(&side.members, &rows, self.masks, skip_mutual, &mut |mirror, counts| {
+            let slot = mirror - side.peers[run.peer].mirrors.start;
+            batch.add(slot, counts & (bytes_of(mask(mirror)) * 0xff), run.peer, exchange);
+        });
+        batch.send(run.peer, exchange);
+    }
+
+    fn consume(&self, from: usize, bytes: &[u8], batch: &mut Self::Scratch, _: bool) {
+        batch.decode(bytes);
+        let side = &self.layout.sides[1 - batch.tag];
+        let master_of =
+            |&slot: &u32| side.terminals.get(side.peers[from].mirrored.start + slot as usize).number();
+        let masters: Vec<usize> = batch.slots.iter().map(master_of).collect();
+        let counts: &[[u8; TOGETHER]] = bytemuck::cast_slice(&batch.values);
+        let mut waiting = (1u64 << self.lanes.len()) - 1;
+        while waiting != 0 {
+            let free =
+                ones(0, waiting).find_map(|position| Some((position, self.locks[position].try_lock()?)));
+            let first = waiting.trailing_zeros() as usize;
+            let (position, _lock) = free.unwrap_or_else(|| (first, self.locks[first].lock()));
+            waiting &= !(1 << position);
+            let degrees = &*self.lanes[position].degrees;
+            let low = degrees.low();
+            for (&master, counts) in masters.iter().zip(counts) {
+                let count = counts[position % TOGETHER];
+                match low[master].load(Relaxed).checked_add(count) {
+                    Some(sum) => low[master].store(sum, Relaxed),
+                    None => degrees.add(master, count.into()),
+                }
+            }
+        }
+    }
+}
+
+/// A byte for each lane, which is 1 if the mask has that lane.
+#[inline(always)]
+fn bytes_of(mask: u16) -> Bytes {
+    bytemuck::cast(mask.to_le_bytes().map(spread))
+}
+
+/// Counts the entries of some rows that are in each lane. A row comes to `visit` in parts of at most 255 entries.
+fn count_rows(
+    lists: &Lists,
+    rows: &[usize],
+    masks: &[AtomicU16],
+    skip_mutual: bool,
+    visit: &mut impl FnMut(usize, Bytes),
+) {
+    const PART: usize = u8::MAX as usize;
+    if lists.len() == 0 {
+        return;
+    }
+    let mut count = |entries: &[Entry], parts: &mut Vec<(usize, usize)>| {
+        // The masks are fetched in a loop of their own, in which the processor overlaps the waits for memory.
+        let mut fetched = [0; CHUNK + PART];
+        for (mask, entry) in fetched.iter_mut().zip(entries) {
+            *mask = masks[entry.number()].load(Relaxed) * u16::from(!(skip_mutual & entry.mutual()));
+        }
+        let mut start = 0;
+        for (row, end) in parts.drain(..) {
+            let total = fetched[start..end].iter().fold([0u64; 2], |[low, high], mask| {
+                [low + spread(*mask as u8), high + spread((*mask >> 8) as u8)]
+            });
+            visit(row, bytemuck::cast(total));
+            start = end;
+        }
+    };
+    let mut entries = [Entry::default(); CHUNK + PART + GROUP];
+    let mut len = 0;
+    let mut parts = Vec::with_capacity(ROWS);
+    lists.for_rows(
+        rows,
+        |&row| row,
+        identity,
+        |i, mut row| {
+            while !row.is_empty() {
+                len += row.unpack(&mut entries[len..len + PART + GROUP]);
+                parts.push((rows[i], len));
+                if len >= CHUNK {
+                    count(&entries[..std::mem::take(&mut len)], &mut parts);
+                }
+            }
+        },
+    );
+    count(&entries[..len], &mut parts);
+}

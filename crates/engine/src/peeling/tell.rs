@@ -1,0 +1,226 @@
+//! Telling the neighbours of removed vertices: lowering the degrees of masters, and making notes for message slots.
+
+use std::convert::identity;
+use std::sync::atomic::Ordering::Relaxed;
+
+use phantom_layout::{Entries, Entry, Layout, Lists};
+use phantom_runtime::prefetch;
+
+use super::lane::{Lane, ROW_WORK};
+use crate::bits::Bits;
+use crate::direction::Direction;
+use crate::edge_map::sieve::{GROUP, group};
+use crate::scatter::{Sink, Staging};
+
+/// The entries that are sifted together.
+const CHUNK: usize = 1024;
+
+/// The message slots down which a removal must be told, once for each removal, by their numbers in a lane's
+/// [open](Lane::open) sets.
+pub(super) type Notes = [Vec<u32>; 3];
+
+/// One thread's way of telling, in one lane. All that it was given has arrived by the time it is dropped.
+pub(super) struct Teller<'a> {
+    lane: &'a Lane,
+    layout: &'a Layout,
+    /// Absent if no other thread is at work on the lane.
+    staging: Option<Staging<'a, Degrees<'a>>>,
+    notes: Notes,
+    entries: [Entry; CHUNK + GROUP],
+}
+
+impl<'a> Teller<'a> {
+    pub fn new(lane: &'a Lane, layout: &'a Layout, is_shared: bool) -> Self {
+        Self {
+            lane,
+            layout,
+            staging: is_shared.then(|| Staging::to(Degrees(lane), Some(&lane.stripes))),
+            notes: lane.notes.lock().pop().unwrap_or_default(),
+            entries: [Entry::default(); _],
+        }
+    }
+
+    /// Tells all neighbours of some masters. Says how much work that was, and how many notes it has made.
+    pub fn tell_neighbours(&mut self, masters: &[u32]) -> (usize, usize) {
+        let Self { lane, layout, staging, notes, entries } = self;
+        let count = |notes: &Notes| notes.iter().map(Vec::len).sum::<usize>();
+        let earlier_notes = count(notes);
+        let first_mirror = layout.numbering.masters();
+        let mut work = masters.len() * ROW_WORK;
+        for flow in Direction::Both.flows() {
+            let side = &layout.sides[flow.side];
+            let rows =
+                Rows { rows: masters, row: |&master: &u32| master as usize, skip_mutual: flow.skip_mutual };
+            work += rows.sift(&side.neighbours, lane.remaining(), entries, |mut kept| {
+                if side.members.rows() > 0 {
+                    kept = set_mirrors_aside(kept, first_mirror, &mut notes[0]);
+                }
+                lower(lane, staging, kept, |master| (master.number(), 1));
+            });
+            work += rows.sift(&side.terminals_of, &lane.open[1 + flow.side], entries, |kept| {
+                notes[1 + flow.side].extend(kept.iter().map(|terminal| terminal.number() as u32));
+            });
+        }
+        (work, count(notes) - earlier_notes)
+    }
+
+    /// Tells the members of some of a side's mirrors.
+    pub fn tell_members(&mut self, side: usize, mirrors: &[u32], skip_mutual: bool) {
+        let Self { lane, layout, staging, entries, .. } = self;
+        let side = &layout.sides[side];
+        let first = side.mirror_proxies().start;
+        let rows = Rows { rows: mirrors, row: |&mirror: &u32| mirror as usize - first, skip_mutual };
+        rows.sift(&side.members, lane.remaining(), entries, |kept| {
+            lower(lane, staging, kept, |master| (master.number(), 1));
+        });
+    }
+
+    /// Tells each of some masters that it has lost so many neighbours.
+    pub fn tell_masters(&mut self, losses: &[(u32, u32)]) {
+        for losses in losses.chunks(CHUNK) {
+            lower(self.lane, &mut self.staging, losses, |&(master, lost)| (master as usize, lost));
+        }
+    }
+}
+
+impl Drop for Teller<'_> {
+    fn drop(&mut self) {
+        if self.notes.iter().any(|notes| !notes.is_empty()) {
+            self.lane.notes.lock().push(std::mem::take(&mut self.notes));
+        }
+    }
+}
+
+/// Some scattered rows.
+struct Rows<'a, F> {
+    rows: &'a [u32],
+    row: F,
+    skip_mutual: bool,
+}
+
+impl<F: Fn(&u32) -> usize> Rows<'_, F> {
+    /// Calls `visit` with those of their entries that are in a set, many at a time. Says how many entries it has read.
+    #[inline]
+    fn sift(
+        &self,
+        lists: &Lists,
+        set: &Bits,
+        entries: &mut [Entry; CHUNK + GROUP],
+        mut visit: impl FnMut(&mut [Entry]),
+    ) -> usize {
+        if lists.len() == 0 {
+            return 0;
+        }
+        let mut read = 0;
+        let mut flush = |entries: &mut [Entry; CHUNK + GROUP], len: usize| {
+            read += len;
+            let kept = keep_members(entries, len, set, self.skip_mutual);
+            visit(&mut entries[..kept]);
+        };
+        let mut len = 0;
+        lists.for_rows(self.rows, &self.row, identity, |_, mut row: Entries| {
+            while !row.is_empty() {
+                len += row.unpack(&mut entries[len..]);
+                if len == CHUNK {
+                    flush(entries, std::mem::take(&mut len));
+                }
+            }
+        });
+        flush(entries, len);
+        read
+    }
+}
+
+/// Moves to the front those of the first `len` entries that are in a set, and says how many they are.
+#[inline(never)]
+fn keep_members(entries: &mut [Entry; CHUNK + GROUP], len: usize, set: &Bits, skip_mutual: bool) -> usize {
+    // All the tests come first: a read cannot start until the places of earlier writes are known.
+    let mut verdicts = [0; CHUNK / GROUP + 1];
+    let test = group::test(set, skip_mutual);
+    let groups = len.div_ceil(GROUP);
+    entries.as_chunks().0[..groups].iter().zip(&mut verdicts).for_each(|(group, kept)| *kept = test(group));
+    verdicts[len / GROUP] &= (1 << (len % GROUP)) - 1;
+    let mut kept = 0;
+    for (i, &verdict) in verdicts[..groups].iter().enumerate() {
+        let group = group::keep(entries.as_chunks().0[i], verdict);
+        entries[kept..][..GROUP].copy_from_slice(&group);
+        kept += verdict.count_ones() as usize;
+    }
+    kept
+}
+
+/// Moves the mirrors among some entries to a list of notes, and gives the masters.
+#[inline]
+fn set_mirrors_aside<'a>(
+    entries: &'a mut [Entry],
+    first_mirror: usize,
+    notes: &mut Vec<u32>,
+) -> &'a mut [Entry] {
+    let earlier = notes.len();
+    notes.resize(earlier + entries.len(), 0);
+    let room = &mut notes[earlier..];
+    let mut masters = 0;
+    for i in 0..entries.len() {
+        // It is written to both lists and kept in one, which saves a branch that cannot be predicted.
+        let entry = entries[i];
+        entries[masters] = entry;
+        room[i - masters] = entry.number() as u32;
+        masters += usize::from(entry.number() < first_mirror);
+    }
+    notes.truncate(earlier + entries.len() - masters);
+    &mut entries[..masters]
+}
+
+/// Lowers the degrees of at most a chunk of masters, at once if no other thread may be doing the same.
+#[inline]
+fn lower<T>(
+    lane: &Lane,
+    staging: &mut Option<Staging<Degrees>>,
+    items: &[T],
+    loss: impl Fn(&T) -> (usize, u32),
+) {
+    match staging {
+        Some(staging) => {
+            items.iter().map(loss).for_each(|(master, lost)| staging.add(true, master, lost as usize))
+        }
+        None => Degrees(lane).lower(items, loss, || ()),
+    }
+}
+
+/// The degrees of a lane, as losses of neighbours change them.
+struct Degrees<'a>(&'a Lane);
+
+impl Degrees<'_> {
+    #[inline(never)]
+    fn lower<T, Guard>(&self, items: &[T], loss: impl Fn(&T) -> (usize, u32), lock: impl FnOnce() -> Guard) {
+        const TOGETHER: usize = 256;
+        let degrees = &*self.0.degrees;
+        let low = degrees.low();
+        let k = self.0.k as u8;
+        items.iter().for_each(|item| prefetch(low, loss(item).0));
+        let _lock = lock();
+        for items in items.chunks(TOGETHER) {
+            let mut suspects = [0; TOGETHER];
+            let mut count = 0;
+            for (master, lost) in items.iter().map(&loss) {
+                let old = low[master].load(Relaxed);
+                match u32::from(old).checked_sub(lost) {
+                    Some(new) => low[master].store(new as u8, Relaxed),
+                    None => degrees.add(master, lost.wrapping_neg()),
+                }
+                // Only the lowest byte is compared, so a hub is suspected once in every 256 losses.
+                suspects[count % TOGETHER] = master as u32;
+                count += usize::from(u32::from(old.wrapping_sub(k)) < lost);
+            }
+            if count > 0 {
+                self.0.suspect(&suspects[..count]);
+            }
+        }
+    }
+}
+
+impl Sink for Degrees<'_> {
+    fn apply<Guard>(&self, updates: &[(u32, u32)], lock: impl FnOnce() -> Guard) {
+        self.lower(updates, |&(master, lost)| (master as usize, lost), lock);
+    }
+}
