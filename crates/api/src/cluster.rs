@@ -17,6 +17,10 @@ pub struct Status {
     /// Records of the catalogue that cannot be read, up to 100 of them. All else is served without them.
     #[serde(default)]
     pub set_aside: Vec<SetAside>,
+    /// When the jobs that are queued or running are expected to have ended, in milliseconds since 1970. It follows from
+    /// what the passes on their snapshots have cost so far, and leaves out jobs that wait for another's result.
+    #[serde(default)]
+    pub expected_finish: Option<u64>,
 }
 
 /// A record of the catalogue that cannot be used. It is kept, and so is the data that it may refer to.

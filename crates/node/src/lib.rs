@@ -16,7 +16,7 @@
 //!
 //! The `routes` of a pass say which nodes those are, and where it stores.
 //! `running` stops runs, `memory` holds them to the node's limit, and `upkeep` looks after the disk meanwhile.
-//! `health` measures the machine, so that the leader can find one that is slow.
+//! `health` measures the machine, so that the leader can find one that is slow, and `gauges` tell it what passes cost.
 //!
 //! This crate must not know where replicas belong, which job runs next, or what HTTP is.
 
@@ -26,6 +26,7 @@ mod context;
 mod directory;
 mod export;
 mod filters;
+mod gauges;
 mod health;
 mod holders;
 mod inputs;

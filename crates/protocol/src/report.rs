@@ -78,6 +78,10 @@ pub enum Event {
     Loaded(Census, Option<Summary>),
     /// The node's layout is built, from so many bytes that it fetched from other nodes.
     Built(Census, u64),
+    /// How many of the node's vertices the filter of each lane of a pass keeps, and how many it has in all.
+    Selected(Vec<u64>, u64),
+    /// For what share of the last moment the node's cores were busy, with whatever work. Only rank 0 of a pass says.
+    Busy(f64),
     /// The superstep that a pass has reached. Only rank 0 says.
     Reached(u64),
     /// The node's parts of this superstep's checkpoint are fsynced at all their replicas. These lanes had been

@@ -20,4 +20,5 @@ pub use checksum::checksum;
 pub use contain::contain;
 pub use memory::Pages;
 pub use prefetch::{prefetch, prefetch_address};
+pub use processor::CoreTimes;
 pub use workers::Workers;

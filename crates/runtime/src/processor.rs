@@ -4,7 +4,68 @@ use std::time::Duration;
 
 use crate::Workers;
 
+/// Counts of the system's clock ticks, from which two readings tell how busy a node's cores were between them.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct CoreTimes {
+    /// For which the process has run, for each core that its compute threads can use.
+    own: f64,
+    /// For which the cores that it may run on have had other things to do than idle or run niced programs, on average.
+    taken: f64,
+    /// That have passed.
+    elapsed: f64,
+}
+
+impl CoreTimes {
+    /// The share of the time for which more work would have found no core: because the node's own threads were
+    /// running, or because other processes had the cores, such as other nodes or the host's network.
+    pub fn busy_since(self, earlier: Self) -> f64 {
+        let busy = (self.own - earlier.own).max(self.taken - earlier.taken);
+        (busy / (self.elapsed - earlier.elapsed).max(1.0)).clamp(0.0, 1.0)
+    }
+
+    /// Reads the texts of `/proc/stat`, `/proc/self/stat` and `/proc/self/status`.
+    fn parse(host: &str, process: &str, status: &str, usable_cores: usize) -> Option<Self> {
+        let number = |text: &str| text.parse::<u64>().ok();
+        // The command's name may hold spaces, and the two times are the twelfth and thirteenth fields after it.
+        let own: Option<u64> =
+            process.rsplit_once(')')?.1.split_whitespace().skip(11).take(2).map(number).sum();
+        let allowed = status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:"))?.trim();
+        let range = |range: &str| {
+            let (first, last) = range.split_once('-').unwrap_or((range, range));
+            Some(number(first)?..=number(last)?)
+        };
+        let allowed: Vec<_> = allowed.split(',').map(range).collect::<Option<_>>()?;
+
+        let mut times = Self::default();
+        let mut cores = 0.0;
+        for line in host.lines().filter_map(|line| line.strip_prefix("cpu")).skip(1) {
+            let fields: Vec<_> = line.split_whitespace().map(number).collect::<Option<_>>()?;
+            let [core, user, nice, system, idle, disk_wait, hard, soft, stolen, ..] = fields[..] else {
+                return None;
+            };
+            if allowed.iter().any(|range| range.contains(&core)) {
+                let taken = user + system + hard + soft + stolen;
+                times.taken += taken as f64;
+                times.elapsed += (taken + nice + idle + disk_wait) as f64;
+                cores += 1.0;
+            }
+        }
+        let own = own? as f64 / usable_cores as f64;
+        (cores > 0.0).then(|| Self { own, taken: times.taken / cores, elapsed: times.elapsed / cores })
+    }
+}
+
 impl Workers {
+    /// It is `None` if the system does not say. Simulated cores are always idle.
+    pub fn core_times(&self) -> Option<CoreTimes> {
+        if self.is_simulated() {
+            return Some(CoreTimes::default());
+        }
+        let read = |path| std::fs::read_to_string(path).ok();
+        let host = read("/proc/stat")?;
+        CoreTimes::parse(&host, &read("/proc/self/stat")?, &read("/proc/self/status")?, self.usable_cores())
+    }
+
     /// How many of the compute threads can run at once now. The affinity or the quota may have changed since they
     /// were started.
     pub fn usable_cores(&self) -> usize {
@@ -35,5 +96,26 @@ impl Workers {
         let waiting = fields.next()??;
         // A kernel that keeps no such statistics prints zeros.
         (running > 0).then(|| Duration::from_nanos(running + waiting))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A node of two threads on cores 1 and 2, after `elapsed` ticks. Core 0 is always busy.
+    fn times(own: u64, others: u64, elapsed: u64) -> CoreTimes {
+        let taken = own / 2 + others;
+        let core = format!("{taken} 0 0 {} 0 0 0 0 0 0", elapsed - taken);
+        let host = format!("cpu  9 9 9\ncpu0 {elapsed} 0 0 0 0 0 0 0 0 0\ncpu1 {core}\ncpu2 {core}\nintr 5");
+        let process = format!("7 (a b) S 1 1 1 0 -1 0 0 0 0 0 {own} 0 0 0");
+        CoreTimes::parse(&host, &process, "Name:\tx\nCpus_allowed_list:\t1-2,9\n", 2).unwrap()
+    }
+
+    #[test]
+    fn cores_are_busy_whether_the_node_or_another_process_has_them() {
+        let start = times(0, 0, 0);
+        assert_eq!(times(50, 0, 100).busy_since(start), 0.25);
+        assert_eq!(times(50, 75, 100).busy_since(start), 1.0);
     }
 }

@@ -13,7 +13,7 @@ export function tonight(jobs) {
   return jobs.filter((job) => isOpen(job) || job.submitted_at > jobs.at(-1).submitted_at - NIGHT);
 }
 
-/** Jobs an hour since the oldest open job (or else the newest batch) arrived, and the finish at that pace. */
+/** Jobs an hour since the oldest open job (or else the newest batch) arrived. */
 function pace(jobs, now) {
   const open = jobs.filter(isOpen);
   const since = (open[0] ?? jobs.at(-1))?.submitted_at;
@@ -21,7 +21,7 @@ function pace(jobs, now) {
   if (done.length === 0) return {};
   const until = open.length > 0 ? now : done.reduce((last, job) => Math.max(last, job.ended_at), 0);
   const each = Math.max(until - since, 1) / done.length;
-  return { hourly: 3600e3 / each, finish: until + open.length * each };
+  return { hourly: 3600e3 / each, until };
 }
 
 const card = (title, figure, unit, ...below) =>
@@ -29,12 +29,13 @@ const card = (title, figure, unit, ...below) =>
 
 const note = (text) => h("p.quiet", {}, text);
 
-export function figures(jobs, { nodes, under_replicated }, now) {
+export function figures(jobs, { nodes, under_replicated, expected_finish }, now) {
   const inState = (state) => jobs.filter((job) => job.state === state).length;
   const states = ["done", "running", "failed", "queued"].map((s) => [s, inState(s), `${count(inState(s))} ${s}`]);
-  const { hourly, finish } = pace(jobs, now);
+  const { hourly, until } = pace(jobs, now);
   const busy = jobs.some(isOpen);
-  const left = finish ? `in about ${time(Math.max(finish - now, 0) / 1000)}` : "known once a job is done";
+  const finish = busy ? expected_finish : until;
+  const left = finish ? `in about ${time(Math.max(finish - now, 0) / 1000)}` : "known once a job can start";
   const up = nodes.filter((node) => node.state === "up");
   const limits = up.every((node) => node.memory_limit) && sum(up, (node) => node.memory_limit);
   const fullest = Math.max(...up.map((node) => node.memory / node.memory_limit));

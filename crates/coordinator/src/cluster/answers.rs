@@ -41,6 +41,7 @@ impl Cluster {
     }
 
     fn finish_pass(&mut self, run: RunId, id: PassId) {
+        self.measure(run);
         let attempt = self.runs.finish(run, self.members.roster(), &mut self.cx);
         let (_, progress) = attempt.pass().expect("it is an attempt at a pass");
         let seconds = (self.cx.now() - attempt.started_at).as_secs_f64();

@@ -9,7 +9,7 @@ use tracing::info;
 use super::Cluster;
 use super::slow::Need;
 use super::uses::used_outputs;
-use crate::effort::Effort;
+use crate::effort::Demand;
 use crate::ids::{LoadKey, NodeId, PassId};
 use crate::placement::ByShard;
 use crate::runs::{Group, Launch, LayoutProgress, LoadProgress, PassProgress, Progress, Work};
@@ -104,7 +104,8 @@ impl Cluster {
         let directory = self.directory_for(&pass.record);
         let PassRecord { snapshot, options, checkpoint, ref lanes, .. } = pass.record;
         let layout = self.runs.layout(grant.layout);
-        let effort = Effort::of(pass.record.open_lanes().map(|(_, job)| self.algorithms.sweeps(job)));
+        let demand = |(lane, job)| (lane, Demand::new(job, self.algorithms.sweeps(job)));
+        let demands = pass.record.open_lanes().map(demand).collect();
         let launch = Launch {
             work: Work::Pass(id),
             group: layout.group.clone(),
@@ -114,8 +115,9 @@ impl Cluster {
             progress: Progress::Pass(PassProgress::new(
                 layout,
                 pass.jobs().count(),
-                effort,
+                demands,
                 grant.is_express,
+                checkpoint.is_some(),
             )),
         };
         let census = layout.censuses.most;

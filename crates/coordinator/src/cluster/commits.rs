@@ -12,6 +12,7 @@ use crate::ids::{LoadKey, NodeId};
 use crate::membership::Suspect;
 use crate::queries::snapshots;
 use crate::runs::{LoadProgress, Milestone, Progress, Work};
+use crate::view::View;
 
 impl Cluster {
     pub(super) fn on_run_event(&mut self, run: RunId, node: NodeId, event: Event) {
@@ -41,6 +42,10 @@ impl Cluster {
                     for (job, share) in self.passes[id].pieces() {
                         self.tables.jobs.note_superstep(job, share, superstep);
                     }
+                }
+                (Work::Pass(id), Milestone::Selected(kept, vertices)) => {
+                    let attempt = self.runs.get(run).expect("it has just reported");
+                    self.scheduler.note_kept(self.passes[id].record.snapshot, attempt, &kept, vertices);
                 }
                 _ => self.cx.wake_scheduler(),
             }
@@ -74,10 +79,18 @@ impl Cluster {
     }
 
     fn finish_build(&mut self, run: RunId, snapshot: RunId) {
+        self.measure(run);
         let attempt = self.runs.finish(run, self.members.roster(), &mut self.cx);
         let seconds = (self.cx.now() - attempt.started_at).as_secs_f64();
         info!(%run, nodes = attempt.group.nodes().len(), seconds, "a layout is built");
         self.activity.note_complete(run, 0);
         self.members.crashes_mut().clear(&Suspect::Layout(snapshot));
+    }
+
+    /// Lets the scheduler learn from an attempt that is complete.
+    pub(super) fn measure(&mut self, run: RunId) {
+        let Self { algorithms, cx, tables, members, replication, loads, passes, runs, .. } = self;
+        let view = View { algorithms: *algorithms, cx, tables, members, replication, loads, passes, runs };
+        self.scheduler.note_cost(view, runs.get(run).expect("it has just reported"));
     }
 }

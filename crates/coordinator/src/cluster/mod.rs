@@ -60,6 +60,9 @@ const REVIEW: Duration = Duration::from_secs(1);
 /// their deaths would be wasted.
 const SETTLING: Duration = Duration::from_millis(200);
 
+/// A finish that is expected in more seconds than this, about ten years, is reported as this far away.
+const FURTHEST_FINISH: f64 = 3e8;
+
 pub struct Cluster {
     algorithms: Registry,
     cx: Context,
@@ -137,12 +140,14 @@ impl Cluster {
     }
 
     pub fn status(&self) -> Status {
+        let after = |seconds: f64| self.cx.timestamp() + (seconds.min(FURTHEST_FINISH) * 1e3) as u64;
         Status {
             nodes: self.members.roster().statuses(),
             coordinators: self.coordinators.statuses(),
             under_replicated: self.replication.under_replicated(&self.members),
             epoch: self.members.epoch().0,
             set_aside: self.tables.set_aside.report(),
+            expected_finish: self.scheduler.seconds_left(self.view()).map(after),
         }
     }
 
@@ -161,6 +166,7 @@ impl Cluster {
         self.cx.advance(now);
         self.activity.usage.advance(self.cx.timestamp());
         self.members.advance(now);
+        self.runs.advance(now);
     }
 
     /// Does what is due. Called a few times a second.

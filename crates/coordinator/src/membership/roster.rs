@@ -73,11 +73,17 @@ impl Roster {
         Some(bytes.checked_div(heard)?.saturating_mul(self.nodes.len() as u64))
     }
 
+    /// Whether these nodes talk over no link, and so compete for the same cores.
+    pub fn share_a_host(&self, nodes: &[NodeId]) -> bool {
+        let addresses = nodes.iter().filter_map(|node| self.nodes[node].address());
+        let mut hosts = addresses.map(|address| (!address.is_loopback()).then(|| address.host()));
+        let first = hosts.next();
+        hosts.all(|host| Some(host) == first)
+    }
+
     /// What to expect of the network among these nodes.
     pub fn link_among(&self, nodes: &[NodeId]) -> Link {
-        let mut hosts = nodes.iter().filter_map(|node| Some(self.nodes[node].address()?.host()));
-        let first = hosts.next();
-        if hosts.all(|host| Some(host) == first) {
+        if self.share_a_host(nodes) {
             return LOOPBACK;
         }
         Link { bytes_a_second: self.link_speed.unwrap_or(BETWEEN_HOSTS.bytes_a_second), ..BETWEEN_HOSTS }

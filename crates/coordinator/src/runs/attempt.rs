@@ -3,7 +3,7 @@
 //! Something counts only when *every* member of *one* attempt has reported it. A member reports its part of a
 //! snapshot, checkpoint or output once that is fsynced on all its replicas, so the last report allows the commit.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,9 +12,9 @@ use phantom_ingest::Summary;
 use phantom_protocol::{Event, ExportFile, Fault, PassReport, RouteVersion, RunId};
 
 use super::group::Group;
-use super::layout::{Censuses, Layout, RecentPasses};
+use super::layout::{Censuses, Layout};
 use super::stored::Stored;
-use crate::effort::Effort;
+use crate::effort::Demand;
 use crate::ids::{ExportKey, LayoutId, LoadKey, NodeId, PassId};
 use crate::placement::ByShard;
 
@@ -82,7 +82,14 @@ pub struct LayoutProgress {
 }
 
 pub struct PassProgress {
-    pub effort: Effort,
+    /// Of the lanes that were open when it began.
+    pub demands: BTreeMap<usize, Demand>,
+    /// Whether it began at a checkpoint.
+    pub is_resumed: bool,
+    /// The seconds that it has computed for, each divided among the passes on its layout at the time.
+    pub served: f64,
+    /// The share of the time for which the first member's cores have lately been busy, with whatever work.
+    pub busy: Option<f64>,
     /// How many jobs it began with.
     pub jobs: usize,
     /// Whether it is a quick job that was let in ahead of the queue.
@@ -103,6 +110,10 @@ pub enum Milestone {
     Superstep(u64),
     /// Every member of a pass has stored some lane's answer, or a checkpoint.
     Stored,
+    /// A member has evaluated a pass's filters, which keep so many of so many vertices.
+    Selected(Vec<u64>, u64),
+    /// A pass has run for long enough to tell how busy it leaves its group.
+    Settled,
     /// A pass has stopped computing, and leaves room for another.
     Computed,
     /// A file of an export is staged.
@@ -179,6 +190,12 @@ impl Attempt {
             (Progress::Pass(pass), Event::Answered(answers, cost, _)) => {
                 return pass.stored.note_answers(node, answers, cost, members).then_some(Milestone::Stored);
             }
+            (Progress::Pass(_), Event::Selected(kept, vertices)) => {
+                return Some(Milestone::Selected(kept, vertices));
+            }
+            (Progress::Pass(pass), Event::Busy(share)) => {
+                return pass.busy.replace(share).is_none().then_some(Milestone::Settled);
+            }
             (Progress::Pass(pass), Event::Computed) => {
                 pass.is_computing = false;
                 return Some(Milestone::Computed);
@@ -213,22 +230,23 @@ impl Attempt {
             _ => return None,
         };
         let group = self.group.clone();
-        Some(Layout {
-            id: LayoutId(self.run),
-            snapshot,
-            group,
-            censuses,
-            used_at: now,
-            is_stalled: false,
-            recent: RecentPasses::default(),
-        })
+        Some(Layout { id: LayoutId(self.run), snapshot, group, censuses, used_at: now, is_stalled: false })
     }
 }
 
 impl PassProgress {
-    pub fn new(layout: &Layout, jobs: usize, effort: Effort, is_express: bool) -> Self {
+    pub fn new(
+        layout: &Layout,
+        jobs: usize,
+        demands: BTreeMap<usize, Demand>,
+        is_express: bool,
+        is_resumed: bool,
+    ) -> Self {
         Self {
-            effort,
+            demands,
+            is_resumed,
+            served: 0.0,
+            busy: None,
             jobs,
             is_express,
             layout: layout.id,

@@ -20,6 +20,7 @@ mod stored;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use phantom_protocol::{Answers, Event, Fault, LaneSet, Order, Peers, Route, RouteVersion, RunId};
 
@@ -34,6 +35,9 @@ use crate::placement::ByShard;
 
 /// After so many faults that may pass, with no progress between them, work is given up.
 const FAULT_LIMIT: u32 = 8;
+
+/// Passes are charged for their groups' time no more often than this.
+const SERVICE_INTERVAL: Duration = Duration::from_millis(5);
 
 /// All that is needed to start an attempt, except its orders.
 pub struct Launch {
@@ -58,6 +62,8 @@ pub struct Runs {
     forming_bytes: BTreeMap<RunId, u64>,
     /// Runs with higher numbers have begun since the latest stall.
     stalled_since: Option<RunId>,
+    /// Until when the time that has passed is counted in what passes have been served.
+    served_until: Duration,
 }
 
 /// Questions. Unless they say otherwise, they leave out what is stalled.
@@ -157,6 +163,26 @@ impl Runs {
         run
     }
 
+    /// Divides the time that has passed on each layout among the passes that are computing on it.
+    pub fn advance(&mut self, now: Duration) {
+        if now < self.served_until + SERVICE_INTERVAL {
+            return;
+        }
+        let seconds = (now - std::mem::replace(&mut self.served_until, now)).as_secs_f64();
+        let mut by_layout = BTreeMap::<LayoutId, Vec<&mut f64>>::new();
+        for attempt in
+            self.attempts.values_mut().filter(|attempt| attempt.is_computing() && !attempt.is_stalled())
+        {
+            if let Progress::Pass(pass) = &mut attempt.progress {
+                by_layout.entry(pass.layout).or_default().push(&mut pass.served);
+            }
+        }
+        for passes in by_layout.into_values() {
+            let share = seconds / passes.len() as f64;
+            passes.into_iter().for_each(|served| *served += share);
+        }
+    }
+
     /// Takes in a member's report. That of a stalled attempt is kept until the attempt goes on.
     pub fn hear(&mut self, run: RunId, node: NodeId, event: Event) -> Option<(Work, Milestone)> {
         let attempt = self.attempts.get_mut(&run)?;
@@ -172,10 +198,9 @@ impl Runs {
     pub fn finish(&mut self, run: RunId, roster: &Roster, cx: &mut Context) -> Attempt {
         let attempt = self.remove(run, cx);
         match (&attempt.work, &attempt.progress) {
-            (_, Progress::Pass(pass)) => {
+            (_, Progress::Pass(_)) => {
                 // The members have kept their outputs in memory until now.
                 attempt.group.nodes().iter().for_each(|&node| roster.send(node, Order::Stop(run), cx));
-                self.layouts.entry(pass.layout).and_modify(|layout| layout.recent.add(&pass.report));
             }
             (&Work::Layout(snapshot), Progress::Layout(layout)) => {
                 *self.forming_bytes.entry(snapshot).or_default() += layout.fetched_bytes;

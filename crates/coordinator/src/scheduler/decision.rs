@@ -7,7 +7,6 @@ use phantom_api::{Error, JobId};
 use phantom_format::jobs::{Job, Share};
 use phantom_protocol::RunId;
 
-use super::cost::Rates;
 use crate::ids::{LayoutId, LoadKey, NodeId, PassId};
 use crate::placement::ByShard;
 use crate::tables::records::Options;
@@ -72,15 +71,6 @@ pub struct Grant {
     pub bytes: u64,
     /// Whether it is let in ahead of the queue.
     pub is_express: bool,
-}
-
-/// One group of a division, whether it has been formed or not.
-#[derive(Clone)]
-pub struct PlannedGroup {
-    /// In the order of the ring.
-    pub nodes: Vec<NodeId>,
-    pub rates: Rates,
-    pub seconds_to_form: f64,
 }
 
 /// A piece of work that is waiting to start.

@@ -1,7 +1,8 @@
 //! Policy for where a pass runs: on the whole ring, or in which of its snapshot's groups.
 //!
-//! A group that is idle takes the next pass, and a busy one takes another only if it would still end with the rest. Each
-//! pass is kept short enough for that, which splits a wide one when there are groups to spare.
+//! Groups take passes from one queue as they have [slots](super::slots), the least busy group first and the long passes
+//! of a batch first. A group takes no more than its fair share, and a pass that is longer than a share is divided.
+//! While the groups are being formed, the layout that stands runs the passes that are short enough to end first.
 
 use std::cell::OnceCell;
 use std::time::Duration;
@@ -10,8 +11,11 @@ use phantom_api::JobId;
 use phantom_protocol::RunId;
 
 use super::decision::{Decision, Obstacle, Verdict, Wait};
+use super::lanes::Limit;
+use super::measurements::Shape;
+use super::outlook::{Offer, Outlook};
 use super::passes::{self, Priority};
-use super::plan::{Offer, Outlook, Plan};
+use super::plan::Plan;
 use super::queue::{Queue, Queued};
 use super::{layouts, slots};
 use crate::runs::Layout;
@@ -20,6 +24,8 @@ use crate::work::Pass;
 
 /// How long a batch waits for the number of groups that it asked for. The jobs before it may never end.
 const PATIENCE_FOR_GROUPS: Duration = Duration::from_secs(60);
+/// A job is held back for a less busy group only if that is expected to be free within so many seconds.
+const PATIENCE_FOR_A_GROUP: f64 = 60.0;
 
 /// Places one snapshot's passes, for as long as nothing changes.
 pub struct Dispatcher<'a> {
@@ -31,59 +37,114 @@ pub struct Dispatcher<'a> {
     pub outlook: &'a OnceCell<Outlook>,
 }
 
+/// Where a snapshot's passes can run now.
+enum Place<'a> {
+    Ring(&'a Layout),
+    /// No group is ready yet.
+    RingMeanwhile(&'a Layout),
+    Groups,
+}
+
 impl<'a> Dispatcher<'a> {
     /// Resumes a pass in the least busy group that has room for it, whichever it ran in before.
     pub fn resume(&self, pass: &Pass) -> Result<Decision, Verdict> {
-        match self.whole_layout(pass.jobs().next().expect("a pass has a job"))? {
-            Some(layout) => passes::resume(self.view, pass, layout),
-            None if self.offers().all(|(offer, _)| offer.backlog > self.outlook().next_formed_in) => {
+        match self.place(pass.jobs().next().expect("a pass has a job"))? {
+            Place::Ring(layout) => passes::resume(self.view, pass, layout),
+            Place::RingMeanwhile(_) => Err(Obstacle::Building.into()),
+            Place::Groups
+                if self.offers().all(|(offer, _)| offer.backlog > self.outlook().next_formed_in) =>
+            {
                 Err(Obstacle::Own(Wait::for_time("it waits for a group that is being formed")).into())
             }
-            None => first_to_accept(self.offers().map(|(_, layout)| passes::resume(self.view, pass, layout))),
+            Place::Groups => {
+                first_to_accept(self.offers().map(|(_, layout)| passes::resume(self.view, pass, layout)))
+            }
         }
     }
 
     /// Forms a pass for the job whose turn it is, or for a job of its batch whose long pass must not start late.
     pub fn form(&self, job: &Queued, priority: Priority) -> Result<Decision, Verdict> {
-        if let Some(layout) = self.whole_layout(job.id)? {
-            return passes::form(self.view, self.queue, job, layout, priority, None);
+        let place = self.place(job.id)?;
+        let form = |job: &Queued, priority| match place {
+            Place::Ring(layout) => self.form_on(layout, job, priority, Limit::Unlimited),
+            Place::RingMeanwhile(_) if priority == Priority::Overdue => Err(Obstacle::Building.into()),
+            // Forming is bound by the links and leaves the cores idle, but more passes would only delay it.
+            Place::RingMeanwhile(layout) if !slots::has_usual_slot_on(self.view, layout.group.nodes()) => {
+                Err(Obstacle::Building.into())
+            }
+            Place::RingMeanwhile(layout) => {
+                let shape = Shape::of(self.view, self.snapshot, layout.group.nodes());
+                self.form_on(layout, job, priority, Limit::Within(shape, self.outlook().next_formed_in))
+            }
+            Place::Groups => self.form_in_a_group(job, priority),
+        };
+        if priority == Priority::Overdue || !job.options.sharing {
+            return form(job, priority);
         }
-        if priority == Priority::Overdue {
-            return self.form_in_a_group(job, priority);
-        }
-        let mut long =
-            self.outlook().long.iter().filter_map(|&id| self.queue.get(&self.view.tables.jobs[id]));
-        match long
-            .find(|other| other.batch == job.batch)
-            .map(|other| self.form_in_a_group(other, Priority::Normal))
-        {
+        match self.much_longer_than(job).map(|other| form(other, Priority::Normal)) {
             Some(Ok(decision)) => Ok(decision),
-            _ => self.form_in_a_group(job, Priority::Normal),
+            _ => form(job, Priority::Normal),
         }
+    }
+
+    /// The first job of the longest pass in this job's batch, if that is long and at least twice as long as the job.
+    fn much_longer_than(&self, job: &Queued) -> Option<&'a Queued> {
+        let outlook = self.outlook();
+        let measured = &self.plan.measured;
+        let own = measured.time(&job.job.algorithm, measured.effort([job.demand]), outlook.offers[0].shape);
+        let longer = outlook.long.iter().take_while(|&&(seconds, _)| seconds >= 2.0 * own.alone());
+        // A user who has had all the slots that are due does not get more through another's turn.
+        let busy = slots::busy_users(self.view);
+        let has_slot_for_the_busy = slots::has_slot(self.view, true);
+        let mut jobs = longer.filter_map(|&(_, piece)| self.queue.piece(self.view, piece));
+        jobs.find(|other| {
+            other.batch == job.batch && (has_slot_for_the_busy || !busy.contains(&other.job.user))
+        })
     }
 
     fn form_in_a_group(&self, job: &Queued, priority: Priority) -> Result<Decision, Verdict> {
-        let view = self.view;
-        let is_busy = slots::busy_users(view).contains(&job.job.user);
+        let outlook = self.outlook();
+        let is_busy = slots::busy_users(self.view).contains(&job.job.user);
         let is_willing = |(offer, layout): &(Offer, &Layout)| {
-            let nodes = layout.group.nodes();
-            let beside = view.computing_passes().filter(|(_, attempt)| attempt.group.overlaps(nodes));
-            // A batch is planned for its own end, and that must not keep another batch from its turn.
-            let serves_its_batch = beside
-                .flat_map(|(pass, _)| pass.jobs())
-                .any(|other| view.tables.jobs[other].batch == job.batch);
-            let has_time =
-                !serves_its_batch || offer.limit.rates.seconds_alone(job.sweeps) <= offer.limit.seconds;
-            priority == Priority::Overdue || (has_time && slots::has_slot_on(view, nodes, is_busy))
+            let has_slot = slots::has_slot_on(self.view, layout.group.nodes(), is_busy);
+            priority == Priority::Overdue || (has_slot && !self.has_its_share(*offer, layout, job))
         };
-        let willing = self.offers().filter(is_willing);
-        let outcomes = willing
-            .map(|(offer, layout)| passes::form(view, self.queue, job, layout, priority, Some(offer.limit)));
+        let takers = outlook.offers.iter().filter(|offer| offer.backlog < outlook.share).count();
+        let outcomes = self.offers().filter(is_willing).map(|(offer, layout)| {
+            self.form_on(
+                layout,
+                job,
+                priority,
+                Limit::Share { shape: offer.shape, seconds: outlook.share, takers },
+            )
+        });
         first_to_accept(outcomes.chain([Err(Obstacle::Width(vec![job.id]).into())]))
     }
 
-    /// The layout over the whole ring if a job should run there, or `None` once it can run in groups.
-    fn whole_layout(&self, job: JobId) -> Result<Option<&'a Layout>, Verdict> {
+    /// Whether a group should leave this job to another, which has less to do and will soon have room.
+    fn has_its_share(&self, offer: Offer, layout: &Layout, job: &Queued) -> bool {
+        let view = self.view;
+        let beside =
+            view.computing_passes().filter(|(_, attempt)| attempt.group.overlaps(layout.group.nodes()));
+        // A batch is dealt for its own end, and that must not keep another batch from its turn.
+        let serves_its_batch =
+            beside.flat_map(|(pass, _)| pass.jobs()).any(|other| view.tables.jobs[other].batch == job.batch);
+        let least = self.outlook().offers[0].backlog;
+        serves_its_batch && least <= PATIENCE_FOR_A_GROUP && offer.backlog > least.max(self.outlook().share)
+    }
+
+    fn form_on(
+        &self,
+        layout: &Layout,
+        job: &Queued,
+        priority: Priority,
+        limit: Limit,
+    ) -> Result<Decision, Verdict> {
+        passes::form(self.view, self.queue, &self.plan.measured, job, layout, priority, limit)
+    }
+
+    /// Where a job should run, or else the next step towards a layout for it.
+    fn place(&self, job: JobId) -> Result<Place<'a>, Verdict> {
         let Self { view, snapshot, plan, .. } = *self;
         layouts::check_storage(view, snapshot)?;
         let batch = view.tables.jobs.batch_of(&view.tables.jobs[job]);
@@ -94,24 +155,25 @@ impl<'a> Dispatcher<'a> {
             return Err(Obstacle::Own(Wait::for_time(reason)).into());
         }
         if !plan.has_groups() {
-            return layouts::whole(view, snapshot).map(Some);
+            return layouts::whole(view, snapshot).map(Place::Ring);
         }
-        let standing = view.runs.layouts_of(snapshot).find(|layout| layout.group.spans_ring());
-        match layouts::form_groups(view, snapshot, plan.groups(), plan.starts_together()) {
+        let ring = view.runs.layouts_of(snapshot).find(|layout| layout.group.spans_ring());
+        let ring = ring.filter(|_| options.groups.is_none() && !plan.starts_together());
+        match (layouts::form_groups(view, snapshot, plan.groups(), plan.starts_together()), ring) {
             // Running work leaves no room to form a group, and may go on for ever.
-            Err(Verdict::Wait(Obstacle::Snapshot(_))) if standing.is_some() && options.groups.is_none() => {
-                Ok(standing)
-            }
-            outcome => outcome.map(|()| None),
+            (Err(Verdict::Wait(Obstacle::Snapshot(_))), Some(ring)) => Ok(Place::Ring(ring)),
+            (Err(Verdict::Wait(Obstacle::Building)), Some(ring)) => Ok(Place::RingMeanwhile(ring)),
+            (outcome, _) => outcome.map(|()| Place::Groups),
         }
     }
 
     fn outlook(&self) -> &'a Outlook {
-        self.outlook.get_or_init(|| self.plan.outlook(self.view, self.queue, self.snapshot))
+        self.outlook.get_or_init(|| Outlook::new(self.view, self.queue, self.snapshot, self.plan))
     }
 
+    /// The groups that are formed, the least busy first.
     fn offers(&self) -> impl Iterator<Item = (Offer, &'a Layout)> {
-        self.outlook().offers.iter().map(|&offer| (offer, self.view.runs.layout(offer.layout)))
+        self.outlook().offers.iter().filter_map(|&offer| Some((offer, self.view.runs.layout(offer.layout?))))
     }
 }
 

@@ -1,307 +1,168 @@
 //! Policy for groups: how the ring is divided for one snapshot's queue.
 //!
-//! Each group holds the whole topology and runs passes of its own. Small groups cut fewer edges and wait at fewer
-//! barriers, but they take longer to form, and leave less memory for the lanes of a pass. So every division that fits
-//! is [forecast](super::cost::forecast), and the one that ends soonest wins. Groups that already stand cost nothing to
-//! form, which is why a failure rarely disturbs the others.
+//! Groups that take work from one queue end by Graham's bound: the time to form them, plus the work over their number,
+//! plus the longest piece that cannot be divided. Small groups lower the middle term, since they send fewer bytes and wait
+//! at quicker barriers, and they raise the other two. The rule is to take the *fewest* groups whose bound is close to
+//! the least. Groups that stand cost nothing to form, which is why a failure rarely disturbs the others.
+
+use std::collections::BTreeMap;
 
 use phantom_algorithms::Copies;
-use phantom_api::JobId;
-use phantom_format::jobs::Job;
-use phantom_layout::{Census, Mirroring};
-use phantom_protocol::RunId;
+use phantom_layout::Mirroring;
 
-use super::cost::{self, Bundle, Capacity, Hardware};
-use super::decision::PlannedGroup;
+use super::divisions::{Divider, Division};
+use super::drafts::{self, Draft};
 use super::layouts;
-use super::queue::Queued;
+use super::measurements::{Measurements, Shape};
+use super::slots::USUAL_OVERLAP;
 use crate::ids::NodeId;
-use crate::runs::{Group, memory};
+use crate::runs::memory;
 use crate::sizing;
-use crate::view::View;
 
-/// New groups multiply the memory in use, so they must promise to end this much sooner than what there is.
-const WORTH_FORMING: f64 = 1.15;
+/// Each group takes the memory of another graph, so more of them must end this much sooner.
+const WORTH_FORMING: f64 = 1.1;
+/// They must also end this many seconds sooner, so that a moment's work is never divided.
+const LEAST_GAIN: f64 = 1.0;
 /// A group must have room for every job at this width. Narrower, a job of many sources would take far longer.
 const NARROWEST: usize = 4;
-/// Each doubling of the number of groups must gain this much more.
-const WORTH_DOUBLING: f64 = 0.02;
-/// A queue that one group would finish so soon, even with no job sharing a pass, is not worth dividing.
-const SECONDS_WORTH_DIVIDING: f64 = 2.0;
 /// A layout is predicted from counts alone, so a group is given this much more memory than predicted.
 const SLACK: f64 = 1.1;
-/// How many of the newest bundles of its algorithm a job is offered to.
-const OPEN_BUNDLES: usize = 8;
 
-/// What a division must respect.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub struct Constraints {
-    /// The number of groups that the oldest job asks for.
-    pub required: Option<usize>,
-    /// Groups of this many nodes, or fewer, have turned out to be too small.
-    pub too_small: usize,
-}
-
-/// The queued jobs that could share a pass.
-pub struct PlannedBundle {
-    pub jobs: Vec<JobId>,
-    /// The most of them that fit in the smallest group.
-    pub widest: usize,
-}
-
-#[derive(Default)]
-pub struct Division {
-    /// Empty if there is to be one group, over the whole ring.
-    pub groups: Vec<PlannedGroup>,
-    pub bundles: Vec<PlannedBundle>,
-    /// The forecast.
-    pub seconds: f64,
-    /// Whether some division was ruled out only by the memory that running work holds.
-    pub was_cramped: bool,
-}
-
-/// Chooses a division for these jobs. With `may_keep`, the groups that stand may be part of it.
-pub fn divide(
-    view: View,
-    snapshot: RunId,
-    jobs: &[&Queued],
-    constraints: Constraints,
-    may_keep: bool,
-) -> Division {
-    let stored = &view.tables.snapshots[snapshot];
-    // Under `full-records` a layout holds properties, and those are never copied to groups.
-    if constraints.required == Some(1) || stored.shape.mirroring == Mirroring::FullRecords {
-        return Division::default();
-    }
-    let mut planner = Planner { view, snapshot, constraints, bundles: Vec::new(), was_cramped: false };
-    let standing = if may_keep { planner.standing_groups() } else { Vec::new() };
+/// Chooses a division for this work, or none. With `may_keep`, the groups that stand may be part of it.
+pub fn divide(divider: Divider, drafts: &[Draft], measured: &Measurements, may_keep: bool) -> Division {
+    let Divider { view, snapshot, constraints } = divider;
     let ring = view.members.ring().nodes();
-    let rates = planner.describe(ring).rates;
-    let one_by_one: f64 = jobs.iter().map(|queued| rates.seconds_alone(queued.sweeps)).sum();
-    let is_trifling = one_by_one < SECONDS_WORTH_DIVIDING;
-    if is_trifling && standing.is_empty() && constraints.required.is_none() {
-        return Division::default();
+    // Under `full-records` a layout holds properties, and those are never copied to groups.
+    let holds_records = view.tables.snapshots[snapshot].shape.mirroring == Mirroring::FullRecords;
+    // On one host groups would take more memory, and share the same cores.
+    let cannot_gain = constraints.required.is_none() && view.members.roster().share_a_host(ring);
+    if constraints.required == Some(1) || holds_records || cannot_gain {
+        return Division::new();
     }
-    planner.bundles = bundle(view, jobs);
-
-    let kept = planner.best(planner.completions(&standing), 1.0);
-    let division = match (kept, constraints.required) {
-        // A silent machine may yet speak, and find its group as it left it.
-        (Some((_, kept)), required) if required.is_some() || !view.members.bypassed().is_empty() => kept,
-        (_, Some(required)) => {
-            let mut counts = (2..=required.min(ring.len())).rev();
-            counts.find_map(|count| planner.weigh(&planner.split(ring, count))).unwrap_or_default()
-        }
-        (kept, None) => {
-            let whole = planner.weigh(&[ring.to_vec()]).map(|whole| (whole.seconds, whole));
-            let fresh = planner.best(planner.even_divisions(), WORTH_FORMING);
-            let choices = [kept, whole, fresh].into_iter().flatten();
-            choices.min_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, division)| division).unwrap_or_default()
-        }
-    };
-    Division { was_cramped: planner.was_cramped, ..division }
+    let mut scales = Scales { divider, drafts, measured, by_size: BTreeMap::new() };
+    let mut kept = if may_keep { divider.completions() } else { Vec::new() };
+    kept.retain(|division| scales.bound(division).is_some());
+    if let Some(required) = constraints.required {
+        let most = kept.iter().map(Vec::len).max();
+        kept.retain(|division| Some(division.len()) == most);
+        let mut fresh = (2..=required.min(ring.len())).rev().map(|count| divider.split(ring, count));
+        let kept = scales.choose(kept);
+        return kept.or_else(|| fresh.find(|division| scales.bound(division).is_some())).unwrap_or_default();
+    }
+    // A silent machine may yet speak, and find its group as it left it.
+    let is_hedging = !kept.is_empty() && !view.members.bypassed().is_empty();
+    let lanes: usize = drafts.iter().map(|draft| draft.lanes.len()).sum();
+    let mut fresh = divider.even_divisions();
+    fresh.retain(|division| division.len() <= lanes);
+    fresh.push(vec![ring.to_vec()]);
+    fresh.retain(|_| !is_hedging);
+    scales
+        .choose([kept, fresh].concat())
+        .filter(|division| division[0].len() < ring.len())
+        .unwrap_or_default()
 }
 
-/// Packs jobs as passes would, if memory were no limit. Of identical jobs only one is kept.
-fn bundle<'a>(view: View, jobs: &[&'a Queued]) -> Vec<Vec<&'a Queued>> {
-    let mut bundles: Vec<Vec<&Queued>> = Vec::new();
-    for (position, &queued) in jobs.iter().enumerate() {
-        if queued.options.sharing
-            && jobs[..position].iter().any(|earlier| earlier.question == queued.question)
-        {
-            continue;
-        }
-        let is_akin = |bundle: &&mut Vec<&Queued>| {
-            queued.options.sharing
-                && bundle[0].options == queued.options
-                && bundle[0].job.algorithm == queued.job.algorithm
-        };
-        let mut open = bundles.iter_mut().rev().filter(is_akin).take(OPEN_BUNDLES);
-        match open.find(|bundle| view.algorithms.can_share(&lanes(bundle), &queued.job)) {
-            Some(bundle) => bundle.push(queued),
-            None => bundles.push(vec![queued]),
-        }
-    }
-    bundles
+/// What the work would take in one group, if that had to do it all.
+#[derive(Clone, Copy)]
+struct Weight {
+    shape: Shape,
+    seconds: f64,
+    /// Of the longest piece that cannot be divided.
+    longest: f64,
+    /// What must be free on each member to form the group and run any one job.
+    least_memory: u64,
 }
 
-fn lanes<'a>(jobs: &[&'a Queued]) -> Vec<&'a Job> {
-    jobs.iter().map(|queued| &queued.job).collect()
+/// Weighs divisions.
+struct Scales<'a> {
+    divider: Divider<'a>,
+    drafts: &'a [Draft<'a>],
+    measured: &'a Measurements,
+    /// By a group's size, and the memory of its smallest member.
+    by_size: BTreeMap<(usize, u64), Option<Weight>>,
 }
 
-/// The members of each group.
-type Members = Vec<Vec<NodeId>>;
+impl Scales<'_> {
+    /// Of the divisions that would end about as soon as any, the one that has the fewest groups to form.
+    fn choose(&mut self, divisions: Vec<Division>) -> Option<Division> {
+        let with_bound = |division| Some((self.bound(&division)?, division));
+        let bounded: Vec<_> = divisions.into_iter().filter_map(with_bound).collect();
+        let least = bounded.iter().map(|&(bound, _)| bound).fold(f64::INFINITY, f64::min);
+        let close = bounded
+            .into_iter()
+            .filter(|&(bound, _)| bound <= (least * WORTH_FORMING).max(least + LEAST_GAIN));
+        let to_form =
+            |division: &Division| division.iter().filter(|nodes| !self.divider.is_standing(nodes)).count();
+        let fewest = close.min_by(|a, b| to_form(&a.1).cmp(&to_form(&b.1)).then(a.0.total_cmp(&b.0)));
+        fewest.map(|(_, division)| division)
+    }
 
-struct Planner<'a> {
-    view: View<'a>,
-    snapshot: RunId,
-    constraints: Constraints,
-    bundles: Vec<Vec<&'a Queued>>,
-    was_cramped: bool,
-}
-
-/// The divisions that are worth weighing.
-impl Planner<'_> {
-    /// The snapshot's groups that are formed or being formed, and no more than are required. Of two that share a
-    /// node, the newer counts.
-    fn standing_groups(&self) -> Members {
-        let built = self.view.runs.layouts_of(self.snapshot).map(|layout| (layout.id.0, &*layout.group));
-        let building = self.view.runs.builds_of(self.snapshot).map(|attempt| (attempt.run, &*attempt.group));
-        let mut groups: Vec<(RunId, &Group)> = built.chain(building).collect();
-        groups.sort_by_key(|&(run, _)| std::cmp::Reverse(run));
-        let mut standing: Members = Vec::new();
-        for (_, group) in groups {
-            let is_usable = !group.spans_ring() && group.nodes().len() > self.constraints.too_small;
-            if is_usable && !standing.iter().any(|newer| group.overlaps(newer)) {
-                standing.push(group.nodes().to_vec());
-            }
+    /// In how many seconds the work would have ended, unless one of the groups could not run every job.
+    fn bound(&mut self, division: &Division) -> Option<f64> {
+        // The share of the work that all groups do in a second, and the share that they miss by starting late.
+        let mut pace = 0.0;
+        let mut missed = 0.0;
+        let mut longest: f64 = 0.0;
+        for nodes in division {
+            let weight = self.weight(nodes)?;
+            pace += 1.0 / weight.seconds;
+            missed += self.delay(nodes, weight) / weight.seconds;
+            longest = longest.max(weight.longest);
         }
-        // A node that returns may bring back a group from an earlier division.
-        standing.truncate(self.constraints.required.unwrap_or(usize::MAX));
-        standing
+        Some((1.0 + missed) / pace + longest * (1.0 - 1.0 / division.len() as f64))
     }
 
-    /// The standing groups, with each sensible use of the nodes that are in none of them.
-    fn completions(&self, standing: &Members) -> Vec<Members> {
-        let Some(smallest) = standing.iter().map(Vec::len).min() else { return Vec::new() };
-        let ring = self.view.members.ring().nodes().iter().copied();
-        let spare: Vec<_> = ring.filter(|node| !standing.iter().any(|group| group.contains(node))).collect();
-        let most = match self.constraints.required {
-            Some(required) => required.saturating_sub(standing.len()),
-            None => (spare.len() / smallest).max(1),
-        };
-        let counts = [most, most.min(1), 0].map(|count| count.min(spare.len()));
-        counts.into_iter().map(|count| [standing.clone(), self.split(&spare, count)].concat()).collect()
-    }
-
-    /// Divisions of the whole ring into groups of whole machines, with sizes about a quarter apart.
-    fn even_divisions(&self) -> Vec<Members> {
-        let ring = self.view.members.ring();
-        let mut counts = Vec::new();
-        let mut size = 1;
-        while ring.machines() / size >= 2 {
-            counts.push(ring.machines() / size);
-            size += (size / 4).max(1);
+    /// How long it takes to form a group, and before that for running passes to free the memory.
+    fn delay(&self, nodes: &[NodeId], weight: Weight) -> f64 {
+        let Divider { view, snapshot, .. } = self.divider;
+        if self.divider.is_standing(nodes) {
+            return 0.0;
         }
-        counts.dedup();
-        counts.into_iter().map(|count| self.split(ring.nodes(), count)).collect()
-    }
-
-    /// Cuts nodes into so many runs of about equal length. A machine's stay together, if there are enough machines.
-    fn split(&self, nodes: &[NodeId], count: usize) -> Members {
-        let machine = |node: &NodeId| &self.view.members.roster().process(*node).machine;
-        let mut units: Vec<_> = nodes.chunk_by(|a, b| machine(a) == machine(b)).collect();
-        if units.len() < count {
-            units = nodes.chunks(1).collect();
-        }
-        let shards = self.view.tables.snapshots[self.snapshot].shape.shards.len();
-        let run = |number: usize| {
-            let mut members =
-                units[number * units.len() / count..(number + 1) * units.len() / count].concat();
-            members.truncate(shards);
-            members
-        };
-        (0..count).map(run).collect()
-    }
-}
-
-/// Weighing them.
-impl Planner<'_> {
-    /// The division that ends soonest, with its forecast times the `handicap`.
-    fn best(&mut self, candidates: Vec<Members>, handicap: f64) -> Option<(f64, Division)> {
-        let is_required = self.constraints.required.is_some();
-        let mut divisions = candidates.iter().filter_map(|members| self.weigh(members)).map(|division| {
-            let doublings = (division.groups.len().max(1) as f64).log2();
-            (division.seconds * handicap * (1.0 + WORTH_DOUBLING * doublings), division)
+        let is_cramped = layouts::reclaimable(view, nodes, None) < weight.least_memory;
+        let in_the_way =
+            view.computing_passes().filter(|(_, attempt)| is_cramped && attempt.group.overlaps(nodes));
+        let left = in_the_way.map(|(pass, attempt)| {
+            let shape = Shape::of(view, snapshot, attempt.group.nodes());
+            drafts::seconds_left(pass, attempt, shape, self.measured)
         });
-        // The candidates with the most groups come first.
-        if is_required { divisions.next() } else { divisions.min_by(|a, b| a.0.total_cmp(&b.0)) }
+        left.sum::<f64>() + self.measured.seconds_to_form(weight.shape)
     }
 
-    /// Forecasts a division, unless one of its groups could not run every job.
-    fn weigh(&mut self, members: &[Vec<NodeId>]) -> Option<Division> {
-        let roster = self.view.members.roster();
-        let is_whole = members[0].len() == self.view.members.ring().nodes().len();
-        let fewest = members.iter().map(Vec::len).min()?;
-        let estimate = sizing::layout(&self.view.tables.snapshots[self.snapshot].graph, fewest);
-        let budget = memory::budget(&members.concat(), roster);
-        let room = ((budget as f64 / SLACK) as u64).saturating_sub(estimate.census.bytes);
-        let needs =
-            |jobs: &[&Queued]| self.view.algorithms.memory(&lanes(jobs), &estimate.census, Copies::Stored);
-        if !is_whole {
-            let narrowed = |queued: &&Queued| {
-                let algorithms = self.view.algorithms;
-                algorithms.footprint(&[&queued.job], &estimate.census, Copies::Stored, NARROWEST).total()
-            };
-            let largest_job = self.bundles.iter().flatten().map(narrowed).max().unwrap_or(0);
-            let fits = largest_job <= room && estimate.build_peak <= budget && estimate.check().is_ok();
-            if !fits || fewest <= self.constraints.too_small {
-                return None;
-            }
-            let least = estimate.build_peak.max(estimate.census.bytes + largest_job);
-            let is_cramped = |nodes: &Vec<NodeId>| {
-                !self.is_standing(nodes) && layouts::reclaimable(self.view, nodes, None) < least
-            };
-            if self.constraints.required.is_none() && members.iter().any(is_cramped) {
-                self.was_cramped = true;
-                return None;
-            }
+    fn weight(&mut self, nodes: &[NodeId]) -> Option<Weight> {
+        let size = (nodes.len(), memory::budget(nodes, self.divider.view.members.roster()));
+        if !self.by_size.contains_key(&size) {
+            self.by_size.insert(size, self.weigh(nodes, size.1));
         }
-
-        let mut bundles = Vec::new();
-        let mut planned_bundles = Vec::new();
-        for jobs in &self.bundles {
-            let widths = Vec::from_iter(1..=jobs.len());
-            let widest = widths.partition_point(|&width| needs(&jobs[..width]) <= room).max(1);
-            bundles.push(Bundle { lanes: jobs.iter().map(|queued| queued.sweeps).collect(), widest });
-            planned_bundles
-                .push(PlannedBundle { jobs: jobs.iter().map(|queued| queued.id).collect(), widest });
-        }
-        let groups: Vec<_> = members.iter().map(|nodes| self.describe(nodes)).collect();
-        let capacity = |group: &PlannedGroup| Capacity {
-            free_in: if self.is_standing(&group.nodes) { 0.0 } else { group.seconds_to_form },
-            rates: group.rates,
-        };
-        let seconds = cost::forecast(&Vec::from_iter(groups.iter().map(capacity)), &bundles);
-        let groups = if is_whole { Vec::new() } else { groups };
-        Some(Division { groups, bundles: planned_bundles, seconds, was_cramped: false })
+        self.by_size[&size]
     }
 
-    fn is_standing(&self, nodes: &[NodeId]) -> bool {
-        self.view.runs.layouts_of(self.snapshot).any(|layout| layout.group.nodes() == nodes)
-            || self.view.runs.builds_of(self.snapshot).any(|attempt| attempt.group.nodes() == nodes)
-    }
-
-    fn describe(&self, nodes: &[NodeId]) -> PlannedGroup {
-        let members = self.view.members;
-        let within = Hardware::of(nodes, members.roster());
-        // Topology is fetched from the whole ring.
-        let ring = members.ring().nodes();
-        let fetching =
-            Hardware { bytes_a_second: members.roster().link_among(ring).bytes_a_second, ..within };
-        let census = self.predict_census(nodes.len());
-        PlannedGroup {
-            nodes: nodes.to_vec(),
-            rates: within.rates(&census),
-            seconds_to_form: fetching.seconds_to_form(&census, ring.len()),
+    fn weigh(&self, nodes: &[NodeId], budget: u64) -> Option<Weight> {
+        let Divider { view, snapshot, constraints } = self.divider;
+        let shape = Shape::of(view, snapshot, nodes);
+        let estimate = sizing::layout(&view.tables.snapshots[snapshot].graph, nodes.len());
+        let census = shape.census;
+        let room = ((budget as f64 / SLACK) as u64).saturating_sub(estimate.census.bytes).max(1);
+        let jobs = self.drafts.iter().flat_map(|draft| &draft.lanes);
+        let narrowed =
+            jobs.map(|job| view.algorithms.footprint(&[job], &census, Copies::Stored, NARROWEST).total());
+        let largest_job = narrowed.max().unwrap_or(0);
+        let fits = largest_job <= room && estimate.build_peak <= budget && estimate.check().is_ok();
+        let is_whole = nodes.len() == view.members.ring().nodes().len();
+        if !is_whole && (!fits || nodes.len() <= constraints.too_small) {
+            return None;
         }
-    }
 
-    /// Counts alone do not show how well the vertices are placed, so a layout that stands corrects the prediction.
-    fn predict_census(&self, nodes: usize) -> Census {
-        let graph = &self.view.tables.snapshots[self.snapshot].graph;
-        let slots = |census: Census| (census.mirrors + census.phantoms).max(1) as f64;
-        let widest = self.view.runs.layouts_of(self.snapshot).max_by_key(|layout| layout.group.nodes().len());
-        let correction = widest.filter(|layout| layout.group.nodes().len() > 1).map_or(1.0, |layout| {
-            slots(layout.censuses.most) / slots(sizing::layout(graph, layout.group.nodes().len()).census)
-        });
-        let census = sizing::layout(graph, nodes).census;
-        let corrected = |count: u64| (count as f64 * correction) as u64;
-        Census {
-            mirrors: corrected(census.mirrors),
-            phantoms: corrected(census.phantoms),
-            slots: corrected(census.slots),
-            ..census
+        let least_memory = estimate.build_peak.max(estimate.census.bytes + largest_job);
+        let mut weight = Weight { shape, seconds: f64::EPSILON, longest: 0.0, least_memory };
+        for draft in self.drafts {
+            // Short of memory, a draft becomes several passes, and fewer can hide each other's barriers.
+            let fitting =
+                room as f64 / view.algorithms.memory(&draft.lanes, &census, Copies::Stored).max(1) as f64;
+            let time = |effort| self.measured.time(draft.algorithm(), effort, shape);
+            let parts = fitting.recip().ceil();
+            weight.seconds += time(draft.effort.in_parts(parts)).among(fitting.clamp(1.0, USUAL_OVERLAP));
+            weight.longest = weight.longest.max(time(draft.indivisible).alone());
         }
+        Some(weight)
     }
 }

@@ -5,10 +5,10 @@ use phantom_api::JobId;
 use phantom_format::jobs::Job;
 use phantom_layout::{Census, Mirroring};
 
-use super::cost::TimeLimit;
 use super::decision::{Grant, NewPass};
+use super::measurements::{Measurements, Shape};
 use super::queue::Queued;
-use crate::effort::Effort;
+use super::slots::USUAL_OVERLAP;
 use crate::ids::LayoutId;
 use crate::runs::{Layout, memory};
 use crate::view::View;
@@ -42,8 +42,10 @@ impl Room {
     /// time. If even that does not fit, the result says what it would take.
     pub fn grant(&self, lanes: &[&Job]) -> Grant {
         let usual = self.algorithms.width(lanes[0]);
-        let mut grants =
-            WIDTHS.into_iter().filter(|&width| width <= usual).map(|it| self.grant_at(lanes, it));
+        let widths = WIDTHS.into_iter().filter(|&width| width <= usual);
+        // Streaming sends more bytes than running in several turns does, so it is the last resort.
+        let stored = widths.clone().map(|width| self.grant_with(lanes, Copies::Stored, width));
+        let mut grants = stored.chain(widths.map(|width| self.grant_at(lanes, width)));
         grants.find(|grant| grant.bytes <= self.bytes).unwrap_or_else(|| self.grant_at(lanes, 1))
     }
 
@@ -58,7 +60,7 @@ impl Room {
     }
 
     /// Raises a grant by the memory that would make its pass quicker, as far as half of the `free` bytes that it leaves.
-    pub fn with_room_to_copy(&self, grant: Grant, lanes: &[&Job], free: u64) -> Grant {
+    pub fn with_spare_memory(&self, grant: Grant, lanes: &[&Job], free: u64) -> Grant {
         let optional = self.algorithms.footprint(lanes, &self.census, grant.copies, grant.width).optional;
         Grant { bytes: grant.bytes + optional.min(free.saturating_sub(grant.bytes) / 2), ..grant }
     }
@@ -74,6 +76,42 @@ impl Room {
     }
 }
 
+/// How long a new pass may be.
+#[derive(Clone, Copy)]
+pub enum Limit {
+    Unlimited,
+    /// It starts only if it would end within so many seconds, beside others.
+    Within(Shape, f64),
+    /// If it would take longer than a group's fair share, it is divided among some of the `takers` that lack theirs.
+    Share {
+        shape: Shape,
+        seconds: f64,
+        takers: usize,
+    },
+}
+
+impl Limit {
+    /// How many of a full pass's lanes may start.
+    pub fn lanes_of(self, full: &Lanes, measured: &Measurements) -> usize {
+        /// Each part walks the edges again, so a pass that is only a little too long is left whole.
+        const TOLERANCE: f64 = 0.25;
+        let time = |lanes: usize, shape| {
+            let effort = measured.effort(full.firsts[..lanes].iter().map(|queued| queued.demand));
+            measured.time(&full.firsts[0].job.algorithm, effort, shape)
+        };
+        match self {
+            Self::Within(shape, seconds) if time(full.count(), shape).alone() * USUAL_OVERLAP > seconds => 0,
+            Self::Share { shape, seconds, takers } if takers > 1 => {
+                // The lanes beyond its width would only run afterwards, and another group can run them now.
+                let lanes = full.count().min(full.grant.width);
+                let parts = (time(lanes, shape).among(USUAL_OVERLAP) / seconds - TOLERANCE).ceil() as usize;
+                lanes.div_ceil(parts.clamp(1, takers))
+            }
+            _ => full.count(),
+        }
+    }
+}
+
 /// A pass while it fills. Identical jobs share a lane.
 pub struct Lanes<'a> {
     /// The first job of each lane.
@@ -83,15 +121,8 @@ pub struct Lanes<'a> {
 }
 
 impl<'a> Lanes<'a> {
-    /// The pass of `first` and as many of `companions`, in order, as can share it within `bytes`. It takes
-    /// no more of them than keep it to the time `limit`, if there is one.
-    pub fn fill(
-        first: &'a Queued,
-        companions: &[&'a Queued],
-        room: &Room,
-        bytes: u64,
-        limit: Option<TimeLimit>,
-    ) -> Self {
+    /// The pass of `first` and as many of `companions`, in order, as can share it within `bytes` and in `most` lanes.
+    pub fn fill(first: &'a Queued, companions: &[&'a Queued], room: &Room, bytes: u64, most: usize) -> Self {
         let mut lanes = vec![&first.job];
         let mut pass =
             Self { firsts: vec![first], jobs_by_lane: vec![vec![first.id]], grant: room.grant(&lanes) };
@@ -101,9 +132,7 @@ impl<'a> Lanes<'a> {
             };
             if let Some(lane) = pass.firsts.iter().position(is_same) {
                 pass.jobs_by_lane[lane].push(queued.id);
-            } else if limit.is_none_or(|limit| limit.admits(first.sweeps, pass.effort().with(queued.sweeps)))
-                && room.algorithms.can_share(&lanes, &queued.job)
-            {
+            } else if lanes.len() < most && room.algorithms.can_share(&lanes, &queued.job) {
                 lanes.push(&queued.job);
                 let grant = room.grant_with(&lanes, pass.grant.copies, pass.grant.width);
                 if grant.bytes > bytes {
@@ -118,8 +147,8 @@ impl<'a> Lanes<'a> {
         pass
     }
 
-    fn effort(&self) -> Effort {
-        Effort::of(self.firsts.iter().map(|queued| queued.sweeps))
+    pub fn count(&self) -> usize {
+        self.firsts.len()
     }
 
     pub fn grant(&self) -> Grant {

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use phantom_protocol::RunId;
 use phantom_protocol::memory::mebibytes;
 
-use super::decision::{Decision, Need, Obstacle, PlannedGroup, Verdict, Wait};
+use super::decision::{Decision, Need, Obstacle, Verdict, Wait};
 use crate::ids::{LayoutId, NodeId};
 use crate::runs::{Layout, memory};
 use crate::view::View;
@@ -49,13 +49,13 @@ pub fn whole(view: View<'_>, snapshot: RunId) -> Result<&Layout, Verdict> {
 pub fn form_groups(
     view: View,
     snapshot: RunId,
-    groups: &[PlannedGroup],
+    groups: &[Vec<NodeId>],
     together: bool,
 ) -> Result<(), Verdict> {
     let mut is_any_ready = false;
     let mut is_any_forming = false;
     let mut obstacle = None;
-    for PlannedGroup { nodes, .. } in groups {
+    for nodes in groups {
         if view.runs.layouts_of(snapshot).any(|layout| layout.group.nodes() == nodes) {
             is_any_ready = true;
         } else if view.runs.builds_of(snapshot).any(|attempt| attempt.group.nodes() == nodes) {

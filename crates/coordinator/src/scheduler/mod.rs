@@ -6,23 +6,29 @@
 //! For each it consults a policy, which is a pure function that gives a decision or an obstacle:
 //!
 //! - [`loads`]: when a load starts, and with how much memory;
-//! - [`grouping`]: how the ring is divided into groups, by the model in [`cost`]. The answer is kept as a [`plan`];
-//! - [`dispatch`]: which group a pass runs in. It also lets quick jobs, *expresses*, in ahead of all this;
+//! - [`grouping`]: which of the [`divisions`] of the ring a snapshot's work runs on. The answer is kept as a [`plan`];
+//! - [`dispatch`]: which pass runs next and in which group, given the [`outlook`]. It also lets quick jobs, *expresses*,
+//!   in ahead of all this;
 //! - [`passes`]: whether a pass resumes, and which jobs form a new one, using [`lanes`] and [`slots`];
 //! - [`layouts`]: which layouts are built and dropped.
+//!
+//! What work will take is known from [`drafts`] of its passes, and from [`measurements`] of those that have ended.
 //!
 //! [`exports`] take no turn, so the cluster consults that policy by itself before each round.
 //!
 //! Obstacles are kept until the next round, so that clients can be told why their work waits.
 
-mod cost;
 mod decision;
 mod dispatch;
+mod divisions;
+mod drafts;
 pub mod exports;
 mod grouping;
 mod lanes;
 mod layouts;
 mod loads;
+mod measurements;
+mod outlook;
 mod passes;
 mod plan;
 mod queue;
@@ -39,11 +45,13 @@ use phantom_protocol::RunId;
 use self::decision::{Candidate, Obstacle, Verdict, Wait};
 pub use self::decision::{Decision, Grant, NewPass};
 use self::dispatch::Dispatcher;
+use self::measurements::Shape;
+use self::outlook::Outlook;
 use self::passes::Priority;
-use self::plan::{Outlook, Plans};
+use self::plan::{Plan, Plans};
 use self::queue::{Queue, Queued, User};
 use self::reservation::{Reservation, Ruling};
-use crate::runs::Work;
+use crate::runs::{Attempt, Work};
 use crate::tables::records::{BatchRecord, JobRecord};
 use crate::view::View;
 use crate::work::Load;
@@ -66,7 +74,6 @@ pub struct Scheduler {
 #[derive(Default)]
 pub struct Round {
     has_begun: bool,
-    priority: Priority,
     passed_over: BTreeSet<Candidate>,
     snapshots: BTreeSet<RunId>,
     /// A user's jobs of one algorithm.
@@ -85,7 +92,7 @@ enum Next {
 impl Scheduler {
     pub fn enqueue(&mut self, record: &JobRecord, batch: &BatchRecord, job: Job, sweeps: f64) {
         self.queue.push(record, batch, job, sweeps);
-        self.plans.note_arrival(record.snapshot, sweeps);
+        self.plans.note_arrival(record.snapshot);
     }
 
     /// Rules out groups of so many nodes or fewer, for as long as the snapshot has work.
@@ -93,11 +100,52 @@ impl Scheduler {
         self.plans.require_larger_groups(snapshot, nodes);
     }
 
-    /// Takes all of a job's pieces out of the queue.
-    pub fn dequeue(&mut self, record: &JobRecord) {
+    /// Takes all of a job's pieces out of the queue, and says whether any was there.
+    pub fn dequeue(&mut self, record: &JobRecord) -> bool {
+        let was_queued = self.queue.get(record).is_some();
         while let Some(share) = self.queue.get(record).map(|queued| queued.job.share) {
             self.queue.remove(record, share);
         }
+        was_queued
+    }
+
+    /// Takes in how many of one member's `vertices` each lane of a pass has kept.
+    pub fn note_kept(&mut self, snapshot: RunId, attempt: &Attempt, kept: &[u64], vertices: u64) {
+        let Some((_, progress)) = attempt.pass() else { return };
+        for (&lane, demand) in &progress.demands {
+            if let Some((filter, &kept)) = demand.filter.zip(kept.get(lane)) {
+                self.plans.measurements(snapshot).note_kept(filter, kept, vertices);
+            }
+        }
+    }
+
+    /// Takes in what an attempt has cost, just before it is finished.
+    pub fn note_cost(&mut self, view: View, attempt: &Attempt) {
+        let shape = |snapshot| Shape::of(view, snapshot, attempt.group.nodes());
+        match (&attempt.work, attempt.pass()) {
+            (&Work::Layout(snapshot), _) => {
+                let seconds = (view.cx.now() - attempt.started_at).as_secs_f64();
+                self.plans.measurements(snapshot).note_build(shape(snapshot), seconds);
+            }
+            (_, Some((id, progress))) if !progress.is_express && !progress.is_resumed => {
+                let record = &view.passes[id].record;
+                let measured = self.plans.measurements(record.snapshot);
+                measured.note_pass(&record.lanes[0].algorithm, shape(record.snapshot), progress);
+            }
+            _ => {}
+        }
+    }
+
+    /// In how many seconds the work that is queued or running is expected to end, if there is any.
+    pub fn seconds_left(&self, view: View) -> Option<f64> {
+        let has_nodes =
+            |plan: &Plan| plan.groups().iter().flatten().all(|&node| view.members.ring().contains(node));
+        let plans = self
+            .plans
+            .in_force()
+            .filter(|(snapshot, plan)| has_nodes(plan) && view.tables.snapshots.get(*snapshot).is_some());
+        let outlooks = plans.map(|(snapshot, plan)| Outlook::new(view, &self.queue, snapshot, plan));
+        outlooks.map(|outlook| outlook.seconds_left).reduce(|sum, seconds| sum + seconds)
     }
 
     /// The next thing to do, or `None` when the round is over.
@@ -105,7 +153,7 @@ impl Scheduler {
         if !std::mem::replace(&mut round.has_begun, true) {
             self.reasons.clear();
             self.snapshot_reasons.clear();
-            self.plans.forget_finished(view, &self.queue);
+            self.plans.review(view, &self.queue);
         }
         if self.reservation.as_ref().is_some_and(|reservation| !self.is_waiting(view, &reservation.holder)) {
             self.reservation = None;
@@ -119,7 +167,7 @@ impl Scheduler {
         let mut outlooks = Outlooks::new();
         loop {
             let candidate = self.next_candidate(view, round)?;
-            match self.consider(view, round, &candidate, &mut outlooks) {
+            match self.consider(view, &candidate, &mut outlooks) {
                 Ok(decision) | Err(Verdict::Do(decision)) => {
                     self.take_jobs(view, &decision, Some(&candidate));
                     return Some(decision);
@@ -188,24 +236,14 @@ impl Scheduler {
         self.queue.get(view.tables.jobs.job(id).ok()?)
     }
 
-    fn next_candidate(&self, view: View, round: &mut Round) -> Option<Candidate> {
+    fn next_candidate(&self, view: View, round: &Round) -> Option<Candidate> {
         let holder = self.reservation.iter().map(|reservation| reservation.holder.clone());
         let loads = loads::waiting(view).into_iter().map(|load| Candidate::Load(load.key.clone()));
         let passes = view.waiting_passes().filter(|pass| !round.snapshots.contains(&pass.record.snapshot));
         let passes = passes.map(|pass| Candidate::Pass(pass.record.id));
         let candidate =
             holder.chain(loads).chain(passes).find(|candidate| !round.passed_over.contains(candidate));
-        let candidate = candidate.or_else(|| self.next_job(view, round));
-        if candidate.is_none()
-            && round.priority == Priority::WideFirst
-            && slots::is_last_slot_fit_for_a_wide_pass(view)
-        {
-            // No wide pass wants the last slot, so a narrow one may have it.
-            round.priority = Priority::Normal;
-            round.kinds.clear();
-            return self.next_job(view, round);
-        }
-        candidate
+        candidate.or_else(|| self.next_job(view, round))
     }
 
     /// The oldest job that may be able to start, of the first user in turn who has one and for whom there is a slot.
@@ -244,7 +282,6 @@ impl Scheduler {
     fn consider(
         &mut self,
         view: View,
-        round: &Round,
         candidate: &Candidate,
         outlooks: &mut Outlooks,
     ) -> Result<Decision, Verdict> {
@@ -265,7 +302,7 @@ impl Scheduler {
                 let is_overdue =
                     |held: &Reservation| held.holder == *candidate && held.is_overdue(view.cx.now());
                 let is_overdue = self.reservation.as_ref().is_some_and(is_overdue);
-                let priority = if is_overdue { Priority::Overdue } else { round.priority };
+                let priority = if is_overdue { Priority::Overdue } else { Priority::Normal };
                 dispatcher.form(self.queued(view, id).expect("a candidate is queued"), priority)
             }
         }
@@ -278,7 +315,9 @@ impl Scheduler {
             self.queue.take_turn(&view.tables.jobs[id].line.user);
         }
         for (lane, jobs) in pass.lanes.iter().zip(&pass.jobs_by_lane) {
-            jobs.iter().for_each(|&job| drop(self.queue.remove(&view.tables.jobs[job], lane.share)));
+            for &job in jobs {
+                self.queue.remove(&view.tables.jobs[job], lane.share);
+            }
         }
     }
 

@@ -1,11 +1,13 @@
 //! Policy for passes on one layout: whether an interrupted one resumes as it is, and which jobs form a new one.
 
+use std::cmp::Reverse;
+
 use phantom_api::JobId;
 use phantom_protocol::memory::mebibytes;
 
-use super::cost::TimeLimit;
 use super::decision::{Decision, Grant, Need, Obstacle, Verdict, Wait};
-use super::lanes::{Lanes, Room};
+use super::lanes::{Lanes, Limit, Room};
+use super::measurements::Measurements;
 use super::queue::{Queue, Queued};
 use super::{layouts, slots};
 use crate::runs::{Layout, Work, memory};
@@ -13,11 +15,8 @@ use crate::view::View;
 use crate::work::Pass;
 
 /// Which free slots a new pass may take.
-#[derive(Clone, Copy, Default, PartialEq)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum Priority {
-    /// It leaves the last slot to a wide pass. Those run one after another, so they decide when a batch ends.
-    #[default]
-    WideFirst,
     Normal,
     /// Later work has been let past it, so it starts as soon as it fits.
     Overdue,
@@ -59,17 +58,18 @@ pub fn resume(view: View, pass: &Pass, layout: &Layout) -> Result<Decision, Verd
         return Ok(Decision::DropCheckpoint(record.id));
     }
     wait_for_memory(view, layout, grant)?;
-    Ok(Decision::ResumePass(record.id, room.with_room_to_copy(grant, &lanes, free_memory(view, layout))))
+    Ok(Decision::ResumePass(record.id, room.with_spare_memory(grant, &lanes, free_memory(view, layout))))
 }
 
-/// Forms a pass around its first job, within a time `limit` if there is one.
+/// Forms a pass around its first job.
 pub fn form(
     view: View,
     queue: &Queue,
+    measured: &Measurements,
     first: &Queued,
     layout: &Layout,
     priority: Priority,
-    limit: Option<TimeLimit>,
+    limit: Limit,
 ) -> Result<Decision, Verdict> {
     let room = Room::beside(view, layout);
     let alone = room.grant(&[&first.job]);
@@ -92,17 +92,16 @@ pub fn form(
     }
     wait_for_memory(view, layout, alone)?;
 
-    let companions = companions(view, queue, first);
-    let mut lanes = Lanes::fill(first, &companions, &room, room.bytes, limit);
-    let has_no_slot = match priority {
-        Priority::Overdue => false,
-        _ if slots::is_wide(lanes.grant().bytes, &layout.censuses) => {
-            slots::is_wide_slot_taken(view, layout.group.nodes(), &first.job.user)
-        }
-        Priority::WideFirst => slots::is_last_slot_fit_for_a_wide_pass(view),
-        Priority::Normal => false,
-    };
-    if has_no_slot {
+    let companions = companions(view, queue, measured, first);
+    let mut lanes = Lanes::fill(first, &companions, &room, room.bytes, usize::MAX);
+    let most = limit.lanes_of(&lanes, measured);
+    if (1..lanes.count()).contains(&most) {
+        lanes = Lanes::fill(first, &companions, &room, room.bytes, most);
+    }
+    let must_take_turns = priority != Priority::Overdue
+        && slots::is_wide(lanes.grant().bytes, &layout.censuses)
+        && slots::is_wide_slot_taken(view, layout.group.nodes(), &first.job.user);
+    if most == 0 || must_take_turns {
         return Err(Obstacle::Width(lanes.firsts()).into());
     }
     let free = free_memory(view, layout);
@@ -114,16 +113,16 @@ pub fn form(
         if free < room.bytes / 2 && slots::has_short_pass(view) && priority != Priority::Overdue {
             return Err(Obstacle::Imminent.into());
         }
-        lanes = Lanes::fill(first, &companions, &room, free, limit);
+        lanes = Lanes::fill(first, &companions, &room, free, most);
     }
-    let grant = room.with_room_to_copy(lanes.grant(), &lanes.jobs(), free);
+    let grant = room.with_spare_memory(lanes.grant(), &lanes.jobs(), free);
     Ok(Decision::StartPass(lanes.into_pass(), grant))
 }
 
 /// A pass for this job alone, if it can start at once beside whatever is running.
 pub fn form_express(view: View, job: &Queued, layout: &Layout) -> Option<Decision> {
     wait_for_running_passes(view, layout, [job.id].into_iter(), true).ok()?;
-    let lanes = Lanes::fill(job, &[], &Room::beside(view, layout), 0, None);
+    let lanes = Lanes::fill(job, &[], &Room::beside(view, layout), 0, 1);
     let grant = Grant { is_express: true, ..lanes.grant() };
     (grant.bytes <= free_memory(view, layout)).then(|| Decision::StartPass(lanes.into_pass(), grant))
 }
@@ -143,17 +142,16 @@ fn enlarge(layout: &Layout) -> Decision {
     Decision::EnlargeGroups(layout.snapshot, layout.group.nodes().len())
 }
 
-/// The queued jobs that may join `first` in a pass: everyone's first, then everyone's second, and so on. Those with
-/// its own filter go before the rest, because they can share a compact copy of its subgraph. Next come those that have
-/// a filter if it has one, since one job without would need the whole graph. Last, lanes with the same parameters end
-/// together.
-fn companions<'a>(view: View, queue: &'a Queue, first: &Queued) -> Vec<&'a Queued> {
+/// The queued jobs that may join `first` in a pass. Those with its own filter go before the rest, because they walk the
+/// very same edges. Then the longest go first, so that the lanes of a pass end together and the short ones are left to
+/// fill other passes. Among equals everyone's first job comes before anyone's second.
+fn companions<'a>(view: View, queue: &'a Queue, measured: &Measurements, first: &Queued) -> Vec<&'a Queued> {
     let crashes = view.members.crashes();
     if !first.options.sharing || crashes.is_isolated(first.id) {
         return Vec::new();
     }
     let may_join = |other: &&Queued| {
-        (other.id, other.job.share) != (first.id, first.job.share)
+        other.piece() != first.piece()
             && other.snapshot == first.snapshot
             && other.options == first.options
             && !crashes.is_isolated(other.id)
@@ -161,14 +159,9 @@ fn companions<'a>(view: View, queue: &'a Queue, first: &Queued) -> Vec<&'a Queue
     let users = queue.in_turn(&slots::busy_users(view)).into_iter();
     let mut ranked: Vec<_> = users.flat_map(|(_, jobs)| jobs.front().filter(may_join).enumerate()).collect();
     ranked.sort_by_cached_key(|&(position, other)| {
-        let job = &other.job;
-        let has_other_filter = job.filter != first.job.filter;
-        (
-            has_other_filter,
-            job.filter.is_some() != first.job.filter.is_some(),
-            job.params != first.job.params,
-            position,
-        )
+        let has_other_filter = other.demand.filter != first.demand.filter;
+        // The bits of numbers that are not negative sort as the numbers do.
+        (has_other_filter, Reverse(measured.sweeps(other.demand).to_bits()), position)
     });
     ranked.into_iter().map(|(_, queued)| queued).collect()
 }

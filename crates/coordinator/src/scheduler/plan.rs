@@ -1,34 +1,29 @@
-//! A snapshot's plan: the [division](super::grouping) of the ring that its queue runs on, and how much more work each
-//! group should take so that all end together.
+//! What the scheduler keeps for each snapshot: its [measurements](super::measurements), and while it has work, the
+//! [division](super::grouping) of the ring that the work runs on.
 //!
-//! Dividing the ring takes milliseconds, so a plan is kept until the ring changes, much new work arrives, or the
-//! snapshot has nothing left to do. Which pass runs where is never planned ahead: groups take work as they come free.
+//! Dividing the ring takes milliseconds, so a plan is kept until the ring changes, much new work arrives, or there has
+//! been time to measure more. Which pass runs where is never planned: groups take work as they have room.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use phantom_api::JobId;
 use phantom_protocol::RunId;
 use tracing::info;
 
-use super::cost::{self, Bundle, Capacity, TimeLimit};
-use super::decision::PlannedGroup;
-use super::grouping::{self, Constraints, Division};
-use super::queue::{Queue, Queued};
-use crate::effort::Effort;
-use crate::ids::{LayoutId, NodeId};
+use super::divisions::{Constraints, Divider, Division};
+use super::drafts::Packing;
+use super::grouping;
+use super::measurements::Measurements;
+use super::queue::Queue;
+use crate::ids::NodeId;
 use crate::view::View;
 
 /// How many of a snapshot's oldest jobs a plan looks at.
 const HORIZON: usize = 512;
-/// A plan is made again once the work that has arrived is this share of what it was made for.
+/// A plan is made again once the jobs that have arrived are this share of those that it was made for.
 const GROWTH: f64 = 0.25;
-/// A plan that was made without all the facts is made again after this long.
-const PROVISIONAL: Duration = Duration::from_secs(5);
-/// A pass is *long* if it would take a group this share of the whole forecast.
-const LONG_SHARE: f64 = 0.2;
-/// A pass that will run for longer than this is as good as endless, and is counted as no longer.
-const LONGEST_BACKLOG_SECONDS: f64 = 3600.0;
+/// It is also made again after this long, with what has been measured since.
+const LIFETIME: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Plans {
@@ -37,13 +32,18 @@ pub struct Plans {
 
 #[derive(Default)]
 pub struct Plan {
+    pub measured: Measurements,
+    pub packing: Packing,
     basis: Basis,
+    /// Empty if there is to be one group, over the whole ring.
     division: Division,
     /// The most nodes of any group that has turned out to be too small.
     too_small: usize,
-    planned_sweeps: f64,
-    arrived_sweeps: f64,
-    expires_at: Option<Duration>,
+    planned_jobs: usize,
+    arrived_jobs: usize,
+    /// The jobs that were queued beyond the horizon, for each that was within it.
+    unseen_share: f64,
+    made_at: Duration,
     /// Whether it only mends an earlier plan, whose other groups go on working.
     is_repair: bool,
 }
@@ -56,37 +56,24 @@ struct Basis {
     constraints: Constraints,
 }
 
-/// A group that is ready, and the work that it should still take.
-#[derive(Clone, Copy)]
-pub struct Offer {
-    pub layout: LayoutId,
-    /// The time that it has left before the whole queue is expected to end.
-    pub limit: TimeLimit,
-    /// In how many seconds its running passes are expected to end.
-    pub backlog: f64,
-}
-
-/// How a snapshot's groups and its queue stand at one moment.
-pub struct Outlook {
-    /// The least busy first.
-    pub offers: Vec<Offer>,
-    /// The first jobs of the passes that are so long that the queue may end late unless they start early. The longest
-    /// comes first.
-    pub long: Vec<JobId>,
-    /// In how many seconds the first of the groups that are being formed is expected to be ready.
-    pub next_formed_in: f64,
-}
-
 impl Plans {
     /// The plan, once it has been [refreshed](Self::refresh).
     pub fn of(&self, snapshot: RunId) -> &Plan {
         &self.by_snapshot[&snapshot]
     }
 
-    pub fn note_arrival(&mut self, snapshot: RunId, sweeps: f64) {
-        if let Some(plan) = self.by_snapshot.get_mut(&snapshot) {
-            plan.arrived_sweeps += sweeps;
-        }
+    /// Those of the snapshots that have work.
+    pub fn in_force(&self) -> impl Iterator<Item = (RunId, &Plan)> {
+        let made = self.by_snapshot.iter().filter(|(_, plan)| !plan.basis.ring.is_empty());
+        made.map(|(&snapshot, plan)| (snapshot, plan))
+    }
+
+    pub fn measurements(&mut self, snapshot: RunId) -> &mut Measurements {
+        &mut self.by_snapshot.entry(snapshot).or_default().measured
+    }
+
+    pub fn note_arrival(&mut self, snapshot: RunId) {
+        self.by_snapshot.entry(snapshot).or_default().arrived_jobs += 1;
     }
 
     pub fn require_larger_groups(&mut self, snapshot: RunId, nodes: usize) {
@@ -94,12 +81,21 @@ impl Plans {
         plan.too_small = plan.too_small.max(nodes);
     }
 
-    /// Forgets the plans of snapshots that have nothing left to do.
-    pub fn forget_finished(&mut self, view: View, queue: &Queue) {
-        self.by_snapshot.retain(|&snapshot, _| {
-            view.passes.iter().any(|pass| pass.record.snapshot == snapshot)
-                || queue.on(snapshot).next().is_some()
+    /// Forgets the plans of snapshots that have nothing left to do, and the measurements of those that are gone. Brings
+    /// the other plans up to date, even if nothing can start, because the expected finish comes from them.
+    pub fn review(&mut self, view: View, queue: &Queue) {
+        self.by_snapshot.retain(|&snapshot, plan| {
+            let has_work = || {
+                view.passes.iter().any(|pass| pass.record.snapshot == snapshot) || queue.len_on(snapshot) > 0
+            };
+            if (!plan.basis.ring.is_empty() || plan.too_small > 0) && !has_work() {
+                *plan = Plan { measured: std::mem::take(&mut plan.measured), ..Plan::default() };
+            }
+            view.tables.snapshots.get(snapshot).is_some()
         });
+        for snapshot in Vec::from_iter(self.in_force().map(|(snapshot, _)| snapshot)) {
+            self.refresh(view, queue, snapshot);
+        }
     }
 
     /// Makes a snapshot's plan, unless the one that it has is still good.
@@ -110,36 +106,42 @@ impl Plans {
             Constraints { required: required_groups(view, queue, snapshot), too_small: plan.too_small };
         let ring = view.members.ring().nodes().to_vec();
         let basis = Basis { ring, is_hedging: !view.members.bypassed().is_empty(), constraints };
-        let has_grown = plan.arrived_sweeps > GROWTH * plan.planned_sweeps;
-        let has_expired = plan.expires_at.is_some_and(|time| now >= time);
-        if basis.ring.is_empty() || (basis == plan.basis && !has_grown && !has_expired) {
+        let has_changed = basis != plan.basis || plan.arrived_jobs as f64 > GROWTH * plan.planned_jobs as f64;
+        if basis.ring.is_empty() || (!has_changed && now < plan.made_at + LIFETIME) {
             return;
         }
 
         let mut jobs: Vec<_> = queue.on(snapshot).collect();
         jobs.sort_by_key(|queued| queued.id);
-        let is_truncated = jobs.len() > HORIZON;
         jobs.truncate(HORIZON);
-        let is_repair = plan.has_groups() && constraints.required == plan.basis.constraints.required;
-        let may_keep = is_repair || constraints.required.is_none();
-        let division = grouping::divide(view, snapshot, &jobs, constraints, may_keep);
-        if division.groups.len() != plan.division.groups.len() {
-            let groups = division.groups.len().max(1);
-            info!(%snapshot, groups, jobs = jobs.len(), seconds = division.seconds, "the ring is divided anew");
+        plan.planned_jobs = jobs.len();
+        plan.arrived_jobs = 0;
+        plan.unseen_share =
+            queue.len_on(snapshot).saturating_sub(jobs.len()) as f64 / jobs.len().max(1) as f64;
+        plan.made_at = now;
+        plan.packing = Packing::new(view, jobs, &plan.measured);
+        if !has_changed && constraints.required.is_some() {
+            return;
         }
-        let open_passes = view.passes.iter().filter(|pass| pass.record.snapshot == snapshot);
-        let started =
-            open_passes.flat_map(|pass| pass.record.lanes.iter()).map(|job| view.algorithms.sweeps(job));
-        let sweeps = jobs.iter().map(|queued| queued.sweeps).chain(started);
-        *plan = Plan {
-            basis,
-            too_small: plan.too_small,
-            planned_sweeps: sweeps.sum(),
-            arrived_sweeps: 0.0,
-            expires_at: (is_truncated || division.was_cramped).then_some(now + PROVISIONAL),
-            is_repair,
-            division,
-        };
+
+        let divider = Divider { view, snapshot, constraints };
+        let drafts = plan.packing.drafts(view, queue, snapshot, &plan.measured);
+        let is_repair = plan.has_groups() && constraints.required == plan.basis.constraints.required;
+        let division =
+            grouping::divide(divider, &drafts, &plan.measured, is_repair || constraints.required.is_none());
+        // The last of a queue always looks best on fewer groups, though those that stand are busy with the rest of it.
+        let is_working = plan.has_groups() && plan.division.iter().all(|nodes| divider.is_standing(nodes));
+        let is_undisturbed =
+            basis == plan.basis && view.running_passes().any(|(pass, _)| pass.record.snapshot == snapshot);
+        if is_working && is_undisturbed && division.len() <= plan.division.len() {
+            return;
+        }
+        if division.len() != plan.division.len() {
+            info!(%snapshot, groups = division.len().max(1), passes = drafts.len(), "the ring is divided anew");
+        }
+        plan.basis = basis;
+        plan.division = division;
+        plan.is_repair = is_repair;
     }
 }
 
@@ -154,17 +156,23 @@ fn required_groups(view: View, queue: &Queue, snapshot: RunId) -> Option<usize> 
 
 impl Plan {
     pub fn has_groups(&self) -> bool {
-        !self.division.groups.is_empty()
+        !self.division.is_empty()
     }
 
-    pub fn groups(&self) -> &[PlannedGroup] {
-        &self.division.groups
+    /// The members of each group, or of the one that spans the ring.
+    pub fn groups(&self) -> &[Vec<NodeId>] {
+        if self.has_groups() { &self.division } else { std::slice::from_ref(&self.basis.ring) }
+    }
+
+    /// All the queued work, for each unit that the drafts show.
+    pub fn scale(&self) -> f64 {
+        1.0 + self.unseen_share
     }
 
     /// Whether jobs that ask for so many groups may run under this plan.
     pub fn satisfies(&self, required: Option<usize>) -> bool {
         required.is_none_or(|count| {
-            self.basis.constraints.required == Some(count) || self.groups().len().max(1) == count
+            self.basis.constraints.required == Some(count) || self.groups().len() == count
         })
     }
 
@@ -173,82 +181,4 @@ impl Plan {
     pub fn starts_together(&self) -> bool {
         self.basis.constraints.required.is_some() && !self.is_repair
     }
-
-    pub fn outlook(&self, view: View, queue: &Queue, snapshot: RunId) -> Outlook {
-        let mut capacities = Vec::new();
-        let mut ready = Vec::new();
-        let mut next_formed_in = f64::INFINITY;
-        for group in self.groups() {
-            let layout = view.runs.layouts_of(snapshot).find(|layout| layout.group.nodes() == group.nodes);
-            let forming = if layout.is_some() { 0.0 } else { time_to_form(view, snapshot, group) };
-            let capacity = Capacity { free_in: forming + backlog(view, group), rates: group.rates };
-            capacities.push(capacity);
-            if view.runs.builds_of(snapshot).any(|attempt| attempt.group.nodes() == group.nodes) {
-                next_formed_in = next_formed_in.min(capacity.free_in);
-            }
-            ready.extend(layout.map(|layout| (layout.id, capacity)));
-        }
-        let mut bundles = Vec::new();
-        let mut long = Vec::new();
-        for (jobs, widest) in self.queued_bundles(queue, snapshot) {
-            let lanes: Vec<_> = jobs.iter().map(|queued| queued.sweeps).collect();
-            let seconds = capacities[0].rates.seconds(Effort::of(lanes.iter().copied().take(widest)));
-            if seconds >= LONG_SHARE * self.division.seconds {
-                let first = jobs.iter().max_by(|a, b| a.sweeps.total_cmp(&b.sweeps));
-                long.extend(first.map(|first| (seconds, first.id)));
-            }
-            bundles.push(Bundle { lanes, widest });
-        }
-        long.sort_by(|a, b| b.0.total_cmp(&a.0));
-
-        let end = cost::forecast(&capacities, &bundles);
-        let offer = |(layout, capacity): (LayoutId, Capacity)| Offer {
-            layout,
-            limit: capacity.until(end),
-            backlog: capacity.free_in,
-        };
-        let mut offers: Vec<_> = ready.into_iter().map(offer).collect();
-        let slowness = |offer: &Offer| offer.limit.rates.seconds_alone(1.0);
-        offers.sort_by(|a, b| a.backlog.total_cmp(&b.backlog).then(slowness(a).total_cmp(&slowness(b))));
-        Outlook { offers, next_formed_in, long: long.into_iter().map(|(_, job)| job).collect() }
-    }
-
-    /// What is left of the plan's bundles, each with how many of its jobs fit in a pass. A job that has come since is a
-    /// bundle of its own.
-    fn queued_bundles<'a>(&self, queue: &'a Queue, snapshot: RunId) -> Vec<(Vec<&'a Queued>, usize)> {
-        let mut unbundled: BTreeMap<JobId, &Queued> =
-            queue.on(snapshot).map(|queued| (queued.id, queued)).collect();
-        let mut questions = BTreeSet::new();
-        let mut bundles = Vec::new();
-        for planned in &self.division.bundles {
-            let jobs: Vec<_> = planned.jobs.iter().filter_map(|id| unbundled.remove(id)).collect();
-            questions.extend(jobs.iter().map(|queued| queued.question));
-            bundles.push((jobs, planned.widest));
-        }
-        let newcomers = unbundled.into_values().filter(|queued| questions.insert(queued.question));
-        bundles.extend(newcomers.map(|queued| (vec![queued], 1)));
-        bundles
-    }
-}
-
-fn time_to_form(view: View, snapshot: RunId, group: &PlannedGroup) -> f64 {
-    let build = view.runs.builds_of(snapshot).find(|attempt| attempt.group.nodes() == group.nodes);
-    let elapsed = build.map_or(0.0, |attempt| (view.cx.now() - attempt.started_at).as_secs_f64());
-    remaining(group.seconds_to_form, elapsed)
-}
-
-/// For how long the passes that are computing on a group's nodes will keep it busy.
-fn backlog(view: View, group: &PlannedGroup) -> f64 {
-    let passes = view.computing_passes().filter(|(_, attempt)| attempt.group.overlaps(&group.nodes));
-    let sharing = passes.clone().count() as f64;
-    let left = passes.filter_map(|(_, attempt)| {
-        let predicted = group.rates.seconds(attempt.pass()?.1.effort);
-        Some(remaining(predicted, (view.cx.now() - attempt.started_at).as_secs_f64() / sharing))
-    });
-    left.sum::<f64>().min(LONGEST_BACKLOG_SECONDS)
-}
-
-/// Work that has outlasted its prediction is not about to end, and the later it is the longer it is likely to go on.
-fn remaining(predicted: f64, elapsed: f64) -> f64 {
-    (predicted - elapsed).max(elapsed / 5.0)
 }

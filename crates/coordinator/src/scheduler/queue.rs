@@ -6,7 +6,9 @@ use phantom_api::{BatchId, JobId};
 use phantom_format::jobs::{Job, Share};
 use phantom_protocol::RunId;
 
+use crate::effort::Demand;
 use crate::tables::records::{BatchRecord, JobRecord, Options};
+use crate::view::View;
 
 /// How far into each user's queue to look, so that a decision does not slow down as the queues grow.
 const HORIZON: usize = 1024;
@@ -18,7 +20,10 @@ const EXPRESS_BATCH: u64 = 4;
 /// A job's user. Jobs that name none share one queue.
 pub type User = Option<String>;
 
-/// A job, with all that the scheduler needs to know of it.
+/// A job, or a share of its sources if it has been split.
+pub type Piece = (JobId, Share);
+
+/// A piece of a job, with all that the scheduler needs to know of it.
 pub struct Queued {
     pub id: JobId,
     pub job: Job,
@@ -27,21 +32,28 @@ pub struct Queued {
     pub snapshot: RunId,
     pub batch: BatchId,
     pub options: Options,
-    /// About how much work it is alone.
-    pub sweeps: f64,
+    pub demand: Demand,
+}
+
+impl Queued {
+    pub fn piece(&self) -> Piece {
+        (self.id, self.job.share)
+    }
 }
 
 #[derive(Default)]
 pub struct Queue {
     by_user: BTreeMap<User, UserQueue>,
     /// The expresses, which are in their users' queues too.
-    expresses: BTreeMap<(JobId, Share), User>,
+    expresses: BTreeMap<Piece, User>,
+    /// How many pieces each snapshot has in all the queues.
+    lengths: BTreeMap<RunId, usize>,
     turns: u64,
 }
 
 #[derive(Default)]
 pub struct UserQueue {
-    jobs: BTreeMap<(JobId, Share), Queued>,
+    jobs: BTreeMap<Piece, Queued>,
     /// When the user last had the first job of a pass, counted in turns.
     last_turn: u64,
 }
@@ -56,27 +68,45 @@ impl UserQueue {
 impl Queue {
     pub fn push(&mut self, record: &JobRecord, batch: &BatchRecord, job: Job, sweeps: f64) {
         let JobRecord { id, snapshot, .. } = *record;
-        let key = (id, job.share);
         let options = batch.options;
         let is_small_batch = batch.jobs.end.0 - batch.jobs.start.0 <= EXPRESS_BATCH;
         if is_small_batch && sweeps <= EXPRESS_SWEEPS && options.required_groups().is_none() {
-            self.expresses.insert(key, record.line.user.clone());
+            self.expresses.insert((id, job.share), record.line.user.clone());
         }
+        let demand = Demand::new(&job, sweeps);
         let queued =
-            Queued { id, job, question: record.line.question, snapshot, batch: batch.id, options, sweeps };
-        self.by_user.entry(record.line.user.clone()).or_default().jobs.insert(key, queued);
+            Queued { id, job, question: record.line.question, snapshot, batch: batch.id, options, demand };
+        let jobs = &mut self.by_user.entry(record.line.user.clone()).or_default().jobs;
+        if jobs.insert(queued.piece(), queued).is_none() {
+            *self.lengths.entry(snapshot).or_default() += 1;
+        }
     }
 
-    /// The first of a job's pieces that is queued.
+    /// The first of a job's queued pieces.
     pub fn get(&self, record: &JobRecord) -> Option<&Queued> {
-        let jobs = &self.by_user.get(&record.line.user)?.jobs;
-        let (_, first) = jobs.range((record.id, Share::WHOLE)..).next()?;
-        Some(first).filter(|first| first.id == record.id)
+        let pieces =
+            self.by_user.get(&record.line.user)?.jobs.range((record.id, Share { index: 0, count: 0 })..);
+        pieces.map(|(_, queued)| queued).next().filter(|queued| queued.id == record.id)
+    }
+
+    pub fn piece(&self, view: View, piece: Piece) -> Option<&Queued> {
+        self.by_user.get(&view.tables.jobs.job(piece.0).ok()?.line.user)?.jobs.get(&piece)
     }
 
     pub fn remove(&mut self, record: &JobRecord, share: Share) -> Option<Queued> {
         self.expresses.remove(&(record.id, share));
-        self.by_user.get_mut(&record.line.user)?.jobs.remove(&(record.id, share))
+        let queued = self.by_user.get_mut(&record.line.user)?.jobs.remove(&(record.id, share))?;
+        let length = self.lengths.get_mut(&queued.snapshot).expect("it was counted");
+        *length -= 1;
+        if *length == 0 {
+            self.lengths.remove(&queued.snapshot);
+        }
+        Some(queued)
+    }
+
+    /// How many pieces wait on a snapshot, including those that the scheduler does not look at yet.
+    pub fn len_on(&self, snapshot: RunId) -> usize {
+        self.lengths.get(&snapshot).copied().unwrap_or(0)
     }
 
     /// The jobs on a snapshot that the scheduler looks at, user by user.
@@ -92,7 +122,7 @@ impl Queue {
 
     /// The oldest first.
     pub fn expresses(&self) -> impl Iterator<Item = &Queued> {
-        self.expresses.iter().take(HORIZON).map(|(id, user)| &self.by_user[user].jobs[id])
+        self.expresses.iter().take(HORIZON).map(|(piece, user)| &self.by_user[user].jobs[piece])
     }
 
     /// The users who have jobs queued, in turn: those who are not `busy` first, and then whoever has waited longest.

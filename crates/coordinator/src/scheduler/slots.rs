@@ -1,8 +1,8 @@
 //! Policy for how many passes compute at once, and whose.
 //!
-//! A few passes run together, to fill each other's waits at barriers. *Wide* passes, whose state dwarfs the graph,
-//! run one at a time with narrow ones beside them: they set the peak of memory, and are too busy waiting for it to
-//! gain from overlapping. Each group has slots of its own.
+//! A few passes always run together, to fill each other's waits at barriers. Of those only one is *wide*, with a state
+//! that dwarfs the graph, since wide passes set the peak of memory. But passes in a thin phase use few cores, however
+//! wide they are. So while a group's cores are seen to be idle it takes more passes, of any width, one at a time.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -14,12 +14,16 @@ use crate::view::View;
 use crate::work::Pass;
 
 const SLOTS: usize = 3;
-/// On a layout whose passes mostly wait at barriers, there is room for more of them.
-const SLOTS_WHEN_WAITING: usize = 6;
+/// How many passes are expected to wait at barriers together, where memory allows.
+pub const USUAL_OVERLAP: f64 = SLOTS as f64;
+/// The most passes that compute at once to keep the cores busy.
+const SLOTS_WHEN_IDLE: usize = 8;
+/// Cores are idle if they work for less than this share of the time.
+const BUSY: f64 = 0.8;
 /// A pass that has run for this long no longer takes a slot from users who have nothing running.
 const LONG: Duration = Duration::from_secs(3);
 /// The most passes that compute at once, long ones included.
-const MOST_PASSES: usize = 8;
+const MOST_PASSES: usize = 12;
 /// A wide pass holds other users' wide passes back only for this long.
 const WIDE_TURN: Duration = Duration::from_secs(30);
 /// A pass is not wide unless it is promised this much for each vertex, however well the layout is compressed. Searches,
@@ -49,10 +53,27 @@ pub fn has_slot(view: View, is_busy: bool) -> bool {
 /// Whether one may start on these nodes.
 pub fn has_slot_on(view: View, nodes: &[NodeId], is_busy: bool) -> bool {
     let passes = view.computing_passes().filter(|(_, attempt)| attempt.group.overlaps(nodes));
-    let computing = passes.clone().count();
-    let short = passes.filter(|(_, attempt)| !is_long(view, attempt)).count();
-    let slots = slots_on(view, nodes);
-    computing < slots || (!is_busy && short < slots && computing < MOST_PASSES)
+    // A pass that is spread over more nodes than these takes only a part of a slot here.
+    let part =
+        |(_, attempt): (&Pass, &Attempt)| (nodes.len() as f64 / attempt.group.nodes().len() as f64).min(1.0);
+    let computing = passes.clone().map(part).sum::<f64>() as usize;
+    let short = passes.filter(|(_, attempt)| !is_long(view, attempt)).map(part).sum::<f64>() as usize;
+    computing < SLOTS
+        || (computing < SLOTS_WHEN_IDLE && has_idle_cores(view, nodes))
+        || (!is_busy && short < SLOTS && computing < MOST_PASSES)
+}
+
+/// Whether these nodes run fewer passes than they always may.
+pub fn has_usual_slot_on(view: View, nodes: &[NodeId]) -> bool {
+    view.computing_passes().filter(|(_, attempt)| attempt.group.overlaps(nodes)).count() < SLOTS
+}
+
+/// Whether these nodes' cores have been seen idle since the latest pass started on them.
+fn has_idle_cores(view: View, nodes: &[NodeId]) -> bool {
+    let attempts = view.computing_passes().map(|(_, attempt)| attempt);
+    let passes = attempts.filter(|attempt| attempt.group.overlaps(nodes)).filter_map(Attempt::pass);
+    let latest = passes.filter(|(_, progress)| !progress.is_express).last();
+    latest.and_then(|(_, progress)| progress.busy).is_some_and(|busy| busy < BUSY)
 }
 
 /// Whether this user's express may start. One user never has more than one slot.
@@ -70,22 +91,12 @@ pub fn has_short_pass(view: View) -> bool {
 
 /// Whether a wide pass of this user's must wait for another on these nodes.
 pub fn is_wide_slot_taken(view: View, nodes: &[NodeId], user: &User) -> bool {
-    wide_passes(view).filter(|(_, attempt)| attempt.group.overlaps(nodes)).any(|(pass, attempt)| {
+    let holds_it_back = |(pass, attempt): (&Pass, &Attempt)| {
         view.cx.now() < attempt.started_at + WIDE_TURN
             || pass.jobs().any(|job| view.tables.jobs[job].line.user == *user)
-    })
-}
-
-/// Whether just one slot is free, and no wide pass is computing.
-pub fn is_last_slot_fit_for_a_wide_pass(view: View) -> bool {
-    view.computing_passes().count() + 1 == slots_on(view, view.members.ring().nodes())
-        && wide_passes(view).next().is_none()
-}
-
-fn slots_on(view: View, nodes: &[NodeId]) -> usize {
-    let passes = view.computing_passes().filter(|(_, attempt)| attempt.group.overlaps(nodes));
-    let mut layouts = passes.filter_map(|(_, attempt)| attempt.layout()).map(|id| view.runs.layout(id));
-    if layouts.all(|layout| layout.is_bound_by_barriers()) { SLOTS_WHEN_WAITING } else { SLOTS }
+    };
+    wide_passes(view).filter(|(_, attempt)| attempt.group.overlaps(nodes)).any(holds_it_back)
+        && !has_idle_cores(view, nodes)
 }
 
 fn is_long(view: View, attempt: &Attempt) -> bool {

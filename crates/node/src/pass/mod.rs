@@ -15,6 +15,7 @@ use phantom_protocol::{Event, Fault, LaneSet, Pass};
 use tokio::sync::watch;
 
 use self::keeper::NodeKeeper;
+use crate::gauges;
 use crate::inputs::{InputReader, Lookups};
 use crate::local_graph::LocalGraph;
 use crate::routes::LatestRoutes;
@@ -48,6 +49,7 @@ pub async fn run(
         None => look_up(run, &graph, &order, &routes).await?,
     };
     let inputs = lookups.inputs(&order.jobs, &graph);
+    gauges::report_selections(run, &graph, &inputs);
 
     // Reading the inputs leaves free memory on the heap, which the large arrays of the pass could not reuse.
     run.node.workers.release_memory();
@@ -64,11 +66,13 @@ pub async fn run(
         resumes: order.resume.is_some(),
         keeper: keeper.clone(),
     };
+    let gauge = (graph.peers.rank == 0).then(|| gauges::report_busy(run));
     let cost = tokio::select! {
         biased;
         Some(fault) = faults.recv() => return Err(fault),
         outcome = run.node.config.algorithms.run(pass, inputs) => outcome.map_err(fault_of)?,
     };
+    drop(gauge);
     keeper.finish(cost);
     Err(faults.recv().await.expect("the keeper holds a sender"))
 }

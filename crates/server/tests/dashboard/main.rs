@@ -81,9 +81,12 @@ async fn a_night_of_1000_nodes_and_200_jobs_is_all_there() {
 }
 
 #[tokio::test]
-async fn the_expected_finish_follows_from_the_pace_so_far() {
+async fn the_expected_finish_is_the_schedulers() {
     let page = open(Arc::new(Night::new()), "/frozen#token=right").await;
-    assert!(page.contains("in about 13 min"), "120 jobs took 20 minutes, and 80 are left");
+    assert!(
+        page.contains("in about 25 min"),
+        "at the pace so far it would be 13, but the longest jobs are left"
+    );
 }
 
 #[tokio::test]

@@ -95,6 +95,7 @@ impl Service for Night {
             coordinators,
             under_replicated: 12,
             epoch: 3,
+            expected_finish: Some(NOW + 25 * 60_000),
             ..Status::default()
         })
     }

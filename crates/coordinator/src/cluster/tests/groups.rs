@@ -1,19 +1,19 @@
-//! Groups: how many are formed, how they share a batch, and what a failure costs them.
+//! Groups that a batch asks for: how they share it, and what a failure costs them.
 
 use std::collections::BTreeSet;
 
 use super::*;
 
-const GIB: u64 = 1 << 30;
+pub(super) const GIB: u64 = 1 << 30;
 
-fn pageranks(count: usize) -> Vec<Value> {
+pub(super) fn pageranks(count: usize) -> Vec<Value> {
     let job = |number| json!({"name": format!("p{number}"), "algorithm": "pagerank", "sources": [number]});
     (0..count).map(job).collect()
 }
 
 impl Rig {
     /// A cluster whose snapshot `large` takes long enough to be worth planning for.
-    fn with_large_snapshot(nodes: usize, memory: Option<u64>) -> Self {
+    pub(super) fn with_large_snapshot(nodes: usize, memory: Option<u64>) -> Self {
         let mut rig = Self::new(nodes, memory);
         rig.edges = 1_000_000_000;
         rig.begin(&load_request("large", "large", 1000, None)).unwrap();
@@ -21,54 +21,28 @@ impl Rig {
     }
 
     /// The members of each group that is running a pass.
-    fn busy_groups(&self) -> BTreeSet<Vec<usize>> {
+    pub(super) fn busy_groups(&self) -> BTreeSet<Vec<usize>> {
         self.passes.values().map(|members| members.keys().copied().collect()).collect()
     }
 
-    fn pass_on(&self, node: usize) -> (RunId, BTreeMap<usize, Pass>) {
+    pub(super) fn pass_on(&self, node: usize) -> (RunId, BTreeMap<usize, Pass>) {
         let mut passes = self.passes.iter().filter(|(_, members)| members.contains_key(&node));
         passes.next().map(|(&run, members)| (run, members.clone())).expect("the node is running a pass")
     }
 
-    fn finish_all(&mut self) {
+    pub(super) fn finish_all(&mut self) {
         while !self.passes.is_empty() {
             self.finish();
         }
     }
 
-    fn done(&self) -> usize {
+    pub(super) fn done(&self) -> usize {
         self.cluster.job_statuses().iter().filter(|job| job.state == JobState::Done).count()
     }
 }
 
 fn stores_on(members: &BTreeMap<usize, Pass>, node: usize) -> bool {
     members.values().flat_map(|pass| &pass.routes).any(|route| route.replicas.contains(&address(node)))
-}
-
-#[test]
-fn a_long_batch_with_memory_to_spare_runs_on_every_machine_apart() {
-    let mut rig = Rig::with_large_snapshot(8, None);
-    rig.submit_to("large", pageranks(200), 0);
-    assert_eq!(rig.busy_groups(), (0..8).map(|node| vec![node]).collect());
-}
-
-#[test]
-fn tighter_memory_gives_larger_groups_and_in_the_end_one() {
-    let size = |memory: u64| {
-        let mut rig = Rig::with_large_snapshot(16, Some(memory));
-        rig.submit_to("large", pageranks(400), 0);
-        rig.busy_groups().first().unwrap().len()
-    };
-    assert_eq!(size(64 * GIB), 1);
-    assert!((2..=8).contains(&size(8 * GIB)), "{}", size(8 * GIB));
-    assert_eq!(size(3 * GIB / 2), 16);
-}
-
-#[test]
-fn one_job_is_not_worth_forming_groups_for() {
-    let mut rig = Rig::with_large_snapshot(8, None);
-    rig.submit_to("large", pageranks(1), 0);
-    assert_eq!(rig.busy_groups(), [Vec::from_iter(0..8)].into());
 }
 
 #[test]
@@ -119,7 +93,10 @@ fn a_short_search_starts_at_once_and_alone_in_the_middle_of_the_night() {
             search
         }));
         rig.submit_to("large", night.collect(), groups);
-        rig.submit_to("large", vec![search(99)], 0);
+        // Every slot is taken, and this user has had hers.
+        let mut hers = search(99);
+        hers["user"] = "ann".into();
+        rig.submit_to("large", vec![hers], 0);
         assert_eq!(rig.job(51).state, JobState::Running);
         assert_eq!(rig.passes.last_key_value().unwrap().1.first_key_value().unwrap().1.jobs.len(), 1);
     }

@@ -10,6 +10,8 @@ mod commits;
 mod copies;
 mod crashes;
 mod exports;
+mod dealing;
+mod dividing;
 mod groups;
 mod hedge;
 mod history;
@@ -110,6 +112,10 @@ struct Rig {
     /// What they say of the passes that they finish from now on.
     report: PassReport,
     loads_hang: bool,
+    /// While this is set, the reports of layouts that are built are kept in it.
+    held_builds: Option<Vec<(usize, Report)>>,
+    /// What they say that their links carry, in bytes a second.
+    link_speed: Option<f64>,
     /// How many cores each node has.
     cores: Vec<usize>,
     /// The nodes that neither hear nor speak.
@@ -148,6 +154,8 @@ impl Rig {
             edges: 0,
             report: PassReport::default(),
             loads_hang: false,
+            held_builds: None,
+            link_speed: None,
             cores: vec![8; nodes],
             silent: 0..0,
             sums: BTreeMap::new(),
@@ -226,7 +234,9 @@ impl Rig {
             }
             Order::Build(run, build) => {
                 let census = self.realistic_census(build.peers.members.len()).unwrap_or(self.census);
-                return Some(Report::Run(run, Event::Built(census, FETCHED_BYTES)));
+                let built = Report::Run(run, Event::Built(census, FETCHED_BYTES));
+                let Some(held) = &mut self.held_builds else { return Some(built) };
+                held.push((node, built));
             }
             Order::Pass(run, pass) => drop(self.passes.entry(run).or_default().insert(node, pass)),
             Order::Reroute(run, version, routes) => {
@@ -241,12 +251,12 @@ impl Rig {
                 }
             }
             Order::Measure(order) => {
-                let speed = Speed::exactly(self.cores_of(node) as f64);
-                return Some(Report::Measured(
-                    order.resource,
-                    order.round,
-                    Some(speed).filter(|_| order.resource == Resource::Processor),
-                ));
+                let speed = match order.resource {
+                    Resource::Processor => Some(self.cores_of(node) as f64),
+                    Resource::Link => self.link_speed,
+                    Resource::Disk => None,
+                };
+                return Some(Report::Measured(order.resource, order.round, speed.map(Speed::exactly)));
             }
             Order::Stamp(stamp) => self.stamps[node] = self.stamps[node].max(Some(stamp)),
             Order::Sum(run, sum) => drop(self.sums.entry(run).or_default().insert(node, sum)),

@@ -1,7 +1,5 @@
 //! Which jobs run, and when.
 
-use phantom_format::pass::Step;
-
 use super::*;
 
 fn bfs(source: usize) -> Value {
@@ -97,14 +95,6 @@ fn wide_passes_take_turns_while_narrow_ones_run_beside_them() {
 }
 
 #[test]
-fn the_last_place_goes_to_a_wide_pass_if_one_is_waiting() {
-    let wide = json!({"name": "wide", "user": "z", "algorithm": "betweenness", "samples": 16});
-    let mut rig = Rig::new(2, None);
-    rig.submit(vec![lone(0, "a"), lone(1, "b"), lone(2, "c"), wide]);
-    assert_eq!(rig.running(), [1, 2, 4]);
-}
-
-#[test]
 fn jobs_with_huge_lists_of_sources_do_not_add_up_to_an_order_that_cannot_be_sent() {
     let mut rig = Rig::new(4, None);
     let job = |i| json!({"name": format!("j{i}"), "algorithm": "bfs", "sources": vec![i; 300_000]});
@@ -133,18 +123,4 @@ fn one_users_endless_passes_do_not_slow_the_others_to_a_trickle() {
         let (run, orders) = rig.passes.pop_last().unwrap();
         orders.iter().for_each(|(&node, order)| rig.finish_on(node, run, order));
     }
-}
-
-#[test]
-fn more_passes_overlap_once_they_turn_out_to_wait_at_barriers() {
-    let running_after = |barrier_micros| {
-        let mut rig = Rig::new(2, None);
-        rig.submit_to("g", (0..20).map(|number| lone(number, "ann")).collect(), 1);
-        let step = Step { supersteps: 1, nodes: 1, compute_micros: 100, barrier_micros, ..Step::default() };
-        rig.report = PassReport { timeline: vec![step], ..PassReport::default() };
-        rig.finish();
-        rig.running().len()
-    };
-    assert_eq!(running_after(100), 3);
-    assert_eq!(running_after(1000), 6);
 }

@@ -1,0 +1,149 @@
+//! Which pass starts next, where and beside what, and when the work is expected to end.
+
+use super::groups::pageranks;
+use super::*;
+
+fn wide(number: usize) -> Value {
+    json!({"name": format!("w{number}"), "algorithm": "betweenness", "samples": 64, "seed": number})
+}
+
+/// One of many jobs of equal length that share no pass.
+fn equal(number: usize, iterations: u64) -> Value {
+    let filter = format!("id > {number}");
+    json!({"name": format!("e{number}"), "algorithm": "communities", "iterations": iterations, "where": filter})
+}
+
+impl Rig {
+    /// The first member of the latest pass says how busy its cores are.
+    fn report_busy(&mut self, share: f64) {
+        let (&run, members) = self.passes.last_key_value().unwrap();
+        self.tell(*members.keys().next().unwrap(), Report::Run(run, Event::Busy(share)));
+    }
+
+    /// The names of the jobs in each running pass, the oldest pass first.
+    fn lanes(&self) -> Vec<Vec<String>> {
+        let orders = self.passes.values().map(|members| members.values().next().unwrap());
+        orders.map(|order| order.jobs.iter().map(|job| job.name.clone()).collect()).collect()
+    }
+
+    fn seconds_left(&self) -> Option<f64> {
+        self.cluster.status().expected_finish.map(|time| time as f64 / 1e3 - self.now.as_secs_f64())
+    }
+
+    /// Lets the layouts that are being built on these nodes be ready.
+    fn release_builds(&mut self, nodes: Range<usize>) {
+        let held = self.held_builds.as_mut().unwrap();
+        for (node, report) in Vec::from_iter(held.extract_if(.., |(node, _)| nodes.contains(node))) {
+            self.tell(node, report);
+        }
+    }
+}
+
+#[test]
+fn passes_are_added_one_at_a_time_while_the_cores_are_idle_and_up_to_a_limit() {
+    let mut rig = Rig::new(2, None);
+    rig.submit_to("g", (0..20).map(|number| equal(number, 1)).collect(), 1);
+    rig.report_busy(0.95);
+    rig.wait(1);
+    assert_eq!(rig.passes.len(), 3);
+    rig.report_busy(0.3);
+    rig.wait(1);
+    assert_eq!(rig.passes.len(), 4);
+    (0..20).for_each(|_| rig.report_busy(0.3));
+    assert_eq!(rig.passes.len(), 8);
+}
+
+#[test]
+fn a_wide_pass_in_a_thin_phase_does_not_keep_the_next_one_from_the_cores() {
+    let mut rig = Rig::new(2, None);
+    rig.submit_to("g", (0..4).map(wide).collect(), 1);
+    rig.report_busy(0.95);
+    rig.wait(1);
+    assert_eq!(rig.passes.len(), 1);
+    rig.report_busy(0.1);
+    rig.wait(1);
+    assert_eq!(rig.passes.len(), 2);
+}
+
+#[test]
+fn the_long_pass_of_a_batch_starts_first_in_one_group_too() {
+    let mut rig = Rig::with_large_snapshot(4, None);
+    let jobs = (0..20).map(|number| equal(number, if number == 19 { 100 } else { 2 }));
+    rig.submit_to("large", jobs.collect(), 1);
+    assert_eq!(rig.lanes()[0], ["e19"]);
+}
+
+#[test]
+fn a_job_whose_filter_turns_out_to_keep_much_starts_before_one_whose_filter_keeps_little() {
+    let mut rig = Rig::with_large_snapshot(2, None);
+    for (number, kept) in [(0, 1), (1, 1), (2, 100)] {
+        rig.submit_to("large", vec![equal(number, 1)], 1);
+        rig.tell(0, Report::Run(rig.pass().0, Event::Selected(vec![kept], 100)));
+        rig.act(|cluster| cluster.cancel(JobId(number as u64 + 1))).unwrap();
+    }
+    rig.submit_to("large", (0..3).map(|number| equal(number, 50)).collect(), 1);
+    assert_eq!(rig.lanes()[0], ["e2"]);
+}
+
+#[test]
+fn jobs_of_like_length_share_a_pass() {
+    let mut rig = Rig::with_large_snapshot(2, None);
+    let mut jobs = pageranks(64);
+    jobs.iter_mut().skip(1).step_by(2).for_each(|job| job["iterations"] = 40.into());
+    rig.submit_to("large", jobs, 1);
+    let (_, members) = rig.pass();
+    assert!(members[&0].jobs.len() > 1);
+    assert!(members[&0].jobs.iter().all(|job| job.params.contains_key("iterations")));
+}
+
+#[test]
+fn the_first_layout_runs_short_passes_while_groups_form_and_leaves_them_the_long_ones() {
+    let mut rig = Rig::with_large_snapshot(8, None);
+    rig.held_builds = Some(Vec::new());
+    let mut jobs = pageranks(200);
+    jobs.push(json!({"name": "short", "algorithm": "cc"}));
+    rig.submit_to("large", jobs, 0);
+    assert_eq!(rig.lanes(), [["short"]]);
+    assert_eq!(rig.pass().1.len(), 8);
+    rig.release_builds(0..8);
+    assert!(rig.busy_groups().len() > 2);
+}
+
+#[test]
+fn the_group_that_is_ready_first_takes_no_more_than_its_share_however_idle_its_cores_are() {
+    let mut rig = Rig::with_large_snapshot(4, None);
+    rig.held_builds = Some(Vec::new());
+    rig.submit_to("large", (0..24).map(|number| equal(number, 100)).collect(), 0);
+    rig.release_builds(0..1);
+    (0..8).for_each(|_| rig.report_busy(0.1));
+    assert!((5..=7).contains(&rig.passes.len()), "{:?}", rig.lanes());
+}
+
+#[test]
+fn a_batchs_last_job_starts_although_every_group_runs_an_endless_pass_of_that_batch() {
+    for iterations in 1..=12 {
+        let mut rig = Rig::new(4, None);
+        let last = json!({"name": "last", "algorithm": "pagerank", "iterations": iterations, "uses": {"f": "first"}});
+        let first = json!({"name": "first", "algorithm": "cc"});
+        rig.submit_to("g", vec![equal(0, 1_000_000_000), equal(1, 4_000_000_000), first, last], 2);
+        let (run, members) = rig.passes.pop_last().unwrap();
+        members.iter().for_each(|(&node, order)| rig.finish_on(node, run, order));
+        assert_eq!(rig.running(), [1, 2, 4]);
+    }
+}
+
+#[test]
+fn the_expected_finish_follows_from_what_passes_have_taken() {
+    for seconds in [3, 30] {
+        let mut rig = Rig::with_large_snapshot(4, None);
+        assert_eq!(rig.seconds_left(), None);
+        rig.submit_to("large", (0..33).map(|number| equal(number, 10)).collect(), 1);
+        rig.wait(seconds);
+        rig.report.bytes_sent = 1_000_000;
+        (0..3).for_each(|_| rig.finish());
+        let left = rig.seconds_left().unwrap() / f64::from(10 * seconds);
+        assert!((0.9..1.1).contains(&left), "{left}");
+        rig.finish_all();
+        assert_eq!(rig.seconds_left(), None);
+    }
+}

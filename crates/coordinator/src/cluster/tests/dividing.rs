@@ -1,0 +1,146 @@
+//! How many groups the scheduler forms, when a batch leaves that to it.
+
+use phantom_format::pass::Step;
+
+use super::groups::{GIB, pageranks};
+use super::*;
+
+impl Rig {
+    /// The sizes of the groups of the snapshot `large` that stand, or none if there is only its first layout.
+    fn group_sizes(&self) -> Vec<usize> {
+        let groups = self.cluster.runs.layouts().map(|layout| &layout.group);
+        let mut sizes: Vec<_> =
+            groups.filter(|group| !group.spans_ring()).map(|group| group.nodes().len()).collect();
+        sizes.sort_unstable();
+        sizes
+    }
+
+    /// Lets one PageRank of 20 iterations take four seconds over all nodes, with so many bytes and microseconds at
+    /// each barrier.
+    fn measure(&mut self, bytes_sent: u64, barrier_micros: u64) {
+        self.submit_to("large", pageranks(1), 1);
+        self.wait(4);
+        let step =
+            Step { supersteps: 1, nodes: 1, compute_micros: 100_000, barrier_micros, ..Step::default() };
+        self.report =
+            PassReport { supersteps: 20, bytes_sent, timeline: vec![step; 20], ..PassReport::default() };
+        self.finish_all();
+    }
+}
+
+#[test]
+fn a_long_batch_with_memory_to_spare_runs_on_every_machine_apart() {
+    let mut rig = Rig::with_large_snapshot(8, None);
+    rig.submit_to("large", pageranks(400), 0);
+    assert_eq!(rig.busy_groups(), (0..8).map(|node| vec![node]).collect());
+}
+
+#[test]
+fn a_shorter_batch_forms_fewer_groups_and_one_job_none() {
+    let groups = |jobs| {
+        let mut rig = Rig::with_large_snapshot(64, None);
+        rig.submit_to("large", pageranks(jobs), 0);
+        rig.group_sizes().len()
+    };
+    assert_eq!(groups(1), 0);
+    assert!(1 < groups(40) && 2 * groups(40) < groups(500), "{} and {}", groups(40), groups(500));
+}
+
+#[test]
+fn a_job_that_is_most_of_its_batch_keeps_the_groups_large() {
+    let mut rig = Rig::with_large_snapshot(8, None);
+    let mut jobs = pageranks(400);
+    jobs.push(json!({"name": "long", "algorithm": "pagerank", "iterations": 100_000}));
+    rig.submit_to("large", jobs, 0);
+    assert!(rig.group_sizes().len() <= 2, "{:?}", rig.group_sizes());
+}
+
+#[test]
+fn tighter_memory_gives_larger_groups_and_in_the_end_one() {
+    let size = |memory: u64| {
+        let mut rig = Rig::with_large_snapshot(16, Some(memory));
+        rig.submit_to("large", pageranks(500), 0);
+        rig.busy_groups().first().unwrap().len()
+    };
+    assert!(size(64 * GIB) < size(8 * GIB));
+    assert!((2..=8).contains(&size(8 * GIB)), "{}", size(8 * GIB));
+    assert_eq!(size(3 * GIB / 2), 16);
+}
+
+#[test]
+fn nodes_on_one_host_form_no_groups_unless_they_are_asked_to() {
+    for host in ["127.0.0.", "one-host:"] {
+        let mut rig = Rig::with_large_snapshot(8, None);
+        for node in 0..8 {
+            rig.kill(node);
+            let address =
+                if host.ends_with('.') { format!("{host}{}:1", node + 1) } else { format!("{host}{node}") };
+            rig.greet(node, NodeHello { address: address.into(), ..rig.hello(node) });
+        }
+        rig.wait(1);
+        rig.submit_to("large", pageranks(400), 0);
+        assert_eq!(rig.busy_groups(), [Vec::from_iter(0..8)].into());
+        rig.finish_all();
+        rig.submit_to("large", pageranks(400), 4);
+        assert_eq!(rig.group_sizes(), [2; 4]);
+    }
+}
+
+#[test]
+fn links_that_are_measured_to_be_fast_are_not_worth_avoiding() {
+    let groups = |link_speed| {
+        let mut rig = Rig::with_large_snapshot(8, None);
+        rig.link_speed = Some(link_speed);
+        rig.submit_to("large", pageranks(1), 1);
+        rig.wait(1);
+        rig.act(|cluster| cluster.cancel(JobId(1))).unwrap();
+        rig.submit_to("large", pageranks(100), 0);
+        rig.group_sizes().len()
+    };
+    assert_eq!(groups(1e11), 0);
+    assert!(groups(1e8) >= 4);
+}
+
+#[test]
+fn groups_are_formed_for_the_bytes_or_the_barriers_that_passes_turn_out_to_cost() {
+    let groups = |bytes, barrier_micros| {
+        let mut rig = Rig::with_large_snapshot(8, None);
+        rig.measure(bytes, barrier_micros);
+        rig.submit_to("large", pageranks(400), 0);
+        rig.group_sizes().len()
+    };
+    assert_eq!(groups(1000, 10), 0);
+    assert!(groups(4_000_000_000, 10) > 1);
+    assert!(groups(1000, 500_000) > 1);
+}
+
+#[test]
+fn a_night_that_turns_out_to_send_more_than_expected_is_divided_while_it_runs() {
+    let mut rig = Rig::with_large_snapshot(8, None);
+    rig.measure(1000, 10);
+    rig.submit_to("large", pageranks(400), 0);
+    rig.wait(60);
+    assert!(rig.group_sizes().is_empty());
+    rig.report.bytes_sent = 100_000_000_000;
+    rig.finish();
+    rig.wait(6);
+    assert!(rig.group_sizes().len() > 1);
+}
+
+#[test]
+fn the_survivors_of_a_group_that_are_too_few_to_hold_the_graph_are_put_to_work_in_another() {
+    let night = |memory| {
+        let mut rig = Rig::with_large_snapshot(16, Some(memory));
+        rig.submit_to("large", pageranks(500), 5);
+        rig
+    };
+    let mut limits = std::iter::successors(Some(2 * GIB), |limit| Some(limit + limit / 20));
+    let limit = limits.find(|&limit| night(limit).group_sizes() == [4; 4]).unwrap();
+    let mut rig = night(limit);
+    rig.kill(0);
+    for _ in 0..8 {
+        rig.wait(1);
+        rig.finish();
+    }
+    assert_eq!(rig.busy_groups().into_iter().flatten().count(), 15);
+}

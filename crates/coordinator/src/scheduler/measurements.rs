@@ -1,0 +1,249 @@
+//! What a snapshot's passes have been seen to cost, and what the next ones should therefore take.
+//!
+//! A pass takes time for three things: walking edges, sending bytes, and waiting at barriers. Each is a count times a
+//! rate. A rate starts as a round figure, and is replaced as soon as a pass of that algorithm has ended. Rates are for
+//! one edge, one message slot or one doubling of the group, so what one group has measured holds for any other.
+
+use std::collections::BTreeMap;
+
+use phantom_format::pass::PassReport;
+use phantom_layout::Census;
+use phantom_protocol::RunId;
+
+use crate::effort::{Demand, Effort, FilterId};
+use crate::ids::NodeId;
+use crate::runs::{Layout, PassProgress};
+use crate::sizing;
+use crate::view::View;
+
+/// What is assumed until it has been measured. The first two are one thread's time.
+const SECONDS_TO_WALK_AN_EDGE: f64 = 5e-9;
+const SECONDS_TO_LAY_OUT_AN_EDGE: f64 = 100e-9;
+const BYTES_A_SLOT: f64 = 2.0;
+const SUPERSTEPS_A_SWEEP: f64 = 4.0;
+const KEPT_BY_A_FILTER: f64 = 0.5;
+
+/// The stored topology of an edge, which a new group must fetch.
+const FETCHED_BYTES_AN_EDGE: f64 = 3.0;
+/// One connection does not fill a link, so a member with fewer peers than this cannot use all of its own.
+const CONNECTIONS_TO_FILL_A_LINK: f64 = 3.0;
+/// The most filters that are remembered for one snapshot.
+const MOST_FILTERS: usize = 4096;
+
+/// A group, as far as the time of a pass depends on it.
+#[derive(Clone, Copy, Debug)]
+pub struct Shape {
+    pub nodes: usize,
+    /// What each member holds, on average.
+    pub census: Census,
+    /// Of the member with the fewest.
+    threads: f64,
+    bytes_a_second: f64,
+    round_trip_seconds: f64,
+}
+
+impl Shape {
+    /// Of a group on these nodes, whether it has been formed or not.
+    pub fn of(view: View, snapshot: RunId, nodes: &[NodeId]) -> Self {
+        let roster = view.members.roster();
+        let link = roster.link_among(view.members.ring().nodes());
+        Self {
+            nodes: nodes.len(),
+            census: predict_census(view, snapshot, nodes.len()),
+            threads: nodes.iter().map(|&node| roster.threads(node)).min().unwrap_or(1).max(1) as f64,
+            bytes_a_second: link.bytes_a_second,
+            round_trip_seconds: link.round_trip_seconds,
+        }
+    }
+
+    fn edges_a_thread(self) -> f64 {
+        (self.census.edges + self.census.vertices).max(1) as f64 / self.threads
+    }
+
+    fn slots(self) -> f64 {
+        slots(self.census)
+    }
+
+    fn seconds_to_send(self, bytes: f64) -> f64 {
+        let peers = (self.nodes as f64 - 1.0).clamp(1.0, CONNECTIONS_TO_FILL_A_LINK);
+        bytes / self.bytes_a_second * CONNECTIONS_TO_FILL_A_LINK / peers
+    }
+
+    /// A barrier is a tree, so it takes a step for each doubling of the group.
+    fn doublings(self) -> f64 {
+        (self.nodes as f64).log2()
+    }
+}
+
+fn slots(census: Census) -> f64 {
+    (census.mirrors + census.phantoms) as f64
+}
+
+/// Counts alone do not show how well the vertices are placed, so the layout that is nearest in size corrects the prediction.
+fn predict_census(view: View, snapshot: RunId, nodes: usize) -> Census {
+    let graph = &view.tables.snapshots[snapshot].graph;
+    let size = |layout: &Layout| layout.group.nodes().len();
+    let cut = view.runs.layouts_of(snapshot).filter(|layout| size(layout) > 1);
+    let correction = cut.min_by_key(|layout| size(layout).abs_diff(nodes)).map_or(1.0, |layout| {
+        let predicted = slots(sizing::layout(graph, size(layout)).census) * size(layout) as f64;
+        slots(layout.censuses.total) / predicted.max(1.0)
+    });
+    let census = sizing::layout(graph, nodes).census;
+    let corrected = |count: u64| (count as f64 * correction) as u64;
+    Census {
+        mirrors: corrected(census.mirrors),
+        read_copies: corrected(census.read_copies),
+        phantoms: corrected(census.phantoms),
+        slots: corrected(census.slots),
+        ..census
+    }
+}
+
+/// The seconds that a pass takes in some group.
+#[derive(Clone, Copy, Debug)]
+pub struct Time {
+    /// For walking edges and sending bytes, which keep the group from other work.
+    working: f64,
+    /// At barriers, when other passes can go on.
+    waiting: f64,
+}
+
+impl Time {
+    /// If it has the group to itself.
+    pub fn alone(self) -> f64 {
+        self.among(1.0)
+    }
+
+    /// Its share of the group's time, if so many passes run at once and wait at the same time.
+    pub fn among(self, passes: f64) -> f64 {
+        self.working + self.waiting / passes
+    }
+}
+
+/// One sum over another, so that each pass counts by its size.
+#[derive(Clone, Copy, Default)]
+struct Rate {
+    amount: f64,
+    units: f64,
+}
+
+impl Rate {
+    fn add(&mut self, amount: f64, units: f64) {
+        if units > 0.0 {
+            self.amount += amount;
+            self.units += units;
+        }
+    }
+
+    fn or(self, assumed: f64) -> f64 {
+        if self.units > 0.0 { self.amount / self.units } else { assumed }
+    }
+}
+
+/// What one algorithm's sweeps cost.
+#[derive(Clone, Copy, Default)]
+struct SweepRates {
+    seconds_an_edge: Rate,
+    bytes_a_slot: Rate,
+    supersteps: Rate,
+}
+
+/// What is known of one snapshot on this cluster.
+#[derive(Default)]
+pub struct Measurements {
+    by_algorithm: BTreeMap<String, SweepRates>,
+    /// The share of the vertices that each filter keeps.
+    kept: BTreeMap<FilterId, Rate>,
+    /// For each doubling of a group.
+    barrier_seconds: Rate,
+    seconds_to_lay_out_an_edge: Rate,
+    /// The time that passes took, over the sum of its three parts. Those overlap, and members wait for each other.
+    slowdown: Rate,
+}
+
+/// Predictions.
+impl Measurements {
+    /// The sweeps of one job on what its filter keeps, and one more for its filter and its output.
+    pub fn sweeps(&self, demand: Demand) -> f64 {
+        let kept = |filter| self.kept.get(&filter).map_or(KEPT_BY_A_FILTER, |kept| kept.or(KEPT_BY_A_FILTER));
+        demand.sweeps * demand.filter.map_or(1.0, kept) + 1.0
+    }
+
+    pub fn effort(&self, demands: impl IntoIterator<Item = Demand>) -> Effort {
+        Effort::of(demands.into_iter().map(|demand| self.sweeps(demand)))
+    }
+
+    pub fn time(&self, algorithm: &str, effort: Effort, shape: Shape) -> Time {
+        let rates = self.by_algorithm.get(algorithm).copied().unwrap_or_default();
+        let walking =
+            effort.shared() * shape.edges_a_thread() * rates.seconds_an_edge.or(SECONDS_TO_WALK_AN_EDGE);
+        let bytes = effort.total * shape.slots() * rates.bytes_a_slot.or(BYTES_A_SLOT);
+        let supersteps = effort.longest * rates.supersteps.or(SUPERSTEPS_A_SWEEP);
+        let slowdown = self.slowdown.or(1.0);
+        Time {
+            working: slowdown * (walking + shape.seconds_to_send(bytes)),
+            waiting: slowdown * supersteps * self.barrier(shape),
+        }
+    }
+
+    /// The time to fetch a group's topology and to lay it out.
+    pub fn seconds_to_form(&self, shape: Shape) -> f64 {
+        let laying_out = self.seconds_to_lay_out_an_edge.or(SECONDS_TO_LAY_OUT_AN_EDGE);
+        shape.edges_a_thread() * laying_out + fetching(shape)
+    }
+
+    fn barrier(&self, shape: Shape) -> f64 {
+        shape.doublings() * self.barrier_seconds.or(shape.round_trip_seconds)
+    }
+}
+
+fn fetching(shape: Shape) -> f64 {
+    shape.census.edges as f64 * FETCHED_BYTES_AN_EDGE / shape.bytes_a_second
+}
+
+/// Observations.
+impl Measurements {
+    /// Takes in that a filter keeps so many of one node's vertices.
+    pub fn note_kept(&mut self, filter: FilterId, kept: u64, vertices: u64) {
+        if self.kept.len() == MOST_FILTERS && !self.kept.contains_key(&filter) {
+            self.kept.pop_first();
+        }
+        self.kept.entry(filter).or_default().add(kept as f64, vertices as f64);
+    }
+
+    pub fn note_build(&mut self, shape: Shape, seconds: f64) {
+        self.seconds_to_lay_out_an_edge
+            .add((seconds - fetching(shape)).max(seconds / 2.0), shape.edges_a_thread());
+    }
+
+    /// Takes in a pass that has run from its start to its end in one attempt.
+    pub fn note_pass(&mut self, algorithm: &str, shape: Shape, progress: &PassProgress) {
+        let report = &progress.report;
+        // Members that last spoke of different supersteps give no timeline.
+        if report.timeline.is_empty() && report.supersteps > 0 {
+            return;
+        }
+        let effort = self.effort(progress.demands.values().copied());
+        let at_work: u64 = report.timeline.iter().map(|step| step.compute_micros).sum();
+        // A pass that shares the cores is at work for longer than it needs them.
+        let walking = (at_work as f64 / 1e6).min(progress.served);
+        let bytes = report.bytes_sent as f64 / shape.nodes as f64;
+        let rates = self.by_algorithm.entry(algorithm.to_owned()).or_default();
+        rates.seconds_an_edge.add(walking, effort.shared() * shape.edges_a_thread());
+        rates.bytes_a_slot.add(bytes, effort.total * shape.slots());
+        rates.supersteps.add(report.supersteps as f64, effort.longest);
+        let supersteps = report.supersteps as f64;
+        self.barrier_seconds.add(supersteps * quick_barrier(report), supersteps * shape.doublings());
+
+        let waiting = supersteps * self.barrier(shape) / super::slots::USUAL_OVERLAP;
+        self.slowdown.add(progress.served, walking + shape.seconds_to_send(bytes) + waiting);
+    }
+}
+
+/// The lower quartile of a pass's waits at barriers, in seconds. Longer ones are mostly for other members' work.
+fn quick_barrier(report: &PassReport) -> f64 {
+    let mut waits: Vec<_> =
+        report.timeline.iter().map(|step| step.barrier_micros / step.supersteps.max(1)).collect();
+    waits.sort_unstable();
+    waits.get(waits.len() / 4).map_or(0.0, |&micros| micros as f64 / 1e6)
+}

@@ -1,0 +1,100 @@
+//! How a snapshot's groups and its queue stand at one moment: how busy each group is, what its fair share of the
+//! work would be, and which passes are long. It is worked out again after every decision.
+
+use phantom_protocol::RunId;
+
+use super::drafts::{self, Draft};
+use super::measurements::Shape;
+use super::plan::Plan;
+use super::queue::{Piece, Queue};
+use super::slots::USUAL_OVERLAP;
+use crate::ids::{LayoutId, NodeId};
+use crate::view::View;
+
+/// A pass is *long* if it takes this much of a group's share. Beside other passes it would then end late unless it
+/// started now.
+const LONG: f64 = 1.0 / 16.0;
+/// A pass of fewer seconds than this is not worth taking out of its turn.
+const LEAST_LONG: f64 = 0.1;
+
+/// A group of the plan.
+#[derive(Clone, Copy)]
+pub struct Offer {
+    /// Absent until the group is formed.
+    pub layout: Option<LayoutId>,
+    pub shape: Shape,
+    /// In how many seconds it will have been formed, and have finished what it is running.
+    pub backlog: f64,
+}
+
+pub struct Outlook {
+    /// The least busy first.
+    pub offers: Vec<Offer>,
+    /// In how many seconds all the work would end, if every group took its fair share.
+    pub share: f64,
+    /// The seconds and the first job of each long pass, the longest first.
+    pub long: Vec<(f64, Piece)>,
+    /// In how many seconds the first of the groups that are being formed is expected to be ready.
+    pub next_formed_in: f64,
+    /// In how many seconds the last of the work is expected to end.
+    pub seconds_left: f64,
+}
+
+impl Outlook {
+    pub fn new(view: View, queue: &Queue, snapshot: RunId, plan: &Plan) -> Self {
+        let measured = &plan.measured;
+        let mut offers = Vec::new();
+        let mut next_formed_in = f64::INFINITY;
+        for nodes in plan.groups() {
+            let shape = Shape::of(view, snapshot, nodes);
+            let is_it = |group: &crate::runs::Group| match plan.has_groups() {
+                true => group.nodes() == nodes,
+                false => group.spans_ring(),
+            };
+            let layout = view.runs.layouts_of(snapshot).find(|layout| is_it(&layout.group));
+            let build = view.runs.builds_of(snapshot).find(|attempt| is_it(&attempt.group));
+            let elapsed = build.map_or(0.0, |attempt| (view.cx.now() - attempt.started_at).as_secs_f64());
+            let forming =
+                layout.map_or_else(|| drafts::remaining(measured.seconds_to_form(shape), elapsed), |_| 0.0);
+            if build.is_some() {
+                next_formed_in = next_formed_in.min(forming);
+            }
+            let backlog = forming + running_seconds(view, snapshot, plan, nodes);
+            offers.push(Offer { layout: layout.map(|layout| layout.id), shape, backlog });
+        }
+        offers.sort_by(|a, b| a.backlog.total_cmp(&b.backlog).then(b.shape.nodes.cmp(&a.shape.nodes)));
+
+        // Groups differ little but in size, so all work is measured in the seconds of one of them.
+        let shape = offers[0].shape;
+        let size = |offer: &Offer| offer.shape.nodes as f64 / shape.nodes as f64;
+        let drafts = plan.packing.drafts(view, queue, snapshot, measured);
+        let seconds = |draft: &Draft| draft.time(measured, shape).among(USUAL_OVERLAP);
+        let queued = plan.scale() * drafts.iter().map(seconds).sum::<f64>();
+        let running: f64 = offers.iter().map(|offer| offer.backlog * size(offer)).sum();
+        let share = (queued + running) / offers.iter().map(size).sum::<f64>();
+
+        let alone = |draft: &Draft| draft.time(measured, shape).alone();
+        let mut long: Vec<_> =
+            drafts.iter().filter_map(|draft| Some((alone(draft), draft.first?.piece()))).collect();
+        long.retain(|&(seconds, _)| seconds >= LEAST_LONG.max(LONG * share));
+        long.sort_by(|a, b| b.0.total_cmp(&a.0).then(a.1.cmp(&b.1)));
+
+        let indivisible = |draft: &Draft| measured.time(draft.algorithm(), draft.indivisible, shape).alone();
+        let last_started = drafts.iter().map(|draft| offers[0].backlog.min(share) + indivisible(draft));
+        let last_running = offers.iter().filter(|offer| offer.layout.is_some()).map(|offer| offer.backlog);
+        let seconds_left = last_started.chain(last_running).fold(share, f64::max);
+        Self { offers, share, long, next_formed_in, seconds_left }
+    }
+}
+
+/// For how long the snapshot's passes that are computing on these nodes will keep them busy.
+fn running_seconds(view: View, snapshot: RunId, plan: &Plan, nodes: &[NodeId]) -> f64 {
+    let passes = view.computing_passes();
+    let passes =
+        passes.filter(|(pass, attempt)| pass.record.snapshot == snapshot && attempt.group.overlaps(nodes));
+    let left = passes.map(|(pass, attempt)| {
+        let shape = Shape::of(view, snapshot, attempt.group.nodes());
+        drafts::seconds_left(pass, attempt, shape, &plan.measured)
+    });
+    left.sum()
+}
