@@ -1,0 +1,107 @@
+"""One night's settings, and the client that times it."""
+
+import json
+import os
+import random
+import subprocess
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+
+GRAPH = "night"
+# A night that takes longer than this has hung.
+LONGEST_COMMAND = 1800
+
+
+@dataclass
+class Night:
+    text: str
+    build: str
+    model: str
+    edges: str
+    machines: str = None
+    memory: str = None
+    groups: str = None
+    searches: str = None
+    jobs: str = None
+    lose: str = None
+
+    @classmethod
+    def parse(cls, text):
+        build, model, edges, *settings = text.split(":")
+        return cls(text, build, model, edges, **dict(setting.split("=") for setting in settings))
+
+    @property
+    def graph(self):
+        return f"{self.model}-{self.edges}"
+
+
+class Client:
+    def __init__(self, binary, url, credentials):
+        self.binary = binary
+        self.environment = {**os.environ, "PHANTOM_CLUSTER": url, "PHANTOM_TOKEN_FILE": str(credentials / "token")}
+
+    def ask(self, *words):
+        command = [self.binary, *map(str, words), "--json"]
+        reply = subprocess.run(command, capture_output=True, text=True, env=self.environment, timeout=LONGEST_COMMAND)
+        if reply.returncode != 0:
+            raise RuntimeError(f"{' '.join(command)}: {reply.stderr[-1000:]}")
+        return json.loads(reply.stdout)
+
+    def time(self, *words):
+        """When a command began and ended, in seconds since 1970."""
+        start = time.time()
+        self.ask(*words)
+        return [start, time.time()]
+
+    def wait_for(self, nodes):
+        deadline = time.time() + LONGEST_COMMAND
+        while sum(node["state"] == "up" for node in self.ask("status")["nodes"]) < nodes:
+            if time.time() > deadline:
+                raise RuntimeError(f"fewer than {nodes} nodes came up")
+            time.sleep(0.2)
+
+    def load(self, graph):
+        return {"load": self.time("load", GRAPH, "--edges", graph / "edges", "--vertices", graph / "vertices")}
+
+    def run_batch(self, night, batch, scratch):
+        jobs = read_jobs(batch)
+        night_is_over = threading.Event()
+        with ThreadPoolExecutor() as analyst:
+            searches = analyst.submit(self.time_searches, jobs, scratch, night_is_over) if night.searches else None
+            groups = ["--groups", night.groups] if night.groups else []
+            try:
+                record = {"batch": self.time("submit", GRAPH, batch, "--wait", *groups), "jobs": len(jobs)}
+            finally:
+                night_is_over.set()
+            record["searches"] = searches.result() if searches else []
+        first = next(job for job in self.ask("jobs") if job["name"] == jobs[0]["name"])
+        record["report"] = self.ask("report", "--batch", first["batch"])
+        record["slow"] = {node["id"]: node["slow"] for node in self.ask("status")["nodes"] if node.get("slow")}
+        return record
+
+    def time_searches(self, jobs, scratch, night_is_over):
+        """Submits one 2-hop search after another, as an analyst would in the middle of the night."""
+        sources = [source for job in jobs for source in job.get("sources", [])]
+        file = scratch / "search.jsonl"
+        seconds = []
+        while not night_is_over.wait(0.2):
+            source = sources[len(seconds) % len(sources)]
+            search = {"name": "now", "user": "awake", "algorithm": "bfs", "sources": [source], "max_depth": 2}
+            file.write_text(json.dumps(search))
+            start, end = self.time("submit", GRAPH, file, "--wait")
+            seconds.append(end - start)
+        return seconds
+
+    def download_sample(self, batch, count, seed, folder):
+        ids = {job["name"]: job["id"] for job in self.ask("jobs")}
+        sample = random.Random(seed).sample(read_jobs(batch), count)
+        folder.mkdir(parents=True)
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(lambda job: self.ask("result", ids[job["name"]], "--out", folder / job["name"]), sample))
+        (folder / "sample.jsonl").write_text("".join(json.dumps(job) + "\n" for job in sample))
+
+
+def read_jobs(batch):
+    return [json.loads(line) for line in batch.read_text().splitlines()]
