@@ -1,10 +1,12 @@
 //! How much work a pass is, before any hardware is considered.
 //!
 //! Work is counted in *sweeps*: one sweep is one job's visit to every edge of its snapshot, such as an iteration of
-//! PageRank. Each algorithm says about how many a job takes, and the night shows how long they take.
+//! PageRank. Each algorithm says about how many a job takes, and the night shows how long they take. A job takes one lane,
+//! or one for each source if its answer is a sum over them. A pass with more lanes than its width runs them in *turns*.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 
+use phantom_algorithms::Registry;
 use phantom_format::jobs::Job;
 
 /// The share of its own sweeps that a job adds to a longer one's pass. Sixteen equal lanes cost about three times one.
@@ -19,46 +21,76 @@ pub struct FilterId(u64);
 pub struct Demand {
     /// If it ran alone, on the whole graph.
     pub sweeps: f64,
+    pub lanes: usize,
+    /// Whether its answer is a sum over its sources, so that it can be split.
+    pub is_sum: bool,
+    /// How many lanes its pass runs at once.
+    pub width: usize,
     pub filter: Option<FilterId>,
 }
 
 impl Demand {
-    pub fn new(job: &Job, sweeps: f64) -> Self {
+    /// At the algorithm's usual width.
+    pub fn new(job: &Job, algorithms: Registry) -> Self {
         let identify = |filter: &String| {
             let mut hasher = DefaultHasher::new();
             filter.hash(&mut hasher);
             FilterId(hasher.finish())
         };
-        Self { sweeps, filter: job.filter.as_ref().map(identify) }
+        let sources = algorithms.summed_sources(job);
+        Self {
+            sweeps: algorithms.sweeps(job),
+            lanes: sources.map_or(1, |sources| sources.clamp(1, u32::MAX.into()) as usize),
+            is_sum: sources.is_some(),
+            width: algorithms.width(job),
+            filter: job.filter.as_ref().map(identify),
+        }
     }
 }
 
-/// The jobs of a pass walk the edges together but each sends its own bytes, so both the longest and their sum matter.
-#[derive(Clone, Copy, Debug, Default)]
+/// The lanes of a pass walk the edges together but each sends its own bytes, so both the longest and their sum matter.
+#[derive(Clone, Copy, Debug)]
 pub struct Effort {
-    /// The sweeps of the longest job.
-    pub longest: f64,
-    /// The sweeps of all jobs.
+    /// The sweeps of the longest lane.
+    longest: f64,
+    /// The sweeps of all lanes.
     pub total: f64,
+    pub lanes: usize,
+    pub width: usize,
 }
 
 impl Effort {
-    /// Of a pass whose jobs would each take so many sweeps alone.
-    pub fn of(sweeps: impl IntoIterator<Item = f64>) -> Self {
-        let add = |effort: Self, sweeps: f64| Self {
-            longest: effort.longest.max(sweeps),
-            total: effort.total + sweeps,
+    pub fn of(demands: impl IntoIterator<Item = Demand>) -> Self {
+        let add = |effort: Self, demand: Demand| Self {
+            longest: effort.longest.max(demand.sweeps / demand.lanes as f64),
+            total: effort.total + demand.sweeps,
+            lanes: effort.lanes + demand.lanes,
+            width: demand.width,
         };
-        sweeps.into_iter().fold(Self::default(), add)
+        demands.into_iter().fold(Self { longest: 0.0, total: 0.0, lanes: 0, width: 1 }, add)
     }
 
-    /// The sweeps of one job that would take as much computing.
+    /// Of the same jobs, if at most so many lanes run at once.
+    pub fn at_width(self, width: usize) -> Self {
+        Self { width: width.clamp(1, self.width), ..self }
+    }
+
+    /// Of its longest lane alone.
+    pub fn of_one_lane(self) -> Self {
+        Self { total: self.longest, lanes: 1, ..self }
+    }
+
+    pub fn turns(self) -> usize {
+        self.lanes.div_ceil(self.width)
+    }
+
+    /// The sweeps that must come one after another.
+    pub fn in_series(self) -> f64 {
+        self.longest.max(self.turns() as f64 * self.total / self.lanes.max(1) as f64)
+    }
+
+    /// The sweeps of one lane that would take as much computing.
     pub fn shared(self) -> f64 {
-        self.longest + SHARED_SWEEP * (self.total - self.longest).max(0.0)
-    }
-
-    /// Of the same jobs, if they run in so many passes one after another.
-    pub fn in_parts(self, parts: f64) -> Self {
-        Self { longest: self.longest * parts, ..self }
+        self.in_series() + SHARED_SWEEP * (self.total - self.in_series()).max(0.0)
     }
 }

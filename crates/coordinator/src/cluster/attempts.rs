@@ -104,7 +104,7 @@ impl Cluster {
         let directory = self.directory_for(&pass.record);
         let PassRecord { snapshot, options, checkpoint, ref lanes, .. } = pass.record;
         let layout = self.runs.layout(grant.layout);
-        let demand = |(lane, job)| (lane, Demand::new(job, self.algorithms.sweeps(job)));
+        let demand = |(lane, job)| (lane, Demand { width: grant.width, ..Demand::new(job, self.algorithms) });
         let demands = pass.record.open_lanes().map(demand).collect();
         let launch = Launch {
             work: Work::Pass(id),

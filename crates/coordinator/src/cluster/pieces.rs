@@ -13,6 +13,7 @@ use phantom_storage::Object;
 use tracing::{info, warn};
 
 use super::Cluster;
+use crate::effort::Demand;
 use crate::queries::uses::outputs_used_by;
 use crate::replication::Survey;
 use crate::runs::{Group, Launch, Progress, Work};
@@ -33,9 +34,9 @@ impl Cluster {
         let placed = if record.split.is_some() { self.passes.shares_of(id) } else { Vec::new() };
         for share in record.unfinished_shares().into_iter().filter(|share| !placed.contains(share)) {
             let piece = Job { share, ..job.clone() };
-            let sweeps = self.algorithms.sweeps(&piece);
+            let demand = Demand::new(&piece, self.algorithms);
             self.restless.iter_mut().for_each(|restless| restless.note_queued(id, &piece));
-            self.scheduler.enqueue(record, self.tables.jobs.batch_of(record), piece, sweeps);
+            self.scheduler.enqueue(record, self.tables.jobs.batch_of(record), piece, demand);
         }
     }
 

@@ -11,11 +11,11 @@ use phantom_api::JobId;
 use phantom_protocol::RunId;
 
 use super::decision::{Decision, Obstacle, Verdict, Wait};
-use super::lanes::Limit;
 use super::measurements::Shape;
 use super::outlook::{Offer, Outlook};
 use super::passes::{self, Priority};
 use super::plan::Plan;
+use super::portions::{Limit, Share};
 use super::queue::{Queue, Queued};
 use super::{layouts, slots};
 use crate::runs::Layout;
@@ -46,8 +46,14 @@ enum Place<'a> {
 }
 
 impl<'a> Dispatcher<'a> {
-    /// Resumes a pass in the least busy group that has room for it, whichever it ran in before.
+    /// Resumes a pass where it was being moved to, or else in the least busy group that has room for it, whichever it ran in before.
     pub fn resume(&self, pass: &Pass) -> Result<Decision, Verdict> {
+        if let Some(layout) = self.view.runs.layouts().find(|layout| pass.destination == Some(layout.id)) {
+            layouts::check_storage(self.view, self.snapshot)?;
+            if let Ok(decision) = passes::resume(self.view, pass, layout) {
+                return Ok(decision);
+            }
+        }
         match self.place(pass.jobs().next().expect("a pass has a job"))? {
             Place::Ring(layout) => passes::resume(self.view, pass, layout),
             Place::RingMeanwhile(_) => Err(Obstacle::Building.into()),
@@ -66,7 +72,11 @@ impl<'a> Dispatcher<'a> {
     pub fn form(&self, job: &Queued, priority: Priority) -> Result<Decision, Verdict> {
         let place = self.place(job.id)?;
         let form = |job: &Queued, priority| match place {
-            Place::Ring(layout) => self.form_on(layout, job, priority, Limit::Unlimited),
+            Place::Ring(layout) => {
+                let shape = Shape::of(self.view, self.snapshot, layout.group.nodes());
+                let share = Share { shape, seconds: self.outlook().share, has_peers: false, takers: 1 };
+                self.form_on(layout, job, priority, Limit::Share(share))
+            }
             Place::RingMeanwhile(_) if priority == Priority::Overdue => Err(Obstacle::Building.into()),
             // Forming is bound by the links and leaves the cores idle, but more passes would only delay it.
             Place::RingMeanwhile(layout) if !slots::has_usual_slot_on(self.view, layout.group.nodes()) => {
@@ -111,12 +121,8 @@ impl<'a> Dispatcher<'a> {
         };
         let takers = outlook.offers.iter().filter(|offer| offer.backlog < outlook.share).count();
         let outcomes = self.offers().filter(is_willing).map(|(offer, layout)| {
-            self.form_on(
-                layout,
-                job,
-                priority,
-                Limit::Share { shape: offer.shape, seconds: outlook.share, takers },
-            )
+            let share = Share { shape: offer.shape, seconds: outlook.share, has_peers: true, takers };
+            self.form_on(layout, job, priority, Limit::Share(share))
         });
         first_to_accept(outcomes.chain([Err(Obstacle::Width(vec![job.id]).into())]))
     }

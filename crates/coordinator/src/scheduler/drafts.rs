@@ -11,7 +11,7 @@ use super::measurements::{Measurements, Shape, Time};
 use super::queue::{Piece, Queue, Queued};
 use super::slots::USUAL_OVERLAP;
 use crate::effort::{Demand, Effort};
-use crate::runs::Attempt;
+use crate::runs::{Attempt, PassProgress};
 use crate::view::View;
 use crate::work::Pass;
 
@@ -35,13 +35,13 @@ impl<'a> Draft<'a> {
             lanes: jobs.iter().map(|queued| &queued.job).collect(),
             first: Some(jobs[0]),
             effort: measured.effort(jobs.iter().map(|queued| queued.demand)),
-            indivisible: measured.effort([jobs[0].demand]),
+            indivisible: measured.effort([jobs[0].demand]).of_one_lane(),
         }
     }
 
     pub fn of_interrupted(view: View, pass: &'a Pass, measured: &Measurements) -> Self {
         let lanes: Vec<_> = pass.record.open_lanes().map(|(_, job)| job).collect();
-        let effort = measured.effort(lanes.iter().map(|job| Demand::new(job, view.algorithms.sweeps(job))));
+        let effort = measured.effort(lanes.iter().map(|job| Demand::new(job, view.algorithms)));
         Self { lanes, first: None, effort, indivisible: effort }
     }
 
@@ -114,9 +114,12 @@ impl Packing {
 /// How much more of its group's time a running pass is expected to take.
 pub fn seconds_left(pass: &Pass, attempt: &Attempt, shape: Shape, measured: &Measurements) -> f64 {
     let Some((_, progress)) = attempt.pass() else { return 0.0 };
-    let effort = measured.effort(progress.demands.values().copied());
-    let predicted = measured.time(&pass.record.lanes[0].algorithm, effort, shape).among(USUAL_OVERLAP);
-    remaining(predicted, progress.served)
+    remaining(time_of(pass, progress, shape, measured).among(USUAL_OVERLAP), progress.served)
+}
+
+/// What the whole of an attempt at a pass would take in a group of this shape.
+pub fn time_of(pass: &Pass, progress: &PassProgress, shape: Shape, measured: &Measurements) -> Time {
+    measured.time(&pass.record.lanes[0].algorithm, measured.effort(progress.demands.values().copied()), shape)
 }
 
 /// Work that has outlasted its prediction is not about to end, and the later it is the longer it is likely to go on.

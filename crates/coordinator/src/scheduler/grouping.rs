@@ -51,7 +51,7 @@ pub fn divide(divider: Divider, drafts: &[Draft], measured: &Measurements, may_k
     }
     // A silent machine may yet speak, and find its group as it left it.
     let is_hedging = !kept.is_empty() && !view.members.bypassed().is_empty();
-    let lanes: usize = drafts.iter().map(|draft| draft.lanes.len()).sum();
+    let lanes: usize = drafts.iter().map(|draft| draft.effort.lanes).sum();
     let mut fresh = divider.even_divisions();
     fresh.retain(|division| division.len() <= lanes);
     fresh.push(vec![ring.to_vec()]);
@@ -155,12 +155,12 @@ impl Scales<'_> {
         let least_memory = estimate.build_peak.max(estimate.census.bytes + largest_job);
         let mut weight = Weight { shape, seconds: f64::EPSILON, longest: 0.0, least_memory };
         for draft in self.drafts {
-            // Short of memory, a draft becomes several passes, and fewer can hide each other's barriers.
+            // Short of memory, a pass runs narrower, and fewer passes can hide each other's barriers.
             let fitting =
                 room as f64 / view.algorithms.memory(&draft.lanes, &census, Copies::Stored).max(1) as f64;
             let time = |effort| self.measured.time(draft.algorithm(), effort, shape);
-            let parts = fitting.recip().ceil();
-            weight.seconds += time(draft.effort.in_parts(parts)).among(fitting.clamp(1.0, USUAL_OVERLAP));
+            let width = (draft.effort.width.min(draft.effort.lanes) as f64 * fitting) as usize;
+            weight.seconds += time(draft.effort.at_width(width)).among(fitting.clamp(1.0, USUAL_OVERLAP));
             weight.longest = weight.longest.max(time(draft.indivisible).alone());
         }
         Some(weight)

@@ -6,9 +6,8 @@ use phantom_format::jobs::Job;
 use phantom_layout::{Census, Mirroring};
 
 use super::decision::{Grant, NewPass};
-use super::measurements::{Measurements, Shape};
 use super::queue::Queued;
-use super::slots::USUAL_OVERLAP;
+use crate::effort::Demand;
 use crate::ids::LayoutId;
 use crate::runs::{Layout, memory};
 use crate::view::View;
@@ -76,42 +75,6 @@ impl Room {
     }
 }
 
-/// How long a new pass may be.
-#[derive(Clone, Copy)]
-pub enum Limit {
-    Unlimited,
-    /// It starts only if it would end within so many seconds, beside others.
-    Within(Shape, f64),
-    /// If it would take longer than a group's fair share, it is divided among some of the `takers` that lack theirs.
-    Share {
-        shape: Shape,
-        seconds: f64,
-        takers: usize,
-    },
-}
-
-impl Limit {
-    /// How many of a full pass's lanes may start.
-    pub fn lanes_of(self, full: &Lanes, measured: &Measurements) -> usize {
-        /// Each part walks the edges again, so a pass that is only a little too long is left whole.
-        const TOLERANCE: f64 = 0.25;
-        let time = |lanes: usize, shape| {
-            let effort = measured.effort(full.firsts[..lanes].iter().map(|queued| queued.demand));
-            measured.time(&full.firsts[0].job.algorithm, effort, shape)
-        };
-        match self {
-            Self::Within(shape, seconds) if time(full.count(), shape).alone() * USUAL_OVERLAP > seconds => 0,
-            Self::Share { shape, seconds, takers } if takers > 1 => {
-                // The lanes beyond its width would only run afterwards, and another group can run them now.
-                let lanes = full.count().min(full.grant.width);
-                let parts = (time(lanes, shape).among(USUAL_OVERLAP) / seconds - TOLERANCE).ceil() as usize;
-                lanes.div_ceil(parts.clamp(1, takers))
-            }
-            _ => full.count(),
-        }
-    }
-}
-
 /// A pass while it fills. Identical jobs share a lane.
 pub struct Lanes<'a> {
     /// The first job of each lane.
@@ -126,19 +89,21 @@ impl<'a> Lanes<'a> {
         let mut lanes = vec![&first.job];
         let mut pass =
             Self { firsts: vec![first], jobs_by_lane: vec![vec![first.id]], grant: room.grant(&lanes) };
+        let mut taken = first.demand.lanes;
         for &queued in companions {
             let is_same = |other: &&Queued| {
                 other.question == queued.question && phantom_algorithms::same(&other.job, &queued.job)
             };
             if let Some(lane) = pass.firsts.iter().position(is_same) {
                 pass.jobs_by_lane[lane].push(queued.id);
-            } else if lanes.len() < most && room.algorithms.can_share(&lanes, &queued.job) {
+            } else if taken + queued.demand.lanes <= most && room.algorithms.can_share(&lanes, &queued.job) {
                 lanes.push(&queued.job);
                 let grant = room.grant_with(&lanes, pass.grant.copies, pass.grant.width);
                 if grant.bytes > bytes {
                     lanes.pop();
                     continue;
                 }
+                taken += queued.demand.lanes;
                 pass.grant = grant;
                 pass.firsts.push(queued);
                 pass.jobs_by_lane.push(vec![queued.id]);
@@ -147,8 +112,8 @@ impl<'a> Lanes<'a> {
         pass
     }
 
-    pub fn count(&self) -> usize {
-        self.firsts.len()
+    pub fn demands(&self) -> impl Iterator<Item = Demand> {
+        self.firsts.iter().map(|queued| Demand { width: self.grant.width, ..queued.demand })
     }
 
     pub fn grant(&self) -> Grant {

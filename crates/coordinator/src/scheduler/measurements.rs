@@ -20,8 +20,9 @@ use crate::view::View;
 const SECONDS_TO_WALK_AN_EDGE: f64 = 5e-9;
 const SECONDS_TO_LAY_OUT_AN_EDGE: f64 = 100e-9;
 const BYTES_A_SLOT: f64 = 2.0;
-const SUPERSTEPS_A_SWEEP: f64 = 4.0;
 const KEPT_BY_A_FILTER: f64 = 0.5;
+/// A turn takes a superstep for each sweep, and about this many more in which its frontier is thin.
+const THIN_SUPERSTEPS: f64 = 30.0;
 
 /// The stored topology of an edge, which a new group must fetch.
 const FETCHED_BYTES_AN_EDGE: f64 = 3.0;
@@ -114,6 +115,11 @@ impl Time {
         self.among(1.0)
     }
 
+    /// If so many passes take the group's cores and links in turn, itself included.
+    pub fn beside(self, passes: usize) -> f64 {
+        self.working * passes as f64 + self.waiting
+    }
+
     /// Its share of the group's time, if so many passes run at once and wait at the same time.
     pub fn among(self, passes: f64) -> f64 {
         self.working + self.waiting / passes
@@ -145,6 +151,7 @@ impl Rate {
 struct SweepRates {
     seconds_an_edge: Rate,
     bytes_a_slot: Rate,
+    /// For each that was [assumed](assumed_supersteps).
     supersteps: Rate,
 }
 
@@ -170,7 +177,7 @@ impl Measurements {
     }
 
     pub fn effort(&self, demands: impl IntoIterator<Item = Demand>) -> Effort {
-        Effort::of(demands.into_iter().map(|demand| self.sweeps(demand)))
+        Effort::of(demands.into_iter().map(|demand| Demand { sweeps: self.sweeps(demand), ..demand }))
     }
 
     pub fn time(&self, algorithm: &str, effort: Effort, shape: Shape) -> Time {
@@ -178,7 +185,7 @@ impl Measurements {
         let walking =
             effort.shared() * shape.edges_a_thread() * rates.seconds_an_edge.or(SECONDS_TO_WALK_AN_EDGE);
         let bytes = effort.total * shape.slots() * rates.bytes_a_slot.or(BYTES_A_SLOT);
-        let supersteps = effort.longest * rates.supersteps.or(SUPERSTEPS_A_SWEEP);
+        let supersteps = assumed_supersteps(effort) * rates.supersteps.or(1.0);
         let slowdown = self.slowdown.or(1.0);
         Time {
             working: slowdown * (walking + shape.seconds_to_send(bytes)),
@@ -192,9 +199,19 @@ impl Measurements {
         shape.edges_a_thread() * laying_out + fetching(shape)
     }
 
+    /// The time to store a checkpoint of so many bytes a member in one group, and to read it in another.
+    pub fn seconds_to_move(bytes: u64, from: Shape, to: Shape) -> f64 {
+        let bytes_there = bytes as f64 * from.nodes as f64 / to.nodes as f64;
+        (2.0 * bytes as f64 + bytes_there) / from.bytes_a_second
+    }
+
     fn barrier(&self, shape: Shape) -> f64 {
         shape.doublings() * self.barrier_seconds.or(shape.round_trip_seconds)
     }
+}
+
+fn assumed_supersteps(effort: Effort) -> f64 {
+    effort.in_series() + THIN_SUPERSTEPS * effort.turns() as f64
 }
 
 fn fetching(shape: Shape) -> f64 {
@@ -231,7 +248,7 @@ impl Measurements {
         let rates = self.by_algorithm.entry(algorithm.to_owned()).or_default();
         rates.seconds_an_edge.add(walking, effort.shared() * shape.edges_a_thread());
         rates.bytes_a_slot.add(bytes, effort.total * shape.slots());
-        rates.supersteps.add(report.supersteps as f64, effort.longest);
+        rates.supersteps.add(report.supersteps as f64, assumed_supersteps(effort));
         let supersteps = report.supersteps as f64;
         self.barrier_seconds.add(supersteps * quick_barrier(report), supersteps * shape.doublings());
 

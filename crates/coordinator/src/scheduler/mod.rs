@@ -9,8 +9,10 @@
 //! - [`grouping`]: which of the [`divisions`] of the ring a snapshot's work runs on. The answer is kept as a [`plan`];
 //! - [`dispatch`]: which pass runs next and in which group, given the [`outlook`]. It also lets quick jobs, *expresses*,
 //!   in ahead of all this;
-//! - [`passes`]: whether a pass resumes, and which jobs form a new one, using [`lanes`] and [`slots`];
+//! - [`passes`]: whether a pass resumes, and which jobs form a new one, using [`lanes`], [`portions`] and [`slots`];
 //! - [`layouts`]: which layouts are built and dropped.
+//!
+//! When no candidate is left, idle machines may [`help`] the passes that still run.
 //!
 //! What work will take is known from [`drafts`] of its passes, and from [`measurements`] of those that have ended.
 //!
@@ -24,6 +26,7 @@ mod divisions;
 mod drafts;
 pub mod exports;
 mod grouping;
+mod help;
 mod lanes;
 mod layouts;
 mod loads;
@@ -31,6 +34,7 @@ mod measurements;
 mod outlook;
 mod passes;
 mod plan;
+mod portions;
 mod queue;
 mod reservation;
 mod slots;
@@ -51,6 +55,7 @@ use self::passes::Priority;
 use self::plan::{Plan, Plans};
 use self::queue::{Queue, Queued, User};
 use self::reservation::{Reservation, Ruling};
+use crate::effort::Demand;
 use crate::runs::{Attempt, Work};
 use crate::tables::records::{BatchRecord, JobRecord};
 use crate::view::View;
@@ -90,9 +95,10 @@ enum Next {
 }
 
 impl Scheduler {
-    pub fn enqueue(&mut self, record: &JobRecord, batch: &BatchRecord, job: Job, sweeps: f64) {
-        self.queue.push(record, batch, job, sweeps);
-        self.plans.note_arrival(record.snapshot);
+    pub fn enqueue(&mut self, record: &JobRecord, batch: &BatchRecord, job: Job, demand: Demand) {
+        let is_new = job.share.is_whole() && record.moves == 0;
+        self.queue.push(record, batch, job, demand);
+        self.plans.note_arrival(record.snapshot, is_new);
     }
 
     /// Rules out groups of so many nodes or fewer, for as long as the snapshot has work.
@@ -100,13 +106,11 @@ impl Scheduler {
         self.plans.require_larger_groups(snapshot, nodes);
     }
 
-    /// Takes all of a job's pieces out of the queue, and says whether any was there.
-    pub fn dequeue(&mut self, record: &JobRecord) -> bool {
-        let was_queued = self.queue.get(record).is_some();
+    /// Takes all of a job's pieces out of the queue.
+    pub fn dequeue(&mut self, record: &JobRecord) {
         while let Some(share) = self.queue.get(record).map(|queued| queued.job.share) {
             self.queue.remove(record, share);
         }
-        was_queued
     }
 
     /// Takes in how many of one member's `vertices` each lane of a pass has kept.
@@ -166,7 +170,7 @@ impl Scheduler {
         }
         let mut outlooks = Outlooks::new();
         loop {
-            let candidate = self.next_candidate(view, round)?;
+            let Some(candidate) = self.next_candidate(view, round) else { return self.help(view) };
             match self.consider(view, &candidate, &mut outlooks) {
                 Ok(decision) | Err(Verdict::Do(decision)) => {
                     self.take_jobs(view, &decision, Some(&candidate));
@@ -178,6 +182,18 @@ impl Scheduler {
                 },
             }
         }
+    }
+
+    fn help(&self, view: View) -> Option<Decision> {
+        let is_drained = |snapshot| {
+            self.queue.len_on(snapshot) == 0
+                && view.waiting_passes().all(|pass| pass.record.snapshot != snapshot)
+        };
+        let mut plans = self.plans.in_force().filter(|&(snapshot, _)| is_drained(snapshot));
+        // Work that waits for memory has the first claim on what is idle.
+        plans.find_map(|(snapshot, plan)| {
+            self.reservation.is_none().then(|| help::decide(view, snapshot, plan))?
+        })
     }
 
     /// What keeps a job from starting, if that is more than its turn.

@@ -6,8 +6,9 @@ use phantom_api::JobId;
 use phantom_protocol::memory::mebibytes;
 
 use super::decision::{Decision, Grant, Need, Obstacle, Verdict, Wait};
-use super::lanes::{Lanes, Limit, Room};
+use super::lanes::{Lanes, Room};
 use super::measurements::Measurements;
+use super::portions::Limit;
 use super::queue::{Queue, Queued};
 use super::{layouts, slots};
 use crate::runs::{Layout, Work, memory};
@@ -94,14 +95,22 @@ pub fn form(
 
     let companions = companions(view, queue, measured, first);
     let mut lanes = Lanes::fill(first, &companions, &room, room.bytes, usize::MAX);
-    let most = limit.lanes_of(&lanes, measured);
-    if (1..lanes.count()).contains(&most) {
+    let most = limit.lanes(first, &lanes, measured);
+    if most == 0 {
+        return Err(Obstacle::Width(lanes.firsts()).into());
+    }
+    let pieces =
+        limit.pieces(first, most, measured).min(view.most_ways_to_split(first.id, &first.job) as usize);
+    if pieces > 1 && first.options.sharing && !view.members.crashes().is_isolated(first.id) {
+        return Ok(Decision::SplitJob(first.id, first.job.share, pieces as u32));
+    }
+    if most < lanes.demands().map(|demand| demand.lanes).sum() {
         lanes = Lanes::fill(first, &companions, &room, room.bytes, most);
     }
     let must_take_turns = priority != Priority::Overdue
         && slots::is_wide(lanes.grant().bytes, &layout.censuses)
         && slots::is_wide_slot_taken(view, layout.group.nodes(), &first.job.user);
-    if most == 0 || must_take_turns {
+    if must_take_turns {
         return Err(Obstacle::Width(lanes.firsts()).into());
     }
     let free = free_memory(view, layout);

@@ -23,7 +23,7 @@ const HORIZON: usize = 512;
 /// A plan is made again once the jobs that have arrived are this share of those that it was made for.
 const GROWTH: f64 = 0.25;
 /// It is also made again after this long, with what has been measured since.
-const LIFETIME: Duration = Duration::from_secs(5);
+const LIFETIME: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Plans {
@@ -41,6 +41,7 @@ pub struct Plan {
     too_small: usize,
     planned_jobs: usize,
     arrived_jobs: usize,
+    must_repack: bool,
     /// The jobs that were queued beyond the horizon, for each that was within it.
     unseen_share: f64,
     made_at: Duration,
@@ -72,8 +73,11 @@ impl Plans {
         &mut self.by_snapshot.entry(snapshot).or_default().measured
     }
 
-    pub fn note_arrival(&mut self, snapshot: RunId) {
-        self.by_snapshot.entry(snapshot).or_default().arrived_jobs += 1;
+    /// A job that is not new has been split, or taken back from a pass.
+    pub fn note_arrival(&mut self, snapshot: RunId, is_new: bool) {
+        let plan = self.by_snapshot.entry(snapshot).or_default();
+        plan.arrived_jobs += usize::from(is_new);
+        plan.must_repack |= !is_new;
     }
 
     pub fn require_larger_groups(&mut self, snapshot: RunId, nodes: usize) {
@@ -107,7 +111,8 @@ impl Plans {
         let ring = view.members.ring().nodes().to_vec();
         let basis = Basis { ring, is_hedging: !view.members.bypassed().is_empty(), constraints };
         let has_changed = basis != plan.basis || plan.arrived_jobs as f64 > GROWTH * plan.planned_jobs as f64;
-        if basis.ring.is_empty() || (!has_changed && now < plan.made_at + LIFETIME) {
+        let is_due = has_changed || now >= plan.made_at + LIFETIME;
+        if basis.ring.is_empty() || !(is_due || plan.must_repack) {
             return;
         }
 
@@ -118,8 +123,12 @@ impl Plans {
         plan.arrived_jobs = 0;
         plan.unseen_share =
             queue.len_on(snapshot).saturating_sub(jobs.len()) as f64 / jobs.len().max(1) as f64;
-        plan.made_at = now;
+        plan.must_repack = false;
         plan.packing = Packing::new(view, jobs, &plan.measured);
+        if !is_due {
+            return;
+        }
+        plan.made_at = now;
         if !has_changed && constraints.required.is_some() {
             return;
         }
@@ -174,6 +183,11 @@ impl Plan {
         required.is_none_or(|count| {
             self.basis.constraints.required == Some(count) || self.groups().len() == count
         })
+    }
+
+    /// Whether the batch has left the number of groups to the scheduler.
+    pub fn is_free(&self) -> bool {
+        self.basis.constraints.required.is_none()
     }
 
     /// Whether nothing should start until every group is formed. Otherwise the first to be ready could finish a short

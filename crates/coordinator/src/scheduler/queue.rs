@@ -66,14 +66,13 @@ impl UserQueue {
 }
 
 impl Queue {
-    pub fn push(&mut self, record: &JobRecord, batch: &BatchRecord, job: Job, sweeps: f64) {
+    pub fn push(&mut self, record: &JobRecord, batch: &BatchRecord, job: Job, demand: Demand) {
         let JobRecord { id, snapshot, .. } = *record;
         let options = batch.options;
         let is_small_batch = batch.jobs.end.0 - batch.jobs.start.0 <= EXPRESS_BATCH;
-        if is_small_batch && sweeps <= EXPRESS_SWEEPS && options.required_groups().is_none() {
+        if is_small_batch && demand.sweeps <= EXPRESS_SWEEPS && options.required_groups().is_none() {
             self.expresses.insert((id, job.share), record.line.user.clone());
         }
-        let demand = Demand::new(&job, sweeps);
         let queued =
             Queued { id, job, question: record.line.question, snapshot, batch: batch.id, options, demand };
         let jobs = &mut self.by_user.entry(record.line.user.clone()).or_default().jobs;

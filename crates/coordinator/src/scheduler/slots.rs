@@ -68,6 +68,11 @@ pub fn has_usual_slot_on(view: View, nodes: &[NodeId]) -> bool {
     view.computing_passes().filter(|(_, attempt)| attempt.group.overlaps(nodes)).count() < SLOTS
 }
 
+/// Whether these nodes have idle cores, and may start a pass to use them.
+pub fn has_idle_slot_on(view: View, nodes: &[NodeId]) -> bool {
+    has_idle_cores(view, nodes) && has_slot_on(view, nodes, true)
+}
+
 /// Whether these nodes' cores have been seen idle since the latest pass started on them.
 fn has_idle_cores(view: View, nodes: &[NodeId]) -> bool {
     let attempts = view.computing_passes().map(|(_, attempt)| attempt);
