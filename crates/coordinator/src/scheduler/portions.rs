@@ -12,7 +12,7 @@ use super::slots::USUAL_OVERLAP;
 
 /// A pass takes at most this part of a group's share of the work, unless one turn is more.
 const PART: f64 = 0.25;
-/// Work of fewer seconds than this is not worth the cost of starting another pass.
+/// Work of fewer seconds than this is not worth another pass, unless a group is waiting for it.
 pub const LEAST_SECONDS: f64 = 0.5;
 /// Where cutting has a cost, what is only this many times a share is left whole.
 const TOLERANCE: f64 = 1.25;
@@ -52,7 +52,8 @@ impl Limit {
         if parts > 1 && share.takers > 1 {
             return effort.lanes.min(effort.width).div_ceil(parts.min(share.takers));
         }
-        let turns = ((PART * share.seconds).max(LEAST_SECONDS) / turn) as usize;
+        let least = if share.takers > 1 { 0.0 } else { LEAST_SECONDS };
+        let turns = ((PART * share.seconds).max(least) / turn) as usize;
         effort.width.saturating_mul(turns.max(1))
     }
 

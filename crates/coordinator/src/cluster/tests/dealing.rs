@@ -8,20 +8,20 @@ fn wide(number: usize) -> Value {
 }
 
 /// One of many jobs of equal length that share no pass.
-fn equal(number: usize, iterations: u64) -> Value {
+pub(super) fn equal(number: usize, iterations: u64) -> Value {
     let filter = format!("id > {number}");
     json!({"name": format!("e{number}"), "algorithm": "communities", "iterations": iterations, "where": filter})
 }
 
 impl Rig {
     /// The first member of the latest pass says how busy its cores are.
-    fn report_busy(&mut self, share: f64) {
+    pub(super) fn report_busy(&mut self, share: f64) {
         let (&run, members) = self.passes.last_key_value().unwrap();
         self.tell(*members.keys().next().unwrap(), Report::Run(run, Event::Busy(share)));
     }
 
     /// The names of the jobs in each running pass, the oldest pass first.
-    fn lanes(&self) -> Vec<Vec<String>> {
+    pub(super) fn lanes(&self) -> Vec<Vec<String>> {
         let orders = self.passes.values().map(|members| members.values().next().unwrap());
         orders.map(|order| order.jobs.iter().map(|job| job.name.clone()).collect()).collect()
     }

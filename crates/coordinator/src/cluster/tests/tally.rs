@@ -4,15 +4,16 @@ use phantom_algorithms::{Planned, SharedAlgorithm, Sources};
 use phantom_engine::{Graph, Needs, Result};
 use serde::Deserialize;
 
-/// Jobs of one `team` share a pass, and one that has sources can be split. No pretended node runs it.
+/// Jobs of one `team` share a pass, and one that has sources can be split. A pass has up to `JOBS` of them,
+/// and runs `LANES` of their sources at once. No pretended node runs it.
 #[derive(Deserialize)]
-pub struct Tally {
+pub struct Tally<const JOBS: usize, const LANES: usize> {
     team: Option<u32>,
 }
 
-impl SharedAlgorithm for Tally {
+impl<const JOBS: usize, const LANES: usize> SharedAlgorithm for Tally<JOBS, LANES> {
     const SOURCES: Sources = Sources::Optional;
-    const LANES: usize = 8;
+    const LANES: usize = LANES;
 
     fn columns(&self) -> &'static [&'static str] {
         &["score"]
@@ -27,7 +28,7 @@ impl SharedAlgorithm for Tally {
     }
 
     fn can_share(jobs: &[Planned<Self>]) -> bool {
-        jobs.len() <= Self::LANES && jobs.iter().all(|it| it.job.team == jobs[0].job.team)
+        jobs.len() <= JOBS && jobs.iter().all(|it| it.job.team == jobs[0].job.team)
     }
 
     fn sweeps(&self, sources: usize) -> f64 {

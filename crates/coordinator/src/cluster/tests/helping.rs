@@ -1,0 +1,124 @@
+//! How much one pass takes, when a job is split, and what idle machines do once nothing waits.
+
+use phantom_format::pass::Step;
+
+use super::dealing::equal;
+use super::*;
+
+/// A job whose answer is a sum over so many sources. Eight run at once.
+fn sum(number: u64, sources: u64) -> Value {
+    json!({"name": format!("s{number}"), "algorithm": "turns", "sources": Vec::from_iter(number..number + sources)})
+}
+
+impl Rig {
+    fn pieces_of(&self, job: u64) -> usize {
+        self.cluster.tables.jobs[JobId(job)].split.as_ref().map_or(1, |split| split.pieces().len())
+    }
+
+    /// Lets a sum over eight sources take ten seconds on the whole ring, this much of which is spent at barriers.
+    fn measure_sums(&mut self, waiting: f64) {
+        self.submit_to("large", vec![sum(1000, 8)], 1);
+        self.wait(10);
+        let micros = |share: f64| (share * 1e5) as u64;
+        let step = Step {
+            supersteps: 1,
+            nodes: 1,
+            compute_micros: micros(1.0 - waiting),
+            barrier_micros: micros(waiting),
+            ..Step::default()
+        };
+        self.report = PassReport { supersteps: 100, timeline: vec![step; 100], ..PassReport::default() };
+        self.finish();
+    }
+
+    /// Finishes every pass but those that have one of these jobs.
+    fn finish_all_but(&mut self, names: &[&str]) {
+        let is_spared = |order: &Pass| order.jobs.iter().any(|job| names.contains(&&*job.name));
+        while let Some((&run, _)) = self.passes.iter().find(|(_, members)| !members.values().any(is_spared)) {
+            let members = self.passes.remove(&run).unwrap();
+            members.iter().for_each(|(&node, order)| self.finish_on(node, run, order));
+        }
+    }
+}
+
+#[test]
+fn the_sources_of_one_long_job_run_in_every_group_and_a_short_job_stays_whole() {
+    let mut rig = Rig::with_large_snapshot(4, None);
+    rig.submit_to("large", vec![sum(0, 1024)], 4);
+    assert_eq!(rig.busy_groups().len(), 4);
+    assert!((12..=32).contains(&rig.pieces_of(1)), "{}", rig.pieces_of(1));
+
+    let mut rig = Rig::new(4, None);
+    rig.submit_to("g", vec![sum(0, 16)], 4);
+    assert_eq!(rig.pieces_of(1), 1);
+}
+
+#[test]
+fn in_one_group_a_job_is_split_only_if_its_pieces_can_fill_each_others_waits() {
+    let pieces = |waiting| {
+        let mut rig = Rig::with_large_snapshot(4, None);
+        rig.measure_sums(waiting);
+        rig.submit_to("large", vec![sum(0, 256)], 1);
+        rig.pieces_of(2)
+    };
+    assert_eq!(pieces(0.01), 1);
+    assert!(pieces(0.9) >= 3);
+}
+
+#[test]
+fn passes_get_shorter_as_the_night_nears_its_end_and_are_never_less_than_a_turn() {
+    let mut rig = Rig::with_large_snapshot(2, None);
+    rig.submit_to("large", (0..64).map(|number| sum(number, 4)).collect(), 1);
+    let mut sizes = Vec::new();
+    while !rig.passes.is_empty() {
+        sizes.push(rig.pass().1[&0].jobs.len());
+        rig.finish();
+    }
+    assert_eq!((sizes[0], sizes[sizes.len() - 1]), (16, 2), "{sizes:?}");
+}
+
+#[test]
+fn a_pass_that_is_far_longer_than_expected_gives_half_its_jobs_to_idle_cores_unless_it_has_a_checkpoint() {
+    for has_checkpoint in [false, true] {
+        let mut rig = Rig::new(2, None);
+        rig.submit_to("g", (0..4).map(|number| sum(number, 8)).collect(), 1);
+        rig.report_busy(0.95);
+        rig.wait(30);
+        assert_eq!(rig.lanes(), [["s0", "s1", "s2", "s3"]]);
+        if has_checkpoint {
+            rig.checkpoint(5, 0..2);
+        }
+        rig.report_busy(0.1);
+        rig.wait(1);
+        let expected = if has_checkpoint { LaneSet::default() } else { LaneSet::from_iter([2, 3]) };
+        assert_eq!((rig.pass().1[&0].withdrawn, rig.passes.len() > 1), (expected, !has_checkpoint));
+    }
+}
+
+#[test]
+fn an_idle_group_takes_over_a_long_pass_from_a_group_that_has_several_and_leaves_a_short_one() {
+    for (iterations, moves) in [(10_000, 1), (1, 0)] {
+        let mut rig = Rig::with_large_snapshot(2, None);
+        rig.submit_to("large", (0..4).map(|number| equal(number, iterations)).collect(), 2);
+        let on_first = rig.passes.values().filter_map(|members| Some(members.get(&0)?.jobs[0].name.clone()));
+        let on_first: Vec<_> = on_first.collect(); eprintln!("{iterations} {:?} {:?}", rig.lanes(), rig.busy_groups());
+        rig.finish_all_but(&[&on_first[0], &on_first[1]]);
+        rig.wait(1);
+        assert_eq!((1..=4).map(|job| rig.job(job).moves).sum::<u32>(), moves);
+        assert_eq!(rig.busy_groups().len(), 1 + moves as usize);
+    }
+}
+
+#[test]
+fn the_last_long_pass_of_a_night_is_taken_over_from_its_checkpoint_by_all_machines() {
+    let mut rig = Rig::with_large_snapshot(8, None);
+    rig.submit_to("large", (0..64).map(|number| equal(number, 2000)).collect(), 0);
+    assert!(rig.busy_groups().len() >= 4);
+    let (run, members) = rig.pass();
+    rig.wait(1);
+    let name = &members.values().next().unwrap().jobs[0].name;
+    rig.finish_all_but(&[name]);
+    assert!(rig.asked_to_save.contains(&run));
+    rig.checkpoint(7, members.keys().copied());
+    assert_eq!((rig.pass().1.len(), rig.pass().1[&0].resume), (8, Some(run.checkpoint(7))));
+}
