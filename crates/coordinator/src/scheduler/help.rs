@@ -1,6 +1,6 @@
 //! Policy for the end of a night: what idle machines do for the passes that still run, once nothing waits.
 //!
-//! A pass that has several turns to go, and no checkpoint yet, gives half of its jobs back to the queue. Any other pass is
+//! A pass that has several turns of sums to go gives half of them up, to run beside it or elsewhere. Any other pass is
 //! moved to an idle group, or to the whole ring, if it would end clearly sooner there although its checkpoint must travel.
 
 use std::cmp::Reverse;
@@ -90,7 +90,8 @@ impl<'a> Straggler<'a> {
         let nodes = self.attempt.group.nodes();
         let has_room = self.view.runs.ledger().free(nodes, self.view.members.roster()) >= self.attempt.memory;
         let has_helper = idle.is_some() || (has_room && slots::has_idle_slot_on(self.view, nodes));
-        if !has_helper || self.pass.record.checkpoint.is_some() {
+        let delay = self.pass.record.checkpoint.map_or(0.0, |_| self.seconds_to_move(self.shape));
+        if !has_helper || 2.0 * delay > self.seconds_here() {
             return None;
         }
         let open =
@@ -140,7 +141,11 @@ impl<'a> Straggler<'a> {
     }
 
     fn is_quicker_on(&self, nodes: &[NodeId], shape: Shape, delay: f64) -> bool {
-        let moving = LEAST_SECONDS + Measurements::seconds_to_move(self.attempt.memory, self.shape, shape);
-        delay + moving + self.seconds_on(nodes, shape) < (1.0 - WORTH_MOVING) * self.seconds_here()
+        let there = delay + self.seconds_to_move(shape) + self.seconds_on(nodes, shape);
+        there < (1.0 - WORTH_MOVING) * self.seconds_here()
+    }
+
+    fn seconds_to_move(&self, to: Shape) -> f64 {
+        LEAST_SECONDS + Measurements::seconds_to_move(self.attempt.memory, self.shape, to)
     }
 }

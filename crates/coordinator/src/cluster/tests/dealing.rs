@@ -88,12 +88,9 @@ fn a_job_whose_filter_turns_out_to_keep_much_starts_before_one_whose_filter_keep
 #[test]
 fn jobs_of_like_length_share_a_pass() {
     let mut rig = Rig::with_large_snapshot(2, None);
-    let mut jobs = pageranks(64);
-    jobs.iter_mut().skip(1).step_by(2).for_each(|job| job["iterations"] = 40.into());
-    rig.submit_to("large", jobs, 1);
-    let (_, members) = rig.pass();
-    assert!(members[&0].jobs.len() > 1);
-    assert!(members[&0].jobs.iter().all(|job| job.params.contains_key("iterations")));
+    let job = |number: u64| json!({"name": number.to_string(), "algorithm": "tally", "sources": [number], "length": 3 - number % 2});
+    rig.submit_to("large", (0..16).map(job).collect(), 1);
+    assert_eq!(rig.lanes()[0], ["0", "2", "4", "6", "8", "10", "12", "14"]);
 }
 
 #[test]

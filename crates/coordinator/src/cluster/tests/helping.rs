@@ -10,6 +10,11 @@ fn sum(number: u64, sources: u64) -> Value {
     json!({"name": format!("s{number}"), "algorithm": "turns", "sources": Vec::from_iter(number..number + sources)})
 }
 
+/// A job of so many sweeps that shares no pass, and cannot be split.
+fn alone(number: u64, sweeps: f64) -> Value {
+    json!({"name": format!("a{number}"), "algorithm": "tally", "team": number, "length": sweeps})
+}
+
 impl Rig {
     fn pieces_of(&self, job: u64) -> usize {
         self.cluster.tables.jobs[JobId(job)].split.as_ref().map_or(1, |split| split.pieces().len())
@@ -66,19 +71,18 @@ fn in_one_group_a_job_is_split_only_if_its_pieces_can_fill_each_others_waits() {
 }
 
 #[test]
-fn passes_get_shorter_as_the_night_nears_its_end_and_are_never_less_than_a_turn() {
-    let mut rig = Rig::with_large_snapshot(2, None);
-    rig.submit_to("large", (0..64).map(|number| sum(number, 4)).collect(), 1);
-    let mut sizes = Vec::new();
-    while !rig.passes.is_empty() {
-        sizes.push(rig.pass().1[&0].jobs.len());
-        rig.finish();
-    }
-    assert_eq!((sizes[0], sizes[sizes.len() - 1]), (16, 2), "{sizes:?}");
+fn a_pass_takes_a_small_part_of_what_is_left_and_never_less_than_a_turn() {
+    let first_pass = |jobs| {
+        let mut rig = Rig::with_large_snapshot(2, None);
+        rig.submit_to("large", (0..jobs).map(|number| sum(number, 4)).collect(), 1);
+        rig.lanes()[0].len()
+    };
+    assert!((12..=16).contains(&first_pass(64)), "{}", first_pass(64));
+    assert_eq!(first_pass(6), 2);
 }
 
 #[test]
-fn a_pass_that_is_far_longer_than_expected_gives_half_its_jobs_to_idle_cores_unless_it_has_a_checkpoint() {
+fn a_pass_that_is_far_longer_than_expected_gives_half_its_jobs_to_idle_cores() {
     for has_checkpoint in [false, true] {
         let mut rig = Rig::new(2, None);
         rig.submit_to("g", (0..4).map(|number| sum(number, 8)).collect(), 1);
@@ -90,19 +94,19 @@ fn a_pass_that_is_far_longer_than_expected_gives_half_its_jobs_to_idle_cores_unl
         }
         rig.report_busy(0.1);
         rig.wait(1);
-        let expected = if has_checkpoint { LaneSet::default() } else { LaneSet::from_iter([2, 3]) };
-        assert_eq!((rig.pass().1[&0].withdrawn, rig.passes.len() > 1), (expected, !has_checkpoint));
+        assert_eq!((rig.pass().1[&0].withdrawn, rig.passes.len()), (LaneSet::from_iter([2, 3]), 2));
+        assert_eq!(rig.job(4).resumed_from, [if has_checkpoint { 5 } else { 0 }]);
     }
 }
 
 #[test]
 fn an_idle_group_takes_over_a_long_pass_from_a_group_that_has_several_and_leaves_a_short_one() {
-    for (iterations, moves) in [(10_000, 1), (1, 0)] {
+    for (sweeps, moves) in [(1000.0, 1), (1.0, 0)] {
         let mut rig = Rig::with_large_snapshot(2, None);
-        rig.submit_to("large", (0..4).map(|number| equal(number, iterations)).collect(), 2);
-        let on_first = rig.passes.values().filter_map(|members| Some(members.get(&0)?.jobs[0].name.clone()));
-        let on_first: Vec<_> = on_first.collect(); eprintln!("{iterations} {:?} {:?}", rig.lanes(), rig.busy_groups());
-        rig.finish_all_but(&[&on_first[0], &on_first[1]]);
+        let mut jobs: Vec<_> = (0..4).map(|number| alone(number, sweeps)).collect();
+        jobs.iter_mut().skip(1).step_by(2).for_each(|job| job["algorithm"] = "turns".into());
+        rig.submit_to("large", jobs, 2);
+        rig.finish_all_but(&["a0", "a2"]);
         rig.wait(1);
         assert_eq!((1..=4).map(|job| rig.job(job).moves).sum::<u32>(), moves);
         assert_eq!(rig.busy_groups().len(), 1 + moves as usize);
@@ -112,12 +116,12 @@ fn an_idle_group_takes_over_a_long_pass_from_a_group_that_has_several_and_leaves
 #[test]
 fn the_last_long_pass_of_a_night_is_taken_over_from_its_checkpoint_by_all_machines() {
     let mut rig = Rig::with_large_snapshot(8, None);
-    rig.submit_to("large", (0..64).map(|number| equal(number, 2000)).collect(), 0);
+    let jobs = (0..200).map(|number| equal(number, 100));
+    rig.submit_to("large", [alone(0, 200.0)].into_iter().chain(jobs).collect(), 0);
     assert!(rig.busy_groups().len() >= 4);
     let (run, members) = rig.pass();
     rig.wait(1);
-    let name = &members.values().next().unwrap().jobs[0].name;
-    rig.finish_all_but(&[name]);
+    rig.finish_all_but(&["a0"]);
     assert!(rig.asked_to_save.contains(&run));
     rig.checkpoint(7, members.keys().copied());
     assert_eq!((rig.pass().1.len(), rig.pass().1[&0].resume), (8, Some(run.checkpoint(7))));

@@ -74,7 +74,9 @@ fn config() -> Config {
     Config {
         process,
         address: "leader:0".into(),
-        algorithms: phantom_algorithms::Registry::standard().with_shared::<tally::Tally<8, 64>>("tally").with_shared::<tally::Tally<64, 8>>("turns"),
+        algorithms: phantom_algorithms::Registry::standard()
+            .with_shared::<tally::Tally<8, 64>>("tally")
+            .with_shared::<tally::Tally<64, 8>>("turns"),
         copies: 2,
         failure_timeout,
         abandoned_term: 0,

@@ -9,6 +9,8 @@ use serde::Deserialize;
 #[derive(Deserialize)]
 pub struct Tally<const JOBS: usize, const LANES: usize> {
     team: Option<u32>,
+    /// The sweeps of each source, if not one.
+    length: Option<f64>,
 }
 
 impl<const JOBS: usize, const LANES: usize> SharedAlgorithm for Tally<JOBS, LANES> {
@@ -32,7 +34,7 @@ impl<const JOBS: usize, const LANES: usize> SharedAlgorithm for Tally<JOBS, LANE
     }
 
     fn sweeps(&self, sources: usize) -> f64 {
-        sources.max(1) as f64
+        sources.max(1) as f64 * self.length.unwrap_or(1.0)
     }
 
     fn summed_sources(&self, sources: usize) -> Option<u64> {
