@@ -1,30 +1,14 @@
 //! The encoding of a round's messages, and of what waits in a spill buffer.
 //!
 //! A [`Frame`] is a sequence of fields with no names or types. A [`FrameReader`] must ask for the same fields in the
-//! same order. Lists of integers are most of the bytes, so they use frame-of-reference encoding at a whole number of
-//! bytes each, which is as quick to read as an array.
+//! same order. Lists of integers are most of the bytes, and [`packed`](crate::packed) has their encoding.
 
 use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, Result};
-
-/// Calls `$function::<WIDTH>(…)` for a width of 1 to 8 bytes, so that its loop is compiled for that width.
-macro_rules! by_width {
-    ($width:expr, $function:ident $arguments:tt) => {
-        match $width {
-            1 => $function::<1> $arguments,
-            2 => $function::<2> $arguments,
-            3 => $function::<3> $arguments,
-            4 => $function::<4> $arguments,
-            5 => $function::<5> $arguments,
-            6 => $function::<6> $arguments,
-            7 => $function::<7> $arguments,
-            _ => $function::<8> $arguments,
-        }
-    };
-}
+use crate::packed::{self, Packed};
 
 /// Fields, one after another. Frames can be joined end to end, and read back in order.
 #[derive(Default)]
@@ -64,18 +48,12 @@ impl Frame {
         Self(postcard::to_extend(&value, self.0).expect("a message's values can be serialised"))
     }
 
-    /// Adds integers as their distance from the least, in as few whole bytes as the widest needs.
+    /// Adds integers as their distance from the least, in as few bits as the widest needs.
     pub fn numbers(self, numbers: impl ExactSizeIterator<Item = impl Into<i64>> + Clone) -> Self {
         let numbers = numbers.map(Into::into);
-        let extremes = |(least, most): (i64, i64), number| (least.min(number), most.max(number));
-        let (least, most) = numbers.clone().fold((i64::MAX, i64::MIN), extremes);
-        let least = if numbers.len() == 0 { 0 } else { least };
-        let width = most.abs_diff(least).max(1).ilog2() as u8 / 8 + 1;
-
+        let (least, width) = packed::frame_of_reference(numbers.clone());
         let mut frame = self.value((numbers.len(), least, width));
-        let start = frame.0.len();
-        frame.0.resize(start + numbers.len() * usize::from(width), 0);
-        by_width!(width, pack(&mut frame.0[start..], numbers, least));
+        packed::append(&mut frame.0, numbers, least, width);
         frame
     }
 
@@ -90,38 +68,6 @@ impl Frame {
     pub fn encoded(mut self, append: impl FnOnce(&mut Vec<u8>)) -> Self {
         append(&mut self.0);
         self
-    }
-}
-
-fn pack<const WIDTH: usize>(packed: &mut [u8], numbers: impl Iterator<Item = i64>, least: i64) {
-    for (cell, number) in packed.as_chunks_mut::<WIDTH>().0.iter_mut().zip(numbers) {
-        cell.copy_from_slice(&number.wrapping_sub(least).to_le_bytes()[..WIDTH]);
-    }
-}
-
-/// A list of integers as it lies in a frame.
-struct PackedNumbers<'a> {
-    bytes: &'a [u8],
-    least: i64,
-    width: usize,
-}
-
-fn unpack<const WIDTH: usize>(packed: &PackedNumbers) -> impl Iterator<Item = i64> {
-    let least = packed.least;
-    packed.bytes.as_chunks().0.iter().map(move |cell: &[u8; WIDTH]| {
-        let mut wide = [0; 8];
-        wide[..WIDTH].copy_from_slice(cell);
-        least.wrapping_add(i64::from_le_bytes(wide))
-    })
-}
-
-fn unpack_onto<const WIDTH: usize>(packed: &PackedNumbers, numbers: &mut Vec<i64>) {
-    numbers.extend(unpack::<WIDTH>(packed));
-}
-
-fn unpack_over<const WIDTH: usize>(packed: &PackedNumbers, numbers: &mut [u32]) {
-    for (target, number) in numbers.iter_mut().zip(unpack::<WIDTH>(packed)) {
-        *target = number as u32;
     }
 }
 
@@ -161,18 +107,25 @@ impl<'a> FrameReader<'a> {
     /// As [`numbers`](Self::numbers), in place of whatever `buffer` held.
     pub fn numbers_in<'b>(&mut self, buffer: &'b mut Vec<i64>) -> Result<&'b [i64]> {
         let packed = self.packed_numbers()?;
-        buffer.clear();
-        by_width!(packed.width, unpack_onto(&packed, buffer));
+        buffer.resize(packed.count, 0);
+        packed.unpack(buffer, |number| number);
         Ok(buffer)
     }
 
     /// As [`numbers`](Self::numbers), for a list of `u32` that must be exactly as long as `target`.
     pub fn numbers_into(&mut self, target: &mut [u32]) -> Result<()> {
         let packed = self.packed_numbers()?;
-        if packed.bytes.len() != target.len() * packed.width {
+        if packed.count != target.len() {
             return Err(Error::malformed());
         }
-        by_width!(packed.width, unpack_over(&packed, target));
+        packed.unpack(target, |number| number as u32);
+        Ok(())
+    }
+
+    /// As [`numbers_into`](Self::numbers_into), for a list that may be shorter than `target`, and fills its start.
+    pub fn numbers_into_start(&mut self, target: &mut [u32]) -> Result<()> {
+        let packed = self.packed_numbers()?;
+        packed.unpack(target.get_mut(..packed.count).ok_or_else(Error::malformed)?, |number| number as u32);
         Ok(())
     }
 
@@ -194,13 +147,10 @@ impl<'a> FrameReader<'a> {
         decode(&mut self.0).map_err(|_| Error::malformed())
     }
 
-    fn packed_numbers(&mut self) -> Result<PackedNumbers<'a>> {
+    fn packed_numbers(&mut self) -> Result<Packed<'a>> {
         let (count, least, width): (usize, i64, u8) = self.value()?;
-        let width = usize::from(width);
-        if !(1..=8).contains(&width) {
-            return Err(Error::malformed());
-        }
-        Ok(PackedNumbers { bytes: self.take(count.saturating_mul(width))?, least, width })
+        let length = packed::length(count, width).ok_or_else(Error::malformed)?;
+        Ok(Packed { bytes: self.take(length)?, count, least, width })
     }
 
     fn take(&mut self, length: usize) -> Result<&'a [u8]> {

@@ -17,6 +17,7 @@ mod buckets;
 mod error;
 mod fragments;
 mod frame;
+mod packed;
 mod reduce;
 mod round;
 mod shuffle;

@@ -71,18 +71,18 @@ impl<H: Host> Host for Arc<H> {
 
 /// Where a task's messages go.
 pub struct Outbox<'a> {
-    exchange: &'a Exchange,
-    fragments: &'a Fragments,
+    /// Absent in rounds that a node runs alone.
+    others: Option<(&'a Exchange, &'a Fragments)>,
     consume_here: &'a dyn Fn(&[u8]) -> Result<()>,
 }
 
 impl Outbox<'_> {
     /// Sends a message to a rank. One to this node is consumed before this returns, so hold no lock across it.
     pub fn send(&self, to: usize, message: &Frame) -> Result<()> {
-        if to == self.exchange.rank() {
-            return (self.consume_here)(message);
+        match self.others {
+            Some((exchange, fragments)) if to != exchange.rank() => fragments.send(exchange, to, message),
+            _ => (self.consume_here)(message)?,
         }
-        self.fragments.send(self.exchange, to, message);
         Ok(())
     }
 }
@@ -94,16 +94,44 @@ pub struct Rounds<H> {
     host: H,
     /// Whether the other nodes need not be told of a failure, because they know of one or cannot be reached.
     has_ended: bool,
+    workers: Workers,
+    is_alone: bool,
 }
 
 impl<H: Host> Rounds<H> {
     /// Rounds over an exchange that is used for nothing else.
     pub fn new(exchange: Exchange, workers: Workers, host: H) -> Self {
-        Self { driver: Driver::new(exchange, workers), host, has_ended: false }
+        Self {
+            driver: Driver::new(exchange, workers.clone()),
+            host,
+            has_ended: false,
+            workers,
+            is_alone: false,
+        }
+    }
+
+    /// While `is_alone` holds, this node runs rounds as if it were rank 0 and the only one. The others see nothing of
+    /// them. That is quicker for work so small that barriers would take most of its time.
+    pub fn set_alone(&mut self, is_alone: bool) {
+        self.is_alone = is_alone;
+    }
+
+    fn run_alone<R: Round>(&self, round: &R) -> Result<R::Total> {
+        let consume_here = |message: &[u8]| round.consume(0, &mut FrameReader::new(message));
+        let produce_all = |_| {
+            while round.produce(&Outbox { others: None, consume_here: &consume_here })? {}
+            Ok(())
+        };
+        // The thread that does a task looks for another afterwards, so none that it leaves behind is missed.
+        self.workers.map(0..self.workers.threads(), produce_all).into_iter().collect::<Result<()>>()?;
+        Ok(round.contribution())
     }
 
     /// Runs a round until every node has produced everything and this one has consumed its share.
     pub async fn run<R: Round>(&mut self, round: &R) -> Result<R::Total> {
+        if self.is_alone {
+            return self.run_alone(round);
+        }
         let traffic = RoundTraffic::new(round);
         let host = &self.host;
         let superstep = Superstep::new(&traffic, || traffic.needs_driver() || host.is_backlogged());
@@ -145,7 +173,7 @@ impl<H: Host> Rounds<H> {
 
     /// Combines a value over all nodes, in a round with no messages.
     pub async fn reduce<T: Reduce>(&mut self, contribution: T) -> Result<T> {
-        self.barrier(Ok(contribution)).await
+        if self.is_alone { Ok(contribution) } else { self.barrier(Ok(contribution)).await }
     }
 
     /// Adds up some numbers over all nodes.
@@ -255,7 +283,7 @@ impl<R: Round> Traffic for RoundTraffic<'_, R> {
     fn produce(&self, _: usize, (): &mut (), exchange: &Exchange) {
         let consume_here =
             |message: &[u8]| self.round.consume(exchange.rank(), &mut FrameReader::new(message));
-        let outbox = Outbox { exchange, fragments: &self.fragments, consume_here: &consume_here };
+        let outbox = Outbox { others: Some((exchange, &self.fragments)), consume_here: &consume_here };
         match self.round.produce(&outbox) {
             Ok(true) => self.found_a_task.store(true, Relaxed),
             Ok(false) => self.found_no_task.store(true, Relaxed),

@@ -17,6 +17,8 @@ pub struct ShardMap {
     local: Vec<usize>,
     /// The shard that this node sends to first.
     first: usize,
+    /// One shard of each rank, then another of each, and so on. Each turn begins with the rank after this one.
+    spread: Vec<usize>,
 }
 
 impl ShardMap {
@@ -25,7 +27,14 @@ impl ShardMap {
         assert!(!ranks.is_empty(), "there is a shard to send to");
         let local = Vec::from_iter((0..ranks.len()).filter(|&shard| ranks[shard] as usize == rank));
         let first = local.first().copied().unwrap_or(rank);
-        Self { ranks, local, first }
+        let mut taken = vec![0; ranks.iter().max().map_or(0, |&last| last as usize + 1)];
+        let mut spread = Vec::from_iter(ranks.iter().enumerate().map(|(shard, &holder)| {
+            let holder = holder as usize;
+            taken[holder] += 1;
+            (taken[holder], holder <= rank, holder, shard)
+        }));
+        spread.sort_unstable();
+        Self { ranks, local, first, spread: spread.into_iter().map(|(.., shard)| shard).collect() }
     }
 
     /// The number of shards on all nodes.
@@ -51,6 +60,12 @@ impl ShardMap {
     #[inline]
     pub fn in_turn(&self, turn: usize) -> usize {
         (turn + self.first) % self.count()
+    }
+
+    /// As [`in_turn`](Self::in_turn), for tasks that each send one shard a great deal. A node's shards are mostly
+    /// consecutive, so taking them in turn would keep only one link busy at a time.
+    pub fn spread_over_nodes(&self, turn: usize) -> usize {
+        self.spread[turn]
     }
 
     /// Every shard, [in turn](Self::in_turn).

@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use phantom_format::graph::{Piece, ShardId};
-use phantom_ingest::{Load, Sink, Source, load};
+use phantom_ingest::{Load, Saved, Sink, Source, load_topology};
 use phantom_io::generate::Spec;
 use phantom_io::tables::Input;
 use phantom_runtime::Workers;
@@ -39,13 +39,25 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         Err(_) => Source::Files(Input { edges: vec![arguments[0].clone()], ..Input::default() }.plan()?),
     };
 
+    let source = Arc::new(source);
     let exchanges = phantom_transport::loopback(nodes).await;
     let start = Instant::now();
     let loads = exchanges.iter().cloned().map(|exchange| {
         let ranks = (0..shards).map(|shard| (shard % nodes) as u32).collect();
         let workers = Workers::new(threads);
         let scratch = Scratch::new(Arc::new(MemoryDisk::default()));
-        load(Load { source: source.clone(), ranks, exchange, workers, memory: None, scratch }, Count)
+        let load = Load {
+            source: source.clone(),
+            splits: (exchange.rank()..source.split_count()).step_by(nodes).collect(),
+            ranks,
+            backups: vec![Some((exchange.rank() + 1) % nodes); shards.div_ceil(nodes)],
+            saved: Saved::default(),
+            exchange,
+            workers,
+            memory: None,
+            scratch,
+        };
+        async { load_topology(load, Count).await?.load_properties().await }
     });
     let summary = futures::future::try_join_all(loads).await?.remove(0);
     let seconds = start.elapsed().as_secs_f64();

@@ -16,9 +16,11 @@ const SHUFFLE_BYTES: usize = 2 << 20;
 /// Parts of a load's memory, in 32nds. They add up to more than the whole, because not all are in use at once.
 #[derive(Clone, Copy)]
 pub enum Portion {
-    /// Tables of this node's vertices.
+    /// Tables of this node's vertices. Before there are any, the dictionary of the edges that are being read.
     Vertices = 12,
-    /// Edges that wait for their ends' indices.
+    /// The edges that this node has read, with their ends' keys.
+    Input = 8,
+    /// Edges that have reached their blocks. The tables of vertices have become lists half their size by then.
     Edges = 7,
     /// Packed blocks that wait for the rest of their shard. Earlier phases borrow it.
     Blocks = 3,
@@ -26,9 +28,9 @@ pub enum Portion {
     Small = 1,
     /// The threads' working buffers.
     Threads = 6,
-    /// The tables of vertices and the levels of a partitioning. It includes the edges' portion, if it needs that.
+    /// The tables of vertices and the levels of a partitioning. It includes the input's portion, if it needs that.
     Partition = 22,
-    /// Topologies while they are put together. Vertices and edges are gone by then.
+    /// Topologies while they are put together. The vertices and the blocks' edges are gone by then.
     Topology = 10,
 }
 
@@ -47,6 +49,13 @@ impl Budget {
     /// The size of a portion, in bytes.
     pub fn of(&self, portion: Portion) -> usize {
         self.total / 32 * portion as usize
+    }
+
+    /// The most that a load holds while it stores properties: its saved edges, the chunks of columns, the rows' keys
+    /// and locations, and the threads' buffers.
+    pub fn for_properties(&self) -> usize {
+        let portions = [Portion::Input, Portion::Blocks, Portion::Small, Portion::Small, Portion::Threads];
+        portions.into_iter().map(|portion| self.of(portion)).sum()
     }
 
     pub fn affordable_threads(&self) -> usize {
@@ -74,6 +83,11 @@ impl Budget {
             return Err(self.exceeded(Portion::Vertices, "a node's vertices"));
         }
         Ok(())
+    }
+
+    /// Records that new tables of vertices take `bytes`. Whether they fit is checked when one grows.
+    pub fn charge_vertex_bytes(&self, bytes: usize) {
+        self.vertex_bytes.fetch_add(bytes, Relaxed);
     }
 
     /// Records that tables of vertices have given `bytes` back.

@@ -1,162 +1,181 @@
-//! How a node learns values of the far ends of its edges: a ghost exchange, as in distributed partitioners.
+//! How a node learns values of vertices that other nodes hold: a ghost exchange, as in distributed partitioners.
 //!
-//! A node [registers](register) each distinct far end with that vertex's hash shard, once. From then on the far end is
-//! a *ghost*, named by its place in that registration. Any number of [updates](Ghosts::update) can follow, and each
-//! sends only values, in the order in which the ghosts were registered.
+//! A node *registers* each vertex that it refers to with that vertex's shard, once. From then on the vertex is a
+//! *ghost*, named by its place in that registration. Any number of fetches can follow, and each sends only values, in
+//! the order in which the ghosts were registered.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::Arc;
 
-use phantom_bsp::{Error, Frame, FrameReader, Outbox, Reduce, Result, SpillBuffer};
+use parking_lot::Mutex;
+use phantom_bsp::{Error, Frame, FrameReader, Greatest, Outbox, Reduce, Result, SpillBuffer};
+use phantom_runtime::Pages;
 
 use crate::budget::Portion;
-use crate::edges::EdgeStore;
-use crate::key_table::{KeyTable, KeyTablePool};
+use crate::edges::Edges;
 use crate::loader::{Loader, Rounds};
-use crate::vertices::Vertices;
+use crate::vertices::VertexTables;
 
-/// When edges are stored again, short frames of them are joined up to this many.
-const EDGES_A_FRAME: usize = 2 << 10;
+/// In a list of changes, the value of a vertex that has none.
+pub const UNCHANGED: u32 = u32::MAX;
 
-/// Short lists of values for one node are joined into messages of up to this many bytes.
-const BYTES_A_MESSAGE: usize = 16 << 10;
+/// The values of so many ghosts fit in one of the exchange's batches, beside a message that is not yet worth sending.
+const GHOSTS_A_FRAME: usize = 4 << 10;
 
-/// Both sides of a node's ghost exchange.
+/// Short lists of values for one node are joined into messages of at least this many bytes.
+const BYTES_A_MESSAGE: usize = 14 << 10;
+
+/// Both sides of one ghost exchange on a node.
 pub struct Ghosts {
-    /// By hash shard, how many of its vertices are ghosts on this node.
+    /// By shard, how many of its vertices are ghosts on this node.
     pub counts: Vec<usize>,
-    /// By node and local shard, the ordinals of the vertices that are ghosts on that node.
-    registered: SpillBuffer,
-    /// Whether each registration is freed as soon as it has been served.
-    is_last_update: bool,
+    /// By node and local shard, the vertices that are ghosts on that node. A frame has the place of its first ghost
+    /// in the registration, and then the ghosts' numbers in their shard.
+    registered: Arc<SpillBuffer>,
+    /// Several exchanges may share `registered`. This tells their lists apart.
+    number: usize,
+    /// Whether ghosts ascend, and each is listed as its step from the one before it in its frame.
+    has_steps: bool,
 }
 
-/// Registers the far ends of `keyed_edges`, and returns the same edges with ghosts' numbers in place of keys.
+/// Registers the ghosts of `edges` with their hash shards, which add them to `vertices` and count their edges.
 ///
-/// Hash shards add those vertices to `vertices`, whose counts then are whole degrees.
-pub async fn register(
+/// Returns an exchange for each section, by the vertices' ordinals. Every node has as many, though its last may be empty.
+pub async fn register_sections(
     loader: &Loader,
     rounds: &mut Rounds,
-    vertices: &Vertices<'_>,
-    keyed_edges: EdgeStore,
-) -> Result<(EdgeStore, Ghosts)> {
+    edges: &Edges,
+    vertices: &VertexTables<'_>,
+) -> Result<Vec<Ghosts>> {
     let shards = &loader.shards;
-    let edges = keyed_edges.successor();
-    let registered = loader.budget.spill_buffer(Portion::Small);
-    let counts = Vec::from_iter((0..shards.count()).map(|_| AtomicUsize::new(0)));
-    let tables = KeyTablePool::default();
-
-    let send = |turn, outbox: &Outbox| {
-        let other = shards.in_turn(turn);
-        let (keys, degrees) = tables.with_table(|ghosts| {
-            number_ghosts(loader, other, ghosts, &keyed_edges, &edges).map(|()| ghosts.by_ordinal())
-        })?;
-        counts[other].store(keys.len(), Relaxed);
-        if keys.is_empty() {
-            return Ok(());
-        }
-        shards.send(outbox, other, |frame| frame.numbers(keys.into_iter()).value(degrees))
+    let registered = Arc::new(loader.budget.spill_buffer(Portion::Small));
+    let send = |task: usize, outbox: &Outbox| {
+        let section = task / shards.count();
+        let shard = shards.spread_over_nodes(task % shards.count());
+        edges.for_ghosts(section, shard, |first, lists| {
+            shards.send(outbox, shard, |frame| frame.value((section, first)).encoded(|out| out.extend(lists)))
+        })
     };
     let receive = |from: usize, message: &mut FrameReader| {
         let local = shards.recipient(message)?;
+        let (section, first): (usize, usize) = message.value()?;
         let keys = message.numbers()?;
-        let degrees: Vec<u32> = message.value()?;
-        if keys.len() != degrees.len() {
-            return Err(Error::malformed());
-        }
-        let mut ordinals = Vec::with_capacity(keys.len());
+        let mut numbers = vec![0; keys.len()];
+        message.numbers_into(&mut numbers)?;
+        // Each ghost's count of edges gives way to its ordinal.
         vertices.add(local, &keys, |ghost, vertex| {
-            vertex.add(degrees[ghost]);
-            ordinals.push(vertex.ordinal());
+            vertex.add(std::mem::replace(&mut numbers[ghost], vertex.ordinal()))
         })?;
-        registered.put(list(loader, from, local), &Frame::default().numbers(ordinals.into_iter()))
+        registered
+            .put(list(loader, section, from, local), &Frame::new(first).numbers(numbers.iter().copied()))
     };
-    rounds.exchange(shards.count(), (), send, receive).await?;
+    let own_sections = edges.sections.len();
+    let Greatest(sections) =
+        rounds.exchange(own_sections * shards.count(), Greatest(own_sections as u64), send, receive).await?;
 
-    let counts = counts.into_iter().map(AtomicUsize::into_inner).collect();
-    Ok((edges, Ghosts { counts, registered, is_last_update: false }))
+    let ghosts = |number: usize| {
+        let counts = edges
+            .sections
+            .get(number)
+            .map_or_else(|| vec![0; shards.count()], |section| section.ghosts.clone());
+        Ghosts { counts, registered: registered.clone(), number, has_steps: false }
+    };
+    Ok((0..sections as usize).map(ghosts).collect())
 }
 
 /// The name in [`Ghosts::registered`] of what one node registered with one local shard.
-fn list(loader: &Loader, node: usize, local: usize) -> u64 {
-    (node * loader.local_shards() + local) as u64
-}
-
-/// Moves the edges whose far ends are in `other` from `keyed_edges` to `edges`. Each far end is added to `ghosts` and
-/// counted there, and its ordinal takes the place of its key.
-fn number_ghosts(
-    loader: &Loader,
-    other: usize,
-    ghosts: &mut KeyTable,
-    keyed_edges: &EdgeStore,
-    edges: &EdgeStore,
-) -> Result<()> {
-    let mut numbered = Vec::new();
-    for local in 0..loader.local_shards() {
-        keyed_edges.take(local, other, |near, far| {
-            ghosts.add(far, |edge, ghost| {
-                ghost.add(1);
-                numbered.push((near[edge], ghost.ordinal().into()));
-            });
-            loader.check_shard_size(ghosts.len())?;
-            if numbered.len() >= EDGES_A_FRAME {
-                edges.put(local, other, &numbered)?;
-                numbered.clear();
-            }
-            Ok(())
-        })?;
-        edges.put(local, other, &numbered)?;
-        numbered.clear();
-    }
-    Ok(())
+fn list(loader: &Loader, exchange: usize, node: usize, local: usize) -> u64 {
+    ((exchange * loader.nodes + node) * loader.local_shards() + local) as u64
 }
 
 impl Ghosts {
-    /// Registers ghosts whose ordinals this node knows already. `ordinals` lists those in one shard.
-    pub async fn of_ordinals<I: ExactSizeIterator<Item = u32> + Clone>(
+    /// Registers ghosts whose numbers this node knows already, in a round whose barrier reduces `contribution`.
+    /// `ghosts` gives those in one shard, ascending, with what must be subtracted to get their numbers there.
+    pub async fn register_sorted<'a, T: Reduce>(
         loader: &Loader,
         rounds: &mut Rounds,
-        ordinals: impl Fn(usize) -> I + Sync,
-    ) -> Result<Self> {
+        ghosts: impl Fn(usize) -> (&'a [u32], u32) + Sync,
+        contribution: T,
+    ) -> Result<(Self, T)> {
         let shards = &loader.shards;
-        let counts = Vec::from_iter((0..shards.count()).map(|shard| ordinals(shard).len()));
-        let registered = loader.budget.spill_buffer(Portion::Small);
+        let registered = Arc::new(loader.budget.spill_buffer(Portion::Small));
         let send = |turn, outbox: &Outbox| {
-            let shard = shards.in_turn(turn);
-            if counts[shard] == 0 {
-                Ok(())
-            } else {
-                shards.send(outbox, shard, |frame| frame.numbers(ordinals(shard)))
-            }
+            let shard = shards.spread_over_nodes(turn);
+            let (ghosts, base) = ghosts(shard);
+            ghosts.chunks(GHOSTS_A_FRAME).enumerate().try_for_each(|(number, some)| {
+                let steps = some.windows(2).map(|pair| pair[1] - pair[0]);
+                let write =
+                    |frame: Frame| frame.value(number * GHOSTS_A_FRAME).value(some[0] - base).numbers(steps);
+                shards.send(outbox, shard, write)
+            })
         };
         let receive = |from: usize, message: &mut FrameReader| {
-            registered.put(list(loader, from, shards.recipient(message)?), message.skip_numbers()?)
+            registered.put(list(loader, 0, from, shards.recipient(message)?), message.rest())
         };
-        rounds.exchange(shards.count(), (), send, receive).await?;
-        Ok(Self { counts, registered, is_last_update: false })
+        let total = rounds.exchange(shards.count(), contribution, send, receive).await?;
+        let counts = (0..shards.count()).map(|shard| ghosts(shard).0.len()).collect();
+        Ok((Self { counts, registered, number: 0, has_steps: true }, total))
     }
 
-    /// Sends every node the values of its ghosts, in one round whose barrier reduces `contribution`.
-    ///
-    /// `values` is by local shard and ordinal. `receive` is called once for each hash shard that has ghosts here, and
-    /// must read one list of numbers: their values.
-    pub async fn update<V: Copy + Into<i64> + Sync, T: Reduce>(
+    /// Room for one value for each ghost, shard after shard.
+    pub fn blank(&self, loader: &Loader) -> Pages<u32> {
+        let ghosts = self.counts.iter().sum();
+        Pages::resident(ghosts, ghosts, &loader.workers)
+    }
+
+    /// Fills `fetched` with this node's ghosts' values. `values` is by local shard and the vertex's number there.
+    pub async fn fetch(
         &self,
         loader: &Loader,
         rounds: &mut Rounds,
-        values: &[Vec<V>],
+        values: &[Vec<u32>],
+        fetched: &mut [u32],
+    ) -> Result<()> {
+        let write = |message: Frame, wanted: &mut Vec<u32>| message.numbers(wanted.iter().copied());
+        let read = |message: &mut FrameReader, fetched: &mut [u32]| message.numbers_into_start(fetched);
+        self.exchange(loader, rounds, values, fetched, (), (write, read)).await
+    }
+
+    /// As [`fetch`](Self::fetch), but values that are [`UNCHANGED`] are not sent, and stay in `fetched` as they were.
+    /// The round's barrier reduces `contribution`.
+    pub async fn fetch_changes<T: Reduce>(
+        &self,
+        loader: &Loader,
+        rounds: &mut Rounds,
+        changes: &[Vec<u32>],
+        fetched: &mut [u32],
         contribution: T,
-        receive: impl Fn(usize, &mut FrameReader) -> Result<()> + Sync,
+    ) -> Result<T> {
+        self.exchange(loader, rounds, changes, fetched, contribution, (write_changes, read_changes)).await
+    }
+
+    /// Sends every node the values of its ghosts. `write` adds those of one frame to a message, and `read` takes them out.
+    async fn exchange<T: Reduce>(
+        &self,
+        loader: &Loader,
+        rounds: &mut Rounds,
+        values: &[Vec<u32>],
+        mut fetched: &mut [u32],
+        contribution: T,
+        (write, read): (
+            impl Fn(Frame, &mut Vec<u32>) -> Frame + Sync,
+            impl Fn(&mut FrameReader, &mut [u32]) -> Result<()> + Sync,
+        ),
     ) -> Result<T> {
         // One task for each node would be too few for the threads of a small cluster, so each serves only some shards.
-        let tasks_a_node = (4 * loader.workers.threads()).div_ceil(loader.nodes);
+        let tasks_a_node = (16 * loader.workers.threads()).div_ceil(loader.nodes).min(loader.local_shards());
         let send = |task: usize, outbox: &Outbox| {
-            let node = (task + loader.rank) % loader.nodes;
+            let node = (task + loader.rank + 1) % loader.nodes;
             let local_shards = (task / loader.nodes..loader.local_shards()).step_by(tasks_a_node);
-            self.serve(loader, node, local_shards, values, outbox)
+            self.serve(loader, node, local_shards, values, &write, outbox)
         };
+        let by_shard =
+            Vec::from_iter(self.counts.iter().map(|&count| fetched.split_off_mut(..count).map(Mutex::new)));
         let receive = |_, message: &mut FrameReader| {
             while !message.is_empty() {
-                receive(loader.shards.read_shard(message)?, message)?;
+                let fetched =
+                    by_shard[loader.shards.read_shard(message)?].as_ref().ok_or_else(Error::malformed)?;
+                let first: usize = message.value()?;
+                read(message, fetched.lock().get_mut(first..).ok_or_else(Error::malformed)?)?;
             }
             Ok(())
         };
@@ -164,88 +183,73 @@ impl Ghosts {
     }
 
     /// Sends one node the values of its ghosts in some local shards.
-    fn serve<V: Copy + Into<i64>>(
+    fn serve(
         &self,
         loader: &Loader,
         node: usize,
         local_shards: impl Iterator<Item = usize>,
-        values: &[Vec<V>],
+        values: &[Vec<u32>],
+        write: impl Fn(Frame, &mut Vec<u32>) -> Frame,
         outbox: &Outbox,
     ) -> Result<()> {
         let mut message = Frame::default();
-        let mut ordinals = Vec::new();
+        let mut numbers = Vec::new();
         let mut wanted = Vec::new();
         for local in local_shards {
             let values = &values[local][..];
-            self.registered.read(list(loader, node, local), |registration| {
-                let ordinals = registration.numbers_in(&mut ordinals)?;
+            let shard = loader.shards.local()[local];
+            self.registered.read(list(loader, self.number, node, local), |registration| {
+                let first: usize = registration.value()?;
                 wanted.clear();
-                wanted.extend(ordinals.iter().map(|&ordinal| values[ordinal as usize]));
-                let shard = loader.shards.local()[local];
-                message = std::mem::take(&mut message).value(shard).numbers(wanted.iter().copied());
+                if self.has_steps {
+                    let mut number = registration.value::<u32>()? as usize;
+                    wanted.push(values[number]);
+                    wanted.extend(registration.numbers_in(&mut numbers)?.iter().map(|&step| {
+                        number += step as usize;
+                        values[number]
+                    }));
+                } else {
+                    wanted.extend(
+                        registration.numbers_in(&mut numbers)?.iter().map(|&number| values[number as usize]),
+                    );
+                }
+                message = write(std::mem::take(&mut message).value(shard).value(first), &mut wanted);
+                if message.len() >= BYTES_A_MESSAGE {
+                    outbox.send(node, &message)?;
+                    message.clear();
+                }
                 Ok(())
             })?;
-            if self.is_last_update {
-                self.registered.remove(list(loader, node, local));
-            }
-            if message.len() >= BYTES_A_MESSAGE {
-                outbox.send(node, &message)?;
-                message.clear();
-            }
         }
         if message.is_empty() { Ok(()) } else { outbox.send(node, &message) }
     }
-
-    /// The last [`fetch`](Self::fetch), which frees the registrations as it goes.
-    pub async fn finish<V: Copy + Into<i64> + Sync>(
-        mut self,
-        loader: &Loader,
-        rounds: &mut Rounds,
-        values: Vec<Vec<V>>,
-    ) -> Result<EndValues<V>> {
-        self.is_last_update = true;
-        self.fetch(loader, rounds, values).await
-    }
-
-    /// An update whose values wait in a spill buffer until the edges that need them are read.
-    pub async fn fetch<V: Copy + Into<i64> + Sync>(
-        &self,
-        loader: &Loader,
-        rounds: &mut Rounds,
-        values: Vec<Vec<V>>,
-    ) -> Result<EndValues<V>> {
-        let far = loader.budget.spill_buffer(Portion::Small);
-        let receive =
-            |shard: usize, message: &mut FrameReader| far.put(shard as u64, message.skip_numbers()?);
-        self.update(loader, rounds, &values, (), receive).await?;
-        Ok(EndValues { near: values, far, ghost_counts: self.counts.clone() })
-    }
 }
 
-/// One value for each end of this node's edges.
-pub struct EndValues<V> {
-    /// By local shard and ordinal.
-    pub near: Vec<Vec<V>>,
-    /// By hash shard.
-    far: SpillBuffer,
-    ghost_counts: Vec<usize>,
+/// Adds a bit for each value that says whether it has changed, and then those that have.
+fn write_changes(message: Frame, values: &mut Vec<u32>) -> Frame {
+    let mask =
+        |word: &[u32]| word.iter().rfold(0u64, |mask, &value| mask << 1 | u64::from(value != UNCHANGED));
+    let masks = Vec::from_iter(values.chunks(64).flat_map(|word| mask(word).to_le_bytes()));
+    // Every value is copied, so that the compiler needs no branch, which it could not predict.
+    let mut changed = 0;
+    for i in 0..values.len() {
+        values[changed] = values[i];
+        changed += usize::from(values[i] != UNCHANGED);
+    }
+    values.truncate(changed);
+    message.bytes(&masks).numbers(values.iter().copied())
 }
 
-impl<V: TryFrom<i64>> EndValues<V> {
-    /// The values of the ghosts from one hash shard, by their numbers.
-    pub fn read_far(&self, shard: usize) -> Result<Vec<V>> {
-        let mut values = Vec::with_capacity(self.ghost_counts[shard]);
-        self.far.read(shard as u64, |frame| {
-            values.extend(frame.numbers()?.into_iter().filter_map(|value| V::try_from(value).ok()));
-            Ok(())
-        })?;
-        if values.len() == self.ghost_counts[shard] { Ok(values) } else { Err(Error::malformed()) }
+fn read_changes(message: &mut FrameReader, fetched: &mut [u32]) -> Result<()> {
+    let (masks, _) = message.bytes()?.as_chunks();
+    let mut changes = message.numbers()?.into_iter();
+    for (&mask, fetched) in masks.iter().zip(fetched.chunks_mut(64)) {
+        let mut mask = u64::from_le_bytes(mask);
+        while mask != 0 {
+            let value = fetched.get_mut(mask.trailing_zeros() as usize).ok_or_else(Error::malformed)?;
+            *value = changes.next().ok_or_else(Error::malformed)? as u32;
+            mask &= mask - 1;
+        }
     }
-
-    /// As [`read_far`](Self::read_far), and frees them.
-    pub fn take_far(&self, shard: usize) -> Result<Vec<V>> {
-        let values = self.read_far(shard);
-        self.far.remove(shard as u64);
-        values
-    }
+    Ok(())
 }

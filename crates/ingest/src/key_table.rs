@@ -5,7 +5,6 @@
 //! because a prefetch still waits for the TLB.
 
 use bytemuck::{Pod, Zeroable};
-use parking_lot::Mutex;
 use phantom_runtime::{Pages, Workers, prefetch};
 
 /// How many keys ahead of the one in hand have their cells fetched from memory.
@@ -60,6 +59,11 @@ fn vacant_cells(count: usize) -> Pages<KeyEntry> {
 }
 
 impl KeyTable {
+    /// A table that need not grow until it has so many keys.
+    pub fn with_capacity(keys: usize) -> Self {
+        Self { cells: vacant_cells((keys * 4).div_ceil(3).max(FEWEST_CELLS)), len: 0 }
+    }
+
     pub fn len(&self) -> usize {
         self.len
     }
@@ -68,9 +72,9 @@ impl KeyTable {
         size_of_val(&self.cells[..])
     }
 
-    /// The most memory that a table of so many keys takes, which is just after it has grown.
-    pub fn most_memory(keys: usize) -> usize {
-        size_of::<KeyEntry>() * (keys * 7 / 3).max(FEWEST_CELLS)
+    /// The most keys that certainly fit in so much memory. A table takes the most just after it has grown.
+    pub fn keys_within(memory: usize) -> usize {
+        memory / size_of::<KeyEntry>() / 7 * 3
     }
 
     /// Adds those of `keys` that are new, and calls `visit(i, entry)` with the entry of each `keys[i]`.
@@ -94,16 +98,6 @@ impl KeyTable {
             }
             visit(i, &mut self.cells[cell]);
         }
-    }
-
-    /// The ordinal of each of `keys`, if it has been added.
-    pub fn find(&self, keys: &[i64]) -> impl Iterator<Item = Option<u32>> {
-        keys.iter().enumerate().map(|(i, &key)| {
-            if let Some(&later) = keys.get(i + LOOKAHEAD) {
-                prefetch(&self.cells, self.first_cell(later));
-            }
-            self.cells[self.probe(key)].arrival.checked_sub(1)
-        })
     }
 
     /// The keys and their counts, each in order of ordinal.
@@ -146,23 +140,5 @@ impl KeyTable {
             let cell = self.probe(entry.key);
             self.cells[cell] = entry;
         }
-    }
-}
-
-/// Tables that tasks use in turn, so that each need not grow one of its own.
-#[derive(Default)]
-pub struct KeyTablePool(Mutex<Vec<KeyTable>>);
-
-impl KeyTablePool {
-    /// Calls `task` with an empty table.
-    pub fn with_table<T>(&self, task: impl FnOnce(&mut KeyTable) -> T) -> T {
-        let mut table = self.0.lock().pop().unwrap_or_default();
-        let outcome = task(&mut table);
-        if table.len > 0 {
-            table.cells.fill(KeyEntry::zeroed());
-            table.len = 0;
-        }
-        self.0.lock().push(table);
-        outcome
     }
 }

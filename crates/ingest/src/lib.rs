@@ -1,19 +1,20 @@
 //! Builds a snapshot's shards on all nodes at once, from tables or a generator.
 //!
-//! Every node calls [`load`], reads its share of the input, and goes through the same bulk-synchronous rounds.
-//! `pipeline` has them in order:
+//! Every node calls [`load_topology`] and then [`HalfLoaded::load_properties`], reads its share of the input, and goes
+//! through the same bulk-synchronous rounds. `pipeline` has them in order:
 //!
 //! 1. `string_ids`: string ids, if there are any, are sorted to give each an integer key.
-//! 2. `edges`: each edge is shuffled to the hash shard of one of its ends.
-//! 3. `ghosts`: each node tells the hash shards of the other ends how many of its edges name them.
-//! 4. `partition` gives every vertex a shard and a position, if that would bring neighbours together, and `placement`
-//!    moves it there with its edges. Otherwise vertices stay in their hash shards.
-//! 5. `properties`: each row of the vertex table goes to its vertex's shard, and from there straight to disk.
-//! 6. `numbering`: every shard gives its vertices their indices.
-//! 7. `blocks`: the edges between each two shards are sorted, packed and given to both.
+//! 2. `edges`: each node reads its edges, and keeps them.
+//! 3. `ghosts`: it tells the hash shards of their distinct ends how many of its edges name them.
+//! 4. `vertex_ids`: the ids of the vertex table go to their hash shards too, which then rank their `vertices`.
+//! 5. `partition` gives every vertex a shard and a position, if that would bring neighbours together, and `placement`
+//!    moves it there. Otherwise vertices stay in their hash shards. Either way there is now a `numbering`.
+//! 6. `blocks`: the edges between each two shards are brought together, sorted, packed and given to both.
+//! 7. `properties`: each row of the vertex table goes to its vertex's shard, and from there straight to disk.
 //!
-//! A row therefore crosses the network once. An edge crosses as two keys, as two indices if vertices migrate, and
-//! packed. Whatever grows with the edges waits in a spill buffer, so only a node's vertices must fit in its memory.
+//! A row therefore crosses the network once. An edge crosses as two small numbers, and packed. Whatever grows with the
+//! edges waits in a spill buffer, so only a node's vertices must fit in its memory. What is `saved` of an attempt that
+//! fails spares the next one the reading and the placement.
 //!
 //! A vertex and a shard each have several names along the way:
 //!
@@ -21,10 +22,12 @@
 //! |---|---|
 //! | key | A vertex's integer id, or the rank of its string id among all ids |
 //! | hash shard | The shard that a key hashes to. Any node can work it out, so that is where a vertex is looked up |
-//! | ordinal | A vertex's number within a shard during the load, in order of arrival |
-//! | ghost | A vertex that a node's edges name as their far end. It is numbered within its hash shard |
+//! | ghost | A vertex that a node's edges name. It is numbered among that node's ghosts from the same hash shard |
+//! | ordinal | A vertex's number within its hash shard, in order of arrival |
+//! | rank | Its number there in order of falling degree |
 //! | position | Where placement wants a vertex to lie within its shard |
 //! | index | A vertex's final number within its shard |
+//! | location | Its final number among the vertices of all shards |
 //! | local shard | A shard's place among those that this node builds. Variables called `local` hold one |
 //!
 //! This crate does not know where shards are stored or how they are copied: it hands them to a [`Sink`].
@@ -33,6 +36,7 @@ mod blocks;
 mod budget;
 mod columns;
 mod edges;
+mod ends;
 mod ghosts;
 mod key_table;
 mod loader;
@@ -43,15 +47,17 @@ mod pipeline;
 mod placement;
 mod properties;
 mod reader;
-mod shard_builder;
+mod saved;
 mod source;
 mod string_ids;
 mod summary;
+mod vertex_ids;
 mod vertices;
 
 pub use loader::Load;
 pub use output::Sink;
 pub use phantom_bsp::Error;
-pub use pipeline::load;
+pub use pipeline::{HalfLoaded, load_topology};
+pub use saved::Saved;
 pub use source::Source;
 pub use summary::{ShardSummary, Summary};

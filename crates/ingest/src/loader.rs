@@ -2,24 +2,29 @@
 
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use phantom_bsp::{Error, Result, ShardMap};
-use phantom_format::graph::{MAX_SHARD_VERTICES, ShardId, shard_of};
+use phantom_format::graph::{MAX_SHARD_VERTICES, shard_of};
 use phantom_runtime::Workers;
 use phantom_storage::Scratch;
 use phantom_transport::Exchange;
 
 use crate::budget::Budget;
 use crate::output::{Output, Sink};
-use crate::shard_builder::ShardBuilder;
-use crate::source::Source;
+use crate::saved::Saved;
+use crate::source::{Source, Table};
 
-/// One node's part in a load. `ranks` is the same on all nodes, and so is `source`, or else each has its share.
+/// One node's part in a load. `ranks` is the same on all nodes.
 pub struct Load {
-    /// The whole input.
-    pub source: Source,
+    /// The whole input, or this node's share of it.
+    pub source: Arc<Source>,
+    /// The splits that this node reads, ascending. Every split is read by one node.
+    pub splits: Vec<usize>,
     /// For each shard, the rank that builds it. A rank that has none still reads its share of the input.
     pub ranks: Vec<u32>,
+    /// For each shard that this node builds, a rank on another machine, if there is one.
+    pub backups: Vec<Option<usize>>,
+    /// What earlier attempts at this load have left on this node, and where this one leaves its own work.
+    pub saved: Saved,
     /// An exchange that is used for nothing else.
     pub exchange: Exchange,
     /// The node's threads.
@@ -34,14 +39,15 @@ pub struct Load {
 pub type Rounds = phantom_bsp::Rounds<Arc<Output>>;
 
 pub struct Loader {
-    pub source: Source,
+    pub source: Arc<Source>,
+    splits: Vec<usize>,
     pub workers: Workers,
     pub rank: usize,
     pub nodes: usize,
     pub shards: ShardMap,
     /// By local shard.
-    pub builders: Vec<Mutex<ShardBuilder>>,
-    pub budget: Budget,
+    pub backups: Vec<Option<usize>>,
+    pub budget: Arc<Budget>,
     pub output: Arc<Output>,
     /// The format's limit, unless a test lowers it.
     pub max_shard_vertices: usize,
@@ -49,16 +55,13 @@ pub struct Loader {
 
 impl Loader {
     pub fn new(load: Load, sink: impl Sink) -> Self {
-        let Load { source, ranks, exchange, workers, memory, scratch } = load;
+        let Load { source, splits, ranks, backups, exchange, workers, memory, scratch, .. } = load;
         let nodes = exchange.size();
         assert!(
             ranks.iter().all(|&rank| (rank as usize) < nodes),
             "every shard is on a node of the exchange"
         );
         let shards = ShardMap::new(ranks, exchange.rank());
-        let builder =
-            |&shard| Mutex::new(ShardBuilder::new(ShardId(shard as u32), shards.count(), source.fields()));
-        let builders = shards.local().iter().map(builder).collect();
 
         // Every thread that ever takes a task keeps some heap. So a load that can afford only a few threads starts its
         // own, instead of using a few at a time of the node's.
@@ -68,15 +71,38 @@ impl Loader {
 
         Self {
             source,
+            splits,
             workers,
             rank: exchange.rank(),
             nodes,
             shards,
-            builders,
-            budget,
+            backups,
+            budget: Arc::new(budget),
             output: Arc::new(Output::new(sink)),
             max_shard_vertices: MAX_SHARD_VERTICES as usize,
         }
+    }
+
+    /// This node as if it were the only one, and had so many `shards`. It has nothing to read.
+    pub fn alone(&self, shards: usize) -> Self {
+        Self {
+            source: self.source.clone(),
+            splits: Vec::new(),
+            workers: self.workers.clone(),
+            rank: 0,
+            nodes: 1,
+            shards: ShardMap::new(vec![0; shards], 0),
+            backups: vec![None; shards],
+            budget: self.budget.clone(),
+            output: self.output.clone(),
+            max_shard_vertices: self.max_shard_vertices,
+        }
+    }
+
+    /// The splits of a table that this node reads.
+    pub fn splits(&self, table: Table) -> impl Iterator<Item = usize> {
+        let of_table = self.source.splits(table);
+        self.splits.iter().copied().filter(move |split| of_table.contains(split))
     }
 
     /// The shard that counts a key's edges, and knows where its vertex was placed.

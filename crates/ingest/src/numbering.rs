@@ -1,62 +1,96 @@
-//! Gives every vertex its index, once all of a shard's vertices are known, and stores the pieces that depend on it.
+//! The vertices' final numbers, and the pieces that record them.
 //!
-//! Vertices with the greatest count come first, and equal counts go by key. In a hash shard the count is the degree.
-//! After a migration it is whatever gives each vertex the index that its hash shard was told.
+//! A vertex's *location* is its place in the list of all vertices, shard after shard. It takes fewer bits than a shard
+//! and an index do.
 
-use std::cmp::Reverse;
+use phantom_bsp::Result;
+use phantom_format::graph::{Piece, ShardId, encode_keys};
 
-use phantom_bsp::{Host, Result};
-use phantom_format::graph::{Order, Piece, encode_keys};
-
-use crate::key_table::KeyTable;
 use crate::loader::Loader;
 use crate::string_ids::StringIds;
-use crate::vertices::Vertices;
 
-/// Stores each local shard's keys, ids and order of rows. Returns the indices, by local shard and ordinal.
-pub async fn number(
-    loader: &Loader,
-    vertices: Vertices<'_>,
-    string_ids: Option<&StringIds>,
-) -> Result<Vec<Vec<u32>>> {
-    let mut indices = Vec::new();
-    // One shard for each thread at a time, so that few pieces wait for the sink.
-    for some in Vec::from_iter(0..loader.local_shards()).chunks(loader.workers.threads()) {
-        let number = |&local: &usize| number_shard(loader, local, vertices.take(local), string_ids);
-        for outcome in loader.workers.map(some, number) {
-            indices.push(outcome?);
-        }
-        loader.output.flush().await?;
-    }
-    Ok(indices)
+/// With this many buckets for each shard, few locations lie beyond the shard in which their bucket begins.
+const BUCKETS_A_SHARD: u64 = 64;
+
+pub struct Numbering {
+    /// Each shard's first location, and then the number of vertices.
+    starts: Vec<i64>,
+    /// By the high bits of a location, the first shard that it may be in.
+    first_shards: Vec<u32>,
+    low_bits: u32,
 }
 
-/// Returns one shard's indices by ordinal.
-fn number_shard(
-    loader: &Loader,
-    local: usize,
-    table: KeyTable,
-    string_ids: Option<&StringIds>,
-) -> Result<Vec<u32>> {
-    let mut sorted = Vec::with_capacity(table.len());
-    sorted.extend(table.entries());
-    drop(table);
-    sorted.sort_unstable_by_key(|vertex| (Reverse(vertex.count), vertex.key));
-    let (keys, ordinals): (Vec<_>, Vec<_>) =
-        sorted.into_iter().map(|vertex| (vertex.key, vertex.ordinal())).unzip();
-    let mut indices = vec![0; ordinals.len()];
-    for (&ordinal, index) in ordinals.iter().zip(0..) {
-        indices[ordinal as usize] = index;
+impl Numbering {
+    /// For shards of these `sizes`.
+    pub fn new(sizes: &[usize]) -> Self {
+        let mut starts = vec![0];
+        for &size in sizes {
+            starts.push(starts[starts.len() - 1] + size as i64);
+        }
+        let vertices = starts[sizes.len()];
+        let low_bits = (vertices as u64 / (BUCKETS_A_SHARD * sizes.len() as u64)).max(1).ilog2();
+        let first_shard =
+            |bucket: i64| starts.partition_point(|&start| start <= bucket << low_bits) as u32 - 1;
+        let first_shards = (0..=vertices >> low_bits).map(first_shard).collect();
+        Self { starts, first_shards, low_bits }
     }
 
-    let mut builder = loader.builders[local].lock();
-    let shard = builder.shard;
-    builder.vertices = keys.len() as u32;
-    let ids = string_ids.map(|string_ids| string_ids.take_ids(shard.index(), &keys)).transpose()?;
-    let row_numbers = std::mem::take(&mut builder.rows);
-    let rows = ordinals.into_iter().map(|ordinal| row_numbers.of(ordinal)).collect();
-    loader.output.push(shard, Piece::KEYS, encode_keys(&keys));
-    loader.output.push(shard, Piece::IDS, ids.map_or_else(Vec::new, |ids| ids.encode()));
-    loader.output.push(shard, Piece::ORDER, Order::new(&builder.chunk_lengths, rows).encode());
-    Ok(indices)
+    pub fn vertices(&self) -> i64 {
+        self.starts[self.starts.len() - 1]
+    }
+
+    /// How many vertices a shard has.
+    pub fn size(&self, shard: usize) -> usize {
+        (self.starts[shard + 1] - self.starts[shard]) as usize
+    }
+
+    #[inline]
+    pub fn location(&self, shard: usize, index: u32) -> i64 {
+        self.starts[shard] + i64::from(index)
+    }
+
+    #[inline]
+    pub fn shard_at(&self, location: i64) -> usize {
+        let mut shard = self.first_shards[(location >> self.low_bits) as usize] as usize;
+        while location >= self.starts[shard + 1] {
+            shard += 1;
+        }
+        shard
+    }
+
+    /// The index of a location in the `shard` that it lies in.
+    #[inline]
+    pub fn index_in(&self, shard: usize, location: i64) -> u32 {
+        (location - self.starts[shard]) as u32
+    }
+}
+
+/// Queues the pieces that list a local shard's `keys`, which are in order of index, and their string ids.
+pub fn store_ids(loader: &Loader, local: usize, keys: &[i64], string_ids: Option<&StringIds>) -> Result<()> {
+    let shard = loader.shards.local()[local];
+    let ids = string_ids.map(|string_ids| string_ids.take_column(shard, keys)).transpose()?;
+    loader.output.push(ShardId(shard as u32), Piece::KEYS, encode_keys(keys));
+    loader.output.push(ShardId(shard as u32), Piece::IDS, ids.map_or_else(Vec::new, |ids| ids.encode()));
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_location_leads_back_to_its_shard_and_index() {
+        for sizes in [&[0, 1, 0, 0, 3, 0][..], &[40_000, 1, 0, 2, 70_001, 0], &[1024; 4]] {
+            let numbering = Numbering::new(sizes);
+            for (shard, &size) in sizes.iter().enumerate() {
+                for index in 0..size as u32 {
+                    let location = numbering.location(shard, index);
+                    assert_eq!(
+                        (numbering.shard_at(location), numbering.index_in(shard, location)),
+                        (shard, index)
+                    );
+                }
+            }
+        }
+    }
 }

@@ -12,6 +12,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use phantom_bsp::{Error, Host, Result};
 use phantom_format::graph::{Piece, ShardId};
+use serde::{Deserialize, Serialize};
 
 /// How many bytes of pieces may be queued before the threads wait for the sink.
 const MOST_QUEUED_BYTES: usize = 4 << 20;
@@ -47,7 +48,7 @@ impl<S: Sink> AnySink for S {
 }
 
 /// How much of one shard has been given to the sink.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Stored {
     pub pieces: u64,
     pub bytes: u64,
@@ -76,8 +77,8 @@ impl Output {
         self.queue.lock().push((shard, piece, bytes));
     }
 
-    pub fn stored(&self, shard: ShardId) -> Stored {
-        self.stored.lock().get(&shard).copied().unwrap_or_default()
+    pub fn stored(&self, shard: usize) -> Stored {
+        self.stored.lock().get(&ShardId(shard as u32)).copied().unwrap_or_default()
     }
 
     /// Reports that `fraction` of a phase is done. `phase` is the part of the whole load that it is expected to take.

@@ -1,131 +1,223 @@
 //! The phases of a load, in order. Every node runs this same program.
 
-use phantom_bsp::{Error, Gathered, Result, Sums};
+use phantom_bsp::{Error, Gathered, Host, Result, Sums};
 use phantom_transport::Exchange;
 
-use crate::edges::{self, EdgeCounts};
+use crate::ends::EndValues;
 use crate::loader::{Load, Loader, Rounds};
+use crate::numbering::{self, Numbering};
 use crate::output::Sink;
-use crate::placement::{HashedGraph, Placement, migrate};
+use crate::partition::{self, End};
+use crate::placement::HashedGraph;
+use crate::placement::migrate::{self, Migrated};
+use crate::saved::{Saved, SavedWork};
 use crate::string_ids::StringIds;
 use crate::summary::{ShardSummary, Summary};
-use crate::vertices::Vertices;
-use crate::{blocks, ghosts, numbering, partition, properties};
+use crate::vertex_ids::{self, RowLocations};
+use crate::vertices::VertexTables;
+use crate::{blocks, ghosts, properties};
 
-/// Does this node's part of a load. Once it has returned `Ok` on any node, every node's sink has been given all its
-/// pieces. Unless the exchange breaks, a failure on one node ends the load on all, with one error.
-pub async fn load(load: Load, sink: impl Sink) -> Result<Summary> {
+/// Does the first half of this node's part of a load: all that a layout is built from.
+///
+/// Once it has returned `Ok` on any node, every node's sink has been given its keys, ids and topologies. Unless the
+/// exchange breaks, a failure on one node ends the load on all, with one error.
+pub async fn load_topology(load: Load, sink: impl Sink) -> Result<HalfLoaded> {
     let workers = load.workers.clone();
-    workers
-        .drive(async move {
-            let exchange = load.exchange.clone();
-            run(Loader::new(load, sink), exchange).await
-        })
-        .await
+    let exchange = load.exchange.clone();
+    let saved = load.saved.clone();
+    workers.drive(async move { run(Loader::new(load, sink), exchange, saved).await }).await
 }
 
-async fn run(loader: Loader, exchange: Exchange) -> Result<Summary> {
-    let mut rounds = Rounds::new(exchange, loader.workers.clone(), loader.output.clone());
-    let outcome = match build_shards(&loader, &mut rounds).await {
-        Ok(summary) => Ok(summary),
-        Err(error) => Err(rounds.abort(error).await),
-    };
-    // The exchange's buffers are freed with it.
-    drop(rounds);
-    loader.workers.release_memory();
-    outcome
+/// A load whose properties have yet to be stored.
+pub struct HalfLoaded {
+    loader: Loader,
+    rounds: Rounds,
+    stored: StoredTopology,
 }
 
-async fn build_shards(loader: &Loader, rounds: &mut Rounds) -> Result<Summary> {
-    let string_ids =
-        if loader.source.has_text_ids() { Some(StringIds::assign_keys(loader, rounds).await?) } else { None };
-
-    let vertices = Vertices::new(loader);
-    let (edges, counts) = edges::read(loader, rounds, &vertices, string_ids.as_ref()).await?;
-    let (edges, ghosts) = ghosts::register(loader, rounds, &vertices, edges).await?;
-    let graph = HashedGraph { vertices, edges, ghosts, local_edges: counts.rows };
-
-    let placement = match partition::place(loader, rounds, &graph).await? {
-        Some(placement) if migrate::fits(loader, rounds, &graph.vertices, &placement).await? => {
-            Some(placement)
-        }
-        _ => None,
-    };
-    let by_community = placement.is_some();
-    let distinct_edges = match placement {
-        Some(placement) => store_as_placed(loader, rounds, graph, placement, string_ids).await?,
-        None => store_in_hash_shards(loader, rounds, graph, string_ids).await?,
-    };
-    summarise(loader, rounds, counts, distinct_edges, by_community).await
+struct StoredTopology {
+    summary: Summary,
+    numbering: Numbering,
+    rows: RowLocations,
 }
 
-/// Stores every piece of this node's shards. Returns how many distinct edges it packed.
-async fn store_in_hash_shards(
-    loader: &Loader,
-    rounds: &mut Rounds,
-    graph: HashedGraph<'_>,
-    string_ids: Option<StringIds>,
-) -> Result<u64> {
-    let HashedGraph { vertices, edges, ghosts, .. } = graph;
-    properties::store(loader, rounds, &vertices, None, string_ids.as_ref()).await?;
-    let indices = numbering::number(loader, vertices, string_ids.as_ref()).await?;
-    let indices = ghosts.finish(loader, rounds, indices).await?;
-    blocks::store(loader, rounds, edges, Some(indices)).await
-}
-
-/// As [`store_in_hash_shards`], with every vertex in the shard that `placement` gives it.
-async fn store_as_placed(
-    loader: &Loader,
-    rounds: &mut Rounds,
-    graph: HashedGraph<'_>,
-    placement: Placement,
-    mut string_ids: Option<StringIds>,
-) -> Result<u64> {
-    let HashedGraph { vertices, edges, ghosts, .. } = graph;
-    let (vertices, directory) = migrate::vertices(loader, rounds, vertices, placement).await?;
-    if let Some(string_ids) = &mut string_ids {
-        string_ids.migrate(loader, rounds, &directory).await?;
+impl HalfLoaded {
+    /// What the snapshot will be, except that its shards' pieces and bytes are only those stored so far.
+    pub fn summary(&self) -> &Summary {
+        &self.stored.summary
     }
-    properties::store(loader, rounds, &vertices, Some(&directory), string_ids.as_ref()).await?;
-    numbering::number(loader, vertices, string_ids.as_ref()).await?;
-    let edges = migrate::edges(loader, rounds, edges, ghosts, directory).await?;
-    blocks::store(loader, rounds, edges, None).await
+
+    /// About the most memory that the rest of the load takes, with the work that is saved.
+    pub fn memory(&self) -> u64 {
+        self.loader.budget.for_properties() as u64
+    }
+
+    /// Does the second half. Once it has returned `Ok` on any node, every node's sink has been given all its pieces.
+    pub async fn load_properties(self) -> Result<Summary> {
+        let Self { loader, mut rounds, stored } = self;
+        let workers = loader.workers.clone();
+        let finish = async move {
+            let outcome = store_properties(&loader, &mut rounds, stored).await;
+            let outcome = agree(&mut rounds, outcome).await;
+            // The exchange's buffers are freed with it.
+            drop(rounds);
+            loader.workers.release_memory();
+            outcome
+        };
+        workers.drive(finish).await
+    }
 }
 
-/// The last barrier. No node passes it until all have given their sinks every piece.
+async fn run(loader: Loader, exchange: Exchange, saved: Saved) -> Result<HalfLoaded> {
+    let mut rounds = Rounds::new(exchange, loader.workers.clone(), loader.output.clone());
+    let mut saved = saved.resume(&loader).await;
+    let outcome = store_topology(&loader, &mut rounds, &mut saved).await;
+    let stored = agree(&mut rounds, outcome).await?;
+    Ok(HalfLoaded { loader, rounds, stored })
+}
+
+/// Tells the other nodes of an error, and returns the one that all agree on.
+async fn agree<T>(rounds: &mut Rounds, outcome: Result<T>) -> Result<T> {
+    match outcome {
+        Ok(value) => Ok(value),
+        Err(error) => Err(rounds.abort(error).await),
+    }
+}
+
+async fn store_topology(
+    loader: &Loader,
+    rounds: &mut Rounds,
+    saved: &mut Option<SavedWork>,
+) -> Result<StoredTopology> {
+    let SavedWork { edges, placement: backup } = saved.as_mut().expect("it has been resumed");
+    let mut string_ids =
+        if loader.source.has_text_ids() { Some(StringIds::assign_keys(loader, rounds).await?) } else { None };
+    edges.read(loader, rounds, string_ids.as_ref()).await?;
+    let counts = [edges.rows(), edges.self_loops()];
+
+    let tables = VertexTables::new(loader);
+    let ghosts = ghosts::register_sections(loader, rounds, edges, &tables).await?;
+    let requests = vertex_ids::read(loader, rounds, &tables, string_ids.as_ref()).await?;
+    let graph = HashedGraph { vertices: tables.rank(rounds).await?, edges, ghosts };
+
+    let mut described_ends = None;
+    let mut placement = backup.restore(loader, rounds, &graph.vertices).await?;
+    if placement.is_none() {
+        placement = partition::place(loader, rounds, &graph, &mut described_ends).await?;
+    }
+    let mut migrated = None;
+    if let Some(placement) = placement {
+        backup.save(loader, rounds, &placement).await?;
+        migrated = migrate::migrate(loader, rounds, &graph.vertices, placement, string_ids.as_mut()).await?;
+    }
+
+    let by_community = migrated.is_some();
+    let ranks = |local: usize, ordinal: usize| graph.vertices.local[local].ranks[ordinal];
+    let (numbering, rows, block_edges) = match migrated {
+        Some(Migrated { numbering, locations }) => {
+            let location = |local, ordinal| locations[local][ranks(local, ordinal) as usize].into();
+            let rows = requests.reply(loader, rounds, location).await?;
+            let ends = graph.end_values(&loader.workers, |local, rank| locations[local][rank]);
+            drop(locations);
+            let edges =
+                blocks::shuffle(loader, rounds, &numbering, ends, |_, location| location.into()).await?;
+            (numbering, rows, edges)
+        }
+        None => {
+            let numbering = Numbering::new(&graph.vertices.sizes);
+            let location =
+                |local, ordinal| numbering.location(loader.shards.local()[local], ranks(local, ordinal));
+            let rows = requests.reply(loader, rounds, location).await?;
+            store_hashed_ids(loader, &graph, string_ids.as_ref()).await?;
+            let edges = shuffle_by_rank(loader, rounds, &graph, &numbering, described_ends.take()).await?;
+            (numbering, rows, edges)
+        }
+    };
+    drop(described_ends);
+    drop((graph, string_ids));
+    if loader.nodes == 1 {
+        // No attempt can follow the loss of the only node.
+        *saved = None;
+    }
+
+    let packed = blocks::store(loader, rounds, &numbering, block_edges).await?;
+    let summary = summarise(loader, rounds, &numbering, counts, &packed).await?;
+    Ok(StoredTopology { summary: Summary { by_community, ..summary }, numbering, rows })
+}
+
+/// Stores the ids of vertices that stay in their hash shards.
+async fn store_hashed_ids(
+    loader: &Loader,
+    graph: &HashedGraph<'_>,
+    string_ids: Option<&StringIds>,
+) -> Result<()> {
+    // One shard for each thread at a time, so that few pieces wait for the sink.
+    for some in Vec::from_iter(0..loader.local_shards()).chunks(loader.workers.threads()) {
+        let store = |&local: &usize| {
+            numbering::store_ids(loader, local, &graph.vertices.local[local].keys, string_ids)
+        };
+        loader.workers.map(some, store).into_iter().collect::<Result<()>>()?;
+        loader.output.flush().await?;
+    }
+    Ok(())
+}
+
+/// Shuffles the edges of vertices that stay in their hash shards. Placement may have fetched their ranks already.
+async fn shuffle_by_rank(
+    loader: &Loader,
+    rounds: &mut Rounds,
+    graph: &HashedGraph<'_>,
+    numbering: &Numbering,
+    described_ends: Option<EndValues<'_>>,
+) -> Result<blocks::BlockEdges> {
+    if let Some(ends) = described_ends {
+        let locate = |shard, end| numbering.location(shard, End(end).rank());
+        return blocks::shuffle(loader, rounds, numbering, ends, locate).await;
+    }
+    let ranks = graph.end_values(&loader.workers, |_, rank| rank as u32);
+    blocks::shuffle(loader, rounds, numbering, ranks, |shard, rank| numbering.location(shard, rank)).await
+}
+
+/// The barrier that ends the first half. `counts` has the rows and the self-loops that this node read.
 async fn summarise(
     loader: &Loader,
     rounds: &mut Rounds,
-    counts: EdgeCounts,
-    distinct_edges: u64,
-    by_community: bool,
+    numbering: &Numbering,
+    counts: [u64; 2],
+    packed: &blocks::Packed,
 ) -> Result<Summary> {
-    let local_shards = loader.builders.iter().map(|builder| {
-        let builder = builder.lock();
-        let stored = loader.output.stored(builder.shard);
-        let summary = ShardSummary {
-            vertices: builder.vertices,
-            links: builder.links,
-            pieces: stored.pieces,
-            bytes: stored.bytes,
-        };
-        (builder.shard, summary)
+    let local_shards = loader.shards.local().iter().zip(&packed.links).map(|(&shard, &links)| {
+        let stored = loader.output.stored(shard);
+        let vertices = numbering.size(shard) as u32;
+        (shard, ShardSummary { vertices, links, pieces: stored.pieces, bytes: stored.bytes })
     });
     let contribution =
-        (Gathered(local_shards.collect()), Sums(vec![counts.rows, counts.self_loops, distinct_edges]));
+        (Gathered(local_shards.collect()), Sums([&counts[..], &[packed.distinct_edges]].concat()));
     let (Gathered(mut shards), Sums(sums)) = rounds.reduce(contribution).await?;
     let [rows, self_loops, edges] = sums.try_into().map_err(|_| Error::malformed())?;
-
     shards.sort_unstable_by_key(|&(shard, _)| shard);
-    let shards = Vec::from_iter(shards.into_iter().map(|(_, summary)| summary));
     Ok(Summary {
-        vertices: shards.iter().map(|shard| u64::from(shard.vertices)).sum(),
+        vertices: numbering.vertices() as u64,
         edges,
         repeated_edges: rows - self_loops - edges,
         self_loops,
-        by_community,
-        shards,
+        by_community: false,
+        shards: shards.into_iter().map(|(_, summary)| summary).collect(),
     })
+}
+
+/// Ends with the last barrier, which no node passes until all have given their sinks every piece.
+async fn store_properties(loader: &Loader, rounds: &mut Rounds, stored: StoredTopology) -> Result<Summary> {
+    let StoredTopology { mut summary, numbering, rows } = stored;
+    properties::store(loader, rounds, &numbering, &rows).await?;
+    let own = loader.shards.local().iter().map(|&shard| (shard, loader.output.stored(shard)));
+    let Gathered(all) = rounds.reduce(Gathered(own.collect())).await?;
+    for (shard, stored) in all {
+        let shard = summary.shards.get_mut(shard).ok_or_else(Error::malformed)?;
+        shard.pieces = stored.pieces;
+        shard.bytes = stored.bytes;
+    }
+    Ok(summary)
 }
 
 #[cfg(test)]

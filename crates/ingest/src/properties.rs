@@ -1,242 +1,213 @@
-//! Reads the vertex table, and shuffles each row to its vertex's shard, which stores the rows in chunks as they come.
+//! Reads the vertex table, and sends each row to its vertex's shard, which stores the rows in chunks as they come.
 //!
-//! If vertices are in their hash shards, a reader knows where a row goes, and one round does it all. If they have
-//! migrated it must ask first. Rows then go in *windows*: a round sends one window while it reads the next, whose
-//! shards are looked up before the following round. Either way a row crosses the network once.
+//! The ids were read before, so a reader knows where each row goes. A row travels with its index in place of its id.
 
+use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use phantom_bsp::{Buckets, Error, FrameReader, Host, Outbox, Result, Round};
 use phantom_format::columns::{Column, ColumnBuilder};
+use phantom_format::graph::{Order, Piece, ShardId};
 use phantom_io::tables::{Chunk, Ids};
 
 use crate::budget::Portion;
 use crate::columns::{ReadColumns, WriteColumns};
 use crate::loader::{Loader, Rounds};
-use crate::placement::directory::Directory;
-use crate::reader::ChunkReader;
-use crate::source::Table;
-use crate::string_ids::StringIds;
-use crate::vertices::Vertices;
+use crate::numbering::Numbering;
+use crate::output::Output;
+use crate::reader::{self, ChunkId, Chunks, SplitReader};
+use crate::source::{Columns, Table};
+use crate::vertex_ids::RowLocations;
 
-const PROGRESS: Range<f64> = 0.6..0.8;
+const PROGRESS: Range<f64> = 0.75..0.98;
 
 /// The size of one stored chunk of all of a shard's columns, memory permitting. Many columns get some bytes each.
 const CHUNK_BYTES: usize = 1 << 20;
 const CHUNK_BYTES_A_COLUMN: usize = 64 << 10;
 
-/// A window should keep each thread busy between two barriers, and be worth a look-up on each node.
-const WINDOW_BYTES_A_THREAD: usize = 4 << 20;
-const WINDOW_BYTES_A_NODE: usize = 64 << 10;
-const LARGEST_WINDOW: usize = 64 << 20;
+/// Past the end of any column, which is how a shard's [`Order`] marks a vertex with no properties.
+const NO_ROW: u32 = u32::MAX;
 
-/// What a row in a window takes besides its columns: its key and shard, and their copies in a look-up.
-const WINDOW_BYTES_A_ROW: usize = 48;
-
-/// Stores the property columns of this node's shards, and adds every row's vertex to `vertices`.
-///
-/// Without a `directory`, all vertices are in their hash shards.
+/// Stores the property columns of this node's shards, and their orders.
 pub async fn store(
     loader: &Loader,
     rounds: &mut Rounds,
-    vertices: &Vertices<'_>,
-    directory: Option<&Directory<'_>>,
-    string_ids: Option<&StringIds>,
+    numbering: &Numbering,
+    locations: &RowLocations,
 ) -> Result<()> {
-    // No block is held yet, so their memory is free. A growing column may take twice its size.
+    // No block is held any more, so their memory is free. A growing column may take twice its size.
     let affordable = loader.budget.of(Portion::Blocks) / loader.local_shards().max(1) / 2;
     let wanted = CHUNK_BYTES.max(loader.source.fields().len() * CHUNK_BYTES_A_COLUMN);
+    let shard_rows = |&shard: &usize| Mutex::new(ShardRows::new(loader, shard, numbering.size(shard)));
     let round = ShuffleRows {
         loader,
-        reader: ChunkReader::new(loader, Table::Vertices),
-        string_ids,
-        vertices,
+        numbering,
+        locations,
+        reader: SplitReader::new(loader.splits(Table::Vertices)),
+        shards: loader.shards.local().iter().map(shard_rows).collect(),
         chunk_bytes: wanted.min(affordable),
     };
-    match directory {
-        None => rounds.run(&round).await?,
-        Some(directory) => shuffle_in_windows(rounds, &round, directory).await?,
-    }
-    for builder in &loader.builders {
-        // The last chunk is stored even if it is empty, because a column's kind is read from its chunks.
-        builder.lock().cut_chunk(&loader.output);
+    rounds.run(&round).await?;
+    for rows in round.shards {
+        rows.into_inner().finish(&loader.output);
         loader.output.flush().await?;
     }
     Ok(())
 }
 
-async fn shuffle_in_windows(
-    rounds: &mut Rounds,
-    rows: &ShuffleRows<'_>,
-    directory: &Directory<'_>,
-) -> Result<()> {
-    let loader = rows.loader;
-    let wanted = (WINDOW_BYTES_A_THREAD * loader.workers.threads()).max(WINDOW_BYTES_A_NODE * loader.nodes);
-    let window_bytes = wanted.min(LARGEST_WINDOW).min(loader.budget.of(Portion::Small));
-    let mut window = Vec::new();
-    loop {
-        let round = ShuffleWindow {
-            rows,
-            to_send: Mutex::new(window),
-            read_ahead: Mutex::default(),
-            read_ahead_bytes: AtomicUsize::new(0),
-            window_bytes,
-        };
-        rounds.run(&round).await?;
-        window = round.read_ahead.into_inner();
+/// The rows that have come to one shard. They are stored in the order in which they arrive.
+struct ShardRows {
+    shard: ShardId,
+    /// By index.
+    rows: Vec<u32>,
+    next_row: u32,
+    /// The rows that have not been stored yet.
+    columns: Vec<ColumnBuilder>,
+    /// How many rows each stored chunk has.
+    chunk_lengths: Vec<u32>,
+}
 
-        let keys = Vec::from_iter(window.iter().flat_map(|rows| &rows.keys).copied());
-        let Some(shards) = directory.look_up(rounds, &keys).await? else { return Ok(()) };
-        let mut shards = shards.into_iter();
-        for rows in &mut window {
-            rows.shards = shards.by_ref().take(rows.keys.len()).collect();
+impl ShardRows {
+    fn new(loader: &Loader, shard: usize, vertices: usize) -> Self {
+        Self {
+            shard: ShardId(shard as u32),
+            rows: vec![NO_ROW; vertices],
+            next_row: 0,
+            columns: loader.source.fields().iter().map(|field| ColumnBuilder::new(field.kind)).collect(),
+            chunk_lengths: Vec::new(),
+        }
+    }
+
+    /// Turns the rows that wait into the next chunk of every column.
+    fn cut_chunk(&mut self, output: &Output) {
+        let chunk = self.chunk_lengths.len();
+        let column_count = self.columns.len();
+        self.chunk_lengths.push(self.columns.first().map_or(0, ColumnBuilder::len) as u32);
+        for (number, column) in self.columns.iter_mut().enumerate() {
+            output.push(self.shard, Piece::chunk(chunk, number, column_count), column.finish().encode());
+        }
+    }
+
+    fn finish(mut self, output: &Output) {
+        // The last chunk is stored even if it is empty, because a column's kind is read from its chunks.
+        self.cut_chunk(output);
+        output.push(self.shard, Piece::ORDER, Order::new(&self.chunk_lengths, self.rows).encode());
+    }
+}
+
+/// Some rows of the vertex table, and the location of each.
+struct Rows {
+    locations: Vec<i64>,
+    columns: Vec<Column>,
+}
+
+/// An open split. Its chunks end at other rows than they did when only its ids were read.
+struct LocatedRows<'a> {
+    loader: &'a Loader,
+    locations: &'a RowLocations,
+    chunks: Chunks,
+    /// The keys and locations of the next rows, and the chunk of ids that follows them.
+    located: VecDeque<(i64, i64)>,
+    next_ids: ChunkId,
+}
+
+impl LocatedRows<'_> {
+    /// Says whether the ids had at least so many more `rows`, and has their locations ready if so.
+    fn locate(&mut self, rows: usize) -> Result<bool> {
+        while self.located.len() < rows {
+            let Some(more) = self.locations.of(self.loader, self.next_ids)? else { return Ok(false) };
+            self.located.extend(more);
+            self.next_ids = self.next_ids.next();
+        }
+        Ok(true)
+    }
+
+    fn next_rows(&mut self) -> Result<Option<Rows>> {
+        let source = &self.loader.source;
+        let split = self.next_ids.split;
+        let (ids, columns) = match self.chunks.next().transpose()? {
+            Some(Chunk::Vertices { ids, columns }) => (ids, columns),
+            None if !self.locate(1)? => return Ok(None),
+            _ => return Err(source.changed(split)),
+        };
+        if !self.locate(ids.len())? {
+            return Err(source.changed(split));
+        }
+        let (keys, locations): (Vec<_>, _) = self.located.drain(..ids.len()).unzip();
+        match ids {
+            Ids::Int(ids) if ids != keys => Err(source.changed(split)),
+            _ => Ok(Some(Rows { locations, columns })),
         }
     }
 }
 
-/// Some rows of the vertex table, and the shard that each goes to.
-struct Rows {
-    split: usize,
-    keys: Vec<i64>,
-    columns: Vec<Column>,
-    shards: Vec<u32>,
+impl Iterator for LocatedRows<'_> {
+    type Item = Result<Rows>;
+
+    fn next(&mut self) -> Option<Result<Rows>> {
+        self.next_rows().transpose()
+    }
 }
 
-/// Sends rows to their hash shards as it reads them.
 struct ShuffleRows<'a> {
     loader: &'a Loader,
-    reader: ChunkReader<'a>,
-    string_ids: Option<&'a StringIds>,
-    vertices: &'a Vertices<'a>,
+    numbering: &'a Numbering,
+    locations: &'a RowLocations,
+    reader: SplitReader<LocatedRows<'a>>,
+    /// By local shard.
+    shards: Vec<Mutex<ShardRows>>,
     chunk_bytes: usize,
-}
-
-impl ShuffleRows<'_> {
-    /// More rows, addressed to their hash shards.
-    fn read(&self) -> Result<Option<Rows>> {
-        let loader = self.loader;
-        let Some((chunk_id, chunk)) = self.reader.next()? else { return Ok(None) };
-        let (keys, columns) = match (chunk, self.string_ids) {
-            (Chunk::Vertices { ids: Ids::Int(keys), columns }, None) => (keys, columns),
-            (Chunk::Vertices { ids: Ids::Text(ids), columns }, Some(string_ids)) => {
-                let keys = string_ids.take_keys(chunk_id)?;
-                if keys.len() != ids.len() {
-                    return Err(loader.source.changed(chunk_id.split));
-                }
-                (keys, columns)
-            }
-            _ => return Err(loader.source.changed(chunk_id.split)),
-        };
-        let shards = keys.iter().map(|&key| loader.hash_shard(key) as u32).collect();
-        loader.output.report_progress(PROGRESS, self.reader.progress());
-        Ok(Some(Rows { split: chunk_id.split, keys, columns, shards }))
-    }
-
-    fn send(&self, rows: Rows, outbox: &Outbox) -> Result<()> {
-        let shards = &self.loader.shards;
-        let by_shard = Buckets::new(shards.count(), &rows.shards, 0u32..);
-        shards.scatter(outbox, &by_shard, |frame, chosen| {
-            let mut frame =
-                frame.value(rows.split).numbers(chosen.iter().map(|&row| rows.keys[row as usize]));
-            let chosen = chosen.to_vec().into();
-            for column in &rows.columns {
-                frame = frame.column(&column.take_rows(&chosen));
-            }
-            frame
-        })
-    }
-
-    fn repeated_id(&self, local: usize, split: usize, key: i64) -> Result<Error> {
-        let id = match self.string_ids {
-            Some(string_ids) => string_ids.quote(self.loader.shards.local()[local], key)?,
-            None => key.to_string(),
-        };
-        let file = self.loader.source.describe(split);
-        Ok(Error::Input(format!("{file}: the vertex id {id} is repeated; ids must be unique")))
-    }
 }
 
 impl Round for ShuffleRows<'_> {
     type Total = ();
 
     fn produce(&self, outbox: &Outbox) -> Result<bool> {
-        let Some(rows) = self.read()? else { return Ok(false) };
-        self.send(rows, outbox)?;
+        let Self { loader, numbering, .. } = *self;
+        let open = |split| LocatedRows {
+            loader,
+            locations: self.locations,
+            chunks: reader::open(loader, split, Columns::All),
+            located: VecDeque::new(),
+            next_ids: ChunkId::first_of(split),
+        };
+        let Some((_, Rows { locations, columns })) = self.reader.next(open)? else { return Ok(false) };
+        let shards = Vec::from_iter(locations.iter().map(|&location| numbering.shard_at(location) as u32));
+        let by_shard = Buckets::new(loader.shards.count(), &shards, 0u32..);
+        loader.shards.scatter(outbox, &by_shard, |frame, chosen| {
+            let shard = shards[chosen[0] as usize] as usize;
+            let mut frame =
+                frame.numbers(chosen.iter().map(|&row| numbering.index_in(shard, locations[row as usize])));
+            let chosen = chosen.to_vec().into();
+            for column in &columns {
+                frame = frame.column(&column.take_rows(&chosen));
+            }
+            frame
+        })?;
+        loader.output.report_progress(PROGRESS, self.reader.progress());
         Ok(true)
     }
 
     fn consume(&self, _: usize, message: &mut FrameReader) -> Result<()> {
         let local = self.loader.shards.recipient(message)?;
-        let split = message.value()?;
-        let keys = message.numbers()?;
-        let builder = &mut *self.loader.builders[local].lock();
-
-        let mut repeated = None;
-        self.vertices.add(local, &keys, |_, vertex| {
-            if !builder.rows.append(vertex.ordinal()) {
-                repeated.get_or_insert(vertex.key);
-            }
-        })?;
-        if let Some(key) = repeated {
-            return Err(self.repeated_id(local, split, key)?);
-        }
-
-        for column in &mut builder.columns {
+        let indices = message.numbers()?;
+        let columns = self.loader.source.fields().iter().map(|field| {
             let values = message.column()?;
-            if values.kind() != column.kind() || values.len() != keys.len() {
-                return Err(Error::malformed());
-            }
-            column.append(&values);
+            let is_as_planned = values.kind() == field.kind && values.len() == indices.len();
+            if is_as_planned { Ok(values) } else { Err(Error::malformed()) }
+        });
+        let columns = columns.collect::<Result<Vec<_>>>()?;
+
+        let shard = &mut *self.shards[local].lock();
+        for &index in &indices {
+            *shard.rows.get_mut(index as usize).ok_or_else(Error::malformed)? = shard.next_row;
+            shard.next_row += 1;
         }
-        if builder.columns.iter().map(ColumnBuilder::memory).sum::<usize>() > self.chunk_bytes {
-            builder.cut_chunk(&self.loader.output);
+        shard.columns.iter_mut().zip(&columns).for_each(|(column, values)| column.append(values));
+        if shard.columns.iter().map(ColumnBuilder::memory).sum::<usize>() > self.chunk_bytes {
+            shard.cut_chunk(&self.loader.output);
         }
         Ok(())
-    }
-}
-
-/// Sends one window of rows whose shards are known, and reads the next.
-struct ShuffleWindow<'a> {
-    rows: &'a ShuffleRows<'a>,
-    to_send: Mutex<Vec<Rows>>,
-    read_ahead: Mutex<Vec<Rows>>,
-    read_ahead_bytes: AtomicUsize,
-    window_bytes: usize,
-}
-
-impl ShuffleWindow<'_> {
-    /// Returns false if all of this window has been sent.
-    fn send_some(&self, outbox: &Outbox) -> Result<bool> {
-        let Some(rows) = self.to_send.lock().pop() else { return Ok(false) };
-        self.rows.send(rows, outbox)?;
-        Ok(true)
-    }
-
-    /// Returns false if the next window is full, or no rows are left.
-    fn read_some(&self) -> Result<bool> {
-        if self.read_ahead_bytes.load(Relaxed) > self.window_bytes {
-            return Ok(false);
-        }
-        let Some(rows) = self.rows.read()? else { return Ok(false) };
-        let column_bytes: usize = rows.columns.iter().map(Column::memory).sum();
-        self.read_ahead_bytes.fetch_add(column_bytes + WINDOW_BYTES_A_ROW * rows.keys.len(), Relaxed);
-        self.read_ahead.lock().push(rows);
-        Ok(true)
-    }
-}
-
-impl Round for ShuffleWindow<'_> {
-    type Total = ();
-
-    fn produce(&self, outbox: &Outbox) -> Result<bool> {
-        let has_sent = self.send_some(outbox)?;
-        let has_read = self.read_some()?;
-        Ok(has_sent || has_read)
-    }
-
-    fn consume(&self, from: usize, message: &mut FrameReader) -> Result<()> {
-        self.rows.consume(from, message)
     }
 }

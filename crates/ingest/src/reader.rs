@@ -1,16 +1,15 @@
 //! One node's share of a table as a stream of chunks, which all of its threads read at once.
 //!
-//! A table is planned as *splits*, each of which can be read on its own and yields chunks in order. Nodes take the
-//! splits in rotation.
+//! A table is planned as *splits*, each of which can be read on its own and yields chunks in order.
 
 use parking_lot::Mutex;
-use phantom_bsp::{Error, Result, Tasks};
-use phantom_io::tables::{self, Chunk, Chunks};
+use phantom_bsp::{Error, Result};
+use phantom_io::tables::{self, Chunk};
 
 use crate::loader::Loader;
-use crate::source::{Source, Table};
+use crate::source::Columns;
 
-/// Which chunk of which split. It is the same each time that a table is read.
+/// Which chunk of which split.
 #[derive(Clone, Copy)]
 pub struct ChunkId {
     pub split: usize,
@@ -18,48 +17,67 @@ pub struct ChunkId {
 }
 
 impl ChunkId {
+    pub fn first_of(split: usize) -> Self {
+        Self { split, chunk: 0 }
+    }
+
+    pub fn next(self) -> Self {
+        Self { chunk: self.chunk + 1, ..self }
+    }
+
     /// A name for the chunk's list in a spill buffer.
     pub fn list(self) -> u64 {
         (self.split as u64) << 32 | u64::from(self.chunk)
     }
 }
 
-/// Any thread continues any split, so no more splits are open than there are threads.
-pub struct ChunkReader<'a> {
-    source: &'a Source,
-    splits: Vec<usize>,
-    /// The memory that each open split may hold.
-    allowance: usize,
-    opened: Tasks,
-    /// Open splits that no thread is reading at the moment, each with the id of its next chunk.
-    idle: Mutex<Vec<(ChunkId, Chunks)>>,
+/// The chunks of one split.
+pub type Chunks = Box<dyn Iterator<Item = Result<Chunk>> + Send>;
+
+/// Opens one of this node's splits, with one thread's share of the memory for decoding.
+pub fn open(loader: &Loader, split: usize, columns: Columns) -> Chunks {
+    let allowance = loader.budget.for_decoding(loader.workers.threads());
+    let convert = |error| match error {
+        tables::Error::Memory(reason) => Error::Memory(reason),
+        other => Error::Input(other.to_string()),
+    };
+    Box::new(loader.source.read(split, columns, allowance).map(move |chunk| chunk.map_err(convert)))
 }
 
-impl<'a> ChunkReader<'a> {
-    pub fn new(loader: &'a Loader, table: Table) -> Self {
-        let splits =
-            Vec::from_iter(loader.source.splits(table).filter(|split| split % loader.nodes == loader.rank));
-        let allowance = loader.budget.for_decoding(loader.workers.threads());
-        Self {
-            source: &loader.source,
-            allowance,
-            opened: Tasks::new(splits.len()),
-            splits,
-            idle: Mutex::default(),
-        }
+/// Any thread continues any split, so no more splits are open than there are threads. An open split is an `S`.
+pub struct SplitReader<S = Chunks> {
+    /// The splits that have not been opened, the next one last.
+    unopened: Mutex<Vec<usize>>,
+    splits: usize,
+    /// Open splits that no thread is reading at the moment, each with the id of its next chunk.
+    idle: Mutex<Vec<(ChunkId, S)>>,
+}
+
+impl<T, S: Iterator<Item = Result<T>>> SplitReader<S> {
+    pub fn new(splits: impl IntoIterator<Item = usize>) -> Self {
+        let mut reader = Self { unopened: Mutex::default(), splits: 0, idle: Mutex::default() };
+        reader.add(splits);
+        reader
+    }
+
+    pub fn add(&mut self, splits: impl IntoIterator<Item = usize>) {
+        let mut splits = Vec::from_iter(splits);
+        splits.reverse();
+        self.splits += splits.len();
+        self.unopened.get_mut().extend(splits);
     }
 
     /// Another chunk, unless none is left or other threads are reading all splits that are.
-    pub fn next(&self) -> Result<Option<(ChunkId, Chunk)>> {
+    pub fn next(&self, open: impl Fn(usize) -> S) -> Result<Option<(ChunkId, T)>> {
         loop {
             let idle = self.idle.lock().pop();
-            let Some((id, mut chunks)) = idle.or_else(|| self.open()) else { return Ok(None) };
-            if let Some(chunk) = chunks.next() {
-                let chunk = chunk.map_err(|error| match error {
-                    tables::Error::Memory(reason) => Error::Memory(reason),
-                    other => Error::Input(other.to_string()),
-                })?;
-                self.idle.lock().push((ChunkId { chunk: id.chunk + 1, ..id }, chunks));
+            let open_another = || {
+                let split = self.unopened.lock().pop()?;
+                Some((ChunkId::first_of(split), open(split)))
+            };
+            let Some((id, mut chunks)) = idle.or_else(open_another) else { return Ok(None) };
+            if let Some(chunk) = chunks.next().transpose()? {
+                self.idle.lock().push((id.next(), chunks));
                 return Ok(Some((id, chunk)));
             }
         }
@@ -67,11 +85,6 @@ impl<'a> ChunkReader<'a> {
 
     /// About how much has been read, from 0 to 1.
     pub fn progress(&self) -> f64 {
-        self.opened.progress()
-    }
-
-    fn open(&self) -> Option<(ChunkId, Chunks)> {
-        let split = self.splits[self.opened.next()?];
-        Some((ChunkId { split, chunk: 0 }, self.source.read(split, self.allowance)))
+        1.0 - self.unopened.lock().len() as f64 / self.splits.max(1) as f64
     }
 }

@@ -1,7 +1,6 @@
 //! The planned input of a load, and the share of that plan which one node needs.
 //!
-//! Splits are numbered through both tables, those of the vertex table first. Node `r` of `n` reads the splits whose
-//! numbers are `r` modulo `n`.
+//! Splits are numbered through both tables, those of the vertex table first. Each is read by one node.
 
 use std::sync::Arc;
 
@@ -25,7 +24,8 @@ pub enum Source {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Share {
     plan: Plan,
-    nodes: usize,
+    /// The numbers of the splits in `plan`, ascending.
+    splits: Vec<usize>,
     /// How many splits the whole vertex table has.
     vertex_splits: usize,
     /// How many the whole edge table has.
@@ -61,18 +61,16 @@ macro_rules! with_plan {
 }
 
 impl Source {
-    /// All that one node needs. A whole plan for every node would grow with the files times the nodes.
-    pub fn share(self: &Arc<Self>, rank: usize, nodes: usize) -> Arc<Self> {
+    /// All that a node needs to read `splits`, which ascend. A whole plan for every node would grow with the files
+    /// times the nodes.
+    pub fn share(self: &Arc<Self>, splits: &[usize]) -> Arc<Self> {
         let Self::Files(whole) = &**self else { return self.clone() };
         let vertex_splits = whole.vertices.len();
         let edge_splits = whole.edges.len();
-        let own = |table: &[_], first: usize| {
-            let skipped = (rank + nodes - first % nodes) % nodes;
-            table.iter().skip(skipped).step_by(nodes).cloned().collect()
-        };
+        let (of_vertices, of_edges) = splits.split_at(splits.partition_point(|&split| split < vertex_splits));
         let plan = Plan {
-            vertices: own(&whole.vertices, 0),
-            edges: own(&whole.edges, vertex_splits),
+            vertices: of_vertices.iter().map(|&split| whole.vertices[split].clone()).collect(),
+            edges: of_edges.iter().map(|&split| whole.edges[split - vertex_splits].clone()).collect(),
             fields: whole.fields.clone(),
             warnings: Vec::new(),
             ..*whole
@@ -81,7 +79,22 @@ impl Source {
         vertex_files.dedup_by_key(|(_, split)| split.file());
         let vertex_files =
             vertex_files.into_iter().map(|(first, split)| (first, split.to_string())).collect();
-        Arc::new(Self::Share(Share { plan, nodes, vertex_splits, edge_splits, vertex_files }))
+        let splits = splits.to_vec();
+        Arc::new(Self::Share(Share { plan, splits, vertex_splits, edge_splits, vertex_files }))
+    }
+
+    /// How many splits both tables have.
+    pub fn split_count(&self) -> usize {
+        self.splits(Table::Both).len()
+    }
+
+    /// About how many rows one table has.
+    pub(crate) fn rows_of(&self, table: Table) -> u64 {
+        match table {
+            Table::Vertices => with_plan!(self, plan => plan.vertex_rows),
+            Table::Edges => with_plan!(self, plan => plan.edge_rows),
+            Table::Both => self.rows(),
+        }
     }
 
     /// About how many rows both tables have.
@@ -123,20 +136,26 @@ impl Source {
     }
 
     /// Opens one of this node's splits.
-    pub(crate) fn read(&self, split: usize, allowance: usize) -> Chunks {
+    pub(crate) fn read(&self, split: usize, columns: Columns, allowance: usize) -> Chunks {
         const IN_PLAN: &str = "the split is in the plan";
         let index = self.index_in_plan(split);
-        match self {
-            Self::Files(plan) | Self::Share(Share { plan, .. }) => {
+        match (self, columns) {
+            (Self::Files(plan) | Self::Share(Share { plan, .. }), Columns::All) => {
                 nth(plan, index).expect(IN_PLAN).read_within(allowance)
             }
-            Self::Generated(plan) => nth(plan, index).expect(IN_PLAN).read(),
+            (Self::Files(plan) | Self::Share(Share { plan, .. }), Columns::Ids) => {
+                nth(plan, index).expect(IN_PLAN).without_properties().read_within(allowance)
+            }
+            (Self::Generated(plan), Columns::All) => nth(plan, index).expect(IN_PLAN).read(),
+            (Self::Generated(plan), Columns::Ids) => {
+                nth(plan, index).expect(IN_PLAN).read_without_properties()
+            }
         }
     }
 
     /// Where one of this node's splits is among those of the plan that it has.
     fn index_in_plan(&self, split: usize) -> usize {
-        if let Self::Share(share) = self { split / share.nodes } else { split }
+        if let Self::Share(share) = self { share.splits.partition_point(|&own| own < split) } else { split }
     }
 
     /// Where a split is, for a message.
@@ -168,4 +187,11 @@ pub enum Table {
     Vertices,
     Edges,
     Both,
+}
+
+/// Which of a table's columns to read.
+#[derive(Clone, Copy)]
+pub enum Columns {
+    Ids,
+    All,
 }

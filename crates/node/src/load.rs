@@ -1,7 +1,8 @@
-//! This node's part in a load: its shards stream to their replicas, and its layout is built while they are synced.
+//! This node's part in a load: its shards stream to their replicas, and its layout is built while they do.
 //!
-//! [`phantom_ingest`] reads the tables and hands over each shard piece by piece. Most pieces leave at once. Those that
-//! the layout is built from are kept if there is room, which saves reading them back.
+//! [`phantom_ingest`] reads the tables and hands over each shard piece by piece: first the topology, and then the
+//! properties. Most pieces leave at once. Those that the layout is built from are kept if there is room, which saves
+//! reading them back.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,74 +11,129 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use phantom_format::graph::{Piece, ShardId};
-use phantom_ingest::{Error, Sink, Summary};
+use phantom_ingest::{Error, Saved, Sink, Summary};
 use phantom_layout::Mirroring;
 use phantom_protocol::memory::{Shares, mebibytes};
-use phantom_protocol::{Build, Event, Fault, Load, Peers, Route, Snapshot};
+use phantom_protocol::{Build, Event, Fault, Load, Peers, Route, RunId, Snapshot};
 use phantom_storage::Upload;
 use tokio::sync::mpsc;
 
 use crate::local_graph::{self, LocalGraph};
 use crate::run::{Channel, Run};
 
+/// The most that each of a load's two uploads has on its way, memory permitting.
+const WIDEST_WINDOW: u64 = 64 << 20;
+
+/// What this node has saved of the loads that have not ended, for their next attempts.
+#[derive(Default)]
+pub struct SavedLoads(Mutex<BTreeMap<RunId, Saved>>);
+
+impl SavedLoads {
+    pub fn of(&self, load: RunId) -> Saved {
+        self.0.lock().entry(load).or_default().clone()
+    }
+
+    pub fn remove(&self, load: RunId) -> Option<Saved> {
+        self.0.lock().remove(&load)
+    }
+
+    pub fn clear(&self) {
+        self.0.lock().clear();
+    }
+
+    /// Frees what no attempt is using, because the node is short of memory.
+    pub fn shed(&self) {
+        self.0.lock().values().for_each(Saved::discard);
+    }
+}
+
 /// Returns the layout and, on rank 0, the summary.
-pub async fn load(run: &Run, order: Load) -> Result<(LocalGraph, Option<Summary>), Fault> {
-    let Load { source, mirroring, peers, routes, memory } = order;
+pub async fn load(run: &Run, order: Load, saved: Saved) -> Result<(LocalGraph, Option<Summary>), Fault> {
     let (faults, mut fault) = mpsc::channel(1);
-    let writer = Arc::new(ShardWriter {
-        run: run.clone(),
-        routes: routes.clone(),
-        upload: run.upload(),
-        kept: Mutex::default(),
-        room: Shares::of(run.node.config.memory).work / 2,
-        percent: (peers.rank == 0).then(AtomicU32::default),
-        faults,
-    });
+    let writer = Arc::new(ShardWriter::new(run, &order, faults));
+    let is_first = order.peers.rank == 0;
+    let (graph, summary) = tokio::select! {
+        biased;
+        Some(fault) = fault.recv() => Err(fault),
+        loaded = store_and_lay_out(run, order, saved, writer) => loaded,
+    }?;
+    Ok((graph, is_first.then_some(summary)))
+}
+
+async fn store_and_lay_out(
+    run: &Run,
+    order: Load,
+    saved: Saved,
+    writer: Arc<ShardWriter>,
+) -> Result<(LocalGraph, Summary), Fault> {
+    let Load { source, splits, mirroring, peers, routes, memory, .. } = order;
     let load = phantom_ingest::Load {
-        source: (*source).clone(),
+        source: source.clone(),
+        splits,
         ranks: peers.ranks.to_vec(),
+        backups: routes.iter().map(|route| backup_rank(&peers, route)).collect(),
+        saved: saved.clone(),
         exchange: run.exchange(&peers, Channel::Work),
         workers: run.node.workers.clone(),
         memory,
         scratch: run.node.store.scratch(),
     };
-    let summary = tokio::select! {
-        biased;
-        Some(fault) = fault.recv() => Err(fault),
-        loaded = phantom_ingest::load(load, SharedWriter(writer.clone())) => loaded.map_err(|error| match error {
-            Error::Input(reason) => Fault::Input(reason),
-            Error::Memory(reason) | Error::Disk(reason) => Fault::NoRoom(reason),
-            Error::Broken(broken) => broken.into(),
-        }),
-    }?;
-    let spare = check_room(run, &summary, &peers, mirroring)?;
+    let half = phantom_ingest::load_topology(load, SharedWriter(writer.clone())).await.map_err(fault_of)?;
+    let spare = check_room(run, half.summary(), &peers, mirroring)?;
+    let build = |summary: &Summary| Build {
+        snapshot: Arc::new(Snapshot::loaded(run.id, &source, mirroring, summary)),
+        peers: peers.clone(),
+        routes: routes.clone(),
+    };
+    let early_build = build(half.summary());
 
-    let snapshot = Arc::new(Snapshot::loaded(run.id, &source, mirroring, &summary));
-    let summary = (peers.rank == 0).then_some(summary);
+    // Storing and laying out overlap only if there is room for both, because a slow disk may hold the pieces in memory
+    // until the layout is built.
     let kept = std::mem::take(&mut *writer.kept.lock());
-    let order = Build { snapshot, peers, routes };
+    let has_room = memory.is_none() || size(&kept) + half.memory() <= spare;
     let piece = |route: &Route, piece| kept.get(&(route.shard, piece)).cloned();
     let shard = |route| Some([piece(route, Piece::KEYS)?, piece(route, Piece::TOPOLOGY)?]);
-    // Storing and laying out overlap only if there is room for the pieces beside the layout, because a slow disk may
-    // hold them in memory until the layout is built.
-    let shards = order.routes.iter().map(shard).collect::<Option<Vec<_>>>().filter(|_| size(&kept) <= spare);
-    let store = async {
+    let shards = routes.iter().map(shard).collect::<Option<Vec<_>>>().filter(|_| has_room);
+    let store_topology = async {
         for ((shard, piece), bytes) in kept {
             writer.send(shard, piece, bytes).await?;
         }
-        Ok(writer.upload.finish().await?)
+        writer.topology.finish().await?;
+        Ok::<_, Fault>(())
     };
+    let store_properties = async {
+        let summary = half.load_properties().await.map_err(fault_of)?;
+        writer.properties.finish().await?;
+        check_room(run, &summary, &peers, mirroring).map(|_| summary)
+    };
+
     let Some(shards) = shards else {
-        store.await?;
-        return Ok((local_graph::build(run, order).await?, summary));
+        store_topology.await?;
+        let summary = store_properties.await?;
+        run.node.workers.blocking(move || saved.spill()).await;
+        run.node.workers.release_memory();
+        return Ok((local_graph::build(run, build(&summary)).await?, summary));
     };
     let builder = run.clone();
-    let lay_out = run
-        .node
-        .workers
-        .drive(async move { local_graph::lay_out(&builder, &order, shards).map(|graph| (graph, order)) });
-    let ((graph, order), ()) = futures::try_join!(lay_out, store)?;
-    Ok((local_graph::add_records(run, graph, &order.routes).await?, summary))
+    let lay_out = run.node.workers.drive(async move { local_graph::lay_out(&builder, &early_build, shards) });
+    let (graph, (), summary) = futures::try_join!(lay_out, store_topology, store_properties)?;
+    let graph = graph.of_snapshot(build(&summary).snapshot);
+    Ok((local_graph::add_records(run, graph, &routes).await?, summary))
+}
+
+/// The member that has a shard's other replica, and so is on another machine.
+fn backup_rank(peers: &Peers, route: &Route) -> Option<usize> {
+    let mut ranks =
+        route.replicas.iter().filter_map(|replica| peers.members.iter().position(|member| member == replica));
+    ranks.find(|&rank| rank != peers.rank)
+}
+
+fn fault_of(error: Error) -> Fault {
+    match error {
+        Error::Input(reason) => Fault::Input(reason),
+        Error::Memory(reason) | Error::Disk(reason) => Fault::NoRoom(reason),
+        Error::Broken(broken) => broken.into(),
+    }
 }
 
 /// Refuses a graph whose layout would not fit, now that its size is known. Nodes with equal limits all agree.
@@ -114,9 +170,11 @@ fn check_room(run: &Run, summary: &Summary, peers: &Peers, mirroring: Mirroring)
 struct ShardWriter {
     run: Run,
     routes: Vec<Route>,
-    upload: Upload,
+    /// The pieces that a layout is built from, and the ids.
+    topology: Upload,
+    properties: Upload,
     kept: Mutex<Kept>,
-    /// The most that may be kept. A graph that needs more is almost certain to be refused.
+    /// The most that may be kept. With more, there would be no room to lay it out while it is stored.
     room: u64,
     /// The progress that was last reported, on the node that reports it.
     percent: Option<AtomicU32>,
@@ -131,10 +189,27 @@ fn size(kept: &Kept) -> u64 {
 }
 
 impl ShardWriter {
+    fn new(run: &Run, order: &Load, faults: mpsc::Sender<Fault>) -> Self {
+        let shares = Shares::of(run.node.config.memory);
+        // A node receives about as much as it sends, for each of the two uploads.
+        let upload = || run.upload().widened_to((shares.slack / 4).min(WIDEST_WINDOW) as u32);
+        Self {
+            run: run.clone(),
+            routes: order.routes.clone(),
+            topology: upload(),
+            properties: upload(),
+            kept: Mutex::default(),
+            room: shares.work / 4,
+            percent: (order.peers.rank == 0).then(AtomicU32::default),
+            faults,
+        }
+    }
+
     async fn send(&self, shard: u32, piece: Piece, bytes: Bytes) -> Result<(), Fault> {
         let route = self.routes.iter().find(|route| route.shard == shard);
         let replicas = &route.expect("a node builds only its own shards").replicas;
-        Ok(self.upload.add(Snapshot::blob(self.run.id, shard, piece), bytes, replicas).await?)
+        let upload = if piece <= Piece::TOPOLOGY { &self.topology } else { &self.properties };
+        Ok(upload.add(Snapshot::blob(self.run.id, shard, piece), bytes, replicas).await?)
     }
 }
 

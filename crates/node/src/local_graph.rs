@@ -27,6 +27,13 @@ pub struct LocalGraph {
     records: Option<Records>,
 }
 
+impl LocalGraph {
+    /// The same layout, now that all of its snapshot's pieces are known.
+    pub fn of_snapshot(self, snapshot: Arc<Snapshot>) -> Self {
+        Self { snapshot, ..self }
+    }
+}
+
 /// Reads the shards that this node owns, from whoever has them, and lays them out while the rest are on their way.
 pub async fn build(run: &Run, order: Build) -> Result<LocalGraph, Fault> {
     let order = Arc::new(order);

@@ -73,6 +73,7 @@ pub async fn follow(node: &Arc<Context>, connection: Connection) -> Ending {
         never = send_heartbeats(node, &queue, heartbeat(node.config.failure_timeout)) => never,
         never = report_damage(node, &queue) => never,
     };
+    node.saved_loads.clear();
     if !matches!(ending, Ending::Retired) {
         warn!("lost the coordinator");
     }
@@ -148,10 +149,20 @@ impl Session {
             Order::Epoch(epoch) => self.enter_epoch(epoch),
             Order::Load(id, order) => {
                 let cell = self.graphs.entry(id).or_default().clone();
+                let saved = self.node.saved_loads.of(order.load);
                 self.start(id, |run| async move {
-                    let (graph, summary) = load::load(&run, order).await?;
+                    let (graph, summary) = load::load(&run, order, saved).await?;
                     Ok(Event::Loaded(cell.lock().insert(graph.into()).census, summary))
                 });
+            }
+            Order::ForgetLoad(load) => {
+                if let Some(saved) = self.node.saved_loads.remove(load) {
+                    saved.discard();
+                    let workers = self.node.workers.clone();
+                    self.tasks.spawn(async move {
+                        workers.clone().blocking(move || workers.release_memory()).await
+                    });
+                }
             }
             Order::Build(id, order) => {
                 let cell = self.graphs.entry(id).or_default().clone();

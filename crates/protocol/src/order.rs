@@ -27,6 +27,8 @@ pub enum Order {
     Epoch(Epoch),
     /// Load a snapshot, then build its layout under the same run.
     Load(RunId, Load),
+    /// A [load](Load::load) has ended, so what its attempts have saved can go.
+    ForgetLoad(RunId),
     /// Build a layout.
     Build(RunId, Build),
     /// Run a pass.
@@ -77,8 +79,12 @@ pub struct RouteVersion(pub u32);
 /// One node's part in a load.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Load {
+    /// Names the load in all its attempts. A node saves its work under this number, for the next attempt.
+    pub load: RunId,
     /// What to read.
     pub source: Arc<Source>,
+    /// Which of its splits this node reads, ascending.
+    pub splits: Vec<usize>,
     /// Which remote copies the layout keeps.
     pub mirroring: Mirroring,
     /// Who takes part.

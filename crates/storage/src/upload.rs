@@ -18,8 +18,10 @@ use crate::{BlobId, Failure, Replicas};
 
 /// Small blobs travel together until they add up to this.
 const BATCH_BYTES: usize = 1 << 20;
-/// How much may be on its way at once. A larger blob travels alone.
+/// How much may be on its way at once, unless the window is widened. A larger blob travels alone.
 const WINDOW_BYTES: usize = 8 << 20;
+/// However wide the window, no more batches than this are on their way. Each takes a connection and a thread.
+const MOST_BATCHES: usize = 16;
 
 /// Blobs on their way to their holders. Nothing counts as stored until [`Upload::finish`] succeeds.
 pub struct Upload {
@@ -27,6 +29,7 @@ pub struct Upload {
     epoch: u64,
     /// One permit for each byte that may be in flight.
     window: Arc<Semaphore>,
+    window_bytes: usize,
     state: Mutex<State>,
 }
 
@@ -54,7 +57,16 @@ struct Batch {
 
 impl Upload {
     pub(crate) fn new(replicas: Replicas, epoch: u64) -> Self {
-        Self { replicas, epoch, window: Arc::new(Semaphore::new(WINDOW_BYTES)), state: Mutex::default() }
+        let window = Arc::new(Semaphore::new(WINDOW_BYTES));
+        Self { replicas, epoch, window, window_bytes: WINDOW_BYTES, state: Mutex::default() }
+    }
+
+    /// Lets up to `bytes` be on their way at once. One connection does not fill a link, so large blobs must overlap.
+    pub fn widened_to(mut self, bytes: u32) -> Self {
+        let more = (bytes as usize).saturating_sub(self.window_bytes);
+        self.window.add_permits(more);
+        self.window_bytes += more;
+        self
     }
 
     /// Sends a blob to each of `holders`, waiting only while too much is on its way. Fails once any
@@ -62,7 +74,8 @@ impl Upload {
     pub async fn add(&self, id: BlobId, blob: Bytes, holders: &[Address]) -> Result<(), Failure> {
         for node in holders {
             let Some(batch) = self.state.lock().queue(node, id, blob.clone())? else { continue };
-            let permits = self.window.clone().acquire_many_owned(batch.bytes.min(WINDOW_BYTES) as u32).await;
+            let charged = batch.bytes.clamp(self.window_bytes / MOST_BATCHES, self.window_bytes);
+            let permits = self.window.clone().acquire_many_owned(charged as u32).await;
             let put = self.put(node.clone(), batch, Vec::new());
             self.state.lock().in_flight.spawn(async move {
                 let _permits = permits;

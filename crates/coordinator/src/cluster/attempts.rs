@@ -60,13 +60,16 @@ impl Cluster {
     }
 
     fn start_load(&mut self, key: LoadKey, replicas: ByShard, memory: Option<u64>) {
-        let load = &self.loads[&key];
         let assignment: Vec<_> = replicas.iter().map(|replicas| replicas[0]).collect();
         let group = Arc::new(Group::new(&assignment, &self.members));
         let nodes = group.nodes().len();
+        let (id, splits) = self.loads.divide(&key, replicas.len(), group.nodes(), &mut self.cx);
+        let load = &self.loads[&key];
         let order = |run, peers: protocol::Peers, routes| {
-            let source = load.source.share(peers.rank, nodes);
-            Order::Load(run, protocol::Load { source, mirroring: load.mirroring, peers, routes, memory })
+            let splits = splits[peers.rank].clone();
+            let source = load.source.share(&splits);
+            let mirroring = load.mirroring;
+            Order::Load(run, protocol::Load { load: id, source, splits, mirroring, peers, routes, memory })
         };
         let launch = Launch {
             work: Work::Load(key),

@@ -68,6 +68,7 @@ impl Cluster {
         let Progress::Load(LoadProgress { summary: Some(summary), .. }) = &attempt.progress else {
             unreachable!("rank 0 has reported the summary");
         };
+        self.forget_saved_work(key);
         let record = self.loads.remove(key).into_snapshot(run, summary, self.cx.now());
         info!(%run, snapshot = record.graph.name, seconds = record.graph.load_seconds, "a load has ended");
         self.replication.add_snapshot(&record, &attempt.replicas);

@@ -1,7 +1,7 @@
 //! What follows when an attempt meets a fault: it is tried again, rerouted or narrowed, or its work is failed.
 
 use phantom_api::{Error, ErrorKind};
-use phantom_protocol::{Fault, RunId};
+use phantom_protocol::{Fault, Order, RunId};
 use tracing::warn;
 
 use super::{Cluster, SETTLING};
@@ -111,8 +111,17 @@ impl Cluster {
     pub(super) fn fail_load(&mut self, key: &LoadKey, error: Error) {
         self.runs.abandon(&Work::Load(key.clone()), self.members.roster(), &mut self.cx);
         self.members.crashes_mut().clear(&Suspect::Load(key.clone()));
+        self.forget_saved_work(key);
         self.loads.fail(key, error, self.cx.now());
         self.cx.announce_end();
+    }
+
+    /// Tells every node that a load has ended. Any of them may have been in one of its attempts.
+    pub(super) fn forget_saved_work(&mut self, key: &LoadKey) {
+        let Some(division) = &self.loads[key].division else { return };
+        for session in self.members.roster().sessions() {
+            self.cx.send(session, Order::ForgetLoad(division.id));
+        }
     }
 
     /// Gives up laying out a snapshot, for the jobs that wait for it now.

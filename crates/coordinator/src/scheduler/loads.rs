@@ -42,7 +42,11 @@ pub fn start(view: View, load: &Load) -> Result<Decision, Verdict> {
         let need = Need { nodes: nodes.to_vec(), bytes: Some(least), layout: None };
         return Err(Obstacle::Own(Wait { reason, need: Some(need) }).into());
     }
-    let unplaced = vec![Vec::new(); placement::shard_count(members.ring())];
+    // What the nodes have saved fits only the last attempt's shards. They are kept unless the ring has outgrown them.
+    let fitting = placement::shard_count(members.ring());
+    let earlier =
+        load.division.as_ref().map(|division| division.shards).filter(|&shards| 2 * shards > fitting);
+    let unplaced = vec![Vec::new(); earlier.unwrap_or(fitting)];
     Ok(Decision::StartLoad {
         load: load.key.clone(),
         replicas: placement::replicas(&unplaced, members.ring(), members.copies()),

@@ -1,7 +1,7 @@
 //! Loads that are under way, or have just failed.
 //!
-//! Nothing of a load is in the catalogue until all of it is on disk. An interrupted load starts again, and one
-//! whose leader died is started again by its client's next request.
+//! Nothing of a load is in the catalogue until all of it is on disk. An interrupted load goes on from what its
+//! nodes have saved, and one whose leader died is started again by its client's next request.
 
 use std::collections::BTreeMap;
 use std::ops::Index;
@@ -14,8 +14,9 @@ use phantom_ingest::{Source, Summary};
 use phantom_layout::Mirroring;
 use phantom_protocol::{RunId, Snapshot};
 
+use crate::context::Context;
 use crate::fingerprint::Fingerprint;
-use crate::ids::LoadKey;
+use crate::ids::{LoadKey, NodeId};
 use crate::source::{Planned, Request};
 use crate::tables::records::SnapshotRecord;
 
@@ -33,6 +34,33 @@ pub struct Load {
     pub mirroring: Mirroring,
     pub asked_at: Duration,
     input: Fingerprint,
+    /// Known from its first attempt on.
+    pub division: Option<Division>,
+}
+
+/// How a load's work is divided. Each attempt keeps what it can of the last one's, so that the nodes' saved work fits.
+pub struct Division {
+    /// The number that the nodes save their work under.
+    pub id: RunId,
+    pub shards: usize,
+    /// By split.
+    readers: Vec<Option<NodeId>>,
+}
+
+impl Division {
+    /// Deals the splits that none of `nodes` has to those in turn, and returns each node's.
+    fn deal(&mut self, nodes: &[NodeId]) -> Vec<Vec<usize>> {
+        let ranks: BTreeMap<_, _> = nodes.iter().copied().zip(0..).collect();
+        let mut turns = (0..nodes.len()).cycle();
+        let mut splits = vec![Vec::new(); nodes.len()];
+        for (split, reader) in self.readers.iter_mut().enumerate() {
+            let rank = reader.and_then(|node| ranks.get(&node).copied()).or_else(|| turns.next());
+            let rank = rank.expect("a load has a node");
+            *reader = Some(nodes[rank]);
+            splits[rank].push(split);
+        }
+        splits
+    }
 }
 
 /// A load that failed or was cancelled.
@@ -55,6 +83,7 @@ impl Load {
             mirroring,
             asked_at: now,
             input: planned.fingerprint,
+            division: None,
         }
     }
 
@@ -120,6 +149,21 @@ impl Loads {
 
     pub fn insert(&mut self, load: Load) {
         self.open.insert(load.key.clone(), load);
+    }
+
+    /// Divides a load for an attempt with so many `shards` on `nodes`. Returns its number, and the splits that each reads.
+    pub fn divide(
+        &mut self,
+        key: &LoadKey,
+        shards: usize,
+        nodes: &[NodeId],
+        cx: &mut Context,
+    ) -> (RunId, Vec<Vec<usize>>) {
+        let load = self.open.get_mut(key).expect("the load is open");
+        let readers = vec![None; load.source.split_count()];
+        let division = load.division.get_or_insert_with(|| Division { id: cx.fresh_run(), shards, readers });
+        division.shards = shards;
+        (division.id, division.deal(nodes))
     }
 
     pub fn remove(&mut self, key: &LoadKey) -> Load {

@@ -1,120 +1,137 @@
-//! Reads the edge table, and shuffles each edge to the hash shard of one of its ends.
+//! The edges that a node has read. They stay on that node until their ends have their final numbers.
 //!
-//! All edges between two shards form a *block*, and one of the two is the block's *holder*. The end of an edge that
-//! lies in the holder is its *near* end, and the other is its *far* end. `shuffler` carries edges to their holders,
-//! and `store` keeps them there by block.
+//! A node encodes its edges with a `dictionary` of their distinct ends, which are its *ghosts*. The ghosts' keys
+//! travel in place of the edges, and are far fewer. A *section* is as many edges as one dictionary names before it has
+//! filled its memory. Given room, a node's edges are one section.
 //!
-//! A holder replaces the near end by its ordinal at once. The far end stays a key until ghosts are registered.
+//! None of this depends on which nodes take part, so it outlasts an attempt at the load: see [`saved`](crate::saved).
 
-mod shuffler;
-mod store;
+mod dictionary;
+mod read;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
-use phantom_bsp::{FrameReader, Outbox, Result, Round};
-use phantom_io::tables::{Chunk, Ids};
+use phantom_bsp::{Error, FrameReader, Result, SpillBuffer};
 
-pub use self::shuffler::{Arrival, EdgeShuffler};
-pub use self::store::{EdgeStore, NearEnd};
+use self::dictionary::Dictionary;
+pub use self::dictionary::GhostNames;
 use crate::budget::Portion;
-use crate::loader::{Loader, Rounds};
-use crate::reader::ChunkReader;
+use crate::loader::Loader;
+use crate::reader::SplitReader;
 use crate::source::Table;
-use crate::string_ids::StringIds;
-use crate::vertices::Vertices;
 
-const PROGRESS: Range<f64> = 0.2..0.5;
+/// A batch has about this many edges for each shard, or more if there are few shards.
+const EDGES_A_SHARD: usize = 32;
+const SMALLEST_BATCH: usize = 32 << 10;
 
-/// The rows of the edge table that came to this node.
-#[derive(Clone, Copy)]
-pub struct EdgeCounts {
-    /// All of them, with repeats and self-loops.
-    pub rows: u64,
-    /// Those that were dropped as self-loops.
-    pub self_loops: u64,
+/// How many edges are worth sorting by shard at once.
+pub fn batch_size(loader: &Loader) -> usize {
+    (EDGES_A_SHARD * loader.shards.count()).max(SMALLEST_BATCH)
 }
 
-/// Returns the edges that this node's shards hold. Their near ends are added to `vertices`, and counted there.
-pub async fn read(
-    loader: &Loader,
-    rounds: &mut Rounds,
-    vertices: &Vertices<'_>,
-    string_ids: Option<&StringIds>,
-) -> Result<(EdgeStore, EdgeCounts)> {
-    let store = EdgeStore::new(loader, Portion::Edges);
-    let round = ReadEdges {
-        loader,
-        reader: ChunkReader::new(loader, Table::Edges),
-        string_ids,
-        vertices,
-        shuffler: EdgeShuffler::new(loader, store, |key| (loader.hash_shard(key), key)),
-        rows: AtomicU64::new(0),
-        self_loops: AtomicU64::new(0),
-    };
-    rounds.run(&round).await?;
-    let counts = EdgeCounts { rows: round.rows.into_inner(), self_loops: round.self_loops.into_inner() };
-    Ok((round.shuffler.finish()?, counts))
-}
-
-struct ReadEdges<'a, L> {
-    loader: &'a Loader,
-    reader: ChunkReader<'a>,
-    /// If present, the table has been read already, and this has its edges as keys.
-    string_ids: Option<&'a StringIds>,
-    vertices: &'a Vertices<'a>,
-    shuffler: EdgeShuffler<'a, L>,
+pub struct Edges {
+    /// A list for each batch of edges, and one for each section's ghosts in each hash shard.
+    lists: SpillBuffer,
+    shards: usize,
+    pub sections: Vec<Section>,
+    /// The dictionary of the section that is being read.
+    open: Option<Dictionary>,
+    batches: AtomicUsize,
+    /// The splits that `reader` has been given.
+    splits: BTreeSet<usize>,
+    reader: SplitReader,
     rows: AtomicU64,
     self_loops: AtomicU64,
+    /// How many steps have begun and not succeeded. One that failed may have lost some edges.
+    unfinished_steps: AtomicUsize,
 }
 
-impl<L> ReadEdges<'_, L> {
-    /// The keys of some edges' sources, and those of their targets.
-    fn next_chunk(&self) -> Result<Option<(Vec<i64>, Vec<i64>)>> {
-        if let Some(string_ids) = self.string_ids {
-            return string_ids.next_edges();
-        }
-        match self.reader.next()? {
-            None => Ok(None),
-            Some((_, Chunk::Edges { src: Ids::Int(sources), dst: Ids::Int(targets) })) => {
-                Ok(Some((sources, targets)))
-            }
-            Some((chunk, _)) => Err(self.loader.source.changed(chunk.split)),
-        }
-    }
+pub struct Section {
+    /// How many ghosts it has in each hash shard.
+    pub ghosts: Vec<usize>,
+    pub batches: Range<usize>,
 }
 
-impl<L: Fn(i64) -> (usize, i64) + Sync> Round for ReadEdges<'_, L> {
-    type Total = ();
-
-    fn produce(&self, outbox: &Outbox) -> Result<bool> {
-        let Some((mut sources, mut targets)) = self.next_chunk()? else { return Ok(false) };
-        while sources.len() < self.shuffler.batch_size()
-            && let Some((more_sources, more_targets)) = self.next_chunk()?
-        {
-            sources.extend(more_sources);
-            targets.extend(more_targets);
+impl Edges {
+    pub fn new(loader: &Loader) -> Self {
+        Self {
+            lists: loader.budget.spill_buffer(Portion::Input),
+            shards: loader.shards.count(),
+            sections: Vec::new(),
+            open: None,
+            batches: AtomicUsize::new(0),
+            splits: BTreeSet::new(),
+            reader: SplitReader::new([]),
+            rows: AtomicU64::new(0),
+            self_loops: AtomicU64::new(0),
+            unfinished_steps: AtomicUsize::new(0),
         }
-        self.shuffler.send(&sources, &targets, outbox)?;
-        let done = self.string_ids.map_or_else(|| self.reader.progress(), StringIds::edge_progress);
-        self.loader.output.report_progress(PROGRESS, done);
-        Ok(true)
     }
 
-    fn consume(&self, _: usize, message: &mut FrameReader) -> Result<()> {
-        self.shuffler.receive(message, |Arrival { local, is_target, near, far }, kept| {
-            let kept_before = kept.len();
-            // A self-loop is dropped, but its vertex exists all the same.
-            self.vertices.add(local, near, |edge, vertex| {
-                if vertex.key != far[edge] {
-                    vertex.add(1);
-                    kept.push((NearEnd::new(vertex.ordinal(), is_target), far[edge]));
-                }
-            })?;
-            let self_loops = near.len() - (kept.len() - kept_before);
-            self.rows.fetch_add(near.len() as u64, Relaxed);
-            self.self_loops.fetch_add(self_loops as u64, Relaxed);
-            Ok(())
-        })
+    /// Whether they were read for as many shards as `loader` has.
+    pub fn has_shards_of(&self, loader: &Loader) -> bool {
+        self.shards == loader.shards.count()
+    }
+
+    /// Whether a later attempt can go on from these edges. With string ids it cannot, because it gives the ids their
+    /// keys afresh.
+    pub fn can_be_resumed_by(&self, loader: &Loader) -> bool {
+        self.unfinished_steps.load(Relaxed) == 0
+            && self.has_shards_of(loader)
+            && !loader.source.has_text_ids()
+            && self.splits.is_subset(&loader.splits(Table::Edges).collect())
+    }
+
+    /// How many rows have been read, with repeats and self-loops.
+    pub fn rows(&self) -> u64 {
+        self.rows.load(Relaxed)
+    }
+
+    /// How many of those were dropped as self-loops.
+    pub fn self_loops(&self) -> u64 {
+        self.self_loops.load(Relaxed)
+    }
+
+    /// The ends of one batch of edges as ghosts: all the sources, and then all the targets.
+    pub fn ends(&self, batch: usize) -> Result<Vec<i64>> {
+        let mut ends = Vec::new();
+        self.step(|| {
+            self.lists.read(Self::batch_list(batch), |frame| frame.numbers_in(&mut ends).map(drop))
+        })?;
+        if ends.is_empty() { Err(Error::malformed()) } else { Ok(ends) }
+    }
+
+    /// Visits a section's ghosts in one hash shard, some at a time. `visit` gets the number of the first, and then
+    /// two lists of numbers as a frame: their keys, and how many edges each has here.
+    pub fn for_ghosts(
+        &self,
+        section: usize,
+        shard: usize,
+        mut visit: impl FnMut(usize, &[u8]) -> Result<()>,
+    ) -> Result<()> {
+        let visit = |frame: &mut FrameReader| visit(frame.value()?, frame.bytes()?);
+        self.step(|| self.lists.read(self.ghost_list(section, shard), visit))
+    }
+
+    /// Moves everything to disk.
+    pub fn spill(&self) -> Result<()> {
+        self.step(|| self.lists.spill())
+    }
+
+    fn step<T>(&self, step: impl FnOnce() -> Result<T>) -> Result<T> {
+        self.unfinished_steps.fetch_add(1, Relaxed);
+        let outcome = step()?;
+        self.unfinished_steps.fetch_sub(1, Relaxed);
+        Ok(outcome)
+    }
+
+    fn batch_list(batch: usize) -> u64 {
+        2 * batch as u64
+    }
+
+    fn ghost_list(&self, section: usize, shard: usize) -> u64 {
+        2 * (section * self.shards + shard) as u64 + 1
     }
 }

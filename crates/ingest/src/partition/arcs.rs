@@ -5,7 +5,7 @@
 
 use std::cmp::Reverse;
 
-use phantom_bsp::{Error, Frame, FrameReader, Outbox, Result, SpillBuffer};
+use phantom_bsp::{Buckets, Error, Frame, FrameReader, Outbox, Result, SpillBuffer};
 use phantom_runtime::{Pages, prefetch};
 
 use super::votes::{ArcWeight, scramble};
@@ -58,59 +58,49 @@ impl Adjacency {
     }
 }
 
-/// Arcs on their way to the shard of their tails.
-#[derive(Default)]
-pub struct ArcBatch {
-    /// Ranks.
-    tails: Vec<u32>,
-    /// Ids.
-    heads: Vec<u32>,
-    weights: Vec<u8>,
+/// An arc on its way to the shard of its tail.
+#[derive(Clone, Copy, Default)]
+pub struct Arc {
+    /// A rank.
+    pub tail: u32,
+    /// An id.
+    pub head: u32,
+    pub weight: ArcWeight,
 }
+
+/// Sends each of `arcs` to the same element of `shards`.
+pub fn scatter(loader: &Loader, outbox: &Outbox, shards: &[u32], arcs: Vec<Arc>) -> Result<()> {
+    loader.shards.scatter(outbox, &Buckets::new(loader.shards.count(), shards, arcs.into_iter()), write_arcs)
+}
+
+fn write_arcs(frame: Frame, arcs: &[Arc]) -> Frame {
+    frame
+        .numbers(arcs.iter().map(|arc| arc.tail))
+        .numbers(arcs.iter().map(|arc| arc.head))
+        .numbers(arcs.iter().map(|arc| arc.weight.0))
+}
+
+/// Arcs that are gathered for one shard.
+#[derive(Default)]
+pub struct ArcBatch(Vec<Arc>);
 
 impl ArcBatch {
     #[inline]
     pub fn push(&mut self, tail: u32, head: u32, weight: ArcWeight) {
-        self.tails.push(tail);
-        self.heads.push(head);
-        self.weights.push(weight.0);
-    }
-
-    /// Pushes those of some arcs that come with `true`. It has no branch, for arcs that are chosen by chance.
-    #[inline]
-    pub fn extend_where(&mut self, arcs: impl ExactSizeIterator<Item = (bool, u32, u32, ArcWeight)>) {
-        let mut length = self.tails.len();
-        self.resize(length + arcs.len());
-        for (is_kept, tail, head, weight) in arcs {
-            self.tails[length] = tail;
-            self.heads[length] = head;
-            self.weights[length] = weight.0;
-            length += usize::from(is_kept);
-        }
-        self.resize(length);
-    }
-
-    fn resize(&mut self, length: usize) {
-        self.tails.resize(length, 0);
-        self.heads.resize(length, 0);
-        self.weights.resize(length, 0);
+        self.0.push(Arc { tail, head, weight });
     }
 
     /// Whether it should be sent before it grows further.
     pub fn is_full(&self) -> bool {
-        self.tails.len() >= 8 << 10
+        self.0.len() >= 2 << 10
     }
 
     /// Sends the arcs, if there are any, and leaves the batch empty.
     pub fn send(&mut self, loader: &Loader, outbox: &Outbox, shard: usize) -> Result<()> {
-        if self.tails.is_empty() {
-            return Ok(());
+        if !self.0.is_empty() {
+            loader.shards.send(outbox, shard, |frame| write_arcs(frame, &self.0))?;
+            self.0.clear();
         }
-        let write = |frame: Frame| {
-            frame.numbers(self.tails.iter().copied()).numbers(self.heads.iter().copied()).bytes(&self.weights)
-        };
-        loader.shards.send(outbox, shard, write)?;
-        self.resize(0);
         Ok(())
     }
 }
@@ -137,7 +127,7 @@ impl ArcInbox {
                 *counts.get_mut(tail as usize).ok_or_else(Error::malformed)? += 1;
             }
             batch.skip_numbers()?;
-            batch.bytes().map(drop)
+            batch.skip_numbers().map(drop)
         })?;
         // Each count becomes the end of its row, which filling the row backwards then moves to its start.
         let mut end = 0;
@@ -148,6 +138,7 @@ impl ArcInbox {
 
         let mut arcs = Pages::zeroed(end);
         let mut heads = Vec::new();
+        let mut weights = Vec::new();
         let mut places = Vec::new();
         self.0.take(local as u64, |batch| {
             // The places are found first, so that the cache misses on them can be started early.
@@ -158,10 +149,10 @@ impl ArcInbox {
                 cursors[tail as usize]
             }));
             let arcs = &mut arcs[..];
-            let arriving = batch.numbers_in(&mut heads)?.iter().zip(batch.bytes()?);
+            let arriving = batch.numbers_in(&mut heads)?.iter().zip(batch.numbers_in(&mut weights)?);
             for (i, (&place, (&head, &weight))) in places.iter().zip(arriving).enumerate() {
                 prefetch(arcs, places.get(i + LOOKAHEAD).copied().unwrap_or(place));
-                arcs[place] = Unpruned::pack(head as u32, weight);
+                arcs[place] = Unpruned::pack(head as u32, weight as u8);
             }
             Ok(())
         })?;

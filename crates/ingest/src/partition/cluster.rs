@@ -10,6 +10,7 @@ use phantom_bsp::{Gathered, Result, Sums};
 
 use super::level::Level;
 use super::votes::{ArcWeight, Draw, Standing, Tally, ballots, chance, scramble};
+use crate::ghosts::UNCHANGED;
 use crate::loader::{Loader, Rounds};
 
 /// The name of a cluster.
@@ -29,6 +30,8 @@ const SETTLED: f64 = 0.15;
 const WAITING: f32 = 0.3;
 
 const WITNESSES_A_FULL_CLUSTER: u64 = 8;
+
+const IDS_A_TASK: usize = 1 << 16;
 
 /// How far a graph is coarsened.
 #[derive(Clone, Copy)]
@@ -91,19 +94,33 @@ struct Requests {
 pub async fn label(
     loader: &Loader,
     rounds: &mut Rounds,
-    level: &Level,
+    level: &mut Level,
     limits: Limits,
     depth: usize,
 ) -> Result<Vec<Vec<Label>>> {
     let witnesses = draw_witnesses(loader, level, limits, depth);
-    let mut labels = level.map_ids(loader, first_label);
-    let mut fetched = level.halo.blank();
+    let label_bits = u32::BITS - level.space.first(loader.shards.count()).leading_zeros();
+    let mut labels = level.map_ids(loader, |id| first_label(id, label_bits));
+    // Any node can work out a vertex's first label. After that, only the labels that change are sent.
+    let mut fetched = level.halo.ghosts.blank(loader);
+    let ids = std::mem::take(&mut level.halo.ids);
+    loader.workers.map(fetched.chunks_mut(IDS_A_TASK).zip(ids.chunks(IDS_A_TASK)), |(labels, ids)| {
+        labels.iter_mut().zip(ids).for_each(|(label, &id)| *label = first_label(id, label_bits));
+    });
+    drop(ids);
+    let level = &*level;
+    let mut changes: Option<Vec<Vec<Label>>> = None;
     let mut last_round = if depth == 0 { FINEST_ROUNDS } else { COARSER_ROUNDS } - 1;
     let mut enclosed_before = 0;
     for number in 0.. {
         let witnessed = witnesses.iter().map(|witness| (labels[witness.local][witness.rank], witness.weight));
-        let held =
-            level.halo.fetch(loader, rounds, &labels, &mut fetched, Gathered(witnessed.collect())).await?;
+        let witnessed = Gathered(witnessed.collect());
+        let held = match changes.take() {
+            None => rounds.reduce(witnessed).await?,
+            Some(changes) => {
+                level.halo.ghosts.fetch_changes(loader, rounds, &changes, &mut fetched, witnessed).await?
+            }
+        };
         let round = Round {
             loader,
             level,
@@ -123,9 +140,11 @@ pub async fn label(
         let (asking, Sums(enclosed)) = rounds.reduce((Gathered(witnessed.collect()), enclosed)).await?;
         let asking = Weights::new(asking);
         let shards = labels.iter_mut().zip(requests).enumerate();
-        loader
-            .workers
-            .map(shards, |(local, (labels, requests))| round.admit(local, labels, &requests, &asking));
+        changes = Some(
+            loader
+                .workers
+                .map(shards, |(local, (labels, requests))| round.admit(local, labels, requests, &asking)),
+        );
 
         if round.is_last {
             break;
@@ -139,10 +158,13 @@ pub async fn label(
     Ok(labels)
 }
 
-/// No two ids have the same first label, since each step can be undone.
-fn first_label(id: u32) -> Label {
-    let mixed = (id ^ id >> 16).wrapping_mul(0x9e37_79b9);
-    (mixed ^ mixed >> 15).wrapping_mul(0x85eb_ca6b).rotate_left(16)
+/// No two ids of so many `bits` have the same first label, since each step can be undone. A label has no more bits than
+/// an id, because labels are most of what the search sends.
+#[inline]
+fn first_label(id: u32, bits: u32) -> Label {
+    let mask = u32::MAX >> (u32::BITS - bits);
+    let fold = |value: u32| value ^ value >> bits.div_ceil(2);
+    fold(fold(fold(id).wrapping_mul(0x9e37_79b9) & mask).wrapping_mul(0x85eb_ca6b) & mask)
 }
 
 /// A heavy vertex is always a witness. A light one stands for more than its weight, and is drawn that much less often.
@@ -214,10 +236,13 @@ impl Round<'_> {
 
     /// Strays that a cluster turns away form clusters among themselves (two-hop clustering: LaSalle and others, 2015).
     /// Without that, a level with large stars or many small components would not shrink.
-    fn admit(&self, local: usize, labels: &mut [Label], requests: &Requests, asking: &Weights) {
+    ///
+    /// Returns the labels that have changed.
+    fn admit(&self, local: usize, labels: &mut [Label], requests: Requests, asking: &Weights) -> Vec<Label> {
         let ids = self.level.first_id(self.loader, local)..;
+        let mut changes = requests.labels;
         for (rank, (id, label)) in ids.zip(labels).enumerate() {
-            let wanted = requests.labels[rank];
+            let wanted = std::mem::replace(&mut changes[rank], UNCHANGED);
             if wanted == *label {
                 continue;
             }
@@ -226,10 +251,13 @@ impl Round<'_> {
             let draw = chance(id, Draw::Joins.seed(self.depth, self.number));
             if wanted != NO_CLUSTER && draw * (asking as f32) < room as f32 {
                 *label = wanted;
+                changes[rank] = wanted;
             } else if requests.is_stray[rank] {
+                // This is the last round, so no neighbour will hear of it.
                 let overflows = (2 * asking).div_ceil(self.limits.cluster_weight).max(1) as u32;
                 *label = scramble(wanted, scramble(id, Draw::Overflows.seed(self.depth, 0)) % overflows);
             }
         }
+        changes
     }
 }

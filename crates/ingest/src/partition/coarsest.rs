@@ -1,18 +1,17 @@
-//! Gathers the coarsest level on one node, and puts its vertices in order by recursive bisection.
+//! Puts the vertices of the coarsest level, which is on one node, in order by recursive bisection.
 //!
 //! The first cuts separate the parts. Cutting goes on within each part, so that a shard, or any run of shards, is
 //! compact too. Each two halves are turned so that the one with more weight to what lies before them comes first.
 
 use std::ops::Range;
 
-use parking_lot::Mutex;
-use phantom_bsp::{Error, Frame, FrameReader, Outbox, Result};
+use phantom_bsp::{Error, Result};
 use phantom_runtime::Workers;
 
 use super::bisection::{Balance, SmallGraph, bisect};
 use super::level::Level;
 use super::line::Line;
-use crate::loader::{Loader, Rounds};
+use crate::loader::Loader;
 
 /// A cut between parts is the best of this many attempts.
 const ATTEMPTS: u32 = 4;
@@ -21,59 +20,20 @@ const ATTEMPTS: u32 = 4;
 const SLACK_BETWEEN_PARTS: f64 = 0.004;
 const SLACK_WITHIN_A_PART: f64 = 0.05;
 
-/// A vertex as it is sent: its id, its weight, and the head's id and the weight of each of its arcs.
+/// A vertex: its id, its weight, and the head's id and the weight of each of its arcs.
 type Row = (u32, u32, Vec<(u32, u64)>);
 
-/// Returns a position for each vertex, by local shard and rank.
-pub async fn arrange(
-    loader: &Loader,
-    rounds: &mut Rounds,
-    level: &Level,
-    line: &Line,
-) -> Result<Vec<Vec<u32>>> {
-    let rows = gather(loader, rounds, level).await?;
-    let mut positions = Vec::new();
-    if loader.rank == 0 {
-        positions = order(&loader.workers, &undirected(&rows)?, line);
-    }
-
-    let placed = Vec::from_iter(rows.iter().map(|row| level.space.locate(row.0).0).zip(positions));
-    let send = |_, outbox: &Outbox| {
-        placed.chunk_by(|a, b| a.0 == b.0).try_for_each(|same| {
-            loader.shards.send(outbox, same[0].0, |frame| frame.numbers(same.iter().map(|&(_, at)| at)))
-        })
-    };
-    let positions = Vec::from_iter(level.weights.iter().map(|weights| Mutex::new(vec![0; weights.len()])));
-    let receive = |_, message: &mut FrameReader| {
-        let local = loader.shards.recipient(message)?;
-        message.numbers_into(&mut positions[local].lock())
-    };
-    rounds.exchange(1, (), send, receive).await?;
-    Ok(positions.into_iter().map(Mutex::into_inner).collect())
-}
-
-/// Returns every vertex in order of id on rank 0, and none elsewhere.
-async fn gather(loader: &Loader, rounds: &mut Rounds, level: &Level) -> Result<Vec<Row>> {
-    let ids = level.map_ids(loader, |id| id);
-    let mut fetched = level.halo.blank();
-    level.halo.fetch(loader, rounds, &ids, &mut fetched, ()).await?;
-    let send = |local: usize, outbox: &Outbox| {
-        let mut rows: Vec<Row> = Vec::new();
-        level.arcs[local].for_each_row(&fetched, |rank, heads, weights| {
+/// Returns a position for each vertex, by shard and rank. `loader` has all the shards.
+pub fn arrange(loader: &Loader, level: &Level, line: &Line) -> Result<Vec<Vec<u32>>> {
+    let mut rows: Vec<Row> = Vec::new();
+    for (shard, adjacency) in level.arcs.iter().enumerate() {
+        adjacency.for_each_row(&level.halo.ids, |rank, heads, weights| {
             let arcs = heads.iter().zip(weights).map(|(&head, weight)| (head, weight.value()));
-            rows.push((ids[local][rank], level.weights[local][rank], arcs.collect()));
+            rows.push((level.space.first(shard) + rank as u32, level.weights[shard][rank], arcs.collect()));
         });
-        outbox.send(0, &Frame::new(rows))
-    };
-    let rows = Mutex::new(Vec::new());
-    let receive = |_, message: &mut FrameReader| {
-        rows.lock().extend(message.value::<Vec<Row>>()?);
-        Ok(())
-    };
-    rounds.exchange(loader.local_shards(), (), send, receive).await?;
-    let mut rows = rows.into_inner();
-    rows.sort_unstable_by_key(|row| row.0);
-    Ok(rows)
+    }
+    let mut positions = order(&loader.workers, &undirected(&rows)?, line).into_iter();
+    Ok(level.weights.iter().map(|weights| positions.by_ref().take(weights.len()).collect()).collect())
 }
 
 /// The graph in which an edge weighs as much as its two arcs. A vertex's number is its place in `rows`.

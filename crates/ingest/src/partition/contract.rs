@@ -4,7 +4,7 @@
 //! and hears in reply the cluster's id and how much of the cluster's weight lies in lesser shards.
 
 use parking_lot::Mutex;
-use phantom_bsp::{Buckets, Error, Frame, FrameReader, Outbox, Result};
+use phantom_bsp::{Buckets, Error, Frame, FrameReader, Greatest, Outbox, Result};
 
 use super::arcs::{ArcBatch, ArcInbox, Repeats};
 use super::cluster::Label;
@@ -12,6 +12,7 @@ use super::halo::{Halo, IdSpace};
 use super::level::Level;
 use super::line::Line;
 use super::votes::ArcWeight;
+use crate::ghosts::Ghosts;
 use crate::loader::{Loader, Rounds};
 
 /// How many arcs a vertex of a coarser level keeps.
@@ -23,8 +24,8 @@ const MANY_ARCS: usize = 8;
 
 /// What is needed to go back from a coarser level to a finer one. Its lists are by the finer level's local shard and rank.
 pub struct Contraction {
-    halo: Halo,
-    /// Each vertex's cluster, as a place in `halo`.
+    clusters: Ghosts,
+    /// Each vertex's cluster, as a place among `clusters`.
     parents: Vec<Vec<u32>>,
     /// How far along the line each vertex lies from the start of its cluster.
     offsets: Vec<Vec<u32>>,
@@ -74,9 +75,9 @@ pub async fn contract(
         labels
     });
     // Clusters can be spread over the shards less evenly than their members, but only if those are few.
-    let space = IdSpace::agree(loader, rounds, coarse_labels.iter().map(Vec::len))
-        .await?
-        .ok_or_else(Error::malformed)?;
+    let largest = coarse_labels.iter().map(|labels| labels.len() as u64).max().unwrap_or(0);
+    let Greatest(largest) = rounds.reduce(Greatest(largest)).await?;
+    let space = IdSpace::new(loader.shards.count(), largest as usize).ok_or_else(Error::malformed)?;
 
     let weights: Vec<Mutex<Vec<u32>>> = loader.for_each_local();
     let reply = |local: usize, outbox: &Outbox| {
@@ -118,9 +119,9 @@ pub async fn contract(
     let inbox = send_arcs(loader, rounds, finer, &parents, space, depth).await?;
     let weights = weights.into_iter().map(Mutex::into_inner).collect();
     let coarser = Level::build(loader, rounds, space, weights, inbox, Repeats::AddUp, MOST_ARCS).await?;
-    let halo =
-        Halo::register(loader, rounds, space, parents.iter_mut().map(|ids| &mut ids[..]).collect()).await?;
-    Ok((Contraction { halo, parents, offsets }, coarser))
+    let references = parents.iter_mut().map(|ids| &mut ids[..]).collect();
+    let (halo, ()) = Halo::register(loader, rounds, space, references, ()).await?;
+    Ok((Contraction { clusters: halo.ghosts, parents, offsets }, coarser))
 }
 
 /// One shard's vertices by their cluster's shard, and there by label.
@@ -187,8 +188,8 @@ async fn send_arcs(
     space: IdSpace,
     depth: usize,
 ) -> Result<ArcInbox> {
-    let mut fetched = finer.halo.blank();
-    finer.halo.fetch(loader, rounds, parents, &mut fetched, ()).await?;
+    let mut fetched = finer.halo.ghosts.blank(loader);
+    finer.halo.ghosts.fetch(loader, rounds, parents, &mut fetched).await?;
     let send = |local: usize, outbox: &Outbox| {
         let mut batches = Vec::from_iter((0..loader.shards.count()).map(|_| ArcBatch::default()));
         let mut leaving = Vec::new();
@@ -238,8 +239,8 @@ impl Contraction {
         coarser: &[Vec<u32>],
         line: &Line,
     ) -> Result<Vec<Vec<u32>>> {
-        let mut fetched = self.halo.blank();
-        self.halo.fetch(loader, rounds, coarser, &mut fetched, ()).await?;
+        let mut fetched = self.clusters.blank(loader);
+        self.clusters.fetch(loader, rounds, coarser, &mut fetched).await?;
         loader.workers.map(self.offsets.iter_mut().zip(&self.parents), |(offsets, parents)| {
             for (offset, &parent) in offsets.iter_mut().zip(parents) {
                 *offset = line.advance(fetched[parent as usize], *offset);

@@ -1,10 +1,9 @@
-//! How the vertices of one level are named, and how a node reads values of those that it refers to.
+//! How the vertices of one level are named, and how a node registers those that it refers to as ghosts.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use parking_lot::Mutex;
-use phantom_bsp::{Error, FrameReader, Greatest, Reduce, Result};
-use phantom_runtime::{Pages, Workers};
+use phantom_bsp::{Reduce, Result};
+use phantom_runtime::Workers;
 
 use crate::ghosts::Ghosts;
 use crate::loader::{Loader, Rounds};
@@ -21,16 +20,10 @@ pub struct IdSpace {
 }
 
 impl IdSpace {
-    /// Room for the vertices of every node's shards, of which this node's have `sizes`. Returns nothing if they do
-    /// not fit in 32 bits.
-    pub async fn agree(
-        loader: &Loader,
-        rounds: &mut Rounds,
-        sizes: impl Iterator<Item = usize>,
-    ) -> Result<Option<Self>> {
-        let Greatest(stride) = rounds.reduce(Greatest(sizes.max().unwrap_or(0).max(1) as u64)).await?;
-        let fits = stride * loader.shards.count() as u64 <= u64::from(u32::MAX);
-        Ok(fits.then_some(Self { stride: stride as u32 }))
+    /// Room for so many `shards` of up to `largest` vertices each, if that fits in 32 bits.
+    pub fn new(shards: usize, largest: usize) -> Option<Self> {
+        let stride = largest.max(1);
+        (stride * shards <= u32::MAX as usize).then_some(Self { stride: stride as u32 })
     }
 
     /// The id of a shard's first vertex.
@@ -46,44 +39,29 @@ impl IdSpace {
     }
 }
 
-/// The vertices of a level that this node refers to, on any node, in order of id.
-pub struct Halo(Ghosts);
+/// The vertices of a level that this node refers to, on any node.
+pub struct Halo {
+    pub ghosts: Ghosts,
+    /// Their ids, ascending.
+    pub ids: Vec<u32>,
+}
 
 impl Halo {
-    /// Takes lists of ids, and replaces each id with its vertex's place in the halo.
-    pub async fn register(
+    /// Takes lists of ids, and replaces each id with its vertex's place in the halo. The round's barrier reduces
+    /// `contribution`.
+    pub async fn register<T: Reduce>(
         loader: &Loader,
         rounds: &mut Rounds,
         space: IdSpace,
         mut references: Vec<&mut [u32]>,
-    ) -> Result<Self> {
+        contribution: T,
+    ) -> Result<(Self, T)> {
         let ids =
             number_distinct(&loader.workers, space.first(loader.shards.count()) as usize, &mut references);
         let start = |shard| ids.partition_point(|&id| id < space.first(shard));
-        let ranks = |shard| ids[start(shard)..start(shard + 1)].iter().map(move |id| id - space.first(shard));
-        Ok(Self(Ghosts::of_ordinals(loader, rounds, ranks).await?))
-    }
-
-    /// Room for one value for each vertex of the halo.
-    pub fn blank(&self) -> Pages<u32> {
-        Pages::zeroed(self.0.counts.iter().sum())
-    }
-
-    /// Fills `fetched`, in one round whose barrier reduces `contribution`. `values` is by local shard and rank.
-    pub async fn fetch<T: Reduce>(
-        &self,
-        loader: &Loader,
-        rounds: &mut Rounds,
-        values: &[Vec<u32>],
-        mut fetched: &mut [u32],
-        contribution: T,
-    ) -> Result<T> {
-        let by_shard =
-            Vec::from_iter(self.0.counts.iter().map(|&count| fetched.split_off_mut(..count).map(Mutex::new)));
-        let receive = |shard: usize, message: &mut FrameReader| {
-            message.numbers_into(&mut by_shard[shard].as_ref().ok_or_else(Error::malformed)?.lock())
-        };
-        self.0.update(loader, rounds, values, contribution, receive).await
+        let of_shard = |shard| (&ids[start(shard)..start(shard + 1)], space.first(shard));
+        let (ghosts, total) = Ghosts::register_sorted(loader, rounds, of_shard, contribution).await?;
+        Ok((Self { ghosts, ids }, total))
     }
 }
 

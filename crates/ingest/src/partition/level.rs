@@ -1,6 +1,6 @@
 //! One level of the hierarchy: a node's vertices, their weights, and a few weighted arcs from each.
 
-use phantom_bsp::Result;
+use phantom_bsp::{Result, Sums};
 
 use super::arcs::{Adjacency, ArcInbox, Repeats};
 use super::halo::{Halo, IdSpace};
@@ -13,7 +13,7 @@ pub struct Level {
     pub vertices: u64,
     pub weights: Vec<Vec<u32>>,
     pub arcs: Vec<Adjacency>,
-    /// The heads of this node's arcs.
+    /// The heads of this node's arcs. Clustering uses up its ids.
     pub halo: Halo,
 }
 
@@ -34,9 +34,9 @@ impl Level {
         drop(inbox);
         loader.workers.release_memory();
         let heads = arcs.iter_mut().map(|adjacency| &mut adjacency.heads[..]).collect();
-        let halo = Halo::register(loader, rounds, space, heads).await?;
-        let [vertices] = rounds.sum([weights.iter().map(|shard| shard.len() as u64).sum()]).await?;
-        Ok(Self { space, vertices, weights, arcs, halo })
+        let vertices = Sums(vec![weights.iter().map(|shard| shard.len() as u64).sum()]);
+        let (halo, Sums(vertices)) = Halo::register(loader, rounds, space, heads, vertices).await?;
+        Ok(Self { space, vertices: vertices.iter().sum(), weights, arcs, halo })
     }
 
     /// The id of the first vertex of a local shard.

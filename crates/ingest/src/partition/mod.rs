@@ -7,14 +7,14 @@
 //!
 //! 1. `probe` tests, for a small part of the cost of going on, whether the graph has any locality.
 //! 2. `sample` keeps a few edges of each vertex, as the `arcs` of the finest `level`.
-//! 3. `cluster` and `contract` make ever coarser levels, until one is small.
-//! 4. `coarsest` puts that level in order on one node, by recursive `bisection`.
+//! 3. `cluster` and `contract` make ever coarser levels, until one is small. `gather` hands the last few to one node.
+//! 4. `coarsest` puts that level in order, by recursive `bisection`.
 //! 5. Going back down, each vertex takes its place within its cluster, and `refine` moves it towards its neighbours.
 //!
 //! What comes out is a position on a `line` for each vertex, and shards are stretches of that line. So any run of
 //! shards is a good part, and neighbours also lie near each other in memory.
 //!
-//! Only the coarsest level is ever whole on one node, and its size does not depend on the graph's. Every choice
+//! What is whole on one node has a bounded size, whatever the graph's. Every choice
 //! depends only on keys and on sums of integers, so the outcome is the same whatever order anything arrives in.
 
 mod arcs;
@@ -22,6 +22,7 @@ mod bisection;
 mod cluster;
 mod coarsest;
 mod contract;
+mod gather;
 mod halo;
 mod level;
 mod line;
@@ -33,10 +34,14 @@ mod votes;
 use phantom_bsp::Result;
 
 use self::cluster::Limits;
+use self::contract::Contraction;
+use self::gather::Gathering;
 use self::level::Level;
 use self::line::Line;
 use self::refine::Locality;
+pub use self::sample::End;
 use self::sample::Survey;
+use crate::ends::EndValues;
 use crate::loader::{Loader, Rounds};
 use crate::placement::{HashedGraph, Placement};
 
@@ -50,28 +55,38 @@ const UNPROBED_EDGES_A_NODE: u64 = 1 << 16;
 /// Each level is a few times smaller than the one before. A graph that needs more does not shrink.
 const MOST_LEVELS: usize = 24;
 
+/// A level goes to one node once it has no more vertices than this, nor than this share of one node's finest level.
+const MOST_GATHERED: u64 = 1 << 18;
+const GATHERED_ONE_IN: u64 = 4;
+
 /// The share of the edges' weight that must come together, within a part or within a cell, to repay moving them all.
 const WORTH_MOVING: f64 = 0.15;
 
 /// Places the vertices of a graph, unless they are as well off in their hash shards.
-pub async fn place(
+///
+/// If it gives up after it has fetched the [`End`]s of the edges and before it needs their memory, it leaves them in `ends`.
+pub async fn place<'a>(
     loader: &Loader,
     rounds: &mut Rounds,
-    graph: &HashedGraph<'_>,
+    graph: &'a HashedGraph<'_>,
+    ends: &mut Option<EndValues<'a>>,
 ) -> Result<Option<Placement>> {
-    let Some(survey) = Survey::take(loader, rounds, graph).await? else { return Ok(None) };
+    let Some(mut survey) = Survey::take(rounds, graph).await? else { return Ok(None) };
     let shards = loader.shards.count();
     if survey.vertices < FEWEST_VERTICES_A_SHARD * shards as u64 || shards > Line::MOST_SHARDS {
         return Ok(None);
     }
-    let Some(arcs_a_vertex) = survey.affordable_arcs(loader, rounds).await? else { return Ok(None) };
-    let ends = sample::describe_ends(loader, rounds, graph).await?;
+    let described = ends.insert(sample::describe_ends(loader, graph));
+    let probed = probe::probe(loader, rounds, graph, &survey, described).await?;
+    survey.repeats = probed.repeats;
     let is_small = survey.edges <= UNPROBED_EDGES_A_NODE * loader.nodes as u64;
-    if !is_small && !probe::finds_locality(loader, rounds, graph, &survey, &ends).await? {
+    if !is_small && !probed.has_locality {
         return Ok(None);
     }
+    let Some(arcs_a_vertex) = survey.affordable_arcs(loader, rounds).await? else { return Ok(None) };
 
-    let (finest, ranks) = sample::finest_level(loader, rounds, graph, &survey, ends, arcs_a_vertex).await?;
+    let ends = ends.take().expect("they have just been described");
+    let finest = sample::finest_level(loader, rounds, graph, &survey, ends, arcs_a_vertex).await?;
     let weights = finest.weights.clone();
     let [total_weight] =
         rounds.sum([weights.iter().flatten().map(|&weight| u64::from(weight)).sum()]).await?;
@@ -82,13 +97,14 @@ pub async fn place(
     }
 
     let cuts = line.cut_into_shards(rounds, &positions, &weights).await?;
-    let positions: Vec<Vec<u32>> =
-        loader.map_local(|local| ranks[local].iter().map(|&rank| positions[local][rank as usize]).collect());
     let shards = loader.map_local(|local| positions[local].iter().map(|&at| cuts.shard_at(at)).collect());
     // Where few neighbours are close, the caches gain more from having the busiest vertices together.
     let hub_degree = if locality.within_cells < WORTH_MOVING { 0 } else { survey.hub_degree() };
     Ok(Some(Placement { shards, positions, hub_degree }))
 }
+
+/// A position for each vertex of a level, by local shard and rank, and how good they are.
+type Arrangement = (Vec<Vec<u32>>, Locality);
 
 /// Gives each vertex of the finest level a position on the line. Returns nothing if the levels do not become small.
 async fn arrange(
@@ -96,26 +112,87 @@ async fn arrange(
     rounds: &mut Rounds,
     finest: Level,
     line: &Line,
-) -> Result<Option<(Vec<Vec<u32>>, Locality)>> {
-    let limits = Limits::new(line.parts(), line.total_weight());
-    let mut level = finest;
-    let mut finer_levels = Vec::new();
-    while level.vertices > limits.coarsest_vertices {
-        if finer_levels.len() == MOST_LEVELS {
-            return Ok(None);
-        }
-        let labels = cluster::label(loader, rounds, &level, limits, finer_levels.len()).await?;
-        let (contraction, coarser) =
-            contract::contract(loader, rounds, &level, labels, line, finer_levels.len()).await?;
-        finer_levels.push((std::mem::replace(&mut level, coarser), contraction));
+) -> Result<Option<Arrangement>> {
+    if loader.nodes == 1 {
+        return arrange_alone(loader, rounds, finest, line, 0).await;
+    }
+    let few = (finest.vertices / loader.nodes as u64 / GATHERED_ONE_IN).min(MOST_GATHERED);
+    let mut hierarchy = Hierarchy::new(loader, line, 0);
+    let Some(small) = hierarchy.coarsen(rounds, finest, few).await? else { return Ok(None) };
+
+    let gathering = Gathering::new(loader, rounds, &small).await?;
+    let mut arranged = Ok(None);
+    if let Some(whole) = gathering.gather(loader, rounds, small).await? {
+        rounds.set_alone(true);
+        arranged = arrange_alone(&gathering.alone, rounds, whole, line, hierarchy.depth()).await;
+        rounds.set_alone(false);
+    }
+    let Some(arranged) = gathering.scatter(loader, rounds, arranged?).await? else { return Ok(None) };
+    hierarchy.uncoarsen(rounds, arranged).await.map(Some)
+}
+
+/// As [`arrange`], for a level of any `depth` of which this node has all the shards.
+async fn arrange_alone(
+    loader: &Loader,
+    rounds: &mut Rounds,
+    level: Level,
+    line: &Line,
+    depth: usize,
+) -> Result<Option<Arrangement>> {
+    let mut hierarchy = Hierarchy::new(loader, line, depth);
+    let Some(coarsest) = hierarchy.coarsen(rounds, level, 0).await? else { return Ok(None) };
+    let mut positions = coarsest::arrange(loader, &coarsest, line)?;
+    let locality = refine::refine(loader, rounds, &coarsest, line, &mut positions, hierarchy.depth()).await?;
+    hierarchy.uncoarsen(rounds, (positions, locality)).await.map(Some)
+}
+
+/// Levels that have been contracted, and wait for their vertices' positions.
+struct Hierarchy<'a> {
+    loader: &'a Loader,
+    line: &'a Line,
+    /// The depth of the first level. That of the graph's finest is 0.
+    first_depth: usize,
+    levels: Vec<(Level, Contraction)>,
+}
+
+impl<'a> Hierarchy<'a> {
+    fn new(loader: &'a Loader, line: &'a Line, first_depth: usize) -> Self {
+        Self { loader, line, first_depth, levels: Vec::new() }
     }
 
-    let mut positions = coarsest::arrange(loader, rounds, &level, line).await?;
-    loop {
-        let locality =
-            refine::refine(loader, rounds, &level, line, &mut positions, finer_levels.len()).await?;
-        let Some((finer, contraction)) = finer_levels.pop() else { return Ok(Some((positions, locality))) };
-        level = finer;
-        positions = contraction.project(loader, rounds, &positions, line).await?;
+    /// The depth of the level below the last.
+    fn depth(&self) -> usize {
+        self.first_depth + self.levels.len()
+    }
+
+    /// Returns the first level that has `few` vertices or can be the coarsest, or nothing if levels stop shrinking.
+    async fn coarsen(&mut self, rounds: &mut Rounds, mut level: Level, few: u64) -> Result<Option<Level>> {
+        let Self { loader, line, .. } = *self;
+        let limits = Limits::new(line.parts(), line.total_weight());
+        while level.vertices > few.max(limits.coarsest_vertices) {
+            let depth = self.depth();
+            if depth == MOST_LEVELS {
+                return Ok(None);
+            }
+            let labels = cluster::label(loader, rounds, &mut level, limits, depth).await?;
+            let (contraction, coarser) =
+                contract::contract(loader, rounds, &level, labels, line, depth).await?;
+            self.levels.push((std::mem::replace(&mut level, coarser), contraction));
+        }
+        Ok(Some(level))
+    }
+
+    /// Takes the arrangement of the level below the last, and returns that of the first.
+    async fn uncoarsen(
+        mut self,
+        rounds: &mut Rounds,
+        (mut positions, mut locality): Arrangement,
+    ) -> Result<Arrangement> {
+        let Self { loader, line, .. } = self;
+        while let Some((level, contraction)) = self.levels.pop() {
+            positions = contraction.project(loader, rounds, &positions, line).await?;
+            locality = refine::refine(loader, rounds, &level, line, &mut positions, self.depth()).await?;
+        }
+        Ok((positions, locality))
     }
 }

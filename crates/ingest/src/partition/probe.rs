@@ -1,23 +1,29 @@
-//! A test for locality that costs a small part of looking for it.
+//! A look at the edges of some vertices, which finds how often edges repeat and tests for locality. It costs a small
+//! part of looking for that.
 //!
 //! All vertices are split in two halves, and each of a sample notes its first neighbour in either half, in one random
 //! order (MinHash: Broder, 1997). In a graph without locality, that two vertices agree on one says nothing of whether
 //! they agree on the other. With locality, the two are probably near each other, and agree on the other far more often.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use phantom_bsp::Result;
+use parking_lot::Mutex;
+use phantom_bsp::{Buckets, Error, FrameReader, Outbox, Result};
 
 use super::sample::{End, Survey};
 use super::votes::scramble;
-use crate::ghosts::EndValues;
+use crate::ends::{EndValues, SectionValues};
+use crate::key_table::KeyTable;
 use crate::loader::{Loader, Rounds};
 use crate::placement::HashedGraph;
+
+const PROGRESS: Range<f64> = 0.42..0.45;
 
 /// A graph in which a vertex has no more neighbours than this can be cut well even if it has no short cycles.
 const SPARSE: f32 = 5.0;
 
-/// One in this many of a node's shards is looked at, and more if shards are small: the pairs that it compares are
+/// One in this many shards is looked at, and more if shards are small: the pairs that it compares are
 /// within shards, and there should be as many as if each had so many vertices.
 const ONE_IN: u64 = 8;
 const VERTICES_A_SHARD: u64 = 2048;
@@ -34,51 +40,150 @@ const MARGIN: u64 = 8;
 /// A note is a neighbour's priority above its id, and the least is kept.
 const NO_NOTE: u64 = u64::MAX;
 
-pub async fn finds_locality(
+/// Repeats are counted among about this many edges of each shard that is looked at, and no pair counts as more than so
+/// many rows.
+const COUNTED_EDGES: u64 = 1 << 14;
+const MOST_REPEATS: u32 = 256;
+
+/// What a probe has found.
+pub struct Findings {
+    /// About how many edges there are for each pair of neighbours.
+    pub repeats: f32,
+    pub has_locality: bool,
+}
+
+/// Which vertices observe their neighbours.
+struct Observers<'a> {
+    survey: &'a Survey,
+    /// They are in one shard in this many, which is a power of two.
+    shards_one_in: usize,
+    /// One in this many of them, also a power of two, counts its repeated edges.
+    counting_one_in: u32,
+}
+
+/// What the observers of one shard have seen.
+struct Observations {
+    /// By rank.
+    notes: Vec<[AtomicU64; 2]>,
+    /// How often each of those that count has seen each neighbour.
+    pairs: Mutex<KeyTable>,
+}
+
+pub async fn probe(
     loader: &Loader,
     rounds: &mut Rounds,
     graph: &HashedGraph<'_>,
     survey: &Survey,
-    ends: &EndValues<End>,
-) -> Result<bool> {
-    if survey.mean_degree / survey.repeats <= SPARSE {
-        return Ok(true);
-    }
-    let one_in = (survey.vertices / loader.shards.count() as u64 / VERTICES_A_SHARD).clamp(1, ONE_IN);
-    let probed = Vec::from_iter((0..loader.local_shards()).step_by(one_in as usize));
-    let blank = |&local: &usize| ends.near[local].iter().map(|_| [NO_NOTE; 2].map(AtomicU64::new)).collect();
-    let notes: Vec<Vec<[AtomicU64; 2]>> = probed.iter().map(blank).collect();
-    let take_notes = |other: usize| {
-        let far = ends.read_far(other)?;
-        probed.iter().zip(&notes).try_for_each(|(&local, notes)| {
-            graph.edges.read(local, other, |near_ends, far_ends| {
-                for (near_end, &ghost) in near_ends.iter().zip(far_ends) {
-                    let neighbour = far[ghost as usize];
-                    if neighbour.degree() <= BUSIEST_NOTED * survey.mean_degree {
-                        let id = survey.space.first(other) + neighbour.rank();
-                        let note = u64::from(scramble(id, 0)) << 32 | u64::from(id);
-                        notes[near_end.vertex()][id as usize % 2].fetch_min(note, Relaxed);
-                    }
-                }
-                Ok(())
-            })
-        })
+    ends: &mut EndValues<'_>,
+) -> Result<Findings> {
+    let observers = Observers::new(loader, survey);
+    let blank = |&shard: &usize| {
+        let notes = (0..graph.vertices.linked[shard]).map(|_| [NO_NOTE; 2].map(AtomicU64::new));
+        observers.are_in(shard).then(|| Observations { notes: notes.collect(), pairs: Mutex::default() })
     };
-    loader.workers.map(0..loader.shards.count(), take_notes).into_iter().collect::<Result<()>>()?;
+    let observations = loader.workers.map(loader.shards.local(), blank);
+    let send = |ghosts: Vec<i64>, values: &SectionValues, outbox: &Outbox| {
+        observers.send(loader, &ghosts, values, outbox)
+    };
+    let receive = |_, message: &mut FrameReader| {
+        let observations =
+            observations[loader.shards.recipient(message)?].as_ref().ok_or_else(Error::malformed)?;
+        observers.observe(observations, message)
+    };
+    ends.exchange(loader, rounds, PROGRESS, send, receive).await?;
 
-    // Only vertices of one shard are compared, since only they see the same half of the graph's edges.
-    let counts = loader.workers.map(probed.into_iter().zip(notes), |(local, notes)| {
-        let is_observer = |end: &End| end.degree() <= BUSIEST_OBSERVER * survey.mean_degree;
-        let observed = notes.into_iter().zip(&ends.near[local]).filter(|(_, end)| is_observer(end));
-        let noted = observed.map(|(both, _)| both.map(AtomicU64::into_inner));
+    let counts = loader.workers.map(observations.into_iter().flatten(), Observations::count);
+    let sums = std::array::from_fn(|field| counts.iter().map(|counts| counts[field]).sum());
+    let [agreeing, by_chance, rows, pairs] = rounds.sum(sums).await?;
+    let repeats = rows.max(1) as f32 / pairs.max(1) as f32;
+    let has_locality =
+        survey.mean_degree / repeats <= SPARSE || agreeing >= FACTOR * by_chance / 1000 + MARGIN;
+    Ok(Findings { repeats, has_locality })
+}
+
+impl<'a> Observers<'a> {
+    fn new(loader: &Loader, survey: &'a Survey) -> Self {
+        let shards = loader.shards.count() as u64;
+        let vertices_a_shard = survey.vertices / shards;
+        let counting_one_in = (2 * survey.edges / shards / COUNTED_EDGES).min(vertices_a_shard / 4).max(1);
+        Self {
+            survey,
+            shards_one_in: 1 << (vertices_a_shard / VERTICES_A_SHARD).clamp(1, ONE_IN).ilog2(),
+            counting_one_in: 1 << counting_one_in.ilog2(),
+        }
+    }
+
+    #[inline]
+    fn are_in(&self, shard: usize) -> bool {
+        shard & (self.shards_one_in - 1) == 0
+    }
+
+    #[inline]
+    fn counts(&self, rank: u32) -> bool {
+        rank & (self.counting_one_in - 1) == 0
+    }
+
+    /// Tells the observers at the ends of some edges of their neighbours. An observer is sent as its rank, above a bit
+    /// that says whether to note the neighbour.
+    fn send(&self, loader: &Loader, ghosts: &[i64], values: &SectionValues, outbox: &Outbox) -> Result<()> {
+        let (sources, targets) = ghosts.split_at(ghosts.len() / 2);
+        let both_ways = sources.iter().zip(targets).chain(targets.iter().zip(sources));
+        let (tails, heads): (Vec<i64>, Vec<i64>) =
+            both_ways.filter(|&(&tail, _)| self.are_in(values.names.shard(tail))).unzip();
+        let ends = values.of(&tails).into_iter().zip(values.of(&heads));
+        let mut shards = Vec::new();
+        let mut seen = Vec::new();
+        for ((&tail_ghost, &head_ghost), (tail, head)) in tails.iter().zip(&heads).zip(ends) {
+            let [tail, head] = [tail, head].map(End);
+            let is_noted = head.degree() <= BUSIEST_NOTED * self.survey.mean_degree;
+            if tail.degree() <= BUSIEST_OBSERVER * self.survey.mean_degree
+                && (is_noted || self.counts(tail.rank()))
+            {
+                let neighbour = self.survey.space.first(values.names.shard(head_ghost)) + head.rank();
+                shards.push(values.names.shard(tail_ghost) as u32);
+                seen.push((2 * tail.rank() + u32::from(is_noted), neighbour));
+            }
+        }
+        loader.shards.scatter(
+            outbox,
+            &Buckets::new(loader.shards.count(), &shards, seen.into_iter()),
+            |frame, seen| {
+                frame
+                    .numbers(seen.iter().map(|&(observer, _)| observer))
+                    .numbers(seen.iter().map(|&(_, neighbour)| neighbour))
+            },
+        )
+    }
+
+    fn observe(&self, observations: &Observations, message: &mut FrameReader) -> Result<()> {
+        let mut pairs = Vec::new();
+        for (observer, neighbour) in message.numbers()?.into_iter().zip(message.numbers()?) {
+            let rank = observer / 2;
+            let notes = observations.notes.get(rank as usize).ok_or_else(Error::malformed)?;
+            if observer % 2 == 1 {
+                let draw = scramble(neighbour as u32, 0);
+                notes[draw as usize % 2].fetch_min(u64::from(draw) << 32 | neighbour as u64, Relaxed);
+            }
+            if self.counts(rank as u32) {
+                pairs.push(rank << 32 | neighbour);
+            }
+        }
+        observations.pairs.lock().add(&pairs, |_, pair| pair.add(1));
+        Ok(())
+    }
+}
+
+impl Observations {
+    /// The pairs of observers that agree, a thousand times those that would by chance, the edges that were counted, and
+    /// the distinct ones among them.
+    fn count(self) -> [u64; 4] {
+        let noted = self.notes.into_iter().map(|both| both.map(AtomicU64::into_inner));
         let noted = noted.filter(|both| !both.contains(&NO_NOTE)).map(|both| both.map(|note| note as u32));
-        count_agreements(noted.collect())
-    });
-    let agreeing = counts.iter().map(|counts| counts.0).sum();
-    let by_chance: f64 = counts.iter().map(|counts| counts.1).sum();
-    // In thousandths, since one node's may be far below one.
-    let [agreeing, by_chance] = rounds.sum([agreeing, (by_chance * 1000.0) as u64]).await?;
-    Ok(agreeing >= FACTOR * by_chance / 1000 + MARGIN)
+        let (agreeing, by_chance) = count_agreements(noted.collect());
+        let pairs = self.pairs.into_inner();
+        let rows = pairs.entries().map(|pair| u64::from(pair.count.min(MOST_REPEATS))).sum();
+        [agreeing, (by_chance * 1000.0) as u64, rows, pairs.len() as u64]
+    }
 }
 
 /// How many pairs of vertices agree on both notes, and how many would if the two notes were independent.

@@ -3,11 +3,13 @@
 //! All vertices decide at once. A part admits as large a share of those who ask as keeps it near its even weight,
 //! counting on those who are about to leave it.
 
-use phantom_bsp::{Reduce, Result, Sums};
+use phantom_bsp::{Error, Reduce, Result, Sums};
+use serde::{Deserialize, Serialize};
 
 use super::level::Level;
 use super::line::{Line, part_of};
 use super::votes::{ArcWeight, Draw, Tally, ballots, chance};
+use crate::ghosts::UNCHANGED;
 use crate::loader::{Loader, Rounds};
 
 const FINEST_ROUNDS: usize = 4;
@@ -23,7 +25,7 @@ const WAITING: f32 = 0.15;
 const MOST_IMBALANCE: f64 = 1.02;
 
 /// The shares of the arcs' weight that lie within a part and within a cell, of what chance would leave outside.
-#[derive(Clone, Copy, Default, Debug)]
+#[derive(Clone, Copy, Default, Debug, Serialize, Deserialize)]
 pub struct Locality {
     pub within_parts: f64,
     pub within_cells: f64,
@@ -57,17 +59,28 @@ pub async fn refine(
     depth: usize,
 ) -> Result<Locality> {
     let mut locality = Locality::default();
-    let mut fetched = level.halo.blank();
+    let ghosts = &level.halo.ghosts;
+    let mut fetched = ghosts.blank(loader);
+    let mut earlier_places: Option<Vec<Vec<u32>>> = None;
     for number in 0..if depth == 0 { FINEST_ROUNDS } else { COARSER_ROUNDS } {
-        let places = loader.map_local(|local| positions[local].iter().map(|&at| line.place_at(at)).collect());
-        level.halo.fetch(loader, rounds, &places, &mut fetched, ()).await?;
+        let places: Vec<Vec<u32>> =
+            loader.map_local(|local| positions[local].iter().map(|&at| line.place_at(at)).collect());
+        match earlier_places.take() {
+            None => ghosts.fetch(loader, rounds, &places, &mut fetched).await?,
+            Some(earlier) => {
+                let changes = loader.map_local(|local| changes(&earlier[local], &places[local]));
+                ghosts.fetch_changes(loader, rounds, &changes, &mut fetched, ()).await?;
+            }
+        }
         let round = Round { loader, level, line, places, depth, number };
         let (moves, sums): (Vec<_>, Vec<_>) =
             loader.map_local(|local| round.request(local, &fetched)).into_iter().unzip();
 
         let sum = |field: fn(&ArcSums) -> u64| sums.iter().map(field).sum();
         let sums = [sum(|s| s.all), sum(|s| s.within_parts), sum(|s| s.within_cells), sum(|s| s.gain)];
-        let [all, within_parts, within_cells, gain] = rounds.sum(sums).await?.map(|sum| sum as f64);
+        let (Sums(sums), admitted) = round.admitted_shares(rounds, &moves, Sums(sums.into())).await?;
+        let sums: [u64; 4] = sums.try_into().map_err(|_| Error::malformed())?;
+        let [all, within_parts, within_cells, gain] = sums.map(|sum| sum as f64);
         let beyond_chance = |within: f64, places: usize| {
             let by_chance = all / places as f64;
             (within - by_chance) / (all - by_chance).max(1.0)
@@ -77,7 +90,6 @@ pub async fn refine(
             within_cells: beyond_chance(within_cells, line.cells()),
         };
 
-        let admitted = round.admitted_shares(rounds, &moves).await?;
         let shards = positions.iter_mut().enumerate();
         loader
             .workers
@@ -85,8 +97,17 @@ pub async fn refine(
         if number > 0 && gain <= SETTLED * (all - within_parts) {
             break;
         }
+        earlier_places = Some(round.places);
     }
     Ok(locality)
+}
+
+fn changes(before: &[u32], after: &[u32]) -> Vec<u32> {
+    before
+        .iter()
+        .zip(after)
+        .map(|(before, &after)| if *before == after { UNCHANGED } else { after })
+        .collect()
 }
 
 struct Round<'a> {
@@ -150,8 +171,13 @@ impl Round<'_> {
         (moves, sums)
     }
 
-    /// By part, the share of the vertices that ask to enter it which it admits.
-    async fn admitted_shares(&self, rounds: &mut Rounds, moves: &[Vec<Move>]) -> Result<Vec<f32>> {
+    /// By part, the share of the vertices that ask to enter it which it admits. `contribution` rides on a barrier.
+    async fn admitted_shares(
+        &self,
+        rounds: &mut Rounds,
+        moves: &[Vec<Move>],
+        contribution: Sums,
+    ) -> Result<(Sums, Vec<f32>)> {
         let parts = self.line.parts();
         let held = self.sum_by_part(|local, sums| {
             for (&place, &weight) in self.places[local].iter().zip(&self.level.weights[local]) {
@@ -168,8 +194,8 @@ impl Round<'_> {
                 }
             })
         };
-        let ((held, entering), may_leave) =
-            rounds.reduce(((held, entering), leaving(&vec![1.0; parts]))).await?;
+        let ((held, entering), (may_leave, total)) =
+            rounds.reduce(((held, entering), (leaving(&vec![1.0; parts]), contribution))).await?;
         let shares = |Sums(leaving): Sums| {
             let share = |part: usize| {
                 let most = MOST_IMBALANCE * self.line.share(part..part + 1) * self.line.total_weight() as f64;
@@ -180,7 +206,7 @@ impl Round<'_> {
         };
         // Fewer leave a part than ask to, which leaves it less room.
         let will_leave = rounds.reduce(leaving(&shares(may_leave))).await?;
-        Ok(shares(will_leave))
+        Ok((total, shares(will_leave)))
     }
 
     /// Adds up what `add` adds for each local shard.

@@ -40,12 +40,15 @@ async fn load_star(id_prefix: &str, leaves: usize, isolated: usize) -> Vec<Resul
         vertices: vec![write("vertices.csv", format!("id,x\n{vertices}"))],
         ..Input::default()
     };
-    let source = Source::Files(input.plan().unwrap());
+    let source = Arc::new(Source::Files(input.plan().unwrap()));
 
     let exchanges = phantom_transport::loopback(NODES).await;
     let nodes = exchanges.iter().map(|exchange| {
         let load = Load {
             source: source.clone(),
+            splits: (exchange.rank()..source.split_count()).step_by(NODES).collect(),
+            backups: vec![None; SHARDS as usize / NODES],
+            saved: Saved::default(),
             ranks: (0..SHARDS).map(|shard| shard % NODES as u32).collect(),
             exchange: exchange.clone(),
             workers: Workers::inline(),
@@ -54,7 +57,7 @@ async fn load_star(id_prefix: &str, leaves: usize, isolated: usize) -> Vec<Resul
         };
         let mut loader = Loader::new(load, Discard);
         loader.max_shard_vertices = MOST_VERTICES;
-        run(loader, exchange.clone())
+        async { run(loader, exchange.clone(), Saved::default()).await?.load_properties().await }
     });
     futures::future::join_all(nodes).await
 }

@@ -4,28 +4,38 @@
 //! returns a [`Placement`], or nothing if vertices are as well off in their hash shards. It must return the same
 //! choice on every node. `partition::place` is the one in use.
 //!
-//! `migrate` then moves vertices and edges to their shards, and leaves a `directory` of where the vertices went.
+//! `backup` keeps a placement on two machines, so that a later attempt at the load need not search again, and `migrate`
+//! moves the vertices to their shards.
 
-pub mod directory;
+pub mod backup;
 pub mod migrate;
 
-use crate::edges::EdgeStore;
+use phantom_runtime::Workers;
+
+use crate::edges::Edges;
+use crate::ends::EndValues;
 use crate::ghosts::Ghosts;
 use crate::vertices::Vertices;
 
-/// One node's part of a graph that is spread by hash.
+/// One node's part of a graph whose vertices are spread by hash, and whose edges are where they were read.
 pub struct HashedGraph<'a> {
-    /// The vertices that any edge names, in their hash shards. Each one's count is its degree, with repeated edges.
-    pub vertices: Vertices<'a>,
-    /// Each edge is on one node only. Its near end is an ordinal, and its far end is a ghost.
-    pub edges: EdgeStore,
-    /// Brings values of vertices to the nodes that have them as ghosts.
-    pub ghosts: Ghosts,
-    /// An upper bound on the number of `edges`.
-    pub local_edges: u64,
+    pub vertices: Vertices,
+    pub edges: &'a Edges,
+    /// By section.
+    pub ghosts: Vec<Ghosts>,
 }
 
-/// Where the vertices of a [`HashedGraph`] are to go. Its lists are by local shard and ordinal.
+impl HashedGraph<'_> {
+    /// Values for the ends of the edges, from a `value` for each vertex by its local shard and rank.
+    pub fn end_values(&self, workers: &Workers, value: impl Fn(usize, usize) -> u32 + Sync) -> EndValues<'_> {
+        let shards = self.vertices.local.iter().enumerate();
+        let own = workers.map(shards, |(local, shard)| shard.by_ordinal(|rank| value(local, rank)));
+        EndValues::new(self.edges, &self.ghosts, own)
+    }
+}
+
+/// Where the vertices of a [`HashedGraph`] are to go. Its lists are by local shard and rank, and leave out the vertices
+/// that have no edge. Those stay in their hash shards.
 pub struct Placement {
     /// Each vertex's new shard.
     pub shards: Vec<Vec<u32>>,

@@ -17,8 +17,8 @@ use super::table::StringTable;
 use crate::budget::Portion;
 use crate::columns::{ReadColumns, WriteColumns};
 use crate::loader::{Loader, Rounds};
-use crate::reader::{ChunkId, ChunkReader};
-use crate::source::Table;
+use crate::reader::{self, ChunkId, SplitReader};
+use crate::source::{Columns, Table};
 
 const FIND_PROGRESS: Range<f64> = 0.0..0.15;
 const REPLY_PROGRESS: Range<f64> = 0.18..0.2;
@@ -32,6 +32,8 @@ pub struct Found {
     pub requests: Requests,
     /// The chunks of edges that this node read.
     pub edge_chunks: Vec<ChunkId>,
+    /// Those of the vertex table.
+    pub vertex_chunks: Vec<ChunkId>,
 }
 
 /// The requests to this node's partitions, in one list for each task that will reply to them.
@@ -51,17 +53,19 @@ struct Stretch {
 pub async fn find(loader: &Loader, rounds: &mut Rounds, codes: &SpillBuffer) -> Result<Found> {
     let round = FindDistinct {
         loader,
-        reader: ChunkReader::new(loader, Table::Both),
+        reader: SplitReader::new(loader.splits(Table::Both)),
         codes,
         partitions: loader.for_each_local(),
         requests: Requests { lists: loader.budget.spill_buffer(Portion::Edges), ids: AtomicUsize::new(0) },
         edge_chunks: Mutex::default(),
+        vertex_chunks: Mutex::default(),
     };
     rounds.run(&round).await?;
     Ok(Found {
         partitions: round.partitions.into_iter().map(Mutex::into_inner).collect(),
         requests: round.requests,
         edge_chunks: round.edge_chunks.into_inner(),
+        vertex_chunks: round.vertex_chunks.into_inner(),
     })
 }
 
@@ -93,11 +97,12 @@ pub async fn reply(
 
 struct FindDistinct<'a> {
     loader: &'a Loader,
-    reader: ChunkReader<'a>,
+    reader: SplitReader,
     codes: &'a SpillBuffer,
     partitions: Vec<Mutex<StringTable>>,
     requests: Requests,
     edge_chunks: Mutex<Vec<ChunkId>>,
+    vertex_chunks: Mutex<Vec<ChunkId>>,
 }
 
 impl Round for FindDistinct<'_> {
@@ -105,10 +110,14 @@ impl Round for FindDistinct<'_> {
 
     fn produce(&self, outbox: &Outbox) -> Result<bool> {
         let loader = self.loader;
-        let Some((chunk_id, chunk)) = self.reader.next()? else { return Ok(false) };
+        let open = |split| reader::open(loader, split, Columns::Ids);
+        let Some((chunk_id, chunk)) = self.reader.next(open)? else { return Ok(false) };
         let mut table = StringTable::default();
         let ordinals: Vec<_> = match chunk {
-            Chunk::Vertices { ids: Ids::Text(ids), .. } => ids.iter().map(|id| table.add(id)).collect(),
+            Chunk::Vertices { ids: Ids::Text(ids), .. } => {
+                self.vertex_chunks.lock().push(chunk_id);
+                ids.iter().map(|id| table.add(id)).collect()
+            }
             Chunk::Edges { src: Ids::Text(sources), dst: Ids::Text(targets) } => {
                 self.edge_chunks.lock().push(chunk_id);
                 sources.iter().chain(targets.iter()).map(|id| table.add(id)).collect()

@@ -19,8 +19,8 @@ use crate::budget::Portion;
 use crate::columns::{ReadColumns, WriteColumns, text_column};
 use crate::key_table::KeyTable;
 use crate::loader::{Loader, Rounds};
-use crate::placement::directory::Directory;
 use crate::reader::ChunkId;
+use crate::vertices::Vertices;
 
 /// The keys of the ids that this node read, and the ids of the vertices in its shards.
 pub struct StringIds {
@@ -33,6 +33,9 @@ pub struct StringIds {
     /// The chunks of the edge table. Their keys are all that is needed, so they are not read again.
     edge_chunks: Vec<ChunkId>,
     edge_chunks_taken: Tasks,
+    /// The same for the ids of the vertex table.
+    vertex_chunks: Vec<ChunkId>,
+    vertex_chunks_taken: Tasks,
 }
 
 impl StringIds {
@@ -46,12 +49,19 @@ impl StringIds {
         let keys = sort::rank(loader, rounds, found.partitions, &ids).await?;
         distinct::reply(loader, rounds, found.requests, keys, &dictionary_keys).await?;
 
-        let edge_chunks_taken = Tasks::new(found.edge_chunks.len());
-        Ok(Self { codes, dictionary_keys, ids, edge_chunks: found.edge_chunks, edge_chunks_taken })
+        Ok(Self {
+            codes,
+            dictionary_keys,
+            ids,
+            edge_chunks_taken: Tasks::new(found.edge_chunks.len()),
+            edge_chunks: found.edge_chunks,
+            vertex_chunks_taken: Tasks::new(found.vertex_chunks.len()),
+            vertex_chunks: found.vertex_chunks,
+        })
     }
 
     /// The keys of the ids of a chunk that this node read. They can be taken only once.
-    pub fn take_keys(&self, chunk: ChunkId) -> Result<Vec<i64>> {
+    fn take_keys(&self, chunk: ChunkId) -> Result<Vec<i64>> {
         let mut codes = Vec::new();
         self.codes.take(chunk.list(), |frame| frame.numbers_in(&mut codes).map(drop))?;
         let mut dictionary = vec![0; codes.len()];
@@ -73,47 +83,37 @@ impl StringIds {
         Ok(Some((sources, targets)))
     }
 
+    /// Another chunk of the vertex table, and its keys.
+    pub fn next_vertices(&self) -> Result<Option<(ChunkId, Vec<i64>)>> {
+        let Some(next) = self.vertex_chunks_taken.next() else { return Ok(None) };
+        let chunk = self.vertex_chunks[next];
+        Ok(Some((chunk, self.take_keys(chunk)?)))
+    }
+
     /// How many of the edges have been taken, from 0 to 1.
     pub fn edge_progress(&self) -> f64 {
         self.edge_chunks_taken.progress()
     }
 
     /// The ids of one of this node's shards, in the order of its `keys`. They can be taken only once.
-    pub fn take_ids(&self, shard: usize, keys: &[i64]) -> Result<Column> {
-        // Keys are distinct, so each one's ordinal in this table is the row of its id.
-        let mut table = KeyTable::default();
-        let mut ids = Strings::default();
-        self.ids.take(shard as u64, |frame| {
-            table.add(&frame.numbers()?, |_, _| {});
-            ids.append(&frame.strings()?);
-            Ok(())
-        })?;
-        let mut rows = Vec::with_capacity(keys.len());
-        table.add(keys, |_, entry| rows.push(entry.ordinal() as usize));
-        if table.len() != ids.len() {
-            return Err(Error::malformed());
-        }
-        Ok(text_column(rows.into_iter().map(|row| ids.get(row)).collect()))
+    pub fn take_column(&self, shard: usize, keys: &[i64]) -> Result<Column> {
+        take_ids(&self.ids, shard, keys).map(text_column)
     }
 
-    /// Sends the ids from their hash shards to the shards that their vertices have migrated to.
+    /// Sends the ids from their hash shards to their `new_shards`, which are by local shard and rank.
     pub async fn migrate(
         &mut self,
         loader: &Loader,
         rounds: &mut Rounds,
-        directory: &Directory<'_>,
+        vertices: &Vertices,
+        new_shards: &[Vec<u32>],
     ) -> Result<()> {
         let shards = &loader.shards;
         let hashed = std::mem::replace(&mut self.ids, loader.budget.spill_buffer(Portion::Small));
         let send = |local: usize, outbox: &Outbox| {
-            let mut keys = Vec::new();
-            let mut ids = Strings::default();
-            hashed.take(shards.local()[local] as u64, |frame| {
-                keys.extend(frame.numbers()?);
-                ids.append(&frame.strings()?);
-                Ok(())
-            })?;
-            let by_shard = Buckets::new(shards.count(), &directory.shards_of(local, &keys), 0usize..);
+            let keys = &vertices.local[local].keys;
+            let ids = take_ids(&hashed, shards.local()[local], keys)?;
+            let by_shard = Buckets::new(shards.count(), &new_shards[local], 0usize..);
             shards.scatter(outbox, &by_shard, |frame, rows| {
                 frame.numbers(rows.iter().map(|&row| keys[row])).strings(rows.iter().map(|&row| ids.get(row)))
             })
@@ -135,4 +135,22 @@ impl StringIds {
         })?;
         Ok(quoted)
     }
+}
+
+/// Removes a shard's ids from `lists`, and returns them in the order of its `keys`.
+fn take_ids(lists: &SpillBuffer, shard: usize, keys: &[i64]) -> Result<Strings> {
+    // Keys are distinct, so each one's ordinal in this table is the row of its id.
+    let mut table = KeyTable::default();
+    let mut ids = Strings::default();
+    lists.take(shard as u64, |frame| {
+        table.add(&frame.numbers()?, |_, _| {});
+        ids.append(&frame.strings()?);
+        Ok(())
+    })?;
+    let mut rows = Vec::with_capacity(keys.len());
+    table.add(keys, |_, entry| rows.push(entry.ordinal() as usize));
+    if table.len() != ids.len() {
+        return Err(Error::malformed());
+    }
+    Ok(rows.into_iter().map(|row| ids.get(row)).collect())
 }

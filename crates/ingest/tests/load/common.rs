@@ -8,7 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use phantom_format::columns::Column;
 use phantom_format::graph::{Piece, ShardId, build_shards, decode_keys, link_shards, read_column};
-use phantom_ingest::{Error, Load, Sink, Source, Summary, load};
+use phantom_ingest::{Error, Load, Saved, Sink, Source, Summary, load_topology};
 use phantom_io::tables::Input;
 use phantom_runtime::Workers;
 use phantom_storage::{Folder, Scratch};
@@ -53,20 +53,31 @@ pub struct Snapshot {
 impl Cluster {
     /// Also checks that all nodes report the same.
     pub async fn load(self, source: &Source) -> Result<Snapshot, Error> {
+        let dealt = |rank| ((rank..source.split_count()).step_by(self.nodes).collect(), Saved::default());
+        self.attempt(source, &Vec::from_iter((0..self.nodes).map(dealt))).await
+    }
+
+    /// One attempt at a load, in which each node has some splits and its saved work.
+    pub async fn attempt(self, source: &Source, parts: &[(Vec<usize>, Saved)]) -> Result<Snapshot, Error> {
         let folder = tempfile::tempdir().unwrap();
         let pieces = Arc::default();
         let scratch = Scratch::new(Arc::new(Folder::open(folder.path()).unwrap()));
         let nodes = phantom_transport::loopback(self.nodes).await.into_iter().map(|exchange| {
             let refuses = self.full_disk.filter(|&(rank, _)| rank == exchange.rank()).map(|(_, piece)| piece);
+            let (splits, saved) = parts[exchange.rank()].clone();
             let part = Load {
-                source: (*Arc::new(source.clone()).share(exchange.rank(), self.nodes)).clone(),
+                source: Arc::new(source.clone()).share(&splits),
+                splits,
+                saved,
+                backups: vec![Some((exchange.rank() + 1) % self.nodes); self.shards as usize],
                 ranks: (0..self.shards).map(|shard| shard * self.nodes as u32 / self.shards).collect(),
                 exchange,
                 workers: if self.threads == 0 { Workers::inline() } else { Workers::new(self.threads) },
                 memory: self.memory,
                 scratch: scratch.clone(),
             };
-            load(part, Collect { pieces: Arc::clone(&pieces), refuses })
+            let sink = Collect { pieces: Arc::clone(&pieces), refuses };
+            async { load_topology(part, sink).await?.load_properties().await }
         });
         let mut outcomes = futures::future::join_all(nodes).await;
         outcomes.dedup();

@@ -203,6 +203,15 @@ impl Split {
 
     /// Streams the rows. It never fails.
     pub fn read(&self) -> Chunks {
+        self.stream(true)
+    }
+
+    /// As [`read`](Self::read), but the rows of the vertex table have only their ids.
+    pub fn read_without_properties(&self) -> Chunks {
+        self.stream(false)
+    }
+
+    fn stream(&self, has_properties: bool) -> Chunks {
         let graph = Graph::new(&self.spec);
         let table = self.table;
         let end = self.rows.end;
@@ -213,7 +222,7 @@ impl Split {
                 Table::Edges => graph.edge_chunk(rows),
                 Table::Vertices => Chunk::Vertices {
                     ids: Ids::Int(rows.clone().map(|vertex| graph.id(vertex)).collect()),
-                    columns: properties::columns(&graph, rows),
+                    columns: if has_properties { properties::columns(&graph, rows) } else { Vec::new() },
                 },
             })
         }))

@@ -73,6 +73,15 @@ impl Split {
         }))
     }
 
+    /// The same rows of a vertex table without their properties. A split of the edge table is left as it is.
+    pub fn without_properties(&self) -> Self {
+        if self.table.ids != 1 {
+            return self.clone();
+        }
+        let table = Table { fields: self.table.fields[..1].to_vec(), ids: 1, filter: None };
+        Self { table: Arc::new(table), ..self.clone() }
+    }
+
     /// The split's file, as a value that can only be compared with that of another split.
     pub fn file(&self) -> &impl PartialEq {
         &self.file

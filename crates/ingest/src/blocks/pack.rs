@@ -1,4 +1,4 @@
-//! Turns the edges into the topology pieces of a node's shards.
+//! Packs the blocks, and joins them into topologies.
 //!
 //! In one round, each holder sorts and packs its blocks and sends each to both of its shards, so that the two store the
 //! same bytes. Every shard then joins the blocks that it was sent.
@@ -8,105 +8,121 @@ use std::hint::select_unpredictable;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use parking_lot::Mutex;
 use phantom_bsp::{Error, FrameReader, Host, Outbox, Result, Round, SpillBuffer, Tasks};
-use phantom_format::graph::{Link, Piece, Topology, Way, pack_block};
+use phantom_format::graph::{Link, Piece, ShardId, Topology, Way, pack_block};
 
+use super::shuffle::BlockEdges;
 use crate::budget::Portion;
-use crate::edges::EdgeStore;
-use crate::ghosts::EndValues;
 use crate::loader::{Loader, Rounds};
+use crate::numbering::Numbering;
 
-const PROGRESS: Range<f64> = 0.82..0.98;
+const PROGRESS: Range<f64> = 0.7..0.75;
 
 /// How many links of a block are gathered before their repeats are first merged.
 const FIRST_COLLAPSE: usize = 1 << 20;
 
-/// Stores the topology of this node's shards. Returns how many distinct edges they held.
-///
-/// `indices` has the index of each end of `edges`. Without it, the edges name their ends by index already.
+/// What a node has packed and stored.
+pub struct Packed {
+    /// How many distinct edges the blocks that it held have.
+    pub distinct_edges: u64,
+    /// By local shard, how many links its topology has.
+    pub links: Vec<u64>,
+}
+
+/// The packed blocks that have come to one shard.
+#[derive(Clone)]
+struct Arrivals {
+    /// By the other shard.
+    sizes: Vec<usize>,
+    links: u64,
+}
+
+/// Stores the topology of this node's shards.
 pub async fn store(
     loader: &Loader,
     rounds: &mut Rounds,
-    edges: EdgeStore,
-    indices: Option<EndValues<u32>>,
-) -> Result<u64> {
+    numbering: &Numbering,
+    edges: BlockEdges,
+) -> Result<Packed> {
     let received = loader.budget.spill_buffer(Portion::Blocks);
+    let nothing = Arrivals { sizes: vec![0; loader.shards.count()], links: 0 };
     let round = PackBlocks {
         loader,
         edges,
-        indices,
-        tasks: Tasks::new(loader.shards.count()),
+        tasks: Tasks::new(loader.shards.count() * loader.local_shards()),
         received: &received,
+        arrivals: (0..loader.local_shards()).map(|_| Mutex::new(nothing.clone())).collect(),
         distinct_edges: AtomicU64::new(0),
     };
     rounds.run(&round).await?;
-    let distinct_edges = round.distinct_edges.load(Relaxed);
-    // The topologies need the memory that the edges and indices had.
-    drop(round);
-    store_topologies(loader, &received).await?;
-    Ok(distinct_edges)
+    let PackBlocks { arrivals, distinct_edges, .. } = round;
+    let arrivals = Vec::from_iter(arrivals.into_iter().map(Mutex::into_inner));
+    store_topologies(loader, numbering, &received, &arrivals).await?;
+    let links = arrivals.iter().map(|arrivals| arrivals.links).collect();
+    Ok(Packed { distinct_edges: distinct_edges.into_inner(), links })
 }
 
-async fn store_topologies(loader: &Loader, received: &SpillBuffer) -> Result<()> {
-    let sizes = loader.builders.iter().map(|builder| builder.lock().block_sizes.iter().sum::<usize>());
-    let largest = sizes.max().unwrap_or(0).max(1);
+async fn store_topologies(
+    loader: &Loader,
+    numbering: &Numbering,
+    received: &SpillBuffer,
+    arrivals: &[Arrivals],
+) -> Result<()> {
+    let largest = arrivals.iter().map(|arrivals| arrivals.sizes.iter().sum()).max().unwrap_or(0).max(1);
     let affordable = loader.budget.of(Portion::Topology) / largest;
     if affordable == 0 {
         return Err(loader.budget.exceeded(Portion::Topology, "the edges of one shard"));
     }
+    let join_blocks = |&local: &usize| {
+        let shard = loader.shards.local()[local];
+        let id = ShardId(shard as u32);
+        let (mut topology, ranges) =
+            Topology::blank(id, numbering.size(shard) as u32, &arrivals[local].sizes);
+        received.take(local as u64, |frame| {
+            let other: usize = frame.value()?;
+            topology[ranges[other].clone()].copy_from_slice(frame.bytes()?);
+            Ok(())
+        })?;
+        loader.output.push(id, Piece::TOPOLOGY, topology);
+        Ok(())
+    };
     // Joining copies the blocks. Doing a quarter of the shards at a time keeps most blocks from being held twice.
     let at_once = loader.local_shards().div_ceil(4).max(loader.workers.threads()).min(affordable);
     for some in Vec::from_iter(0..loader.local_shards()).chunks(at_once) {
         loader.workers.release_memory();
-        let outcomes = loader.workers.map(some, |&local| join_blocks(loader, received, local));
-        outcomes.into_iter().collect::<Result<()>>()?;
+        loader.workers.map(some, join_blocks).into_iter().collect::<Result<()>>()?;
         loader.output.flush().await?;
     }
     Ok(())
 }
 
-fn join_blocks(loader: &Loader, received: &SpillBuffer, local: usize) -> Result<()> {
-    let builder = loader.builders[local].lock();
-    let (mut topology, ranges) = Topology::blank(builder.shard, builder.vertices, &builder.block_sizes);
-    received.take(local as u64, |frame| {
-        let other: usize = frame.value()?;
-        topology[ranges[other].clone()].copy_from_slice(frame.bytes()?);
-        Ok(())
-    })?;
-    loader.output.push(builder.shard, Piece::TOPOLOGY, topology);
-    Ok(())
-}
-
-/// A task packs the blocks that this node holds with one other shard, since they need the same ghosts' indices.
+/// A task packs one block.
 struct PackBlocks<'a> {
     loader: &'a Loader,
-    edges: EdgeStore,
-    indices: Option<EndValues<u32>>,
+    edges: BlockEdges,
     tasks: Tasks,
     /// By local shard, frames of the other shard and the bytes of a block.
     received: &'a SpillBuffer,
+    /// By local shard.
+    arrivals: Vec<Mutex<Arrivals>>,
     distinct_edges: AtomicU64,
 }
 
 impl PackBlocks<'_> {
-    /// The links of one block, sorted and distinct. `near_index` and `far_index` give the indices of its ends.
-    fn take_links(
-        &self,
-        local: usize,
-        other: usize,
-        near_index: impl Fn(usize) -> u32,
-        far_index: impl Fn(usize) -> u32,
-    ) -> Result<Vec<Link>> {
+    /// The links of one block, sorted and distinct.
+    fn take_links(&self, local: usize, other: usize) -> Result<Vec<Link>> {
         let shard_order = self.loader.shards.local()[local].cmp(&other);
         let mut links = Vec::new();
         let mut collapse_at = FIRST_COLLAPSE;
         self.edges.take(local, other, |near_ends, far_ends| {
-            links.extend(near_ends.iter().zip(far_ends).map(|(&near_end, &far_end)| {
-                let near = near_index(near_end.vertex());
-                let far = far_index(far_end as usize);
+            links.extend(near_ends.iter().zip(far_ends).map(|(&near_end, &far)| {
+                let near = near_end as u32 / 2;
+                let far = far as u32;
                 // A link's row is its end in the lesser shard or, within one shard, its lesser index.
                 let near_is_row = shard_order.then(near.cmp(&far)) == Ordering::Less;
-                let way = select_unpredictable(near_is_row == near_end.is_source(), Way::Out, Way::In);
+                let near_is_source = near_end % 2 == 0;
+                let way = select_unpredictable(near_is_row == near_is_source, Way::Out, Way::In);
                 select_unpredictable(near_is_row, Link::new(near, far, way), Link::new(far, near, way))
             }));
             // One pair may be most of the input, so memory must follow the distinct links and not the rows.
@@ -115,7 +131,6 @@ impl PackBlocks<'_> {
                 Link::collapse(&mut links);
                 collapse_at = collapse_at.max(4 * links.len());
             }
-            Ok(())
         })?;
         links.sort_unstable();
         self.distinct_edges.fetch_add(Link::collapse(&mut links), Relaxed);
@@ -142,19 +157,17 @@ impl Round for PackBlocks<'_> {
     type Total = ();
 
     fn produce(&self, outbox: &Outbox) -> Result<bool> {
-        let Some(turn) = self.tasks.next() else { return Ok(false) };
-        let other = self.loader.shards.in_turn(turn);
-        let indices = match &self.indices {
-            Some(indices) => Some((&indices.near, indices.take_far(other)?)),
-            None => None,
+        let Some(task) = self.tasks.next() else { return Ok(false) };
+        let shards = &self.loader.shards;
+        let local = task % shards.local().len();
+        let shard = shards.local()[local];
+        // Each shard begins with the block within itself, which is by far its largest if vertices were placed.
+        let other = match shards.spread_over_nodes(task / shards.local().len()) {
+            other if other == shards.spread_over_nodes(0) => shard,
+            other if other == shard => shards.spread_over_nodes(0),
+            other => other,
         };
-        for (local, &shard) in self.loader.shards.local().iter().enumerate() {
-            let links = match &indices {
-                Some((near, far)) => self.take_links(local, other, |end| near[local][end], |end| far[end])?,
-                None => self.take_links(local, other, |end| end as u32, |end| end as u32)?,
-            };
-            self.send_block(outbox, shard, other, links)?;
-        }
+        self.send_block(outbox, shard, other, self.take_links(local, other)?)?;
         self.loader.output.report_progress(PROGRESS, self.tasks.progress());
         Ok(true)
     }
@@ -166,13 +179,13 @@ impl Round for PackBlocks<'_> {
         let other = self.loader.shards.read_shard(message)?;
         let block = message.bytes()?;
 
-        let mut builder = self.loader.builders[local].lock();
-        if builder.block_sizes[other] != 0 {
+        let mut arrivals = self.arrivals[local].lock();
+        if arrivals.sizes[other] != 0 {
             return Err(Error::malformed());
         }
-        builder.block_sizes[other] = block.len();
-        builder.links += link_count;
-        drop(builder);
+        arrivals.sizes[other] = block.len();
+        arrivals.links += link_count;
+        drop(arrivals);
         self.received.put(local as u64, frame)
     }
 }

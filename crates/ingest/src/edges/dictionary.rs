@@ -1,0 +1,108 @@
+//! Numbers the distinct keys of one section of edges, for all of a node's threads at once.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use phantom_bsp::{Buckets, Result};
+
+use crate::budget::Portion;
+use crate::key_table::KeyTable;
+use crate::loader::Loader;
+use crate::source::Table;
+
+/// A ghost is named by its hash shard, in the low bits, and by its number among the section's ghosts there.
+#[derive(Clone, Copy)]
+pub struct GhostNames {
+    shard_bits: u32,
+}
+
+impl GhostNames {
+    pub fn new(shards: usize) -> Self {
+        Self { shard_bits: shards.next_power_of_two().ilog2() }
+    }
+
+    #[inline]
+    fn name(self, shard: u32, number: u32) -> i64 {
+        i64::from(number) << self.shard_bits | i64::from(shard)
+    }
+
+    #[inline]
+    pub fn shard(self, ghost: i64) -> usize {
+        ghost as usize & ((1 << self.shard_bits) - 1)
+    }
+
+    #[inline]
+    pub fn number(self, ghost: i64) -> usize {
+        ghost as usize >> self.shard_bits
+    }
+}
+
+pub struct Dictionary {
+    /// By hash shard. A key's count is how many of the section's edges it has.
+    tables: Vec<Mutex<KeyTable>>,
+    keys: AtomicUsize,
+    most_keys: usize,
+    /// The table at which the next call of `encode` begins. Threads that began at the same one would queue behind each other.
+    first_table: AtomicUsize,
+}
+
+impl Dictionary {
+    /// An empty dictionary for about so many edges.
+    pub fn new(loader: &Loader, edges: usize) -> Self {
+        let shards = loader.shards.count();
+        let most_keys = KeyTable::keys_within(loader.budget.of(Portion::Vertices)).max(1);
+        // Growing costs more than starting too large. Without a vertex table, though, there is nothing to go by.
+        let expected = edges.min(loader.source.rows_of(Table::Vertices) as usize).min(most_keys) / shards;
+        // The hash gives some shards a little more than others.
+        let capacity = expected + 4 * expected.isqrt();
+        let tables = loader.workers.map(0..shards, |_| Mutex::new(KeyTable::with_capacity(capacity)));
+        Self { tables, keys: AtomicUsize::new(0), most_keys, first_table: AtomicUsize::new(0) }
+    }
+
+    /// Whether the section should end. The batches that threads have in hand still fit.
+    pub fn is_full(&self) -> bool {
+        self.keys.load(Relaxed) >= self.most_keys
+    }
+
+    /// Replaces each of `keys` by its ghost, and counts so many `edges` for each time that it occurs.
+    pub fn encode(&self, loader: &Loader, keys: &mut [i64], edges: u32) -> Result<()> {
+        let shards = self.tables.len();
+        let hash_shards = Vec::from_iter(keys.iter().map(|&key| loader.hash_shard(key) as u32));
+        let by_shard = Buckets::new(shards, &hash_shards, keys.iter().copied());
+        let mut numbers = vec![0; keys.len()];
+        let mut add = |shard: usize, table: &mut KeyTable| {
+            let numbers = &mut numbers[by_shard.start(shard)..];
+            let before = table.len();
+            table.add(by_shard.get(shard), |i, ghost| {
+                ghost.add(edges);
+                numbers[i] = ghost.ordinal();
+            });
+            self.keys.fetch_add(table.len() - before, Relaxed);
+            loader.check_shard_size(table.len())
+        };
+
+        let first = self.first_table.fetch_add(shards / loader.workers.threads() + 1, Relaxed);
+        let mut busy = Vec::new();
+        for shard in (0..shards).map(|turn| (first + turn) % shards) {
+            match self.tables[shard].try_lock() {
+                Some(mut table) => add(shard, &mut table)?,
+                None => busy.push(shard),
+            }
+        }
+        busy.into_iter().try_for_each(|shard| add(shard, &mut self.tables[shard].lock()))?;
+
+        let names = GhostNames::new(shards);
+        let mut cursors = Vec::from_iter((0..shards).map(|shard| by_shard.start(shard)));
+        for (key, &shard) in keys.iter_mut().zip(&hash_shards) {
+            let cursor = &mut cursors[shard as usize];
+            *key = names.name(shard, numbers[*cursor]);
+            *cursor += 1;
+        }
+        Ok(())
+    }
+
+    /// By hash shard.
+    pub fn into_tables(self) -> impl Iterator<Item = KeyTable> {
+        self.tables.into_iter().map(Mutex::into_inner)
+    }
+}

@@ -1,0 +1,51 @@
+//! What an attempt at a load leaves in a node's memory, so that the next one need not start over.
+//!
+//! The edges that the node has read stay, and so does a placement that was found. After the loss of a machine, the
+//! others therefore read only its splits, and repeat only the phases that move data between nodes.
+
+use std::sync::Arc;
+
+use futures::lock::{Mutex, OwnedMutexGuard};
+
+use crate::edges::Edges;
+use crate::loader::Loader;
+use crate::placement::backup::Backup;
+
+/// One node's saved work for one load. Clones are the same work, and one attempt at a time has it.
+#[derive(Clone, Default)]
+pub struct Saved(Arc<Mutex<Option<SavedWork>>>);
+
+pub(crate) struct SavedWork {
+    pub edges: Edges,
+    pub placement: Backup,
+}
+
+impl Saved {
+    /// Frees the memory, unless an attempt is using it. Nothing is lost that cannot be done again.
+    pub fn discard(&self) {
+        if let Some(mut work) = self.0.try_lock() {
+            *work = None;
+        }
+    }
+
+    /// Moves most of it to disk, unless an attempt is using it. It blocks.
+    pub fn spill(&self) {
+        if let Some(mut work) = self.0.try_lock() {
+            work.take_if(|work| work.edges.spill().is_err());
+        }
+    }
+
+    /// Waits until the last attempt has let go, and leaves only work that `loader` can go on from.
+    pub(crate) async fn resume(self, loader: &Loader) -> OwnedMutexGuard<Option<SavedWork>> {
+        let mut guard = self.0.lock_owned().await;
+        let work = guard
+            .get_or_insert_with(|| SavedWork { edges: Edges::new(loader), placement: Backup::default() });
+        if !work.edges.has_shards_of(loader) {
+            work.placement = Backup::default();
+        }
+        if !work.edges.can_be_resumed_by(loader) {
+            work.edges = Edges::new(loader);
+        }
+        guard
+    }
+}

@@ -1,0 +1,176 @@
+//! The ids of the vertex table, which are read long before its properties.
+//!
+//! A vertex exists if it has a row, so no shard can be numbered until all ids are known. Each chunk of ids is sent to
+//! the hash shards as *requests*, which they keep until their vertices have locations. Their replies tell a reader
+//! where each of its rows is to go.
+
+use parking_lot::Mutex;
+use phantom_bsp::{Buckets, Error, Frame, FrameReader, Outbox, Result, Round, SpillBuffer};
+use phantom_io::tables::{Chunk, Ids};
+
+use crate::budget::Portion;
+use crate::loader::{Loader, Rounds};
+use crate::reader::{self, ChunkId, SplitReader};
+use crate::source::{Columns, Table};
+use crate::string_ids::StringIds;
+use crate::vertices::VertexTables;
+
+/// Requests that have yet to be answered.
+pub struct Requests {
+    /// By chunk that this node read, its keys.
+    keys: SpillBuffer,
+    /// By local shard, frames of a reader, its chunk, and the ordinals of that chunk's keys in the shard.
+    received: SpillBuffer,
+}
+
+/// The keys and the locations of the rows that this node reads.
+pub struct RowLocations {
+    keys: SpillBuffer,
+    /// By chunk, frames of a hash shard and the locations of the chunk's keys that hash to it.
+    replies: SpillBuffer,
+}
+
+/// Reads the ids, adds their vertices to `vertices`, and refuses an id that is repeated.
+pub async fn read(
+    loader: &Loader,
+    rounds: &mut Rounds,
+    vertices: &VertexTables<'_>,
+    string_ids: Option<&StringIds>,
+) -> Result<Requests> {
+    let round = ReadIds {
+        loader,
+        reader: SplitReader::new(loader.splits(Table::Vertices)),
+        string_ids,
+        vertices,
+        has_row: loader.for_each_local(),
+        requests: Requests {
+            keys: loader.budget.spill_buffer(Portion::Small),
+            received: loader.budget.spill_buffer(Portion::Small),
+        },
+    };
+    rounds.run(&round).await?;
+    Ok(round.requests)
+}
+
+impl Requests {
+    /// Answers them. `location` gives that of a vertex from its local shard and ordinal.
+    pub async fn reply(
+        self,
+        loader: &Loader,
+        rounds: &mut Rounds,
+        location: impl Fn(usize, usize) -> i64 + Sync,
+    ) -> Result<RowLocations> {
+        let send = |local: usize, outbox: &Outbox| {
+            self.received.take(local as u64, |request| {
+                let (reader, chunk): (usize, u64) = request.value()?;
+                let mut numbers = request.numbers()?;
+                numbers.iter_mut().for_each(|number| *number = location(local, *number as usize));
+                let shard = loader.shards.local()[local];
+                outbox.send(reader, &Frame::new(chunk).value(shard).numbers(numbers.iter().copied()))
+            })
+        };
+        let replies = loader.budget.spill_buffer(Portion::Small);
+        let receive = |_, message: &mut FrameReader| replies.put(message.value()?, message.rest());
+        rounds.exchange(loader.local_shards(), (), send, receive).await?;
+        Ok(RowLocations { keys: self.keys, replies })
+    }
+}
+
+impl RowLocations {
+    /// The key and the location of each row of a chunk of ids, unless its split had no such chunk.
+    pub fn of(&self, loader: &Loader, chunk: ChunkId) -> Result<Option<Vec<(i64, i64)>>> {
+        let mut keys = None;
+        self.keys.read(chunk.list(), |frame| frame.numbers().map(|read| keys = Some(read)))?;
+        let Some(keys) = keys else { return Ok(None) };
+        let rows_by_shard = by_hash_shard(loader, &keys, 0usize..);
+        let mut rows = Vec::from_iter(keys.iter().map(|&key| (key, 0)));
+        let mut answered = 0;
+        self.replies.read(chunk.list(), |reply| {
+            let asked = rows_by_shard.get(loader.shards.read_shard(reply)?);
+            for (&row, location) in asked.iter().zip(reply.numbers()?) {
+                rows[row].1 = location;
+                answered += 1;
+            }
+            Ok(())
+        })?;
+        if answered == rows.len() { Ok(Some(rows)) } else { Err(Error::malformed()) }
+    }
+}
+
+/// Sorts one item for each of `keys` by that key's hash shard.
+fn by_hash_shard<T: Copy + Default>(
+    loader: &Loader,
+    keys: &[i64],
+    items: impl Iterator<Item = T>,
+) -> Buckets<T> {
+    let shards = Vec::from_iter(keys.iter().map(|&key| loader.hash_shard(key) as u32));
+    Buckets::new(loader.shards.count(), &shards, items)
+}
+
+struct ReadIds<'a> {
+    loader: &'a Loader,
+    reader: SplitReader,
+    /// If present, the ids have been read already, and this has their keys.
+    string_ids: Option<&'a StringIds>,
+    vertices: &'a VertexTables<'a>,
+    /// By local shard and ordinal.
+    has_row: Vec<Mutex<Vec<bool>>>,
+    requests: Requests,
+}
+
+impl ReadIds<'_> {
+    fn next_chunk(&self) -> Result<Option<(ChunkId, Vec<i64>)>> {
+        if let Some(string_ids) = self.string_ids {
+            return string_ids.next_vertices();
+        }
+        match self.reader.next(|split| reader::open(self.loader, split, Columns::Ids))? {
+            None => Ok(None),
+            Some((chunk, Chunk::Vertices { ids: Ids::Int(keys), .. })) => Ok(Some((chunk, keys))),
+            Some((chunk, _)) => Err(self.loader.source.changed(chunk.split)),
+        }
+    }
+
+    fn repeated_id(&self, local: usize, split: usize, key: i64) -> Result<Error> {
+        let id = match self.string_ids {
+            Some(string_ids) => string_ids.quote(self.loader.shards.local()[local], key)?,
+            None => key.to_string(),
+        };
+        let file = self.loader.source.describe(split);
+        Ok(Error::Input(format!("{file}: the vertex id {id} is repeated; ids must be unique")))
+    }
+}
+
+impl Round for ReadIds<'_> {
+    type Total = ();
+
+    fn produce(&self, outbox: &Outbox) -> Result<bool> {
+        let Some((chunk, keys)) = self.next_chunk()? else { return Ok(false) };
+        self.requests.keys.put(chunk.list(), &Frame::default().numbers(keys.iter().copied()))?;
+        let by_shard = by_hash_shard(self.loader, &keys, keys.iter().copied());
+        self.loader.shards.scatter(outbox, &by_shard, |frame, keys| {
+            frame.value((chunk.split, chunk.list())).numbers(keys.iter().copied())
+        })?;
+        Ok(true)
+    }
+
+    fn consume(&self, from: usize, message: &mut FrameReader) -> Result<()> {
+        let local = self.loader.shards.recipient(message)?;
+        let (split, chunk): (usize, u64) = message.value()?;
+        let keys = message.numbers()?;
+        let mut ordinals = Vec::with_capacity(keys.len());
+        self.vertices.add(local, &keys, |_, vertex| ordinals.push(vertex.ordinal()))?;
+
+        let mut has_row = self.has_row[local].lock();
+        for (&ordinal, &key) in ordinals.iter().zip(&keys) {
+            let ordinal = ordinal as usize;
+            if has_row.len() <= ordinal {
+                has_row.resize(ordinal + 1, false);
+            }
+            if std::mem::replace(&mut has_row[ordinal], true) {
+                return Err(self.repeated_id(local, split, key)?);
+            }
+        }
+        drop(has_row);
+        self.requests.received.put(local as u64, &Frame::new((from, chunk)).numbers(ordinals.into_iter()))
+    }
+}
