@@ -4,12 +4,13 @@
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use clap::value_parser;
 use futures::StreamExt;
 use futures::channel::mpsc;
-use phantom_api::{Batch, JobState, JobStatus, Submission};
+use phantom_api::{Batch, ErrorKind, JobState, JobStatus, Submission};
 use phantom_client::{Client, fresh_key};
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
@@ -20,9 +21,11 @@ use crate::console::Console;
 
 const DOWNLOADS_AT_ONCE: usize = 8;
 
+const LOAD_POLL: Duration = Duration::from_millis(100);
+
 #[derive(clap::Args)]
 pub struct Args {
-    /// The snapshot's name
+    /// The snapshot's name; it may still be loading
     graph: String,
     /// A JSON Lines file, one job a line
     #[arg(value_name = "JOBS.jsonl")]
@@ -45,6 +48,9 @@ pub struct Args {
     /// Any text; submitting again with the same key joins the first batch instead of running another
     #[arg(long)]
     key: Option<String>,
+    /// If there is no such snapshot yet, wait this long for its load to begin, such as 1m
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    await_load: Option<Duration>,
 }
 
 impl Args {
@@ -61,9 +67,8 @@ impl Args {
         let key = self.key.unwrap_or_else(fresh_key);
         let jobs = file.jobs();
         let Self { graph, checkpoint_every, no_sharing, groups, .. } = self;
-        let mut batch = client
-            .submit(&Submission { key, graph, jobs, checkpoint_every, no_sharing, groups, user: None })
-            .await?;
+        let submission = Submission { key, graph, jobs, checkpoint_every, no_sharing, groups, user: None };
+        let mut batch = submit(client, &submission, self.await_load.unwrap_or_default()).await?;
         let waits = self.wait || self.out.is_some();
         if waits {
             console.note(format!("Queued batch {}; it goes on if this command is stopped.", batch.id));
@@ -79,6 +84,19 @@ impl Args {
         };
         console.answer(&batch, text);
         file.report_failures(&batch)
+    }
+}
+
+/// Submits a batch, and tries again for so much `patience` while the cluster has not heard of its snapshot.
+async fn submit(client: &Client, submission: &Submission, patience: Duration) -> Result<Batch> {
+    let start = Instant::now();
+    loop {
+        match client.submit(submission).await {
+            Err(error) if error.kind == ErrorKind::NotFound && start.elapsed() < patience => {
+                tokio::time::sleep(LOAD_POLL.max(start.elapsed() / 10)).await;
+            }
+            outcome => return Ok(outcome?),
+        }
     }
 }
 

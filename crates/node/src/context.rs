@@ -14,7 +14,7 @@ use phantom_storage::{Disk, FreeSpace, Replicas, Store};
 use phantom_transport::{Address, Client, Mesh, MeshConfig, Network, Routing};
 
 use crate::cache::Cache;
-use crate::load::SavedLoads;
+use crate::load::OpenLoads;
 use crate::meter::MeteredDisk;
 use crate::running::{ComputingRuns, StoppedRuns};
 
@@ -62,7 +62,7 @@ pub struct Context {
     pub replicas: Replicas,
     pub workers: Workers,
     pub cache: Cache,
-    pub saved_loads: SavedLoads,
+    pub open_loads: OpenLoads,
     pub computing_runs: ComputingRuns,
     pub stopped_runs: StoppedRuns,
     /// Held while the pieces of a job are added up for one shard.
@@ -98,7 +98,7 @@ impl Context {
             mesh: Mesh::new(network.clone(), mesh_config),
             replicas: Replicas::new(store.clone(), config.address.clone(), client.clone()),
             cache: Cache::new(shares.cache),
-            saved_loads: SavedLoads::default(),
+            open_loads: OpenLoads::default(),
             computing_runs: ComputingRuns::default(),
             stopped_runs: StoppedRuns::default(),
             summing: tokio::sync::Mutex::default(),

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -24,16 +24,23 @@ use crate::run::{Channel, Run};
 /// The most that each of a load's two uploads has on its way, memory permitting.
 const WIDEST_WINDOW: u64 = 64 << 20;
 
-/// What this node has saved of the loads that have not ended, for their next attempts.
+/// The loads that have not ended, by the number that all attempts at each share.
 #[derive(Default)]
-pub struct SavedLoads(Mutex<BTreeMap<RunId, Saved>>);
+pub struct OpenLoads(Mutex<BTreeMap<RunId, Arc<OpenLoad>>>);
 
-impl SavedLoads {
-    pub fn of(&self, load: RunId) -> Saved {
+/// What outlasts one attempt at a load.
+#[derive(Default)]
+pub struct OpenLoad {
+    pub saved: Saved,
+    pub skips_layout: AtomicBool,
+}
+
+impl OpenLoads {
+    pub fn of(&self, load: RunId) -> Arc<OpenLoad> {
         self.0.lock().entry(load).or_default().clone()
     }
 
-    pub fn remove(&self, load: RunId) -> Option<Saved> {
+    pub fn remove(&self, load: RunId) -> Option<Arc<OpenLoad>> {
         self.0.lock().remove(&load)
     }
 
@@ -41,21 +48,25 @@ impl SavedLoads {
         self.0.lock().clear();
     }
 
-    /// Frees what no attempt is using, because the node is short of memory.
+    /// Frees the saved work that no attempt is using, because the node is short of memory.
     pub fn shed(&self) {
-        self.0.lock().values().for_each(Saved::discard);
+        self.0.lock().values().for_each(|load| load.saved.discard());
     }
 }
 
-/// Returns the layout and, on rank 0, the summary.
-pub async fn load(run: &Run, order: Load, saved: Saved) -> Result<(LocalGraph, Option<Summary>), Fault> {
+/// Returns the layout, if one is wanted, and on rank 0 the summary.
+pub async fn load(
+    run: &Run,
+    order: Load,
+    open: Arc<OpenLoad>,
+) -> Result<(Option<LocalGraph>, Option<Summary>), Fault> {
     let (faults, mut fault) = mpsc::channel(1);
     let writer = Arc::new(ShardWriter::new(run, &order, faults));
     let is_first = order.peers.rank == 0;
     let (graph, summary) = tokio::select! {
         biased;
         Some(fault) = fault.recv() => Err(fault),
-        loaded = store_and_lay_out(run, order, saved, writer) => loaded,
+        loaded = store_and_lay_out(run, order, open, writer) => loaded,
     }?;
     Ok((graph, is_first.then_some(summary)))
 }
@@ -63,16 +74,16 @@ pub async fn load(run: &Run, order: Load, saved: Saved) -> Result<(LocalGraph, O
 async fn store_and_lay_out(
     run: &Run,
     order: Load,
-    saved: Saved,
+    open: Arc<OpenLoad>,
     writer: Arc<ShardWriter>,
-) -> Result<(LocalGraph, Summary), Fault> {
+) -> Result<(Option<LocalGraph>, Summary), Fault> {
     let Load { source, splits, mirroring, peers, routes, memory, .. } = order;
     let load = phantom_ingest::Load {
         source: source.clone(),
         splits,
         ranks: peers.ranks.to_vec(),
         backups: routes.iter().map(|route| backup_rank(&peers, route)).collect(),
-        saved: saved.clone(),
+        saved: open.saved.clone(),
         exchange: run.exchange(&peers, Channel::Work),
         workers: run.node.workers.clone(),
         memory,
@@ -86,6 +97,7 @@ async fn store_and_lay_out(
         routes: routes.clone(),
     };
     let early_build = build(half.summary());
+    let topology_stored = Event::TopologyStored((peers.rank == 0).then(|| half.summary().clone()));
 
     // Storing and laying out overlap only if there is room for both, because a slow disk may hold the pieces in memory
     // until the layout is built.
@@ -99,6 +111,7 @@ async fn store_and_lay_out(
             writer.send(shard, piece, bytes).await?;
         }
         writer.topology.finish().await?;
+        run.report(topology_stored);
         Ok::<_, Fault>(())
     };
     let store_properties = async {
@@ -107,18 +120,23 @@ async fn store_and_lay_out(
         check_room(run, &summary, &peers, mirroring).map(|_| summary)
     };
 
-    let Some(shards) = shards else {
+    let skips_layout = || open.skips_layout.load(Relaxed);
+    let Some(shards) = shards.filter(|_| !skips_layout()) else {
         store_topology.await?;
         let summary = store_properties.await?;
+        if skips_layout() {
+            return Ok((None, summary));
+        }
+        let saved = open.saved.clone();
         run.node.workers.blocking(move || saved.spill()).await;
         run.node.workers.release_memory();
-        return Ok((local_graph::build(run, build(&summary)).await?, summary));
+        return Ok((Some(local_graph::build(run, build(&summary)).await?), summary));
     };
     let builder = run.clone();
     let lay_out = run.node.workers.drive(async move { local_graph::lay_out(&builder, &early_build, shards) });
     let (graph, (), summary) = futures::try_join!(lay_out, store_topology, store_properties)?;
     let graph = graph.of_snapshot(build(&summary).snapshot);
-    Ok((local_graph::add_records(run, graph, &routes).await?, summary))
+    Ok((Some(local_graph::add_records(run, graph, &routes).await?), summary))
 }
 
 /// The member that has a shard's other replica, and so is on another machine.

@@ -22,7 +22,7 @@ pub fn shed_caches_under_pressure(node: &Arc<Context>) {
         if let Some(node) = node.upgrade() {
             node.cache.clear();
             node.store.clear_cache();
-            node.saved_loads.shed();
+            node.open_loads.shed();
         }
     });
 }

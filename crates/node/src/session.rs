@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -73,7 +74,7 @@ pub async fn follow(node: &Arc<Context>, connection: Connection) -> Ending {
         never = send_heartbeats(node, &queue, heartbeat(node.config.failure_timeout)) => never,
         never = report_damage(node, &queue) => never,
     };
-    node.saved_loads.clear();
+    node.open_loads.clear();
     if !matches!(ending, Ending::Retired) {
         warn!("lost the coordinator");
     }
@@ -149,15 +150,18 @@ impl Session {
             Order::Epoch(epoch) => self.enter_epoch(epoch),
             Order::Load(id, order) => {
                 let cell = self.graphs.entry(id).or_default().clone();
-                let saved = self.node.saved_loads.of(order.load);
+                let open = self.node.open_loads.of(order.load);
                 self.start(id, |run| async move {
-                    let (graph, summary) = load::load(&run, order, saved).await?;
-                    Ok(Event::Loaded(cell.lock().insert(graph.into()).census, summary))
+                    let (graph, summary) = load::load(&run, order, open).await?;
+                    let census = graph.as_ref().map(|graph| graph.census).unwrap_or_default();
+                    *cell.lock() = graph.map(Arc::new);
+                    Ok(Event::Loaded(census, summary))
                 });
             }
+            Order::SkipLayout(load) => self.node.open_loads.of(load).skips_layout.store(true, Relaxed),
             Order::ForgetLoad(load) => {
-                if let Some(saved) = self.node.saved_loads.remove(load) {
-                    saved.discard();
+                if let Some(open) = self.node.open_loads.remove(load) {
+                    open.saved.discard();
                     let workers = self.node.workers.clone();
                     self.tasks.spawn(async move {
                         workers.clone().blocking(move || workers.release_memory()).await

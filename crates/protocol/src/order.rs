@@ -27,6 +27,8 @@ pub enum Order {
     Epoch(Epoch),
     /// Load a snapshot, then build its layout under the same run.
     Load(RunId, Load),
+    /// A batch waits for this [load](Load::load) and will have layouts of its own, so the load need not build one.
+    SkipLayout(RunId),
     /// A [load](Load::load) has ended, so what its attempts have saved can go.
     ForgetLoad(RunId),
     /// Build a layout.

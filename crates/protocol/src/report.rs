@@ -74,7 +74,10 @@ pub enum Report {
 pub enum Event {
     /// How far a load has come, from 0 to 1. Only rank 0 says.
     Loading(f64),
-    /// The node's shards are fsynced at all their replicas, and its layout is built. Rank 0 adds the summary.
+    /// The node's keys, ids and topologies are fsynced at all their replicas. Rank 0 adds the summary so far.
+    TopologyStored(Option<Summary>),
+    /// The node's shards are fsynced at all their replicas, and its layout is built unless it was told to
+    /// [skip](crate::Order::SkipLayout) that. Rank 0 adds the summary.
     Loaded(Census, Option<Summary>),
     /// The node's layout is built, from so many bytes that it fetched from other nodes.
     Built(Census, u64),

@@ -63,13 +63,17 @@ impl Cluster {
         let assignment: Vec<_> = replicas.iter().map(|replicas| replicas[0]).collect();
         let group = Arc::new(Group::new(&assignment, &self.members));
         let nodes = group.nodes().len();
-        let (id, splits) = self.loads.divide(&key, replicas.len(), group.nodes(), &mut self.cx);
+        let splits = self.loads.get_mut(&key).divide(replicas.len(), group.nodes());
+        self.spare_layout_if_awaited(&key);
         let load = &self.loads[&key];
         let order = |run, peers: protocol::Peers, routes| {
             let splits = splits[peers.rank].clone();
             let source = load.source.share(&splits);
             let mirroring = load.mirroring;
-            Order::Load(run, protocol::Load { load: id, source, splits, mirroring, peers, routes, memory })
+            Order::Load(
+                run,
+                protocol::Load { load: load.id, source, splits, mirroring, peers, routes, memory },
+            )
         };
         let launch = Launch {
             work: Work::Load(key),

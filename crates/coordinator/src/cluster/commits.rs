@@ -16,6 +16,7 @@ use crate::view::View;
 
 impl Cluster {
     pub(super) fn on_run_event(&mut self, run: RunId, node: NodeId, event: Event) {
+        let Some(event) = self.unless_held(run, node, event) else { return };
         // A disk's fault counts even if its run has been stopped: another member may have been quicker to report the
         // consequence. A stalled attempt's reports are heard when it goes on.
         let is_stalled = self.runs.get(run).is_some_and(|attempt| attempt.is_stalled());
@@ -69,13 +70,15 @@ impl Cluster {
             unreachable!("rank 0 has reported the summary");
         };
         self.forget_saved_work(key);
-        let record = self.loads.remove(key).into_snapshot(run, summary, self.cx.now());
+        let load = self.loads.remove(key);
+        let record = load.snapshot(run, summary, self.cx.now());
         info!(%run, snapshot = record.graph.name, seconds = record.graph.load_seconds, "a load has ended");
         self.replication.add_snapshot(&record, &attempt.replicas);
         self.tables.snapshots.insert(record, &mut self.cx);
         self.stamp();
         self.members.note_commit(attempt.group.nodes());
         self.members.crashes_mut().clear(&Suspect::Load(key.clone()));
+        self.release_early_jobs(load, run);
         self.cx.announce_end();
     }
 

@@ -112,15 +112,15 @@ impl Cluster {
         self.runs.abandon(&Work::Load(key.clone()), self.members.roster(), &mut self.cx);
         self.members.crashes_mut().clear(&Suspect::Load(key.clone()));
         self.forget_saved_work(key);
+        self.fail_early_jobs(key, &error);
         self.loads.fail(key, error, self.cx.now());
         self.cx.announce_end();
     }
 
     /// Tells every node that a load has ended. Any of them may have been in one of its attempts.
     pub(super) fn forget_saved_work(&mut self, key: &LoadKey) {
-        let Some(division) = &self.loads[key].division else { return };
         for session in self.members.roster().sessions() {
-            self.cx.send(session, Order::ForgetLoad(division.id));
+            self.cx.send(session, Order::ForgetLoad(self.loads[key].id));
         }
     }
 

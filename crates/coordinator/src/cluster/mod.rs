@@ -9,6 +9,7 @@
 //! - [`attempts`]: the scheduler's decisions, and the attempts that they start;
 //! - [`commits`], [`answers`] and [`faults`]: how those come out;
 //! - [`pieces`] and [`moves`]: splitting a job and adding it up, and taking work from a group;
+//! - [`early_jobs`]: jobs whose snapshot is still being loaded;
 //! - [`exports`]: the attempts that write results out;
 //! - [`uses`]: jobs that wait for other jobs' results.
 //!
@@ -19,6 +20,7 @@
 mod answers;
 mod attempts;
 mod commits;
+mod early_jobs;
 mod exports;
 mod faults;
 mod moves;
@@ -80,6 +82,8 @@ pub struct Cluster {
     restless: Option<Restless>,
     activity: Activity,
     reviewed_at: Duration,
+    /// When this leader took over, until it has dealt with the jobs whose loads the last one took with it.
+    awaits_loads_since: Option<Duration>,
     /// Whether a failure has spared some runs, and so has not ended the epoch.
     is_epoch_overdue: bool,
     /// The work for which slow nodes have been taken back.
@@ -117,6 +121,7 @@ impl Cluster {
             scheduler: Scheduler::default(),
             restless: config.is_restless.then(|| Restless::new(config.seed ^ term.0)),
             reviewed_at: now,
+            awaits_loads_since: Some(now),
             is_epoch_overdue: false,
             needing_slow_nodes: BTreeSet::new(),
         };
@@ -189,6 +194,7 @@ impl Cluster {
             self.update_ring();
             self.end_overdue_epoch();
             self.loads.forget_old_failures(now);
+            self.fail_jobs_of_forgotten_loads();
             self.dependants.wake_stranded();
             self.ask_again_for_checkpoints();
             self.exports.forget_old_outcomes(now);
@@ -207,6 +213,7 @@ impl Cluster {
 
     /// Starts whatever can start, and says what must be done about everything since the last call.
     pub fn reconcile(&mut self) -> Effects {
+        self.review_previews();
         // Before the nodes are back, every result would look lost.
         if self.members.is_assembled() {
             self.enforce_storage_quotas();
@@ -275,7 +282,7 @@ impl Cluster {
     /// may have accepted it, so it is rehearsed again.
     fn reopen_work(&mut self, stored_passes: Vec<PassRecord>) {
         let pieces = |job: &JobRecord| job.unfinished_shares().into_iter().zip(std::iter::repeat(job.id));
-        let mut unplaced: BTreeSet<_> = self.tables.jobs.open().flat_map(pieces).collect();
+        let mut unplaced: BTreeSet<_> = self.tables.jobs.open().filter(|job| !job.awaits_load).flat_map(pieces).collect();
         for mut record in stored_passes {
             let Some(checkpoint) = record.checkpoint else {
                 record.deletions().into_iter().for_each(|change| self.cx.write(change));
@@ -310,7 +317,11 @@ impl Cluster {
         for id in BTreeSet::from_iter(unplaced.into_iter().map(|(_, id)| id)) {
             self.enqueue(id, read_job(&self.tables.jobs[id].line, self.algorithms));
         }
-        let orphans = self.tables.jobs.open().filter(|job| self.tables.snapshots[job.snapshot].removed);
+        let orphans = self
+            .tables
+            .jobs
+            .open()
+            .filter(|job| !job.awaits_load && self.tables.snapshots[job.snapshot].removed);
         for id in orphans.map(|job| job.id).collect::<Vec<_>>() {
             self.withdraw(id, End::Failed("its snapshot was removed while its record was set aside".into()));
         }

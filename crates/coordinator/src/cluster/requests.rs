@@ -33,16 +33,26 @@ impl Cluster {
             uses,
             ..
         } = checked;
-        let snapshot = self.tables.snapshots.named(&graph)?;
-        let input = snapshot.input.clone();
-        let snapshot = snapshot.id();
+        let load = self.loads.named(&graph);
+        let (snapshot, input) = match load {
+            Some(load) => (load.id, Some(load.input.clone())),
+            None => {
+                self.tables.snapshots.named(&graph).map(|snapshot| (snapshot.id(), snapshot.input.clone()))?
+            }
+        };
+        let load = load.map(|load| load.key.clone());
         if checked.snapshot != Some(snapshot) {
             return Err(outdated(&graph));
         }
         self.tables.jobs.quotas().allow_jobs(&lines)?;
         users::allow_results(self.view(), &lines)?;
 
-        self.prepare_for_batch(snapshot, lines.len());
+        let preview = load.as_ref().and_then(|load| self.note_early_batch(load));
+        let snapshot = preview.unwrap_or(snapshot);
+        let awaits_load = load.is_some();
+        if !awaits_load {
+            self.prepare_for_batch(snapshot, lines.len());
+        }
         let (batch, ids) = self.tables.root.draw_ids(lines.len(), &mut self.cx);
         let options = Options { checkpoint_every, sharing: !no_sharing, groups };
         let submitted_at = self.cx.timestamp();
@@ -60,8 +70,11 @@ impl Cluster {
         self.stamp();
         for (((id, line), verdict), uses) in (ids.start.0..).map(JobId).zip(lines).zip(verdicts).zip(uses) {
             let uses = uses.iter().map(|planned| planned.in_batch_from(ids.start)).collect();
-            self.tables.jobs.insert(JobRecord::new(id, batch, snapshot, line, uses), &mut self.cx);
-            self.enqueue(id, verdict);
+            let record = JobRecord { awaits_load, ..JobRecord::new(id, batch, snapshot, line, uses) };
+            self.tables.jobs.insert(record, &mut self.cx);
+            if !awaits_load || preview.is_some() || verdict.is_err() {
+                self.enqueue(id, verdict);
+            }
         }
         self.release_dependants();
         Ok(batch)
@@ -208,7 +221,9 @@ impl Cluster {
             users::allow_load(self.view(), user, planned.source.bytes())?;
             snapshots::check_may_fit(self.view(), &planned.source, mirroring)?;
         }
-        self.loads.insert(Load::new(request, planned, mirroring, self.cx.now()));
+        let load = Load::new(request, planned, mirroring, self.cx.fresh_run(), self.cx.now());
+        let is_awaited = !self.early_jobs(&load).is_empty();
+        self.loads.insert(Load { is_awaited, ..load });
         self.cx.wake_scheduler();
         Ok(())
     }

@@ -62,9 +62,13 @@ pub fn has_ended(view: View, id: BatchId, count: usize) -> Result<bool> {
 
 /// The snapshot to check a submission against. There is none if its key is known, or its snapshot is not.
 pub fn snapshot_for(view: View, submission: &Submission) -> Option<Arc<Snapshot>> {
-    let is_new = view.tables.jobs.batch_with_key(&submission.key).is_none();
-    let snapshot = view.tables.snapshots.named(&submission.graph).ok().filter(|_| is_new)?;
-    Some(snapshot.shape.clone())
+    if view.tables.jobs.batch_with_key(&submission.key).is_some() {
+        return None;
+    }
+    match view.loads.named(&submission.graph) {
+        Some(load) => Some(load.expected_shape().into()),
+        None => Some(view.tables.snapshots.named(&submission.graph).ok()?.shape.clone()),
+    }
 }
 
 /// Those of these jobs that exist, and whose results `user` may read. With no user it is the operator who asks.
@@ -81,8 +85,19 @@ pub fn repeated_batch(view: View, submitted: &CheckedBatch) -> Result<Option<Bat
     let Some(batch) = view.tables.jobs.batch_with_key(&submitted.key) else { return Ok(None) };
     let first = batch.jobs.start.0;
     let snapshot = view.tables.snapshots.named(&submitted.graph).ok().map(|snapshot| snapshot.id());
+    // A batch that went to a load is on no snapshot yet, or never will be. Another load of that name must not be
+    // taken for its own, unless its jobs are going to run there.
+    let is_still_awaited = view.tables.jobs.of_batch(batch).any(|job| job.awaits_load && job.end.is_none());
+    let is_its_load = match view.loads.named(&submitted.graph) {
+        Some(load) => {
+            load.serves(batch)
+                && (is_still_awaited || view.tables.jobs.of_batch(batch).all(|job| job.snapshot == load.id))
+        }
+        None => snapshot.is_none(),
+    };
     let is_same = |job: &JobRecord| {
-        Some(job.snapshot) == snapshot && job.line == submitted.jobs[(job.id.0 - first) as usize]
+        let is_on_it = if job.awaits_load { is_its_load } else { Some(job.snapshot) == snapshot };
+        is_on_it && job.line == submitted.jobs[(job.id.0 - first) as usize]
     };
     let is_repeat = batch.graph == submitted.graph
         && batch.jobs.end.0 - first == submitted.jobs.len() as u64
@@ -144,6 +159,9 @@ fn statuses_with_specs(view: View, scheduler: &Scheduler, jobs: &[&JobRecord]) -
 }
 
 fn why_waiting(view: View, scheduler: &Scheduler, survey: &mut Survey, job: &JobRecord) -> String {
+    if job.awaits_load && !view.tables.snapshots.is_preview(job.snapshot) {
+        return "its snapshot is being loaded".into();
+    }
     lack_of(view, survey, job).map_or_else(|| scheduler.why_job_waits(view, job), Lack::into_reason)
 }
 

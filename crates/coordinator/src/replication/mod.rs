@@ -36,6 +36,8 @@ const PAUSE_PER_SHARD: Duration = Duration::from_micros(2);
 pub struct Replication {
     inventory: Inventory,
     snapshots: BTreeMap<RunId, Sharding>,
+    /// Where the loads that have previews are storing them. Repair leaves those alone.
+    previews: BTreeMap<RunId, Arc<ByShard>>,
     /// For each node that is up.
     workers: BTreeMap<NodeId, RepairWorker>,
     next_round_at: Duration,
@@ -66,9 +68,10 @@ impl Replication {
         self.inventory.get(object).is_some()
     }
 
-    /// The nodes with a whole copy of each shard of an object, if it is listed.
+    /// The nodes with a whole copy of each shard of an object, if it is listed or is part of a preview.
     pub fn holders(&self, object: Object) -> Option<ByShard> {
-        self.inventory.get(object).map(Entry::whole)
+        let of_preview = || self.previews.get(&RunId(object.run)).map(|holders| holders.to_vec());
+        self.inventory.get(object).map(Entry::whole).or_else(of_preview)
     }
 
     /// The nodes with a whole copy of each shard of a snapshot: of its body or, once that is removed, of its ids.
@@ -120,6 +123,7 @@ impl Replication {
     /// Lists a snapshot, which is known to be whole at `holders`.
     pub fn add_snapshot(&mut self, record: &SnapshotRecord, holders: &[Vec<NodeId>]) {
         let id = record.id();
+        self.remove_preview(id);
         let shards = &record.shape.shards;
         self.inventory.insert(id.ids(), id, vec![Snapshot::ID_PIECES; shards.len()].into(), holders);
         if !record.removed {
@@ -127,6 +131,15 @@ impl Replication {
             self.inventory.insert(id.body(), id, pieces, holders);
         }
         self.snapshots.insert(id, Sharding { single_pieces: vec![1; shards.len()].into(), replicas: None });
+    }
+
+    /// Notes where a load that is under way has stored its topology.
+    pub fn add_preview(&mut self, snapshot: RunId, holders: Arc<ByShard>) {
+        self.previews.insert(snapshot, holders);
+    }
+
+    pub fn remove_preview(&mut self, snapshot: RunId) {
+        self.previews.remove(&snapshot);
     }
 
     /// Lists an output or a checkpoint on a snapshot, which is known to be whole at `holders`.
@@ -152,7 +165,9 @@ impl Replication {
 
     /// Where a snapshot's shards belong. The ring must have enough machines.
     pub fn replicas(&mut self, snapshot: RunId, members: &Membership) -> Arc<ByShard> {
-        if let Some(known) = &self.snapshots[&snapshot].replicas {
+        if let Some(known) =
+            self.previews.get(&snapshot).or_else(|| self.snapshots[&snapshot].replicas.as_ref())
+        {
             return known.clone();
         }
         let replicas =

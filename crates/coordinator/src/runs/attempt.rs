@@ -70,6 +70,9 @@ pub struct LoadProgress {
     pub fraction: f64,
     /// Of the layout that a load builds as it ends.
     pub censuses: Censuses,
+    /// How many members have stored their topology, and what rank 0 knew of the snapshot when it had.
+    topologies: usize,
+    early_summary: Option<Summary>,
     /// From rank 0.
     pub summary: Option<Summary>,
 }
@@ -134,6 +137,12 @@ impl Attempt {
         }
     }
 
+    /// What is known of the snapshot, if this is an attempt at a load that has stored all that layouts are built from.
+    pub fn stored_topology(&self) -> Option<&Summary> {
+        let Progress::Load(load) = &self.progress else { return None };
+        load.early_summary.as_ref().filter(|_| load.topologies == self.group.nodes().len())
+    }
+
     /// The layout that it runs on, if it needs one.
     pub fn layout(&self) -> Option<LayoutId> {
         self.pass().map(|(_, progress)| progress.layout)
@@ -180,6 +189,11 @@ impl Attempt {
             (Progress::Pass(_), Event::Hindered(fault, _)) => return Some(Milestone::Hindered(fault)),
             (Progress::Load(load), Event::Loading(fraction)) => {
                 load.fraction = fraction;
+                return None;
+            }
+            (Progress::Load(load), Event::TopologyStored(summary)) => {
+                load.topologies += 1;
+                load.early_summary = load.early_summary.take().or(summary);
                 return None;
             }
             (Progress::Pass(_), Event::Reached(superstep)) => return Some(Milestone::Superstep(superstep)),

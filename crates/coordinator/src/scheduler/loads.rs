@@ -1,4 +1,4 @@
-//! Policy for loads: when one starts, where its shards go, and how much memory it gets.
+//! Policy for loads: when one starts, where its shards go, how much memory it gets, and which passes need not wait for its end.
 //!
 //! A load spills what does not fit, so it waits for at most half of the memory. Users' loads take no more than
 //! that, and run one at a time, so that they cannot shut jobs out.
@@ -52,4 +52,21 @@ pub fn start(view: View, load: &Load) -> Result<Decision, Verdict> {
         replicas: placement::replicas(&unplaced, members.ring(), members.copies()),
         memory: memory::limit(nodes, members.roster()).map(|_| bytes),
     })
+}
+
+/// Whether a decision would start a pass whose filters read a snapshot that has no properties yet.
+pub fn is_premature(view: View, decision: &Decision) -> bool {
+    let Decision::StartPass(pass, _) = decision else { return false };
+    view.tables.snapshots.is_preview(pass.snapshot)
+        && pass.lanes.iter().any(|job| job.filters().next().is_some())
+}
+
+/// Turns a decision that [is premature](is_premature) into a reason to wait.
+pub fn unless_premature(view: View, outcome: Result<Decision, Verdict>) -> Result<Decision, Verdict> {
+    match outcome {
+        Ok(decision) | Err(Verdict::Do(decision)) if is_premature(view, &decision) => {
+            Err(Obstacle::Own(Wait::for_time("its snapshot's properties are being loaded")).into())
+        }
+        outcome => outcome,
+    }
 }

@@ -164,14 +164,17 @@ impl Scheduler {
         }
         // Expresses go first, except past work that has waited long for memory, which they could otherwise starve.
         let is_reserved = self.reservation.as_ref().is_some_and(|held| held.is_overdue(view.cx.now()));
-        if !is_reserved && let Some(decision) = dispatch::express(view, &self.queue) {
+        if !is_reserved
+            && let Some(decision) = dispatch::express(view, &self.queue)
+            && !loads::is_premature(view, &decision)
+        {
             self.take_jobs(view, &decision, None);
             return Some(decision);
         }
         let mut outlooks = Outlooks::new();
         loop {
             let Some(candidate) = self.next_candidate(view, round) else { return self.help(view) };
-            match self.consider(view, &candidate, &mut outlooks) {
+            match loads::unless_premature(view, self.consider(view, &candidate, &mut outlooks)) {
                 Ok(decision) | Err(Verdict::Do(decision)) => {
                     self.take_jobs(view, &decision, Some(&candidate));
                     return Some(decision);

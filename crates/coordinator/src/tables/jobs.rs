@@ -8,7 +8,7 @@ use std::ops::{Bound, Index};
 
 use phantom_api::{BatchId, ErrorKind, JobId, QuotaChange, Result};
 use phantom_format::jobs::{Share, UsedResult};
-use phantom_protocol::{Answer, RunId};
+use phantom_protocol::{Answer, RunId, Snapshot};
 use phantom_storage::Object;
 
 use super::quotas::Quotas;
@@ -239,6 +239,14 @@ impl Jobs {
     /// The answer of a job whose pieces have been added up. The job must be ended next.
     pub fn take_answer_of_pieces(&mut self, id: JobId) -> Answer {
         split_of(self.job_mut(id)).take_answer()
+    }
+
+    /// Gives a job that has awaited a load the snapshot that this is making, or has made.
+    pub fn move_to(&mut self, id: JobId, snapshot: &Snapshot, awaits_load: bool, cx: &mut Context) {
+        let mut job = self.jobs.remove(&id).expect("the job exists");
+        self.count_out(&job);
+        job.line.limit_samples(snapshot.vertices());
+        self.insert(JobRecord { snapshot: snapshot.id, awaits_load, ..job }, cx);
     }
 
     pub fn end(&mut self, id: JobId, end: End, cx: &mut Context) {

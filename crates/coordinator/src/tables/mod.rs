@@ -71,7 +71,8 @@ impl Tables {
                 return Some(format!("batch {}", job.batch));
             }
             // A job that failed or was cancelled outlives its snapshot.
-            missing_snapshot(job.snapshot).filter(|_| job.end.is_none() || job.output().is_some())
+            missing_snapshot(job.snapshot)
+                .filter(|_| !job.awaits_load && (job.end.is_none() || job.output().is_some()))
         });
         for job in jobs.values_mut() {
             if let Some(snapshot) = snapshots.get(&job.snapshot) {

@@ -190,6 +190,10 @@ pub struct JobRecord {
     pub id: JobId,
     pub batch: BatchId,
     pub snapshot: RunId,
+    /// Whether it was submitted to a load that has not been committed. Its snapshot is then in no catalogue, and its
+    /// batch's `graph` and `input` say which load it waits for.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub awaits_load: bool,
     /// As it was submitted, so that even a bad job has a name and a user.
     pub line: JobLine,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -225,6 +229,7 @@ impl JobRecord {
             id,
             batch,
             snapshot,
+            awaits_load: false,
             line,
             uses,
             split: None,

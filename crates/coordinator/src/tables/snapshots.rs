@@ -11,15 +11,29 @@ use crate::context::Context;
 
 pub struct Snapshots {
     records: BTreeMap<RunId, SnapshotRecord>,
+    /// Those whose loads have stored only their topology. They are found by id, but neither listed nor written.
+    previews: BTreeMap<RunId, SnapshotRecord>,
 }
 
 impl Snapshots {
     pub(super) fn new(records: BTreeMap<RunId, SnapshotRecord>) -> Self {
-        Self { records }
+        Self { records, previews: BTreeMap::new() }
     }
 
     pub fn get(&self, id: RunId) -> Option<&SnapshotRecord> {
-        self.records.get(&id)
+        self.records.get(&id).or_else(|| self.previews.get(&id))
+    }
+
+    pub fn is_preview(&self, id: RunId) -> bool {
+        self.previews.contains_key(&id)
+    }
+
+    pub fn insert_preview(&mut self, record: SnapshotRecord) {
+        self.previews.insert(record.id(), record);
+    }
+
+    pub fn remove_preview(&mut self, id: RunId) {
+        self.previews.remove(&id);
     }
 
     /// All of them, including those of which only the ids are left.
@@ -41,6 +55,7 @@ impl Snapshots {
 
     pub fn insert(&mut self, record: SnapshotRecord, cx: &mut Context) {
         cx.write(record.put());
+        self.remove_preview(record.id());
         self.records.insert(record.id(), record);
     }
 
@@ -56,11 +71,11 @@ impl Snapshots {
     }
 }
 
-/// A snapshot outlives every open job, pass and output that refers to it, so those may index by its id.
+/// A snapshot outlives every queued job, pass and output that refers to it, so those may index by its id.
 impl Index<RunId> for Snapshots {
     type Output = SnapshotRecord;
 
     fn index(&self, id: RunId) -> &SnapshotRecord {
-        &self.records[&id]
+        self.get(id).expect("the snapshot exists")
     }
 }

@@ -12,13 +12,12 @@ use phantom_api::{Error, Graph, Property};
 use phantom_format::columns::Field;
 use phantom_ingest::{Source, Summary};
 use phantom_layout::Mirroring;
-use phantom_protocol::{RunId, Snapshot};
+use phantom_protocol::{Event, RunId, ShardSize, Snapshot};
 
-use crate::context::Context;
 use crate::fingerprint::Fingerprint;
 use crate::ids::{LoadKey, NodeId};
 use crate::source::{Planned, Request};
-use crate::tables::records::SnapshotRecord;
+use crate::tables::records::{BatchRecord, SnapshotRecord};
 
 /// How long a failure is remembered, for a client that is still asking.
 const REMEMBER_FAILURE: Duration = Duration::from_secs(600);
@@ -33,15 +32,25 @@ pub struct Load {
     pub source: Arc<Source>,
     pub mirroring: Mirroring,
     pub asked_at: Duration,
-    input: Fingerprint,
+    pub input: Fingerprint,
+    /// Stands for the snapshot until an attempt has made one. The nodes save their work under this number.
+    pub id: RunId,
     /// Known from its first attempt on.
     pub division: Option<Division>,
+    /// Whether any job has been submitted to it.
+    pub is_awaited: bool,
+    pub preview: Option<Preview>,
+}
+
+/// The snapshot of an attempt that has stored its topology, while jobs run on it ahead of its commit.
+pub struct Preview {
+    pub snapshot: RunId,
+    /// What the passes on it have reported stored. They are heard when the snapshot has been committed.
+    pub held_reports: Vec<(RunId, NodeId, Event)>,
 }
 
 /// How a load's work is divided. Each attempt keeps what it can of the last one's, so that the nodes' saved work fits.
 pub struct Division {
-    /// The number that the nodes save their work under.
-    pub id: RunId,
     pub shards: usize,
     /// By split.
     readers: Vec<Option<NodeId>>,
@@ -73,7 +82,7 @@ pub struct FailedLoad {
 }
 
 impl Load {
-    pub fn new(request: &Request, planned: Planned, mirroring: Mirroring, now: Duration) -> Self {
+    pub fn new(request: &Request, planned: Planned, mirroring: Mirroring, id: RunId, now: Duration) -> Self {
         Self {
             key: request.load.key.as_str().into(),
             name: request.load.name.clone(),
@@ -83,17 +92,40 @@ impl Load {
             mirroring,
             asked_at: now,
             input: planned.fingerprint,
+            id,
             division: None,
+            is_awaited: false,
+            preview: None,
         }
     }
 
+    /// Divides it for an attempt with so many `shards` on `nodes`. Returns the splits that each reads.
+    pub fn divide(&mut self, shards: usize, nodes: &[NodeId]) -> Vec<Vec<usize>> {
+        let readers =
+            self.division.take().map_or_else(|| vec![None; self.source.split_count()], |last| last.readers);
+        self.division.insert(Division { shards, readers }).deal(nodes)
+    }
+
+    /// Enough of the snapshot to check jobs against. Its one shard has about the most vertices that the input can name.
+    pub fn expected_shape(&self) -> Snapshot {
+        let vertices = self.source.rows().saturating_mul(2).min(u32::MAX.into()) as u32;
+        let shape = Snapshot::loaded(self.id, &self.source, self.mirroring, &Summary::default());
+        Snapshot { shards: vec![ShardSize(vertices, 0)], ..shape }
+    }
+
+    /// Whether a batch that awaits a load may run on this one's snapshot. After a change of leader, it is not the load
+    /// that the batch was submitted to.
+    pub fn serves(&self, batch: &BatchRecord) -> bool {
+        batch.graph == self.name && batch.input.as_ref() == Some(&self.input)
+    }
+
     /// The snapshot that the attempt `run` has made.
-    pub fn into_snapshot(self, run: RunId, summary: &Summary, now: Duration) -> SnapshotRecord {
+    pub fn snapshot(&self, run: RunId, summary: &Summary, now: Duration) -> SnapshotRecord {
         let shape = Snapshot::loaded(run, &self.source, self.mirroring, summary);
         let property = |field: &Field| Property { name: field.name.clone(), kind: field.kind.to_string() };
         let graph = Graph {
-            name: self.name,
-            user: self.user,
+            name: self.name.clone(),
+            user: self.user.clone(),
             vertices: summary.vertices,
             edges: summary.edges,
             repeated_edges: summary.repeated_edges,
@@ -110,8 +142,8 @@ impl Load {
         SnapshotRecord {
             shape: Arc::new(shape),
             key: self.key.0.to_string(),
-            request: Some(self.request),
-            input: Some(self.input),
+            request: Some(self.request.clone()),
+            input: Some(self.input.clone()),
             graph,
             removed: false,
         }
@@ -151,19 +183,15 @@ impl Loads {
         self.open.insert(load.key.clone(), load);
     }
 
-    /// Divides a load for an attempt with so many `shards` on `nodes`. Returns its number, and the splits that each reads.
-    pub fn divide(
-        &mut self,
-        key: &LoadKey,
-        shards: usize,
-        nodes: &[NodeId],
-        cx: &mut Context,
-    ) -> (RunId, Vec<Vec<usize>>) {
-        let load = self.open.get_mut(key).expect("the load is open");
-        let readers = vec![None; load.source.split_count()];
-        let division = load.division.get_or_insert_with(|| Division { id: cx.fresh_run(), shards, readers });
-        division.shards = shards;
-        (division.id, division.deal(nodes))
+    pub fn get_mut(&mut self, key: &LoadKey) -> &mut Load {
+        self.open.get_mut(key).expect("the load is open")
+    }
+
+    /// The preview with this snapshot, if there is one.
+    pub fn preview_mut(&mut self, snapshot: RunId) -> Option<&mut Preview> {
+        self.open
+            .values_mut()
+            .find_map(|load| load.preview.as_mut().filter(|preview| preview.snapshot == snapshot))
     }
 
     pub fn remove(&mut self, key: &LoadKey) -> Load {

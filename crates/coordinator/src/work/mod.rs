@@ -11,5 +11,5 @@ mod passes;
 
 pub use self::dependants::Dependants;
 pub use self::exports::{Export, Exports};
-pub use self::loads::{Load, Loads};
+pub use self::loads::{Load, Loads, Preview};
 pub use self::passes::{Pass, Passes};

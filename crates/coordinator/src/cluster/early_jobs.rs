@@ -1,0 +1,199 @@
+//! Jobs that were submitted while their snapshot was being loaded.
+//!
+//! Such a job is in the catalogue at once, but in no queue. When an attempt at the load has stored its topology, its
+//! snapshot becomes a *preview*: the leader knows it in memory only, and the scheduler forms groups on it and starts the
+//! jobs that read no property. What their passes store is not heard of until the load is committed, so no job is done
+//! before that. If the attempt is stopped instead, all that ran on its preview is dropped and the jobs wait again.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use phantom_api::{Error, JobId};
+use phantom_layout::Mirroring;
+use phantom_protocol::{Event, Order, RunId};
+use tracing::info;
+
+use super::Cluster;
+use crate::ids::{LoadKey, NodeId};
+use crate::runs::Work;
+use crate::tables::records::{End, JobRecord};
+use crate::work::{Load, Preview};
+
+/// How long after a change of leader its client has to ask for a load again, before the jobs that await it fail.
+const ASKED_AGAIN_WITHIN: Duration = Duration::from_secs(300);
+
+impl Cluster {
+    /// The jobs that await a load, and have not ended.
+    pub(super) fn early_jobs(&self, load: &Load) -> Vec<JobId> {
+        let jobs = &self.tables.jobs;
+        jobs.open()
+            .filter(|job| job.awaits_load && load.serves(jobs.batch_of(job)))
+            .map(|job| job.id)
+            .collect()
+    }
+
+    /// Notes that a batch has been submitted to a load. Returns the snapshot of its preview, if it has one.
+    pub(super) fn note_early_batch(&mut self, key: &LoadKey) -> Option<RunId> {
+        if !std::mem::replace(&mut self.loads.get_mut(key).is_awaited, true) {
+            self.spare_layout_if_awaited(key);
+        }
+        self.loads[key].preview.as_ref().map(|preview| preview.snapshot)
+    }
+
+    /// A layout over the whole ring may not be what the batch wants, and the scheduler cannot see one that a load is building.
+    pub(super) fn spare_layout_if_awaited(&mut self, key: &LoadKey) {
+        let load = &self.loads[key];
+        if wants_preview(load) {
+            self.members
+                .roster()
+                .sessions()
+                .for_each(|session| self.cx.send(session, Order::SkipLayout(load.id)));
+        }
+    }
+
+    /// Drops the previews whose attempts have been stopped, and opens those that have become possible.
+    pub(super) fn review_previews(&mut self) {
+        let awaited = self.loads.iter().filter(|load| wants_preview(load));
+        for key in awaited.map(|load| load.key.clone()).collect::<Vec<_>>() {
+            match &self.loads[&key].preview {
+                Some(preview) if self.runs.get(preview.snapshot).is_none() => self.drop_preview(&key),
+                Some(_) => {}
+                None => self.open_preview(&key),
+            }
+        }
+    }
+
+    fn open_preview(&mut self, key: &LoadKey) {
+        let load = &self.loads[key];
+        let Some(attempt) = self.view().attempt_at_load(load) else { return };
+        let Some(summary) = attempt.stored_topology() else { return };
+        let snapshot = attempt.run;
+        info!(run = %snapshot, snapshot = load.name, "jobs may start while the load ends");
+        let record = load.snapshot(snapshot, summary, self.cx.now());
+        self.replication.add_preview(snapshot, attempt.replicas.clone());
+        self.tables.snapshots.insert_preview(record);
+        let jobs = self.early_jobs(load);
+        self.loads.get_mut(key).preview = Some(Preview { snapshot, held_reports: Vec::new() });
+        self.move_batches_of(&jobs, snapshot, true);
+        jobs.into_iter().for_each(|id| self.enqueue(id, self.tables.jobs[id].line.parse()));
+    }
+
+    fn drop_preview(&mut self, key: &LoadKey) {
+        let Some(Preview { snapshot, .. }) = self.loads.get_mut(key).preview.take() else { return };
+        let passes = self.passes.iter().filter(|pass| pass.record.snapshot == snapshot);
+        for id in passes.map(|pass| pass.record.id).collect::<Vec<_>>() {
+            self.close_pass(id);
+        }
+        for id in self.view().open_jobs_on(snapshot) {
+            self.scheduler.dequeue(&self.tables.jobs[id]);
+            self.dependants.remove(id);
+        }
+        self.runs.abandon(&Work::Layout(snapshot), self.members.roster(), &mut self.cx);
+        self.runs.drop_layouts_where(
+            |layout| layout.snapshot == snapshot,
+            self.members.roster(),
+            &mut self.cx,
+        );
+        self.replication.remove_preview(snapshot);
+        self.tables.snapshots.remove_preview(snapshot);
+    }
+
+    /// Returns a member's report, unless it would commit something on a preview.
+    pub(super) fn unless_held(&mut self, run: RunId, node: NodeId, event: Event) -> Option<Event> {
+        let is_of_storing =
+            matches!(event, Event::Checkpointed(..) | Event::Answered(..) | Event::Finished(..));
+        let attempt = self.runs.get(run).filter(|_| is_of_storing);
+        let snapshot =
+            attempt.and_then(|attempt| attempt.pass()).map(|(id, _)| self.passes[id].record.snapshot);
+        let (Some(attempt), Some(preview)) = (attempt, snapshot.and_then(|id| self.loads.preview_mut(id)))
+        else {
+            return Some(event);
+        };
+        preview.held_reports.push((run, node, event));
+
+        // Only the latest whole checkpoint will count, and the others must not fill the disks meanwhile.
+        let superstep_of = |(of, _, event): &(RunId, NodeId, Event)| match event {
+            Event::Checkpointed(superstep, ..) if *of == run => Some(*superstep),
+            _ => None,
+        };
+        let reports = &mut preview.held_reports;
+        let latest = reports.last().and_then(superstep_of)?;
+        if reports.iter().filter(|report| superstep_of(report) == Some(latest)).count()
+            == attempt.group.nodes().len()
+        {
+            let earlier =
+                reports.extract_if(.., |report| superstep_of(report).is_some_and(|other| other < latest));
+            let earlier: BTreeSet<_> = earlier.filter_map(|report| superstep_of(&report)).collect();
+            for superstep in earlier {
+                let sessions = self.members.roster().sessions();
+                sessions.for_each(|session| {
+                    self.cx.send(session, Order::Delete(vec![run.checkpoint(superstep)]))
+                });
+            }
+        }
+        None
+    }
+
+    /// Lets the jobs that awaited a load go on, now that `snapshot` has been committed.
+    pub(super) fn release_early_jobs(&mut self, load: Load, snapshot: RunId) {
+        if wants_preview(&load) {
+            // Some members may have been told too late to skip their parts of this layout.
+            self.runs.drop_layouts_where(
+                |layout| layout.id.0 == snapshot,
+                self.members.roster(),
+                &mut self.cx,
+            );
+        }
+        let jobs = self.early_jobs(&load);
+        self.move_batches_of(&jobs, snapshot, false);
+        self.prepare_for_batch(snapshot, jobs.len());
+        match load.preview {
+            Some(preview) => preview
+                .held_reports
+                .into_iter()
+                .for_each(|(run, node, event)| self.on_run_event(run, node, event)),
+            None => jobs.into_iter().for_each(|id| self.enqueue(id, self.tables.jobs[id].line.parse())),
+        }
+    }
+
+    pub(super) fn fail_early_jobs(&mut self, key: &LoadKey, error: &Error) {
+        self.drop_preview(key);
+        let reason = format!("its snapshot could not be loaded: {}", error.message);
+        for id in self.early_jobs(&self.loads[key]) {
+            self.withdraw(id, End::Failed(reason.clone()));
+        }
+    }
+
+    /// A load is not in the catalogue, so it outlives its leader only if its client is still asking.
+    pub(super) fn fail_jobs_of_forgotten_loads(&mut self) {
+        if self.awaits_loads_since.take_if(|since| self.cx.now() >= *since + ASKED_AGAIN_WITHIN).is_none() {
+            return;
+        }
+        let jobs = &self.tables.jobs;
+        let is_forgotten = |job: &&JobRecord| {
+            job.awaits_load && !self.loads.iter().any(|load| load.serves(jobs.batch_of(job)))
+        };
+        for id in jobs.open().filter(is_forgotten).map(|job| job.id).collect::<Vec<_>>() {
+            let reason =
+                "the load of its snapshot ended with the last leader; load the snapshot, and rerun the job";
+            self.withdraw(id, End::Failed(reason.into()));
+        }
+    }
+
+    /// Puts these jobs on a snapshot, with those of their batches that have ended already.
+    fn move_batches_of(&mut self, jobs: &[JobId], snapshot: RunId, awaits_load: bool) {
+        let table = &self.tables.jobs;
+        let batches: BTreeSet<_> = jobs.iter().map(|&id| table[id].batch).collect();
+        let of_batches =
+            batches.into_iter().filter_map(|id| table.batch(id).ok()).flat_map(|batch| table.of_batch(batch));
+        let shape = self.tables.snapshots[snapshot].shape.clone();
+        for id in of_batches.filter(|job| job.awaits_load).map(|job| job.id).collect::<Vec<_>>() {
+            self.tables.jobs.move_to(id, &shape, awaits_load, &mut self.cx);
+        }
+    }
+}
+
+/// Under `full-records` a layout holds the properties, so nothing can start before they are stored.
+fn wants_preview(load: &Load) -> bool {
+    load.is_awaited && load.mirroring != Mirroring::FullRecords
+}
