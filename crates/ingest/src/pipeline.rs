@@ -2,6 +2,7 @@
 
 use phantom_bsp::{Error, Gathered, Host, Result, Sums};
 use phantom_transport::Exchange;
+use tracing::debug;
 
 use crate::ends::EndValues;
 use crate::loader::{Load, Loader, Rounds};
@@ -93,22 +94,27 @@ async fn store_topology(
     let mut string_ids =
         if loader.source.has_text_ids() { Some(StringIds::assign_keys(loader, rounds).await?) } else { None };
     edges.read(loader, rounds, string_ids.as_ref()).await?;
+    debug!("the edges are read");
     let counts = [edges.rows(), edges.self_loops()];
 
     let tables = VertexTables::new(loader);
     let ghosts = ghosts::register_sections(loader, rounds, edges, &tables).await?;
+    debug!("their ends are registered");
     let requests = vertex_ids::read(loader, rounds, &tables, string_ids.as_ref()).await?;
     let graph = HashedGraph { vertices: tables.rank(rounds).await?, edges, ghosts };
+    debug!("the vertices are ranked");
 
     let mut described_ends = None;
     let mut placement = backup.restore(loader, rounds, &graph.vertices).await?;
     if placement.is_none() {
         placement = partition::place(loader, rounds, &graph, &mut described_ends).await?;
     }
+    debug!(is_found = placement.is_some(), "the search for a placement has ended");
     let mut migrated = None;
     if let Some(placement) = placement {
         backup.save(loader, rounds, &placement).await?;
         migrated = migrate::migrate(loader, rounds, &graph.vertices, placement, string_ids.as_mut()).await?;
+        debug!("the vertices have migrated");
     }
 
     let by_community = migrated.is_some();
@@ -133,6 +139,7 @@ async fn store_topology(
             (numbering, rows, edges)
         }
     };
+    debug!("the edges have reached their blocks");
     drop(described_ends);
     drop((graph, string_ids));
     if loader.nodes == 1 {
@@ -142,6 +149,7 @@ async fn store_topology(
 
     let packed = blocks::store(loader, rounds, &numbering, block_edges).await?;
     let summary = summarise(loader, rounds, &numbering, counts, &packed).await?;
+    debug!("the blocks are packed");
     Ok(StoredTopology { summary: Summary { by_community, ..summary }, numbering, rows })
 }
 
@@ -210,6 +218,7 @@ async fn summarise(
 async fn store_properties(loader: &Loader, rounds: &mut Rounds, stored: StoredTopology) -> Result<Summary> {
     let StoredTopology { mut summary, numbering, rows } = stored;
     properties::store(loader, rounds, &numbering, &rows).await?;
+    debug!("the rows have reached their shards");
     let own = loader.shards.local().iter().map(|&shard| (shard, loader.output.stored(shard)));
     let Gathered(all) = rounds.reduce(Gathered(own.collect())).await?;
     for (shard, stored) in all {

@@ -17,6 +17,7 @@ use phantom_protocol::memory::{Shares, mebibytes};
 use phantom_protocol::{Build, Event, Fault, Load, Peers, Route, RunId, Snapshot};
 use phantom_storage::Upload;
 use tokio::sync::mpsc;
+use tracing::debug;
 
 use crate::local_graph::{self, LocalGraph};
 use crate::run::{Channel, Run};
@@ -111,12 +112,14 @@ async fn store_and_lay_out(
             writer.send(shard, piece, bytes).await?;
         }
         writer.topology.finish().await?;
+        debug!("the topology is stored");
         run.report(topology_stored);
         Ok::<_, Fault>(())
     };
     let store_properties = async {
         let summary = half.load_properties().await.map_err(fault_of)?;
         writer.properties.finish().await?;
+        debug!("the properties are stored");
         check_room(run, &summary, &peers, mirroring).map(|_| summary)
     };
 

@@ -11,6 +11,7 @@ use phantom_format::graph::{Malformed, Topology, decode_keys, read_column};
 use phantom_layout::{Assignment, Builder, Census, Layout, Mirroring, TooLarge};
 use phantom_protocol::{Build, Fault, Peers, Route, ShardSize, Snapshot};
 use tokio::sync::mpsc::{self, UnboundedReceiver};
+use tracing::debug;
 
 use crate::run::{Channel, Run};
 use crate::topology::{self, StoredShard};
@@ -65,6 +66,7 @@ async fn lay_out_arrivals(
         missing -= shards.len();
         add(&run, &mut builder, shards)?;
     }
+    debug!("the shards of a layout have arrived");
     finish(&run, &order, builder)
 }
 
@@ -92,6 +94,7 @@ fn add(run: &Run, builder: &mut Builder, shards: Vec<StoredShard>) -> Result<(),
 fn finish(run: &Run, order: &Build, builder: Builder) -> Result<LocalGraph, Fault> {
     let layout = Arc::new(builder.finish(&run.node.workers).map_err(no_room)?);
     run.node.workers.release_memory();
+    debug!("a layout is built");
     Ok(LocalGraph {
         snapshot: order.snapshot.clone(),
         peers: order.peers.clone(),

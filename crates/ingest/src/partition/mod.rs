@@ -32,6 +32,7 @@ mod sample;
 mod votes;
 
 use phantom_bsp::Result;
+use tracing::debug;
 
 use self::cluster::Limits;
 use self::contract::Contraction;
@@ -78,6 +79,7 @@ pub async fn place<'a>(
     }
     let described = ends.insert(sample::describe_ends(loader, graph));
     let probed = probe::probe(loader, rounds, graph, &survey, described).await?;
+    debug!(probed.has_locality, "the graph is probed");
     survey.repeats = probed.repeats;
     let is_small = survey.edges <= UNPROBED_EDGES_A_NODE * loader.nodes as u64;
     if !is_small && !probed.has_locality {
@@ -87,6 +89,7 @@ pub async fn place<'a>(
 
     let ends = ends.take().expect("they have just been described");
     let finest = sample::finest_level(loader, rounds, graph, &survey, ends, arcs_a_vertex).await?;
+    debug!(arcs_a_vertex, "the edges are sampled");
     let weights = finest.weights.clone();
     let [total_weight] =
         rounds.sum([weights.iter().flatten().map(|&weight| u64::from(weight)).sum()]).await?;
@@ -175,8 +178,10 @@ impl<'a> Hierarchy<'a> {
                 return Ok(None);
             }
             let labels = cluster::label(loader, rounds, &mut level, limits, depth).await?;
+            debug!(depth, level.vertices, "a level is clustered");
             let (contraction, coarser) =
                 contract::contract(loader, rounds, &level, labels, line, depth).await?;
+            debug!(depth, "a level is contracted");
             self.levels.push((std::mem::replace(&mut level, coarser), contraction));
         }
         Ok(Some(level))
@@ -192,6 +197,7 @@ impl<'a> Hierarchy<'a> {
         while let Some((level, contraction)) = self.levels.pop() {
             positions = contraction.project(loader, rounds, &positions, line).await?;
             locality = refine::refine(loader, rounds, &level, line, &mut positions, self.depth()).await?;
+            debug!(depth = self.depth(), ?locality, "a level is refined");
         }
         Ok((positions, locality))
     }
