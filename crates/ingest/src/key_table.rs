@@ -59,9 +59,12 @@ fn vacant_cells(count: usize) -> Pages<KeyEntry> {
 }
 
 impl KeyTable {
-    /// A table that need not grow until it has so many keys.
-    pub fn with_capacity(keys: usize) -> Self {
-        Self { cells: vacant_cells((keys * 4).div_ceil(3).max(FEWEST_CELLS)), len: 0 }
+    /// So many tables, each of which need not grow until it has so many keys.
+    pub fn several(tables: usize, keys: usize, workers: &Workers) -> Vec<Self> {
+        let cells = (keys * 4).div_ceil(3).max(FEWEST_CELLS);
+        let tables = Vec::from_iter((0..tables).map(|_| Self { cells: Pages::zeroed(cells), len: 0 }));
+        workers.map(&tables, |table| table.cells.make_resident(cells, &Workers::inline()));
+        tables
     }
 
     pub fn len(&self) -> usize {

@@ -44,8 +44,8 @@ impl<'a> VertexTables<'a> {
             KeyTable::keys_within(loader.budget.of(Portion::Vertices)) / loader.local_shards().max(1);
         let expected = loader.source.rows_of(Table::Vertices) as usize / loader.shards.count();
         let capacity = (expected + 4 * expected.isqrt()).min(loader.max_shard_vertices);
-        let tables =
-            loader.map_local(|_| KeyTable::with_capacity(if capacity <= affordable { capacity } else { 0 }));
+        let capacity = if capacity <= affordable { capacity } else { 0 };
+        let tables = KeyTable::several(loader.local_shards(), capacity, &loader.workers);
         loader.budget.charge_vertex_bytes(tables.iter().map(KeyTable::memory).sum());
         Self { loader, tables: tables.into_iter().map(Mutex::new).collect() }
     }

@@ -282,7 +282,8 @@ impl Cluster {
     /// may have accepted it, so it is rehearsed again.
     fn reopen_work(&mut self, stored_passes: Vec<PassRecord>) {
         let pieces = |job: &JobRecord| job.unfinished_shares().into_iter().zip(std::iter::repeat(job.id));
-        let mut unplaced: BTreeSet<_> = self.tables.jobs.open().filter(|job| !job.awaits_load).flat_map(pieces).collect();
+        let mut unplaced: BTreeSet<_> =
+            self.tables.jobs.open().filter(|job| !job.awaits_load).flat_map(pieces).collect();
         for mut record in stored_passes {
             let Some(checkpoint) = record.checkpoint else {
                 record.deletions().into_iter().for_each(|change| self.cx.write(change));

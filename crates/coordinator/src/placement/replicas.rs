@@ -50,6 +50,9 @@ impl Replicas<'_> {
 
     /// Deals out first copies in runs, because shards with neighbouring numbers have many edges between them. Then gives
     /// each shard that lacks a second one to an idle partner.
+    ///
+    /// Half of a run prefers the machine behind and half the one ahead. A load then sends its second copies over two
+    /// links, and no more pairs of machines share a shard than with one.
     fn fill(&mut self, copies: usize) {
         for shard in 0..self.positions.len() {
             if self.positions[shard].is_empty() {
@@ -62,8 +65,11 @@ impl Replicas<'_> {
         shards.sort_by_key(|shard| shard % run);
         for shard in shards {
             if self.positions[shard].len() < copies {
-                let idlest =
-                    self.ring.partners(self.positions[shard][0]).min_by_key(|&position| self.load[position]);
+                let mut partners = Vec::from_iter(self.ring.partners(self.positions[shard][0]));
+                if shard % run < run / 2 {
+                    partners.reverse();
+                }
+                let idlest = partners.into_iter().min_by_key(|&position| self.load[position]);
                 self.add(shard, idlest.expect("there are two machines"));
             }
         }

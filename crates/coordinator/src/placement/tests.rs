@@ -52,6 +52,15 @@ fn a_machine_shares_copies_with_at_most_four_others() {
 }
 
 #[test]
+fn a_machine_sends_half_of_its_second_copies_to_each_neighbour() {
+    let mut links = BTreeMap::new();
+    for replicas in fresh(16, 16) {
+        *links.entry((replicas[0].0, (16 + replicas[1].0 - replicas[0].0) % 16)).or_insert(0) += 1;
+    }
+    assert!(links.iter().all(|(&(_, step), &shards)| [1, 15].contains(&step) && shards == 4), "{links:?}");
+}
+
+#[test]
 fn a_dead_machines_work_spreads_evenly_over_nodes_that_hold_it() {
     for (nodes, machines) in SHAPES {
         let whole = ring(0..nodes, machines);

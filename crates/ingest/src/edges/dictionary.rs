@@ -55,7 +55,8 @@ impl Dictionary {
         let expected = edges.min(loader.source.rows_of(Table::Vertices) as usize).min(most_keys) / shards;
         // The hash gives some shards a little more than others.
         let capacity = expected + 4 * expected.isqrt();
-        let tables = loader.workers.map(0..shards, |_| Mutex::new(KeyTable::with_capacity(capacity)));
+        let tables =
+            KeyTable::several(shards, capacity, &loader.workers).into_iter().map(Mutex::new).collect();
         Self { tables, keys: AtomicUsize::new(0), most_keys, first_table: AtomicUsize::new(0) }
     }
 

@@ -2,6 +2,7 @@
 
 mod common;
 mod placement;
+mod resuming;
 
 use std::collections::BTreeSet;
 

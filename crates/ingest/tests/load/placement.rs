@@ -23,7 +23,7 @@ fn graph(pick: impl Fn(u64, u64) -> u64) -> Vec<(i64, i64)> {
 }
 
 /// Half of the edges stay in a town of 50, and three in ten more in its region of 400.
-fn towns() -> Vec<(i64, i64)> {
+pub fn towns() -> Vec<(i64, i64)> {
     graph(|vertex, luck| {
         let size = [50, 50, 50, 50, 50, 400, 400, 400, VERTICES, VERTICES][(luck % 10) as usize];
         vertex / size * size + luck / 10 % size

@@ -57,14 +57,22 @@ impl<T: Pod> Pages<T> {
     /// Leaving that to the threads that use them costs far more. Threads that first touch one huge page together
     /// each clear a page of their own, and writing to a page that was first read interrupts every other thread.
     pub fn resident(len: usize, used: usize, workers: &Workers) -> Self {
-        assert!(used <= len, "only items of the array can be made resident");
         let pages = Self::zeroed(len);
+        pages.make_resident(used, workers);
+        pages
+    }
+
+    /// Makes the first `used` items resident. A thread that maps an array waits for those that are doing this, and holds
+    /// up the rest, so many arrays are best mapped first and made resident afterwards.
+    pub fn make_resident(&self, used: usize, workers: &Workers) {
+        let len = self.len;
+        assert!(used <= len, "only items of the array can be made resident");
         let bytes = used * size_of::<T>();
         // An array that cannot fit is refused before any of it is touched.
         stop::reserve(bytes);
         #[cfg(target_os = "linux")]
         {
-            let map = &pages.map;
+            let map = &self.map;
             // What lies beyond the last huge page has small ones, which take several times as long to fault in.
             let huge = bytes.min(len * size_of::<T>() / HUGE_PAGE * HUGE_PAGE);
             let huge_pages = huge.div_ceil(HUGE_PAGE);
@@ -80,7 +88,6 @@ impl<T: Pod> Pages<T> {
                 let _ = map.advise_range(memmap2::Advice::PopulateWrite, start, length);
             });
         }
-        pages
     }
 }
 

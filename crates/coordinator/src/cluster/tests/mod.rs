@@ -11,6 +11,7 @@ mod copies;
 mod crashes;
 mod dealing;
 mod dividing;
+mod early_jobs;
 mod exports;
 mod groups;
 mod hedge;
@@ -40,8 +41,8 @@ use phantom_format::pass::PassReport;
 use phantom_ingest::{ShardSummary, Summary};
 use phantom_layout::{Census, Mirroring};
 use phantom_protocol::{
-    Answer, Answers, Event, Fault, Hello, LaneSet, NodeHello, Order, Pass, RepairTask, Report, Resource,
-    Route, RouteVersion, RunId, Speed, Sum, Term, Vitals,
+    Answer, Answers, Event, Fault, Hello, LaneSet, Load, NodeHello, Order, Pass, RepairTask, Report,
+    Resource, Route, RouteVersion, RunId, Speed, Sum, Term, Vitals,
 };
 use phantom_storage::{Holding, Kind, Object, Stock};
 use phantom_transport::{Address, Epoch};
@@ -119,6 +120,8 @@ struct Rig {
     held_builds: Option<Vec<(usize, Report)>>,
     /// What they say that their links carry, in bytes a second.
     link_speed: Option<f64>,
+    /// The attempts at loads that hang, with each member's order.
+    loads: BTreeMap<RunId, BTreeMap<usize, Load>>,
     /// How many cores each node has.
     cores: Vec<usize>,
     /// The nodes that neither hear nor speak.
@@ -159,6 +162,7 @@ impl Rig {
             loads_hang: false,
             held_builds: None,
             link_speed: None,
+            loads: BTreeMap::new(),
             cores: vec![8; nodes],
             silent: 0..0,
             sums: BTreeMap::new(),
@@ -214,27 +218,8 @@ impl Rig {
 
     fn obey(&mut self, node: usize, order: Order) -> Option<Report> {
         match order {
-            Order::Load(run, load) if !self.loads_hang => {
-                self.store(run.ids(), 0b11, &load.routes);
-                self.store(run.body(), 0b11, &load.routes);
-                let shards = vec![
-                    ShardSummary { vertices: 1, pieces: 4, ..Default::default() };
-                    load.peers.ranks.len()
-                ];
-                let summary = (load.peers.rank == 0).then(|| Summary {
-                    shards,
-                    edges: self.edges,
-                    vertices: self.edges / 20,
-                    ..Summary::default()
-                });
-                return Some(Report::Run(
-                    run,
-                    Event::Loaded(
-                        self.realistic_census(load.peers.members.len()).unwrap_or_else(census),
-                        summary,
-                    ),
-                ));
-            }
+            Order::Load(run, load) if !self.loads_hang => return Some(self.finish_load(run, &load)),
+            Order::Load(run, load) => drop(self.loads.entry(run).or_default().insert(node, load)),
             Order::Build(run, build) => {
                 let census = self.realistic_census(build.peers.members.len()).unwrap_or(self.census);
                 let built = Report::Run(run, Event::Built(census, FETCHED_BYTES));
@@ -293,6 +278,20 @@ impl Rig {
             _ => {}
         }
         None
+    }
+
+    fn finish_load(&mut self, run: RunId, load: &Load) -> Report {
+        self.store(run.ids(), 0b11, &load.routes);
+        self.store(run.body(), 0b11, &load.routes);
+        let census = self.realistic_census(load.peers.members.len()).unwrap_or_else(census);
+        Report::Run(run, Event::Loaded(census, self.summary(load)))
+    }
+
+    fn summary(&self, load: &Load) -> Option<Summary> {
+        let shard = ShardSummary { vertices: 1, pieces: 4, ..Default::default() };
+        let shards = vec![shard; load.peers.ranks.len()];
+        let summary = Summary { shards, edges: self.edges, vertices: self.edges / 20, ..Summary::default() };
+        (load.peers.rank == 0).then_some(summary)
     }
 
     /// What each of so many nodes would hold of a snapshot that has edges.

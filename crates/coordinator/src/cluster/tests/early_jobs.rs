@@ -1,0 +1,143 @@
+//! Batches that are submitted while their snapshot loads, and loads that lose a machine.
+
+use super::*;
+
+impl Rig {
+    /// A cluster on which the snapshot `h` has begun to load.
+    fn loading(nodes: usize) -> Self {
+        let mut rig = Self::new(nodes, None);
+        rig.loads_hang = true;
+        rig.begin(&payments()).unwrap();
+        rig
+    }
+
+    fn latest_load(&self) -> (RunId, BTreeMap<usize, Load>) {
+        self.loads.last_key_value().map(|(&run, orders)| (run, orders.clone())).expect("a load has begun")
+    }
+
+    fn store_topology(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        let (run, orders) = self.latest_load();
+        for node in nodes {
+            self.tell(node, Report::Run(run, Event::TopologyStored(self.summary(&orders[&node]))));
+        }
+    }
+
+    fn end_load(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        let (run, orders) = self.latest_load();
+        for node in nodes {
+            let report = self.finish_load(run, &orders[&node]);
+            self.tell(node, report);
+        }
+    }
+}
+
+fn payments() -> Request {
+    let mut request = load_request("second", "h", 1000, None).load;
+    request.source =
+        serde_json::from_value(json!({"generated": {"model": "payments", "edges": 1000}})).unwrap();
+    Request::new(request)
+}
+
+fn filtered(filter: &str) -> Value {
+    json!({"name": filter.replace(|letter: char| !letter.is_alphabetic(), ""), "algorithm": "cc", "where": filter})
+}
+
+#[test]
+fn a_job_starts_on_the_topology_and_is_done_only_when_every_node_has_ended_the_load() {
+    let mut rig = Rig::loading(3);
+    rig.submit_to("h", vec![lone(0, "ann")], 1);
+    rig.store_topology(0..2);
+    assert_eq!(rig.job(1).state, JobState::Queued);
+    rig.store_topology([2]);
+    assert_eq!(rig.running(), [1]);
+
+    rig.finish();
+    rig.end_load(0..2);
+    assert_eq!(rig.job(1).state, JobState::Running);
+    assert!(rig.cluster.view().tables.snapshots.named("h").is_err());
+    rig.end_load([2]);
+    assert_eq!(rig.job(1).state, JobState::Done);
+    rig.hand_over();
+    assert_eq!(rig.job(1).state, JobState::Done);
+}
+
+#[test]
+fn a_job_whose_column_is_not_stored_waits_and_holds_up_no_other() {
+    let mut rig = Rig::loading(3);
+    rig.submit_to("h", vec![filtered("risk > 0.5"), lone(0, "ann")], 1);
+    rig.store_topology(0..3);
+    assert_eq!(rig.running(), [2]);
+    rig.finish();
+    rig.end_load(0..3);
+    assert_eq!(rig.running(), [1]);
+}
+
+#[test]
+fn what_ran_on_an_attempt_that_lost_a_machine_runs_again_on_the_next() {
+    let mut rig = Rig::loading(3);
+    rig.submit_to("h", vec![lone(0, "ann")], 1);
+    rig.store_topology(0..3);
+    rig.finish();
+    let (first, _) = rig.latest_load();
+    rig.kill(2);
+    rig.wait(10);
+    assert_ne!(rig.latest_load().0, first);
+
+    rig.end_load(0..2);
+    assert_eq!(rig.running(), [1]);
+    rig.finish();
+    assert_eq!(rig.job(1).state, JobState::Done);
+}
+
+#[test]
+fn the_survivors_keep_their_splits_and_shards_and_share_those_of_a_lost_machine() {
+    let mut rig = Rig::new(16, None);
+    rig.loads_hang = true;
+    rig.begin(&load_request("second", "h", 1 << 30, None)).unwrap();
+    let (_, before) = rig.latest_load();
+    rig.kill(5);
+    rig.wait(10);
+    let (_, after) = rig.latest_load();
+
+    let mut taken_over = Vec::new();
+    for (node, order) in &after {
+        let earlier = &before[node];
+        assert_eq!((order.load, order.peers.ranks.len()), (earlier.load, earlier.peers.ranks.len()));
+        assert!(earlier.splits.iter().all(|split| order.splits.contains(split)));
+        assert!(order.splits.len() - earlier.splits.len() <= before[&5].splits.len().div_ceil(15));
+        taken_over.extend(order.splits.iter().filter(|split| !earlier.splits.contains(split)).copied());
+    }
+    taken_over.sort_unstable();
+    assert_eq!(taken_over, before[&5].splits);
+}
+
+#[test]
+fn the_jobs_of_a_load_that_is_cancelled_fail_and_say_why() {
+    let mut rig = Rig::loading(3);
+    rig.submit_to("h", vec![lone(0, "ann"), filtered("risk > 0.5")], 1);
+    rig.store_topology(0..3);
+    rig.act(|cluster| cluster.cancel_load("h", None)).unwrap();
+    assert!(rig.passes.is_empty());
+    rig.hand_over();
+    for id in [1, 2] {
+        assert!(rig.job(id).error.is_some_and(|error| error.contains("was cancelled")));
+    }
+}
+
+#[test]
+fn under_a_new_leader_jobs_wait_for_the_same_input_and_run_on_no_other() {
+    for (request, state) in
+        [(payments(), JobState::Running), (load_request("other", "h", 9, None), JobState::Failed)]
+    {
+        let mut rig = Rig::loading(3);
+        rig.submit_to("h", vec![lone(0, "ann")], 1);
+        rig.store_topology(0..3);
+        rig.hand_over();
+        assert_eq!(rig.job(1).state, JobState::Queued);
+        rig.begin(&request).unwrap();
+        rig.wait(10);
+        rig.end_load(0..3);
+        rig.wait(300);
+        assert_eq!(rig.job(1).state, state);
+    }
+}
