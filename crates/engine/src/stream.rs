@@ -6,7 +6,7 @@ use phantom_format::groups::GROUP;
 use phantom_layout::{Entries, Entry, Lists};
 
 /// The entries that are handed on together.
-const CHUNK: usize = 1024;
+pub(crate) const CHUNK: usize = 1024;
 
 /// Entries that have been unpacked and not yet handed on.
 pub(crate) struct Stream {
@@ -23,6 +23,11 @@ impl Stream {
     /// How many rows and entries it has been given.
     pub fn read_so_far(&self) -> usize {
         self.read_so_far
+    }
+
+    /// The place in the next chunk of the next entry that is added.
+    pub fn waiting(&self) -> usize {
+        self.len
     }
 
     /// Calls `visit` with all the entries of some rows, a chunk at a time.

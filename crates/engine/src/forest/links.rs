@@ -7,14 +7,13 @@
 use bytemuck::Pod;
 use phantom_transport::Broken;
 
-use super::local::{Pieces, SIDE};
-use crate::bits::Bits;
-use crate::channel::{Channel, WORTH_FORKING};
+use super::local::Pieces;
+use crate::channel::Channel;
 use crate::merge::Or;
-use crate::post::{Letter, Post, down_slots};
+use crate::post::{Letter, Post};
 use crate::vertex::Context;
 
-/// A piece on any node: the rank in the high half, and the element at its root in the low half.
+/// A piece on any node: the rank in the high half, and in the low half the element that was at its root when it was named.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Pod, bytemuck::Zeroable)]
 #[repr(transparent)]
 pub(super) struct Piece(u64);
@@ -23,7 +22,7 @@ pub(super) struct Piece(u64);
 pub(super) type Link = (Piece, Piece);
 
 impl Piece {
-    fn new(rank: u32, root: u32) -> Self {
+    pub fn new(rank: u32, root: u32) -> Self {
         Self(u64::from(rank) << 32 | u64::from(root))
     }
 
@@ -36,7 +35,7 @@ impl Piece {
     }
 
     /// Its place in the scrambled order. No two have the same, and the search's piece on rank 0 comes first.
-    fn place(self) -> u64 {
+    pub fn place(self) -> u64 {
         let mix = |x: u64| (x ^ x >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         mix(mix(self.0))
     }
@@ -56,62 +55,6 @@ async fn exchange<T: Pod + Send + Sync>(
     let flags = channel.exchange(&post, &[Or(u8::from(flag))]).await?;
     channel.end_superstep();
     Ok((post.into_arrived(), flags[0] != Or(0)))
-}
-
-/// Finds each forest's links, given the message slots that its members have. Most of those lead to no member, so a
-/// bit first asks, and only a slot that has members at both ends is answered with a piece.
-///
-/// All the members at one end of such a slot are neighbours of one vertex at the other, so this also joins pieces.
-pub(super) async fn find(
-    context: &Context,
-    channel: &mut Channel,
-    forests: &[Pieces],
-    cut: Vec<Bits>,
-) -> Result<Vec<Vec<Link>>, Broken> {
-    let Context { layout, workers, .. } = context;
-    let rank = layout.numbering.rank() as u32;
-    let questions = workers.map(cut, |cut| {
-        down_slots(layout, SIDE, cut.iter(0..layout.marks()).map(|mark| (mark, ())).collect())
-    });
-    let (questions, _) = exchange(channel, questions, false).await?;
-
-    let chunks = questions
-        .iter()
-        .enumerate()
-        .flat_map(|(job, all)| all.chunks(WORTH_FORKING).map(move |it| (job, it)));
-    let answered = workers.map(chunks, |(job, questions)| {
-        let forest = &forests[job];
-        let answer = |question: &Letter<()>| {
-            let mark = question.mark(layout, 1 - SIDE);
-            let mut first = None;
-            layout.for_each_master(1 - SIDE, mark, |master| {
-                if let Some(element) = forest.element(master) {
-                    forest.unite(*first.get_or_insert(element), element);
-                }
-            });
-            first.map(|element| (mark, element))
-        };
-        (job, questions.iter().filter_map(answer).collect::<Vec<_>>())
-    });
-    drop(questions);
-    let answers = workers.map(forests.iter().enumerate(), |(job, forest)| {
-        let answers = answered.iter().filter(|(of, _)| *of == job).flat_map(|(_, answers)| answers);
-        down_slots(layout, 1 - SIDE, answers.map(|&(mark, element)| (mark, forest.root(element))).collect())
-    });
-    drop(answered);
-    let (answers, _) = exchange(channel, answers, false).await?;
-
-    Ok(workers.map(forests.iter().zip(answers), |(forest, answers)| {
-        let mut links = vec![(Piece::new(rank, 0), Piece::new(0, 0))];
-        for answer in answers {
-            layout.for_each_master(SIDE, answer.mark(layout, SIDE), |master| {
-                let link =
-                    |element| (Piece::new(rank, forest.root(element)), Piece::new(answer.peer, answer.value));
-                links.extend(forest.element(master).map(link).filter(|link| links.last() != Some(link)));
-            });
-        }
-        links
-    }))
 }
 
 /// Joins the linked pieces, and gives each the smallest key of its component.
@@ -173,6 +116,9 @@ impl<'a> Trees<'a> {
 
     /// A piece's furthest ancestor that this node knows of: a root here, or a piece elsewhere.
     fn top(&self, mut piece: Piece) -> Piece {
+        if piece.rank() == self.rank {
+            piece = Piece::new(self.rank, self.pieces.root(piece.root()));
+        }
         while piece.rank() == self.rank
             && let Some(position) = self.positions[piece.root() as usize].checked_sub(1)
         {
@@ -219,10 +165,13 @@ impl<'a> Trees<'a> {
 
     fn reply(&mut self, mut questions: Vec<Letter<i64>>) -> Vec<Letter<Reply>> {
         questions.sort_unstable();
-        questions.iter().for_each(|question| self.pieces.offer(question.slot, question.value));
+        let root = |element| self.pieces.root(element);
+        questions.iter().for_each(|question| self.pieces.offer(root(question.slot), question.value));
         let reply = |Letter { peer, slot, .. }| {
-            let value =
-                Reply { ancestor: self.top(Piece::new(self.rank, slot)), least: self.pieces.least(slot) };
+            let value = Reply {
+                ancestor: self.top(Piece::new(self.rank, slot)),
+                least: self.pieces.least(root(slot)),
+            };
             Letter { peer, slot, value }
         };
         questions.into_iter().map(reply).collect()

@@ -3,26 +3,29 @@
 //! Only the vertices that a search has left take part, so they are numbered afresh as *elements*. Element 0 stands for
 //! all that the search has reached.
 
+use std::cell::Cell;
 use std::sync::atomic::{AtomicI64, AtomicU32, Ordering::Relaxed};
 
-use phantom_layout::{Layout, ShardRun};
+use phantom_layout::{Entry, Layout, Piece, ShardRun};
 
 use crate::bits::{Bits, ones};
 use crate::edge_map::rows::Rows;
+use crate::graph::Key;
 use crate::plan::Plan;
 use crate::search::Searched;
+use crate::stream::{CHUNK, Stream};
 use crate::vertex::Context;
 
 /// Each edge is looked at from one end only: the one at which it arrives.
-pub(super) const SIDE: usize = 1;
+const SIDE: usize = 1;
 
 /// One job's forest on one node.
 pub(super) struct Pieces {
-    /// The masters that are elements.
+    /// The masters that are elements, and then an empty word that stands for all mirrors.
     members: Bits,
     /// For each word of them, the element of its first.
     firsts: Vec<u32>,
-    /// For each element, a smaller one of its piece, or itself if it is the root.
+    /// For each element, another of its piece, or itself if it is the root.
     parents: Vec<AtomicU32>,
     /// For each root, the smallest key that is known to be in its component.
     least: Vec<AtomicI64>,
@@ -30,7 +33,7 @@ pub(super) struct Pieces {
 
 /// The vertices of a graph that a search has not reached, and those from which it has yet to go on.
 pub(super) fn left_over(context: &Context, graph: &Bits, searched: &Searched) -> Bits {
-    let left = Bits::new(context.masters());
+    let left = Bits::new(context.masters() + 64);
     let reached = &searched.levels.members().bits;
     for (first, members) in graph.words(0..context.masters()) {
         left.insert_word(first, members & !reached.word(first) | searched.frontier.bits.word(first));
@@ -61,7 +64,7 @@ impl Pieces {
             len += members.word(first).count_ones();
             len - members.word(first).count_ones()
         };
-        let firsts = (0..context.masters()).step_by(64).map(first_of).collect();
+        let firsts = (0..=context.masters()).step_by(64).map(first_of).collect();
         let parents = (0..len).map(AtomicU32::new).collect();
         let pieces =
             Self { members, firsts, parents, least: (0..len).map(|_| AtomicI64::new(i64::MAX)).collect() };
@@ -77,9 +80,16 @@ impl Pieces {
     /// The element of a master, if it has one of its own.
     #[inline]
     pub fn element(&self, master: usize) -> Option<u32> {
+        let (is_member, element) = self.locate(master);
+        is_member.then_some(element)
+    }
+
+    /// As [`element`](Self::element), with no branch.
+    #[inline]
+    fn locate(&self, master: usize) -> (bool, u32) {
         let members = self.members.word(master);
         let earlier = members & !(u64::MAX << (master % 64));
-        (members >> (master % 64) & 1 == 1).then(|| self.firsts[master / 64] + earlier.count_ones())
+        (members >> (master % 64) & 1 == 1, self.firsts[master / 64] + earlier.count_ones())
     }
 
     /// The root of an element's piece. It halves the path to it.
@@ -98,14 +108,21 @@ impl Pieces {
 
     /// Makes two elements' pieces one.
     #[inline]
-    pub fn unite(&self, mut one: u32, mut other: u32) {
+    fn unite(&self, one: u32, other: u32) {
+        self.unite_by(one, other, u64::from);
+    }
+
+    /// As [`unite`](Self::unite), keeping the root with the smaller place. Threads that work at once must use one order.
+    #[inline]
+    pub fn unite_by(&self, mut one: u32, mut other: u32, place: impl Fn(u32) -> u64) {
         loop {
             one = self.root(one);
             other = self.root(other);
-            let larger = one.max(other);
-            let hook =
-                || self.parents[larger as usize].compare_exchange(larger, one.min(other), Relaxed, Relaxed);
-            if one == other || hook().is_ok() {
+            if one == other {
+                return;
+            }
+            let (earlier, later) = if place(one) < place(other) { (one, other) } else { (other, one) };
+            if self.parents[later as usize].compare_exchange(later, earlier, Relaxed, Relaxed).is_ok() {
                 return;
             }
         }
@@ -123,45 +140,63 @@ impl Pieces {
         }
     }
 
-    /// The smallest key in the component of any master of the job's graph, once all is done.
-    #[inline]
-    pub fn name(&self, master: usize) -> i64 {
-        self.least(self.element(master).map_or(0, |element| self.root(element)))
+    /// The smallest key in the component of each of `len` masters of the job's graph, once all is done. They are given
+    /// as words, and most are not elements.
+    pub fn names(&self, words: impl Iterator<Item = (usize, u64)>, len: usize) -> Vec<Key> {
+        let mut names = vec![Key(self.least(self.root(0))); len];
+        let mut rows_before = 0;
+        for (first, masters) in words {
+            for (bit, element) in ones(0, self.members.word(first)).zip(self.firsts[first / 64]..) {
+                let row = rows_before + (masters & !(u64::MAX << bit)).count_ones();
+                names[row as usize] = Key(self.least(self.root(element)));
+            }
+            rows_before += masters.count_ones();
+        }
+        names
     }
 }
 
-/// Joins each forest's members along the edges within the node. Gives the marks of the message slots of their others.
-pub(super) fn join_all(context: &Context, plan: &Plan, forests: &[Pieces]) -> Vec<Bits> {
-    let layout = &*context.layout;
-    let side = &layout.sides[SIDE];
-    let masters = context.masters();
-    let marks = if layout.numbering.nodes() > 1 { layout.marks() } else { 0 };
-    let cut = context.workers.map(forests, |_| Bits::new(marks));
+/// Joins each forest's members along the edges within the node.
+pub(super) fn join_all(context: &Context, plan: &Plan, forests: &[Pieces]) {
     // Consecutive tasks read the same rows for different jobs, or else would contend for the same elements.
     context.workers.for_each(plan.neighbours[SIDE].len() * forests.len(), |task| {
-        let forest = &forests[task % forests.len()];
-        let mut cut = cut[task % forests.len()].appender();
         let piece = &plan.neighbours[SIDE][task / forests.len()];
-        Rows::In(&forest.members, 0).read(&side.neighbours, piece, |master, entries| {
-            let element = forest.element(master).expect("the row is a member's");
-            for proxy in entries.map(|entry| entry.number()) {
-                if proxy >= masters {
-                    cut.insert(proxy);
-                } else if let Some(neighbour) = forest.element(proxy) {
-                    forest.unite(element, neighbour);
-                }
+        let forest = &forests[task % forests.len()];
+        if forest.members.any(piece.rows.clone()) {
+            join_rows(&context.layout, forest, piece);
+        }
+    });
+}
+
+/// Whether a neighbour is an element is too random for a branch, and so is the length of a row. So the rows are read as
+/// one stream, which is sifted for pairs of elements before any is joined.
+fn join_rows(layout: &Layout, forest: &Pieces, piece: &Piece) {
+    let masters = layout.numbering.masters();
+    // For each entry of a chunk that is the first of its row, that row's element.
+    let row_starts = [const { Cell::new(0) }; CHUNK];
+    let mut pairs = [(0, 0); CHUNK];
+    let mut owner = 0;
+    let mut join = |entries: &mut [Entry]| {
+        let mut len = 0;
+        for (entry, start) in entries.iter().zip(&row_starts) {
+            owner = start.take().max(owner);
+            let (is_member, neighbour) = forest.locate(entry.number().min(masters));
+            pairs[len % CHUNK] = (owner, neighbour);
+            len += usize::from(is_member);
+        }
+        let parent = |element: u32| forest.parents[element as usize].load(Relaxed);
+        for &(one, other) in &pairs[..len] {
+            if parent(one) != parent(other) {
+                forest.unite(one, other);
             }
-        });
+        }
+    };
+    let mut stream = Stream::new();
+    Rows::In(&forest.members, 0).read(&layout.sides[SIDE].neighbours, piece, |master, entries| {
+        row_starts[stream.waiting()].set(forest.locate(master).1);
+        stream.add(entries, &mut join);
     });
-    let pieces = if side.terminal_count() > 0 { &plan.terminals_of[SIDE][..] } else { &[] };
-    context.workers.for_each(pieces.len() * forests.len(), |task| {
-        let mut cut = cut[task % forests.len()].appender();
-        let members = Rows::In(&forests[task % forests.len()].members, 0);
-        members.read(&side.terminals_of, &pieces[task / forests.len()], |_, terminals| {
-            terminals.for_each(|terminal| cut.insert(plan.first_terminal[SIDE] + terminal.number()));
-        });
-    });
-    cut
+    stream.flush(join);
 }
 
 /// Gives each piece the smallest key among its vertices.
@@ -170,13 +205,14 @@ pub(super) fn name_all(context: &Context, forests: &[Pieces], searches: &[&Searc
     context.workers.for_each(layout.numbering.sizes().len() * forests.len(), |task| {
         let shard = task / forests.len();
         let forest = &forests[task % forests.len()];
+        let giant = forest.root(0);
         let reached = &searches[task % forests.len()].levels.members().bits;
         for ShardRun { indices, masters } in layout.numbering.runs(shard) {
             let index_of = |master: usize| master - masters.start + indices.start;
             for (first, bits) in reached.words(masters.clone()) {
-                if layout.least_key_from(shard, index_of(first)) < forest.least(0) {
+                if layout.least_key_from(shard, index_of(first)) < forest.least(giant) {
                     ones(first, bits)
-                        .for_each(|master| forest.offer(0, layout.key_at(shard, index_of(master))));
+                        .for_each(|master| forest.offer(giant, layout.key_at(shard, index_of(master))));
                 }
             }
             forest.members.for_each(masters.clone(), |master| {

@@ -1,20 +1,23 @@
 //! Union-find over what searches have left of their graphs, for many jobs with the same barriers.
 //!
-//! Each node first joins its own vertices into *pieces* ([`local`]). Pieces that a message slot connects are then
-//! joined by a union-find whose pointers cross nodes ([`links`]). Both are specific to a layout, so no checkpoint could
+//! Each node first joins its own vertices into *pieces* ([`local`]). Pieces that a message slot connects ([`cut`]) are
+//! then joined by a union-find whose pointers cross nodes ([`links`]). All are specific to a layout, so no checkpoint could
 //! hold them. On several nodes this takes about log n supersteps, which the history records as one entry.
 
+mod cut;
 mod links;
 mod local;
 
 use bytemuck::{Pod, Zeroable};
 
+use self::cut::Cut;
 use self::local::Pieces;
 use crate::error::Result;
 use crate::footprint::{Cost, Needs};
 use crate::graph::{Graph, Key, Output};
-use crate::merge::{Max, Merge};
+use crate::merge::{Max, Merge, Or};
 use crate::search::Searched;
+use crate::shard::Shard;
 
 /// The share of a node's vertices and edges that is all of them.
 const WHOLE: u32 = 1 << 16;
@@ -46,9 +49,9 @@ impl Merge for Joined {
 impl Graph {
     /// The memory that [`name_components`](Self::name_components) takes, beside that of so many searches.
     pub fn naming_needs(searches: usize) -> Needs {
-        // Each forest also has two bits for each master, and one for each mark.
+        // Each forest also has two bits for each master, and a count for each 64.
         Needs {
-            state: Cost { slot_bits: FORESTS.slot_bits + 2 * searches as u64, ..Cost::NOTHING },
+            state: Cost { slot_bits: FORESTS.slot_bits, ..Cost::NOTHING },
             optional: FORESTS * (searches / SEARCHES_A_WHOLE),
             scratch_bytes: (FORESTS.vertex_bits as usize + 3 * searches).div_ceil(8),
             row_bytes: size_of::<Key>(),
@@ -77,8 +80,12 @@ impl Graph {
         let output = |Searched { job, .. }| {
             // A replay has no forest, and asks for no row.
             let forest = forests.next();
-            let name = |master| forest.as_ref().map_or(0, |forest| forest.name(master));
-            (job, self.output(&self.vertices_of(job), |v| Key(name(v.master))))
+            let graph = self.vertices_of(job);
+            let names = |shard: Shard, len| match &forest {
+                Some(forest) => forest.names(shard.words(&graph.bits), len),
+                None => Vec::new(),
+            };
+            (job, self.output_by_shard(&graph, names))
         };
         Ok(taken.map(output).collect())
     }
@@ -110,15 +117,17 @@ impl Graph {
 
         let searches: Vec<&Searched> = lanes.iter().map(|&(_, searched)| searched).collect();
         *forests = context.workers.map(lanes, |(left, searched)| Pieces::new(&context, left, searched));
-        let cut = local::join_all(&context, &self.engine.plan, forests);
+        local::join_all(&context, &self.engine.plan, forests);
         let channel = &mut self.engine.channel;
         let supersteps_before = channel.report.supersteps;
-        let is_alone = context.layout.numbering.nodes() == 1;
-        let touching =
-            if is_alone { Vec::new() } else { links::find(&context, channel, forests, cut).await? };
-        local::name_all(&context, forests, &searches);
-        if !is_alone {
-            links::join(&context, channel, forests, touching).await?;
+        if context.layout.numbering.nodes() == 1 {
+            local::name_all(&context, forests, &searches);
+        } else {
+            let cut = Cut::new(&context.layout, &self.engine.plan, forests);
+            channel.exchange(&cut, &[Or(0u8)]).await?;
+            channel.end_superstep();
+            local::name_all(&context, forests, &searches);
+            links::join(&context, channel, forests, cut.into_links()).await?;
         }
         let further_supersteps = channel.report.supersteps - supersteps_before;
         Ok(self.engine.end(shares[0].with(Joined { taken, further_supersteps })))

@@ -73,7 +73,7 @@ impl Graph {
     }
 
     /// `rows` is given a shard and how many members it has.
-    fn output_by_shard<R: OutputRow>(
+    pub(crate) fn output_by_shard<R: OutputRow>(
         &mut self,
         set: &Vertices,
         rows: impl Fn(Shard, usize) -> Vec<R> + Sync,

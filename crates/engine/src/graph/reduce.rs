@@ -1,11 +1,9 @@
 //! One value for the whole graph.
 
-use phantom_layout::Address;
-
 use super::handle::Graph;
 use crate::error::Result;
-use crate::merge::{Merge, Min, Sum};
-use crate::state::{Aggregator, VertexSet, Vertices};
+use crate::merge::{Merge, Sum};
+use crate::state::{Aggregator, Vertices};
 use crate::sweep::{PerThread, Run};
 use crate::vertex::Vertex;
 
@@ -37,29 +35,6 @@ impl Graph {
             aggregator.set(&mut self.engine, total[0]);
         }
         Ok(())
-    }
-
-    /// For each of some sets, a new set of one of its best connected members, unless it has none. It takes one barrier.
-    pub async fn hubs(&mut self, sets: &[Vertices]) -> Result<Vec<VertexSet>> {
-        let layout = &self.engine.context.layout;
-        // Each shard lists its hubs first.
-        let hub_here = |set: &Vertices| {
-            let first_in =
-                |shard| layout.numbering.runs(shard).find_map(|run| set.bits.iter(run.masters).next());
-            let firsts = (0..layout.numbering.sizes().len()).filter_map(first_in);
-            let rank = |master| {
-                Min([(!layout.degrees.undirected_of(master)).into(), layout.numbering.address(master).0])
-            };
-            firsts.map(rank).fold(Min::NOTHING, Min::merge)
-        };
-        let here: Vec<_> = sets.iter().map(hub_here).collect();
-        let hubs = self.engine.reduce(&here).await?;
-        let set_of = |Min([_, address]): Min<[u64; 2]>| {
-            let set = self.set();
-            self.lend(Address(address), |v| set.insert(v));
-            set
-        };
-        Ok(hubs.into_iter().map(set_of).collect())
     }
 
     /// How many members a set has.

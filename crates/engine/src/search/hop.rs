@@ -134,6 +134,8 @@ pub(super) struct Hop<'a> {
     pub backwards: Table<'a>,
     /// What a pull costs beside reading those rows.
     pub pull_overhead: usize,
+    /// A bit for each lane that has already pushed along the first of the forward tables.
+    pub half_done: u64,
 }
 
 /// A lane that pushes. Several threads may, each taking the next piece that is left.
@@ -146,6 +148,11 @@ pub(super) struct Push<'a> {
 }
 
 impl Hop<'_> {
+    /// The forward tables that a lane has yet to push along.
+    fn left_for(&self, lane: &Lane) -> &[Table<'_>] {
+        &self.forwards[(self.half_done >> lane.number & 1) as usize..]
+    }
+
     /// Splits lanes into those that push and those that pull.
     pub fn choose<'l>(&self, lanes: &[&'l Lane], context: &Context) -> (Vec<Push<'l>>, Vec<&'l Lane>) {
         let layout = &*context.layout;
@@ -153,24 +160,24 @@ impl Hop<'_> {
         let all = self.backwards.size();
         let weigh = |lane: &&'l Lane| {
             let senders = self.forwards.map(|table| table.sample(|proxy| lane.frontier.word(proxy)));
+            let push: usize =
+                senders.iter().rev().take(self.left_for(lane).len()).map(|size| size.weight()).sum();
             let receivers = self.backwards.sample(|proxy| lane.wanted(layout, proxy));
             // A pull leaves a row at its first sender.
             let entries_to_a_sender = all.entries / (senders[0].entries + senders[1].entries).max(1);
             let read = receivers.entries.min(receivers.rows * entries_to_a_sender);
-            (
-                *lane,
-                senders[0].weight() + senders[1].weight(),
-                ROW * receivers.rows + read + self.pull_overhead,
-            )
+            (*lane, push, ROW * receivers.rows + read + self.pull_overhead)
         };
         let has_senders =
-            |lane: &&&Lane| self.forwards.iter().any(|table| lane.frontier.any(table.proxies()));
+            |lane: &&&Lane| self.left_for(lane).iter().any(|table| lane.frontier.any(table.proxies()));
         let weights: Vec<_> = lanes.iter().filter(has_senders).map(weigh).collect();
 
         // One reading of every row serves any number of lanes, and then one more costs only its share of the masks.
-        let apart: usize = weights.iter().map(|&(_, push, pull)| push.min(pull)).sum();
+        // A push reads scattered rows, which takes twice as long as reading them in order.
+        let apart: usize = weights.iter().map(|&(_, push, pull)| pull.min(2 * push)).sum();
         let sweep = all.weight() + self.pull_overhead;
-        let pulls = |push: usize, pull: usize| push > if apart > sweep { pull.min(sweep / 64) } else { pull };
+        let pulls =
+            |push: usize, pull: usize| 2 * push > if apart > sweep { pull.min(sweep / 64) } else { pull };
         let (pulling, pushing): (Vec<_>, Vec<_>) =
             weights.into_iter().partition(|&(_, push, pull)| pulls(push, pull));
 
@@ -186,12 +193,13 @@ impl Hop<'_> {
         (pushing.into_iter().map(push).collect(), pulling.into_iter().map(|(lane, ..)| lane).collect())
     }
 
-    /// Does one thread's part of a push, and shows `finish` a bit for each mark that this part has reached.
+    /// Does one thread's part of a push. The masters that this part has marked are reached, and `finish` is shown a bit
+    /// for each mark.
     pub fn push(&self, push: &Push, layout: &Layout, room: &Room, finish: impl FnOnce(&[u64])) {
         let private = room.private_sets.lock().pop();
         let mut marks = private.unwrap_or_else(|| vec![0; layout.marks().div_ceil(64)]);
         let mut stream = Stream::new();
-        for (table, next_piece) in self.forwards.iter().zip(&push.next_pieces) {
+        for (table, next_piece) in self.left_for(push.lane).iter().zip(&push.next_pieces) {
             // Setting a bit costs less than asking whether it is wanted.
             let mut mark = |entries: &mut [Entry]| {
                 for mark in entries.iter().map(|entry| table.first_entry + entry.number()) {
@@ -209,6 +217,8 @@ impl Hop<'_> {
             stream.flush(mark);
         }
         room.count(stream.read_so_far() + marks.len());
+        let masters = marks[..layout.numbering.masters() / 64].iter().enumerate();
+        masters.filter(|(_, bits)| **bits != 0).for_each(|(word, &bits)| push.lane.reach(word * 64, bits));
         finish(&marks);
         marks.fill(0);
         room.private_sets.lock().push(marks);

@@ -44,7 +44,7 @@ pub(super) struct Lane {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Way {
     Ahead,
-    /// By one level, once all that it has found beyond the nearest has been undone.
+    /// By one level, for the first time since it ran ahead. What it has found beyond that level is undone first.
     Turning,
     ByLevel,
 }
@@ -125,7 +125,7 @@ impl Lane {
         self.nearest = front.nearest;
         self.way = match self.way {
             _ if front.heavy != front.nearest => Way::Ahead,
-            Way::Ahead if self.hop > 0 => Way::Turning,
+            Way::Ahead => Way::Turning,
             _ => Way::ByLevel,
         };
     }

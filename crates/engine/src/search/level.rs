@@ -14,9 +14,12 @@ use crate::merge::Merge;
 use crate::plan::Plan;
 use crate::vertex::Context;
 
-/// Makes a lane's frontier a whole level, and says what follows it. The next level is taken to be heavy if this one is.
+/// Makes a lane's frontier a whole level, and says what follows it.
+///
+/// The next level is taken to be heavy if this one is, and also if the search has only just widened. A lane that ran
+/// ahead only to find a heavy level would lose a superstep, and so miss the pulls of the lanes that began with it.
 pub(super) fn prepare(layout: &Layout, lane: &Lane) -> Front {
-    if lane.way == Way::Turning {
+    if lane.way == Way::Turning && lane.hop > 0 {
         lane.roll_back(layout);
     }
     let next = lane.nearest + lane.hop;
@@ -27,7 +30,8 @@ pub(super) fn prepare(layout: &Layout, lane: &Lane) -> Front {
     let lists = sides.flat_map(|side| [&side.neighbours, &side.terminals_of]);
     let tables = lists.map(|lists| Table { lists, pieces: &[], first_row: 0, first_entry: 0 });
     let weight: usize = tables.map(|table| table.sample(|master| lane.frontier.word(master)).weight()).sum();
-    Front { nearest: next, heavy: if weight > heavy_weight(layout) { next } else { NOWHERE } }
+    let is_heavy = lane.way == Way::Turning || weight > heavy_weight(layout);
+    Front { nearest: next, heavy: if is_heavy { next } else { NOWHERE } }
 }
 
 /// What both halves of a level work with.
@@ -64,11 +68,11 @@ impl<'a> Level<'a> {
         Table { lists, pieces: &self.plan.members[side], first_row, first_entry: 0 }
     }
 
-    /// The half after the barrier.
-    pub fn deliver(&self) {
+    /// The half after the barrier. `pushed` has, by side, a bit for each lane whose masters have pushed before it.
+    pub fn deliver(&self, pushed: [u64; 2]) {
         const BLOCKS_TOGETHER: usize = 64;
         self.room.inbox.get().into_iter().for_each(|inbox| inbox.deliver(self));
-        (0..2).for_each(|side| self.hop_to_masters(side));
+        (0..2).for_each(|side| self.hop_to_masters(side, pushed[side]));
         let masters = self.context.masters();
         let blocks = masters.div_ceil(BLOCK);
         let starts = |lane| (0..blocks).step_by(BLOCKS_TOGETHER).map(move |start| (lane, start));
@@ -79,7 +83,7 @@ impl<'a> Level<'a> {
         });
     }
 
-    fn hop_to_masters(&self, side: usize) {
+    fn hop_to_masters(&self, side: usize, half_done: u64) {
         let Context { layout, workers, .. } = self.context;
         let masters = self.context.masters();
         let copies = self.members(1 - side);
@@ -87,14 +91,12 @@ impl<'a> Level<'a> {
             forwards: [self.neighbours(side), copies],
             backwards: self.neighbours(1 - side),
             pull_overhead: 0,
+            half_done,
         };
         let (pushes, pulling) = hop.choose(&self.leaving_by(side), self.context);
 
         workers.map(pushes.iter().flat_map(|push| std::iter::repeat_n(push, push.threads)), |push| {
-            hop.push(push, layout, self.room, |marks| {
-                let words = marks[..masters / 64].iter().enumerate().filter(|(_, bits)| **bits != 0);
-                words.for_each(|(word, &bits)| push.lane.reach(word * 64, bits));
-            });
+            hop.push(push, layout, self.room, |_| ());
         });
 
         if !pulling.is_empty() {

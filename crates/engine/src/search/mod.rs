@@ -13,6 +13,7 @@
 
 mod ahead;
 mod hop;
+mod hubs;
 mod lane;
 mod level;
 mod pull;
@@ -169,8 +170,11 @@ impl Searches {
 
         let offers = Post::new(offers.into_flattened());
         let level = Level::new(&context, &engine.plan, &self.room, &self.lanes);
-        let totals = engine.channel.exchange(&RemoteHalf::prepare(&level, &offers), &tallies).await?;
-        level.deliver();
+        let remote_half = RemoteHalf::prepare(&level, &offers);
+        let totals = engine.channel.exchange(&remote_half, &tallies).await?;
+        let pushed = remote_half.pushing();
+        drop(remote_half);
+        level.deliver(pushed);
         let arrived = offers.into_arrived();
         let arrived = self.lanes.iter().zip(arrived.as_chunks().0);
         let arrived = arrived.filter(|(_, offers)| offers.iter().any(|offers| !offers.is_empty()));

@@ -56,6 +56,7 @@ impl<'a> RemoteHalf<'a> {
                 forwards: [level.neighbours(side), terminals_of],
                 backwards: level.members(side),
                 pull_overhead,
+                half_done: 0,
             }
         });
         let mut pushes: [Vec<Push>; 2] = Default::default();
@@ -78,6 +79,11 @@ impl<'a> RemoteHalf<'a> {
         let masters = 0..level.context.masters();
         let senders = Senders::gather(level.context, level.room, lanes, &[masters]);
         Self { level, offers, hops, pushes, pulling, senders, tasks }
+    }
+
+    /// By side, a bit for each lane that pushes. Its rows also hold masters, which it reaches on the way.
+    pub fn pushing(&self) -> [u64; 2] {
+        self.pushes.each_ref().map(|pushes| pushes.iter().map(|push| 1 << push.lane.number).sum())
     }
 
     fn push(&self, side: usize, push: &Push, batch: &mut Batch<u64>, exchange: &Exchange) {

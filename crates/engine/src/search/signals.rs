@@ -7,8 +7,8 @@
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
-use phantom_layout::Layout;
-use phantom_runtime::Workers;
+use phantom_layout::{Layout, Terminals};
+use phantom_runtime::{Workers, prefetch};
 use phantom_transport::Exchange;
 
 use super::level::Level;
@@ -92,6 +92,7 @@ pub(super) fn first_tag(level: &Level) -> usize {
 
 /// Takes in a batch. A signal puts its read copy in its lane's frontier, or else reaches its master.
 pub(super) fn absorb(level: &Level, from: usize, batch: &Batch<u64>) {
+    let mut arrivals = Arrivals { level, waiting: [(0, 0); _], len: 0 };
     let layout = &*level.context.layout;
     let lanes = level.lanes;
     let tag = batch.tag - first_tag(level);
@@ -132,15 +133,50 @@ pub(super) fn absorb(level: &Level, from: usize, batch: &Batch<u64>) {
         let mut masks = [0; 64];
         signals.for_each(|(lane, bits)| masks[lane] = bits);
         transpose(&mut masks);
-        let inbox = level.room.inbox.get_or_init(|| Inbox::new(level.context));
-        let mut used = inbox.used.appender();
-        terminals.for_each(
-            first_terminal..first_terminal + (marks.end - first).min(64),
-            |terminal, master| {
-                inbox.masks[master.number()].fetch_or(masks[(terminal - first_terminal) % 64], Relaxed);
-                used.insert(master.number() / 64);
-            },
-        );
+        arrivals.add(terminals, first_terminal..first_terminal + (marks.end - first).min(64), &masks);
+    }
+    arrivals.flush();
+}
+
+/// Masters with the lanes that have signalled them, on their way into the inbox. An atomic operation waits for its cache
+/// line before the next can start, so the lines of many are loaded first.
+struct Arrivals<'a> {
+    level: &'a Level<'a>,
+    waiting: [(u32, u64); 256],
+    len: usize,
+}
+
+impl<'a> Arrivals<'a> {
+    fn inbox(&self) -> &'a Inbox {
+        self.level.room.inbox.get_or_init(|| Inbox::new(self.level.context))
+    }
+
+    /// Adds a mask for each of up to 64 terminals.
+    fn add(&mut self, all: &Terminals, terminals: Range<usize>, masks: &[u64; 64]) {
+        let inbox = &*self.inbox().masks;
+        let first = terminals.start;
+        let mut len = self.len;
+        all.for_each(terminals, |terminal, master| {
+            let mask = masks[(terminal - first) % 64];
+            prefetch(inbox, master.number());
+            self.waiting[len] = (master.number() as u32, mask);
+            len += usize::from(mask != 0);
+        });
+        self.len = len;
+        if self.len + 64 > self.waiting.len() {
+            self.flush();
+        }
+    }
+
+    fn flush(&mut self) {
+        if self.len > 0 {
+            let inbox = self.inbox();
+            let mut used = inbox.used.appender();
+            for &(master, mask) in &self.waiting[..std::mem::take(&mut self.len)] {
+                inbox.masks[master as usize].fetch_or(mask, Relaxed);
+                used.insert(master as usize / 64);
+            }
+        }
     }
 }
 

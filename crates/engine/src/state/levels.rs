@@ -2,6 +2,8 @@
 
 use std::sync::{Arc, OnceLock};
 
+use phantom_format::groups::{self, GROUP};
+
 use super::set::Vertices;
 use crate::bits::{Bits, ones};
 use crate::checkpoint::{Persist, take};
@@ -101,7 +103,7 @@ impl Planes {
     /// Appends the numbers of some of the 64 masters from `first` on.
     #[inline]
     pub fn read_word(&self, first: usize, members: u64, numbers: &mut Vec<u32>) {
-        if members.count_ones() < 8 {
+        if members.count_ones() < 4 {
             return numbers.extend(ones(first, members).map(|master| self.get(master)));
         }
         let mut all = [[0; 32]; 2];
@@ -111,13 +113,13 @@ impl Planes {
                 numbers.iter_mut().zip(0..).for_each(|(number, i)| *number |= (half >> i & 1) << bit);
             }
         }
-        let mut left = members;
-        // Knowing the count beforehand spares each number a check for room.
-        numbers.extend((0..members.count_ones()).map(|_| {
-            let number = all.as_flattened()[left.trailing_zeros() as usize % 64];
-            left &= left.wrapping_sub(1);
-            number
-        }));
+        let mut kept = [0; 64 + GROUP];
+        let mut len = 0;
+        for (&group, members) in all.as_flattened().as_chunks().0.iter().zip(members.to_le_bytes()) {
+            kept[len..len + GROUP].copy_from_slice(&groups::keep(group, members));
+            len += members.count_ones() as usize;
+        }
+        numbers.extend_from_slice(&kept[..len]);
     }
 }
 

@@ -223,7 +223,18 @@ fn put_around_mode<T: Copy + Ord>(out: &mut Vec<u8>, values: &[T], put: fn(&mut 
     let Some(&[mode, ..]) = sample.chunk_by(|a, b| a == b).max_by_key(|run| run.len()) else { return };
     let differs = Bitmap::matching(values, |value| value != mode);
     let mut rest = Vec::with_capacity(put_set(out, &differs));
-    differs.iter().for_each(|row| rest.push(values[row]));
+    for (&word, values) in differs.words().iter().zip(values.chunks(64)) {
+        if word == u64::MAX {
+            rest.extend_from_slice(values);
+            continue;
+        }
+        let mut left = word;
+        rest.extend((0..word.count_ones()).map(|_| {
+            let value = values[left.trailing_zeros() as usize];
+            left &= left - 1;
+            value
+        }));
+    }
     put(out, &[mode]);
     put(out, &rest);
 }
