@@ -230,26 +230,23 @@ mod vector {
         // SAFETY: as in `unpack`.
         unsafe {
             let rows: [__m256i; GROUP] = cast(rows);
-            let pairs = [0, 2, 4, 6].map(|row| {
-                [
-                    _mm256_unpacklo_epi32(rows[row], rows[row + 1]),
-                    _mm256_unpackhi_epi32(rows[row], rows[row + 1]),
-                ]
-            });
-            let [upper, lower] = [0, 2].map(|pair| {
-                let [[a, b], [c, d]] = [pairs[pair], pairs[pair + 1]];
-                [
-                    _mm256_unpacklo_epi64(a, c),
-                    _mm256_unpackhi_epi64(a, c),
-                    _mm256_unpacklo_epi64(b, d),
-                    _mm256_unpackhi_epi64(b, d),
-                ]
-            });
-            let left =
-                [0, 1, 2, 3].map(|column| _mm256_permute2x128_si256::<0x20>(upper[column], lower[column]));
-            let right =
-                [0, 1, 2, 3].map(|column| _mm256_permute2x128_si256::<0x31>(upper[column], lower[column]));
-            cast([left, right])
+            // Closures are left out, because the compiler does not inline those of `map` here.
+            let mut pairs = rows;
+            for row in [0, 2, 4, 6] {
+                pairs[row] = _mm256_unpacklo_epi32(rows[row], rows[row + 1]);
+                pairs[row + 1] = _mm256_unpackhi_epi32(rows[row], rows[row + 1]);
+            }
+            let mut fours = rows;
+            for (four, pair) in [(0, 0), (2, 1), (4, 4), (6, 5)] {
+                fours[four] = _mm256_unpacklo_epi64(pairs[pair], pairs[pair + 2]);
+                fours[four + 1] = _mm256_unpackhi_epi64(pairs[pair], pairs[pair + 2]);
+            }
+            let mut columns = rows;
+            for column in 0..4 {
+                columns[column] = _mm256_permute2x128_si256::<0x20>(fours[column], fours[column + 4]);
+                columns[column + 4] = _mm256_permute2x128_si256::<0x31>(fours[column], fours[column + 4]);
+            }
+            cast(columns)
         }
     }
 
@@ -304,6 +301,19 @@ mod tests {
                 assert_eq!(plain::unpack(&window, width), group);
             }
         }
+    }
+
+    #[test]
+    fn the_vector_instructions_move_numbers_as_the_plain_code_does() {
+        for kept in 0..=u8::MAX {
+            let numbers = random_group(kept.into(), 32);
+            let count = kept.count_ones() as usize;
+            assert_eq!(keep(numbers, kept)[..count], plain::keep(numbers, kept)[..count]);
+            assert_eq!(spread(numbers, kept), plain::spread(numbers, kept));
+        }
+        let square = std::array::from_fn(|row| random_group(row as u64, 32));
+        assert_eq!(transpose(square), plain::transpose(square));
+        assert_eq!(transpose(square)[2][5], square[5][2]);
     }
 
     #[test]
