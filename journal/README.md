@@ -9,6 +9,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Why the superstep exchange is our own](own-exchange.md)
 
 **The engine**
+- [One program a pass](one-program-a-pass.md), which took the place of tasks in lockstep
 - [Programs for one job](one-job-programs.md): what the engine supplies, and what that cost
 - [The superstep's inner loops, and sharing them](superstep-kernels.md)
 - [Keeping one node busy](one-node.md): vertex maps, serial parts, and what is still slow

@@ -31,7 +31,8 @@ impl Traffic for Silence {
 }
 
 /// Work on fewer vertices or edges than this is done before other threads could wake.
-pub(crate) const WORTH_FORKING: usize = 8192;
+/// Miri can run only tiny graphs, and has to see threads at work on those.
+pub(crate) const WORTH_FORKING: usize = if cfg!(miri) { 8 } else { 8192 };
 
 /// A pass's exchange, and the account of where its time went.
 pub(crate) struct Channel {

@@ -17,6 +17,7 @@ mod frame;
 mod handshake;
 mod mesh;
 mod network;
+mod pipes;
 mod retransmit;
 mod rpc;
 mod server;

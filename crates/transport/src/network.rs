@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
 use tokio::time::timeout;
 
+use crate::pipes::Pipes;
 use crate::silence::SilenceTimeout;
 use crate::sockets::{Connection, Port, Sockets, Tcp};
 use crate::{Address, Epoch, Receiver, Secret, Sender, Tls, Traffic, frame, session};
@@ -43,7 +44,8 @@ pub(crate) enum Purpose {
 #[derive(Clone)]
 pub struct Network {
     sockets: Arc<dyn Sockets>,
-    secret: Arc<Secret>,
+    /// Absent only where no other process can connect.
+    secret: Option<Arc<Secret>>,
     tls: Option<Tls>,
     traffic: Arc<Traffic>,
     pub(crate) silence_timeout: SilenceTimeout,
@@ -58,9 +60,14 @@ impl Network {
 
     /// A network of other sockets, such as a simulation's.
     pub fn over(sockets: impl Sockets + 'static, secret: Secret) -> Self {
+        Self { sockets: Arc::new(sockets), secret: Some(Arc::new(secret)), ..Self::in_process() }
+    }
+
+    /// A network of pipes within this process. It calls neither the kernel nor code in C, so Miri can run it.
+    pub(crate) fn in_process() -> Self {
         Self {
-            sockets: Arc::new(sockets),
-            secret: Arc::new(secret),
+            sockets: Arc::new(Pipes::default()),
+            secret: None,
             tls: None,
             traffic: Arc::default(),
             silence_timeout: SilenceTimeout::new(DEFAULT_SILENCE_TIMEOUT),
@@ -119,7 +126,9 @@ impl Network {
             if let Some(tls) = &self.tls {
                 connection = tls.call(connection).await?;
             }
-            self.secret.call(&mut connection).await?;
+            if let Some(secret) = &self.secret {
+                secret.call(&mut connection).await?;
+            }
             frame::write(&mut connection.writer, &frame::encode(purpose)?).await?;
             connection.writer.flush().await?;
             Ok(connection)
@@ -140,7 +149,9 @@ impl Network {
             if let Some(tls) = &self.tls {
                 connection = tls.answer(connection).await?;
             }
-            self.secret.answer(&mut connection).await?;
+            if let Some(secret) = &self.secret {
+                secret.answer(&mut connection).await?;
+            }
             let purpose = frame::decode(&frame::read(&mut connection.reader, MAX_PURPOSE_BYTES).await?)?;
             Ok((connection, purpose))
         });

@@ -2,6 +2,7 @@
 
 mod betweenness;
 mod deep;
+mod miri;
 mod rig;
 mod searches;
 mod sharing;

@@ -11,6 +11,9 @@ use crate::Workers;
 
 const HUGE_PAGE: usize = 2 << 20;
 
+/// Miri has no `madvise`.
+const TAKES_ADVICE: bool = !cfg!(miri);
+
 /// The bytes of small pages that one thread makes resident at a time.
 const SMALL_PAGES_TOGETHER: usize = 256 << 10;
 
@@ -42,7 +45,7 @@ impl<T: Pod> Pages<T> {
             panic!("cannot map {mapped} bytes: {error}")
         });
         #[cfg(target_os = "linux")]
-        if whole > 0 {
+        if whole > 0 && TAKES_ADVICE {
             // Only advice: a kernel without huge pages refuses it, and nothing is lost.
             let _ = map.advise_range(memmap2::Advice::HugePage, 0, whole);
         }
@@ -71,7 +74,7 @@ impl<T: Pod> Pages<T> {
         // An array that cannot fit is refused before any of it is touched.
         stop::reserve(bytes);
         #[cfg(target_os = "linux")]
-        {
+        if TAKES_ADVICE {
             let map = &self.map;
             // What lies beyond the last huge page has small ones, which take several times as long to fault in.
             let huge = bytes.min(len * size_of::<T>() / HUGE_PAGE * HUGE_PAGE);

@@ -128,14 +128,14 @@ impl Mesh {
     }
 }
 
-/// All ends of one exchange, joined by real sockets and served by the current runtime. For tests.
+/// All ends of one exchange, served by the current runtime. For tests. They are joined by real sockets, or under Miri by pipes.
 pub async fn loopback(nodes: usize) -> Vec<Exchange> {
     loopback_with(nodes, MeshConfig::default()).await
 }
 
 /// As [`loopback`], with other settings.
 pub async fn loopback_with(nodes: usize, config: MeshConfig) -> Vec<Exchange> {
-    let network = Network::tcp(Secret::new("loopback"));
+    let network = if cfg!(miri) { Network::in_process() } else { Network::tcp(Secret::new("loopback")) };
     let mut meshes = Vec::new();
     let mut members = Vec::new();
     for _ in 0..nodes {
