@@ -6,9 +6,10 @@
 Each DATA is a folder that `phantom generate` or `benchmarks/deal.py` wrote. A side is NAME=BINARY, and then
 `:mirroring=MODE` or `:memory=SIZE` if it needs them. The sides take turns, and every run has a new cluster.
 
-Processor time and memory are the kernel's figures for the nodes. `wire` is the kernel's count for the loopback
-device, so it has the second copies of the outputs, and whatever else this host sends to itself. `sent` is the
-report's count of work messages. After each run, the first side's binary checks some answers against the reference.
+Processor time and memory are the kernel's figures for the nodes. `wire` is the kernel's count for the
+loopback device, so it has the second copies of the outputs, and whatever else this host sends to itself.
+`sent` is the report's count of work messages. After each run, the first side's binary checks some answers
+against the reference.
 """
 
 import argparse

@@ -14,22 +14,29 @@ pub(super) struct Degrees {
     /// By master and lane.
     bytes: Cells<u8>,
     width: usize,
-    /// In order of master.
-    hubs: Vec<Hub>,
+    /// The hubs' masters in order, and their degrees by hub and lane.
+    hubs: Vec<u32>,
+    hubs_degrees: Vec<u32>,
 }
 
 impl Degrees {
     /// Degrees that are still to be [set](Self::set).
     pub fn new(context: &Context, width: usize) -> Self {
         let len = context.masters() * width;
-        Self { bytes: Cells::unzeroed(len, len, &context.workers, &context.pool), width, hubs: Vec::new() }
+        let bytes = Cells::unzeroed(len, len, &context.workers, &context.pool);
+        Self { bytes, width, hubs: Vec::new(), hubs_degrees: Vec::new() }
+    }
+
+    /// The most bits that the hubs take for each edge.
+    pub fn hub_bits(width: u64) -> u64 {
+        (32 * (1 + width)).div_ceil(HUB.into())
     }
 
     pub fn size(&self) -> usize {
-        self.bytes.len() + size_of_val(&self.hubs[..])
+        self.bytes.len() + size_of_val(&self.hubs[..]) + size_of_val(&self.hubs_degrees[..])
     }
 
-    /// Sets a master's degrees, or else lists them for [`add_hubs`](Self::add_hubs).
+    /// Sets a master's degrees, or else lists them for [`set_hubs`](Self::set_hubs).
     ///
     /// # Safety
     /// No other thread may touch this master's degrees meanwhile.
@@ -47,9 +54,11 @@ impl Degrees {
         }
     }
 
-    pub fn add_hubs(&mut self, hubs: Vec<Vec<Hub>>) {
-        self.hubs.extend(hubs.into_iter().flatten());
-        self.hubs.sort_unstable_by_key(|&(master, _)| master);
+    pub fn set_hubs(&mut self, hubs: Vec<Vec<Hub>>) {
+        let mut hubs: Vec<&Hub> = hubs.iter().flatten().collect();
+        hubs.sort_unstable_by_key(|(master, _)| master);
+        self.hubs = hubs.iter().map(|&&(master, _)| master).collect();
+        self.hubs_degrees = hubs.iter().flat_map(|(_, degrees)| &degrees[..self.width]).copied().collect();
     }
 
     /// A master's degrees in all lanes.
@@ -73,7 +82,8 @@ impl Degrees {
     }
 
     #[cold]
-    fn of_hub(&self, master: usize) -> &[u32; MOST_LANES] {
-        &self.hubs[self.hubs.partition_point(|&(hub, _)| (hub as usize) < master)].1
+    fn of_hub(&self, master: usize) -> &[u32] {
+        let position = self.hubs.partition_point(|&hub| (hub as usize) < master);
+        &self.hubs_degrees[position * self.width..][..self.width]
     }
 }

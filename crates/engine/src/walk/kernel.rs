@@ -75,7 +75,7 @@ impl Kernel {
             kernel.route = route(0);
         } else {
             let hubs = for_format!(walk.format, amounts.width, kernel.copy_degrees(engine));
-            kernel.degrees.add_hubs(hubs);
+            kernel.degrees.set_hubs(hubs);
         }
 
         if walk.steps >= WORTH_COPYING {
@@ -108,7 +108,7 @@ impl Kernel {
         let step = self.step(&engine.context, &engine.stripes, amounts, format, half, u16::MAX);
         engine.channel.exchange::<Or<u8>>(&step, &[]).await?;
         let hubs = for_format!(format, amounts.width, self.set_degrees(&engine.context, amounts, half));
-        self.degrees.add_hubs(hubs);
+        self.degrees.set_hubs(hubs);
         Ok(())
     }
 

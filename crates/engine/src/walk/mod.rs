@@ -26,6 +26,7 @@ use phantom_runtime::prefetch;
 
 use self::amounts::{Amounts, Half};
 use self::code::{Code, Double, Format, MOST_NARROW_STEPS, Narrow, for_format};
+use self::degrees::Degrees;
 use self::kernel::{Kernel, Settling, WORTH_COPYING};
 pub(crate) use self::slots::SlotRun;
 use crate::cells::{AHEAD, Cells};
@@ -100,8 +101,7 @@ impl Walk {
             slot_bits: 2 * 16,
             remembered_bits: row_bits,
             inbox_bits: 64 * width,
-            // Each hub has the degrees of all lanes, and at least 255 edges.
-            edge_bits: 3,
+            edge_bits: Degrees::hub_bits(width),
             node_bytes: row_bits / 8,
             ..Cost::NOTHING
         };
