@@ -33,7 +33,11 @@ impl Degrees {
     }
 
     pub fn size(&self) -> usize {
-        self.bytes.len() + size_of_val(&self.hubs[..]) + size_of_val(&self.hubs_degrees[..])
+        self.bytes.len() + self.size_of_hubs()
+    }
+
+    pub fn size_of_hubs(&self) -> usize {
+        size_of_val(&self.hubs[..]) + size_of_val(&self.hubs_degrees[..])
     }
 
     /// Sets a master's degrees, or else lists them for [`set_hubs`](Self::set_hubs).

@@ -47,8 +47,9 @@ pub(super) struct Settling<'a, F> {
 }
 
 impl Kernel {
-    /// It takes up to two barriers, which no replay needs, and overwrites the half that is not the present one.
-    pub async fn prepare(engine: &mut Engine, walk: &Walk, plain_bytes: usize) -> Result<Self> {
+    /// It takes up to two barriers, which no replay needs, and overwrites the half that is not the present one. The
+    /// hubs' degrees and the plain rows share `room`.
+    pub async fn prepare(engine: &mut Engine, walk: &Walk, room: usize) -> Result<Self> {
         let context = engine.context.clone();
         let amounts = &*walk.amounts;
         let lanes = Vec::from_iter((0..context.layout.marks()).map(|_| AtomicU16::new(u16::MAX)));
@@ -81,6 +82,7 @@ impl Kernel {
         if walk.steps >= WORTH_COPYING {
             // With many lanes the time goes on reading values, and a copy gains only what it leaves out.
             let most_eighths = if amounts.words >= 8 { 6 } else { 8 };
+            let plain_bytes = room.saturating_sub(kernel.degrees.size_of_hubs());
             kernel.route.make_plain(&context, &kernel.lanes, most_eighths, plain_bytes);
         }
         let size = kernel.members.size()

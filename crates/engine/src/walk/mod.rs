@@ -155,8 +155,9 @@ impl Walk {
     }
 
     async fn prepare(&mut self, graph: &mut Graph) -> Result<()> {
-        let plain_bytes = graph.spare_bytes() + PLAIN.on(&graph.budget.census, graph.engine.copies);
-        self.kernel = Some(Kernel::prepare(&mut graph.engine, self, plain_bytes as usize).await?);
+        let hubs = Cost { edge_bits: Degrees::hub_bits(self.amounts.width as u64), ..Cost::NOTHING };
+        let room = graph.spare_bytes() + (PLAIN + hubs).on(&graph.budget.census, graph.engine.copies);
+        self.kernel = Some(Kernel::prepare(&mut graph.engine, self, room as usize).await?);
         Ok(())
     }
 
