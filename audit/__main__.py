@@ -24,7 +24,12 @@ def run(arguments) -> bool:
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_descriptors, most_descriptors))  # For the stranger.
     can_lose_power = any(kind in faults.NEED_BLOCK_DISKS for kind in arguments.kinds)
     settings = Settings(
-        arguments.binary, arguments.routing, arguments.memory_mib, can_lose_power, arguments.nodes
+        arguments.binary,
+        arguments.routing,
+        arguments.memory_mib,
+        can_lose_power,
+        arguments.nodes,
+        arguments.restless,
     )
     cluster = Cluster(settings, record)
     client = Client(arguments.binary, cluster.urls, cluster.credentials, record)
@@ -111,6 +116,7 @@ FLAGS = {
     "memory-mib": {"type": int, "default": 1024, "help": "the nodes' --memory"},
     "nodes": {"type": counts, "default": "1,1,2,2,1", "help": "how many on each machine, of five or more"},
     "habits": {"type": habits, "default": "", "help": f"what else users do, of {','.join(MORE_HABITS)}"},
+    "restless": {"action": "store_true", "help": "have the leader split jobs and move passes at random"},
     "faults": {"type": int, "default": 100},
     "kinds": {
         "type": faults.choose,
@@ -125,7 +131,10 @@ FLAGS = {
     "seconds": {"type": float, "default": 600},
 }
 COMMANDS = {
-    "run": (run, "binary out seed edges large-edges string-ids faults habits kinds routing memory-mib nodes"),
+    "run": (
+        run,
+        "binary out seed edges large-edges string-ids faults habits kinds routing memory-mib nodes restless",
+    ),
     "campaign": (run_campaign, "out seed runs at-once"),
     "inputs": (write_inputs, "binary inputs seed edges large-edges string-ids"),
     "clients": (

@@ -63,6 +63,13 @@ class Dataset:
             ]
         )
 
+    def draw_sum(self, random: Random) -> dict:
+        """A job that can be split. It has few enough sources for one too many to show in the answer."""
+        known = list(dict.fromkeys(source for job in self.night for source in job.get("sources", [])))
+        named = {"sources": random.sample(known, min(len(known), random.randint(2, 12)))}
+        sampled = {"samples": random.randint(2, 40), "seed": random.randrange(1000)}
+        return {"algorithm": "betweenness"} | random.choice([named, sampled])
+
     def draw_chain(self, random: Random) -> list[dict]:
         """Jobs that use each other's results, named here by their lines. Sometimes the first one fails."""
         search = {"algorithm": "bfs", "direction": "both", "max_depth": random.randint(1, 4)}

@@ -183,6 +183,11 @@ FAILED = seen(state="failed", error="too few machines")
             [event("load stopped", graph="g", goes_on=False)],
             [event("load stopped", graph="g", goes_on=True)],
         ),
+        (
+            isolation.no_job_waits_for_those_that_share_its_pass,
+            [event("companions", job=job())],
+            [event("companions", job=job(state="running", superstep=3001))],
+        ),
         (isolation.the_operator_can_stop_a_load, [], [event("load begun", graph="g", hidden=True)]),
         (isolation.memory_stays_within_its_limit, [peak("node", 64)], [peak("node", 65)]),
         (isolation.memory_stays_within_its_limit, [peak("coordinator", 65)], [peak("coordinator", 2500)]),

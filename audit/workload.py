@@ -11,18 +11,19 @@ import time
 import traceback
 from collections import deque
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from random import Random
 
-from .client import Client, error_kind, until
+from .client import Client, Stuck, error_kind, until
 from .copies import CopyFinder
-from .inputs import Dataset
+from .inputs import UNKNOWN_VERTEX, Dataset
 from .record import is_hostile
 
 MIRRORING = ["partial", "partial", "none", "full", "full-records"]
 BATCHES_KEPT = 12
-MORE_HABITS = ["groups", "chains", "exports"]
+MORE_HABITS = ["groups", "chains", "exports", "sums", "companions"]
 GROUPS = [None, None, 1, 2, 3, 5, 100]
 
 
@@ -63,6 +64,10 @@ class Workload:
             habits += [self._chain, self._use_earlier_result]
         if "exports" in self.more_habits:
             habits += [self._export]
+        if "sums" in self.more_habits:
+            habits += [self._sum_over_sources]
+        if "companions" in self.more_habits:
+            habits += [self._share_with_companions]
         self._users = [self._spawn(self._repeat, habit, number) for number, habit in enumerate(habits)]
 
     def finish(self):
@@ -249,6 +254,52 @@ class Workload:
             files = self.record.keep(folder)
             self.record.write("exported", key=batch.key, whole=not error_kind(reply), files=files)
         return self._see_through(batch, random)
+
+    def _sum_over_sources(self, random: Random) -> Batch:
+        dataset = self._draw_dataset(random)
+        jobs = [dataset.draw_sum(random) for _ in range(random.randint(1, 3))]
+        return self._see_through(self.draft(dataset.name, jobs, self._draw_flags(random)), random)
+
+    def _share_with_companions(self, random: Random) -> Batch | None:
+        """Two jobs must end beside companions that fail, are cancelled and lose their input, or never end."""
+        graph = self.datasets[0].name
+        used = self.draft(graph, [{"algorithm": "kcore", "k": random.randint(1, 9)}])
+        inputs = self.submit(used, download=True)
+        if not inputs or inputs[0]["state"] != "done":
+            return used
+        rank = {"algorithm": "pagerank", "damping": 0.99}
+        endless = rank | {"iterations": 10**9}
+        jobs = [
+            rank | {"iterations": random.randint(2, 20)},
+            rank | {"iterations": random.randint(100, 300)},
+            rank | {"sources": [UNKNOWN_VERTEX]},
+            endless | {"uses": {"y": inputs[0]}, "where": "y.id IS NOT NULL"},
+            endless,
+        ]
+        batch = self.draft(graph, jobs, ["--checkpoint-every", 7, *self._draw_groups(random)])
+        if not (listed := self.submit(batch)):
+            return used
+        self._await_beside_endless_job(batch, 0, random)
+        self.client.run("cancel", listed[3]["id"], job=listed[3]["name"])
+        self.client.run("rm", "--batch", used.id, key=used.key)
+        self._await_beside_endless_job(batch, 1, random)
+        self.client.run("cancel", listed[4]["id"], job=listed[4]["name"])
+        return self._see_through(batch, random)
+
+    def _await_beside_endless_job(self, batch: Batch, line: int, random: Random):
+        """Waits for one job of a batch whose last job never ends, and looks for its copies at once."""
+
+        def look() -> list[dict]:
+            return until(batch.key, lambda: self.client.ask(f"/v1/batches/{batch.id}"))["jobs"]
+
+        with suppress(Stuck):  # The checker judges that.
+            until(batch.key, lambda: look()[line]["ended_at"])
+        jobs = look()
+        self.copies.find_latest([jobs[line]], random)
+        report = self.client.ask(f"/v1/jobs/{jobs[line]['id']}/report")
+        self.record.write(
+            "companions", job=jobs[line], endless=jobs[-1], jobs_in_pass=report and report["jobs_in_pass"]
+        )
 
     def _read_again(self, batch: Batch):
         if len(batch.jobs) > 10:

@@ -53,6 +53,15 @@ def coverage(history: History) -> dict:
         "jobs": Counter(job["state"] for job in last),
         "jobs resumed from a checkpoint": resumed,
         "jobs done that used others": sum(job["state"] == "done" and bool(job.get("uses")) for job in last),
+        "jobs added up from pieces": sum(job["state"] == "done" and job.get("pieces", 1) > 1 for job in last),
+        "of those, resumed from a checkpoint": sum(
+            job["state"] == "done" and job.get("pieces", 1) > 1 and any(job["resumed_from"]) for job in last
+        ),
+        "jobs done that were moved": sum(job["state"] == "done" and bool(job.get("moves")) for job in last),
+        "jobs done in a shared pass beside an endless job": sum(
+            (look["jobs_in_pass"] or 0) > 1 and not look["endless"]["ended_at"]
+            for look in history.all("companions")
+        ),
         "exports": sum(export["whole"] for export in history.all("exported")),
         "downloads by graph": Counter(
             history.dataset_asked(each.job) for each in history.downloads if each.job in history.asked

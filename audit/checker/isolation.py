@@ -2,7 +2,7 @@
 
 from itertools import pairwise
 
-from .history import History
+from .history import ENDED, History
 
 COORDINATOR_BYTES = 2**30
 """A coordinator has no `--memory`. The honest users' whole workload takes a small part of this."""
@@ -14,6 +14,13 @@ def nobody_touches_what_is_not_theirs(history: History):
     for trespass in history.all("trespass"):
         if trespass["status"] is not None and trespass["status"] < 400:
             yield f"{trespass['what']} was answered with {trespass['status']}"
+
+
+def no_job_waits_for_those_that_share_its_pass(history: History):
+    for look in history.all("companions"):
+        job = look["job"]
+        if job["state"] not in ENDED:
+            yield f"{job['name']} is {job['state']} at superstep {job['superstep']}, beside an endless job"
 
 
 def an_attack_deposes_no_leader_and_evicts_no_node(history: History):

@@ -142,7 +142,8 @@ def _see_through_loss(target: Target, batch: Batch, elsewhere: list[str]) -> lis
     """Returns the jobs that are done, of which none can have stored anything on the lost machine."""
     workload = target.workload
     jobs = workload.submit(batch, download=True)
-    interrupted = [job["name"] for job in jobs if job["resumed_from"]]
+    # A restart that the scheduler chose, to run the job elsewhere, is no interruption.
+    interrupted = [job["name"] for job in jobs if len(job["resumed_from"]) > job["moves"]]
     workload.record.write(
         "group lost",
         start=batch.drafted_at,

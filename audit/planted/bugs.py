@@ -101,12 +101,25 @@ SKIP_FSYNC = Edit("crates/storage", ".sync_data()", ".metadata().map(drop)")
 # A pass that is rerouted while it stores its outputs stores nothing on the new routes, and reports them.
 SKIP_STORING_AGAIN = Edit(
     "crates/node",
-    "loop { let ((), $version) = $routes.attempt($run, |$latest| $run.store(&$outputs, $latest)).await?;",
-    """let is_first = std::sync::atomic::AtomicBool::new(true);
+    "let ((), $version) = self.routes.attempt(&self.run, |$latest| self.run.store(&$outputs, $latest))",
+    """let is_first = std::sync::atomic::AtomicBool::new($version == RouteVersion::default());
     let order = std::sync::atomic::Ordering::Relaxed;
     let unstored = || if is_first.swap(false, order) { &$outputs[..] } else { &[] };
-    loop {
-        let ((), $version) = $routes.attempt($run, |$latest| $run.store(unstored(), $latest)).await?;""",
+    let ((), $version) = self.routes.attempt(&self.run, |$latest| self.run.store(unstored(), $latest))""",
+)
+
+# A job's first source is in its second piece as well as in its first.
+ADD_A_SOURCE_TWICE = Edit(
+    "crates/format",
+    "$position % u64::from(self.count) == u64::from(self.index)",
+    "$0 || $position == 0 && self.index == 1",
+)
+
+# The answers of a pass are stored only once it has ended.
+HOLD_ANSWERS = Edit(
+    "crates/node",
+    "if $owes_finish || self.unstored($version).next().is_some() {",
+    "if $owes_finish || self.has_finished && self.unstored($version).next().is_some() {",
 )
 
 # The loss of a node stops the passes of every group.
@@ -148,5 +161,17 @@ BUGS = [
         [INTERRUPT_EVERY_GROUP],
         "--kinds kill_under_groups --faults 3",
         "a lost machine interrupts only its own group",
+    ),
+    Bug(
+        "source-added-twice",
+        [ADD_A_SOURCE_TWICE],
+        "--kinds machines --faults 2 --habits sums --restless",
+        "answers are right and whole",
+    ),
+    Bug(
+        "answers-wait-for-their-pass",
+        [HOLD_ANSWERS],
+        "--kinds kill_node --faults 2 --habits companions",
+        "no job waits for those that share its pass",
     ),
 ]

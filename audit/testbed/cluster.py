@@ -26,6 +26,7 @@ class Settings:
     memory_mib: int
     can_lose_power: bool
     nodes_by_machine: list[int]
+    is_restless: bool
 
 
 class Cluster:
@@ -114,6 +115,7 @@ class Cluster:
     def _coordinator(self, head: Machine) -> Process:
         coordinator = self._phantom(head, "coordinator", f"{head.name}-c", head.system.path, [7401, 7400])
         coordinator.argv += ["--etcd", client_urls(self.heads)]
+        coordinator.argv += ["--restless"] if self.settings.is_restless else []
         return coordinator
 
     def _node(self, machine: Machine, number: int) -> Process:
