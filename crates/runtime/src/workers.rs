@@ -7,9 +7,12 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::task::Poll;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use crate::fork;
 use crate::memory::stop::{self, StopSignal};
@@ -118,7 +121,7 @@ impl Workers {
         driver: impl Future<Output = T> + Send + 'static,
     ) -> Result<T, OutOfMemory> {
         if self.simulated {
-            return Ok(driver.await);
+            return Ok(taking_time(driver).await);
         }
         let (mut done, result) = oneshot::channel();
         let runtime = tokio::runtime::Handle::current();
@@ -157,6 +160,26 @@ impl Workers {
             call()
         };
         tokio::task::spawn_blocking(call).await.expect("a blocking call does not panic")
+    }
+}
+
+/// A paused clock moves only when every task waits, so a driver that never does would stop it. After many polls at one
+/// instant, this charges a millisecond for each.
+async fn taking_time<T>(driver: impl Future<Output = T>) -> T {
+    const POLLS: u32 = 64;
+    let mut driver = pin!(driver);
+    loop {
+        let mut since = Instant::now();
+        let mut polls = 0;
+        let turn = poll_fn(|context| {
+            polls = if since == Instant::now() { polls + 1 } else { 0 };
+            since = Instant::now();
+            if polls == POLLS { Poll::Ready(None) } else { driver.as_mut().poll(context).map(Some) }
+        });
+        match turn.await {
+            Some(value) => return value,
+            None => tokio::time::sleep(POLLS * Duration::from_millis(1)).await,
+        }
     }
 }
 
