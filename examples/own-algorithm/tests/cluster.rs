@@ -5,7 +5,7 @@ use phantom_harness::Cluster;
 use serde_json::{Value, json};
 
 #[test]
-fn an_algorithm_from_another_crate_runs_and_shares_a_pass() -> Result<()> {
+fn an_algorithm_from_another_crate_runs_beside_the_standard_ones() -> Result<()> {
     let folder = tempfile::tempdir()?;
     let edges = folder.path().join("edges.csv");
     let jobs = folder.path().join("jobs.jsonl");
@@ -36,7 +36,8 @@ fn an_algorithm_from_another_crate_runs_and_shares_a_pass() -> Result<()> {
     assert_eq!(origins("near")?, [[1, 1], [2, 1], [3, 2], [4, 3], [9, 9]]);
     assert_eq!(origins("far")?, [[1, 1], [2, 1], [3, 1], [4, 1], [9, 9]]);
     assert_eq!(origins("filtered")?, [[2, 2], [3, 2], [4, 2], [9, 9]]);
+    // It is written for one job, so each of its jobs has a pass to itself.
     let report: Value = cluster.command(&format!("report {}", id("far"))).json()?;
-    assert_eq!(report["jobs_in_pass"], 3);
+    assert_eq!(report["jobs_in_pass"], 1);
     Ok(())
 }

@@ -63,7 +63,11 @@ impl<'a> Dispatcher<'a> {
                 Err(Obstacle::Own(Wait::for_time("it waits for a group that is being formed")).into())
             }
             Place::Groups => {
-                first_to_accept(self.offers().map(|(_, layout)| passes::resume(self.view, pass, layout)))
+                // A group that is too small for the pass would have all groups made larger, so that is the last resort.
+                let layouts = self.offers().map(|(_, layout)| layout);
+                let (roomy, cramped): (Vec<_>, _) = layouts.partition(|it| passes::fits(self.view, pass, it));
+                let layouts = if roomy.is_empty() { cramped } else { roomy };
+                first_to_accept(layouts.into_iter().map(|layout| passes::resume(self.view, pass, layout)))
             }
         }
     }

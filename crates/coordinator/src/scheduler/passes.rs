@@ -23,15 +23,26 @@ pub enum Priority {
     Overdue,
 }
 
+/// Whether a pass could go on as it is on this layout, if nothing else ran there.
+pub fn fits(view: View, pass: &Pass, layout: &Layout) -> bool {
+    let room = Room::beside(view, layout);
+    grant_to_resume(&room, pass).bytes <= room.bytes
+}
+
+fn grant_to_resume(room: &Room, pass: &Pass) -> Grant {
+    let lanes: Vec<_> = pass.record.lanes.iter().collect();
+    match pass.record.checkpoint.and(pass.record.width) {
+        Some(width) => room.grant_at(&lanes, width),
+        None => room.grant(&lanes),
+    }
+}
+
 /// Starts the next attempt at a pass.
 pub fn resume(view: View, pass: &Pass, layout: &Layout) -> Result<Decision, Verdict> {
     let record = &pass.record;
     let room = Room::beside(view, layout);
     let lanes: Vec<_> = record.lanes.iter().collect();
-    let grant = match record.checkpoint.and(record.width) {
-        Some(width) => room.grant_at(&lanes, width),
-        None => room.grant(&lanes),
-    };
+    let grant = grant_to_resume(&room, pass);
     let fits = grant.bytes <= room.bytes;
     if !fits && record.checkpoint.is_some() && !layout.group.spans_ring() {
         return Ok(enlarge(layout));

@@ -108,9 +108,13 @@ fn a_users_generated_graph_that_could_never_fit_is_refused_before_it_starts() {
 }
 
 impl Rig {
-    /// Kills node 2, so that the others have half as much again to hold.
+    /// Kills node 2, so that the others have too much to hold for the large job to fit at any width.
     fn shrink(&mut self) {
-        self.census.vertices = census().vertices * 3;
+        let job = phantom_format::jobs::parse_job(&large("a")).unwrap();
+        let least = |census| config().algorithms.footprint(&[&job], &census, Default::default(), 1).total();
+        while least(self.census) <= need(&large("a")) {
+            self.census.vertices += census().vertices;
+        }
         self.kill(2);
         self.wait(2);
     }

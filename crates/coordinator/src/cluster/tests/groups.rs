@@ -251,3 +251,35 @@ fn an_earlier_batchs_groups_are_not_added_to_the_number_asked_for_when_a_silent_
     let report = rig.cluster.batch_report(batch).unwrap();
     assert_eq!((report.done, report.groups), (60, 5));
 }
+
+#[test]
+fn a_pass_whose_checkpoint_is_too_wide_for_one_group_resumes_in_another_and_dissolves_none() {
+    let job =
+        |seed| json!({"name": format!("b{seed}"), "algorithm": "betweenness", "samples": 16, "seed": seed});
+    let mut limits_tried = 0;
+    for limit in std::iter::successors(Some(4 * GIB), |limit| Some(limit + limit / 10)).take(25) {
+        let mut rig = Rig::with_large_snapshot(8, Some(limit));
+        rig.submit_to("large", (0..3).map(job).collect(), 3);
+        if rig.busy_groups() != BTreeSet::from([vec![0, 1], vec![2, 3, 4], vec![5, 6, 7]]) {
+            continue;
+        }
+        let (small_run, small) = rig.pass_on(0);
+        let (run, lost) = rig.pass_on(7);
+        limits_tried += 1;
+        let others = std::mem::replace(&mut rig.passes, BTreeMap::from([(run, lost)]));
+        rig.checkpoint(5, 5..8);
+        rig.passes = others;
+        rig.passes.retain(|&other, _| other != run && other != small_run);
+        small.iter().for_each(|(&node, order)| rig.finish_on(node, small_run, order));
+        let layouts = Vec::from_iter([small[&0].layout, rig.pass_on(2).1[&2].layout]);
+
+        rig.kill(7);
+        rig.wait(2);
+        rig.finish_all();
+        let resumed: Vec<_> = (1..=3).flat_map(|id| rig.job(id).resumed_from).collect();
+        assert_eq!(resumed, [5]);
+        let stands = |&id: &RunId| rig.cluster.runs.layouts().any(|layout| layout.id.0 == id);
+        assert!(layouts.iter().all(stands), "with {limit} bytes");
+    }
+    assert!(limits_tried > 0);
+}

@@ -55,9 +55,11 @@ fn a_pass_whose_width_no_longer_fits_starts_again_narrower_instead_of_failing() 
 
 #[test]
 fn a_pass_takes_the_jobs_that_have_its_own_filter_before_older_ones() {
-    let job = |(source, filter): (usize, &str)| json!({"name": format!("j{source}"), "algorithm": "betweenness", "where": filter, "sources": Vec::from_iter(source..source + 8)});
+    let job = |number: usize| {
+        let filter = if number.is_multiple_of(9) { "id > 1" } else { "id > 2" };
+        json!({"name": format!("j{number}"), "algorithm": "tally", "where": filter, "sources": [number]})
+    };
     let mut rig = Rig::new(2, None);
-    rig.submit(["id > 1", "id > 2", "id > 1"].into_iter().enumerate().map(job).collect());
-    let (_, orders) = rig.pass();
-    assert_eq!(Vec::from_iter(orders[&0].jobs.iter().map(|job| &job.name)), ["j0", "j2"]);
+    rig.submit((0..10).map(job).collect());
+    assert_eq!(rig.lanes()[0], ["j0", "j9", "j1", "j2", "j3", "j4", "j5", "j6"]);
 }
