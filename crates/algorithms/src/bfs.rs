@@ -29,8 +29,11 @@ impl SharedAlgorithm for Bfs {
 
     async fn run(jobs: &[Self], graph: &mut Graph) -> Result<()> {
         while graph.open_jobs() != 0 {
-            let together = ones(graph.open_jobs()).take(graph.width());
-            let starts = together.map(|job| jobs[job].start(job, graph)).collect();
+            // If they cannot all run at once, no short search waits for a deep one.
+            let mut waiting: Vec<usize> = ones(graph.open_jobs()).collect();
+            waiting.sort_by_key(|&job| jobs[job].depth());
+            waiting.truncate(graph.width());
+            let starts = waiting.into_iter().map(|job| jobs[job].start(job, graph)).collect();
             let mut searches = Searches::new(graph, starts);
             while !searches.is_empty() {
                 for Searched { job, levels, .. } in searches.advance(graph).await? {

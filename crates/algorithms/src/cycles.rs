@@ -38,8 +38,8 @@ impl Algorithm for Cycles {
 
     async fn run(&self, graph: &mut Graph) -> Result<Output> {
         let sources = graph.sources();
-        let searches = Searches::start(graph, self.max_length as u8).await?;
-        let Searches { remaining, length, .. } = &searches;
+        let labelling = Labelling::start(graph, self.max_length as u8).await?;
+        let Labelling { remaining, length, .. } = &labelling;
         // Cycles of two are known from the start, so one of three cannot be bettered.
         let is_open = |v: Vertex| remaining.contains(v) && length.get(v) > 3;
         let open = graph.filter(&sources, is_open);
@@ -48,7 +48,7 @@ impl Algorithm for Cycles {
             // Where many vertices are open, removing a hub helps them even if its own length is known.
             let is_many = open_count > CHOSEN.max(graph.count(remaining).await? / 4);
             let landmarks = choose(graph, remaining, if is_many { remaining } else { &open }, round).await?;
-            while searches.search_from_some(graph, &landmarks).await? {}
+            while labelling.search_from_some(graph, &landmarks).await? {}
             graph.vertex_map(&open, |v| {
                 if !is_open(v) {
                     open.remove(v);
@@ -59,7 +59,7 @@ impl Algorithm for Cycles {
                 break;
             }
         }
-        let found = graph.filter(&sources, |v| length.get(v) <= searches.max_length);
+        let found = graph.filter(&sources, |v| length.get(v) <= labelling.max_length);
         Ok(graph.output(&found, |v| u32::from(length.get(v))))
     }
 
@@ -120,7 +120,9 @@ fn bit_of(v: Vertex) -> usize {
     hash(v, 0) as usize % BITS
 }
 
-struct Searches {
+/// Its searches are millions and mostly tiny. So they are bits of one message, and not the engine's searches, each of
+/// which has sets the size of the graph.
+struct Labelling {
     max_length: u8,
     /// The vertices that may be on a cycle that no search has passed through.
     remaining: VertexSet,
@@ -131,7 +133,7 @@ struct Searches {
     first: Aggregator<FirstForEachBit>,
 }
 
-impl Searches {
+impl Labelling {
     async fn start(graph: &mut Graph, max_length: u8) -> Result<Self> {
         let remaining = graph.copy(&graph.vertices());
         let length = graph.field();

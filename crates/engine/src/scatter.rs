@@ -131,7 +131,7 @@ impl<U: Merge> Sink for Inboxes<'_, U> {
         let inbox = self.inbox;
         let values = self.values;
         let insert = self.reached.inserter();
-        if size_of::<U>() == 0 || values.is_empty() {
+        if values.is_empty() {
             let _lock = lock();
             return updates.iter().for_each(|&(proxy, _)| _ = insert(proxy as usize));
         }

@@ -134,7 +134,7 @@ fn relay(hops: u32, detours: u32) -> Program {
         let vertices = graph.vertices();
         let number = graph.field::<u32>();
         let mailbox = graph.mailbox();
-        let other = graph.mailbox::<bool>();
+        let other = graph.mailbox::<Or<u8>>();
         for _ in 0..hops {
             graph.vertex_map(&vertices, |v| mailbox.send(v, Sum(number.get(v) + 1)));
             for _ in 0..detours {
@@ -159,7 +159,7 @@ async fn a_mailbox_keeps_its_messages_through_other_supersteps_and_through_any_c
 async fn a_checkpoint_of_another_program_or_a_damaged_one_is_refused() {
     let parts = check(&relay(7, 0), 5, 7).await.remove(0);
     let other_containers = program!(graph => {
-        let mailbox = graph.mailbox::<bool>();
+        let mailbox = graph.mailbox::<Or<u8>>();
         for _ in 0..9 {
             graph.edge_map(Direction::Out, &mailbox, &graph.vertices()).await?;
         }
@@ -246,7 +246,7 @@ async fn a_field_is_aligned_for_its_type() {
 async fn a_loop_that_aggregates_saves_checkpoints_that_do_not_grow() {
     let counter = program!(graph => {
         let vertices = graph.vertices();
-        let mailbox = graph.mailbox::<bool>();
+        let mailbox = graph.mailbox::<Or<u8>>();
         let total = graph.aggregator(Sum(0u64));
         for _ in 0..50_000 {
             graph.aggregate(&total, &vertices, |v| Sum(if v.key() == 0 { total.get(v).0 + 1 } else { 0 })).await?;
@@ -263,7 +263,7 @@ async fn a_loop_that_aggregates_saves_checkpoints_that_do_not_grow() {
 fn counting(rounds: u32, folds: bool) -> Program {
     program!(graph => {
         let vertices = graph.vertices();
-        let mailbox = graph.mailbox::<bool>();
+        let mailbox = graph.mailbox::<Or<u8>>();
         let mut outer = graph.start_loop(0u32)?;
         while *outer < rounds {
             let mut inner = graph.start_loop(*outer)?;

@@ -117,7 +117,7 @@ impl Checkpoints {
         !matches!(self.mode, Mode::Live)
     }
 
-    pub fn is_rehearsing(&self) -> bool {
+    fn is_rehearsing(&self) -> bool {
         matches!(self.mode, Mode::Rehearsing)
     }
 

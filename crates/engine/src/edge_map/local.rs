@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use parking_lot::Mutex;
 use phantom_layout::{Entry, Piece};
 
-use super::push::{Senders, push_cost, weigh};
+use super::push::{PUSH_COST, Senders, weigh};
 use super::rows::Rows;
 use super::step::{Flow, Superstep};
 use crate::merge::Merge;
@@ -23,12 +23,12 @@ impl<U: Merge> Superstep<'_, U> {
 
         // Only the start of a master's list is on this node; the rest are mirrors, which have been served.
         let listed = leaving.neighbours.len();
-        let enough = entering.neighbours.len() / push_cost::<U>();
+        let enough = entering.neighbours.len() / PUSH_COST;
         let local = listed - leaving.members.len();
         let surely_too_many = (enough + 2) * listed / local.max(1);
         let from_masters = weigh(sending, &leaving.neighbours, 0, surely_too_many) * local / listed.max(1);
         let from_copies = weigh(sending, &entering.members, copies.start, enough);
-        let cost = (from_masters + from_copies) * push_cost::<U>();
+        let cost = (from_masters + from_copies) * PUSH_COST;
 
         if cost <= entering.neighbours.len() && cost <= weigh(self.targets, &entering.neighbours, 0, cost) {
             let wanted = self.targets.test();
@@ -64,7 +64,6 @@ impl<U: Merge> Superstep<'_, U> {
         // Sweeping every row is cheaper than picking rows out, as long as few are thrown away.
         let rows = match self.targets.count(piece.rows.clone()) {
             0 => return,
-            _ if size_of::<U>() == 0 => Rows::Except(self.targets, reached),
             wanted if wanted * 8 >= piece.rows.len() * 7 => Rows::Every,
             _ => Rows::In(self.targets, 0),
         };

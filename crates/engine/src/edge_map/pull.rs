@@ -26,17 +26,8 @@ impl<U: Merge> Superstep<'_, U> {
         rows: Rows,
         flow: Flow,
         all: bool,
-        mut emit: impl FnMut(usize, U),
+        emit: impl FnMut(usize, U),
     ) {
-        if size_of::<U>() == 0 {
-            let sending = self.buffers.sending.test();
-            // A second signal would add nothing, so a row is left at its first sender.
-            return rows.read(lists, piece, |row, mut entries| {
-                if entries.any(|proxy| sending(proxy.number())) {
-                    emit(row, U::NOTHING);
-                }
-            });
-        }
         let filter = (!all || flow.skip_mutual).then_some((&self.buffers.sending, flow.skip_mutual));
         // SAFETY: a list holds only proxies that nothing writes during this half of the superstep.
         let mut chunk = Chunk::new(unsafe { self.buffers.outbox.share() }, filter, emit);

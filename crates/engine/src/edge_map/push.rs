@@ -42,10 +42,8 @@ pub(super) fn weigh(set: &Bits, lists: &Lists, first: usize, enough: usize) -> u
     weight.min(lists.len())
 }
 
-/// About how many pulled entries cost as much as one pushed. A pull of signals mostly ends early.
-pub(super) const fn push_cost<U: Merge>() -> usize {
-    if size_of::<U>() == 0 { 10 } else { 4 }
-}
+/// About how many pulled entries cost as much as one pushed.
+pub(super) const PUSH_COST: usize = 4;
 
 /// Sending proxies, and a list that has a row for each.
 pub(super) struct Senders<'a> {

@@ -12,7 +12,7 @@ use phantom_layout::Entry;
 use phantom_runtime::prefetch;
 use phantom_transport::Exchange;
 
-use super::push::{Senders, push_cost, weigh};
+use super::push::{PUSH_COST, Senders, weigh};
 use super::rows::Rows;
 use super::step::{Flow, Listener, Superstep};
 use crate::buffers::Buffers;
@@ -64,7 +64,7 @@ impl<'a, U: Merge> RemoteHalf<'a, U> {
             let spans = step.plan.spans[flow.side].iter();
             let scanned = side.members.len() + side.terminal_count();
             // A push that only marks must be followed by a pull of each marked mirror, so it pays less often.
-            let enough = scanned / push_cost::<U>() / if step.merges_in_place() { 1 } else { 8 };
+            let enough = scanned / PUSH_COST / if step.merges_in_place() { 1 } else { 8 };
             let sent = [&side.neighbours, &side.terminals_of].map(|lists| weigh(sending, lists, 0, enough));
             if sent[0] + sent[1] <= enough {
                 step.mark(flow, sent);
@@ -119,7 +119,7 @@ impl<'a, U: Merge> RemoteHalf<'a, U> {
         if task.marked {
             live.clear();
             step.buffers.reached.for_each(first + terminals.start..first + terminals.end, |bit| {
-                let master = if size_of::<U>() == 0 { 0 } else { side.terminals.get(bit - first).number() };
+                let master = side.terminals.get(bit - first).number();
                 live.push(((bit - first) as u32, master as u32));
             });
         } else {
@@ -248,7 +248,7 @@ impl<U: Merge> RemoteHalf<'_, U> {
 impl<U: Merge> Superstep<'_, U> {
     /// Whether a push merges into the mirrors' inboxes. If not, it marks them, and each pulls from its members.
     fn merges_in_place(&self) -> bool {
-        size_of::<U>() == 0 || (self.copies == Copies::Stored && Buffers::<U>::MERGED_IN_PLACE)
+        self.copies == Copies::Stored && Buffers::<U>::MERGED_IN_PLACE
     }
 
     /// Pushes from the senders to their merging mirrors, and marks every slot that has a value.

@@ -2,7 +2,7 @@
 
 use phantom_layout::{Entries, Lists, Piece};
 
-use crate::bits::{Bits, ones};
+use crate::bits::Bits;
 
 /// Which rows of a piece to read.
 #[derive(Clone, Copy)]
@@ -10,8 +10,6 @@ pub(crate) enum Rows<'a> {
     Every,
     /// Those in a set, whose given bit stands for row 0.
     In(&'a Bits, usize),
-    /// Those in the first set and not in the second.
-    Except(&'a Bits, &'a Bits),
 }
 
 impl Rows<'_> {
@@ -38,11 +36,6 @@ impl Rows<'_> {
     fn for_each(self, piece: &Piece, mut visit: impl FnMut(usize)) {
         match self {
             Self::Every => piece.rows.clone().for_each(visit),
-            Self::Except(set, done) => {
-                for (first, bits) in set.words(piece.rows.clone()) {
-                    ones(first, bits & !done.word(first)).for_each(&mut visit);
-                }
-            }
             Self::In(set, first) => {
                 set.for_each(first + piece.rows.start..first + piece.rows.end, |bit| visit(bit - first))
             }

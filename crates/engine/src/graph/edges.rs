@@ -3,9 +3,9 @@
 use super::handle::Graph;
 use crate::direction::Direction;
 use crate::error::Result;
-use crate::merge::{Or, Sum};
+use crate::merge::{Merge, Or, Sum};
 use crate::sparse_push::{Protocol, Pushed, SparsePush};
-use crate::state::{Field, Mailbox, Message, Table, VertexSet, Vertices};
+use crate::state::{Field, Mailbox, Table, VertexSet, Vertices};
 use crate::vertex::Vertex;
 
 impl Graph {
@@ -14,7 +14,7 @@ impl Graph {
     ///
     /// The engine chooses between pushing from the senders and pulling into the targets, so the fewer there are of
     /// either, the less it costs.
-    pub async fn edge_map<M: Message>(
+    pub async fn edge_map<M: Merge>(
         &mut self,
         direction: Direction,
         mailbox: &Mailbox<M>,
@@ -32,7 +32,7 @@ impl Graph {
     }
 
     /// Calls `visit`, in parallel, on each vertex that received anything in the mailbox's last edge map.
-    pub fn for_each_received<M: Message>(&mut self, mailbox: &Mailbox<M>, visit: impl Fn(Vertex, M) + Sync) {
+    pub fn for_each_received<M: Merge>(&mut self, mailbox: &Mailbox<M>, visit: impl Fn(Vertex, M) + Sync) {
         self.engine.sweep(&mailbox.buffers(self.engine.context.pass).reached, &|run| {
             for (first, receivers) in mailbox.receivers(&run) {
                 run.vertices(first, receivers).for_each(|v| visit(v, mailbox.received(v)));

@@ -13,7 +13,7 @@ use crate::merge::Merge;
 use crate::meter::Meter;
 use crate::pass::{Budget, Keeper};
 use crate::run::{JobGraph, MOST_JOBS};
-use crate::state::{Aggregator, Field, Items, Mailbox, Message, Table, VertexSet, Vertices};
+use crate::state::{Aggregator, Field, Items, Mailbox, Table, VertexSet, Vertices};
 use crate::vertex::Vertex;
 
 /// A job's graph: the vertices that pass its filter, and the edges between them.
@@ -103,7 +103,7 @@ impl Graph {
     }
 
     /// A new mailbox, in which nothing has been sent.
-    pub fn mailbox<M: Message>(&mut self) -> Mailbox<M> {
+    pub fn mailbox<M: Merge>(&mut self) -> Mailbox<M> {
         Mailbox::new(&self.engine, self.meter.charge(Cost::of_mailbox::<M>()))
     }
 
@@ -127,8 +127,8 @@ impl Graph {
 
 impl Cost {
     /// What a [`Mailbox`] takes.
-    pub fn of_mailbox<M: Message>() -> Self {
-        let bytes = size_of::<M::Payload>();
+    pub fn of_mailbox<M: Merge>() -> Self {
+        let bytes = size_of::<M>();
         let boxes_of_a_mirror = if bytes < TOO_WIDE_TO_MERGE { 2 } else { 1 };
         // Each proxy has a bit among the senders, and each master and slot of both sides one among the reached.
         Self {

@@ -2,11 +2,10 @@
 //!
 //! [`handle`] defines [`Graph`] and makes containers. The other files each add one family of methods: work on this
 //! node's vertices ([`vertex_map`]), the ways to communicate ([`edges`], [`addresses`], [`reduce`]), what is built
-//! on those ([`search`], [`sources`], [`listing`]), and the [`output`]. [`jobs`] is for programs that answer several
+//! on those ([`sources`], [`listing`]), and the [`output`]. [`jobs`] is for programs that answer several
 //! jobs together, and [`loops`] for those that run for long.
 
 mod addresses;
-mod depth;
 mod edges;
 mod handle;
 mod jobs;
@@ -15,7 +14,6 @@ mod loops;
 mod output;
 mod reduce;
 mod row;
-mod search;
 mod sources;
 mod vertex_map;
 
@@ -24,4 +22,3 @@ pub use self::listing::{Sample, SourceList};
 pub use self::loops::Loop;
 pub use self::output::Output;
 pub use self::row::{Key, OutputCell, OutputRow, OutputValue};
-pub use self::search::Search;

@@ -3,7 +3,8 @@
 use phantom_layout::Address;
 
 use super::handle::Graph;
-use crate::state::{Mailbox, Message, VertexSet, Vertices};
+use crate::merge::Merge;
+use crate::state::{Mailbox, VertexSet, Vertices};
 use crate::vertex::Vertex;
 
 impl Graph {
@@ -15,7 +16,7 @@ impl Graph {
     }
 
     /// Has each member of a set [send](Mailbox::send) the message that it is given.
-    pub fn send<M: Message>(
+    pub fn send<M: Merge>(
         &mut self,
         mailbox: &Mailbox<M>,
         set: &Vertices,

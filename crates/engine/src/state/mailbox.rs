@@ -14,54 +14,8 @@ use crate::shard::Shard;
 use crate::sweep::Run;
 use crate::vertex::{PassId, Vertex};
 
-/// What a [`Mailbox`] can carry: anything that implements [`Merge`], or a `bool`, which is merged by OR. That takes one
-/// bit, and is the cheapest by far.
-pub trait Message: Copy + Send + Sync + 'static {
-    /// What is stored and sent for it.
-    type Payload: Merge;
-
-    /// What a vertex finds if nothing came.
-    const SILENCE: Self;
-
-    /// Its payload, unless it need not be sent.
-    fn payload(self) -> Option<Self::Payload>;
-
-    /// The message that a payload stands for.
-    fn from_payload(payload: Self::Payload) -> Self;
-}
-
-impl Message for bool {
-    type Payload = ();
-    const SILENCE: Self = false;
-
-    #[inline(always)]
-    fn payload(self) -> Option<()> {
-        self.then_some(())
-    }
-
-    #[inline(always)]
-    fn from_payload((): ()) -> Self {
-        true
-    }
-}
-
-impl<M: Merge> Message for M {
-    type Payload = M;
-    const SILENCE: Self = M::NOTHING;
-
-    #[inline(always)]
-    fn payload(self) -> Option<M> {
-        Some(self)
-    }
-
-    #[inline(always)]
-    fn from_payload(payload: M) -> Self {
-        payload
-    }
-}
-
 /// The message that each vertex is about to send along its edges, and the merged messages that it last received.
-pub struct Mailbox<M: Message>(Arc<Boxes<M::Payload>>);
+pub struct Mailbox<M: Merge>(Arc<Boxes<M>>);
 
 struct Boxes<U: Merge> {
     buffers: Buffers<U>,
@@ -69,7 +23,7 @@ struct Boxes<U: Merge> {
     _charge: Charge,
 }
 
-impl<M: Message> Mailbox<M> {
+impl<M: Merge> Mailbox<M> {
     pub(crate) fn new(engine: &Engine, charge: Charge) -> Self {
         let boxes =
             Boxes { buffers: Buffers::new(&engine.context), pass: engine.context.pass, _charge: charge };
@@ -80,29 +34,23 @@ impl<M: Message> Mailbox<M> {
     #[inline(always)]
     pub fn send(&self, v: Vertex, message: M) {
         let buffers = &self.0.buffers;
-        let outbox = self.cell(&buffers.outbox, v);
-        match message.payload() {
-            Some(payload) => {
-                outbox.set(payload);
-                buffers.sending.insert(v.master);
-            }
-            None => buffers.sending.remove(v.master),
-        }
+        self.cell(&buffers.outbox, v).set(message);
+        buffers.sending.insert(v.master);
     }
 
-    /// All that the vertex received in the last edge map, merged. If nothing came, that is `false`, or the message
-    /// that changes nothing.
+    /// All that the vertex received in the last edge map, merged. If nothing came, that is the message that
+    /// changes nothing.
     #[inline(always)]
     pub fn received(&self, v: Vertex) -> M {
         let buffers = &self.0.buffers;
-        let message = M::from_payload(self.cell(&buffers.inbox, v).get());
+        let message = self.cell(&buffers.inbox, v).get();
         // SAFETY: `cell` has found the vertex to be of this pass, and it is lent.
         let has_come = unsafe { buffers.reached.contains_lent(v.master) };
-        std::hint::select_unpredictable(has_come, message, M::SILENCE)
+        std::hint::select_unpredictable(has_come, message, M::NOTHING)
     }
 
     #[inline(always)]
-    fn cell<'a>(&self, boxes: &'a Cells<M::Payload>, v: Vertex<'a>) -> &'a Cell<M::Payload> {
+    fn cell<'a>(&self, boxes: &'a Cells<M>, v: Vertex<'a>) -> &'a Cell<M> {
         // SAFETY: there is a box for every master of the pass, and this one is lent to this thread.
         unsafe { boxes.share().get_unchecked(v.place_in(self.0.pass)) }
     }
@@ -117,15 +65,8 @@ impl<M: Message> Mailbox<M> {
         mut message: impl FnMut(Vertex) -> M,
     ) {
         let buffers = self.buffers(run.pass());
-        let mut silent = 0;
-        for v in run.vertices(first, members) {
-            match message(v).payload() {
-                Some(payload) => self.cell(&buffers.outbox, v).set(payload),
-                None => silent |= 1 << (v.master % 64),
-            }
-        }
+        run.vertices(first, members).for_each(|v| self.cell(&buffers.outbox, v).set(message(v)));
         buffers.sending.insert_word(first, members);
-        buffers.sending.remove_word(first, silent);
     }
 
     /// Each word of a run that has receivers: the number of its first master, and those whose inbox holds more than the
@@ -134,17 +75,15 @@ impl<M: Message> Mailbox<M> {
     pub(crate) fn receivers<'a>(&'a self, run: &'a Run) -> impl Iterator<Item = (usize, u64)> {
         let buffers = self.buffers(run.pass());
         run.words(&buffers.reached).map(|(first, mut members)| {
-            if size_of::<M::Payload>() > 0 {
-                for v in run.vertices(first, members) {
-                    let is_empty = self.cell(&buffers.inbox, v).get() == M::Payload::NOTHING;
-                    members ^= u64::from(is_empty) << (v.master % 64);
-                }
+            for v in run.vertices(first, members) {
+                let is_empty = self.cell(&buffers.inbox, v).get() == M::NOTHING;
+                members ^= u64::from(is_empty) << (v.master % 64);
             }
             (first, members)
         })
     }
 
-    pub(crate) fn buffers(&self, pass: PassId) -> &Buffers<M::Payload> {
+    pub(crate) fn buffers(&self, pass: PassId) -> &Buffers<M> {
         assert!(pass == self.0.pass, "a container is used only in the pass that made it");
         &self.0.buffers
     }
@@ -167,7 +106,7 @@ impl<U: Merge> Persist for Boxes<U> {
             members.save(shard, out);
             // SAFETY: the shard's vertices are lent to this thread.
             let boxes = unsafe { boxes.share() };
-            for v in shard.members(members).filter(|_| size_of::<U>() > 0) {
+            for v in shard.members(members) {
                 out.extend_from_slice(bytemuck::bytes_of(&boxes[v.master].get()));
             }
         }
@@ -178,7 +117,7 @@ impl<U: Merge> Persist for Boxes<U> {
             members.restore(shard, saved)?;
             // SAFETY: as in `save`.
             let boxes = unsafe { boxes.share() };
-            for v in shard.members(members).filter(|_| size_of::<U>() > 0) {
+            for v in shard.members(members) {
                 boxes[v.master].set(take(saved)?);
             }
         }

@@ -11,6 +11,6 @@ pub(crate) mod table;
 pub use self::aggregator::Aggregator;
 pub use self::field::Field;
 pub use self::levels::Levels;
-pub use self::mailbox::{Mailbox, Message};
+pub use self::mailbox::Mailbox;
 pub use self::set::{VertexSet, Vertices};
 pub use self::table::{Items, List, Row, Table};
