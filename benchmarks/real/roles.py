@@ -91,15 +91,16 @@ class Machine:
                 watcher.join()
 
     def watch(self, node, is_over):
-        """Samples the clock, the node's processor seconds and peak memory, and the machine's busy seconds."""
+        """Samples the clock, the node's processor seconds and peak memory, and the machine's busy and stolen seconds."""
         samples = []
         tick = os.sysconf("SC_CLK_TCK")
         while not is_over.wait(SAMPLE_SECONDS) and node.poll() is None:
             own = Path(f"/proc/{node.pid}/stat").read_text().rsplit(")")[-1].split()[11:13]
             status = Path(f"/proc/{node.pid}/status").read_text()
             peak = next((int(line.split()[1]) << 10 for line in status.splitlines() if line.startswith("VmHWM")), 0)
-            user, nice, system, _, _, hard, soft = map(int, Path("/proc/stat").read_text().split()[1:8])
-            samples.append([time.time(), sum(map(int, own)) / tick, peak, (user + nice + system + hard + soft) / tick])
+            user, nice, system, _, _, hard, soft, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
+            busy = user + nice + system + hard + soft
+            samples.append([time.time(), sum(map(int, own)) / tick, peak, busy / tick, stolen / tick])
         usage = {"number": self.number, "cores": len(os.sched_getaffinity(0)), "samples": samples}
         (self.args.out / f"usage-{self.number:03}.json").write_text(json.dumps(usage))
 

@@ -6,6 +6,7 @@
 
 use phantom_api::JobId;
 use phantom_format::jobs::Job;
+use phantom_format::pass::{PassReport, Step};
 use phantom_protocol::RunId;
 use phantom_storage::Object;
 use tracing::{info, warn};
@@ -45,9 +46,13 @@ impl Cluster {
         let attempt = self.runs.finish(run, self.members.roster(), &mut self.cx);
         let (_, progress) = attempt.pass().expect("it is an attempt at a pass");
         let seconds = (self.cx.now() - attempt.started_at).as_secs_f64();
-        let supersteps = progress.report.supersteps;
+        let PassReport { supersteps, state_bytes, bytes_sent, ref timeline, .. } = progress.report;
         self.activity.note_complete(run, supersteps);
-        info!(%run, seconds, supersteps, state_bytes = progress.report.state_bytes, "a pass has ended");
+        let total = |micros: fn(&Step) -> u64| timeline.iter().map(micros).sum::<u64>() as f64 / 1e6;
+        let computing = total(|step| step.compute_micros);
+        let sending = total(|step| step.transfer_micros);
+        let waiting = total(|step| step.barrier_micros);
+        info!(%run, seconds, computing, sending, waiting, supersteps, state_bytes, bytes_sent, "a pass has ended");
         if self.passes[id].jobs().next().is_some() {
             warn!(%run, "the pass has not answered all its jobs, so those are queued again");
         }

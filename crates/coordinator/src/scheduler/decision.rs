@@ -107,6 +107,13 @@ pub enum Obstacle {
     Imminent,
 }
 
+impl Obstacle {
+    /// Whether a smaller pass might start.
+    pub fn is_for_memory(&self) -> bool {
+        matches!(self, Self::Own(Wait { need: Some(Need { bytes: Some(_), .. }), .. }) | Self::Imminent)
+    }
+}
+
 /// A reason to wait, for the user.
 pub struct Wait {
     pub reason: String,

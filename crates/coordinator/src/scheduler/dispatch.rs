@@ -5,6 +5,7 @@
 //! While the groups are being formed, the layout that stands runs the passes that are short enough to end first.
 
 use std::cell::OnceCell;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use phantom_api::JobId;
@@ -72,7 +73,8 @@ impl<'a> Dispatcher<'a> {
         }
     }
 
-    /// Forms a pass for the job whose turn it is, or for a job of its batch whose long pass must not start late.
+    /// Forms a pass for the job whose turn it is, or else for others of its batch: for a much longer pass, which must not
+    /// start late, or for one that fits in the memory that is too little for the job.
     pub fn form(&self, job: &Queued, priority: Priority) -> Result<Decision, Verdict> {
         let place = self.place(job.id)?;
         let form = |job: &Queued, priority| match place {
@@ -95,25 +97,38 @@ impl<'a> Dispatcher<'a> {
         if priority == Priority::Overdue || !job.options.sharing {
             return form(job, priority);
         }
-        match self.much_longer_than(job).map(|other| form(other, Priority::Normal)) {
-            Some(Ok(decision)) => Ok(decision),
-            _ => form(job, Priority::Normal),
+        let form_another = |other| form(other, Priority::Normal).ok();
+        let mut others = self.others_in_its_batch(job).peekable();
+        let own = self.plan.measured.effort([job.demand]);
+        let own = self.plan.measured.time(&job.job.algorithm, own, self.outlook().offers[0].shape).alone();
+        if let Some((_, longer)) = others.next_if(|&(seconds, _)| seconds >= 2.0 * own)
+            && let Some(decision) = form_another(longer)
+        {
+            return Ok(decision);
+        }
+        match form(job, Priority::Normal) {
+            Err(Verdict::Wait(obstacle)) if obstacle.is_for_memory() => {
+                others.find_map(|(_, other)| form_another(other)).ok_or(obstacle.into())
+            }
+            outcome => outcome,
         }
     }
 
-    /// The first job of the longest pass in this job's batch, if that is long and at least twice as long as the job.
-    fn much_longer_than(&self, job: &Queued) -> Option<&'a Queued> {
-        let outlook = self.outlook();
-        let measured = &self.plan.measured;
-        let own = measured.time(&job.job.algorithm, measured.effort([job.demand]), outlook.offers[0].shape);
-        let longer = outlook.long.iter().take_while(|&&(seconds, _)| seconds >= 2.0 * own.alone());
+    /// For each algorithm in this job's batch, the first job of its longest pass. The longest come first.
+    fn others_in_its_batch(&self, job: &Queued) -> impl Iterator<Item = (f64, &'a Queued)> {
+        let Self { view, queue, .. } = *self;
         // A user who has had all the slots that are due does not get more through another's turn.
-        let busy = slots::busy_users(self.view);
-        let has_slot_for_the_busy = slots::has_slot(self.view, true);
-        let mut jobs = longer.filter_map(|&(_, piece)| self.queue.piece(self.view, piece));
-        jobs.find(|other| {
-            other.batch == job.batch && (has_slot_for_the_busy || !busy.contains(&other.job.user))
-        })
+        let busy = slots::busy_users(view);
+        let has_slot_for_the_busy = slots::has_slot(view, true);
+        let mut algorithms = BTreeSet::new();
+        let firsts = self.outlook().longest_first.iter();
+        firsts.filter_map(move |&(seconds, piece)| Some((seconds, queue.piece(view, piece)?))).filter(
+            move |(_, other)| {
+                other.batch == job.batch
+                    && (has_slot_for_the_busy || !busy.contains(&other.job.user))
+                    && algorithms.insert(&other.job.algorithm)
+            },
+        )
     }
 
     fn form_in_a_group(&self, job: &Queued, priority: Priority) -> Result<Decision, Verdict> {
@@ -123,7 +138,8 @@ impl<'a> Dispatcher<'a> {
             let has_slot = slots::has_slot_on(self.view, layout.group.nodes(), is_busy);
             priority == Priority::Overdue || (has_slot && !self.has_its_share(*offer, layout, job))
         };
-        let takers = outlook.offers.iter().filter(|offer| offer.backlog < outlook.share).count();
+        let takers =
+            outlook.offers.iter().filter(|offer| offer.is_idle && offer.backlog < outlook.share).count();
         let outcomes = self.offers().filter(is_willing).map(|(offer, layout)| {
             let share = Share { shape: offer.shape, seconds: outlook.share, has_peers: true, takers };
             self.form_on(layout, job, priority, Limit::Share(share))

@@ -9,18 +9,19 @@ use std::collections::BTreeMap;
 
 use phantom_algorithms::Copies;
 use phantom_layout::Mirroring;
+use tracing::debug;
 
 use super::divisions::{Divider, Division};
 use super::drafts::{self, Draft};
 use super::layouts;
 use super::measurements::{Measurements, Shape};
-use super::slots::USUAL_OVERLAP;
+use super::slots::SLOTS_WHEN_IDLE;
 use crate::ids::NodeId;
 use crate::runs::memory;
 use crate::sizing;
 
 /// Each group takes the memory of another graph, so more of them must end this much sooner.
-const WORTH_FORMING: f64 = 1.1;
+const WORTH_FORMING: f64 = 1.15;
 /// They must also end this many seconds sooner, so that a moment's work is never divided.
 const LEAST_GAIN: f64 = 1.0;
 /// A group must have room for every job at this width. Narrower, a job of many sources would take far longer.
@@ -87,6 +88,9 @@ impl Scales<'_> {
     fn choose(&mut self, divisions: Vec<Division>) -> Option<Division> {
         let with_bound = |division| Some((self.bound(&division)?, division));
         let bounded: Vec<_> = divisions.into_iter().filter_map(with_bound).collect();
+        let by_count =
+            || Vec::from_iter(bounded.iter().map(|(bound, division)| (division.len(), *bound as f32)));
+        debug!(seconds_by_groups = ?by_count(), "divisions are weighed");
         let least = bounded.iter().map(|&(bound, _)| bound).fold(f64::INFINITY, f64::min);
         let close = bounded
             .into_iter()
@@ -160,7 +164,8 @@ impl Scales<'_> {
                 room as f64 / view.algorithms.memory(&draft.lanes, &census, Copies::Stored).max(1) as f64;
             let time = |effort| self.measured.time(draft.algorithm(), effort, shape);
             let width = (draft.effort.width.min(draft.effort.lanes) as f64 * fitting) as usize;
-            weight.seconds += time(draft.effort.at_width(width)).among(fitting.clamp(1.0, USUAL_OVERLAP));
+            weight.seconds +=
+                time(draft.effort.at_width(width)).among(fitting.clamp(1.0, SLOTS_WHEN_IDLE as f64));
             weight.longest = weight.longest.max(time(draft.indivisible).alone());
         }
         Some(weight)

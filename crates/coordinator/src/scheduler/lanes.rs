@@ -7,6 +7,7 @@ use phantom_layout::{Census, Mirroring};
 
 use super::decision::{Grant, NewPass};
 use super::queue::Queued;
+use super::slots::SLOTS_WHEN_IDLE;
 use crate::effort::Demand;
 use crate::ids::LayoutId;
 use crate::runs::{Layout, memory};
@@ -58,10 +59,18 @@ impl Room {
         }
     }
 
+    /// The same, but with only so many bytes.
+    pub fn reduced_to(self, bytes: u64) -> Self {
+        Self { bytes, ..self }
+    }
+
     /// Raises a grant by the memory that would make its pass quicker, as far as half of the `free` bytes that it leaves.
-    pub fn with_spare_memory(&self, grant: Grant, lanes: &[&Job], free: u64) -> Grant {
+    /// While other work waits, it is not raised beyond a slot's part of the room.
+    pub fn with_spare_memory(&self, grant: Grant, lanes: &[&Job], free: u64, others_wait: bool) -> Grant {
         let optional = self.algorithms.footprint(lanes, &self.census, grant.copies, grant.width).optional;
-        Grant { bytes: grant.bytes + optional.min(free.saturating_sub(grant.bytes) / 2), ..grant }
+        let raised = grant.bytes + optional.min(free.saturating_sub(grant.bytes) / 2);
+        let most = if others_wait { self.bytes / SLOTS_WHEN_IDLE as u64 } else { u64::MAX };
+        Grant { bytes: raised.min(most).max(grant.bytes), ..grant }
     }
 
     fn grant_with(&self, lanes: &[&Job], copies: Copies, width: usize) -> Grant {
@@ -84,8 +93,8 @@ pub struct Lanes<'a> {
 }
 
 impl<'a> Lanes<'a> {
-    /// The pass of `first` and as many of `companions`, in order, as can share it within `bytes` and in `most` lanes.
-    pub fn fill(first: &'a Queued, companions: &[&'a Queued], room: &Room, bytes: u64, most: usize) -> Self {
+    /// The pass of `first` and as many of `companions`, in order, as can share it within the room and in `most` lanes.
+    pub fn fill(first: &'a Queued, companions: &[&'a Queued], room: &Room, most: usize) -> Self {
         let mut lanes = vec![&first.job];
         let mut pass =
             Self { firsts: vec![first], jobs_by_lane: vec![vec![first.id]], grant: room.grant(&lanes) };
@@ -99,7 +108,7 @@ impl<'a> Lanes<'a> {
             } else if taken + queued.demand.lanes <= most && room.algorithms.can_share(&lanes, &queued.job) {
                 lanes.push(&queued.job);
                 let grant = room.grant_with(&lanes, pass.grant.copies, pass.grant.width);
-                if grant.bytes > bytes {
+                if grant.bytes > room.bytes {
                     lanes.pop();
                     continue;
                 }
@@ -114,6 +123,15 @@ impl<'a> Lanes<'a> {
 
     pub fn demands(&self) -> impl Iterator<Item = Demand> {
         self.firsts.iter().map(|queued| Demand { width: self.grant.width, ..queued.demand })
+    }
+
+    /// How many lanes run at once.
+    pub fn breadth(&self) -> usize {
+        self.demands().map(|demand| demand.lanes).sum::<usize>().min(self.grant.width)
+    }
+
+    pub fn count_jobs(&self) -> usize {
+        self.jobs_by_lane.iter().map(Vec::len).sum()
     }
 
     pub fn grant(&self) -> Grant {

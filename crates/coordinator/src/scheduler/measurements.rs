@@ -22,7 +22,7 @@ const SECONDS_TO_LAY_OUT_AN_EDGE: f64 = 100e-9;
 const BYTES_A_SLOT: f64 = 2.0;
 const KEPT_BY_A_FILTER: f64 = 0.5;
 /// A turn takes a superstep for each sweep, and about this many more in which its frontier is thin.
-const THIN_SUPERSTEPS: f64 = 30.0;
+const THIN_SUPERSTEPS: f64 = 50.0;
 
 /// The stored topology of an edge, which a new group must fetch.
 const FETCHED_BYTES_AN_EDGE: f64 = 3.0;
@@ -103,26 +103,30 @@ fn predict_census(view: View, snapshot: RunId, nodes: usize) -> Census {
 /// The seconds that a pass takes in some group.
 #[derive(Clone, Copy, Debug)]
 pub struct Time {
-    /// For walking edges and sending bytes, which keep the group from other work.
-    working: f64,
-    /// At barriers, when other passes can go on.
-    waiting: f64,
+    /// On the cores or on the links, whichever it needs for longer. No other pass can have that meanwhile.
+    exclusive: f64,
+    /// On the other of the two and at barriers, when other passes can go on.
+    shared: f64,
 }
 
 impl Time {
+    fn new(walking: f64, sending: f64, waiting: f64) -> Self {
+        Self { exclusive: walking.max(sending), shared: walking.min(sending) + waiting }
+    }
+
     /// If it has the group to itself.
     pub fn alone(self) -> f64 {
         self.among(1.0)
     }
 
-    /// If so many passes take the group's cores and links in turn, itself included.
-    pub fn beside(self, passes: usize) -> f64 {
-        self.working * passes as f64 + self.waiting
+    /// Its share of the group's time, if so many passes run at once.
+    pub fn among(self, passes: f64) -> f64 {
+        self.exclusive + self.shared / passes
     }
 
-    /// Its share of the group's time, if so many passes run at once and wait at the same time.
-    pub fn among(self, passes: f64) -> f64 {
-        self.working + self.waiting / passes
+    /// From its start to its end, if so many passes run at once.
+    pub fn beside(self, passes: usize) -> f64 {
+        self.among(passes as f64) * passes as f64
     }
 }
 
@@ -164,7 +168,7 @@ pub struct Measurements {
     /// For each doubling of a group.
     barrier_seconds: Rate,
     seconds_to_lay_out_an_edge: Rate,
-    /// The time that passes took, over the sum of its three parts. Those overlap, and members wait for each other.
+    /// The time that passes took, over what its three parts explain. Members wait for each other, for one thing.
     slowdown: Rate,
 }
 
@@ -187,10 +191,13 @@ impl Measurements {
         let bytes = effort.total * shape.slots() * rates.bytes_a_slot.or(BYTES_A_SLOT);
         let supersteps = assumed_supersteps(effort) * rates.supersteps.or(1.0);
         let slowdown = self.slowdown.or(1.0);
-        Time {
-            working: slowdown * (walking + shape.seconds_to_send(bytes)),
-            waiting: slowdown * supersteps * self.barrier(shape),
-        }
+        let waiting = supersteps * self.barrier(shape);
+        Time::new(slowdown * walking, slowdown * shape.seconds_to_send(bytes), slowdown * waiting)
+    }
+
+    /// Whether a pass of this algorithm has been measured.
+    pub fn knows(&self, algorithm: &str) -> bool {
+        self.by_algorithm.contains_key(algorithm)
     }
 
     /// The time to fetch a group's topology and to lay it out.
@@ -233,8 +240,8 @@ impl Measurements {
             .add((seconds - fetching(shape)).max(seconds / 2.0), shape.edges_a_thread());
     }
 
-    /// Takes in a pass that has run from its start to its end in one attempt.
-    pub fn note_pass(&mut self, algorithm: &str, shape: Shape, progress: &PassProgress) {
+    /// Takes in a pass that has run from its start to its end in one attempt of so many seconds.
+    pub fn note_pass(&mut self, algorithm: &str, shape: Shape, progress: &PassProgress, seconds: f64) {
         let report = &progress.report;
         // Members that last spoke of different supersteps give no timeline.
         if report.timeline.is_empty() && report.supersteps > 0 {
@@ -252,8 +259,8 @@ impl Measurements {
         let supersteps = report.supersteps as f64;
         self.barrier_seconds.add(supersteps * quick_barrier(report), supersteps * shape.doublings());
 
-        let waiting = supersteps * self.barrier(shape) / super::slots::USUAL_OVERLAP;
-        self.slowdown.add(progress.served, walking + shape.seconds_to_send(bytes) + waiting);
+        let time = Time::new(walking, shape.seconds_to_send(bytes), supersteps * self.barrier(shape));
+        self.slowdown.add(progress.served, time.among((seconds / progress.served).max(1.0)));
     }
 }
 

@@ -126,15 +126,15 @@ impl Scheduler {
     /// Takes in what an attempt has cost, just before it is finished.
     pub fn note_cost(&mut self, view: View, attempt: &Attempt) {
         let shape = |snapshot| Shape::of(view, snapshot, attempt.group.nodes());
+        let seconds = (view.cx.now() - attempt.started_at).as_secs_f64();
         match (&attempt.work, attempt.pass()) {
             (&Work::Layout(snapshot), _) => {
-                let seconds = (view.cx.now() - attempt.started_at).as_secs_f64();
                 self.plans.measurements(snapshot).note_build(shape(snapshot), seconds);
             }
             (_, Some((id, progress))) if !progress.is_express && !progress.is_resumed => {
                 let record = &view.passes[id].record;
                 let measured = self.plans.measurements(record.snapshot);
-                measured.note_pass(&record.lanes[0].algorithm, shape(record.snapshot), progress);
+                measured.note_pass(&record.lanes[0].algorithm, shape(record.snapshot), progress, seconds);
             }
             _ => {}
         }
@@ -332,6 +332,8 @@ impl Scheduler {
         let Decision::StartPass(pass, _) = decision else { return };
         if let Some(&Candidate::Job(id)) = candidate {
             self.queue.take_turn(&view.tables.jobs[id].line.user);
+            // If the job still waits, it has given its turn to others of its batch, and has not been passed over.
+            self.reservation.take_if(|held| held.holder == Candidate::Job(id));
         }
         for (lane, jobs) in pass.lanes.iter().zip(&pass.jobs_by_lane) {
             for &job in jobs {

@@ -11,12 +11,6 @@ use super::slots::USUAL_OVERLAP;
 use crate::ids::{LayoutId, NodeId};
 use crate::view::View;
 
-/// A pass is *long* if it takes this much of a group's share. Beside other passes it would then end late unless it
-/// started now.
-const LONG: f64 = 1.0 / 16.0;
-/// A pass of fewer seconds than this is not worth taking out of its turn.
-const LEAST_LONG: f64 = 0.1;
-
 /// A group of the plan.
 #[derive(Clone, Copy)]
 pub struct Offer {
@@ -25,6 +19,8 @@ pub struct Offer {
     pub shape: Shape,
     /// In how many seconds it will have been formed, and have finished what it is running.
     pub backlog: f64,
+    /// Whether no pass computes on it.
+    pub is_idle: bool,
 }
 
 pub struct Outlook {
@@ -32,8 +28,8 @@ pub struct Outlook {
     pub offers: Vec<Offer>,
     /// In how many seconds all the work would end, if every group took its fair share.
     pub share: f64,
-    /// The seconds and the first job of each long pass, the longest first.
-    pub long: Vec<(f64, Piece)>,
+    /// The seconds and the first job of each pass. One of an algorithm that has not been tried counts as endless.
+    pub longest_first: Vec<(f64, Piece)>,
     /// In how many seconds the first of the groups that are being formed is expected to be ready.
     pub next_formed_in: f64,
     /// In how many seconds the last of the work is expected to end.
@@ -60,7 +56,10 @@ impl Outlook {
                 next_formed_in = next_formed_in.min(forming);
             }
             let backlog = forming + running_seconds(view, snapshot, plan, nodes);
-            offers.push(Offer { layout: layout.map(|layout| layout.id), shape, backlog });
+            let is_idle = !view
+                .computing_passes()
+                .any(|(_, attempt)| layout.is_some_and(|it| attempt.layout() == Some(it.id)));
+            offers.push(Offer { layout: layout.map(|layout| layout.id), shape, backlog, is_idle });
         }
         offers.sort_by(|a, b| a.backlog.total_cmp(&b.backlog).then(b.shape.nodes.cmp(&a.shape.nodes)));
 
@@ -73,17 +72,28 @@ impl Outlook {
         let running: f64 = offers.iter().map(|offer| offer.backlog * size(offer)).sum();
         let share = (queued + running) / offers.iter().map(size).sum::<f64>();
 
-        let alone = |draft: &Draft| draft.time(measured, shape).alone();
-        let mut long: Vec<_> =
-            drafts.iter().filter_map(|draft| Some((alone(draft), draft.first?.piece()))).collect();
-        long.retain(|&(seconds, _)| seconds >= LEAST_LONG.max(LONG * share));
-        long.sort_by(|a, b| b.0.total_cmp(&a.0).then(a.1.cmp(&b.1)));
+        let is_tried = |algorithm: &str| {
+            measured.knows(algorithm)
+                || view.running_passes().any(|(pass, _)| pass.record.lanes[0].algorithm == algorithm)
+        };
+        let mut longest_first: Vec<_> = drafts
+            .iter()
+            .filter(|draft| draft.first.is_some())
+            .map(|draft| (draft.time(measured, shape).alone(), draft))
+            .collect();
+        longest_first.sort_by(|a, b| {
+            is_tried(a.1.algorithm()).cmp(&is_tried(b.1.algorithm())).then(b.0.total_cmp(&a.0))
+        });
+        let first_job = |(seconds, draft): (f64, &Draft)| {
+            Some((if is_tried(draft.algorithm()) { seconds } else { f64::INFINITY }, draft.first?.piece()))
+        };
+        let longest_first = longest_first.into_iter().filter_map(first_job).collect();
 
         let indivisible = |draft: &Draft| measured.time(draft.algorithm(), draft.indivisible, shape).alone();
         let last_started = drafts.iter().map(|draft| offers[0].backlog.min(share) + indivisible(draft));
         let last_running = offers.iter().filter(|offer| offer.layout.is_some()).map(|offer| offer.backlog);
         let seconds_left = last_started.chain(last_running).fold(share, f64::max);
-        Self { offers, share, long, next_formed_in, seconds_left }
+        Self { offers, share, longest_first, next_formed_in, seconds_left }
     }
 }
 

@@ -15,6 +15,11 @@ use crate::runs::{Layout, Work, memory};
 use crate::view::View;
 use crate::work::Pass;
 
+/// How many passes should have room to run together, in a group of several nodes.
+const SIDE_BY_SIDE: u64 = 2;
+/// For that a pass runs with this many times fewer lanes at most.
+const NARROWING: usize = 2;
+
 /// Which free slots a new pass may take.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Priority {
@@ -70,7 +75,10 @@ pub fn resume(view: View, pass: &Pass, layout: &Layout) -> Result<Decision, Verd
         return Ok(Decision::DropCheckpoint(record.id));
     }
     wait_for_memory(view, layout, grant)?;
-    Ok(Decision::ResumePass(record.id, room.with_spare_memory(grant, &lanes, free_memory(view, layout))))
+    Ok(Decision::ResumePass(
+        record.id,
+        room.with_spare_memory(grant, &lanes, free_memory(view, layout), true),
+    ))
 }
 
 /// Forms a pass around its first job.
@@ -102,21 +110,48 @@ pub fn form(
             format!("the job does not fit: {}", shortfall(view, layout, alone)),
         ));
     }
-    wait_for_memory(view, layout, alone)?;
 
     let companions = companions(view, queue, measured, first);
-    let mut lanes = Lanes::fill(first, &companions, &room, room.bytes, usize::MAX);
-    let most = limit.lanes(first, &lanes, measured);
+    let fill = |room: Room| {
+        let full = Lanes::fill(first, &companions, &room, usize::MAX);
+        let most = limit.lanes(first, &full, measured);
+        let is_cut = most < full.demands().map(|demand| demand.lanes).sum();
+        (if is_cut { Lanes::fill(first, &companions, &room, most) } else { full }, most)
+    };
+    let (mut lanes, mut most) = fill(room);
     if most == 0 {
         return Err(Obstacle::Width(lanes.firsts()).into());
+    }
+    let free = free_memory(view, layout);
+    let others_wait = queue.len_on(first.snapshot) > lanes.count_jobs();
+    if lanes.grant().bytes > free
+        && let Some(superseded) = layouts::superseded_by(view, layout)
+    {
+        return Ok(Decision::DropLayout(superseded));
+    }
+    // A pass that is alone leaves the cores idle while it sends and waits, so two narrower ones are quicker.
+    if first.options.sharing && layout.group.nodes().len() > 1 {
+        let half = others_wait.then(|| free.min(room.bytes / SIDE_BY_SIDE));
+        let rest = slots::has_idle_slot_on(view, layout.group.nodes()).then_some(free);
+        let too_little = half.into_iter().chain(rest).take_while(|&bytes| bytes < lanes.grant().bytes);
+        let mut narrower = too_little.map(|bytes| (fill(room.reduced_to(bytes)), bytes));
+        let is_fair = |narrow: &Lanes, bytes| {
+            let grant = narrow.grant();
+            grant.bytes <= bytes
+                && grant.copies == alone.copies
+                && NARROWING * narrow.breadth() >= lanes.breadth()
+        };
+        if let Some((narrow, _)) = narrower.find(|((narrow, _), bytes)| is_fair(narrow, *bytes)) {
+            (lanes, most) = narrow;
+        }
+    }
+    if lanes.grant().bytes > free {
+        wait_for_memory(view, layout, alone)?;
     }
     let pieces =
         limit.pieces(first, most, measured).min(view.most_ways_to_split(first.id, &first.job) as usize);
     if pieces > 1 && first.options.sharing && !view.members.crashes().is_isolated(first.id) {
         return Ok(Decision::SplitJob(first.id, first.job.share, pieces as u32));
-    }
-    if most < lanes.demands().map(|demand| demand.lanes).sum() {
-        lanes = Lanes::fill(first, &companions, &room, room.bytes, most);
     }
     let must_take_turns = priority != Priority::Overdue
         && slots::is_wide(lanes.grant().bytes, &layout.censuses)
@@ -124,25 +159,22 @@ pub fn form(
     if must_take_turns {
         return Err(Obstacle::Width(lanes.firsts()).into());
     }
-    let free = free_memory(view, layout);
     if lanes.grant().bytes > free {
-        if let Some(superseded) = layouts::superseded_by(view, layout) {
-            return Ok(Decision::DropLayout(superseded));
-        }
         // Each pass reads all the edges, so a full one a little later beats a thin one now.
         if free < room.bytes / 2 && slots::has_short_pass(view) && priority != Priority::Overdue {
             return Err(Obstacle::Imminent.into());
         }
-        lanes = Lanes::fill(first, &companions, &room, free, most);
+        lanes = Lanes::fill(first, &companions, &room.reduced_to(free), most);
     }
-    let grant = room.with_spare_memory(lanes.grant(), &lanes.jobs(), free);
+    layouts::make_room(view, layout.group.nodes(), 0, Some(layout.id))?;
+    let grant = room.with_spare_memory(lanes.grant(), &lanes.jobs(), free, others_wait);
     Ok(Decision::StartPass(lanes.into_pass(), grant))
 }
 
 /// A pass for this job alone, if it can start at once beside whatever is running.
 pub fn form_express(view: View, job: &Queued, layout: &Layout) -> Option<Decision> {
     wait_for_running_passes(view, layout, [job.id].into_iter(), true).ok()?;
-    let lanes = Lanes::fill(job, &[], &Room::beside(view, layout), 0, 1);
+    let lanes = Lanes::fill(job, &[], &Room::beside(view, layout), 1);
     let grant = Grant { is_express: true, ..lanes.grant() };
     (grant.bytes <= free_memory(view, layout)).then(|| Decision::StartPass(lanes.into_pass(), grant))
 }

@@ -32,7 +32,7 @@ pub struct Share {
     pub seconds: f64,
     /// Whether there are other groups.
     pub has_peers: bool,
-    /// How many groups have less to do than their share.
+    /// How many groups run no pass, this one included.
     pub takers: usize,
 }
 
@@ -53,7 +53,9 @@ impl Limit {
             return effort.lanes.min(effort.width).div_ceil(parts.min(share.takers));
         }
         let least = if share.takers > 1 { 0.0 } else { LEAST_SECONDS };
-        let turns = ((PART * share.seconds).max(least) / turn) as usize;
+        // What has not been measured may be far longer than expected.
+        let part = if measured.knows(&first.job.algorithm) { PART * share.seconds } else { 0.0 };
+        let turns = (part.max(least) / turn) as usize;
         effort.width.saturating_mul(turns.max(1))
     }
 

@@ -15,9 +15,9 @@ use crate::work::Pass;
 
 const SLOTS: usize = 3;
 /// How many passes are expected to wait at barriers together, where memory allows.
-pub const USUAL_OVERLAP: f64 = SLOTS as f64;
+pub const USUAL_OVERLAP: f64 = 4.0;
 /// The most passes that compute at once to keep the cores busy.
-const SLOTS_WHEN_IDLE: usize = 8;
+pub const SLOTS_WHEN_IDLE: usize = 8;
 /// Cores are idle if they work for less than this share of the time.
 const BUSY: f64 = 0.8;
 /// A pass that has run for this long no longer takes a slot from users who have nothing running.
