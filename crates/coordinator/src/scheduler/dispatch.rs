@@ -13,10 +13,10 @@ use phantom_protocol::RunId;
 
 use super::decision::{Decision, Obstacle, Verdict, Wait};
 use super::measurements::Shape;
-use super::outlook::{Offer, Outlook};
+use super::outlook::{Offer, Outlook, Waiting};
 use super::passes::{self, Priority};
 use super::plan::Plan;
-use super::portions::{Limit, Share};
+use super::portions::{LEAST_SECONDS, Limit, Share};
 use super::queue::{Queue, Queued};
 use super::{layouts, slots};
 use crate::runs::Layout;
@@ -101,7 +101,9 @@ impl<'a> Dispatcher<'a> {
         let mut others = self.others_in_its_batch(job).peekable();
         let own = self.plan.measured.effort([job.demand]);
         let own = self.plan.measured.time(&job.job.algorithm, own, self.outlook().offers[0].shape).alone();
-        if let Some((_, longer)) = others.next_if(|&(seconds, _)| seconds >= 2.0 * own)
+        let must_start_early =
+            |pass: &Waiting| pass.is_untried || pass.seconds >= LEAST_SECONDS.max(2.0 * own);
+        if let Some((_, longer)) = others.next_if(|(pass, _)| must_start_early(pass))
             && let Some(decision) = form_another(longer)
         {
             return Ok(decision);
@@ -115,14 +117,14 @@ impl<'a> Dispatcher<'a> {
     }
 
     /// For each algorithm in this job's batch, the first job of its longest pass. The longest come first.
-    fn others_in_its_batch(&self, job: &Queued) -> impl Iterator<Item = (f64, &'a Queued)> {
+    fn others_in_its_batch(&self, job: &Queued) -> impl Iterator<Item = (Waiting, &'a Queued)> {
         let Self { view, queue, .. } = *self;
         // A user who has had all the slots that are due does not get more through another's turn.
         let busy = slots::busy_users(view);
         let has_slot_for_the_busy = slots::has_slot(view, true);
         let mut algorithms = BTreeSet::new();
-        let firsts = self.outlook().longest_first.iter();
-        firsts.filter_map(move |&(seconds, piece)| Some((seconds, queue.piece(view, piece)?))).filter(
+        let waiting = self.outlook().waiting.iter();
+        waiting.filter_map(move |&pass| Some((pass, queue.piece(view, pass.first)?))).filter(
             move |(_, other)| {
                 other.batch == job.batch
                     && (has_slot_for_the_busy || !busy.contains(&other.job.user))

@@ -6,6 +6,7 @@ use phantom_protocol::RunId;
 use super::drafts::{self, Draft};
 use super::measurements::Shape;
 use super::plan::Plan;
+use super::portions::LEAST_SECONDS;
 use super::queue::{Piece, Queue};
 use super::slots::USUAL_OVERLAP;
 use crate::ids::{LayoutId, NodeId};
@@ -23,13 +24,22 @@ pub struct Offer {
     pub is_idle: bool,
 }
 
+/// A pass that the queued jobs would make.
+#[derive(Clone, Copy)]
+pub struct Waiting {
+    /// Whether no pass of its algorithm has run, so that it may be far longer than it seems.
+    pub is_untried: bool,
+    pub seconds: f64,
+    pub first: Piece,
+}
+
 pub struct Outlook {
     /// The least busy first.
     pub offers: Vec<Offer>,
     /// In how many seconds all the work would end, if every group took its fair share.
     pub share: f64,
-    /// The seconds and the first job of each pass. One of an algorithm that has not been tried counts as endless.
-    pub longest_first: Vec<(f64, Piece)>,
+    /// Those that are untried first, and then the longest.
+    pub waiting: Vec<Waiting>,
     /// In how many seconds the first of the groups that are being formed is expected to be ready.
     pub next_formed_in: f64,
     /// In how many seconds the last of the work is expected to end.
@@ -76,24 +86,19 @@ impl Outlook {
             measured.knows(algorithm)
                 || view.running_passes().any(|(pass, _)| pass.record.lanes[0].algorithm == algorithm)
         };
-        let mut longest_first: Vec<_> = drafts
-            .iter()
-            .filter(|draft| draft.first.is_some())
-            .map(|draft| (draft.time(measured, shape).alone(), draft))
-            .collect();
-        longest_first.sort_by(|a, b| {
-            is_tried(a.1.algorithm()).cmp(&is_tried(b.1.algorithm())).then(b.0.total_cmp(&a.0))
-        });
-        let first_job = |(seconds, draft): (f64, &Draft)| {
-            Some((if is_tried(draft.algorithm()) { seconds } else { f64::INFINITY }, draft.first?.piece()))
+        let with_seconds = |draft: &Draft| {
+            let seconds = draft.time(measured, shape).alone();
+            let is_untried = seconds >= LEAST_SECONDS && !is_tried(draft.algorithm());
+            Some(Waiting { is_untried, seconds, first: draft.first?.piece() })
         };
-        let longest_first = longest_first.into_iter().filter_map(first_job).collect();
+        let mut waiting: Vec<_> = drafts.iter().filter_map(with_seconds).collect();
+        waiting.sort_by(|a, b| b.is_untried.cmp(&a.is_untried).then(b.seconds.total_cmp(&a.seconds)));
 
         let indivisible = |draft: &Draft| measured.time(draft.algorithm(), draft.indivisible, shape).alone();
         let last_started = drafts.iter().map(|draft| offers[0].backlog.min(share) + indivisible(draft));
         let last_running = offers.iter().filter(|offer| offer.layout.is_some()).map(|offer| offer.backlog);
         let seconds_left = last_started.chain(last_running).fold(share, f64::max);
-        Self { offers, share, longest_first, next_formed_in, seconds_left }
+        Self { offers, share, waiting, next_formed_in, seconds_left }
     }
 }
 

@@ -43,8 +43,8 @@ impl Limit {
         let time = |shape| measured.time(&first.job.algorithm, effort, shape);
         let share = match self {
             Self::Within(shape, seconds) if time(shape).alone() * USUAL_OVERLAP > seconds => return 0,
-            // Other jobs can share lanes and take over those that end, which a cut would spoil for no gain.
-            Self::Share(share) if share.has_peers || first.demand.is_sum => share,
+            // Jobs can share lanes, which a cut would spoil. On one node it would gain nothing, unless their work is thin.
+            Self::Share(share) if share.has_peers || share.shape.nodes > 1 || first.demand.is_sum => share,
             _ => return usize::MAX,
         };
         let turn = time(share.shape).alone() / effort.turns() as f64;
@@ -53,8 +53,9 @@ impl Limit {
             return effort.lanes.min(effort.width).div_ceil(parts.min(share.takers));
         }
         let least = if share.takers > 1 { 0.0 } else { LEAST_SECONDS };
-        // What has not been measured may be far longer than expected.
-        let part = if measured.knows(&first.job.algorithm) { PART * share.seconds } else { 0.0 };
+        // What has not been measured may be far longer than expected. But each piece of a job costs an output.
+        let is_trusted = measured.knows(&first.job.algorithm) || first.demand.lanes > effort.width;
+        let part = if is_trusted { PART * share.seconds } else { 0.0 };
         let turns = (part.max(least) / turn) as usize;
         effort.width.saturating_mul(turns.max(1))
     }
