@@ -28,6 +28,10 @@ const PATIENCE_FOR_GROUPS: Duration = Duration::from_secs(60);
 /// A job is held back for a less busy group only if that is expected to be free within so many seconds.
 const PATIENCE_FOR_A_GROUP: f64 = 60.0;
 
+/// A pass is *long* if it takes this much of a group's share. Beside other passes it would then end late unless it
+/// started now.
+const LONG: f64 = 1.0 / 16.0;
+
 /// Places one snapshot's passes, for as long as nothing changes.
 pub struct Dispatcher<'a> {
     pub view: View<'a>,
@@ -101,8 +105,8 @@ impl<'a> Dispatcher<'a> {
         let mut others = self.others_in_its_batch(job).peekable();
         let own = self.plan.measured.effort([job.demand]);
         let own = self.plan.measured.time(&job.job.algorithm, own, self.outlook().offers[0].shape).alone();
-        let must_start_early =
-            |pass: &Waiting| pass.is_untried || pass.seconds >= LEAST_SECONDS.max(2.0 * own);
+        let long = LEAST_SECONDS.max(LONG * self.outlook().share);
+        let must_start_early = |pass: &Waiting| pass.is_untried || pass.seconds >= long.max(2.0 * own);
         if let Some((_, longer)) = others.next_if(|(pass, _)| must_start_early(pass))
             && let Some(decision) = form_another(longer)
         {

@@ -8,7 +8,7 @@ fn wide(number: usize) -> Value {
 }
 
 /// One of many jobs of equal length that share no pass.
-pub(super) fn equal(number: usize, iterations: u64) -> Value {
+fn equal(number: usize, iterations: u64) -> Value {
     let filter = format!("id > {number}");
     json!({"name": format!("e{number}"), "algorithm": "communities", "iterations": iterations, "where": filter})
 }
@@ -108,7 +108,7 @@ fn the_first_layout_runs_short_passes_while_groups_form_and_leaves_them_the_long
 
 #[test]
 fn the_group_that_is_ready_first_takes_no_more_than_its_share_however_idle_its_cores_are() {
-    let mut rig = Rig::with_large_snapshot(4, None);
+    let mut rig = Rig::with_links(4, 2e7);
     rig.held_builds = Some(Vec::new());
     rig.submit_to("large", (0..24).map(|number| equal(number, 100)).collect(), 0);
     rig.release_builds(0..1);

@@ -6,6 +6,16 @@ use super::groups::{GIB, pageranks};
 use super::*;
 
 impl Rig {
+    /// A cluster with the snapshot `large`, whose links have been measured for a job that was then cancelled.
+    pub(super) fn with_links(nodes: usize, bytes_a_second: f64) -> Self {
+        let mut rig = Self::with_large_snapshot(nodes, None);
+        rig.link_speed = Some(bytes_a_second);
+        rig.submit_to("large", pageranks(1), 1);
+        rig.wait(1);
+        rig.act(|cluster| cluster.cancel(JobId(1))).unwrap();
+        rig
+    }
+
     /// The sizes of the groups of the snapshot `large` that stand, or none if there is only its first layout.
     fn group_sizes(&self) -> Vec<usize> {
         let groups = self.cluster.runs.layouts().map(|layout| &layout.group);
@@ -15,11 +25,11 @@ impl Rig {
         sizes
     }
 
-    /// Lets one PageRank of 20 iterations take four seconds over all nodes, with so many bytes and microseconds at
+    /// Lets one PageRank of 20 iterations run over all nodes, with so many bytes and microseconds at
     /// each barrier.
     fn measure(&mut self, bytes_sent: u64, barrier_micros: u64) {
         self.submit_to("large", pageranks(1), 1);
-        self.wait(4);
+        self.wait(4 + (20 * barrier_micros / 1_000_000) as u32);
         let step =
             Step { supersteps: 1, nodes: 1, compute_micros: 100_000, barrier_micros, ..Step::default() };
         self.report =
@@ -89,11 +99,7 @@ fn nodes_on_one_host_form_no_groups_unless_they_are_asked_to() {
 #[test]
 fn links_that_are_measured_to_be_fast_are_not_worth_avoiding() {
     let groups = |link_speed| {
-        let mut rig = Rig::with_large_snapshot(8, None);
-        rig.link_speed = Some(link_speed);
-        rig.submit_to("large", pageranks(1), 1);
-        rig.wait(1);
-        rig.act(|cluster| cluster.cancel(JobId(1))).unwrap();
+        let mut rig = Rig::with_links(8, link_speed);
         rig.submit_to("large", pageranks(100), 0);
         rig.group_sizes().len()
     };
@@ -111,7 +117,7 @@ fn groups_are_formed_for_the_bytes_or_the_barriers_that_passes_turn_out_to_cost(
     };
     assert_eq!(groups(1000, 10), 0);
     assert!(groups(4_000_000_000, 10) > 1);
-    assert!(groups(1000, 500_000) > 1);
+    assert!(groups(1000, 2_000_000) > 1);
 }
 
 #[test]

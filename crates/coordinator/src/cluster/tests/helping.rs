@@ -2,7 +2,7 @@
 
 use phantom_format::pass::Step;
 
-use super::dealing::equal;
+use super::groups::pageranks;
 use super::*;
 
 /// A job whose answer is a sum over so many sources. Eight run at once.
@@ -120,10 +120,10 @@ fn an_idle_group_takes_over_a_long_pass_from_a_group_that_has_several_and_leaves
 #[test]
 fn the_last_long_pass_of_a_night_is_taken_over_from_its_checkpoint_by_all_machines() {
     let mut rig = Rig::with_large_snapshot(8, None);
-    let jobs = (0..200).map(|number| equal(number, 100));
-    rig.submit_to("large", [alone(0, 200.0)].into_iter().chain(jobs).collect(), 0);
+    rig.submit_to("large", [alone(0, 200.0)].into_iter().chain(pageranks(500)).collect(), 0);
     assert!(rig.busy_groups().len() >= 4);
-    let (run, members) = rig.pass();
+    let is_it = |members: &BTreeMap<usize, Pass>| members.values().any(|order| order.jobs[0].name == "a0");
+    let (run, members) = rig.passes.clone().into_iter().find(|(_, members)| is_it(members)).unwrap();
     rig.wait(1);
     rig.finish_all_but(&["a0"]);
     assert!(rig.asked_to_save.contains(&run));
