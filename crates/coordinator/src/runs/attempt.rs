@@ -18,6 +18,9 @@ use crate::effort::Demand;
 use crate::ids::{ExportKey, LayoutId, LoadKey, NodeId, PassId};
 use crate::placement::ByShard;
 
+/// The weight of the latest sample of how busy the cores are, so that one short lull does not start a pass.
+const LATEST_SAMPLE: f64 = 1.0 / 3.0;
+
 /// What an attempt is an attempt at.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Work {
@@ -92,7 +95,7 @@ pub struct PassProgress {
     /// The seconds that it has computed for, each divided among the passes on its layout at the time.
     pub served: f64,
     /// The share of the time for which the first member's cores have lately been busy, with whatever work.
-    pub busy: Option<f64>,
+    pub busy: f64,
     /// How many jobs it began with.
     pub jobs: usize,
     /// Whether it is a quick job that was let in ahead of the queue.
@@ -115,8 +118,6 @@ pub enum Milestone {
     Stored,
     /// A member has evaluated a pass's filters, which keep so many of so many vertices.
     Selected(Vec<u64>, u64),
-    /// A pass has run for long enough to tell how busy it leaves its group.
-    Settled,
     /// A pass has stopped computing, and leaves room for another.
     Computed,
     /// A file of an export is staged.
@@ -208,7 +209,8 @@ impl Attempt {
                 return Some(Milestone::Selected(kept, vertices));
             }
             (Progress::Pass(pass), Event::Busy(share)) => {
-                return pass.busy.replace(share).is_none().then_some(Milestone::Settled);
+                pass.busy += LATEST_SAMPLE * (share - pass.busy);
+                return None;
             }
             (Progress::Pass(pass), Event::Computed) => {
                 pass.is_computing = false;
@@ -260,7 +262,7 @@ impl PassProgress {
             demands,
             is_resumed,
             served: 0.0,
-            busy: None,
+            busy: 1.0,
             jobs,
             is_express,
             layout: layout.id,

@@ -153,10 +153,8 @@ pub fn form(
     if pieces > 1 && first.options.sharing && !view.members.crashes().is_isolated(first.id) {
         return Ok(Decision::SplitJob(first.id, first.job.share, pieces as u32));
     }
-    let must_take_turns = priority != Priority::Overdue
-        && slots::is_wide(lanes.grant().bytes, &layout.censuses)
-        && slots::is_wide_slot_taken(view, layout.group.nodes(), &first.job.user);
-    if must_take_turns {
+    if priority != Priority::Overdue && slots::is_extravagant(view, layout, first.batch, lanes.grant().bytes)
+    {
         return Err(Obstacle::Width(lanes.firsts()).into());
     }
     if lanes.grant().bytes > free {

@@ -1,15 +1,18 @@
 //! Policy for how many passes compute at once, and whose.
 //!
-//! A few passes always run together, to fill each other's waits at barriers. Of those only one is *wide*, with a state
-//! that dwarfs the graph, since wide passes set the peak of memory. But passes in a thin phase use few cores, however
-//! wide they are. So while a group's cores are seen to be idle it takes more passes, of any width, one at a time.
+//! A few passes run together to fill each other's waits, as long as a batch's passes take no more than a few times the
+//! memory of the graph. Further passes and further memory buy time only while the cores are idle, as they are when passes
+//! send, wait at barriers or have thin frontiers. So while a group's cores are seen to be idle it takes more passes, of
+//! any size, one at a time.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use phantom_api::BatchId;
+
 use super::queue::User;
 use crate::ids::NodeId;
-use crate::runs::{Attempt, Censuses};
+use crate::runs::{Attempt, Layout};
 use crate::view::View;
 use crate::work::Pass;
 
@@ -24,18 +27,14 @@ const BUSY: f64 = 0.8;
 const LONG: Duration = Duration::from_secs(3);
 /// The most passes that compute at once, long ones included.
 const MOST_PASSES: usize = 12;
-/// A wide pass holds other users' wide passes back only for this long.
-const WIDE_TURN: Duration = Duration::from_secs(30);
-/// A pass is not wide unless it is promised this much for each vertex, however well the layout is compressed. Searches,
-/// components and cores stay below it.
-const WIDE_BYTES_A_VERTEX: u64 = 256;
+/// Nodes that share a host also share its memory, and no link delays them. They take more only if they are this idle.
+const BUSY_ON_ONE_HOST: f64 = 0.5;
+/// What a batch's passes may take for each vertex while the cores are busy. It is about one pass of sixteen lanes.
+const USUAL_BYTES_A_VERTEX: u64 = 400;
+/// Less memory than this is not worth saving.
+const LEAST_USUAL_BYTES: u64 = 32 << 20;
 /// How many expresses compute at once, beside all the rest.
 const EXPRESS_SLOTS: usize = 2;
-
-/// Whether a pass of this many bytes a node dwarfs its layout, and is large enough to matter.
-pub fn is_wide(bytes: u64, layout: &Censuses) -> bool {
-    bytes > (WIDE_BYTES_A_VERTEX * layout.most.vertices).max(2 * layout.most.bytes).max(32 << 20)
-}
 
 /// The users who have a job in a pass that is computing.
 pub fn busy_users(view: View<'_>) -> BTreeSet<&User> {
@@ -59,7 +58,7 @@ pub fn has_slot_on(view: View, nodes: &[NodeId], is_busy: bool) -> bool {
     let computing = passes.clone().map(part).sum::<f64>() as usize;
     let short = passes.filter(|(_, attempt)| !is_long(view, attempt)).map(part).sum::<f64>() as usize;
     computing < SLOTS
-        || (computing < SLOTS_WHEN_IDLE && has_idle_cores(view, nodes))
+        || (computing < SLOTS_WHEN_IDLE && busy(view, nodes) < BUSY)
         || (!is_busy && short < SLOTS && computing < MOST_PASSES)
 }
 
@@ -70,15 +69,14 @@ pub fn has_usual_slot_on(view: View, nodes: &[NodeId]) -> bool {
 
 /// Whether these nodes have idle cores, and may start a pass to use them.
 pub fn has_idle_slot_on(view: View, nodes: &[NodeId]) -> bool {
-    has_idle_cores(view, nodes) && has_slot_on(view, nodes, true)
+    busy(view, nodes) < BUSY && has_slot_on(view, nodes, true)
 }
 
-/// Whether these nodes' cores have been seen idle since the latest pass started on them.
-fn has_idle_cores(view: View, nodes: &[NodeId]) -> bool {
+/// How busy these nodes' cores have lately been, since the latest pass started on them. They count as busy until it says.
+fn busy(view: View, nodes: &[NodeId]) -> f64 {
     let attempts = view.computing_passes().map(|(_, attempt)| attempt);
     let passes = attempts.filter(|attempt| attempt.group.overlaps(nodes)).filter_map(Attempt::pass);
-    let latest = passes.filter(|(_, progress)| !progress.is_express).last();
-    latest.and_then(|(_, progress)| progress.busy).is_some_and(|busy| busy < BUSY)
+    passes.filter(|(_, progress)| !progress.is_express).last().map_or(1.0, |(_, progress)| progress.busy)
 }
 
 /// Whether this user's express may start. One user never has more than one slot.
@@ -94,22 +92,19 @@ pub fn has_short_pass(view: View) -> bool {
     view.running_passes().any(|(_, attempt)| !is_long(view, attempt))
 }
 
-/// Whether a wide pass of this user's must wait for another on these nodes.
-pub fn is_wide_slot_taken(view: View, nodes: &[NodeId], user: &User) -> bool {
-    let holds_it_back = |(pass, attempt): (&Pass, &Attempt)| {
-        view.cx.now() < attempt.started_at + WIDE_TURN
-            || pass.jobs().any(|job| view.tables.jobs[job].line.user == *user)
+/// Whether a batch's new pass of so many bytes a node would add much to the peak of memory, and buy little time.
+pub fn is_extravagant(view: View, layout: &Layout, batch: BatchId, bytes: u64) -> bool {
+    let nodes = layout.group.nodes();
+    let is_beside = |(pass, attempt): &(&Pass, &Attempt)| {
+        attempt.layout() == Some(layout.id) && pass.jobs().any(|job| view.tables.jobs[job].batch == batch)
     };
-    wide_passes(view).filter(|(_, attempt)| attempt.group.overlaps(nodes)).any(holds_it_back)
-        && !has_idle_cores(view, nodes)
+    let held: u64 = view.computing_passes().filter(is_beside).map(|(_, attempt)| attempt.memory).sum();
+    let usual = (USUAL_BYTES_A_VERTEX * layout.censuses.most.vertices).max(LEAST_USUAL_BYTES);
+    let enough =
+        if nodes.len() > 1 && view.members.roster().share_a_host(nodes) { BUSY_ON_ONE_HOST } else { BUSY };
+    held > 0 && held + bytes > usual && busy(view, nodes) >= enough
 }
 
 fn is_long(view: View, attempt: &Attempt) -> bool {
     view.cx.now() >= attempt.started_at + LONG
-}
-
-fn wide_passes(view: View<'_>) -> impl Iterator<Item = (&Pass, &Attempt)> {
-    view.computing_passes().filter(|(_, attempt)| {
-        attempt.pass().is_some_and(|(_, progress)| is_wide(attempt.memory, &progress.censuses))
-    })
 }

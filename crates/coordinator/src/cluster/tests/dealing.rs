@@ -15,9 +15,24 @@ fn equal(number: usize, iterations: u64) -> Value {
 
 impl Rig {
     /// The first member of the latest pass says how busy its cores are.
-    pub(super) fn report_busy(&mut self, share: f64) {
+    fn report_busy(&mut self, share: f64) {
         let (&run, members) = self.passes.last_key_value().unwrap();
         self.tell(*members.keys().next().unwrap(), Report::Run(run, Event::Busy(share)));
+    }
+
+    /// It says so for long enough to be believed, and the scheduler has time to act.
+    pub(super) fn stay_busy(&mut self, share: f64) {
+        (0..10).for_each(|_| self.report_busy(share));
+        self.wait(1);
+    }
+
+    /// Restarts every node at this address, followed by its number.
+    pub(super) fn move_to_one_host(&mut self, prefix: &str) {
+        for node in 0..self.sessions.len() {
+            self.kill(node);
+            self.greet(node, NodeHello { address: format!("{prefix}{node}").into(), ..self.hello(node) });
+        }
+        self.wait(1);
     }
 
     /// The names of the jobs in each running pass, the oldest pass first.
@@ -43,13 +58,11 @@ impl Rig {
 fn passes_are_added_one_at_a_time_while_the_cores_are_idle_and_up_to_a_limit() {
     let mut rig = Rig::new(2, None);
     rig.submit_to("g", (0..20).map(|number| equal(number, 1)).collect(), 1);
-    rig.report_busy(0.95);
-    rig.wait(1);
+    rig.stay_busy(0.95);
     assert_eq!(rig.passes.len(), 3);
-    rig.report_busy(0.3);
-    rig.wait(1);
+    rig.stay_busy(0.3);
     assert_eq!(rig.passes.len(), 4);
-    (0..20).for_each(|_| rig.report_busy(0.3));
+    (0..20).for_each(|_| rig.stay_busy(0.3));
     assert_eq!(rig.passes.len(), 8);
 }
 
@@ -57,12 +70,37 @@ fn passes_are_added_one_at_a_time_while_the_cores_are_idle_and_up_to_a_limit() {
 fn a_wide_pass_in_a_thin_phase_does_not_keep_the_next_one_from_the_cores() {
     let mut rig = Rig::new(2, None);
     rig.submit_to("g", (0..4).map(wide).collect(), 1);
-    rig.report_busy(0.95);
+    rig.stay_busy(0.95);
+    assert_eq!(rig.passes.len(), 1);
+    rig.stay_busy(0.1);
+    assert_eq!(rig.passes.len(), 2);
+}
+
+#[test]
+fn a_second_wide_pass_takes_its_memory_only_when_that_buys_time_and_another_batch_does_not_wait() {
+    let passes_at = |busy, is_one_host| {
+        let mut rig = Rig::new(2, None);
+        if is_one_host {
+            rig.move_to_one_host("127.0.0.1:");
+        }
+        rig.submit_to("g", (0..4).map(wide).collect(), 1);
+        rig.stay_busy(busy);
+        let before = rig.passes.len();
+        rig.submit_to("g", vec![wide(9)], 1);
+        assert_eq!(rig.job(5).state, JobState::Running);
+        before
+    };
+    assert_eq!([0.9, 0.6].map(|busy| passes_at(busy, false)), [1, 2]);
+    assert_eq!([0.6, 0.3].map(|busy| passes_at(busy, true)), [1, 2]);
+}
+
+#[test]
+fn one_short_lull_starts_no_pass() {
+    let mut rig = Rig::new(2, None);
+    rig.submit_to("g", (0..4).map(wide).collect(), 1);
+    rig.report_busy(0.6);
     rig.wait(1);
     assert_eq!(rig.passes.len(), 1);
-    rig.report_busy(0.1);
-    rig.wait(1);
-    assert_eq!(rig.passes.len(), 2);
 }
 
 #[test]
@@ -110,10 +148,11 @@ fn the_first_layout_runs_short_passes_while_groups_form_and_leaves_them_the_long
 fn the_group_that_is_ready_first_takes_no_more_than_its_share_however_idle_its_cores_are() {
     let mut rig = Rig::with_links(4, 2e7);
     rig.held_builds = Some(Vec::new());
-    rig.submit_to("large", (0..24).map(|number| equal(number, 100)).collect(), 0);
+    rig.submit_to("large", (0..16).map(|number| equal(number, 10_000)).collect(), 0);
     rig.release_builds(0..1);
-    (0..8).for_each(|_| rig.report_busy(0.1));
-    assert!((5..=7).contains(&rig.passes.len()), "{:?}", rig.lanes());
+    (0..8).for_each(|_| rig.stay_busy(0.1));
+    assert_eq!(rig.busy_groups(), [vec![0]].into());
+    assert!((4..=5).contains(&rig.passes.len()), "{:?}", rig.lanes());
 }
 
 #[test]

@@ -79,15 +79,9 @@ fn tighter_memory_gives_larger_groups_and_in_the_end_one() {
 
 #[test]
 fn nodes_on_one_host_form_no_groups_unless_they_are_asked_to() {
-    for host in ["127.0.0.", "one-host:"] {
+    for host in ["127.0.0.1:", "one-host:"] {
         let mut rig = Rig::with_large_snapshot(8, None);
-        for node in 0..8 {
-            rig.kill(node);
-            let address =
-                if host.ends_with('.') { format!("{host}{}:1", node + 1) } else { format!("{host}{node}") };
-            rig.greet(node, NodeHello { address: address.into(), ..rig.hello(node) });
-        }
-        rig.wait(1);
+        rig.move_to_one_host(host);
         rig.submit_to("large", pageranks(400), 0);
         assert_eq!(rig.busy_groups(), [Vec::from_iter(0..8)].into());
         rig.finish_all();

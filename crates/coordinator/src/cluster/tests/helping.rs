@@ -90,14 +90,12 @@ fn a_pass_that_is_far_longer_than_expected_gives_half_its_jobs_to_idle_cores() {
     for has_checkpoint in [false, true] {
         let mut rig = Rig::new(2, None);
         rig.submit_to("g", (0..4).map(|number| sum(number, 8)).collect(), 1);
-        rig.report_busy(0.95);
         rig.wait(30);
         assert_eq!(rig.lanes(), [["s0", "s1", "s2", "s3"]]);
         if has_checkpoint {
             rig.checkpoint(5, 0..2);
         }
-        rig.report_busy(0.1);
-        rig.wait(1);
+        rig.stay_busy(0.1);
         assert_eq!((rig.pass().1[&0].withdrawn, rig.passes.len()), (LaneSet::from_iter([2, 3]), 2));
         assert_eq!(rig.job(4).resumed_from, [if has_checkpoint { 5 } else { 0 }]);
     }
