@@ -43,7 +43,7 @@ impl Entry {
 }
 
 /// Whether two jobs have the same filter and sources.
-pub fn has_same_graph(a: &Job, b: &Job) -> bool {
+fn has_same_graph(a: &Job, b: &Job) -> bool {
     a.filter == b.filter && a.sources == b.sources && a.sources_where == b.sources_where && a.share == b.share
 }
 

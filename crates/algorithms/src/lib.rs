@@ -4,7 +4,7 @@
 //! crate can add its own with [`Registry::with`]. `docs/writing-an-algorithm.md` walks through one.
 //!
 //! The rest of this crate leads from jobs to the engine: `entry` reads a job's parameters and hides the algorithm's
-//! type, `plan` says which jobs can share a pass and what that needs, and `pass` runs one on a node.
+//! type, `needs` says which jobs can share a pass and what that needs, and `pass` runs one on a node.
 
 mod algorithm;
 mod betweenness;
@@ -16,9 +16,9 @@ mod degree;
 mod edge_column;
 mod entry;
 mod kcore;
+mod needs;
 mod pagerank;
 mod pass;
-mod plan;
 mod registry;
 mod scc;
 mod triangles;
@@ -26,5 +26,4 @@ mod triangles;
 pub use algorithm::{Algorithm, Planned, SharedAlgorithm, Sources};
 pub use pass::Input;
 pub use phantom_engine::{Answer, Budget, Cadence, Copies, Footprint, Keeper, Pass, PassReport, Step, Stop};
-pub use plan::{WIDTHS, same};
 pub use registry::Registry;

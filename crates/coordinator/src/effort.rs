@@ -9,6 +9,9 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use phantom_algorithms::Registry;
 use phantom_format::jobs::Job;
 
+/// The widths at which a pass can run, widest first.
+pub const WIDTHS: [usize; 7] = [64, 32, 16, 8, 4, 2, 1];
+
 /// The share of its own sweeps that a job adds to a longer one's pass. Sixteen equal lanes cost about three times one.
 const SHARED_SWEEP: f64 = 1.0 / 8.0;
 

@@ -11,10 +11,12 @@ use std::thread;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use phantom_algorithms::{Copies, Registry, WIDTHS};
+use phantom_algorithms::{Copies, Registry};
 use phantom_format::jobs::Job;
 use phantom_layout::Census;
 use phantom_runtime::contain;
+
+use crate::effort::WIDTHS;
 
 /// A rehearsal takes microseconds, and is given up after so many waits. Waits are counted instead of time, so that a
 /// pause of the whole process uses up only one.

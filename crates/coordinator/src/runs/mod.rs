@@ -26,7 +26,7 @@ use phantom_protocol::{Answers, Event, Fault, LaneSet, Order, Peers, Route, Rout
 
 pub use self::attempt::{Attempt, LayoutProgress, LoadProgress, Milestone, PassProgress, Progress, Work};
 pub use self::group::Group;
-pub use self::layout::{Censuses, Layout};
+pub use self::layout::Layout;
 use self::memory::Ledger;
 use crate::context::Context;
 use crate::ids::{LayoutId, NodeId};

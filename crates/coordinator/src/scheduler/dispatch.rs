@@ -51,7 +51,7 @@ enum Place<'a> {
 }
 
 impl<'a> Dispatcher<'a> {
-    /// Resumes a pass where it was being moved to, or else in the least busy group that has room for it, whichever it ran in before.
+    /// Resumes a pass where it was being moved to, or else in the least busy group that has room for it.
     pub fn resume(&self, pass: &Pass) -> Result<Decision, Verdict> {
         if let Some(layout) = self.view.runs.layouts().find(|layout| pass.destination == Some(layout.id)) {
             layouts::check_storage(self.view, self.snapshot)?;

@@ -1,6 +1,6 @@
 //! How much memory a pass needs on a layout, and filling a new pass with the jobs that can share it.
 
-use phantom_algorithms::{Copies, Registry, WIDTHS};
+use phantom_algorithms::{Copies, Registry};
 use phantom_api::JobId;
 use phantom_format::jobs::Job;
 use phantom_layout::{Census, Mirroring};
@@ -8,7 +8,7 @@ use phantom_layout::{Census, Mirroring};
 use super::decision::{Grant, NewPass};
 use super::queue::Queued;
 use super::slots::SLOTS_WHEN_IDLE;
-use crate::effort::Demand;
+use crate::effort::{Demand, WIDTHS};
 use crate::ids::LayoutId;
 use crate::runs::{Layout, memory};
 use crate::view::View;
@@ -101,7 +101,7 @@ impl<'a> Lanes<'a> {
         let mut taken = first.demand.lanes;
         for &queued in companions {
             let is_same = |other: &&Queued| {
-                other.question == queued.question && phantom_algorithms::same(&other.job, &queued.job)
+                other.question == queued.question && have_one_answer(&other.job, &queued.job)
             };
             if let Some(lane) = pass.firsts.iter().position(is_same) {
                 pass.jobs_by_lane[lane].push(queued.id);
@@ -156,4 +156,14 @@ impl<'a> Lanes<'a> {
             jobs_by_lane: self.jobs_by_lane,
         }
     }
+}
+
+/// Whether two jobs ask the same, whatever their names and users.
+fn have_one_answer(a: &Job, b: &Job) -> bool {
+    a.algorithm == b.algorithm
+        && a.params == b.params
+        && a.filter == b.filter
+        && a.sources == b.sources
+        && a.sources_where == b.sources_where
+        && a.share == b.share
 }

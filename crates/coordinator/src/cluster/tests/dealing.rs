@@ -77,16 +77,18 @@ fn a_wide_pass_in_a_thin_phase_does_not_keep_the_next_one_from_the_cores() {
 }
 
 #[test]
-fn a_second_wide_pass_takes_its_memory_only_when_that_buys_time_and_another_batch_does_not_wait() {
+fn a_second_wide_pass_takes_its_memory_only_when_that_buys_time_and_another_user_does_not_wait() {
     let passes_at = |busy, is_one_host| {
-        let mut rig = Rig::new(2, None);
+        let mut rig = Rig::with_large_snapshot(2, None);
         if is_one_host {
             rig.move_to_one_host("127.0.0.1:");
         }
-        rig.submit_to("g", (0..4).map(wide).collect(), 1);
+        rig.submit_to("large", (0..4).map(wide).collect(), 1);
         rig.stay_busy(busy);
         let before = rig.passes.len();
-        rig.submit_to("g", vec![wide(9)], 1);
+        let mut another = wide(9);
+        another["user"] = "bob".into();
+        rig.submit_to("large", vec![another], 1);
         assert_eq!(rig.job(5).state, JobState::Running);
         before
     };
@@ -146,7 +148,7 @@ fn the_first_layout_runs_short_passes_while_groups_form_and_leaves_them_the_long
 
 #[test]
 fn the_group_that_is_ready_first_takes_no_more_than_its_share_however_idle_its_cores_are() {
-    let mut rig = Rig::with_links(4, 2e7);
+    let mut rig = Rig::with_links(4, 1e8);
     rig.held_builds = Some(Vec::new());
     rig.submit_to("large", (0..16).map(|number| equal(number, 10_000)).collect(), 0);
     rig.release_builds(0..1);

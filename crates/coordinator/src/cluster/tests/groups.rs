@@ -273,11 +273,15 @@ fn a_pass_whose_checkpoint_is_too_wide_for_one_group_resumes_in_another_and_diss
         small.iter().for_each(|(&node, order)| rig.finish_on(node, small_run, order));
         let layouts = Vec::from_iter([small[&0].layout, rig.pass_on(2).1[&2].layout]);
 
+        // The group may also run a piece that has no checkpoint.
+        let mut expected = vec![0; rig.passes.values().filter(|members| members.contains_key(&7)).count()];
+        expected.push(5);
         rig.kill(7);
         rig.wait(2);
         rig.finish_all();
-        let resumed: Vec<_> = (1..=3).flat_map(|id| rig.job(id).resumed_from).collect();
-        assert_eq!(resumed, [5]);
+        let mut resumed: Vec<_> = (1..=3).flat_map(|id| rig.job(id).resumed_from).collect();
+        resumed.sort_unstable();
+        assert_eq!(resumed, expected);
         let stands = |&id: &RunId| rig.cluster.runs.layouts().any(|layout| layout.id.0 == id);
         assert!(layouts.iter().all(stands), "with {limit} bytes");
     }

@@ -1,22 +1,14 @@
-//! Which jobs can share a pass, and how much memory it needs. The coordinator asks, before anything runs.
+//! What algorithms declare of a pass: which jobs can share it, and how much memory it needs. The coordinator chooses
+//! the jobs and the width.
 
 use phantom_engine::{Copies, Footprint, MOST_JOBS};
 use phantom_format::jobs::{Id, Job};
 use phantom_layout::Census;
 
-use crate::entry::has_same_graph;
 use crate::registry::Registry;
 
 /// The most that the filters and sources of a shared pass may take, which also travel to each node as one message.
 const MOST_WORDING: u64 = 64 << 20;
-
-/// The widths at which a pass can run, widest first.
-pub const WIDTHS: [usize; 7] = [64, 32, 16, 8, 4, 2, 1];
-
-/// Whether two jobs are sure to have the same answer.
-pub fn same(a: &Job, b: &Job) -> bool {
-    a.algorithm == b.algorithm && a.params == b.params && has_same_graph(a, b)
-}
 
 /// About what a job's filter and sources take on every node, in all the forms that a pass keeps of them.
 fn wording(job: &Job) -> u64 {
