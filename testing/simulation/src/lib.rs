@@ -6,7 +6,7 @@
 //! - The `world` holds every process, each a `host`, and advances their clocks in turn.
 //! - A `client` carries out a `workload`, while an adversary injects `faults`.
 //! - The `oracle` checks what the client is told against the reference implementation and against the disks.
-//! - `scenario`, `slowness` and `starvation` put these together into runs, and each run returns a `tally` of what happened.
+//! - `scenario`, `loading`, `slowness` and `starvation` put these together into runs, and each run returns a `tally` of what happened.
 //!
 //! All randomness comes from the seed, so a change in the order of random draws changes what every seed does.
 //!
@@ -18,6 +18,7 @@
 mod client;
 mod faults;
 mod host;
+mod loading;
 mod network;
 mod oracle;
 mod scenario;
@@ -28,6 +29,7 @@ mod tally;
 mod workload;
 mod world;
 
+pub use loading::crash_during_load;
 pub use scenario::{
     Crash, crash_during_commits, crash_during_dependent_search, crash_during_split_jobs, dependent_storm,
     grouped_storm, restless_storm, sparse_storm, storm, structure_storm,

@@ -4,7 +4,8 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use phantom_simulation::{
-    Tally, dependent_storm, grouped_storm, restless_storm, sparse_storm, storm, structure_storm,
+    Tally, crash_during_load, dependent_storm, grouped_storm, restless_storm, sparse_storm, storm,
+    structure_storm,
 };
 use rayon::prelude::*;
 
@@ -35,14 +36,18 @@ struct Args {
     /// As --groups, under leaders that split jobs and move passes at random.
     #[arg(long)]
     restless: bool,
+    /// Submits a batch while its snapshot loads, and cuts the power of one host before the load has ended.
+    #[arg(long)]
+    loading: bool,
 }
 
 fn main() -> ExitCode {
-    let Args { seeds, from, replay, sparse, groups, structure, uses, restless } = Args::parse();
+    let Args { seeds, from, replay, sparse, groups, structure, uses, restless, loading } = Args::parse();
     let storm = match (sparse, groups) {
         _ if structure => structure_storm,
         _ if uses => dependent_storm,
         _ if restless => restless_storm,
+        _ if loading => crash_during_load,
         (true, _) => sparse_storm,
         (_, true) => grouped_storm,
         _ => storm,

@@ -306,11 +306,11 @@ fn with_those_used(mut batch: Vec<Job>, pools: &Pools) -> Vec<Job> {
     }
 }
 
-fn pick<T: Copy, const N: usize>(random: &mut SmallRng, choices: [T; N]) -> T {
+pub(crate) fn pick<T: Copy, const N: usize>(random: &mut SmallRng, choices: [T; N]) -> T {
     choices[random.random_range(0..N)]
 }
 
-fn final_tally(client: Client) -> Tally {
+pub(crate) fn final_tally(client: Client) -> Tally {
     let mut tally = client.world.tally.clone();
     let network = client.world.network.lock();
     tally.add("runs", 1);

@@ -39,6 +39,9 @@ macro_rules! call {
 pub struct Workload {
     pub client: Client,
     oracle: Oracle,
+    /// Until the load has ended, its request and the vertices and edges that it must find.
+    loading: Option<(LoadRequest, (u64, u64))>,
+    pub loaded_at: Duration,
     /// Every job that was accepted, and how it was last seen.
     jobs: BTreeMap<JobId, (Job, JobState)>,
     requests: u64,
@@ -47,32 +50,70 @@ pub struct Workload {
 impl Workload {
     /// Loads a graph. `jobs` are all that may later be run on it.
     pub fn begin(client: Client, spec: Spec, mirroring: &str, jobs: &[Job]) -> Result<Self> {
+        let mut workload = Self::new(client, spec, mirroring, jobs)?;
+        while !workload.is_loaded(PATIENCE)? {}
+        Ok(workload)
+    }
+
+    /// As [`begin`](Self::begin), but the graph is loaded beside the first batch.
+    pub fn new(client: Client, spec: Spec, mirroring: &str, jobs: &[Job]) -> Result<Self> {
         let source = api::Source::Generated(serde_json::from_value(serde_json::to_value(&spec)?)?);
         let graph = Graph::read(&Source::Generated(spec), jobs)?;
         let size = (graph.ids().len() as u64, graph.edge_count() as u64);
-        let mut workload =
-            Self { client, oracle: Oracle::new(graph, jobs), jobs: BTreeMap::new(), requests: 0 };
-        let mut request = LoadRequest {
-            key: workload.key(),
-            name: GRAPH.into(),
-            source,
-            mirroring: Some(mirroring.into()),
-            user: None,
-        };
+        let mirroring = Some(mirroring.into());
+        let request = LoadRequest { key: "1".into(), name: GRAPH.into(), source, mirroring, user: None };
+        let oracle = Oracle::new(graph, jobs);
+        Ok(Self {
+            client,
+            oracle,
+            loading: Some((request, size)),
+            loaded_at: Duration::ZERO,
+            jobs: BTreeMap::new(),
+            requests: 1,
+        })
+    }
+
+    /// Asks for the load, unless it is known to have ended.
+    pub fn is_loaded(&mut self, patience: Duration) -> Result<bool> {
+        let Some((request, size)) = self.loading.clone() else { return Ok(true) };
+        match call!(self.load(request; patience)).context("loading")? {
+            Ok(Load::Done { graph }) if (graph.vertices, graph.edges) == size => {
+                self.client.world.tally.add("graphs placed by community", graph.by_community.into());
+                self.loading = None;
+                self.loaded_at = self.client.world.now();
+            }
+            Ok(Load::Done { graph }) => bail!("the wrong graph was loaded: {graph:?}"),
+            Ok(Load::Loading { .. }) => {}
+            Err(error) if error.kind == ErrorKind::Refused => {
+                self.client.world.tally.add("loads refused", 1);
+                self.client.wait(PATIENCE)?;
+                self.loading = Some((LoadRequest { key: self.key(), ..request }, size));
+            }
+            Err(error) => bail!("the load failed: {error}"),
+        }
+        Ok(self.loading.is_none())
+    }
+
+    /// Submits a batch while the graph loads, and watches it until the load has ended.
+    fn submit_early(&mut self, request: &Submission) -> Result<()> {
+        let mut has_started_early = false;
         loop {
-            match call!(workload.load(request; PATIENCE)).context("loading")? {
-                Ok(Load::Done { graph }) if (graph.vertices, graph.edges) == size => {
-                    workload.client.world.tally.add("graphs placed by community", graph.by_community.into());
-                    return Ok(workload);
+            // A new leader knows nothing of the load until it is asked for again.
+            let request = request.clone();
+            let outcome = call!(self.submit(request))?;
+            if self.is_loaded(Duration::ZERO)? {
+                self.client
+                    .world
+                    .tally
+                    .add("batches that began before their load ended", has_started_early.into());
+                return Ok(());
+            }
+            match outcome {
+                Ok(batch) => {
+                    ensure!(batch.ended() == 0, "a job has ended before its snapshot was loaded: {batch:?}");
+                    has_started_early |= batch.jobs.iter().any(|job| job.state == JobState::Running);
                 }
-                Ok(Load::Done { graph }) => bail!("the wrong graph was loaded: {graph:?}"),
-                Ok(Load::Loading { .. }) => {}
-                Err(error) if error.kind == ErrorKind::Refused => {
-                    workload.client.world.tally.add("loads refused", 1);
-                    workload.client.wait(PATIENCE)?;
-                    request.key = workload.key();
-                }
-                Err(error) => bail!("the load failed: {error}"),
+                Err(error) => ensure!(error.kind == ErrorKind::NotFound, "{error}"),
             }
         }
     }
@@ -96,6 +137,9 @@ impl Workload {
             no_sharing: !sharing,
             groups,
         };
+        if self.loading.is_some() {
+            self.submit_early(&request)?;
+        }
         let mut batch = call!(self.submit(request))??;
         info!(at = ?self.client.world.now(), batch = %batch.id, "SUBMITTED");
         let accepted =

@@ -3,9 +3,9 @@
 use std::num::NonZeroU32;
 
 use phantom_simulation::{
-    Ailment, Crash, Tally, crash_during_commits, crash_during_dependent_search, crash_during_split_jobs,
-    dependent_storm, grouped_storm, restless_storm, setbacks_when_starved, slow_nodes_during, sparse_storm,
-    storm, structure_storm,
+    Ailment, Crash, Tally, crash_during_commits, crash_during_dependent_search, crash_during_load,
+    crash_during_split_jobs, dependent_storm, grouped_storm, restless_storm, setbacks_when_starved,
+    slow_nodes_during, sparse_storm, storm, structure_storm,
 };
 use rayon::prelude::*;
 
@@ -156,4 +156,14 @@ fn the_power_may_fail_at_every_step_of_committing_pieces_and_their_sums() {
         let tally = crashes.map_while(run).fold(Tally::default(), Tally::merge);
         assert!(tally.get("answers checked that were added up from pieces") > 0, "{tally}");
     });
+}
+
+#[test]
+fn a_host_may_fail_at_any_moment_of_a_load_that_a_batch_has_been_submitted_to() {
+    let run =
+        |seed| crash_during_load(seed).unwrap_or_else(|error| panic!("seed {seed}, --loading: {error:#}"));
+    let tally = (0..150).into_par_iter().map(run).reduce(Tally::default, Tally::merge);
+    for event in ["batches that began before their load ended", "graphs placed by community"] {
+        assert!(tally.get(event) >= 10, "{tally}");
+    }
 }

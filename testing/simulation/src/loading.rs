@@ -1,0 +1,110 @@
+//! A batch that is submitted while its snapshot loads, and a host that fails before the load has ended.
+//!
+//! A load is too short for a storm to be sure of interrupting one. So each seed is first run without a fault, which
+//! shows when its load begins and ends, and then again with one at a random moment in between.
+
+use std::cell::Cell;
+use std::num::NonZeroU32;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::Result;
+use phantom_format::jobs::Job;
+use phantom_io::generate::{Model, Spec};
+use phantom_transport::Routing;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use serde_json::json;
+use tracing::info;
+
+use crate::Tally;
+use crate::client::Client;
+use crate::faults::Adversary;
+use crate::network::{HostId, NetworkModel};
+use crate::scenario::{final_tally, pick};
+use crate::workload::Workload;
+use crate::world::{Shape, World};
+
+/// Loads a random graph beside a batch, and cuts one host's power on the way.
+pub fn crash_during_load(seed: u64) -> Result<Tally> {
+    let (_, load_time) = night(seed, None)?;
+    let (tally, _) = night(seed, Some(load_time))?;
+    Ok(tally)
+}
+
+/// With the time that the healthy load took, a host fails within it. Returns the time that this load took.
+fn night(seed: u64, healthy_load_time: Option<Duration>) -> Result<(Tally, Duration)> {
+    let random = &mut SmallRng::seed_from_u64(seed);
+    let nodes = random.random_range(3..=6);
+    let network_model =
+        NetworkModel { latency: pick(random, [1, 3]), delay_probability: 0.0, replay_probability: 0.02 };
+    let is_restless = random.random_ratio(1, 3);
+    let shape =
+        Shape { machines: nodes, nodes, coordinators: 2, routing: Routing::Auto, network_model, is_restless };
+    let edges = random.random_range(500..4000);
+    let vertices = pick(random, [None, Some(edges)]);
+    let pad_bytes = pick(random, [0, 4000]);
+    let spec = Spec { seed, vertices, pad_bytes, ..Spec::new(Model::Payments, edges) };
+    let mirroring = pick(random, ["partial", "partial", "partial", "full-records"]);
+    let groups = NonZeroU32::new(pick(random, [0, 1, 2, 100]));
+    let checkpoint_every = pick(random, [None, Some(1)]);
+    info!(?shape, ?spec, mirroring, ?groups);
+
+    let host = random.random_range(0..nodes + 2);
+    let outage = Duration::from_millis(pick(random, [10, 3000, 20_000]));
+    // The interesting moments are near the end, when jobs have begun.
+    let moment = random.random_range(0.0..1.0f64).powf(pick(random, [1.0, 0.2]));
+    let crash_at = Rc::new(Cell::new(None));
+    let adversary = CrashOnce { host, crash_at: crash_at.clone(), outage, back_at: None };
+    let mut client = Client::new(World::new(shape, SmallRng::from_rng(random)), adversary);
+    client.wait(Duration::from_secs(15))?;
+
+    let jobs = batch()?;
+    let mut workload = Workload::new(client, spec, mirroring, &jobs)?;
+    workload.is_loaded(Duration::ZERO)?;
+    let start = workload.client.world.now();
+    crash_at.set(healthy_load_time.map(|time| start + time.mul_f64(moment)));
+    workload.run(&jobs, checkpoint_every, true, false, groups)?;
+    let load_time = workload.loaded_at - start;
+    if healthy_load_time.is_none() {
+        return Ok((Tally::default(), load_time));
+    }
+    workload.client.wait(outage)?;
+    Ok((final_tally(workload.end(0)?), load_time))
+}
+
+fn batch() -> Result<Vec<Job>> {
+    let jobs = [
+        json!({"name": "cores", "algorithm": "kcore"}),
+        json!({"name": "ranks", "algorithm": "pagerank", "iterations": 3}),
+        json!({"name": "risky", "algorithm": "cc", "where": "risk > 0.3"}),
+        json!({"name": "paths", "algorithm": "betweenness", "samples": 3}),
+        json!({"name": "inner", "algorithm": "degree", "uses": {"c": "cores"}, "where": "c.core >= 2"}),
+    ];
+    Ok(jobs.into_iter().map(serde_json::from_value).collect::<Result<_, _>>()?)
+}
+
+struct CrashOnce {
+    host: HostId,
+    crash_at: Rc<Cell<Option<Duration>>>,
+    outage: Duration,
+    back_at: Option<Duration>,
+}
+
+impl Adversary for CrashOnce {
+    fn act(&mut self, world: &mut World) {
+        if self.crash_at.get().is_some_and(|at| at <= world.now()) {
+            info!(at = ?world.now(), self.host, "POWER LOSS");
+            self.crash_at.set(None);
+            world.cut_power(self.host);
+            self.back_at = Some(world.now() + self.outage);
+        }
+        if self.back_at.is_some_and(|at| at <= world.now()) {
+            world.hosts().for_each(|host| world.start(host));
+        }
+    }
+
+    fn is_finished(&self) -> bool {
+        self.crash_at.get().is_none()
+    }
+}
