@@ -11,12 +11,13 @@ use crate::output::Sink;
 use crate::partition::{self, End};
 use crate::placement::HashedGraph;
 use crate::placement::migrate::{self, Migrated};
+use crate::properties::{LaterColumns, Properties};
 use crate::saved::{Saved, SavedWork};
 use crate::string_ids::StringIds;
 use crate::summary::{ShardSummary, Summary};
 use crate::vertex_ids::{self, RowLocations};
 use crate::vertices::VertexTables;
-use crate::{blocks, ghosts, properties};
+use crate::{blocks, ghosts};
 
 /// Does the first half of this node's part of a load: all that a layout is built from.
 ///
@@ -34,12 +35,20 @@ pub struct HalfLoaded {
     loader: Loader,
     rounds: Rounds,
     stored: StoredTopology,
+    /// Present if some columns have been stored already.
+    later: Option<LaterColumns>,
 }
 
 struct StoredTopology {
     summary: Summary,
     numbering: Numbering,
     rows: RowLocations,
+}
+
+impl StoredTopology {
+    fn properties<'a>(&'a self, loader: &'a Loader) -> Properties<'a> {
+        Properties { loader, numbering: &self.numbering, locations: &self.rows }
+    }
 }
 
 impl HalfLoaded {
@@ -53,12 +62,28 @@ impl HalfLoaded {
         self.loader.budget.for_properties() as u64
     }
 
-    /// Does the second half. Once it has returned `Ok` on any node, every node's sink has been given all its pieces.
+    /// Stores the orders and the `named` columns ahead of the rest, if every node names some and that saves much
+    /// waiting. Returns those that every node's sink has then been given. All nodes call it, or none.
+    pub async fn load_first_columns(
+        mut self,
+        named: Option<Vec<usize>>,
+    ) -> Result<(Self, Option<Vec<usize>>)> {
+        let workers = self.loader.workers.clone();
+        let store = async move {
+            let properties = self.stored.properties(&self.loader);
+            let outcome = properties.store_first(&mut self.rounds, named.as_deref()).await;
+            let (first, later) = agree(&mut self.rounds, outcome).await?.unzip();
+            Ok((Self { later, ..self }, first))
+        };
+        workers.drive(store).await
+    }
+
+    /// Does what is left of the second half. Once it has returned `Ok` on any node, every node's sink has been given all its pieces.
     pub async fn load_properties(self) -> Result<Summary> {
-        let Self { loader, mut rounds, stored } = self;
+        let Self { loader, mut rounds, stored, later } = self;
         let workers = loader.workers.clone();
         let finish = async move {
-            let outcome = store_properties(&loader, &mut rounds, stored).await;
+            let outcome = store_properties(&loader, &mut rounds, stored, later).await;
             let outcome = agree(&mut rounds, outcome).await;
             // The exchange's buffers are freed with it.
             drop(rounds);
@@ -74,7 +99,7 @@ async fn run(loader: Loader, exchange: Exchange, saved: Saved) -> Result<HalfLoa
     let mut saved = saved.resume(&loader).await;
     let outcome = store_topology(&loader, &mut rounds, &mut saved).await;
     let stored = agree(&mut rounds, outcome).await?;
-    Ok(HalfLoaded { loader, rounds, stored })
+    Ok(HalfLoaded { loader, rounds, stored, later: None })
 }
 
 /// Tells the other nodes of an error, and returns the one that all agree on.
@@ -215,9 +240,17 @@ async fn summarise(
 }
 
 /// Ends with the last barrier, which no node passes until all have given their sinks every piece.
-async fn store_properties(loader: &Loader, rounds: &mut Rounds, stored: StoredTopology) -> Result<Summary> {
-    let StoredTopology { mut summary, numbering, rows } = stored;
-    properties::store(loader, rounds, &numbering, &rows).await?;
+async fn store_properties(
+    loader: &Loader,
+    rounds: &mut Rounds,
+    stored: StoredTopology,
+    later: Option<LaterColumns>,
+) -> Result<Summary> {
+    match later {
+        Some(later) => stored.properties(loader).store_later(rounds, &later).await?,
+        None => stored.properties(loader).store_all(rounds).await?,
+    }
+    let mut summary = stored.summary;
     debug!("the rows have reached their shards");
     let own = loader.shards.local().iter().map(|&shard| (shard, loader.output.stored(shard)));
     let Gathered(all) = rounds.reduce(Gathered(own.collect())).await?;

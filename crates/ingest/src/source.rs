@@ -139,17 +139,15 @@ impl Source {
     pub(crate) fn read(&self, split: usize, columns: Columns, allowance: usize) -> Chunks {
         const IN_PLAN: &str = "the split is in the plan";
         let index = self.index_in_plan(split);
-        match (self, columns) {
-            (Self::Files(plan) | Self::Share(Share { plan, .. }), Columns::All) => {
-                nth(plan, index).expect(IN_PLAN).read_within(allowance)
+        let properties = match columns {
+            Columns::Ids => &[],
+            Columns::With(properties) => properties,
+        };
+        match self {
+            Self::Files(plan) | Self::Share(Share { plan, .. }) => {
+                nth(plan, index).expect(IN_PLAN).with_properties(properties).read_within(allowance)
             }
-            (Self::Files(plan) | Self::Share(Share { plan, .. }), Columns::Ids) => {
-                nth(plan, index).expect(IN_PLAN).without_properties().read_within(allowance)
-            }
-            (Self::Generated(plan), Columns::All) => nth(plan, index).expect(IN_PLAN).read(),
-            (Self::Generated(plan), Columns::Ids) => {
-                nth(plan, index).expect(IN_PLAN).read_without_properties()
-            }
+            Self::Generated(plan) => nth(plan, index).expect(IN_PLAN).read_with_properties(properties),
         }
     }
 
@@ -191,7 +189,8 @@ pub enum Table {
 
 /// Which of a table's columns to read.
 #[derive(Clone, Copy)]
-pub enum Columns {
+pub enum Columns<'a> {
     Ids,
-    All,
+    /// The ids, and the properties with these numbers.
+    With(&'a [usize]),
 }

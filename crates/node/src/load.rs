@@ -11,10 +11,10 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use phantom_format::graph::{Piece, ShardId};
-use phantom_ingest::{Error, Saved, Sink, Summary};
+use phantom_ingest::{Error, HalfLoaded, Saved, Sink, Summary};
 use phantom_layout::Mirroring;
 use phantom_protocol::memory::{Shares, mebibytes};
-use phantom_protocol::{Build, Event, Fault, Load, Peers, Route, RunId, Snapshot};
+use phantom_protocol::{Awaited, Build, Event, Fault, Load, Peers, Route, RunId, Snapshot};
 use phantom_storage::Upload;
 use tokio::sync::mpsc;
 use tracing::debug;
@@ -33,7 +33,9 @@ pub struct OpenLoads(Mutex<BTreeMap<RunId, Arc<OpenLoad>>>);
 #[derive(Default)]
 pub struct OpenLoad {
     pub saved: Saved,
-    pub skips_layout: AtomicBool,
+    pub awaited: Mutex<Option<Awaited>>,
+    /// Only one attempt stores some columns ahead of the rest, because that may be what it has failed of.
+    has_divided_columns: AtomicBool,
 }
 
 impl OpenLoads {
@@ -117,13 +119,11 @@ async fn store_and_lay_out(
         Ok::<_, Fault>(())
     };
     let store_properties = async {
-        let summary = half.load_properties().await.map_err(fault_of)?;
-        writer.properties.finish().await?;
-        debug!("the properties are stored");
+        let summary = store_properties(run, half, &open, &writer).await?;
         check_room(run, &summary, &peers, mirroring).map(|_| summary)
     };
 
-    let skips_layout = || open.skips_layout.load(Relaxed);
+    let skips_layout = || open.awaited.lock().is_some();
     let Some(shards) = shards.filter(|_| !skips_layout()) else {
         store_topology.await?;
         let summary = store_properties.await?;
@@ -140,6 +140,32 @@ async fn store_and_lay_out(
     let (graph, (), summary) = futures::try_join!(lay_out, store_topology, store_properties)?;
     let graph = graph.of_snapshot(build(&summary).snapshot);
     Ok((Some(local_graph::add_records(run, graph, &routes).await?), summary))
+}
+
+/// Stores the columns that waiting jobs name, and then the rest.
+async fn store_properties(
+    run: &Run,
+    half: HalfLoaded,
+    open: &OpenLoad,
+    writer: &ShardWriter,
+) -> Result<Summary, Fault> {
+    let named = open.awaited.lock().as_ref().and_then(|awaited| awaited.columns.clone());
+    let named = named.filter(|_| !open.has_divided_columns.load(Relaxed));
+    let (half, first) = half.load_first_columns(named).await.map_err(fault_of)?;
+    let is_divided = first.is_some();
+    if let Some(first) = first {
+        open.has_divided_columns.store(true, Relaxed);
+        writer.properties.finish().await?;
+        debug!(?first, "the first columns are stored");
+        run.report(Event::ColumnsStored(first));
+    }
+    let summary = half.load_properties().await.map_err(|error| match error {
+        Error::Memory(reason) if is_divided => Fault::OutOfMemory(reason),
+        error => fault_of(error),
+    })?;
+    writer.properties.finish().await?;
+    debug!("the properties are stored");
+    Ok(summary)
 }
 
 /// The member that has a shard's other replica, and so is on another machine.

@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -158,7 +157,7 @@ impl Session {
                     Ok(Event::Loaded(census, summary))
                 });
             }
-            Order::SkipLayout(load) => self.node.open_loads.of(load).skips_layout.store(true, Relaxed),
+            Order::Awaited(load, awaited) => *self.node.open_loads.of(load).awaited.lock() = Some(awaited),
             Order::ForgetLoad(load) => {
                 if let Some(open) = self.node.open_loads.remove(load) {
                     open.saved.discard();

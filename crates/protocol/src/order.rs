@@ -27,8 +27,8 @@ pub enum Order {
     Epoch(Epoch),
     /// Load a snapshot, then build its layout under the same run.
     Load(RunId, Load),
-    /// A batch waits for this [load](Load::load) and will have layouts of its own, so the load need not build one.
-    SkipLayout(RunId),
+    /// Jobs wait for this [load](Load::load). They will have layouts of their own, so it need not build one.
+    Awaited(RunId, Awaited),
     /// A [load](Load::load) has ended, so what its attempts have saved can go.
     ForgetLoad(RunId),
     /// Build a layout.
@@ -77,6 +77,13 @@ pub struct Peers {
 /// How many times a pass has been rerouted. What was stored counts only if its version is still the latest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RouteVersion(pub u32);
+
+/// What the jobs that wait for a load want of it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Awaited {
+    /// The numbers of the columns that their filters name, ascending, if any of them has a filter.
+    pub columns: Option<Vec<usize>>,
+}
 
 /// One node's part in a load.
 #[derive(Clone, Debug, Serialize, Deserialize)]

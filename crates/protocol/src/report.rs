@@ -76,8 +76,10 @@ pub enum Event {
     Loading(f64),
     /// The node's keys, ids and topologies are fsynced at all their replicas. Rank 0 adds the summary so far.
     TopologyStored(Option<Summary>),
-    /// The node's shards are fsynced at all their replicas, and its layout is built unless it was told to
-    /// [skip](crate::Order::SkipLayout) that. Rank 0 adds the summary.
+    /// So are the orders of its shards, and the columns with these numbers.
+    ColumnsStored(Vec<usize>),
+    /// The node's shards are fsynced at all their replicas, and its layout is built unless the load is
+    /// [awaited](crate::Order::Awaited). Rank 0 adds the summary.
     Loaded(Census, Option<Summary>),
     /// The node's layout is built, from so many bytes that it fetched from other nodes.
     Built(Census, u64),

@@ -43,7 +43,7 @@ fn night(seed: u64, healthy_load_time: Option<Duration>) -> Result<(Tally, Durat
         Shape { machines: nodes, nodes, coordinators: 2, routing: Routing::Auto, network_model, is_restless };
     let edges = random.random_range(500..4000);
     let vertices = pick(random, [None, Some(edges)]);
-    let pad_bytes = pick(random, [0, 4000]);
+    let pad_bytes = pick(random, [0, 1000, 1000]);
     let spec = Spec { seed, vertices, pad_bytes, ..Spec::new(Model::Payments, edges) };
     let mirroring = pick(random, ["partial", "partial", "partial", "full-records"]);
     let groups = NonZeroU32::new(pick(random, [0, 1, 2, 100]));
@@ -75,9 +75,9 @@ fn night(seed: u64, healthy_load_time: Option<Duration>) -> Result<(Tally, Durat
 
 fn batch() -> Result<Vec<Job>> {
     let jobs = [
+        json!({"name": "risky", "algorithm": "cc", "where": "risk > 0.3"}),
         json!({"name": "cores", "algorithm": "kcore"}),
         json!({"name": "ranks", "algorithm": "pagerank", "iterations": 3}),
-        json!({"name": "risky", "algorithm": "cc", "where": "risk > 0.3"}),
         json!({"name": "paths", "algorithm": "betweenness", "samples": 3}),
         json!({"name": "inner", "algorithm": "degree", "uses": {"c": "cores"}, "where": "c.core >= 2"}),
     ];

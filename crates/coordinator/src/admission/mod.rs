@@ -14,6 +14,7 @@ use std::num::NonZeroU32;
 use phantom_algorithms::Registry;
 use phantom_api::{Error, ErrorKind, JobId, MAX_BATCH_JOBS, MAX_JOB_BYTES, Result, Submission};
 use phantom_format::jobs::{Id, Job, check_name};
+use phantom_io::filter::Filter;
 use phantom_protocol::{RunId, Snapshot};
 use serde_json::Value;
 
@@ -46,6 +47,8 @@ pub struct CheckedBatch {
     pub verdicts: Vec<Verdict>,
     /// What each of those jobs uses.
     pub uses: Vec<Vec<PlannedUse>>,
+    /// The numbers of the columns that each of them names, if it has a filter.
+    pub named_columns: Vec<Option<Vec<usize>>>,
 }
 
 /// Checks a batch. It is refused whole if it is too large, if its jobs cannot be told apart, or if some
@@ -83,8 +86,27 @@ pub fn check_batch(
             uses.push(planned.unwrap_or_default());
         }
     }
+    let named_columns = verdicts.iter().map(|job| columns_named_by(job.as_ref().ok()?, snapshot?)).collect();
     let snapshot = snapshot.map(|snapshot| snapshot.id);
-    Ok(CheckedBatch { key, graph, checkpoint_every, no_sharing, groups, jobs, snapshot, verdicts, uses })
+    Ok(CheckedBatch {
+        key,
+        graph,
+        checkpoint_every,
+        no_sharing,
+        groups,
+        jobs,
+        snapshot,
+        verdicts,
+        uses,
+        named_columns,
+    })
+}
+
+fn columns_named_by(job: &Job, snapshot: &Snapshot) -> Option<Vec<usize>> {
+    let filters = job.filters().map(|text| Filter::parse(text).ok()).collect::<Option<Vec<_>>>()?;
+    let names = BTreeSet::from_iter(filters.iter().flat_map(Filter::columns));
+    let named = snapshot.fields.iter().enumerate().filter(|(_, field)| names.contains(field.name.as_str()));
+    (!filters.is_empty()).then(|| named.map(|(number, _)| number).collect())
 }
 
 /// Reads a line of a batch, and checks all that can be checked without running it.

@@ -64,7 +64,7 @@ impl Cluster {
         let group = Arc::new(Group::new(&assignment, &self.members));
         let nodes = group.nodes().len();
         let splits = self.loads.get_mut(&key).divide(replicas.len(), group.nodes());
-        self.spare_layout_if_awaited(&key);
+        self.say_if_awaited(&key);
         let load = &self.loads[&key];
         let order = |run, peers: protocol::Peers, routes| {
             let splits = splits[peers.rank].clone();

@@ -1,8 +1,8 @@
 //! Jobs that were submitted while their snapshot was being loaded.
 //!
 //! Such a job is in the catalogue at once, but in no queue. When an attempt at the load has stored its topology, its
-//! snapshot becomes a *preview*: the leader knows it in memory only, and the scheduler forms groups on it and starts the
-//! jobs that read no property. What their passes store is not heard of until the load is committed, so no job is done
+//! snapshot becomes a *preview*: the leader knows it in memory only, and the scheduler forms groups on it and starts
+//! each job once the columns that it names are stored. What their passes store is not heard of until the load is committed, so no job is done
 //! before that. If the attempt is stopped instead, all that ran on its preview is dropped and the jobs wait again.
 
 use std::collections::BTreeSet;
@@ -32,22 +32,39 @@ impl Cluster {
             .collect()
     }
 
-    /// Notes that a batch has been submitted to a load. Returns the snapshot of its preview, if it has one.
-    pub(super) fn note_early_batch(&mut self, key: &LoadKey) -> Option<RunId> {
-        if !std::mem::replace(&mut self.loads.get_mut(key).is_awaited, true) {
-            self.spare_layout_if_awaited(key);
+    /// Notes that a batch whose jobs begin with `first` has been submitted to a load. Returns the snapshot of its
+    /// preview, if it has one.
+    pub(super) fn note_early_batch(
+        &mut self,
+        key: &LoadKey,
+        first: JobId,
+        named_columns: Vec<Option<Vec<usize>>>,
+    ) -> Option<RunId> {
+        let load = self.loads.get_mut(key);
+        let before = load.awaited.clone();
+        let awaited = load.awaited.get_or_insert_default();
+        load.named_columns.retain(|&id, _| self.tables.jobs.is_open(id));
+        for (id, named) in (first.0..).map(JobId).zip(named_columns) {
+            let Some(named) = named else { continue };
+            let all = awaited.columns.get_or_insert_default();
+            all.extend(&named);
+            all.sort_unstable();
+            all.dedup();
+            load.named_columns.insert(id, named);
+        }
+        if load.awaited != before {
+            self.say_if_awaited(key);
         }
         self.loads[key].preview.as_ref().map(|preview| preview.snapshot)
     }
 
-    /// A layout over the whole ring may not be what the batch wants, and the scheduler cannot see one that a load is building.
-    pub(super) fn spare_layout_if_awaited(&mut self, key: &LoadKey) {
+    /// Tells the nodes what the jobs want of a load. It then builds no layout: one over the whole ring may not be what
+    /// they need, and the scheduler could not see it.
+    pub(super) fn say_if_awaited(&mut self, key: &LoadKey) {
         let load = &self.loads[key];
-        if wants_preview(load) {
-            self.members
-                .roster()
-                .sessions()
-                .for_each(|session| self.cx.send(session, Order::SkipLayout(load.id)));
+        let Some(awaited) = load.awaited.as_ref().filter(|_| wants_preview(load)) else { return };
+        for session in self.members.roster().sessions() {
+            self.cx.send(session, Order::Awaited(load.id, awaited.clone()));
         }
     }
 
@@ -195,5 +212,5 @@ impl Cluster {
 
 /// Under `full-records` a layout holds the properties, so nothing can start before they are stored.
 fn wants_preview(load: &Load) -> bool {
-    load.is_awaited && load.mirroring != Mirroring::FullRecords
+    load.awaited.is_some() && load.mirroring != Mirroring::FullRecords
 }

@@ -12,8 +12,14 @@ use crate::tables::records::End;
 
 impl Cluster {
     pub(super) fn on_fault(&mut self, run: RunId, work: Work, node: NodeId, fault: &Fault) {
-        let group = self.runs.get(run).expect("it has just reported").group.clone();
+        let attempt = self.runs.get(run).expect("it has just reported");
+        let group = attempt.group.clone();
         match (&work, fault) {
+            // The nodes do this in only one attempt at a load.
+            (Work::Load(_), Fault::OutOfMemory(reason)) if attempt.has_divided_columns() => {
+                warn!(%run, reason, "a load is tried again, with all its columns together");
+                self.runs.stop(run, self.members.roster(), &mut self.cx);
+            }
             (&Work::Layout(snapshot), Fault::OutOfMemory(_) | Fault::NoRoom(_)) if !group.spans_ring() => {
                 self.enlarge_groups(run, snapshot);
             }

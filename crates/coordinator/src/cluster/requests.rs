@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use phantom_api::{BatchId, ErrorKind, JobId, QuotaChange, Result, Token};
 use phantom_format::jobs::Job;
 use phantom_layout::Mirroring;
-use phantom_protocol::RunId;
+use phantom_protocol::{Awaited, RunId};
 use phantom_storage::Object;
 
 use super::Cluster;
@@ -31,6 +31,7 @@ impl Cluster {
             jobs: lines,
             verdicts,
             uses,
+            named_columns,
             ..
         } = checked;
         let load = self.loads.named(&graph);
@@ -47,13 +48,13 @@ impl Cluster {
         self.tables.jobs.quotas().allow_jobs(&lines)?;
         users::allow_results(self.view(), &lines)?;
 
-        let preview = load.as_ref().and_then(|load| self.note_early_batch(load));
+        let (batch, ids) = self.tables.root.draw_ids(lines.len(), &mut self.cx);
+        let preview = load.as_ref().and_then(|load| self.note_early_batch(load, ids.start, named_columns));
         let snapshot = preview.unwrap_or(snapshot);
         let awaits_load = load.is_some();
         if !awaits_load {
             self.prepare_for_batch(snapshot, lines.len());
         }
-        let (batch, ids) = self.tables.root.draw_ids(lines.len(), &mut self.cx);
         let options = Options { checkpoint_every, sharing: !no_sharing, groups };
         let submitted_at = self.cx.timestamp();
         let record = BatchRecord {
@@ -222,8 +223,8 @@ impl Cluster {
             snapshots::check_may_fit(self.view(), &planned.source, mirroring)?;
         }
         let load = Load::new(request, planned, mirroring, self.cx.fresh_run(), self.cx.now());
-        let is_awaited = !self.early_jobs(&load).is_empty();
-        self.loads.insert(Load { is_awaited, ..load });
+        let awaited = (!self.early_jobs(&load).is_empty()).then(Awaited::default);
+        self.loads.insert(Load { awaited, ..load });
         self.cx.wake_scheduler();
         Ok(())
     }

@@ -76,6 +76,9 @@ pub struct LoadProgress {
     /// How many members have stored their topology, and what rank 0 knew of the snapshot when it had.
     topologies: usize,
     early_summary: Option<Summary>,
+    /// How many members have stored some columns ahead of the rest, and which those are.
+    with_columns: usize,
+    first_columns: Vec<usize>,
     /// From rank 0.
     pub summary: Option<Summary>,
 }
@@ -112,6 +115,8 @@ pub struct PassProgress {
 
 /// A report that the rest of the coordinator must act on.
 pub enum Milestone {
+    /// Every member of a load has stored its first columns.
+    Columns,
     /// A pass has reached this superstep.
     Superstep(u64),
     /// Every member of a pass has stored some lane's answer, or a checkpoint.
@@ -142,6 +147,17 @@ impl Attempt {
     pub fn stored_topology(&self) -> Option<&Summary> {
         let Progress::Load(load) = &self.progress else { return None };
         load.early_summary.as_ref().filter(|_| load.topologies == self.group.nodes().len())
+    }
+
+    /// The columns that filters can read already, if this is an attempt at a load that has stored some ahead of the rest.
+    pub fn stored_columns(&self) -> Option<&[usize]> {
+        let Progress::Load(load) = &self.progress else { return None };
+        (load.with_columns == self.group.nodes().len()).then_some(&load.first_columns)
+    }
+
+    /// Whether it is an attempt at a load, of which any member has stored some columns ahead of the rest.
+    pub fn has_divided_columns(&self) -> bool {
+        matches!(&self.progress, Progress::Load(load) if load.with_columns > 0)
     }
 
     /// The layout that it runs on, if it needs one.
@@ -191,6 +207,11 @@ impl Attempt {
             (Progress::Load(load), Event::Loading(fraction)) => {
                 load.fraction = fraction;
                 return None;
+            }
+            (Progress::Load(load), Event::ColumnsStored(columns)) => {
+                load.with_columns += 1;
+                load.first_columns = columns;
+                return (load.with_columns == members).then_some(Milestone::Columns);
             }
             (Progress::Load(load), Event::TopologyStored(summary)) => {
                 load.topologies += 1;

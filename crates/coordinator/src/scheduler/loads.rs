@@ -3,11 +3,11 @@
 //! A load spills what does not fit, so it waits for at most half of the memory. Users' loads take no more than
 //! that, and run one at a time, so that they cannot shut jobs out.
 
-use phantom_api::ErrorKind;
+use phantom_api::{ErrorKind, JobId};
 
 use super::decision::{Decision, Need, Obstacle, Verdict, Wait};
 use super::layouts;
-use crate::runs::memory;
+use crate::runs::{Attempt, memory};
 use crate::view::View;
 use crate::work::Load;
 use crate::{placement, sizing};
@@ -54,18 +54,25 @@ pub fn start(view: View, load: &Load) -> Result<Decision, Verdict> {
     })
 }
 
-/// Whether a decision would start a pass whose filters read a snapshot that has no properties yet.
+/// Whether a decision would start a pass whose filters read columns that a load has yet to store.
 pub fn is_premature(view: View, decision: &Decision) -> bool {
     let Decision::StartPass(pass, _) = decision else { return false };
-    view.tables.snapshots.is_preview(pass.snapshot)
-        && pass.lanes.iter().any(|job| job.filters().next().is_some())
+    let Some(load) = view.loads.previewed_as(pass.snapshot) else { return false };
+    let stored = view.attempt_at_load(load).and_then(Attempt::stored_columns);
+    let can_read = |id: &JobId| {
+        let columns = load.named_columns.get(id).zip(stored);
+        columns.is_some_and(|(named, stored)| named.iter().all(|column| stored.contains(column)))
+    };
+    let mut filtered =
+        pass.lanes.iter().zip(&pass.jobs_by_lane).filter(|(lane, _)| lane.filters().next().is_some());
+    !filtered.all(|(_, jobs)| jobs.iter().all(can_read))
 }
 
 /// Turns a decision that [is premature](is_premature) into a reason to wait.
 pub fn unless_premature(view: View, outcome: Result<Decision, Verdict>) -> Result<Decision, Verdict> {
     match outcome {
         Ok(decision) | Err(Verdict::Do(decision)) if is_premature(view, &decision) => {
-            Err(Obstacle::Own(Wait::for_time("its snapshot's properties are being loaded")).into())
+            Err(Obstacle::Own(Wait::for_time("the columns that its pass names are being loaded")).into())
         }
         outcome => outcome,
     }

@@ -8,11 +8,11 @@ use std::ops::Index;
 use std::sync::Arc;
 use std::time::Duration;
 
-use phantom_api::{Error, Graph, Property};
+use phantom_api::{Error, Graph, JobId, Property};
 use phantom_format::columns::Field;
 use phantom_ingest::{Source, Summary};
 use phantom_layout::Mirroring;
-use phantom_protocol::{Event, RunId, ShardSize, Snapshot};
+use phantom_protocol::{Awaited, Event, RunId, ShardSize, Snapshot};
 
 use crate::fingerprint::Fingerprint;
 use crate::ids::{LoadKey, NodeId};
@@ -37,8 +37,10 @@ pub struct Load {
     pub id: RunId,
     /// Known from its first attempt on.
     pub division: Option<Division>,
-    /// Whether any job has been submitted to it.
-    pub is_awaited: bool,
+    /// What its nodes are told, once any job has been submitted to it.
+    pub awaited: Option<Awaited>,
+    /// The columns that each of those jobs names, if it has a filter and was submitted to this leader.
+    pub named_columns: BTreeMap<JobId, Vec<usize>>,
     pub preview: Option<Preview>,
 }
 
@@ -94,7 +96,8 @@ impl Load {
             input: planned.fingerprint,
             id,
             division: None,
-            is_awaited: false,
+            awaited: None,
+            named_columns: BTreeMap::new(),
             preview: None,
         }
     }
@@ -185,6 +188,11 @@ impl Loads {
 
     pub fn get_mut(&mut self, key: &LoadKey) -> &mut Load {
         self.open.get_mut(key).expect("the load is open")
+    }
+
+    /// The load that has a preview with this snapshot, if there is one.
+    pub fn previewed_as(&self, snapshot: RunId) -> Option<&Load> {
+        self.iter().find(|load| load.preview.as_ref().is_some_and(|preview| preview.snapshot == snapshot))
     }
 
     /// The preview with this snapshot, if there is one.

@@ -64,6 +64,11 @@ impl Order {
         Self { starts, rows }
     }
 
+    /// How many rows each chunk has.
+    pub fn lengths(&self) -> impl Iterator<Item = u32> {
+        self.starts.windows(2).map(|ends| ends[1] - ends[0])
+    }
+
     /// The chunk and the row in it that hold the properties of vertex `index`, if it has any.
     pub fn locate(&self, index: usize) -> Option<(usize, u32)> {
         let row = *self.rows.get(index)?;
@@ -90,7 +95,7 @@ impl Order {
     pub fn encode(&self) -> Vec<u8> {
         let mut out = Vec::new();
         put_version(&mut out, SHARD);
-        for words in [&self.starts.windows(2).map(|ends| ends[1] - ends[0]).collect(), &self.rows] {
+        for words in [&self.lengths().collect(), &self.rows] {
             varint::put(&mut out, words.len() as u64);
             packed::put(&mut out, words);
         }

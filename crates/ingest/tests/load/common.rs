@@ -21,11 +21,17 @@ pub struct Cluster {
     pub memory: Option<u64>,
     /// A node whose sink refuses this piece.
     pub full_disk: Option<(usize, Piece)>,
+    /// The columns that waiting jobs name.
+    pub named: Option<&'static [usize]>,
 }
 
-pub const SMALL: Cluster = Cluster { nodes: 3, shards: 8, threads: 2, memory: None, full_disk: None };
+pub const SMALL: Cluster =
+    Cluster { nodes: 3, shards: 8, threads: 2, memory: None, full_disk: None, named: None };
 
 type Pieces = BTreeMap<(ShardId, Piece), Bytes>;
+
+/// The columns that were stored ahead of the rest, and all the pieces that there were by then.
+type FirstColumns = (Vec<usize>, BTreeSet<(ShardId, Piece)>);
 
 struct Collect {
     pieces: Arc<Mutex<Pieces>>,
@@ -47,6 +53,7 @@ impl Sink for Collect {
 pub struct Snapshot {
     pub summary: Summary,
     pub pieces: Pieces,
+    pub first: Option<FirstColumns>,
     columns: usize,
 }
 
@@ -60,7 +67,8 @@ impl Cluster {
     /// One attempt at a load, in which each node has some splits and its saved work.
     pub async fn attempt(self, source: &Source, parts: &[(Vec<usize>, Saved)]) -> Result<Snapshot, Error> {
         let folder = tempfile::tempdir().unwrap();
-        let pieces = Arc::default();
+        let pieces = Arc::<Mutex<Pieces>>::default();
+        let all_have_looked = tokio::sync::Barrier::new(self.nodes);
         let scratch = Scratch::new(Arc::new(Folder::open(folder.path()).unwrap()));
         let nodes = phantom_transport::loopback(self.nodes).await.into_iter().map(|exchange| {
             let refuses = self.full_disk.filter(|&(rank, _)| rank == exchange.rank()).map(|(_, piece)| piece);
@@ -77,13 +85,25 @@ impl Cluster {
                 scratch: scratch.clone(),
             };
             let sink = Collect { pieces: Arc::clone(&pieces), refuses };
-            async { load_topology(part, sink).await?.load_properties().await }
+            async {
+                let half = load_topology(part, sink).await?;
+                let (half, first) = half.load_first_columns(self.named.map(Vec::from)).await?;
+                // No node goes on until all have looked.
+                let early = BTreeSet::from_iter(pieces.lock().keys().copied());
+                all_have_looked.wait().await;
+                Ok((half.load_properties().await?, first.map(|first| (first, early))))
+            }
         });
         let mut outcomes = futures::future::join_all(nodes).await;
         outcomes.dedup();
         assert_eq!(outcomes.len(), 1, "{outcomes:?}");
         let pieces = std::mem::take(&mut *pieces.lock());
-        outcomes.remove(0).map(|summary| Snapshot { summary, pieces, columns: source.fields().len() })
+        outcomes.remove(0).map(|(summary, first)| Snapshot {
+            summary,
+            pieces,
+            first,
+            columns: source.fields().len(),
+        })
     }
 }
 

@@ -203,15 +203,15 @@ impl Split {
 
     /// Streams the rows. It never fails.
     pub fn read(&self) -> Chunks {
-        self.stream(true)
+        self.stream(None)
     }
 
-    /// As [`read`](Self::read), but the rows of the vertex table have only their ids.
-    pub fn read_without_properties(&self) -> Chunks {
-        self.stream(false)
+    /// As [`read`](Self::read), but the rows of the vertex table have only the properties with these numbers.
+    pub fn read_with_properties(&self, numbers: &[usize]) -> Chunks {
+        self.stream(Some(numbers.to_vec()))
     }
 
-    fn stream(&self, has_properties: bool) -> Chunks {
+    fn stream(&self, numbers: Option<Vec<usize>>) -> Chunks {
         let graph = Graph::new(&self.spec);
         let table = self.table;
         let end = self.rows.end;
@@ -222,7 +222,14 @@ impl Split {
                 Table::Edges => graph.edge_chunk(rows),
                 Table::Vertices => Chunk::Vertices {
                     ids: Ids::Int(rows.clone().map(|vertex| graph.id(vertex)).collect()),
-                    columns: if has_properties { properties::columns(&graph, rows) } else { Vec::new() },
+                    columns: match numbers.as_deref() {
+                        None => properties::columns(&graph, rows),
+                        Some([]) => Vec::new(),
+                        Some(numbers) => {
+                            let all = properties::columns(&graph, rows);
+                            numbers.iter().map(|&number| all[number].clone()).collect()
+                        }
+                    },
                 },
             })
         }))

@@ -73,12 +73,15 @@ impl Split {
         }))
     }
 
-    /// The same rows of a vertex table without their properties. A split of the edge table is left as it is.
-    pub fn without_properties(&self) -> Self {
+    /// The same rows of a vertex table with only the properties that have these numbers. A split of the edge table is
+    /// left as it is.
+    pub fn with_properties(&self, numbers: &[usize]) -> Self {
         if self.table.ids != 1 {
             return self.clone();
         }
-        let table = Table { fields: self.table.fields[..1].to_vec(), ids: 1, filter: None };
+        let (id, properties) = self.table.fields.split_at(1);
+        let fields = id.iter().chain(numbers.iter().map(|&number| &properties[number])).cloned().collect();
+        let table = Table { fields, ids: 1, filter: None };
         Self { table: Arc::new(table), ..self.clone() }
     }
 

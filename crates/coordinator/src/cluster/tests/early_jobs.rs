@@ -73,6 +73,39 @@ fn a_job_whose_column_is_not_stored_waits_and_holds_up_no_other() {
 }
 
 #[test]
+fn a_job_waits_only_for_the_columns_that_it_names() {
+    let mut rig = Rig::loading(3);
+    let ranks = json!({"name": "ranks", "algorithm": "pagerank", "where": "risk > 0.5 AND age_days < 9"});
+    rig.submit_to("h", vec![ranks, filtered("risk > 0.5")], 1);
+    rig.store_topology(0..3);
+    let load = rig.cluster.view().loads.named("h").unwrap();
+    let number = |name: &str| load.source.fields().iter().position(|field| field.name == name).unwrap();
+    let risk = number("risk");
+    let mut both = vec![risk, number("age_days")];
+    both.sort_unstable();
+    assert_eq!(load.awaited.as_ref().unwrap().columns, Some(both));
+
+    let (run, _) = rig.latest_load();
+    for node in 0..3 {
+        assert!(rig.running().is_empty());
+        rig.tell(node, Report::Run(run, Event::ColumnsStored(vec![risk])));
+    }
+    assert_eq!(rig.running(), [2]);
+}
+
+#[test]
+fn a_load_whose_later_columns_do_not_fit_is_tried_again() {
+    let mut rig = Rig::loading(3);
+    let (first, _) = rig.latest_load();
+    rig.tell(1, Report::Run(first, Event::ColumnsStored(Vec::new())));
+    rig.tell(1, Report::Run(first, Event::Failed(Fault::OutOfMemory("wide rows".into()))));
+    rig.wait(1);
+    assert_ne!(rig.latest_load().0, first);
+    rig.end_load(0..3);
+    assert!(rig.cluster.view().tables.snapshots.named("h").is_ok());
+}
+
+#[test]
 fn what_ran_on_an_attempt_that_lost_a_machine_runs_again_on_the_next() {
     let mut rig = Rig::loading(3);
     rig.submit_to("h", vec![lone(0, "ann")], 1);

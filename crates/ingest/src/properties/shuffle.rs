@@ -1,0 +1,134 @@
+//! The round that carries some columns of every row to its vertex's shard.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use phantom_bsp::{Buckets, Error, FrameReader, Outbox, Result, Round};
+use phantom_format::columns::Column;
+use phantom_io::tables::{Chunk, Ids};
+
+use super::Properties;
+use crate::columns::{ReadColumns, WriteColumns};
+use crate::loader::{Loader, Rounds};
+use crate::reader::{self, ChunkId, Chunks, SplitReader};
+use crate::source::{Columns, Table};
+use crate::vertex_ids::RowLocations;
+
+const PROGRESS: Range<f64> = 0.75..0.98;
+
+impl Properties<'_> {
+    /// `receive` gets a local shard, the indices of some of its vertices, and their values in each of `columns`.
+    pub(super) async fn shuffle(
+        &self,
+        rounds: &mut Rounds,
+        columns: &[usize],
+        receive: impl Fn(usize, &[i64], &[Column]) -> Result<()> + Sync,
+    ) -> Result<()> {
+        let reader = SplitReader::new(self.loader.splits(Table::Vertices));
+        rounds.run(&ShuffleRows { properties: self, columns, reader, receive }).await
+    }
+}
+
+/// Some rows of the vertex table, and the location of each.
+struct Rows {
+    locations: Vec<i64>,
+    columns: Vec<Column>,
+}
+
+/// An open split. Its chunks end at other rows than they did when only its ids were read.
+struct LocatedRows<'a> {
+    loader: &'a Loader,
+    locations: &'a RowLocations,
+    chunks: Chunks,
+    /// The keys and locations of the next rows, and the chunk of ids that follows them.
+    located: VecDeque<(i64, i64)>,
+    next_ids: ChunkId,
+}
+
+impl LocatedRows<'_> {
+    /// Says whether the ids had at least so many more `rows`, and has their locations ready if so.
+    fn locate(&mut self, rows: usize) -> Result<bool> {
+        while self.located.len() < rows {
+            let Some(more) = self.locations.of(self.loader, self.next_ids)? else { return Ok(false) };
+            self.located.extend(more);
+            self.next_ids = self.next_ids.next();
+        }
+        Ok(true)
+    }
+
+    fn next_rows(&mut self) -> Result<Option<Rows>> {
+        let source = &self.loader.source;
+        let split = self.next_ids.split;
+        let (ids, columns) = match self.chunks.next().transpose()? {
+            Some(Chunk::Vertices { ids, columns }) => (ids, columns),
+            None if !self.locate(1)? => return Ok(None),
+            _ => return Err(source.changed(split)),
+        };
+        if !self.locate(ids.len())? {
+            return Err(source.changed(split));
+        }
+        let (keys, locations): (Vec<_>, _) = self.located.drain(..ids.len()).unzip();
+        match ids {
+            Ids::Int(ids) if ids != keys => Err(source.changed(split)),
+            _ => Ok(Some(Rows { locations, columns })),
+        }
+    }
+}
+
+impl Iterator for LocatedRows<'_> {
+    type Item = Result<Rows>;
+
+    fn next(&mut self) -> Option<Result<Rows>> {
+        self.next_rows().transpose()
+    }
+}
+
+struct ShuffleRows<'a, R> {
+    properties: &'a Properties<'a>,
+    columns: &'a [usize],
+    reader: SplitReader<LocatedRows<'a>>,
+    receive: R,
+}
+
+impl<R: Fn(usize, &[i64], &[Column]) -> Result<()> + Sync> Round for ShuffleRows<'_, R> {
+    type Total = ();
+
+    fn produce(&self, outbox: &Outbox) -> Result<bool> {
+        let Properties { loader, numbering, locations } = *self.properties;
+        let open = |split| LocatedRows {
+            loader,
+            locations,
+            chunks: reader::open(loader, split, Columns::With(self.columns)),
+            located: VecDeque::new(),
+            next_ids: ChunkId::first_of(split),
+        };
+        let Some((_, Rows { locations, columns })) = self.reader.next(open)? else { return Ok(false) };
+        let shards = Vec::from_iter(locations.iter().map(|&location| numbering.shard_at(location) as u32));
+        let by_shard = Buckets::new(loader.shards.count(), &shards, 0u32..);
+        loader.shards.scatter(outbox, &by_shard, |frame, chosen| {
+            let shard = shards[chosen[0] as usize] as usize;
+            let mut frame =
+                frame.numbers(chosen.iter().map(|&row| numbering.index_in(shard, locations[row as usize])));
+            let chosen = chosen.to_vec().into();
+            for column in &columns {
+                frame = frame.column(&column.take_rows(&chosen));
+            }
+            frame
+        })?;
+        loader.output.report_progress(PROGRESS, self.reader.progress());
+        Ok(true)
+    }
+
+    fn consume(&self, _: usize, message: &mut FrameReader) -> Result<()> {
+        let loader = self.properties.loader;
+        let local = loader.shards.recipient(message)?;
+        let indices = message.numbers()?;
+        let values = self.columns.iter().map(|&number| {
+            let values = message.column()?;
+            let is_as_planned =
+                values.kind() == loader.source.fields()[number].kind && values.len() == indices.len();
+            if is_as_planned { Ok(values) } else { Err(Error::malformed()) }
+        });
+        (self.receive)(local, &indices, &values.collect::<Result<Vec<_>>>()?)
+    }
+}
