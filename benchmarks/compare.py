@@ -19,7 +19,7 @@ from statistics import median
 
 NIGHT = "--model payments --edges 1e8 --pad-bytes 256"
 PAGERANK = "--jobs {pagerank} --nodes 32 --threads 1"
-SHARING = {"shared": "", "--no-sharing": "--no-sharing", "baseline": "--binary {baseline}"}
+SHARING = {"shared": "--early", "--no-sharing": "--no-sharing --early", "baseline": "--binary {baseline}"}
 
 
 def modes(*names):

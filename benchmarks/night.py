@@ -25,7 +25,7 @@ def main(source, target):
             load, batch = (median(seconds) for seconds in zip(*runs, strict=True))
             keys = [
                 panel.barh(side, load, color="C1", label="load, median"),
-                panel.barh(side, batch, left=load, color="C0", label="batch, median"),
+                panel.barh(side, batch, left=load, color="C0", label="batch after the load, median"),
                 *panel.plot([sum(run) for run in runs], [side] * len(runs), "k|", label="each run's total"),
             ]
         panel.set(title=title, xlabel="seconds for 200 jobs")

@@ -26,6 +26,7 @@ class Night:
     searches: str = None
     jobs: str = None
     lose: str = None
+    early: str = None
 
     @classmethod
     def parse(cls, text):
@@ -65,21 +66,30 @@ class Client:
     def load(self, graph):
         return {"load": self.time("load", GRAPH, "--edges", graph / "edges", "--vertices", graph / "vertices")}
 
-    def run_batch(self, night, batch, scratch):
+    def run_night(self, night, graph, scratch):
+        """Loads a graph and runs its batch. The batch's time is what follows the load, however early it was submitted."""
+        batch = graph / "jobs.jsonl"
         jobs = read_jobs(batch)
+        submit = ["submit", GRAPH, batch, "--wait", *(["--groups", night.groups] if night.groups else [])]
+        is_early = night.early != "0" and self.can_submit_early()
         night_is_over = threading.Event()
-        with ThreadPoolExecutor() as analyst:
-            searches = analyst.submit(self.time_searches, jobs, scratch, night_is_over) if night.searches else None
-            groups = ["--groups", night.groups] if night.groups else []
+        with ThreadPoolExecutor() as clients:
+            early = clients.submit(self.time, *submit, "--await-load", "1m") if is_early else None
+            record = self.load(graph) | {"jobs": len(jobs), "early": is_early}
+            searches = clients.submit(self.time_searches, jobs, scratch, night_is_over) if night.searches else None
             try:
-                record = {"batch": self.time("submit", GRAPH, batch, "--wait", *groups), "jobs": len(jobs)}
+                _, end = early.result() if early else self.time(*submit)
             finally:
                 night_is_over.set()
+            record["batch"] = [record["load"][1], end]
             record["searches"] = searches.result() if searches else []
         first = next(job for job in self.ask("jobs") if job["name"] == jobs[0]["name"])
         record["report"] = self.ask("report", "--batch", first["batch"])
         record["slow"] = {node["id"]: node["slow"] for node in self.ask("status")["nodes"] if node.get("slow")}
         return record
+
+    def can_submit_early(self):
+        return "--await-load" in subprocess.check_output([self.binary, "submit", "--help"], text=True)
 
     def time_searches(self, jobs, scratch, night_is_over):
         """Submits one 2-hop search after another, as an analyst would in the middle of the night."""

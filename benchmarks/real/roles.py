@@ -48,9 +48,10 @@ class Machine:
         try:
             self.wait_until(self.is_head_up)
             self.client.wait_for(self.size)
-            record |= self.client.load(graph)
-            if self.night.jobs != "0":
-                record |= self.client.run_batch(self.night, graph / "jobs.jsonl", self.args.scratch)
+            if self.night.jobs == "0":
+                record |= self.client.load(graph)
+            else:
+                record |= self.client.run_night(self.night, graph, self.args.scratch)
                 self.client.download_sample(graph / "jobs.jsonl", self.args.sample, self.number, self.args.data / name)
         except (RuntimeError, subprocess.TimeoutExpired) as error:
             record["error"] = str(error)
@@ -108,7 +109,7 @@ class Machine:
         """Stops the node without closing its connections, which is how a machine that is destroyed looks to the others."""
         phase, seconds = self.night.lose.split("@")
         if phase == "batch":
-            self.wait_until(lambda: self.client.ask("jobs"))
+            self.wait_until(lambda: self.client.ask("graphs"))
         else:
             self.client.wait_for(self.size)
         if not is_over.wait(float(seconds)):

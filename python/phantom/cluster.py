@@ -8,7 +8,7 @@ import shutil
 import tempfile
 import warnings
 import weakref
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any, Literal, TypeVar
 
@@ -17,8 +17,8 @@ import pyarrow.parquet as pq
 from . import _tables
 from ._command import Command, StrPath
 from .errors import InvalidInput, NotFound
-from .graph import Graph
-from .jobs import Job, JobStatus
+from .graph import Graph, _submit
+from .jobs import Batch, Job, JobStatus
 
 Mirroring = Literal["partial", "none", "full", "full-records"]
 _Self = TypeVar("_Self", bound="Cluster")
@@ -76,6 +76,23 @@ class Cluster:
         for warning in described["warnings"]:
             warnings.warn(warning, stacklevel=2)
         return Graph._from_json(self._command, described)
+
+    def submit(
+        self,
+        graph: str,
+        jobs: StrPath | Iterable[Mapping[str, Any]],
+        *,
+        await_load: int = 0,
+        checkpoint_every: int | None = None,
+        sharing: bool = True,
+        groups: int | None = None,
+    ) -> Batch:
+        """As `Graph.submit`, to a snapshot that may still be loading.
+
+        If there is none of that name, it waits `await_load` seconds for a load to begin.
+        """
+        flags = {"checkpoint_every": checkpoint_every, "no_sharing": not sharing, "groups": groups}
+        return _submit(self._command, graph, jobs, {**flags, "await_load": f"{await_load}s"})
 
     def graphs(self) -> dict[str, Graph]:
         """Every snapshot, by name."""

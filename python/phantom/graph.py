@@ -168,20 +168,8 @@ class Graph:
 
         `groups` is how many groups of nodes each hold the graph. By default the scheduler chooses.
         """
-        if isinstance(jobs, str | os.PathLike):
-            batch = self._command(
-                "submit",
-                self.name,
-                jobs,
-                checkpoint_every=checkpoint_every,
-                no_sharing=not sharing,
-                groups=groups,
-            )
-            return Batch(self._command, batch)
-        with tempfile.NamedTemporaryFile("w", prefix="jobs-", suffix=".jsonl") as file:
-            file.writelines(json.dumps(dict(job), default=_plain) + "\n" for job in jobs)
-            file.flush()
-            return self.submit(file.name, checkpoint_every=checkpoint_every, sharing=sharing, groups=groups)
+        flags = {"checkpoint_every": checkpoint_every, "no_sharing": not sharing, "groups": groups}
+        return _submit(self._command, self.name, jobs, flags)
 
     def remove(self) -> None:
         """Removes the snapshot. Results computed on it stay readable."""
@@ -197,6 +185,17 @@ class Graph:
         # A misspelt column is known at once, and the traceback should point at the line that has it.
         job._status._raise_if_unsuccessful()
         return job
+
+
+def _submit(
+    command: Command, graph: str, jobs: StrPath | Iterable[Mapping[str, Any]], flags: Mapping[str, object]
+) -> Batch:
+    if isinstance(jobs, str | os.PathLike):
+        return Batch(command, command("submit", graph, jobs, **flags))
+    with tempfile.NamedTemporaryFile("w", prefix="jobs-", suffix=".jsonl") as file:
+        file.writelines(json.dumps(dict(job), default=_plain) + "\n" for job in jobs)
+        file.flush()
+        return _submit(command, graph, file.name, flags)
 
 
 def _plain(value: Any) -> Any:

@@ -15,7 +15,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
 use phantom_format::jobs::Job;
-use phantom_harness::{Cluster, Command, Process};
+use phantom_harness::{Cluster, Process};
 use phantom_reference::{Archive, Graph, Source, check_each, solve};
 use serde::Serialize;
 
@@ -37,6 +37,8 @@ pub struct Bench {
     pub load: String,
     /// Flags for `submit`.
     pub submit: String,
+    /// Whether to submit the batch while the graph loads. All that happens until the load ends counts as the load.
+    pub is_early: bool,
     /// A machine to lose during the batch.
     pub failure: Option<Failure>,
     /// Whether to check every answer against the reference afterwards.
@@ -58,7 +60,7 @@ pub struct Figures {
     pub verified: bool,
     /// The time to a snapshot on two machines.
     pub load_seconds: f64,
-    /// The time from submission to the last output on two machines.
+    /// The time from the load's end to the last output on two machines.
     pub batch_seconds: f64,
     /// The time from the loss of a machine until jobs ran again. That machine's costs are in no figure.
     pub recovery_seconds: Option<f64>,
@@ -74,7 +76,7 @@ pub struct Figures {
     pub largest_node_bytes: u64,
     /// Bytes on the network during the load, headers included.
     pub load_network_bytes: u64,
-    /// Bytes on the network from submission to done.
+    /// Bytes on the network from the load's end to done.
     pub batch_network_bytes: u64,
     /// False if other programs' loopback traffic was counted too.
     pub private_network: bool,
@@ -99,16 +101,22 @@ impl Bench {
 
         note("Loading");
         let load = workload::load_from(&source, cluster.command("load night").words(&self.load));
-        let load = Cost::of(load, &processes)?;
+        let submit = || cluster.command("submit night --wait").arg(&batch_file).words(&self.submit);
+        let (load, estimate, batch, recovery_seconds) = std::thread::scope(|scope| {
+            let early = self.is_early.then(|| scope.spawn(|| submit().words("--await-load 1m").succeed()));
+            let load = Cost::of(|| load.succeed(), &processes)?;
+            let estimate = || cluster.command("estimate night").path("--jobs", &batch_file).json();
+            let beforehand = early.is_none().then(estimate);
 
-        let estimate = cluster.command("estimate night").path("--jobs", &batch_file).json()?;
-
-        note(&format!("Running {} jobs, after a load of {:.2} s", jobs.len(), load.seconds));
-        let submit = cluster.command("submit night --wait").arg(batch_file).words(&self.submit);
-        let (batch, recovery_seconds) = std::thread::scope(|scope| {
+            note(&format!("Running {} jobs, after a load of {:.2} s", jobs.len(), load.seconds));
             let failure = self.failure.map(|failure| scope.spawn(move || failure.inject(cluster, &victims)));
-            let batch = Cost::of(submit, &processes)?;
-            anyhow::Ok((batch, failure.map(|thread| thread.join().expect("it does not panic")).transpose()?))
+            let finish = || match early {
+                Some(thread) => thread.join().expect("it does not panic"),
+                None => submit().succeed(),
+            };
+            let batch = Cost::of(finish, &processes)?;
+            let recovery = failure.map(|thread| thread.join().expect("it does not panic")).transpose()?;
+            anyhow::Ok((load, beforehand.unwrap_or_else(estimate)?, batch, recovery))
         })?;
 
         let mut figures = Figures {
@@ -147,12 +155,12 @@ struct Cost {
 }
 
 impl Cost {
-    fn of(command: Command, processes: &[&Process]) -> Result<Self> {
+    fn of<T>(command: impl FnOnce() -> Result<T>, processes: &[&Process]) -> Result<Self> {
         let core_seconds = || processes.iter().map(|process| process.core_seconds()).sum::<Result<f64>>();
         let cores_before = core_seconds()?;
         let bytes_before = network::bytes()?;
         let start = Instant::now();
-        command.succeed()?;
+        command()?;
         Ok(Self {
             seconds: start.elapsed().as_secs_f64(),
             core_seconds: core_seconds()? - cores_before,

@@ -89,6 +89,9 @@ struct Batch {
     /// A batch file to run instead
     #[arg(long, value_name = "JOBS.jsonl", conflicts_with = "mix")]
     jobs: Option<PathBuf>,
+    /// Submit the batch while the graph loads
+    #[arg(long)]
+    early: bool,
     /// Run the jobs one by one, with nothing reused
     #[arg(long)]
     no_sharing: bool,
@@ -114,7 +117,7 @@ impl Args {
         crate::benchmark::isolate()?;
         let Generated { model, edges, pad_bytes, seed, in_cluster } = self.graph;
         let Cluster { nodes, machines, threads, memory, tls, mirroring } = self.cluster;
-        let Batch { mix, jobs, no_sharing, groups, checkpoint_every, kill_after, silently, spare } =
+        let Batch { mix, jobs, early, no_sharing, groups, checkpoint_every, kill_after, silently, spare } =
             self.batch;
         let kill_after = kill_after.map(Duration::try_from_secs_f64).transpose().context("--kill-after")?;
         let spec = Spec { pad_bytes, seed, ..Spec::new(model, edges) };
@@ -122,6 +125,7 @@ impl Args {
         let bench = Bench {
             binary: self.binary.map_or_else(std::env::current_exe, Ok)?,
             input: self.data.map_or(generated, Input::Folder),
+            is_early: early,
             jobs: jobs.map_or(Jobs::Mix(mix), Jobs::File),
             up: flags([
                 Some(format!("--nodes {nodes} --threads {threads}")),

@@ -9,6 +9,7 @@ mod crashes;
 mod dates;
 mod disks;
 mod downloads;
+mod early_batches;
 mod estimate;
 mod exports;
 mod fixture;
