@@ -113,6 +113,32 @@ async fn a_deep_search_that_first_finds_longer_ways_takes_far_fewer_supersteps_t
 }
 
 #[tokio::test]
+async fn shortcuts_across_a_deep_graph_do_not_make_a_search_visit_it_many_times() {
+    const VERTICES: i64 = 600_000;
+    let shortcuts = (1..1200).map(|i| (i * 500, i * i * 7919 % VERTICES));
+    let edges: Vec<_> = path(VERTICES).into_iter().chain(shortcuts).collect();
+    let work = async |shape| {
+        Rig::placed(&edges, shape).check(&pass([bfs(0, "both")]), Cadence::Adaptive, None).await.0.work
+    };
+    let once = work(SHAPES[0]).await;
+    let spread = work(USUAL).await;
+    assert!(spread < 3 * once, "{spread} against {once}");
+}
+
+#[tokio::test]
+async fn components_take_their_giant_by_a_search_even_if_the_filter_cuts_off_the_largest_hub() {
+    let is_kept = |v: &i64| rig::bucket(*v) < 5;
+    let kept: Vec<i64> = (1..40_000).filter(is_kept).collect();
+    let crowd =
+        skewed(kept.len() as u32, 200_000).into_iter().map(|(a, b)| (kept[a as usize], kept[b as usize]));
+    let spokes = (1..200_000).filter(|v| !is_kept(v)).map(|v| (0, v));
+    let rig = Rig::new(&crowd.chain(spokes).collect::<Vec<_>>(), SHAPES[0]);
+    let pass = pass([within(json!({"algorithm": "cc"}), 5)]);
+    let searched = rig.check(&pass, Cadence::Adaptive, None).await.0.work;
+    assert!(searched > kept.len() as u64, "{searched}");
+}
+
+#[tokio::test]
 async fn a_thin_level_costs_what_its_frontier_costs_however_large_the_graph_and_the_other_searches() {
     const LENGTH: i64 = 400;
     let crowd = skewed(200_000, 400_000).into_iter().map(|(a, b)| (a + LENGTH, b + LENGTH));
@@ -149,6 +175,25 @@ async fn a_short_search_is_answered_at_once_and_a_withdrawn_one_takes_no_more_su
     assert!(answers[&1].0 <= 2 && answers[&0].0 > 100, "{} and {}", answers[&1].0, answers[&0].0);
     rig.withdrawal = Withdrawal { from_superstep: 10, jobs: 0b01 };
     assert_eq!(rig.check(&pass, Cadence::Adaptive, None).await.0.supersteps, 11);
+}
+
+#[tokio::test]
+async fn at_any_width_searches_and_components_are_right_and_short_searches_come_first() {
+    let edges = rough();
+    for width in [1, 4, 16] {
+        let rig = Rig::new(&edges, Shape { width, ..USUAL });
+        for pass in [mixed_searches(21), components(6)] {
+            let (_, saved) = rig.check(&pass, Cadence::Every(37), None).await;
+            let other = Rig::new(&edges, Shape { width, ..SHAPES[1] });
+            for checkpoint in saved.values() {
+                other.check(&pass, Cadence::Adaptive, Some(checkpoint)).await;
+            }
+        }
+    }
+    let rig = Rig::new(&path(300), Shape { width: 1, ..USUAL });
+    let pass = pass([bfs(0, "out"), json!({"algorithm": "bfs", "sources": [5], "max_depth": 2})]);
+    let answers = rig.run(&pass, Cadence::Adaptive, None, &Arc::default()).await.remove(0).answers;
+    assert!(answers[&1].0 <= 2, "{}", answers[&1].0);
 }
 
 #[tokio::test]

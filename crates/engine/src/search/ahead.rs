@@ -3,12 +3,15 @@
 //! It keeps each level in a list, so its cost is that of the edges that it reads. What it finds is only an upper bound,
 //! since another node may have a shorter way. So its messages are *offers* of a distance, and a vertex that is offered
 //! less than it has goes on again. Levels are taken nearest first, so one run visits a vertex at most once.
+//!
+//! Where shortcuts join distant parts of a graph, most of a long run would be done again. So a run stops at a *horizon*,
+//! which widens while few distances are corrected and narrows when many are.
 
 use std::cmp::Reverse;
 
 use phantom_layout::Layout;
 
-use super::hop::{ROW, Room, heavy_weight};
+use super::hop::{ROW, Room, WORTH_A_BARRIER, heavy_weight};
 use super::lane::Lane;
 use super::{Front, NOWHERE};
 use crate::merge::Merge;
@@ -31,19 +34,36 @@ struct Run<'a> {
     offers: [Vec<(usize, u32)>; 2],
     /// The nearest offer from which a vertex would go on.
     nearest_offer: u32,
+    /// How many masters it has given their first distance.
+    found: usize,
+    /// How many it has given a smaller one.
+    corrected: usize,
 }
 
 /// Runs a lane ahead until it has no frontier here, meets a heavy level, or has run for long enough.
 pub(super) fn run(layout: &Layout, lane: &Lane, room: &Room) -> (Front, Offers) {
     let distances = &*lane.levels.planes;
-    let frontier = lane.frontier.iter(0..layout.numbering.masters());
-    let mut waiting: Vec<_> = frontier.map(|master| (distances.get(master), master as u32)).collect();
+    let masters = 0..layout.numbering.masters();
+    let frontier = lane.frontier.iter(masters.clone()).map(|master| (distances.get(master), master as u32));
+    // A frontier that is too large to list, as it may be after a resume, counts as one heavy level.
+    if lane.frontier.count_up_to(masters, heavy_weight(layout) + 1) > heavy_weight(layout) {
+        let nearest = frontier.map(|(distance, _)| distance).min().unwrap_or(NOWHERE);
+        return (Front { nearest, heavy: nearest, horizon: lane.horizon }, Offers::default());
+    }
+    let mut waiting: Vec<_> = frontier.collect();
     waiting.sort_unstable_by_key(|&waiting| Reverse(waiting));
     lane.frontier.clear_from(0);
     room.count(waiting.len());
 
-    let mut run =
-        Run { layout, lane, to_reopen: Vec::new(), offers: Default::default(), nearest_offer: NOWHERE };
+    let mut run = Run {
+        layout,
+        lane,
+        to_reopen: Vec::new(),
+        offers: Default::default(),
+        nearest_offer: NOWHERE,
+        found: 0,
+        corrected: 0,
+    };
     let mut front = Front::NOTHING;
     let mut stream = Stream::new();
     let mut level = Vec::new();
@@ -57,12 +77,16 @@ pub(super) fn run(layout: &Layout, lane: &Lane, room: &Room) -> (Front, Offers) 
             let Some(&(nearest, _)) = waiting.last() else { break };
             distance = nearest;
         }
+        if distance - lane.nearest >= lane.horizon || spent > LONGEST_RUN {
+            front.nearest = distance;
+            break;
+        }
         let joining = waiting.partition_point(|&(later, _)| later > distance);
         level.extend(waiting.drain(joining..).rev().filter(is_current).map(|(_, master)| master));
         let weight = run.weigh(&level);
-        let is_heavy = weight > heavy_weight(layout);
-        if is_heavy || spent > LONGEST_RUN {
-            front = Front { nearest: distance, heavy: if is_heavy { distance } else { NOWHERE } };
+        if weight > heavy_weight(layout) {
+            front.nearest = distance;
+            front.heavy = distance;
             break;
         }
         spent += weight;
@@ -77,25 +101,30 @@ pub(super) fn run(layout: &Layout, lane: &Lane, room: &Room) -> (Front, Offers) 
     left.for_each(|master| _ = lane.frontier.insert(master as usize));
     run.to_reopen.iter().for_each(|&proxy| _ = lane.open.insert(proxy as usize));
     front.nearest = front.nearest.min(run.nearest_offer);
+    front.horizon = run.next_horizon(distance);
     let [outwards, inwards] = run.offers;
     (front, [down_slots(layout, 0, outwards), down_slots(layout, 1, inwards)])
 }
 
 impl Run<'_> {
-    fn weigh(&self, level: &[u32]) -> usize {
-        let mut weight = ROW * level.len();
-        for side in self.lane.direction.flows().iter().map(|flow| &self.layout.sides[flow.side]) {
-            let masters = || level.iter().map(|&master| master as usize);
-            weight += masters().map(|master| side.neighbours.positions(master).len()).sum::<usize>();
-            if side.terminal_count() > 0 {
-                // A terminal may stand for most of its master's edges, each of which is a row's work at the far end.
-                let at_cut = masters().filter(|&master| !side.terminals_of.positions(master).is_empty());
-                weight += at_cut
-                    .map(|master| ROW * self.layout.degrees.undirected_of(master) as usize)
-                    .sum::<usize>();
-            }
+    /// The horizon that this run asks for, given the distance that it has got to.
+    fn next_horizon(&self, distance: u32) -> u32 {
+        let Lane { horizon, nearest, .. } = *self.lane;
+        // A run that is too long shows only in the next, so the horizon widens slowly.
+        match self.corrected > (WORTH_A_BARRIER / ROW).max(self.found / 4) {
+            true => ((distance - nearest).min(horizon) / 2).max(1),
+            false => horizon.saturating_add(horizon.div_ceil(4)),
         }
-        weight
+    }
+
+    /// About what it takes to go on from a level. An edge that leaves the node is a row's work at its far end.
+    fn weigh(&self, level: &[u32]) -> usize {
+        let side = &self.layout.sides[0];
+        let leaving = side.members.len() + side.terminal_count();
+        let per_edge = 1 + 2 * ROW * leaving / (side.neighbours.len() + side.terminal_count()).max(1);
+        let degree = |&master: &u32| self.layout.degrees.undirected_of(master as usize) as usize;
+        let edges = level.iter().map(degree).sum::<usize>() * self.lane.direction.flows().len() / 2;
+        ROW * level.len() + per_edge * edges
     }
 
     /// Offers a distance to the neighbours of a level, and lists those here that go on from it.
@@ -104,6 +133,7 @@ impl Run<'_> {
         let masters = layout.numbering.masters();
         let is_final = is_final(layout, lane, distance);
         let is_open = lane.open.test();
+        let mut corrected = Vec::new();
         for side in lane.direction.flows().iter().map(|flow| flow.side) {
             let offers = &mut self.offers[side];
             let offered_before = offers.len();
@@ -123,8 +153,10 @@ impl Run<'_> {
                     }
                     if proxy >= masters {
                         offers.push((proxy, distance - lane.nearest));
-                    } else if lower(lane, proxy, distance) {
+                    } else if lane.reached().insert(proxy) {
                         next.push(proxy as u32);
+                    } else if correct(lane, proxy, distance) {
+                        corrected.push(proxy as u32);
                     }
                 }
             });
@@ -138,6 +170,16 @@ impl Run<'_> {
                 self.nearest_offer = self.nearest_offer.min(distance);
             }
         }
+        for plane in lane.levels.planes.of_number(distance) {
+            let insert = plane.inserter();
+            next.iter().for_each(|&master| _ = insert(master as usize));
+        }
+        self.found += next.len();
+        self.corrected += corrected.len();
+        next.append(&mut corrected);
+        if distance == lane.last {
+            next.clear();
+        }
     }
 }
 
@@ -147,7 +189,14 @@ pub(super) fn accept(layout: &Layout, lane: &Lane, offers: &Offers) {
         for offer in offers {
             let distance = lane.nearest + offer.value;
             layout.for_each_master(1 - side, offer.mark(layout, 1 - side), |master| {
-                if lane.open.contains(master) && lower(lane, master, distance) {
+                if !lane.open.contains(master) {
+                    return;
+                }
+                let is_first = lane.reached().insert(master);
+                if is_first {
+                    lane.levels.planes.change(master, 0, distance);
+                }
+                if (is_first || correct(lane, master, distance)) && distance < lane.last {
                     lane.frontier.insert(master);
                 }
                 if is_final(layout, lane, distance) {
@@ -163,18 +212,12 @@ fn is_final(layout: &Layout, lane: &Lane, distance: u32) -> bool {
     distance <= lane.nearest + lane.hop || layout.numbering.nodes() == 1
 }
 
-/// Gives a master a distance, unless it has one that is as small. Says whether it must go on from there.
+/// Lowers the distance of a master that has one, unless it is as small already. Says whether it did.
 #[inline]
-fn lower(lane: &Lane, master: usize, distance: u32) -> bool {
-    let distances = &*lane.levels.planes;
-    if lane.reached().insert(master) {
-        distances.change(master, 0, distance);
-    } else {
-        let old = distances.get(master);
-        if old <= distance {
-            return false;
-        }
-        distances.change(master, old, distance);
+fn correct(lane: &Lane, master: usize, distance: u32) -> bool {
+    let old = lane.levels.planes.get(master);
+    if distance < old {
+        lane.levels.planes.change(master, old, distance);
     }
-    distance < lane.last
+    distance < old
 }

@@ -24,7 +24,7 @@ use crate::vertex::Context;
 pub(super) const ROW: usize = 8;
 
 /// A level of this weight takes about as long as a barrier.
-const WORTH_A_BARRIER: usize = 1 << 16;
+pub(super) const WORTH_A_BARRIER: usize = 1 << 16;
 
 /// The weight above which a level is heavy on a node. It is enough to pay for a scan of the lane's sets, and either to
 /// pay for a barrier or to be a large part of what the node has.

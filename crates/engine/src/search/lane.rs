@@ -18,6 +18,9 @@ use crate::vertex::Context;
 /// The bits that are reserved for a distance. A deeper search also uses the room that is kept for checkpoints.
 const RESERVED_DISTANCE_BITS: u32 = 16;
 
+/// The levels that a search may run ahead before it has seen whether that pays. One node never has to correct any.
+const FIRST_HORIZON: u32 = 16;
+
 /// One search.
 pub(super) struct Lane {
     pub job: usize,
@@ -36,6 +39,8 @@ pub(super) struct Lane {
     pub frontier: Arc<Bits>,
     /// No vertex of the frontier is nearer than this, on any node.
     pub nearest: u32,
+    /// How many levels beyond the nearest it may run ahead.
+    pub horizon: u32,
     pub way: Way,
     charge: Charge,
 }
@@ -97,6 +102,7 @@ impl Lane {
                 open: engine.containers.track(open),
                 frontier: engine.containers.track(frontier),
                 nearest: 0,
+                horizon: if context.layout.numbering.nodes() == 1 { u32::MAX } else { FIRST_HORIZON },
                 way: Way::Ahead,
                 charge: graph.meter.charge(PROXY_SETS),
             }
@@ -123,6 +129,7 @@ impl Lane {
     /// Takes in what the nodes have agreed.
     pub fn agree(&mut self, front: Front) {
         self.nearest = front.nearest;
+        self.horizon = front.horizon;
         self.way = match self.way {
             _ if front.heavy != front.nearest => Way::Ahead,
             Way::Ahead => Way::Turning,

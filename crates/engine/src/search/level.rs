@@ -23,15 +23,16 @@ pub(super) fn prepare(layout: &Layout, lane: &Lane) -> Front {
         lane.roll_back(layout);
     }
     let next = lane.nearest + lane.hop;
+    let nothing = Front { horizon: lane.horizon, ..Front::NOTHING };
     if next == lane.last || !lane.frontier.any(0..layout.numbering.masters()) {
-        return Front::NOTHING;
+        return nothing;
     }
     let sides = lane.direction.flows().iter().map(|flow| &layout.sides[flow.side]);
     let lists = sides.flat_map(|side| [&side.neighbours, &side.terminals_of]);
     let tables = lists.map(|lists| Table { lists, pieces: &[], first_row: 0, first_entry: 0 });
     let weight: usize = tables.map(|table| table.sample(|master| lane.frontier.word(master)).weight()).sum();
     let is_heavy = lane.way == Way::Turning || weight > heavy_weight(layout);
-    Front { nearest: next, heavy: if is_heavy { next } else { NOWHERE } }
+    Front { nearest: next, heavy: if is_heavy { next } else { NOWHERE }, ..nothing }
 }
 
 /// What both halves of a level work with.

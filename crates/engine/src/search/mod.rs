@@ -88,16 +88,22 @@ struct Front {
     nearest: u32,
     /// The nearest level that is heavy, if any is known to be.
     heavy: u32,
+    /// The most levels that it should run ahead next time.
+    horizon: u32,
 }
 
 /// No vertex has this distance.
 const NOWHERE: u32 = u32::MAX;
 
 impl Merge for Front {
-    const NOTHING: Self = Self { nearest: NOWHERE, heavy: NOWHERE };
+    const NOTHING: Self = Self { nearest: NOWHERE, heavy: NOWHERE, horizon: u32::MAX };
 
     fn merge(self, other: Self) -> Self {
-        Self { nearest: self.nearest.min(other.nearest), heavy: self.heavy.min(other.heavy) }
+        Self {
+            nearest: self.nearest.min(other.nearest),
+            heavy: self.heavy.min(other.heavy),
+            horizon: self.horizon.min(other.horizon),
+        }
     }
 }
 
