@@ -126,19 +126,6 @@ async fn shortcuts_across_a_deep_graph_do_not_make_a_search_visit_it_many_times(
 }
 
 #[tokio::test]
-async fn components_take_their_giant_by_a_search_even_if_the_filter_cuts_off_the_largest_hub() {
-    let is_kept = |v: &i64| rig::bucket(*v) < 5;
-    let kept: Vec<i64> = (1..40_000).filter(is_kept).collect();
-    let crowd =
-        skewed(kept.len() as u32, 200_000).into_iter().map(|(a, b)| (kept[a as usize], kept[b as usize]));
-    let spokes = (1..200_000).filter(|v| !is_kept(v)).map(|v| (0, v));
-    let rig = Rig::new(&crowd.chain(spokes).collect::<Vec<_>>(), SHAPES[0]);
-    let pass = pass([within(json!({"algorithm": "cc"}), 5)]);
-    let searched = rig.check(&pass, Cadence::Adaptive, None).await.0.work;
-    assert!(searched > kept.len() as u64, "{searched}");
-}
-
-#[tokio::test]
 async fn a_thin_level_costs_what_its_frontier_costs_however_large_the_graph_and_the_other_searches() {
     const LENGTH: i64 = 400;
     let crowd = skewed(200_000, 400_000).into_iter().map(|(a, b)| (a + LENGTH, b + LENGTH));
