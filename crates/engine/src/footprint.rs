@@ -20,6 +20,8 @@ pub struct Cost {
     pub vertex_bits: u64,
     /// For each mirror, if mirrors hold values.
     pub mirror_bits: u64,
+    /// For each mirror, even if they do not.
+    pub proxy_bits: u64,
     /// For each message slot of one side.
     pub slot_bits: u64,
     /// For each merging mirror, and each slot that ends here, if [slots remember](slots_remember) their values.
@@ -51,6 +53,7 @@ impl Cost {
     pub const NOTHING: Self = Self {
         vertex_bits: 0,
         mirror_bits: 0,
+        proxy_bits: 0,
         slot_bits: 0,
         remembered_bits: 0,
         inbox_bits: 0,
@@ -85,6 +88,7 @@ impl Cost {
         };
         let bits = census.vertices * self.vertex_bits
             + mirrors * self.mirror_bits
+            + census.mirrors * self.proxy_bits
             + census.slots * self.slot_bits
             + census.edges * self.edge_bits
             + arriving;
@@ -105,6 +109,7 @@ impl Cost {
         Self {
             vertex_bits: both(self.vertex_bits, other.vertex_bits),
             mirror_bits: both(self.mirror_bits, other.mirror_bits),
+            proxy_bits: both(self.proxy_bits, other.proxy_bits),
             slot_bits: both(self.slot_bits, other.slot_bits),
             remembered_bits: both(self.remembered_bits, other.remembered_bits),
             inbox_bits: both(self.inbox_bits, other.inbox_bits),

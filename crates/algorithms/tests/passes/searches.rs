@@ -184,6 +184,20 @@ async fn at_any_width_searches_and_components_are_right_and_short_searches_come_
 }
 
 #[tokio::test]
+async fn what_searches_reserve_on_several_nodes_is_within_a_fifth_of_what_they_hold() {
+    let edges = skewed(60_000, 600_000);
+    let pass = pass((0..64).map(|i| json!({"algorithm": "bfs", "sources": [i], "max_depth": 3})));
+    for shape in [USUAL, SHAPES[3], SHAPES[5]] {
+        let rig = Rig::new(&edges, shape);
+        let reserved = rig.reserved_state(&pass);
+        // A report counts only what checkpoints hold, and so not the word of lanes that each mirror has.
+        let masks: u64 = rig.census().iter().map(|census| 8 * census.mirrors).sum();
+        let used = rig.check(&pass, Cadence::Adaptive, None).await.0.state_bytes + masks;
+        assert!(used > reserved / 5 * 4, "{used} bytes of {reserved} on {shape:?}");
+    }
+}
+
+#[tokio::test]
 async fn the_checkpoints_of_a_deep_search_do_not_grow_with_its_supersteps() {
     let pass = pass([bfs(0, "out"), bfs(2999, "in")]);
     let (_, saved) = Rig::new(&path(3000), USUAL).check(&pass, Cadence::Every(1000), None).await;

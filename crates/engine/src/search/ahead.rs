@@ -21,6 +21,9 @@ use crate::stream::Stream;
 /// A run stops after about this weight, so that other lanes are answered meanwhile: a few milliseconds.
 const LONGEST_RUN: usize = 1 << 21;
 
+/// It also stops once it has so many offers to send, which bounds their memory.
+const MOST_OFFERS: usize = WORTH_A_BARRIER / ROW;
+
 /// The offers that leave by each side, or that have left another node by it. A value counts from the lane's nearest.
 pub(super) type Offers = [Vec<Letter<u32>>; 2];
 
@@ -77,7 +80,8 @@ pub(super) fn run(layout: &Layout, lane: &Lane, room: &Room) -> (Front, Offers) 
             let Some(&(nearest, _)) = waiting.last() else { break };
             distance = nearest;
         }
-        if distance - lane.nearest >= lane.horizon || spent > LONGEST_RUN {
+        let offers = run.offers[0].len() + run.offers[1].len();
+        if distance - lane.nearest >= lane.horizon || spent > LONGEST_RUN || offers > MOST_OFFERS {
             front.nearest = distance;
             break;
         }

@@ -50,13 +50,11 @@ pub(super) struct Room {
 impl Room {
     pub fn needs(lanes: usize) -> Needs {
         // The private sets of 16 threads are reserved. A node with more threads has the memory for them.
-        let bits = 16 + mask_bits(lanes);
-        let state = Cost { slot_bits: 2 * bits as u64, ..Cost::default() };
-        Needs {
-            state,
-            scratch_bytes: bits / 8 + if lanes > 1 { size_of::<u64>() } else { 0 },
-            ..Needs::default()
-        }
+        const PRIVATE_SETS: usize = 16;
+        let inbox_bits = if lanes > 1 { u64::BITS as usize } else { 0 };
+        let state =
+            Cost { proxy_bits: mask_bits(lanes) as u64, slot_bits: 2 * PRIVATE_SETS as u64, ..Cost::NOTHING };
+        Needs { state, scratch_bytes: (PRIVATE_SETS + mask_bits(lanes) + inbox_bits) / 8, ..Needs::default() }
     }
 
     /// Counts rows, entries or words of a set that have been read.

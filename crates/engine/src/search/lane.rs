@@ -55,7 +55,7 @@ pub(super) enum Way {
 }
 
 /// What `open` and `frontier` take.
-const PROXY_SETS: Cost = Cost { vertex_bits: 2, slot_bits: 4, ..Cost::NOTHING };
+const PROXY_SETS: Cost = Cost { vertex_bits: 2, proxy_bits: 2, ..Cost::NOTHING };
 
 fn distance_cost(extent: Extent) -> Cost {
     let Extent::Hops(most) = extent else { return Cost::default() };
