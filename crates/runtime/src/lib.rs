@@ -19,6 +19,6 @@ mod workers;
 pub use checksum::checksum;
 pub use contain::contain;
 pub use memory::Pages;
-pub use prefetch::{prefetch, prefetch_address};
+pub use prefetch::{prefetch, prefetch_address, prefetch_to_write};
 pub use processor::CoreTimes;
 pub use workers::Workers;

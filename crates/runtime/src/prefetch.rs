@@ -18,3 +18,16 @@ pub fn prefetch_address<T>(item: *const T) {
     #[cfg(not(target_arch = "x86_64"))]
     let _ = item;
 }
+
+/// As [`prefetch`], for an item that will be written. Otherwise the write waits again, for other cores to drop it.
+#[inline]
+pub fn prefetch_to_write<T>(items: &[T], index: usize) {
+    #[cfg(all(target_arch = "x86_64", not(miri)))]
+    // SAFETY: a prefetch never faults, whatever the address. Processors that lack this one take it for a no-op.
+    unsafe {
+        let item = items.as_ptr().wrapping_add(index);
+        std::arch::asm!("prefetchw [{}]", in(reg) item, options(readonly, nostack, preserves_flags));
+    }
+    #[cfg(not(all(target_arch = "x86_64", not(miri))))]
+    prefetch(items, index);
+}

@@ -14,6 +14,9 @@ pub(super) type Lanes = u16;
 /// The most sources in a round.
 pub const MOST_SOURCES: usize = Lanes::BITS as usize;
 
+/// This many members are worth a thread, for work that leaves their numbers alone.
+pub(super) const LIGHT_WORK: usize = 4 * WORTH_FORKING;
+
 /// A master or a message slot, with some of its lanes.
 #[derive(Clone, Copy, Default, Pod, Zeroable)]
 #[repr(C, packed(2))]
@@ -46,9 +49,7 @@ pub(super) struct Link {
 /// Calls `visit` with each member of a list, in parallel if they are many.
 #[inline]
 pub(super) fn for_each_member(workers: &Workers, members: &[Member], visit: impl Fn(Member) + Sync) {
-    workers.for_each(members.len().div_ceil(WORTH_FORKING), |task| {
-        members[task * WORTH_FORKING..].iter().take(WORTH_FORKING).for_each(|&member| visit(member));
-    });
+    workers.map(members.chunks(LIGHT_WORK), |members| members.iter().for_each(|&member| visit(member)));
 }
 
 /// Some lanes for each master. Threads that write one master's at once would lose bits.

@@ -4,24 +4,22 @@
 //! Backward, the senders are one level and the targets are the level before it. This module serves the edges within
 //! the node, and [`remote`](super::remote) those that leave it.
 
+use std::convert::identity;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use phantom_layout::{Layout, Side};
-use phantom_runtime::{Workers, prefetch};
+use phantom_runtime::Workers;
 
 use super::arrays::{Lanes, Link, Masks, Member};
-use super::numbers::{Numbers, View, blend, for_width, lanes_in};
+use super::numbers::{Numbers, View};
 use super::record::Record;
 use super::remote::Letters;
 use super::scan::{Chunk, RowIs, Scan};
+use super::sums::{Held, Stripe, Sums};
 use crate::bits::Bits;
 use crate::channel::WORTH_FORKING;
 use crate::plan::Plan;
-use crate::scatter::{Sink, Staging, Stripes};
-
-/// How many updates ahead their numbers are loaded.
-const AHEAD: usize = 64;
 
 /// Finding a row costs about as much as reading this many entries.
 pub(super) const ROW_WEIGHT: usize = 4;
@@ -38,13 +36,14 @@ pub(super) struct Arrays {
     pub any_reached: Bits,
     /// How many rows, entries and links the pass has looked at.
     pub work: AtomicUsize,
+    stripes: Vec<Stripe>,
     idle: Mutex<Vec<Scratch>>,
 }
 
 /// What one thread works in. It is kept, since making it would cost more than a thin level does.
-#[derive(Default)]
 pub(super) struct Scratch {
     pub chunk: Box<Chunk>,
+    pub held: Vec<Held>,
     pub letters: Letters,
 }
 
@@ -57,6 +56,7 @@ impl Arrays {
             reached: Masks::new(masters, workers),
             any_reached: Bits::with_workers(masters, workers),
             work: AtomicUsize::new(0),
+            stripes: Stripe::all(workers.threads()),
             idle: Mutex::default(),
         }
     }
@@ -64,7 +64,11 @@ impl Arrays {
     /// Lends a scratch to `work`, which says how much it looked at.
     pub fn with_scratch(&self, work: impl FnOnce(&mut Scratch) -> usize) {
         let idle = self.idle.lock().pop();
-        let mut scratch = idle.unwrap_or_default();
+        let mut scratch = idle.unwrap_or_else(|| Scratch {
+            chunk: Box::default(),
+            held: Vec::new(),
+            letters: Letters::new(self.numbers.view().width),
+        });
         self.work.fetch_add(work(&mut scratch), Relaxed);
         self.idle.lock().push(scratch);
     }
@@ -87,7 +91,6 @@ pub(super) struct Carry<'a> {
     pub layout: &'a Layout,
     pub plan: &'a Plan,
     pub workers: &'a Workers,
-    pub stripes: &'a Stripes,
     pub arrays: &'a Arrays,
     /// The lanes that take part.
     pub lanes: Lanes,
@@ -112,54 +115,57 @@ impl Carry<'_> {
         let members = near.members.filter(|_| near.weight < lists.rows().max(WORTH_FORKING));
         let parts = members.map(|members| Vec::from_iter(split(members, near.weight)));
         let tasks = parts.as_ref().map_or(pieces.len(), Vec::len);
-        let next = AtomicUsize::new(0);
-        let take = |links: &[Link]| {
-            self.record.into_iter().for_each(|record| record.add_links(links));
-            self.add(links, false, self.arrays.numbers.view(), tasks == 1);
-        };
-        self.workers.fork(tasks, || {
-            self.arrays.with_scratch(|scratch| {
-                let mut scan = Scan::new(&mut scratch.chunk, row_is, far.masks, take);
-                while let task = next.fetch_add(1, Relaxed)
-                    && task < tasks
-                {
-                    match &parts {
-                        Some(parts) => scan.rows(lists, parts[task], 0, |i| parts[task][i].number),
-                        None => scan.piece(lists, &pieces[task], near.masks, self.lanes),
-                    }
+        self.share(tasks, |next, chunk, sums| {
+            let take = |links: &[Link]| {
+                self.record.into_iter().for_each(|record| record.add_links(links));
+                sums.add(links, identity);
+            };
+            let mut scan = Scan::new(chunk, row_is, far.masks, take);
+            while let Some(task) = next() {
+                match &parts {
+                    Some(parts) => scan.rows(lists, parts[task], 0, |i| parts[task][i].number),
+                    None => scan.piece(lists, &pieces[task], near.masks, self.lanes),
                 }
-                scan.finish()
-            });
+            }
+            scan.finish()
         });
     }
 
     /// Adds backward along the links that the forward pass recorded.
     pub fn retrace(&self, runs: &[&[Link]]) {
         let links = runs.iter().map(|run| run.len()).sum::<usize>();
-        let is_alone = links < WORTH_FORKING || runs.len() == 1;
-        let add = |task: usize| self.add(runs[task], true, self.arrays.numbers.view(), is_alone);
-        if is_alone {
-            (0..runs.len()).for_each(add)
-        } else {
-            self.workers.for_each(runs.len(), add)
-        }
+        let tasks = Vec::from_iter(runs.chunks(if links < WORTH_FORKING { runs.len().max(1) } else { 1 }));
+        self.share(tasks.len(), |next, _, sums| {
+            let reversed = |link: Link| Link { from: link.to, to: link.from, ..link };
+            std::iter::from_fn(next).flat_map(|task| tasks[task]).for_each(|run| sums.add(run, reversed));
+            0
+        });
         self.arrays.work.fetch_add(links, Relaxed);
     }
 
-    /// Adds the numbers at one end of each link to the master at the other. `is_alone` promises that no other thread
-    /// is doing so.
-    pub fn add(&self, links: &[Link], is_reversed: bool, from: View, is_alone: bool) {
-        let stripes = (!is_alone && self.workers.threads() > 1).then_some(self.stripes);
-        let sums = Sums { arrays: self.arrays, links, from, is_forward: self.is_forward };
-        let mut staging = Staging::to(sums, stripes);
-        for (position, link) in links.iter().enumerate() {
-            let target = if is_reversed { link.from } else { link.to } as usize;
-            let lanes = link.lanes & self.lanes;
-            staging.add(lanes_in(0, lanes) != 0, target, 2 * position);
-            if lanes_in(1, self.lanes) != 0 {
-                staging.add(lanes_in(1, lanes) != 0, target, 2 * position + 1);
-            }
-        }
+    /// Runs `work` on as many threads as some tasks can use. It takes tasks from `next`, and says how much it looked at.
+    fn share(
+        &self,
+        tasks: usize,
+        work: impl Fn(&dyn Fn() -> Option<usize>, &mut Chunk, &mut Sums) -> usize + Sync,
+    ) {
+        let taken = AtomicUsize::new(0);
+        let next = || Some(taken.fetch_add(1, Relaxed)).filter(|&task| task < tasks);
+        self.workers.fork(tasks, || {
+            self.arrays.with_scratch(|Scratch { chunk, held, .. }| {
+                let mut sums = self.sums(self.arrays.numbers.view(), held, tasks == 1);
+                let work = work(&next, chunk, &mut sums);
+                sums.finish();
+                work
+            });
+        });
+    }
+
+    /// A way to add some numbers to the targets'. `is_alone` promises that no other thread is doing so.
+    pub fn sums<'b>(&'b self, from: View<'b>, held: &'b mut Vec<Held>, is_alone: bool) -> Sums<'b> {
+        let Self { arrays, lanes, is_forward, .. } = *self;
+        let stripes = if is_alone { &arrays.stripes[..1] } else { &arrays.stripes };
+        Sums { arrays, from, lanes, is_forward, stripes, held }
     }
 }
 
@@ -180,61 +186,4 @@ pub(super) fn sample(len: usize) -> impl Iterator<Item = (usize, usize)> {
     let stride = move |position: usize| (1 + position / 256).min(len - position);
     let next = move |&position: &usize| Some(position + stride(position)).filter(|&next| next < len);
     std::iter::successors((len > 0).then_some(0), next).map(move |position| (position, stride(position)))
-}
-
-/// Takes updates that name a target, and one line of a link's lanes.
-struct Sums<'a> {
-    arrays: &'a Arrays,
-    links: &'a [Link],
-    from: View<'a>,
-    is_forward: bool,
-}
-
-impl Sink for Sums<'_> {
-    #[inline]
-    fn apply<Guard>(&self, updates: &[(u32, u32)], lock: impl FnOnce() -> Guard) {
-        let mut lock = Some(lock);
-        let mut guard = None;
-        let mut lock = || guard = lock.take().map(|lock| lock());
-        for_width!(self.arrays.numbers.view().width, self.add(updates, &mut lock));
-    }
-}
-
-impl Sums<'_> {
-    fn add<const N: usize>(&self, updates: &[(u32, u32)], lock: &mut dyn FnMut()) {
-        let Self { arrays, links, from, is_forward } = *self;
-        let numbers = arrays.numbers.view();
-        let reached = arrays.reached.all();
-        let read = |&(target, half): &(u32, u32)| {
-            let link = links[half as usize / 2];
-            ((link.from ^ link.to ^ target) as usize, target as usize, half as usize % 2, link.lanes)
-        };
-        let load = |(sender, target, line, _)| {
-            from.prefetch_line(sender, line);
-            numbers.prefetch_line(target, line);
-            if is_forward {
-                prefetch(reached, target);
-            }
-        };
-        updates.iter().take(AHEAD).map(read).for_each(load);
-        lock();
-        for (i, (sender, target, line, lanes)) in updates.iter().map(read).enumerate() {
-            updates.get(i + AHEAD).map(read).into_iter().for_each(load);
-            let mut first_terms = 0;
-            if is_forward {
-                let earlier = reached[target].load(Relaxed);
-                let lanes = lanes & 0xff << (8 * line);
-                reached[target].store(earlier | lanes, Relaxed);
-                first_terms = lanes & !earlier;
-                if earlier == 0 {
-                    arrays.any_reached.insert(target);
-                }
-            }
-            let terms = from.line::<N>(sender, line).load();
-            let sums = numbers.line::<N>(target, line);
-            let old = sums.load();
-            let added = std::array::from_fn(|lane| old[lane] + terms[lane]);
-            sums.store(blend(lanes_in(line, first_terms), terms, blend(lanes_in(line, lanes), added, old)));
-        }
-    }
 }

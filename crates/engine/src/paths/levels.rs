@@ -3,10 +3,9 @@
 
 use phantom_runtime::{Pages, Workers};
 
-use super::arrays::{Lanes, Masks, Member, for_each_member};
+use super::arrays::{LIGHT_WORK, Lanes, Masks, Member, for_each_member};
 use super::carry::Arrays;
 use crate::bits::BLOCK;
-use crate::channel::WORTH_FORKING;
 
 pub(super) struct Levels {
     /// A master's lane is in one level at most, so they never hold more than a member for each.
@@ -81,7 +80,7 @@ impl Levels {
         let blocks = Vec::from_iter(blocks.map(|block| (block, any_reached.count(range(block)))));
         let len = blocks.iter().map(|&(_, count)| count).sum::<usize>();
         let mut rest = self.grow(len);
-        let parts = blocks.chunks(blocks.len().div_ceil((len / WORTH_FORKING).max(1)).max(1)).map(|blocks| {
+        let parts = blocks.chunks(blocks.len().div_ceil((len / LIGHT_WORK).max(1)).max(1)).map(|blocks| {
             let len = blocks.iter().map(|&(_, count)| count).sum();
             (blocks, rest.split_off_mut(..len).expect("the parts lie within the level"))
         });

@@ -25,6 +25,7 @@ mod round;
 mod scan;
 mod settle;
 mod slots;
+mod sums;
 mod tail;
 
 use std::sync::Arc;

@@ -3,6 +3,7 @@
 //! A vertex may be a sender in one lane and a target in the next, so one thread may read a line while another writes
 //! it. The writer then leaves the reader's lanes as they were, and each number is read and written whole.
 
+use std::array::from_fn;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use phantom_runtime::{Workers, prefetch};
@@ -10,7 +11,7 @@ use phantom_runtime::{Workers, prefetch};
 use super::arrays::Lanes;
 use crate::cells::Words;
 
-/// The most lanes in a cache line.
+/// The most lanes in a cache line. The widest rows have two lines, and all others one.
 pub(super) const LINE: usize = 8;
 
 /// Calls a function whose first generic parameter is the number of lanes in a line, given the width of a row.
@@ -66,82 +67,101 @@ impl<'a> View<'a> {
         self.words[row * self.width + lane].store(value.to_bits(), Relaxed);
     }
 
-    /// The first or the second line of a row.
+    /// The lines of all rows, end to end.
     #[inline(always)]
-    pub fn line<const N: usize>(self, row: usize, line: usize) -> Line<'a, N> {
-        Line(self.words[row * self.width + line * LINE..].first_chunk().expect("the row has that line"))
+    pub fn lines<const N: usize>(self) -> &'a [[AtomicU64; N]] {
+        self.words.as_chunks().0
     }
 
+    /// The logarithm of the number of lines in a row.
     #[inline(always)]
-    pub fn prefetch_line(self, row: usize, line: usize) {
-        prefetch(self.words, row * self.width + line * LINE);
+    pub fn shift(self) -> usize {
+        usize::from(self.width > LINE)
     }
 
     /// Starts loading those lines of a row that hold any of some lanes.
     #[inline(always)]
     pub fn prefetch(self, row: usize, lanes: Lanes) {
-        self.prefetch_line(row, usize::from(lanes_in(0, lanes) == 0));
-        self.prefetch_line(row, usize::from(lanes_in(1, lanes) != 0));
+        prefetch(self.words, row * self.width + LINE * usize::from(lanes_in(0, lanes) == 0));
+        prefetch(self.words, row * self.width + LINE * usize::from(lanes_in(1, lanes) != 0));
     }
 }
 
-/// Those of some lanes that are in a line, counted from its first.
+/// Those of some lanes that are in a line of their row, counted from its first.
 #[inline(always)]
 pub(super) fn lanes_in(line: usize, lanes: Lanes) -> u8 {
     (lanes >> (line * LINE)) as u8
 }
 
-/// The lines that hold any of some lanes, each with those.
+/// For each set of four lanes, all the bits of those that are in it.
+#[repr(align(64))]
+struct Selectors([[u64; 4]; 16]);
+
+static SELECTORS: Selectors = {
+    let mut selectors = [[0; 4]; 16];
+    let mut place = 0;
+    while place < 64 {
+        let (lanes, lane) = (place / 4, place % 4);
+        selectors[lanes][lane] = if lanes >> lane & 1 == 1 { u64::MAX } else { 0 };
+        place += 1;
+    }
+    Selectors(selectors)
+};
+
+/// The numbers of some lanes, and zero in the rest.
 #[inline(always)]
-pub(super) fn lines_of(lanes: Lanes) -> impl Iterator<Item = (usize, u8)> {
-    (0..2).map(move |line| (line, lanes_in(line, lanes))).filter(|&(_, lanes)| lanes != 0)
+pub(super) fn only<const N: usize>(lanes: u8, numbers: [f64; N]) -> [f64; N] {
+    let selectors = [lanes % 16, lanes / 16].map(|lanes| &SELECTORS.0[usize::from(lanes)]);
+    from_fn(|lane| f64::from_bits(numbers[lane].to_bits() & selectors[lane / 4][lane % 4]))
 }
 
-/// The numbers of `one` in some lanes, and those of `other` in the rest.
+/// Adds lane by lane. Adding zero leaves the bits of a number that is not negative as they were.
 #[inline(always)]
-pub(super) fn blend<const N: usize>(lanes: u8, one: [f64; N], other: [f64; N]) -> [f64; N] {
-    std::array::from_fn(
-        |lane| if u64::from(lanes) & 1 << lane == 1 << lane { one[lane] } else { other[lane] },
-    )
+pub(super) fn plus<const N: usize>(one: [f64; N], other: [f64; N]) -> [f64; N] {
+    from_fn(|lane| one[lane] + other[lane])
 }
 
-/// The numbers of `N` consecutive lanes.
-#[derive(Clone, Copy)]
-pub(super) struct Line<'a, const N: usize>(&'a [AtomicU64; N]);
-
-impl<const N: usize> Line<'_, N> {
-    #[inline(always)]
-    pub fn load(self) -> [f64; N] {
-        #[cfg(target_feature = "avx2")]
-        if N >= 4 {
-            let mut numbers = [0.0; N];
-            for (numbers, words) in numbers.as_chunks_mut::<4>().0.iter_mut().zip(self.0.as_chunks::<4>().0) {
-                let vector: std::arch::x86_64::__m256d;
-                // SAFETY: this does what four relaxed loads do, which the compiler would not join.
-                unsafe {
-                    std::arch::asm!("vmovupd {}, [{}]", out(ymm_reg) vector, in(reg) words, options(readonly, nostack, preserves_flags));
-                }
-                *numbers = bytemuck::cast(vector);
+#[inline(always)]
+pub(super) fn load<const N: usize>(line: &[AtomicU64; N]) -> [f64; N] {
+    #[cfg(all(target_feature = "avx2", not(miri)))]
+    if N >= 4 {
+        let mut numbers = [0.0; N];
+        for (numbers, words) in numbers.as_chunks_mut::<4>().0.iter_mut().zip(line.as_chunks::<4>().0) {
+            let vector: std::arch::x86_64::__m256d;
+            // SAFETY: this does what four relaxed loads do, which the compiler would not join.
+            unsafe {
+                std::arch::asm!(
+                    "vmovupd {}, [{}]",
+                    out(ymm_reg) vector,
+                    in(reg) words,
+                    options(readonly, nostack, preserves_flags),
+                );
             }
-            return numbers;
+            *numbers = bytemuck::cast(vector);
         }
-        self.0.each_ref().map(|word| f64::from_bits(word.load(Relaxed)))
+        return numbers;
     }
+    line.each_ref().map(|word| f64::from_bits(word.load(Relaxed)))
+}
 
-    /// No other thread may be writing the line.
-    #[inline(always)]
-    pub fn store(self, numbers: [f64; N]) {
-        #[cfg(target_feature = "avx2")]
-        if N >= 4 {
-            for (&numbers, words) in numbers.as_chunks::<4>().0.iter().zip(self.0.as_chunks::<4>().0) {
-                let vector: std::arch::x86_64::__m256d = bytemuck::cast(numbers);
-                // SAFETY: this does what four relaxed stores do.
-                unsafe {
-                    std::arch::asm!("vmovupd [{}], {}", in(reg) words, in(ymm_reg) vector, options(nostack, preserves_flags));
-                }
+/// No other thread may be writing the line.
+#[inline(always)]
+pub(super) fn store<const N: usize>(line: &[AtomicU64; N], numbers: [f64; N]) {
+    #[cfg(all(target_feature = "avx2", not(miri)))]
+    if N >= 4 {
+        for (&numbers, words) in numbers.as_chunks::<4>().0.iter().zip(line.as_chunks::<4>().0) {
+            let vector: std::arch::x86_64::__m256d = bytemuck::cast(numbers);
+            // SAFETY: this does what four relaxed stores do.
+            unsafe {
+                std::arch::asm!(
+                    "vmovupd [{}], {}",
+                    in(reg) words,
+                    in(ymm_reg) vector,
+                    options(nostack, preserves_flags),
+                );
             }
-            return;
         }
-        self.0.iter().zip(numbers).for_each(|(word, number)| word.store(number.to_bits(), Relaxed));
+        return;
     }
+    line.iter().zip(numbers).for_each(|(word, number)| word.store(number.to_bits(), Relaxed));
 }

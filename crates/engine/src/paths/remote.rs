@@ -21,6 +21,7 @@ use super::formats::Format;
 use super::numbers::Numbers;
 use super::scan::{Chunk, RowIs, Scan};
 use super::slots::{Stretch, slot_of};
+use super::sums::Sums;
 use crate::cells::AHEAD;
 use crate::channel::{Traffic, WORTH_FORKING};
 use crate::lanes::ones;
@@ -48,9 +49,9 @@ pub(super) struct Letters {
     received: Numbers,
 }
 
-impl Default for Letters {
-    fn default() -> Self {
-        let received = Numbers::new(SLOTS, MOST_SOURCES, &Workers::inline());
+impl Letters {
+    pub fn new(width: usize) -> Self {
+        let received = Numbers::new(SLOTS, width, &Workers::inline());
         Self {
             batch: Batch::default(),
             numbers: Vec::new(),
@@ -131,7 +132,7 @@ impl<'a> Crossing<'a> {
 
     /// Sends down some slots to a peer what the party has in their lanes.
     fn send_slots(&self, peer: usize, slots: &[Member], scratch: &mut Scratch, exchange: &Exchange) -> usize {
-        let Scratch { chunk, letters } = scratch;
+        let Scratch { chunk, letters, .. } = scratch;
         let side = &self.carry.layout.sides[self.party.side];
         let take = |links: &[Link]| self.write(links, peer, letters, exchange);
         let mut scan = Scan::new(chunk, RowIs::To, self.party.masks, take);
@@ -173,14 +174,14 @@ impl<'a> Crossing<'a> {
     }
 
     /// Adds the numbers of a batch to the targets behind its slots.
-    fn absorb(&self, request: Request, received: &Numbers, chunk: &mut Chunk, is_alone: bool) -> usize {
+    fn absorb(&self, request: Request, chunk: &mut Chunk, mut sums: Sums) -> usize {
         let Request { peer, slots } = request;
         let Carry { layout, targets, record, .. } = *self.carry;
         let side = &layout.sides[targets.side];
         let mut taken = vec![0; slots.len()];
         let take = |links: &[Link]| {
             links.iter().for_each(|link| taken[link.from as usize] |= link.lanes);
-            self.carry.add(links, false, received.view(), is_alone);
+            sums.add(links, identity);
         };
         let mut scan = Scan::new(chunk, RowIs::From, targets.masks, take);
         for stretch in Stretch::all(layout, targets.side, peer) {
@@ -196,6 +197,7 @@ impl<'a> Crossing<'a> {
             }
         }
         let work = scan.finish();
+        sums.finish();
         self.arrivals.fetch_add(slots.len(), Relaxed);
         if let Some(record) = record {
             record.add_request(Request { peer, slots: used(&slots, taken) });
@@ -289,10 +291,11 @@ impl Traffic for Crossing<'_> {
     }
 
     fn consume(&self, peer: usize, bytes: &[u8], (): &mut (), is_alone: bool) {
-        self.carry.arrays.with_scratch(|Scratch { chunk, letters }| {
+        self.carry.arrays.with_scratch(|Scratch { chunk, held, letters }| {
             let slots = letters.read(bytes, self.format).expect("a batch is as it was written");
             if self.format.is_some() {
-                return self.absorb(Request { peer, slots }, &letters.received, chunk, is_alone);
+                let sums = self.carry.sums(letters.received.view(), held, is_alone);
+                return self.absorb(Request { peer, slots }, chunk, sums);
             }
             self.requests.lock().push(Request { peer, slots });
             0

@@ -253,7 +253,7 @@ impl Rounds {
         survey: Survey,
     ) -> Result<(Tally<Survey>, usize)> {
         let tally = engine.tally(survey);
-        let Engine { context, plan, stripes, channel, .. } = engine;
+        let Engine { context, plan, channel, .. } = engine;
         let Context { layout, workers, .. } = &**context;
         let is_forward = self.course.phase == Phase::Forward;
         let record = self.record.if_open().filter(|_| is_forward);
@@ -261,7 +261,6 @@ impl Rounds {
             layout,
             plan,
             workers,
-            stripes,
             arrays: &self.arrays,
             lanes,
             is_forward,

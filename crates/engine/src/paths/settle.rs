@@ -3,39 +3,53 @@
 //! A vertex has one number a lane. So its count of paths is set aside while its sum takes that place, and the two are
 //! then replaced by what it passes back.
 
+use std::array::from_fn;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use phantom_runtime::Workers;
+use parking_lot::Mutex;
+use phantom_runtime::{Workers, prefetch_to_write};
 
 use super::Dependency;
 use super::arrays::{Lanes, Member};
 use super::carry::Arrays;
 use super::formats::{set_aside, take_back};
-use super::numbers::{LINE, View, blend, for_width, lanes_in, lines_of};
+use super::numbers::{View, for_width, lanes_in, load, only, plus, store};
+use crate::cells::AHEAD;
 use crate::channel::WORTH_FORKING;
 
-/// How many members ahead their numbers are loaded.
-const MEMBERS_AHEAD: usize = 24;
-
-/// A level whose sums are being made, in parts, each with its counts of paths.
+/// A level whose sums are being made, in parts that are worth a thread each.
 pub(super) struct Unsettled<'a> {
-    arrays: &'a Arrays,
-    parts: Vec<(&'a [Member], &'a [u32])>,
+    numbers: View<'a>,
+    parts: Vec<Vec<Part<'a>>>,
+}
+
+/// The members that have a lane in one line of their row.
+struct Part<'a> {
+    numbers: View<'a>,
+    members: &'a [Member],
+    line: usize,
+    /// The counts of paths in that line, for each such member.
+    counts: &'a mut [u32],
 }
 
 impl<'a> Unsettled<'a> {
     /// Makes a level's members the targets, with sums of zero. `aside` has a place for every number.
-    pub fn new(level: &'a [Member], mut aside: &'a mut [u32], arrays: &'a Arrays, workers: &Workers) -> Self {
-        let width = arrays.numbers.view().width;
-        let lines = |members: &[Member]| members.iter().map(|member| lines_of(member.lanes).count()).sum();
-        let lines: Vec<usize> = workers.map(level.chunks(WORTH_FORKING), lines);
-        let places = lines.into_iter().map(|lines| aside.split_off_mut(..lines * width.min(LINE)));
-        let parts = workers.map(level.chunks(WORTH_FORKING).zip(places), |(members, places)| {
-            let places = places.expect("there is a place for every number");
-            for_width!(width, arrays.set_aside(members, places));
-            (members, &*places)
+    pub fn new(level: &'a [Member], aside: &'a mut [u32], arrays: &'a Arrays, workers: &Workers) -> Self {
+        let numbers = arrays.numbers.view();
+        let aside = Mutex::new(aside);
+        let parts = workers.map(level.chunks(WORTH_FORKING), |members| {
+            members.iter().for_each(|member| arrays.targets.set(member.number(), member.lanes));
+            let part = |line: usize| {
+                let chosen = in_line(members, line);
+                let counts = aside.lock().split_off_mut(..chosen.len() * (numbers.width >> numbers.shift()));
+                let counts = counts.expect("there is a place for every number");
+                let mut part = Part { numbers, members, line, counts };
+                for_width!(numbers.width, part.set_aside(&chosen));
+                part
+            };
+            (0..=numbers.shift()).map(part).collect()
         });
-        Self { arrays, parts }
+        Self { numbers, parts }
     }
 
     /// Applies the equation to each lane of each member. `totals` has the lanes of each job that is open, and its sums.
@@ -45,72 +59,85 @@ impl<'a> Unsettled<'a> {
         equation: &(impl Fn(f64, f64) -> Dependency + Sync),
         workers: &Workers,
     ) {
-        let numbers = self.arrays.numbers.view();
-        let in_line = |line: usize| {
+        let jobs = [0, 1].map(|line| {
             let jobs = totals.iter().map(|&(lanes, totals)| (lanes_in(line, lanes), totals));
             Vec::from_iter(jobs.filter(|&(lanes, _)| lanes != 0))
-        };
-        let settler = Settler { numbers, jobs: [0, 1].map(in_line), equation };
-        workers.for_each(self.parts.len(), |part| {
-            let (members, counts) = self.parts[part];
-            for_width!(numbers.width, settler.settle(members, counts));
+        });
+        workers.map(self.parts, |parts| {
+            for part in parts {
+                for_width!(self.numbers.width, part.settle(&jobs[part.line], equation));
+            }
         });
     }
 }
 
-impl Arrays {
-    fn set_aside<const N: usize>(&self, members: &[Member], places: &mut [u32]) {
-        let numbers = self.numbers.view();
-        let mut places = places.as_chunks_mut::<N>().0.iter_mut();
-        for (i, member) in members.iter().enumerate() {
-            prefetch_later(numbers, members, i);
-            self.targets.set(member.number(), member.lanes);
-            for ((line, lanes), place) in lines_of(member.lanes).zip(&mut places) {
-                let line = numbers.line::<N>(member.number(), line);
-                let paths = line.load();
-                *place = paths.map(set_aside);
-                line.store(blend(lanes, [0.0; N], paths));
+/// The members that have a lane in a line, each with those lanes. Which do is too random for a branch.
+fn in_line(members: &[Member], line: usize) -> Vec<(u32, u8)> {
+    let mut chosen = vec![(0, 0); members.len()];
+    let mut len = 0;
+    for member in members {
+        chosen[len] = (member.number, lanes_in(line, member.lanes));
+        len += usize::from(chosen[len].1 != 0);
+    }
+    chosen.truncate(len);
+    chosen
+}
+
+impl Part<'_> {
+    fn set_aside<const N: usize>(&mut self, chosen: &[(u32, u8)]) {
+        let places = self.counts.as_chunks_mut::<N>().0;
+        visit::<N>(self.numbers, chosen, self.line, |position, line| {
+            let paths = load(line);
+            places[position] = paths.map(set_aside);
+            store(line, only(!chosen[position].1, paths));
+        });
+    }
+
+    fn settle<const N: usize>(&self, jobs: &[(u8, &[AtomicU64])], equation: impl Fn(f64, f64) -> Dependency) {
+        let chosen = in_line(self.members, self.line);
+        let counts = self.counts.as_chunks::<N>().0;
+        // Most members have nothing beyond them, and leave the totals alone.
+        let mut dependencies = Vec::with_capacity(chosen.len());
+        visit::<N>(self.numbers, &chosen, self.line, |position, line| {
+            let (master, lanes) = chosen[position];
+            let old = load(line);
+            // The other lanes may hold anything, and arithmetic on the tiniest numbers is slow.
+            let sums = only(lanes, old);
+            let paths = counts[position].map(take_back);
+            let results: [_; N] = from_fn(|lane| equation(paths[lane], sums[lane]));
+            store(line, plus(only(lanes, results.map(|it| it.passed_back)), only(!lanes, old)));
+            let own = only(lanes, results.map(|it| it.own));
+            let is_zero = own.iter().fold(0, |bits, own| bits | own.to_bits()) == 0;
+            dependencies.push((master as usize, own));
+            dependencies.truncate(dependencies.len() - usize::from(is_zero));
+        });
+        for &(lanes, totals) in jobs {
+            for (position, &(master, own)) in dependencies.iter().enumerate() {
+                dependencies
+                    .get(position + AHEAD)
+                    .into_iter()
+                    .for_each(|later| prefetch_to_write(totals, later.0));
+                add(&totals[master], sum(only(lanes, own)));
             }
         }
     }
 }
 
-struct Settler<'a, E> {
-    numbers: View<'a>,
-    /// For each line, the lanes that each job has in it, and that job's sums.
-    jobs: [Vec<(u8, &'a [AtomicU64])>; 2],
-    equation: &'a E,
-}
-
-impl<E: Fn(f64, f64) -> Dependency> Settler<'_, E> {
-    fn settle<const N: usize>(&self, members: &[Member], counts: &[u32]) {
-        let mut counts = counts.as_chunks::<N>().0.iter();
-        for (i, member) in members.iter().enumerate() {
-            prefetch_later(self.numbers, members, i);
-            for ((line, lanes), counts) in lines_of(member.lanes).zip(&mut counts) {
-                let jobs = &self.jobs[line];
-                let line = self.numbers.line::<N>(member.number(), line);
-                let old = line.load();
-                // The other lanes may hold anything, and arithmetic on the tiniest numbers is slow.
-                let sums = blend(lanes, old, [0.0; N]);
-                let results: [_; N] =
-                    std::array::from_fn(|lane| (self.equation)(take_back(counts[lane]), sums[lane]));
-                line.store(blend(lanes, results.map(|it| it.passed_back), old));
-                for &(of_job, totals) in jobs {
-                    add(
-                        &totals[member.number()],
-                        sum(blend(lanes & of_job, results.map(|it| it.own), [0.0; N])),
-                    );
-                }
-            }
-        }
-    }
-}
-
+/// Calls `work` with the position of each chosen master, and one line of its numbers.
 #[inline(always)]
-fn prefetch_later(numbers: View, members: &[Member], position: usize) {
-    if let Some(later) = members.get(position + MEMBERS_AHEAD) {
-        numbers.prefetch(later.number(), later.lanes);
+fn visit<const N: usize>(
+    numbers: View,
+    chosen: &[(u32, u8)],
+    line: usize,
+    mut work: impl FnMut(usize, &[AtomicU64; N]),
+) {
+    let lines = numbers.lines::<N>();
+    let shift = numbers.shift();
+    let place = |&(master, _): &(u32, u8)| (master as usize) << shift | line;
+    chosen.iter().take(AHEAD).for_each(|master| prefetch_to_write(lines, place(master)));
+    for (position, master) in chosen.iter().enumerate() {
+        chosen.get(position + AHEAD).into_iter().for_each(|later| prefetch_to_write(lines, place(later)));
+        work(position, &lines[place(master)]);
     }
 }
 

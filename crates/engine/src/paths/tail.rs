@@ -280,7 +280,7 @@ impl Search {
                 self.visits[..self.frontier].binary_search_by_key(&(master as u32), |visit| visit.master).ok()
             }
             // What an earlier round left in the number names no visit of this master.
-            _ if is_unseen => Some(numbers.get(master, self.lane).to_bits() as usize).filter(|&position| {
+            _ if is_unseen => Some(numbers.get(master, self.lane) as usize).filter(|&position| {
                 self.visits.get(position).is_some_and(|visit| visit.master as usize == master)
             }),
             _ => return,
@@ -288,7 +288,7 @@ impl Search {
         let position = match position {
             Some(position) => position,
             None if stage == Stage::Distances => {
-                numbers.set(master, self.lane, f64::from_bits(self.visits.len() as u64));
+                numbers.set(master, self.lane, self.visits.len() as f64);
                 let master = master as u32;
                 self.visits.push(Visit {
                     master,
