@@ -28,7 +28,7 @@ pub(crate) struct Engine {
     pub copies: Copies,
     pub channel: Channel,
     pub checkpoints: Checkpoints,
-    pub plan: Plan,
+    pub plan: Arc<Plan>,
     pub stripes: Stripes,
     pub confinement: Confinement,
     /// A bit for each job that has been answered or withdrawn. It is the same on every node.
@@ -69,7 +69,7 @@ impl Engine {
     pub fn new(context: Context, driver: Option<Driver>, checkpoints: Checkpoints, copies: Copies) -> Self {
         let threads = context.workers.threads();
         Self {
-            plan: Plan::new(&context.layout, threads),
+            plan: Arc::new(Plan::new(&context.layout, threads)),
             context: Arc::new(context),
             containers: Containers::default(),
             copies,

@@ -1,5 +1,5 @@
-//! The course of a round: what all nodes know of it, and what they decide from that. It names no vertex, so it is the
-//! same on any layout, and every shard's checkpoint holds it.
+//! The course of a round: what all nodes know of it, and what they decide from that. It names no vertex, so it
+//! serves on any layout, and every shard's checkpoint holds it.
 
 use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
@@ -13,14 +13,17 @@ use crate::merge::Merge;
 /// A round goes level by level no further than this, which bounds what it keeps for each level.
 const DEEPEST: usize = 1 << 16;
 
-/// A lane whose frontier has grown to one in this many edges is about to take in much of the graph.
-const SWELLING: u64 = 1024;
+/// A growing lane whose next frontier is expected to have one in this many edges is about to take in much of the graph.
+const SWELLING: u64 = 256;
 
 /// A level with one in this many edges is worth a second barrier, at which its targets ask for what they want.
 const WORTH_ASKING: u64 = 128;
 
 /// About the supersteps of a tail that crosses few nodes. Searches that have come so far are taken to have as far to go.
 const TAIL_SUPERSTEPS: usize = 16;
+
+/// The most steps back that follow a barrier without one of their own.
+pub(super) const STEPS_ALONE: usize = 64;
 
 /// What a node brings to a barrier. Weights are in entries of the layout's lists.
 #[derive(Clone, Copy, Default, PartialEq, Pod, Zeroable)]
@@ -33,7 +36,7 @@ pub(super) struct Survey {
     pub unseen: u64,
     pub whole: u64,
     pub senders: u64,
-    /// On how many message slots numbers came in the level before.
+    /// How many message slots lay on a shortest path in the last step.
     pub arrivals: u64,
     /// The lanes that have more to do.
     pub busy: Lanes,
@@ -41,6 +44,7 @@ pub(super) struct Survey {
     pub too_wide: Lanes,
     /// These are 1 if true of any node.
     pub has_too_many_paths: u16,
+    /// Of the [later heavy level](Course::later_heavy_level).
     pub lacks_record: u8,
     pub lacks_room: u8,
 }
@@ -95,7 +99,11 @@ pub(super) enum Phase {
 pub(super) struct Step {
     pub lanes: Lanes,
     weight: u64,
+    senders: u64,
     is_heavy: bool,
+    /// Whether it is known that none of its shortest paths crosses between nodes. That may not hold on another layout.
+    #[serde(skip)]
+    is_local: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -112,9 +120,11 @@ pub(super) struct Course {
     /// The lanes whose frontier has swollen.
     swollen: Lanes,
     lane_weights: [u64; MOST_SOURCES],
-    /// For how many levels no lane has joined those that move.
+    /// For how many levels the same lanes have moved with no steep and heavy level, and how many of those had gone when
+    /// tails were last tried.
     streak: usize,
-    /// The message slots that carried a number for each sender, as a moving average.
+    tried_at: usize,
+    /// The message slots on a shortest path for each sender, as a moving average.
     crossings: f64,
     /// Levels that weigh more than this are few enough to send narrow numbers.
     narrow_above: u64,
@@ -143,36 +153,48 @@ impl Course {
     /// Notes a step forward, and decides what follows. So many tails fit in memory at once.
     pub fn advance(&mut self, survey: &Survey, nodes: usize, tails_at_once: usize) {
         let lanes = self.moving();
+        let last = self.steps.last_mut().map(|last| {
+            last.is_local = survey.arrivals == 0;
+            *last
+        });
         self.alive &= survey.busy;
         if lanes & survey.busy == 0 {
             return;
         }
-        let is_joined = self.steps.last().is_some_and(|last| lanes & !last.lanes != 0);
-        let is_heavy = survey.weight * WORTH_ASKING >= survey.whole;
-        self.streak = if is_joined { 1 } else { self.streak + 1 };
-        self.steps.push(Step { lanes, weight: survey.weight, is_heavy });
+        let Survey { weight, senders, whole, .. } = *survey;
+        let is_heavy = weight * WORTH_ASKING >= whole;
+        self.steps.push(Step { lanes, weight, senders, is_heavy, is_local: false });
         // While most vertices are unseen, most of what is sent is wanted.
-        self.asks = is_heavy && survey.weight * 16 > survey.unseen;
-        self.crossings += (survey.arrivals as f64 / survey.senders.max(1) as f64 - self.crossings) / 4.0;
+        self.asks = is_heavy && weight * 16 > survey.unseen;
         for lane in ones(lanes) {
             let weight = survey.lane_weights[lane];
-            let has_swollen = weight * SWELLING >= survey.whole && weight >= 2 * self.lane_weights[lane];
-            self.swollen |= Lanes::from(has_swollen) << lane;
+            let growth = (weight / self.lane_weights[lane].max(1)).min(SWELLING / 4);
+            self.swollen |= Lanes::from(growth >= 2 && weight * growth * SWELLING >= whole) << lane;
             self.lane_weights[lane] = weight;
         }
 
+        let Some(last) = last else { return };
+        let is_steep = weight > 2 * last.weight || last.weight > 2 * weight;
+        if lanes & !last.lanes != 0 || (is_steep && is_heavy) {
+            self.streak = 0;
+            self.tried_at = 0;
+        }
+        self.streak += 1;
+        self.crossings += (survey.arrivals as f64 / last.senders.max(1) as f64 - self.crossings) / 2.0;
         let lanes = lanes & self.alive;
         if survey.has_too_many_paths != 0 || self.steps.len() == DEEPEST {
             self.phase = Phase::Tails { lanes: self.alive, must: true };
-        } else if nodes > 1 && self.favours_tails(lanes, nodes, tails_at_once) {
+        } else if nodes > 1 && !is_steep && self.favours_tails(lanes, nodes, tails_at_once) {
+            self.tried_at = self.streak;
             self.phase = Phase::Tails { lanes, must: false };
         }
     }
 
-    /// Whether tails would take fewer barriers than levels. A try may fail, so it is repeated only at twice the depth.
+    /// Whether tails would take fewer barriers than levels. A try fails if it comes to a dense region, so it is repeated
+    /// only at twice the depth. It is made sooner for lanes that have been through one.
     fn favours_tails(&self, lanes: Lanes, nodes: usize, tails_at_once: usize) -> bool {
-        let first_try = TAIL_SUPERSTEPS * turns(lanes, tails_at_once);
-        let is_due = self.streak.is_multiple_of(first_try) && (self.streak / first_try).is_power_of_two();
+        let first_try = if lanes & !self.swollen == 0 { TAIL_SUPERSTEPS / 4 } else { TAIL_SUPERSTEPS };
+        let is_due = self.streak >= (first_try * turns(lanes, tails_at_once)).max(2 * self.tried_at);
         let is_thin = |lane: usize| self.lane_weights[lane] <= (WIDEST_TAIL * nodes) as u64;
         is_due && self.crosses_seldom(lanes, tails_at_once) && ones(lanes).all(is_thin)
     }
@@ -198,7 +220,18 @@ impl Course {
         if is_narrow { Format::Narrow } else { Format::Double }
     }
 
-    /// Notes a step back.
+    /// Whether the next step back can be taken without a barrier. A heavy one has its own, for the sake of checkpoints.
+    pub fn can_retreat_alone(&self) -> bool {
+        self.steps.len() > 1 && self.steps.last().is_some_and(|step| step.is_local && !step.is_heavy)
+    }
+
+    /// The first heavy level that the backward pass will come to after its next step.
+    pub fn later_heavy_level(&self) -> Option<usize> {
+        let soon = self.steps.iter().enumerate().rev().skip(1).take(STEPS_ALONE + 1);
+        soon.filter(|(_, step)| step.is_heavy).map(|(level, _)| level).next()
+    }
+
+    /// Notes a step back, given the last barrier's survey.
     pub fn retreat(&mut self, survey: &Survey) {
         self.steps.pop();
         self.asks = survey.lacks_record != 0 && self.steps.last().is_some_and(|step| step.is_heavy);

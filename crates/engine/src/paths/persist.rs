@@ -120,6 +120,8 @@ impl Rounds {
         self.levels.set_waiting(members_of(depth + 1));
         self.levels.top().iter().for_each(|member| self.arrays.senders.set(member.number(), member.lanes));
         self.record.restart(depth);
+        // On this layout the last step may have crossed between nodes.
+        self.arrivals = 1;
     }
 }
 

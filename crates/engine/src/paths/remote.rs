@@ -73,7 +73,7 @@ pub(super) struct Crossing<'a> {
     weight: usize,
     /// The requests that have come.
     pub requests: Mutex<Vec<Request>>,
-    /// On how many slots numbers have come.
+    /// On how many slots numbers have come that some target took.
     pub arrivals: AtomicUsize,
 }
 
@@ -198,7 +198,7 @@ impl<'a> Crossing<'a> {
         }
         let work = scan.finish();
         sums.finish();
-        self.arrivals.fetch_add(slots.len(), Relaxed);
+        self.arrivals.fetch_add(taken.iter().filter(|&&lanes| lanes != 0).count(), Relaxed);
         if let Some(record) = record {
             record.add_request(Request { peer, slots: used(&slots, taken) });
         }

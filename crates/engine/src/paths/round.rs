@@ -7,10 +7,11 @@ use phantom_runtime::{Pages, Workers};
 
 use super::arrays::{Lanes, Masks, Member};
 use super::carry::{Arrays, Carry, Party, ROW_WEIGHT, sample, weight_of};
-use super::course::{Course, Phase, Survey};
+use super::course::{Course, Phase, STEPS_ALONE, Survey};
 use super::formats::Format;
 use super::levels::Levels;
 use super::record::Record;
+use super::remote::Request;
 use super::settle::Unsettled;
 use super::tail::Tails;
 use super::{Dependency, Searches};
@@ -21,6 +22,7 @@ use crate::engine::{Engine, Tally};
 use crate::error::Result;
 use crate::lanes::ones;
 use crate::merge::Max;
+use crate::plan::Plan;
 use crate::vertex::Context;
 
 /// The side of the layout by which paths leave a vertex, and the side by which they enter it.
@@ -50,6 +52,7 @@ pub(super) struct Rounds {
     /// What a checkpoint has given back, until it has been put in order: each member with its level.
     pub restored: Option<Vec<(u32, Member)>>,
     pub width: usize,
+    /// How many of the message slots that end here lay on a shortest path in the last step forward.
     pub arrivals: usize,
 }
 
@@ -74,7 +77,7 @@ impl Rounds {
         self.course.alive &= open;
         let total = match self.course.phase {
             Phase::Tails { lanes, must } => self.search_tails(engine, lanes & open, must, equation).await?,
-            Phase::Backward => self.step_back(engine, open, equation).await?,
+            Phase::Backward => self.go_back(engine, open, equation).await?,
             _ => self.step_forward(engine).await?,
         };
         if self.course.phase == Phase::Forward && self.course.alive == 0 {
@@ -139,6 +142,7 @@ impl Rounds {
     /// Counts the paths to the next level: σ(w) is the sum of σ(v) over the edges v → w from the frontier.
     async fn step_forward(&mut self, engine: &mut Engine) -> Result<Tally<Survey>> {
         let context = engine.context.clone();
+        let plan = engine.plan.clone();
         let layout = &*context.layout;
         let lanes = self.course.moving();
         self.levels.select(lanes, &self.arrays.senders);
@@ -175,11 +179,14 @@ impl Rounds {
         };
         let targets =
             Party { masks: &self.arrays.targets, members: None, side: IN, weight: survey.unseen as usize };
-        let (total, arrivals) = self.carry(engine, lanes, senders, targets, survey).await?;
-        self.arrivals = arrivals;
+        let carry =
+            Carry { record: self.record.if_open(), ..self.carry(&context, &plan, lanes, senders, targets) };
+        carry.search_locally();
+        let (total, arrivals) = self.cross(engine, &carry, Format::Count, None, survey).await?;
         let steps = self.course.steps.len();
         self.course.advance(&{ total.value }, layout.numbering.nodes(), self.tails_at_once);
         if self.course.steps.len() > steps {
+            self.arrivals = arrivals;
             self.record.end_level();
             self.levels.retire_top(&self.arrays.senders, &context.workers);
             self.levels.push_reached(&self.arrays, &context.workers);
@@ -202,14 +209,33 @@ impl Rounds {
                 .contains(&true)
     }
 
-    /// Settles the level below the top one, from what the top one passes back.
-    async fn step_back(
+    /// Takes one step back, and then those that need no barrier.
+    async fn go_back(
         &mut self,
         engine: &mut Engine,
         open: Lanes,
         equation: &(impl Fn(f64, f64) -> Dependency + Sync),
     ) -> Result<Tally<Survey>> {
+        let mut total = self.step_back(engine, open, None, equation).await?;
+        for _ in 0..STEPS_ALONE {
+            if self.course.can_retreat_alone() {
+                total = self.step_back(engine, open, Some(total), equation).await?;
+            }
+        }
+        Ok(total)
+    }
+
+    /// Settles the level below the top one, from what the top one passes back. It takes a barrier, unless it is given
+    /// the tally of the last.
+    async fn step_back(
+        &mut self,
+        engine: &mut Engine,
+        open: Lanes,
+        last: Option<Tally<Survey>>,
+        equation: &(impl Fn(f64, f64) -> Dependency + Sync),
+    ) -> Result<Tally<Survey>> {
         let context = engine.context.clone();
+        let plan = engine.plan.clone();
         let workers = &context.workers;
         let depth = self.course.steps.len() - 1;
         let lanes = self.course.steps[depth].lanes;
@@ -227,8 +253,20 @@ impl Rounds {
         let top = self.levels.top();
         let senders = Party { members: Some(top), ..party(&self.arrays.senders, top, IN) };
         let targets = Party { members: Some(level), ..party(&self.arrays.targets, level, OUT) };
-        let survey = Survey { lacks_record: (!self.record.has(depth - 1)).into(), ..Survey::default() };
-        let (total, _) = self.carry(engine, lanes & open, senders, targets, survey).await?;
+        let carry = self.carry(&context, &plan, lanes & open, senders, targets);
+        match self.record.has(depth) {
+            true => self.record.with_links(depth, |runs| carry.retrace(runs)),
+            false => carry.search_locally(),
+        }
+        let total = match last {
+            Some(total) => total,
+            None => {
+                let lacks_record = self.course.later_heavy_level().is_some_and(|it| !self.record.has(it));
+                let survey = Survey { lacks_record: lacks_record.into(), ..Survey::default() };
+                let requests = self.record.has(depth).then(|| self.record.take_requests(depth));
+                self.cross(engine, &carry, self.course.backward_format(), requests, survey).await?.0
+            }
+        };
 
         let jobs =
             self.course.jobs.chunk_by(usize::eq).map(|of_job| self.course.lanes_of(1 << of_job[0]) & open);
@@ -243,21 +281,17 @@ impl Rounds {
         Ok(total)
     }
 
-    /// Adds up one level's numbers. Gives the barrier's tally, and on how many message slots numbers came.
-    async fn carry(
-        &self,
-        engine: &mut Engine,
+    fn carry<'a>(
+        &'a self,
+        context: &'a Context,
+        plan: &'a Plan,
         lanes: Lanes,
-        senders: Party<'_>,
-        targets: Party<'_>,
-        survey: Survey,
-    ) -> Result<(Tally<Survey>, usize)> {
-        let tally = engine.tally(survey);
-        let Engine { context, plan, channel, .. } = engine;
-        let Context { layout, workers, .. } = &**context;
+        senders: Party<'a>,
+        targets: Party<'a>,
+    ) -> Carry<'a> {
+        let Context { layout, workers, .. } = context;
         let is_forward = self.course.phase == Phase::Forward;
-        let record = self.record.if_open().filter(|_| is_forward);
-        let carry = Carry {
+        Carry {
             layout,
             plan,
             workers,
@@ -266,24 +300,27 @@ impl Rounds {
             is_forward,
             senders,
             targets,
-            record,
-        };
+            record: None,
+        }
+    }
 
-        let recorded =
-            self.course.steps.len().checked_sub(1).filter(|&depth| !is_forward && self.record.has(depth));
-        let mut requests = recorded.map(|depth| self.record.take_requests(depth));
-        if self.course.asks && layout.numbering.nodes() > 1 {
+    /// Adds up the numbers that cross between nodes. Gives the barrier's tally, and how many slots brought any of use.
+    async fn cross(
+        &self,
+        engine: &mut Engine,
+        carry: &Carry<'_>,
+        format: Format,
+        mut requests: Option<Vec<Request>>,
+        survey: Survey,
+    ) -> Result<(Tally<Survey>, usize)> {
+        if self.course.asks && carry.layout.numbering.nodes() > 1 {
             let asking = carry.ask();
-            channel.exchange::<Survey>(&asking, &[]).await?;
+            engine.channel.exchange::<Survey>(&asking, &[]).await?;
             requests = Some(asking.requests.into_inner());
         }
-        let sending =
-            carry.send(if is_forward { Format::Count } else { self.course.backward_format() }, requests);
-        match recorded {
-            Some(depth) => self.record.with_links(depth, |runs| carry.retrace(runs)),
-            None => carry.search_locally(),
-        }
-        let total = channel.exchange(&sending, &[tally]).await?;
+        let sending = carry.send(format, requests);
+        let tally = engine.tally(survey);
+        let total = engine.channel.exchange(&sending, &[tally]).await?;
         Ok((total[0], sending.arrivals.into_inner()))
     }
 
