@@ -70,6 +70,16 @@ impl Masks {
         unsafe { std::slice::from_raw_parts(self.words.as_ptr().cast(), self.masters + 1) }
     }
 
+    /// The masters that have any of some lanes, in ascending order, each with those.
+    pub fn members(&self, lanes: Lanes, workers: &Workers) -> Vec<Member> {
+        let parts = workers.map((0..self.masters).step_by(LIGHT_WORK), |first| {
+            let masks = self.all()[first..self.masters].iter().take(LIGHT_WORK).zip(first..);
+            let members = masks.map(|(mask, master)| Member::new(master, mask.load(Relaxed) & lanes));
+            Vec::from_iter(members.filter(|member| member.lanes != 0))
+        });
+        parts.concat()
+    }
+
     #[inline]
     pub fn get(&self, master: usize) -> Lanes {
         self.all()[master].load(Relaxed)

@@ -116,11 +116,11 @@ impl Carry<'_> {
         let parts = members.map(|members| Vec::from_iter(split(members, near.weight)));
         let tasks = parts.as_ref().map_or(pieces.len(), Vec::len);
         self.share(tasks, |next, chunk, sums| {
-            let take = |links: &[Link]| {
+            let mut take = |links: &[Link]| {
                 self.record.into_iter().for_each(|record| record.add_links(links));
                 sums.add(links, identity);
             };
-            let mut scan = Scan::new(chunk, row_is, far.masks, take);
+            let mut scan = Scan::new(chunk, row_is, far.masks, &mut take);
             while let Some(task) = next() {
                 match &parts {
                     Some(parts) => scan.rows(lists, parts[task], 0, |i| parts[task][i].number),

@@ -164,8 +164,10 @@ impl Course {
         let Survey { weight, senders, whole, .. } = *survey;
         let is_heavy = weight * WORTH_ASKING >= whole;
         self.steps.push(Step { lanes, weight, senders, is_heavy, is_local: false });
-        // While most vertices are unseen, most of what is sent is wanted.
-        self.asks = is_heavy && weight * 16 > survey.unseen;
+        // While most vertices are unseen, most of what is sent is wanted. A frontier that has begun to shrink goes on so.
+        let shrinking = (weight as f64 / last.map_or(1, |last| last.weight.max(1)) as f64).min(1.0);
+        let next_weight = survey.unseen.min((weight as f64 * shrinking) as u64);
+        self.asks = next_weight * WORTH_ASKING >= whole && weight * 16 > survey.unseen;
         for lane in ones(lanes) {
             let weight = survey.lane_weights[lane];
             let growth = (weight / self.lane_weights[lane].max(1)).min(SWELLING / 4);

@@ -79,11 +79,26 @@ impl<'a> View<'a> {
         usize::from(self.width > LINE)
     }
 
+    /// A row's numbers in some lanes, and zero in the rest, as two lines. It reads no line that has none of the lanes.
+    #[inline(always)]
+    pub fn row<const N: usize>(self, row: usize, lanes: Lanes) -> [[f64; N]; 2] {
+        let lines = self.lines::<N>();
+        let [first, last] = self.lines_of(row, lanes);
+        [only(lanes_in(0, lanes), load(&lines[first])), only(lanes_in(1, lanes), load(&lines[last]))]
+    }
+
+    /// The first and the last line of a row that hold any of some lanes.
+    #[inline(always)]
+    fn lines_of(self, row: usize, lanes: Lanes) -> [usize; 2] {
+        let last = usize::from(lanes_in(1, lanes) != 0);
+        let first = usize::from(lanes_in(0, lanes) == 0) & last;
+        [first, last].map(|line| row << self.shift() | line)
+    }
+
     /// Starts loading those lines of a row that hold any of some lanes.
     #[inline(always)]
-    pub fn prefetch(self, row: usize, lanes: Lanes) {
-        prefetch(self.words, row * self.width + LINE * usize::from(lanes_in(0, lanes) == 0));
-        prefetch(self.words, row * self.width + LINE * usize::from(lanes_in(1, lanes) != 0));
+    pub fn prefetch<const N: usize>(self, row: usize, lanes: Lanes) {
+        self.lines_of(row, lanes).into_iter().for_each(|line| prefetch(self.lines::<N>(), line));
     }
 }
 

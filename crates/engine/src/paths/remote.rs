@@ -8,7 +8,6 @@
 //! members.
 
 use std::convert::identity;
-use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
@@ -18,7 +17,7 @@ use phantom_transport::Exchange;
 use super::arrays::{Lanes, Link, MOST_SOURCES, Member};
 use super::carry::{Carry, Party, Scratch, split};
 use super::formats::Format;
-use super::numbers::Numbers;
+use super::numbers::{Numbers, for_width, plus};
 use super::scan::{Chunk, RowIs, Scan};
 use super::slots::{Stretch, slot_of};
 use super::sums::Sums;
@@ -81,7 +80,7 @@ enum Task {
     /// Those of a peer's slots that it has asked for.
     Requested(Request),
     /// Consecutive slots of a peer.
-    Every(usize, Range<usize>),
+    Every(usize, Stretch),
     /// The links from masters to a peer's slots, in ascending order of slot.
     Found(usize, Vec<Link>),
 }
@@ -130,31 +129,35 @@ impl<'a> Crossing<'a> {
         }
     }
 
-    /// Sends down some slots to a peer what the party has in their lanes.
-    fn send_slots(&self, peer: usize, slots: &[Member], scratch: &mut Scratch, exchange: &Exchange) -> usize {
+    /// Sends a peer what the party has in the lanes of the slots that `read` scans.
+    fn send_slots(
+        &self,
+        peer: usize,
+        scratch: &mut Scratch,
+        exchange: &Exchange,
+        read: impl FnOnce(&mut Scan),
+    ) -> usize {
         let Scratch { chunk, letters, .. } = scratch;
-        let side = &self.carry.layout.sides[self.party.side];
-        let take = |links: &[Link]| self.write(links, peer, letters, exchange);
-        let mut scan = Scan::new(chunk, RowIs::To, self.party.masks, take);
-        for stretch in Stretch::all(self.carry.layout, self.party.side, peer) {
-            let slots = &slots[stretch.positions(slots, |slot| slot.number())];
-            if stretch.has_mirrors {
-                scan.rows(&side.members, slots, stretch.offset, |i| slots[i].number);
-            } else {
-                slots
-                    .iter()
-                    .for_each(|&slot| scan.pair(slot, side.terminals.get(stretch.end(slot.number()))));
-            }
-        }
+        let mut take = |links: &[Link]| self.write(links, peer, letters, exchange);
+        let mut scan = Scan::new(chunk, RowIs::To, self.party.masks, &mut take);
+        read(&mut scan);
         let work = scan.finish();
         letters.finish(self.format, peer, exchange);
         work
     }
 
-    /// Merges links from masters into their slots, and adds the slots to the batch.
     fn write(&self, links: &[Link], peer: usize, letters: &mut Letters, exchange: &Exchange) {
+        for_width!(self.carry.arrays.numbers.view().width, self.merge(links, peer, letters, exchange));
+    }
+
+    /// Merges links from masters into their slots, and adds the slots to the batch.
+    fn merge<const N: usize>(&self, links: &[Link], peer: usize, letters: &mut Letters, exchange: &Exchange) {
         let numbers = self.carry.arrays.numbers.view();
-        for (i, link) in links.iter().enumerate() {
+        let mut later = links.iter().filter(|_| self.format.is_some());
+        let mut load_next =
+            || later.next().into_iter().for_each(|it| numbers.prefetch::<N>(it.from as usize, it.lanes));
+        (0..AHEAD).for_each(|_| load_next());
+        for link in links {
             if link.to != letters.open.number {
                 letters.close_slot(self.format);
                 letters.open.number = link.to;
@@ -165,10 +168,11 @@ impl<'a> Crossing<'a> {
             let lanes = link.lanes & self.carry.lanes;
             letters.open.lanes |= lanes;
             if self.format.is_some() {
-                if let Some(later) = links.get(i + AHEAD) {
-                    numbers.prefetch(later.from as usize, later.lanes);
+                load_next();
+                let sums = letters.sums.as_chunks_mut::<N>().0;
+                for (sums, terms) in sums.iter_mut().zip(numbers.row::<N>(link.from as usize, lanes)) {
+                    *sums = plus(*sums, terms);
                 }
-                ones(lanes).for_each(|lane| letters.sums[lane] += numbers.get(link.from as usize, lane));
             }
         }
     }
@@ -177,25 +181,13 @@ impl<'a> Crossing<'a> {
     fn absorb(&self, request: Request, chunk: &mut Chunk, mut sums: Sums) -> usize {
         let Request { peer, slots } = request;
         let Carry { layout, targets, record, .. } = *self.carry;
-        let side = &layout.sides[targets.side];
         let mut taken = vec![0; slots.len()];
-        let take = |links: &[Link]| {
+        let mut take = |links: &[Link]| {
             links.iter().for_each(|link| taken[link.from as usize] |= link.lanes);
             sums.add(links, identity);
         };
-        let mut scan = Scan::new(chunk, RowIs::From, targets.masks, take);
-        for stretch in Stretch::all(layout, targets.side, peer) {
-            let positions = stretch.positions(&slots, |slot| slot.number());
-            if stretch.has_mirrors {
-                scan.rows(&side.members, &slots[positions.clone()], stretch.offset, |i| {
-                    (positions.start + i) as u32
-                });
-                continue;
-            }
-            for (position, slot) in positions.clone().zip(&slots[positions]) {
-                scan.pair(Member::new(position, slot.lanes), side.terminals.get(stretch.end(slot.number())));
-            }
-        }
+        let mut scan = Scan::new(chunk, RowIs::From, targets.masks, &mut take);
+        scan.slots(layout, targets.side, peer, &slots, |position| position as u32);
         let work = scan.finish();
         sums.finish();
         self.arrivals.fetch_add(taken.iter().filter(|&&lanes| lanes != 0).count(), Relaxed);
@@ -257,7 +249,7 @@ fn every_slot(carry: &Carry, side: usize) -> Vec<Task> {
             let slot = |end: usize| stretch.slots.start + end.saturating_sub(first).min(stretch.slots.len());
             let slots = slot(ends.start)..slot(ends.end);
             if !slots.is_empty() && (is_first || !stretch.has_mirrors) {
-                tasks.push(Task::Every(span.peer, slots));
+                tasks.push(Task::Every(span.peer, Stretch { slots, ..stretch }));
             }
         }
     }
@@ -276,12 +268,20 @@ impl Traffic for Crossing<'_> {
     }
 
     fn produce(&self, task: usize, (): &mut (), exchange: &Exchange) {
-        self.carry.arrays.with_scratch(|scratch| match &self.tasks[task] {
-            Task::Requested(request) => self.send_slots(request.peer, &request.slots, scratch, exchange),
-            Task::Every(peer, slots) => {
-                let slots = Vec::from_iter(slots.clone().map(|slot| Member::new(slot, self.carry.lanes)));
-                self.send_slots(*peer, &slots, scratch, exchange)
-            }
+        let Carry { layout, lanes, arrays, .. } = *self.carry;
+        let side = &layout.sides[self.party.side];
+        arrays.with_scratch(|scratch| match &self.tasks[task] {
+            Task::Requested(Request { peer, slots }) => self.send_slots(*peer, scratch, exchange, |scan| {
+                scan.slots(layout, self.party.side, *peer, slots, |position| slots[position].number);
+            }),
+            Task::Every(peer, stretch) => self.send_slots(*peer, scratch, exchange, |scan| {
+                let ends = stretch.end(stretch.slots.start)..stretch.end(stretch.slots.end);
+                let slot = |end: usize| Member::new(end.wrapping_sub(stretch.offset), lanes);
+                match stretch.has_mirrors {
+                    true => scan.sweep(&side.members, &side.members.piece(ends), slot),
+                    false => side.terminals.for_each(ends, |end, master| scan.pair(slot(end), master)),
+                }
+            }),
             Task::Found(peer, links) => {
                 self.write(links, *peer, &mut scratch.letters, exchange);
                 scratch.letters.finish(self.format, *peer, exchange);

@@ -168,7 +168,7 @@ impl Rounds {
                 sample(context.masters()).filter(|&(master, _)| self.arrays.targets.get(master) & lanes != 0);
             let weights =
                 unseen.map(|(master, stands_for)| weight_of(&layout.sides[IN], master) * stands_for);
-            survey.unseen = (weights.sum::<usize>() + context.masters() / 4) as u64;
+            survey.unseen = weights.sum::<usize>() as u64;
         }
 
         let senders = Party {
@@ -177,8 +177,11 @@ impl Rounds {
             side: OUT,
             weight: survey.weight as usize,
         };
-        let targets =
-            Party { masks: &self.arrays.targets, members: None, side: IN, weight: survey.unseen as usize };
+        // The few that are left can find their message slots sooner than the slots can find them.
+        let are_few = survey.unseen * 16 < survey.whole;
+        let unseen = are_few.then(|| self.arrays.targets.members(lanes, &context.workers));
+        let weight = survey.unseen as usize;
+        let targets = Party { masks: &self.arrays.targets, members: unseen.as_deref(), side: IN, weight };
         let carry =
             Carry { record: self.record.if_open(), ..self.carry(&context, &plan, lanes, senders, targets) };
         carry.search_locally();

@@ -6,10 +6,11 @@
 use std::convert::identity;
 use std::sync::atomic::Ordering::Relaxed;
 
-use phantom_layout::{Entries, Entry, Lists, Piece, Sweep};
+use phantom_layout::{Entries, Entry, Layout, Lists, Piece, Side, Sweep};
 use phantom_runtime::prefetch;
 
 use super::arrays::{Lanes, Link, Masks, Member};
+use super::slots::Stretch;
 
 const CHUNK: usize = Sweep::CHUNK;
 
@@ -59,20 +60,25 @@ pub(super) enum RowIs {
 }
 
 /// One thread's scan. It gives links to `take` in the order of their rows, and must be [finished](Self::finish).
-pub(super) struct Scan<'a, T> {
+pub(super) struct Scan<'a> {
     chunk: &'a mut Chunk,
     row_is: RowIs,
     /// The lanes of the entries.
     masks: &'a Masks,
-    take: T,
+    take: &'a mut dyn FnMut(&[Link]),
     len: usize,
     rows: usize,
     /// How many entries it has read.
     work: usize,
 }
 
-impl<'a, T: FnMut(&[Link])> Scan<'a, T> {
-    pub fn new(chunk: &'a mut Chunk, row_is: RowIs, masks: &'a Masks, take: T) -> Self {
+impl<'a> Scan<'a> {
+    pub fn new(
+        chunk: &'a mut Chunk,
+        row_is: RowIs,
+        masks: &'a Masks,
+        take: &'a mut dyn FnMut(&[Link]),
+    ) -> Self {
         Self { chunk, row_is, masks, take, len: 0, rows: 0, work: 0 }
     }
 
@@ -85,6 +91,32 @@ impl<'a, T: FnMut(&[Link])> Scan<'a, T> {
         });
     }
 
+    /// Reads the masters behind some of a side's message slots with a peer. Links call a slot by `name` of its position.
+    pub fn slots(
+        &mut self,
+        layout: &Layout,
+        side: usize,
+        peer: usize,
+        slots: &[Member],
+        name: impl Fn(usize) -> u32,
+    ) {
+        let Side { members, terminals, .. } = &layout.sides[side];
+        for stretch in Stretch::all(layout, side, peer) {
+            let positions = stretch.positions(slots, |slot| slot.number());
+            if stretch.has_mirrors {
+                self.rows(members, &slots[positions.clone()], stretch.offset, |i| name(positions.start + i));
+                continue;
+            }
+            for position in positions {
+                let slot = slots[position];
+                self.pair(
+                    Member { number: name(position), ..slot },
+                    terminals.get(stretch.end(slot.number())),
+                );
+            }
+        }
+    }
+
     /// Reads those rows of a piece whose mask has any of `lanes`.
     pub fn piece(&mut self, lists: &Lists, piece: &Piece, masks: &Masks, lanes: Lanes) {
         let all = masks.all();
@@ -93,15 +125,7 @@ impl<'a, T: FnMut(&[Link])> Scan<'a, T> {
         self.work += piece.rows.len();
         // Sweeping every row is cheaper than picking rows out, as long as no more than half are thrown away.
         if count * 2 >= piece.rows.len() {
-            self.sift();
-            let mut sweep = lists.sweep(piece);
-            while let Some(sizes) = sweep.next_chunk(&mut self.chunk.entries, &mut self.chunk.ends) {
-                (self.len, self.rows) = sizes;
-                for (member, &(row, _)) in self.chunk.rows.iter_mut().zip(&self.chunk.ends[..self.rows]) {
-                    *member = Member { number: row, lanes: mask_of(row as usize) & lanes };
-                }
-                self.sift();
-            }
+            self.sweep(lists, piece, |row| Member::new(row, mask_of(row) & lanes));
         } else if count > 0 {
             let mut chosen = std::mem::take(&mut self.chunk.chosen);
             chosen.resize(count + 1, Member::default());
@@ -114,6 +138,19 @@ impl<'a, T: FnMut(&[Link])> Scan<'a, T> {
             let row = |member: &Member| member.number();
             lists.for_rows(&chosen[..len], row, identity, |i, entries| self.add_row(chosen[i], entries));
             self.chunk.chosen = chosen;
+        }
+    }
+
+    /// Reads all rows of a piece. `member` says what links call a row, and gives its lanes.
+    pub fn sweep(&mut self, lists: &Lists, piece: &Piece, member: impl Fn(usize) -> Member) {
+        self.sift();
+        let mut sweep = lists.sweep(piece);
+        while let Some(sizes) = sweep.next_chunk(&mut self.chunk.entries, &mut self.chunk.ends) {
+            (self.len, self.rows) = sizes;
+            for (place, &(row, _)) in self.chunk.rows.iter_mut().zip(&self.chunk.ends[..self.rows]) {
+                *place = member(row as usize);
+            }
+            self.sift();
         }
     }
 
