@@ -133,6 +133,11 @@ impl Words {
     pub fn zeroed(len: usize, workers: &Workers) -> Self {
         Self(Cells::new(len, len, workers))
     }
+
+    /// As [`zeroed`](Self::zeroed), but it may reuse memory.
+    pub fn pooled(len: usize, workers: &Workers, pool: &Pool) -> Self {
+        Self(Cells::pooled(len, len, workers, pool))
+    }
 }
 
 impl std::ops::Deref for Words {

@@ -79,6 +79,7 @@ impl Levels {
         let blocks = (0..masters.div_ceil(BLOCK)).filter(|&block| any_reached.summary(block) != 0);
         let blocks = Vec::from_iter(blocks.map(|block| (block, any_reached.count(range(block)))));
         let len = blocks.iter().map(|&(_, count)| count).sum::<usize>();
+        self.members.reach(self.bounds[self.len()] + len, workers);
         let mut rest = self.grow(len);
         let parts = blocks.chunks(blocks.len().div_ceil((len / LIGHT_WORK).max(1)).max(1)).map(|blocks| {
             let len = blocks.iter().map(|&(_, count)| count).sum();

@@ -115,8 +115,9 @@ impl Rounds {
         for of_job in self.course.jobs.chunk_by(usize::eq) {
             let job = of_job[0];
             self.started[job] += of_job.len();
-            self.totals[job]
-                .get_or_insert_with(|| Arc::new(Words::zeroed(context.masters(), &context.workers)));
+            self.totals[job].get_or_insert_with(|| {
+                Arc::new(Words::pooled(context.masters(), &context.workers, &context.pool))
+            });
             subgraphs.push((&*searches[job].vertices, self.course.lanes_of(1 << job)));
         }
         let Arrays { numbers, senders, targets: unseen, .. } = &self.arrays;
@@ -245,6 +246,7 @@ impl Rounds {
         self.levels.select(lanes, &self.arrays.senders);
         let level = self.levels.level(depth);
         let mut aside = self.aside.take().unwrap_or_else(|| Pages::zeroed(context.masters() * self.width));
+        aside.reach(level.len() * self.width, workers);
         let unsettled = Unsettled::new(level, &mut aside, &self.arrays, workers);
 
         let party = |masks, members: &'_ [Member], side: usize| {

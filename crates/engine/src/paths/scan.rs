@@ -120,25 +120,22 @@ impl<'a> Scan<'a> {
     /// Reads those rows of a piece whose mask has any of `lanes`.
     pub fn piece(&mut self, lists: &Lists, piece: &Piece, masks: &Masks, lanes: Lanes) {
         let all = masks.all();
-        let mask_of = |row: usize| all[row].load(Relaxed);
-        let count = piece.rows.clone().filter(|&row| mask_of(row) & lanes != 0).count();
+        let member = |row: usize| Member::new(row, all[row].load(Relaxed) & lanes);
+        let mut chosen = std::mem::take(&mut self.chunk.chosen);
+        chosen.resize(chosen.len().max(piece.rows.len()), Member::default());
+        let mut len = 0;
+        for member in piece.rows.clone().map(member) {
+            chosen[len] = member;
+            len += usize::from(member.lanes != 0);
+        }
         self.work += piece.rows.len();
         // Sweeping every row is cheaper than picking rows out, as long as no more than half are thrown away.
-        if count * 2 >= piece.rows.len() {
-            self.sweep(lists, piece, |row| Member::new(row, mask_of(row) & lanes));
-        } else if count > 0 {
-            let mut chosen = std::mem::take(&mut self.chunk.chosen);
-            chosen.resize(count + 1, Member::default());
-            let mut len = 0;
-            for row in piece.rows.clone() {
-                let member = Member::new(row, mask_of(row) & lanes);
-                chosen[len] = member;
-                len += usize::from(member.lanes != 0);
-            }
-            let row = |member: &Member| member.number();
-            lists.for_rows(&chosen[..len], row, identity, |i, entries| self.add_row(chosen[i], entries));
-            self.chunk.chosen = chosen;
+        if len * 2 >= piece.rows.len() {
+            self.sweep(lists, piece, member);
+        } else {
+            self.rows(lists, &chosen[..len], 0, |i| chosen[i].number);
         }
+        self.chunk.chosen = chosen;
     }
 
     /// Reads all rows of a piece. `member` says what links call a row, and gives its lanes.

@@ -76,8 +76,9 @@ fn in_line(members: &[Member], line: usize) -> Vec<(u32, u8)> {
     let mut chosen = vec![(0, 0); members.len()];
     let mut len = 0;
     for member in members {
-        chosen[len] = (member.number, lanes_in(line, member.lanes));
-        len += usize::from(chosen[len].1 != 0);
+        let lanes = lanes_in(line, member.lanes);
+        chosen[len] = (member.number, lanes);
+        len += usize::from(lanes != 0);
     }
     chosen.truncate(len);
     chosen
@@ -96,8 +97,6 @@ impl Part<'_> {
     fn settle<const N: usize>(&self, jobs: &[(u8, &[AtomicU64])], equation: impl Fn(f64, f64) -> Dependency) {
         let chosen = in_line(self.members, self.line);
         let counts = self.counts.as_chunks::<N>().0;
-        // Most members have nothing beyond them, and leave the totals alone.
-        let mut dependencies = Vec::with_capacity(chosen.len());
         visit::<N>(self.numbers, &chosen, self.line, |position, line| {
             let (master, lanes) = chosen[position];
             let old = load(line);
@@ -107,19 +106,11 @@ impl Part<'_> {
             let results: [_; N] = from_fn(|lane| equation(paths[lane], sums[lane]));
             store(line, plus(only(lanes, results.map(|it| it.passed_back)), only(!lanes, old)));
             let own = only(lanes, results.map(|it| it.own));
-            let is_zero = own.iter().fold(0, |bits, own| bits | own.to_bits()) == 0;
-            dependencies.push((master as usize, own));
-            dependencies.truncate(dependencies.len() - usize::from(is_zero));
-        });
-        for &(lanes, totals) in jobs {
-            for (position, &(master, own)) in dependencies.iter().enumerate() {
-                dependencies
-                    .get(position + AHEAD)
-                    .into_iter()
-                    .for_each(|later| prefetch_to_write(totals, later.0));
-                add(&totals[master], sum(only(lanes, own)));
+            // Most members have nothing beyond them.
+            if own.iter().fold(0, |bits, own| bits | own.to_bits()) != 0 {
+                jobs.iter().for_each(|&(lanes, totals)| add(&totals[master as usize], sum(only(lanes, own))));
             }
-        }
+        });
     }
 }
 
@@ -143,11 +134,10 @@ fn visit<const N: usize>(
 
 /// Adds by halves, as vector instructions do.
 #[inline(always)]
-fn sum<const N: usize>(mut terms: [f64; N]) -> f64 {
-    for half in [4, 2, 1].into_iter().filter(|&half| half < N) {
-        (0..half).for_each(|lane| terms[lane] += terms[lane + half]);
-    }
-    terms[0]
+fn sum<const N: usize>(terms: [f64; N]) -> f64 {
+    let term = |lane: usize| terms.get(lane).copied().unwrap_or(0.0);
+    let quarters: [f64; 4] = from_fn(|lane| term(lane) + term(lane + 4));
+    (quarters[0] + quarters[2]) + (quarters[1] + quarters[3])
 }
 
 /// Adds to a total that no other thread is adding to.

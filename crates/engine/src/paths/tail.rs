@@ -14,6 +14,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytemuck::{Pod, Zeroable};
 use parking_lot::Mutex;
 use phantom_layout::Layout;
+use phantom_runtime::{Pages, Workers};
 use phantom_transport::Exchange;
 
 use super::arrays::{Lanes, Member};
@@ -118,14 +119,19 @@ impl Rounds {
         let stage = tails.stage;
         let traffic = TailTraffic { layout: &context.layout, arrays: &self.arrays, tails: &tails };
         let room = (context.masters() * scratch_bytes(self.width)).saturating_add(self.record.room_left());
-        let most_visits = room / TAIL_BYTES / tails.searches.len().max(1);
+        let visits_in = |bytes: usize| bytes / TAIL_BYTES / tails.searches.len().max(1);
+        // The backward pass shares this room. It keeps its part until the tails need that, since fresh memory is dear.
+        let beside = |aside: &Pages<u32>| visits_in(room.saturating_sub(aside.reached()));
+        self.aside
+            .take_if(|aside| tails.searches.iter().any(|(_, it)| it.lock().visits.len() > beside(aside)));
+        let most_visits = self.aside.as_ref().map_or(visits_in(room), beside);
         let run = |(lane, search): &(usize, Mutex<Search>)| {
             let mut search = search.lock();
             let is_wide = search.run(&traffic, most_visits, equation);
             Survey {
                 busy: Lanes::from(search.is_busy(stage)) << lane,
                 too_wide: Lanes::from(is_wide && !must) << lane,
-                lacks_room: (search.visits.len() > most_visits).into(),
+                lacks_room: (search.visits.len() > visits_in(room)).into(),
                 ..Survey::NOTHING
             }
         };
@@ -164,8 +170,6 @@ impl Rounds {
     }
 
     fn start_tails(&mut self, lanes: Lanes) -> Tails {
-        // The two take the same memory in turn.
-        self.aside = None;
         self.levels.select(lanes, &self.arrays.senders);
         let search = |lane| (lane, Mutex::new(Search::new(lane, self.levels.top(), &self.arrays)));
         Tails {
@@ -178,7 +182,7 @@ impl Rounds {
     fn settle_tail(
         &self,
         search: &Search,
-        workers: &phantom_runtime::Workers,
+        workers: &Workers,
         equation: &(impl Fn(f64, f64) -> Dependency + Sync),
     ) {
         let totals = self.totals_of(search.lane);

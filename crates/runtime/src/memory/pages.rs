@@ -24,6 +24,8 @@ const SMALL_PAGES_TOGETHER: usize = 256 << 10;
 pub struct Pages<T> {
     map: MmapMut,
     len: usize,
+    /// The bytes that [`reach`](Self::reach) has made resident.
+    reached: usize,
     item: PhantomData<T>,
 }
 
@@ -50,7 +52,7 @@ impl<T: Pod> Pages<T> {
             let _ = map.advise_range(memmap2::Advice::HugePage, 0, whole);
         }
         count::add(bytes as i64);
-        let pages = Self { map, len, item: PhantomData };
+        let pages = Self { map, len, reached: 0, item: PhantomData };
         stop::safe_point();
         pages
     }
@@ -68,20 +70,38 @@ impl<T: Pod> Pages<T> {
     /// Makes the first `used` items resident. A thread that maps an array waits for those that are doing this, and holds
     /// up the rest, so many arrays are best mapped first and made resident afterwards.
     pub fn make_resident(&self, used: usize, workers: &Workers) {
-        let len = self.len;
-        assert!(used <= len, "only items of the array can be made resident");
-        let bytes = used * size_of::<T>();
+        assert!(used <= self.len, "only items of the array can be made resident");
+        self.populate(0, used * size_of::<T>(), workers);
+    }
+
+    /// Makes at least the first `used` items resident, for an array that fills up by and by. It costs nothing if they
+    /// are already.
+    pub fn reach(&mut self, used: usize, workers: &Workers) {
+        let bytes = (used * size_of::<T>()).next_multiple_of(HUGE_PAGE).min(self.len * size_of::<T>());
+        if bytes > self.reached {
+            self.populate(self.reached, bytes, workers);
+            self.reached = bytes;
+        }
+    }
+
+    /// The bytes that [`reach`](Self::reach) has made resident.
+    pub fn reached(&self) -> usize {
+        self.reached
+    }
+
+    /// Makes the bytes from `first`, at which a huge page starts, to `bytes` resident.
+    fn populate(&self, first: usize, bytes: usize, workers: &Workers) {
         // An array that cannot fit is refused before any of it is touched.
-        stop::reserve(bytes);
+        stop::reserve(bytes - first);
         #[cfg(target_os = "linux")]
         if TAKES_ADVICE {
             let map = &self.map;
             // What lies beyond the last huge page has small ones, which take several times as long to fault in.
-            let huge = bytes.min(len * size_of::<T>() / HUGE_PAGE * HUGE_PAGE);
-            let huge_pages = huge.div_ceil(HUGE_PAGE);
+            let huge = bytes.min(self.len * size_of::<T>() / HUGE_PAGE * HUGE_PAGE);
+            let huge_pages = (huge - first).div_ceil(HUGE_PAGE);
             workers.for_each(huge_pages + (bytes - huge).div_ceil(SMALL_PAGES_TOGETHER), |task| {
                 let (start, most) = match task.checked_sub(huge_pages) {
-                    None => (task * HUGE_PAGE, HUGE_PAGE),
+                    None => (first + task * HUGE_PAGE, HUGE_PAGE),
                     Some(later) => (huge + later * SMALL_PAGES_TOGETHER, SMALL_PAGES_TOGETHER),
                 };
                 let length = most.min(bytes - start);
