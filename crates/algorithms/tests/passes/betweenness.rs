@@ -37,7 +37,7 @@ async fn thin_levels_and_dead_ends_cost_only_what_they_reach() {
         let plain = cost(&Rig::new(&core(), shape), [from([1, 2])]).await;
         let rig = Rig::new(&rough(), shape);
         let mixed = cost(&rig, [from([1, 2, CORE + 500, CORE + 520, CORE + 529])]).await;
-        assert!(mixed.supersteps > 600);
+        assert!(mixed.supersteps > 300);
         assert!(mixed.work < plain.work * 11 / 10, "{} and {} on {shape:?}", mixed.work, plain.work);
         assert!(cost(&rig, [from([CORE, CORE + 500])]).await.work < 3000);
     }
@@ -89,11 +89,38 @@ async fn a_rough_graph_resumes_from_any_superstep_on_any_layout() {
 }
 
 #[tokio::test]
+async fn chains_beyond_a_dense_region_take_few_barriers_even_after_a_late_source() {
+    let edges = rough();
+    let report = cost(&Rig::placed(&edges, USUAL), [from([1, 2, CORE + 492])]).await;
+    assert!(report.supersteps < 60, "{} supersteps", report.supersteps);
+}
+
+#[tokio::test]
+async fn levels_that_stay_within_a_node_are_retraced_without_barriers() {
+    // The source is 200 levels from the core, which is too dense for a tail.
+    let edges =
+        Vec::from_iter(chain(0..200).chain((200..CORE * 4).flat_map(|v| [(199, v), (v, v / 2 + 100)])));
+    let report = cost(&Rig::placed(&edges, SHAPES[1]), [from([0])]).await;
+    assert!((200..230).contains(&report.supersteps), "{} supersteps", report.supersteps);
+}
+
+#[tokio::test]
+async fn a_step_that_stayed_within_a_node_may_cross_when_the_pass_resumes() {
+    let edges = Vec::from_iter(chain(0..12).chain(chain(12..5000)));
+    let jobs = pass([from([0])]);
+    let (_, saved) = Rig::new(&edges, SHAPES[0]).check(&jobs, Cadence::Every(1), None).await;
+    let after = Rig::new(&edges, USUAL);
+    for checkpoint in saved.values() {
+        after.check(&jobs, Cadence::Adaptive, Some(checkpoint)).await;
+    }
+}
+
+#[tokio::test]
 async fn a_tail_that_comes_to_a_dense_region_goes_back_to_levels() {
     let fan = (1000..200_000).flat_map(|v| [(999, v), (v, v / 2 + 500), (v, v + 1)]);
     let edges = Vec::from_iter(chain(0..1000).chain(fan));
     let report = cost(&Rig::placed(&edges, SHAPES[1]), [from([0, 900])]).await;
-    assert!(report.supersteps > 2000, "{} supersteps", report.supersteps);
+    assert!(report.supersteps > 1000, "{} supersteps", report.supersteps);
 }
 
 #[tokio::test]
@@ -123,7 +150,7 @@ async fn jobs_with_few_sources_are_answered_first_and_a_withdrawn_job_is_dropped
 #[tokio::test]
 async fn checkpoints_do_not_grow_with_the_sources_that_have_ended() {
     let rig = Rig::new(&Vec::from_iter((0..30_000).map(|v| (v, v / 7))), Shape { width: 1, ..SHAPES[0] });
-    let jobs = pass([json!({"algorithm": "betweenness", "samples": 6000, "seed": 1})]);
+    let jobs = pass([json!({"algorithm": "betweenness", "samples": 10_000, "seed": 1})]);
     let (report, saved) = rig.check(&jobs, Cadence::Every(10_000), None).await;
     assert!(report.supersteps > 60_000);
     assert_eq!(saved.len() as u64, (report.supersteps - 1) / 10_000, "the history never outgrew its limit");

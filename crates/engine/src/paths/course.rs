@@ -16,6 +16,9 @@ const DEEPEST: usize = 1 << 16;
 /// A growing lane whose next frontier is expected to have one in this many edges is about to take in much of the graph.
 const SWELLING: u64 = 256;
 
+/// No frontier is expected to grow more than so many times in one level.
+const STEEPEST: u64 = 64;
+
 /// A level with one in this many edges is worth a second barrier, at which its targets ask for what they want.
 const WORTH_ASKING: u64 = 128;
 
@@ -170,7 +173,7 @@ impl Course {
         self.asks = next_weight * WORTH_ASKING >= whole && weight * 16 > survey.unseen;
         for lane in ones(lanes) {
             let weight = survey.lane_weights[lane];
-            let growth = (weight / self.lane_weights[lane].max(1)).min(SWELLING / 4);
+            let growth = (weight / self.lane_weights[lane].max(1)).min(STEEPEST);
             self.swollen |= Lanes::from(growth >= 2 && weight * growth * SWELLING >= whole) << lane;
             self.lane_weights[lane] = weight;
         }
