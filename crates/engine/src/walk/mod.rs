@@ -22,6 +22,7 @@ mod traffic;
 
 use std::sync::Arc;
 
+use phantom_layout::Census;
 use phantom_runtime::prefetch;
 
 use self::amounts::{Amounts, Half};
@@ -156,7 +157,13 @@ impl Walk {
 
     async fn prepare(&mut self, graph: &mut Graph) -> Result<()> {
         let hubs = Cost { edge_bits: Degrees::hub_bits(self.amounts.width as u64), ..Cost::NOTHING };
-        let room = graph.spare_bytes() + (PLAIN + hubs).on(&graph.budget.census, graph.engine.copies);
+        let context = &graph.engine.context;
+        let here = Census {
+            vertices: context.masters() as u64,
+            edges: context.layout.sides[0].neighbours.len() as u64,
+            ..Census::default()
+        };
+        let room = graph.spare_bytes() + (PLAIN + hubs).on(&here, graph.engine.copies);
         self.kernel = Some(Kernel::prepare(&mut graph.engine, self, room as usize).await?);
         Ok(())
     }
