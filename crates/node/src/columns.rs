@@ -4,9 +4,11 @@
 //! chunk. The memory that this takes does not depend on how wide the columns are.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use phantom_format::columns::{Bitmap, Column, Value};
 use phantom_format::graph::{Order, Part, Piece, ResultColumn, decode_column, decode_keys};
 use phantom_protocol::{Fault, Route, ShardSize, Snapshot};
@@ -14,6 +16,9 @@ use phantom_storage::Object;
 
 use crate::cache::Key;
 use crate::context::Context;
+
+/// How many pieces are asked of the disk, or of another node, before the first has come.
+const READ_AT_ONCE: usize = 8;
 
 /// One shard's columns. A piece that is not on this node's disk is fetched from the route's sources.
 pub struct ShardColumns<'a> {
@@ -130,6 +135,37 @@ impl ShardColumns<'_> {
         self.column(Piece::chunk(chunk, field, fields.len())).await
     }
 
+    /// Some properties of the vertices in some chunks, chunk by chunk. They are read together and decoded in parallel,
+    /// so call it from a driver.
+    pub async fn properties(
+        &self,
+        fields: &[usize],
+        chunks: &[Vec<u32>],
+        wanted: Range<usize>,
+    ) -> Result<Vec<Arc<Column>>, Fault> {
+        enum Read {
+            Decoded(Arc<Column>),
+            Stored(Piece, Bytes),
+        }
+        let read = |(chunk, field): (usize, usize)| async move {
+            if chunk + 1 == chunks.len() {
+                return self.property(field, chunks, chunk).await.map(Read::Decoded);
+            }
+            let piece = Piece::chunk(chunk, field, self.snapshot.fields.len());
+            match self.cached(Key::Column(self.route.shard, piece)) {
+                Some(column) => Ok(Read::Decoded(column)),
+                None => Ok(Read::Stored(piece, self.piece(piece).await?)),
+            }
+        };
+        let pieces = Vec::from_iter(wanted.flat_map(|chunk| fields.iter().map(move |&field| (chunk, field))));
+        let pieces: Vec<Read> = stream::iter(pieces).map(read).buffered(READ_AT_ONCE).try_collect().await?;
+        let decode = |read| match read {
+            Read::Decoded(column) => Ok(column),
+            Read::Stored(piece, bytes) => self.decode(piece, &bytes),
+        };
+        self.node.workers.map(pieces, decode).into_iter().collect()
+    }
+
     /// One property of the vertices at `indices`. Only the chunks that hold one of them are read.
     pub async fn property_of(&self, field: usize, order: &Order, indices: &[u32]) -> Result<Column, Fault> {
         let fields = &self.snapshot.fields;
@@ -169,13 +205,16 @@ impl ShardColumns<'_> {
 
     /// A stored column, or a chunk of one.
     async fn column(&self, piece: Piece) -> Result<Arc<Column>, Fault> {
-        let key = Key::Column(self.route.shard, piece);
-        if let Some(column) = self.cached(key.clone()) {
-            return Ok(column);
+        match self.cached(Key::Column(self.route.shard, piece)) {
+            Some(column) => Ok(column),
+            None => self.decode(piece, &self.piece(piece).await?),
         }
-        let column = decode_column(&self.piece(piece).await?)?;
+    }
+
+    fn decode(&self, piece: Piece, stored: &Bytes) -> Result<Arc<Column>, Fault> {
+        let column = decode_column(stored)?;
         let bytes = column.memory();
-        Ok(self.keep(key, column, bytes))
+        Ok(self.keep(Key::Column(self.route.shard, piece), column, bytes))
     }
 
     async fn piece(&self, piece: Piece) -> Result<Bytes, Fault> {

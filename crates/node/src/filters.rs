@@ -16,8 +16,9 @@ use serde::{Deserialize, Serialize};
 use crate::columns::ShardColumns;
 use crate::directory;
 
-/// How many bytes of columns are gathered before the filters run on them.
+/// About how many bytes of columns are read together before the filters run on them, and in at most how many chunks.
 const WINDOW: usize = 2 << 20;
+const MOST_CHUNKS: usize = 8;
 
 /// Which of a shard's vertices pass a filter, or why the filter fails on one of its rows.
 pub type Verdicts = Result<Bitmap, String>;
@@ -167,30 +168,33 @@ async fn evaluate(
     }
     let chunks = shard.chunks().await?;
     let mut verdicts = vec![Ok(vec![0; shard.vertices().div_ceil(64)]); predicates.len()];
-    let mut window = Vec::new();
-    let mut bytes = 0;
-    for (chunk, indices) in chunks.iter().enumerate() {
-        let mut columns = BTreeMap::new();
-        for name in names {
-            let column = match shard.snapshot.fields.iter().position(|field| field.name == *name) {
-                Some(field) if name != "id" => shard.property(field, &chunks, chunk).await?,
-                _ => whole[name].take(indices.iter().copied().map(Some)).into(),
-            };
-            bytes += Column::memory(&column);
-            columns.insert(name.as_str(), column);
+    let field_of =
+        |name: &str| shard.snapshot.fields.iter().position(|field| field.name == name && name != "id");
+    let (properties, fields): (Vec<&str>, Vec<usize>) =
+        names.iter().filter_map(|name| Some((name.as_str(), field_of(name)?))).unzip();
+    let mut window = 0..1;
+    while !window.is_empty() {
+        let mut read = shard.properties(&fields, &chunks, window.clone()).await?.into_iter();
+        let mut rows = Vec::new();
+        for indices in &chunks[window.clone()] {
+            let mut columns = BTreeMap::from_iter(properties.iter().copied().zip(&mut read));
+            for name in names.iter().filter(|name| field_of(name).is_none()) {
+                columns.insert(name, whole[name].take(indices.iter().copied().map(Some)).into());
+            }
+            rows.push(Rows { indices, columns });
         }
-        window.push(Rows { indices, columns });
-        if bytes >= WINDOW || chunk + 1 == chunks.len() {
-            shard.node.workers.map(predicates.iter().zip(&mut verdicts), |(predicate, verdict)| {
-                if let Ok(words) = verdict
-                    && let Err(error) = window.iter().try_for_each(|rows| rows.mark(predicate, words))
-                {
-                    *verdict = Err(error.to_string());
-                }
-            });
-            window.clear();
-            bytes = 0;
-        }
+        shard.node.workers.map(predicates.iter().zip(&mut verdicts), |(predicate, verdict)| {
+            if let Ok(words) = verdict
+                && let Err(error) = rows.iter().try_for_each(|rows| rows.mark(predicate, words))
+            {
+                *verdict = Err(error.to_string());
+            }
+        });
+        // The next chunks are taken to be as large as the largest of these.
+        let chunk_bytes =
+            rows.iter().map(|rows| rows.columns.values().map(|it| it.memory()).sum()).fold(1, usize::max);
+        let count = (WINDOW / chunk_bytes).clamp(1, MOST_CHUNKS);
+        window = window.end..chunks.len().min(window.end + count);
     }
     Ok(verdicts.into_iter().map(|words| Ok(Bitmap::from_words(words?, shard.vertices()))).collect())
 }
