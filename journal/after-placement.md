@@ -1,5 +1,7 @@
 # The kernels, once communities were together
 
+*Superseded in part.* The nightly batch now runs on [primitives of its own](one-program-a-pass.md).
+
 **Problem.** [Placement](placement-of-vertices.md) made two thirds of the payments graph's edges local, and PageRank got no faster.
 
 Figures are core-seconds for the standard night's 40 PageRank jobs on 8 nodes × 4 threads. A throwaway script took them from

@@ -1,5 +1,7 @@
 # Programs for one job
 
+*Superseded in part.* The tasks in lockstep and the restarts for wider numbers were replaced by [one program a pass](one-program-a-pass.md). The API for one job stays.
+
 **Problem.** Every algorithm managed its own lanes, widths, number formats and footprint. PageRank's equation was in three
 places behind six cases of width and precision, betweenness opened with a ladder of seven formats, and multi-source search
 was written three times. The engine had six ways to communicate. The next algorithms (strong components, Leiden, shortest

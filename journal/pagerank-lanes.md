@@ -1,5 +1,7 @@
 # Fewer lanes for the same PageRanks
 
+*Superseded in part.* The lanes are now those of a [walk](pagerank-walk.md). Jobs that differ only in damping still share one.
+
 **Problem.** PageRank was two fifths of the night, and its cost goes by lanes times iterations. The report of each pass showed
 two kinds of waste. The standard night's 36 distinct jobs took three passes, the last with four lanes at half the cost of
 sixteen. And two jobs of 30 iterations kept a 16-lane pass going for ten iterations that cost as much as full ones.

@@ -1,5 +1,7 @@
 # State in proportion to the work
 
+*Superseded in part.* Stages and compact copies were removed with the move to [one program a pass](one-program-a-pass.md).
+
 **Problem.** Most of a night's memory was job state: 330 bytes a vertex for a pass of PageRanks and up to 420 for betweenness,
 however little a filter kept. The median filter keeps about a third of the vertices, and so about a ninth of the edges. A job
 whose sixteen sources did not fit was refused, although one at a time would have.

@@ -1,5 +1,7 @@
 # The superstep's inner loops, and sharing them
 
+*Superseded in part.* The nightly batch now runs on [primitives of its own](one-program-a-pass.md). These kernels serve algorithms that are written for one job.
+
 **How these were measured.** The standard night's jobs, one algorithm at a time, on its graph without padding (5e6
 vertices, 9.6e7 edges), 8 nodes × 4 threads on one 32-core EPYC virtual machine. The host was busy with other work, so
 the figures are the nodes' user plus system seconds, one run each, and repeat to about 15%. Verified end-to-end timings
