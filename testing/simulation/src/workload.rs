@@ -3,7 +3,7 @@
 //! A workload begins with a load, runs any number of batches, and ends by checking that the cluster repairs itself,
 //! survives the loss of a machine, and deletes everything when it is told to.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
 use std::time::Duration;
 
@@ -44,6 +44,8 @@ pub struct Workload {
     pub loaded_at: Duration,
     /// Every job that was accepted, and how it was last seen.
     jobs: BTreeMap<JobId, (Job, JobState)>,
+    /// The jobs that a bad disk has failed, and those that failed because they use one of these.
+    disk_victims: BTreeSet<JobId>,
     requests: u64,
 }
 
@@ -69,6 +71,7 @@ impl Workload {
             loading: Some((request, size)),
             loaded_at: Duration::ZERO,
             jobs: BTreeMap::new(),
+            disk_victims: BTreeSet::new(),
             requests: 1,
         })
     }
@@ -156,6 +159,13 @@ impl Workload {
             batch = call!(self.batch(id, ended; PATIENCE))
                 .with_context(|| format!("waiting for {:?}", batch.jobs))??;
             ensure!(batch.jobs.len() == jobs.len(), "the batch has lost jobs");
+            while let Some(job) = batch
+                .jobs
+                .iter()
+                .find(|job| !self.disk_victims.contains(&job.id) && self.is_failed_by_a_disk(job))
+            {
+                self.disk_victims.insert(job.id);
+            }
             batch
                 .jobs
                 .iter()
@@ -234,12 +244,7 @@ impl Workload {
             JobState::Queued | JobState::Running => {}
             JobState::Cancelled => bail!("nobody cancelled it"),
             JobState::Failed => {
-                let blames_a_disk =
-                    job.error.as_ref().is_some_and(|error| error.contains("cannot store data"));
-                ensure!(
-                    blames_a_disk && self.client.adversary.has_failed_disks(),
-                    "it failed for no good reason"
-                );
+                ensure!(self.is_failed_by_a_disk(job), "it failed for no good reason");
                 self.client.world.tally.add("jobs failed by a bad disk, and rerun", 1);
                 self.client.wait(PATIENCE)?;
                 let ended_at = job.ended_at;
@@ -261,6 +266,14 @@ impl Workload {
             }
         }
         Ok(())
+    }
+
+    fn is_failed_by_a_disk(&self, job: &JobStatus) -> bool {
+        let Some(error) = job.error.as_ref().filter(|_| job.state == JobState::Failed) else { return false };
+        let uses =
+            |used| error.starts_with(&format!("it uses job {used} (")) && error.ends_with("which failed");
+        self.disk_victims.iter().any(uses)
+            || (error.contains("cannot store data") && self.client.adversary.has_failed_disks())
     }
 
     /// Downloads a result, waiting for as long as both holders of some part are down, and checks it.
