@@ -39,9 +39,22 @@ def fits(bug: Bug) -> bool:
 def build(bug: Bug, profile: str) -> Path:
     plant(bug)
     argv = ["cargo", "build", "--quiet", "--profile", profile, "--target-dir", TARGET]
-    subprocess.run(argv, cwd=SOURCE, check=True)
-    built = TARGET / ("debug" if profile == "dev" else profile) / "phantom"
-    return shutil.copy(built, WORK / f"phantom-{bug.name}")
+    programs = ["phantom", "phantom-simulation"] if bug.simulation_flags else ["phantom"]
+    subprocess.run([*argv, *(f"--package={program}" for program in programs)], cwd=SOURCE, check=True)
+    for program in programs:
+        built = TARGET / ("debug" if profile == "dev" else profile) / program
+        shutil.copy(built, WORK / f"{program}-{bug.name}")
+    return WORK / f"phantom-{bug.name}"
+
+
+def fails_in_simulation(bug: Bug) -> bool:
+    argv = [WORK / f"phantom-simulation-{bug.name}", *bug.simulation_flags.split()]
+    lines = subprocess.run(argv, capture_output=True, text=True).stdout.splitlines()
+    failures = [line for line in lines if line.startswith("seed ")]
+    print(
+        f"{bug.name}: {len(failures)} seeds of the simulation fail", *failures[:1], sep="\n    ", flush=True
+    )
+    return bool(failures)
 
 
 def is_judged_rightly(bug: Bug, binary: Path, flags: list[str]) -> bool:
@@ -65,6 +78,7 @@ def is_judged_rightly(bug: Bug, binary: Path, flags: list[str]) -> bool:
     breaches = json.loads((out / "verdict.json").read_text())["breaches"]
     broken = {promise: len(found) for promise, found in breaches.items() if found}
     as_expected = bug.breaks in broken if bug.breaks else not broken
+    as_expected &= not bug.simulation_flags or fails_in_simulation(bug)
     print(f"{bug.name}: {'as expected' if as_expected else 'NOT AS EXPECTED'}; broken: {broken}", flush=True)
     return as_expected
 

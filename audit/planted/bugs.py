@@ -13,6 +13,8 @@ class Bug:
     """For `python3 -m audit run`."""
     breaks: str | None
     """`None` marks a control, under which every promise must be kept."""
+    simulation_flags: str | None = None
+    """For `phantom-simulation`, if that must find the bug too."""
 
 
 # Passes get odd channels, so that loads can be spared.
@@ -167,6 +169,7 @@ BUGS = [
         [ADD_A_SOURCE_TWICE],
         "--kinds machines --faults 2 --habits sums --restless",
         "answers are right and whole",
+        "20 --restless",
     ),
     Bug(
         "answers-wait-for-their-pass",
