@@ -37,6 +37,8 @@ One file for each decision: the problem, the options with their numbers, the cho
 **Failures**
 - [Checkpoints by replay](checkpoints-by-replay.md)
 - [Sessions, epochs, and no recovery code](recovery.md)
+- [A job is committed when it ends](early-commits.md)
+- [Pieces that are added up once, and passes that move](pieces-and-moves.md)
 - [Where copies go](placement-of-copies.md), and [spread or spare](spread-or-spare.md)
 - [The catalogue](catalogue.md)
 - [Reading the recovery code against its promises](review-of-recovery.md)
