@@ -122,7 +122,9 @@ impl Cluster {
     /// A fault stops this attempt and no other work.
     pub(super) fn on_sum_fault(&mut self, run: RunId, id: JobId, fault: &Fault) {
         warn!(%run, %fault, "a sum has met a fault");
-        if self.runs.count_fault(run, fault) {
+        // The copy that can be read may be on a node that is about to return.
+        let may_pass = matches!(fault, Fault::Unreadable(_)) && self.members.expects_nodes();
+        if !may_pass && self.runs.count_fault(run, fault) {
             return self.withdraw(id, End::Failed(fault.to_string()));
         }
         self.runs.stop(run, self.members.roster(), &mut self.cx);

@@ -273,3 +273,16 @@ fn a_job_has_no_more_pieces_than_sources_or_than_the_limit() {
     let piece = Job { share: Share::WHOLE.split(MOST_PIECES as u32 - 1)[0], ..parsed[1].clone() };
     assert_eq!(most(&rig, 4, &piece), 2);
 }
+
+#[test]
+fn a_piece_that_cannot_be_read_fails_no_job_while_a_node_may_return() {
+    let mut rig = ten_pieces();
+    finish_all(&mut rig, &mut BTreeMap::new());
+    rig.kill(3);
+    for _ in 0..12 {
+        rig.wait(2);
+        let (run, _) = rig.sums.pop_last().expect("a sum is running");
+        rig.tell(0, Report::Run(run, Event::Failed(Fault::Unreadable("its checksum is wrong".into()))));
+    }
+    assert_eq!(rig.job(1).state, JobState::Running);
+}
