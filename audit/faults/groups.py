@@ -141,7 +141,8 @@ def _starts_soon(target: Target, batch: Batch) -> bool:
 def _see_through_loss(target: Target, batch: Batch, elsewhere: list[str]) -> list[dict]:
     """Returns the jobs that are done, of which none can have stored anything on the lost machine."""
     workload = target.workload
-    jobs = workload.submit(batch, download=True)
+    workload.submit(batch, download=True)
+    jobs = _look(target, batch)  # A download that fails lists no jobs.
     # A restart that the scheduler chose, to run the job elsewhere, is no interruption.
     interrupted = [job["name"] for job in jobs if len(job["resumed_from"]) > job["moves"]]
     workload.record.write(

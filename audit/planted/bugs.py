@@ -104,7 +104,7 @@ SKIP_FSYNC = Edit("crates/storage", ".sync_data()", ".metadata().map(drop)")
 SKIP_STORING_AGAIN = Edit(
     "crates/node",
     "let ((), $version) = self.routes.attempt(&self.run, |$latest| self.run.store(&$outputs, $latest))",
-    """let is_first = std::sync::atomic::AtomicBool::new($version == RouteVersion::default());
+    """let is_first = std::sync::atomic::AtomicBool::new(true);
     let order = std::sync::atomic::Ordering::Relaxed;
     let unstored = || if is_first.swap(false, order) { &$outputs[..] } else { &[] };
     let ((), $version) = self.routes.attempt(&self.run, |$latest| self.run.store(unstored(), $latest))""",
