@@ -4,18 +4,21 @@
 //! gives core numbers: that of a vertex is k − 1 if it goes on the way to the k-core (Matula and Beck, 1983). So one
 //! lane answers all jobs with the same filter, each as it reaches that job's k.
 //!
-//! On several nodes each k takes a few barriers, and there may be thousands. But the peeling from any core onward needs
-//! only that core. So a lane *leaps* over a band of values of k, and leaves a copy of itself to go through them one by
-//! one (as in Gao et al., "K-core decomposition on super large graphs with limited resources", 2022).
+//! On several nodes each k takes a few barriers, and there may be thousands. But any subgraph that contains the k-core
+//! can be peeled to it. So while the nodes have time to spare, a lane *leaps* over a band of values of k, and leaves a
+//! copy of itself to go through them one by one. That removes the band's vertices twice, and shares the barriers.
 
 use bytemuck::{Pod, Zeroable};
-use phantom_engine::{Graph, Needs, Peel, Peeled, Peeling, Result, Shells, Subgraph, ones};
+use phantom_engine::{Graph, Needs, Peel, Peeling, Result, Shells, Subgraph, ones};
 use serde::Deserialize;
 
 use crate::algorithm::{Planned, SharedAlgorithm};
 
-/// The lanes that a filter's core numbers may keep busy beside their first.
-const BANDS: usize = 8;
+/// A band spans at most one core for every so many before it. Higher cores are smaller, so more fit in a band.
+const CORES_BEFORE_A_BAND: u32 = 16;
+
+/// A narrower band would not make up for the barriers of its leap.
+const NARROWEST_BAND: u32 = 3;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -35,9 +38,9 @@ impl SharedAlgorithm for Cores {
             let output = graph.output(&graph.vertices_of(job), |_| ());
             graph.answer(job, output).await;
         }
-        let families = families(jobs.iter(), |job, other| graph.has_same_vertices(job, other));
+        let families = families(jobs.iter(), |job, other| graph.has_same_graph(job, other));
         for families in families.chunks(graph.width()) {
-            if families.iter().any(|family| family.jobs() & graph.open_jobs() != 0) {
+            if families.iter().any(|family| family.open(graph).jobs() != 0) {
                 peel(graph, jobs, families).await?;
             }
         }
@@ -46,16 +49,194 @@ impl SharedAlgorithm for Cores {
 
     fn needs(jobs: &[Planned<Self>], width: usize) -> Needs {
         let is_alike = |job: usize, other: usize| jobs[job].first_alike == jobs[other].first_alike;
+        let needs_of = |families: &[Family]| {
+            let needs = Peeling::needs(families.len(), lanes_for_bands(families, width));
+            let numbered = families.iter().filter(|family| family.numbered != 0).count();
+            Needs { state: needs.state + Shells::COST * numbered, row_bytes: 2, ..needs }
+        };
         let families = families(jobs.iter().map(|it| &it.job), is_alike);
-        // Families may turn out to be fewer, and so to take their turns in other company.
-        let numbered = families.iter().filter(|family| family.numbered != 0).count().min(width);
-        let needs = Peeling::needs(lanes(families.len(), numbered, width));
-        Needs { state: needs.state + Shells::COST * numbered, row_bytes: 2, ..needs }
+        families.chunks(width).map(needs_of).fold(Needs::default(), Needs::max)
     }
 
     fn sweeps(&self, _: usize) -> f64 {
         if self.k.is_none() { 3.0 } else { 1.0 }
     }
+}
+
+/// Peels each family's graph until all its jobs are answered or withdrawn.
+async fn peel(graph: &mut Graph, jobs: &[Cores], families: &[Family]) -> Result<()> {
+    let mut peeling = Peeling::new(graph, families.len(), lanes_for_bands(families, graph.width()));
+    let shells = families.iter().map(|family| (family.numbered != 0).then(|| peeling.shells(graph)));
+    let shells: Vec<Option<Shells>> = shells.collect();
+    let mut lanes = [Lane::IDLE; Peeling::MOST_LANES];
+    let mut subgraphs = Vec::new();
+    for (own, family) in families.iter().enumerate() {
+        lanes[own] = Lane::starting(own, 0, family.open(graph), jobs);
+        subgraphs.push(Subgraph {
+            lane: own,
+            vertices: graph.vertices_of(family.first()),
+            least_k: lanes[own].k(),
+        });
+    }
+    peeling.fill(graph, &subgraphs).await?;
+
+    let mut lanes = graph.start_loop(lanes)?;
+    while lanes.iter().any(Lane::is_busy) {
+        let busy = lanes.iter().enumerate().filter(|(_, lane)| lane.is_busy());
+        let peels = Vec::from_iter(busy.map(|(position, lane)| {
+            let shells = shells[lane.family as usize].as_ref().filter(|_| lane.core >= lane.first_core);
+            Peel { lane: position, k: lane.k(), shells: shells.map(|shells| (shells, lane.last_core)) }
+        }));
+        let peeled = peeling.peel(graph, &peels).await?;
+        for (peel, core) in peels.iter().zip(peeled.cores) {
+            lanes[peel.lane].core = core.unwrap_or(lanes[peel.lane].core);
+        }
+
+        for (own, &family) in families.iter().enumerate() {
+            if lanes[own].is_of(own) {
+                for job in ones(family.open(graph).with_k) {
+                    if lanes[own].core >= saturated(jobs[job].k) {
+                        let members = peeling.remaining(graph, own);
+                        let output = graph.output(&members, |_| ());
+                        graph.answer(job, output).await;
+                    }
+                }
+                lanes[own].aim(family.open(graph), jobs);
+            }
+            if family.open(graph).numbered == 0 {
+                stop_bands(&mut *lanes, own);
+            } else if let Some(shells) = &shells[own]
+                && !lanes.iter().any(|lane| lane.is_of(own) && lane.is_busy())
+            {
+                for job in ones(family.open(graph).numbered) {
+                    let output = graph.output(&graph.vertices_of(job), |v| shells.get(v));
+                    graph.answer(job, output).await;
+                }
+            }
+        }
+
+        if peeled.has_lost_copies {
+            let subgraphs = return_to_lowest_bands(graph, &mut *lanes, jobs, families, &shells);
+            peeling.fill(graph, &subgraphs).await?;
+        } else if peeled.has_time_to_spare {
+            for &Peel { lane, .. } in &peels {
+                let own = lanes[lane].family as usize;
+                if let Some(idle) =
+                    (0..peeling.width()).find(|&other| other != own && !lanes[other].is_busy())
+                    && let Some(band) = lanes[lane].leap()
+                {
+                    peeling.copy(graph, lane, idle);
+                    lanes[idle] = band;
+                }
+            }
+        }
+        graph.next_round(&lanes)?;
+    }
+    Ok(())
+}
+
+/// Stops all of a family's lanes but its own.
+fn stop_bands(lanes: &mut [Lane], own: usize) {
+    for (_, lane) in lanes.iter_mut().enumerate().filter(|(other, lane)| *other != own && lane.is_of(own)) {
+        *lane = Lane::IDLE;
+    }
+}
+
+/// Checkpoints do not hold bands, so a family that had some starts again at the lowest, without the vertices that are
+/// known to be below it. Gives what their own lanes must be filled with.
+fn return_to_lowest_bands(
+    graph: &mut Graph,
+    lanes: &mut [Lane],
+    jobs: &[Cores],
+    families: &[Family],
+    shells: &[Option<Shells>],
+) -> Vec<Subgraph> {
+    let before = lanes.to_vec();
+    (0..families.len()).for_each(|own| stop_bands(lanes, own));
+    let mut subgraphs = Vec::new();
+    for (own, family) in families.iter().enumerate() {
+        let busy = before.iter().enumerate().filter(|(_, lane)| lane.is_of(own) && lane.is_busy());
+        if let Some(shells) = &shells[own]
+            && busy.clone().any(|(other, _)| other != own)
+            && let Some(lowest) = busy.map(|(_, lane)| lane.next_band()).min()
+        {
+            lanes[own] = Lane::starting(own, lowest, family.open(graph), jobs);
+            let vertices = graph.vertices_of(family.first());
+            let vertices = graph.filter(&vertices, |v| !(1..lowest).contains(&shells.get(v)));
+            subgraphs.push(Subgraph { lane: own, vertices: (*vertices).clone(), least_k: lanes[own].k() });
+        }
+    }
+    subgraphs
+}
+
+/// What a lane is doing. Each family starts in the lane of its own position, and bands take any that is idle.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Lane {
+    family: u32,
+    /// The highest core that it has been peeled to.
+    core: u32,
+    /// It is peeled straight to this core.
+    first_core: u32,
+    /// From there it goes one core at a time to this one, and numbers the vertices that it removes.
+    last_core: u32,
+}
+
+impl Lane {
+    const IDLE: Self = Self { family: u32::MAX, core: 0, first_core: 0, last_core: 0 };
+
+    fn starting(family: usize, first_core: u32, open: Family, jobs: &[Cores]) -> Self {
+        let mut lane = Self { family: family as u32, first_core, ..Self::IDLE };
+        lane.aim(open, jobs);
+        lane
+    }
+
+    fn is_of(&self, family: usize) -> bool {
+        self.family as usize == family
+    }
+
+    fn is_busy(&self) -> bool {
+        self.core < self.last_core
+    }
+
+    /// The core that it is being peeled to now.
+    fn k(&self) -> u32 {
+        self.first_core.max(self.core.saturating_add(1))
+    }
+
+    /// Sends a family's own lane on to the next core that one of its open jobs needs.
+    fn aim(&mut self, open: Family, jobs: &[Cores]) {
+        let least_k = ones(open.with_k).filter_map(|job| jobs[job].k).min();
+        self.last_core = if open.jobs() == 0 { 0 } else { saturated(least_k) };
+        if open.numbered == 0 {
+            self.first_core = self.last_core;
+        }
+    }
+
+    /// The core from which it has yet to number vertices.
+    fn next_band(&self) -> u32 {
+        self.first_core.max(self.core)
+    }
+
+    /// Leaps over a band of cores, and gives the lane that must go through them instead.
+    fn leap(&mut self) -> Option<Self> {
+        let first_core = self.next_band();
+        let ahead = self.last_core.saturating_sub(first_core);
+        let band = (first_core / CORES_BEFORE_A_BAND).min(ahead / 2).max(NARROWEST_BAND);
+        (ahead > band).then(|| {
+            self.first_core = first_core + band;
+            Self { first_core, last_core: self.first_core, ..*self }
+        })
+    }
+}
+
+/// A k as a lane counts it. The core of the largest is empty, since no vertex has so many neighbours.
+fn saturated(k: Option<u64>) -> u32 {
+    k.and_then(|k| k.try_into().ok()).unwrap_or(Peeling::EMPTY_CORE)
+}
+
+fn lanes_for_bands(families: &[Family], width: usize) -> usize {
+    if families.iter().any(|family| family.numbered != 0) { width - families.len() } else { 0 }
 }
 
 /// The jobs with one filter, as bits.
@@ -65,6 +246,21 @@ struct Family {
     numbered: u64,
     /// Those that ask for a k-core.
     with_k: u64,
+}
+
+impl Family {
+    fn jobs(self) -> u64 {
+        self.numbered | self.with_k
+    }
+
+    fn first(self) -> usize {
+        self.jobs().trailing_zeros() as usize
+    }
+
+    /// Its jobs that are still open.
+    fn open(self, graph: &Graph) -> Self {
+        Self { numbered: self.numbered & graph.open_jobs(), with_k: self.with_k & graph.open_jobs() }
+    }
 }
 
 /// The families of some jobs. Those that ask for no core numbers come first, since they end soonest.
@@ -84,123 +280,4 @@ fn families<'a>(
     }
     families.sort_by_key(|family| family.numbered != 0);
     families
-}
-
-impl Family {
-    fn jobs(self) -> u64 {
-        self.numbered | self.with_k
-    }
-
-    fn first(self) -> usize {
-        self.jobs().trailing_zeros() as usize
-    }
-
-    /// Its jobs that are still open.
-    fn open(self, graph: &Graph) -> Self {
-        Self { numbered: self.numbered & graph.open_jobs(), with_k: self.with_k & graph.open_jobs() }
-    }
-
-    /// The least k that its jobs ask for. No vertex has as many neighbours as the largest.
-    fn least_k(self, jobs: &[Cores]) -> u32 {
-        let least = ones(self.with_k).filter_map(|job| jobs[job].k).min();
-        least.and_then(|k| k.try_into().ok()).unwrap_or(u32::MAX)
-    }
-}
-
-/// How many lanes so many families get, of which so many ask for core numbers.
-fn lanes(families: usize, numbered: usize, width: usize) -> usize {
-    (families + numbered * BANDS).min(width)
-}
-
-/// What a lane is doing. The first lanes are the families' own, and the others go through bands.
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C)]
-struct Lane {
-    family: u32,
-    /// It has been this core, so every vertex in it has at least this core number.
-    core: u32,
-    /// The core that it is being peeled to, or 0 if it is idle.
-    k: u32,
-    /// The core at which its band ends.
-    last_k: u32,
-}
-
-/// Peels each family's graph until all its jobs are answered or withdrawn.
-async fn peel(graph: &mut Graph, jobs: &[Cores], families: &[Family]) -> Result<()> {
-    let mut lanes = [Lane::zeroed(); Peeling::MOST_LANES];
-    let mut subgraphs = Vec::new();
-    for (position, family) in families.iter().enumerate() {
-        let k = if family.numbered != 0 { 1 } else { family.open(graph).least_k(jobs) };
-        lanes[position] = Lane { family: position as u32, core: 0, k, last_k: u32::MAX };
-        subgraphs.push(Subgraph { vertices: graph.vertices_of(family.first()), least_k: k });
-    }
-    let numbered = families.iter().filter(|family| family.numbered != 0).count();
-    let width = self::lanes(families.len(), numbered, graph.width());
-    let mut peeling = Peeling::new(graph, &subgraphs, width).await?;
-    let shells = Vec::from_iter(families.iter().map(|it| (it.numbered != 0).then(|| peeling.shells(graph))));
-
-    let mut lanes = graph.start_loop(lanes)?;
-    while lanes.iter().any(|lane| lane.k > 0) {
-        let busy = lanes.iter().enumerate().filter(|(_, lane)| lane.k > 0);
-        let peels = Vec::from_iter(busy.map(|(position, lane)| {
-            // What goes on the way from one core to the next has the first one's number.
-            let shells = shells[lane.family as usize].as_ref().filter(|_| lane.k == lane.core + 1);
-            Peel { lane: position, k: lane.k, shells }
-        }));
-        for (peel, peeled) in peels.iter().zip(peeling.peel(graph, &peels).await?) {
-            let core = match peeled {
-                Peeled::Partly => continue,
-                Peeled::ToCore(core) => core,
-                Peeled::Wholly => u32::MAX,
-            };
-            let lane = &mut lanes[peel.lane];
-            lane.core = core;
-            lane.k = if core < lane.last_k { core + 1 } else { 0 };
-            let Some(family) = families.get(peel.lane) else { continue };
-
-            for job in ones(family.open(graph).with_k) {
-                if peeled == Peeled::Wholly || jobs[job].k <= Some(core.into()) {
-                    let members = peeling.remaining(graph, peel.lane);
-                    let output = graph.output(&members, |_| ());
-                    graph.answer(job, output).await;
-                }
-            }
-            let next_asked = family.open(graph).least_k(jobs);
-            if family.open(graph).numbered == 0 {
-                lane.k = next_asked;
-            } else if let last_k = core.saturating_add(band(graph, core)).min(next_asked)
-                && last_k - core > 1
-                && let Some(idle) = (families.len()..width).find(|&other| lanes[other].k == 0)
-            {
-                peeling.copy(graph, peel.lane, idle);
-                lanes[idle] = Lane { last_k, ..lanes[peel.lane] };
-                lanes[peel.lane].k = last_k;
-            }
-        }
-
-        for (position, family) in families.iter().enumerate() {
-            let is_own = |lane: &Lane| lane.family as usize == position;
-            if let Some(shells) = &shells[position]
-                && lanes.iter().all(|lane| !is_own(lane) || lane.k == 0)
-            {
-                for job in ones(family.open(graph).numbered) {
-                    let output = graph.output(&graph.vertices_of(job), |v| shells.get(v));
-                    graph.answer(job, output).await;
-                }
-            }
-            if family.open(graph).numbered == 0 {
-                lanes[families.len()..].iter_mut().filter(|lane| is_own(lane)).for_each(|lane| lane.k = 0);
-            }
-            if family.open(graph).jobs() == 0 {
-                lanes[position].k = 0;
-            }
-        }
-        graph.next_round(&lanes)?;
-    }
-    Ok(())
-}
-
-/// How many values of k to leap over from a core.
-fn band(graph: &Graph, core: u32) -> u32 {
-    if graph.nodes() == 1 || core < 2 { 1 } else { (core / 16).clamp(4, 16) }
 }

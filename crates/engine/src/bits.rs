@@ -128,6 +128,27 @@ impl Bits {
         self.words[first / 64].store(self.word(first) & !bits, Relaxed);
     }
 
+    /// As [`remove_word`](Self::remove_word), and if the word is then empty, later scans skip it. A second thread in the
+    /// same [`BLOCK`] at once would lose bits.
+    #[inline]
+    pub fn remove_word_and_note(&self, first: usize, bits: u64) {
+        self.remove_word(first, bits);
+        let summary = &self.summary[first / BLOCK];
+        summary
+            .store(summary.load(Relaxed) & !(u64::from(self.word(first) == 0) << (first / 64 % 64)), Relaxed);
+    }
+
+    /// Takes over the bits of a set of the same length in some whole [`BLOCK`]s, which may lie beyond its end.
+    pub fn copy_blocks(&self, other: &Self, bits: Range<usize>) {
+        for block in bits.start / BLOCK..self.summary.len().min(bits.end / BLOCK) {
+            let noted = other.summary(block);
+            for word in ones(block * 64, noted | self.summary(block)) {
+                self.words[word].store(other.words[word].load(Relaxed), Relaxed);
+            }
+            self.summary[block].store(noted, Relaxed);
+        }
+    }
+
     /// Empties a [`BLOCK`], with the same care as [`insert_word`](Self::insert_word).
     #[inline]
     pub fn clear_block(&self, block: usize) {

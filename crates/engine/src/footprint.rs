@@ -18,6 +18,8 @@ pub(crate) const WAITING_OUTPUTS: u64 = 16;
 pub struct Cost {
     /// For each master.
     pub vertex_bits: u64,
+    /// For each master, if the node has any message slot. Checkpoints leave them out.
+    pub cut_vertex_bits: u64,
     /// For each mirror, if mirrors hold values.
     pub mirror_bits: u64,
     /// For each mirror, even if they do not.
@@ -52,6 +54,7 @@ impl Cost {
     /// No memory at all.
     pub const NOTHING: Self = Self {
         vertex_bits: 0,
+        cut_vertex_bits: 0,
         mirror_bits: 0,
         proxy_bits: 0,
         slot_bits: 0,
@@ -87,6 +90,7 @@ impl Cost {
             false => census.vertices * self.inbox_bits * u64::from(census.slots > 0),
         };
         let bits = census.vertices * self.vertex_bits
+            + census.vertices * self.cut_vertex_bits * u64::from(census.slots > 0)
             + mirrors * self.mirror_bits
             + census.mirrors * self.proxy_bits
             + census.slots * self.slot_bits
@@ -108,6 +112,7 @@ impl Cost {
     pub(crate) fn combine(self, other: Self, both: impl Fn(u64, u64) -> u64) -> Self {
         Self {
             vertex_bits: both(self.vertex_bits, other.vertex_bits),
+            cut_vertex_bits: both(self.cut_vertex_bits, other.cut_vertex_bits),
             mirror_bits: both(self.mirror_bits, other.mirror_bits),
             proxy_bits: both(self.proxy_bits, other.proxy_bits),
             slot_bits: both(self.slot_bits, other.slot_bits),

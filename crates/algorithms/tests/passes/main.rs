@@ -1,6 +1,7 @@
 //! Whole passes, checked against the reference.
 
 mod betweenness;
+mod cores;
 mod deep;
 mod miri;
 mod rig;

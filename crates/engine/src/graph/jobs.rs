@@ -61,12 +61,6 @@ impl Graph {
         self.budget.width.max(1)
     }
 
-    /// How many nodes run the pass. It may be different when the pass resumes, so it may only steer what a
-    /// [`Loop`](crate::Loop) carries.
-    pub fn nodes(&self) -> usize {
-        self.engine.context.layout.numbering.nodes()
-    }
-
     /// The bytes that the program may take on each node beyond what it declared. It is the same on every node, but may
     /// be different when the pass resumes, so it must not change what a checkpoint holds.
     pub fn spare_bytes(&self) -> u64 {
@@ -86,11 +80,6 @@ impl Graph {
     /// Whether a job has a filter.
     pub fn is_filtered(&self, job: usize) -> bool {
         !self.jobs[job].selection.0.is_whole
-    }
-
-    /// Whether two jobs have the same filter.
-    pub fn has_same_vertices(&self, job: usize, other: usize) -> bool {
-        Arc::ptr_eq(&self.jobs[job].selection.0.vertices, &self.jobs[other].selection.0.vertices)
     }
 
     /// Whether two jobs have the same filter, and are sure to have the same sources.

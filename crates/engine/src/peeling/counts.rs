@@ -97,33 +97,41 @@ impl Counts {
         self.set(master, self.get(master).wrapping_add(amount));
     }
 
-    /// Those of some masters whose number is below `k`, and the least number of all of them. The masters are the
-    /// `members` of the word that starts at `first`.
-    #[inline]
-    pub fn below(&self, k: u32, first: usize, members: u64) -> (u64, u32) {
-        let bytes = self.low_word(first);
-        let hubs = members & self.hubs.set.word(first);
-        let others = members & !hubs;
+    /// Those of some masters whose number is below `k`. They are the `members` of the word that starts at `first`.
+    #[inline(always)]
+    pub fn below(&self, k: u32, first: usize, members: u64) -> u64 {
         let most = u8::try_from(k - 1).unwrap_or(u8::MAX);
-        let mut below = others & flags_to_bits(bytes.map(|byte| u8::from(byte <= most)));
-        let outsiders: [u8; 64] = bytemuck::cast((!others).to_le_bytes().map(|bits| spread(bits) * 0xff));
-        let least_byte =
-            bytes.iter().zip(outsiders).fold(u8::MAX, |least, (byte, out)| least.min(byte | out));
-        let mut least = if others == 0 { u32::MAX } else { least_byte.into() };
-        for bit in ones(0, hubs) {
-            let count = self.get(first + bit);
-            below |= u64::from(count < k) << bit;
-            least = least.min(count);
+        let mut below = members & at_most(self.low_word(first), most);
+        for bit in ones(0, below & self.hubs.set.word(first)) {
+            below ^= u64::from(self.get(first + bit) >= k) << bit;
         }
-        (below, least)
+        below
+    }
+
+    /// The least number among the `members` of the word that starts at `first`.
+    #[inline]
+    pub fn least(&self, first: usize, members: u64) -> u32 {
+        ones(first, members).map(|master| self.get(master)).min().unwrap_or(u32::MAX)
+    }
+
+    /// Sets the numbers of the `members` of the word that starts at `first`, which have been zero or the same.
+    #[inline]
+    pub fn set_word(&self, first: usize, members: u64, count: u32) {
+        let low = self.low();
+        ones(first, members).for_each(|master| low[master].store(count as u8, Relaxed));
+        if count > u8::MAX.into() {
+            ones(first, members).for_each(|master| self.set(master, count));
+        }
     }
 
     /// Takes over the numbers of the 64 masters from `first` on.
     #[inline]
     pub fn copy_word(&self, from: &Self, first: usize) {
-        (first..first + 64)
-            .for_each(|master| self.low()[master].store(from.low()[master].load(Relaxed), Relaxed));
-        ones(first, self.hubs.set.word(first)).for_each(|hub| self.set(hub, from.get(hub)));
+        // SAFETY: no other thread reads or changes these numbers while a lane is copied.
+        let word = unsafe { &self.low.share()[first..first + 64] };
+        word.iter().zip(from.low_word(first)).for_each(|(to, byte)| to.set(byte));
+        let hubs = self.hubs.before[first / 64] as usize..self.hubs.before[first / 64 + 1] as usize;
+        hubs.for_each(|place| self.high[place].store(from.high[place].load(Relaxed), Relaxed));
     }
 
     #[inline]
@@ -154,6 +162,25 @@ pub(super) fn flags_to_bits(flags: [u8; 64]) -> u64 {
     // The product has the lowest bit of each byte in its highest byte.
     let gather = |eight: u64| (eight.wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8;
     u64::from_le_bytes(bytemuck::cast::<_, [u64; 8]>(flags).map(gather))
+}
+
+/// A bit for each byte that is at most `most`.
+#[cfg(not(target_feature = "avx2"))]
+fn at_most(bytes: [u8; 64], most: u8) -> u64 {
+    flags_to_bits(bytes.map(|byte| u8::from(byte <= most)))
+}
+
+/// A bit for each byte that is at most `most`.
+#[cfg(target_feature = "avx2")]
+#[inline(always)]
+fn at_most(bytes: [u8; 64], most: u8) -> u64 {
+    use std::arch::x86_64::*;
+
+    // SAFETY: this is compiled only for processors with these instructions, and none touches memory.
+    let of_half = |half: __m256i| unsafe {
+        _mm256_movemask_epi8(_mm256_cmpeq_epi8(_mm256_min_epu8(half, _mm256_set1_epi8(most as i8)), half))
+    };
+    bytemuck::cast(bytemuck::cast::<_, [__m256i; 2]>(bytes).map(of_half))
 }
 
 impl Persist for Counts {

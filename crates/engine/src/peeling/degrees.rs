@@ -1,14 +1,15 @@
-//! Counting each vertex's neighbours in sixteen subgraphs with one reading of its rows.
+//! Counting each vertex's neighbours in 32 subgraphs with one reading of its rows.
 //!
 //! Each master and message slot gets a mask of the lanes that it is in. A row is counted by spreading each entry's mask
-//! to a byte for each lane, and adding those as words. A mirror's members are counted on their own node.
+//! to a byte for each lane, and adding those as a vector. A mirror's members are counted on their own node.
 
 use std::convert::identity;
-use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use phantom_format::groups::GROUP;
 use phantom_layout::{Entry, Layout, Lists};
+use phantom_runtime::prefetch;
 use phantom_transport::{Broken, Exchange};
 
 use super::Subgraph;
@@ -25,16 +26,19 @@ use crate::walk::SlotRun;
 use crate::wire::Batch;
 
 /// The subgraphs that are counted together.
-pub(super) const TOGETHER: usize = 16;
+pub(super) const TOGETHER: usize = 32;
 
-/// A byte for each of them.
-type Bytes = u128;
+/// A byte for each of them, at its [`place`]. No sum is allowed to carry from one into the next.
+type Bytes = [u32; 8];
+
+/// How far ahead of the entry that is being counted a mask is fetched.
+const AHEAD: usize = 96;
 
 /// The rows that a thread counts at a time. They are few because hubs come together.
 const ROWS: usize = 512;
 
-/// The entries whose masks are fetched together.
-const CHUNK: usize = 2048;
+/// The entries that are unpacked together.
+const CHUNK: usize = 4096;
 
 /// Fills a lane with all vertices, whose degrees the layout knows.
 pub(super) fn fill_with_all(context: &Context, lane: &Lane) {
@@ -60,9 +64,9 @@ pub(super) async fn fill(
     let context = engine.context.clone();
     let layout = &*context.layout;
     let masters = context.masters();
-    let masks = Cells::<u16>::pooled(layout.marks(), layout.marks(), &context.workers, &context.pool);
+    let masks = Cells::<u32>::pooled(layout.marks(), layout.marks(), &context.workers, &context.pool);
     // SAFETY: an atomic number is laid out as a cell of one, and this is the only view of the array.
-    let masks = unsafe { &*(std::ptr::from_ref(masks.share()) as *const [AtomicU16]) };
+    let masks = unsafe { &*(std::ptr::from_ref(masks.share()) as *const [AtomicU32]) };
     context.workers.for_each(masters.div_ceil(BLOCK), |block| {
         for first in (block * BLOCK..masters.min((block + 1) * BLOCK)).step_by(64) {
             choose_vertices(layout, lanes, first, masks);
@@ -92,27 +96,27 @@ pub(super) async fn fill(
 }
 
 /// Puts those of 64 masters in each lane that are in its subgraph, and makes their masks.
-fn choose_vertices(layout: &Layout, lanes: &[(&Lane, &Subgraph)], first: usize, masks: &[AtomicU16]) {
+fn choose_vertices(layout: &Layout, lanes: &[(&Lane, &Subgraph)], first: usize, masks: &[AtomicU32]) {
     let mut degrees = [0; 64];
     degrees.iter_mut().zip(layout.degrees.undirected_in(first..first + 64)).for_each(|(to, from)| *to = from);
-    let mut of_word = [0u16; 64];
+    let mut of_word = [0u32; 64];
     for (position, (lane, subgraph)) in lanes.iter().enumerate() {
         let has_enough = flags_to_bits(degrees.map(|degree| u8::from(degree >= subgraph.least_k)));
         let members = subgraph.vertices.bits.word(first) & has_enough;
         lane.remaining().insert_word(first, members);
         let flags: [u8; 64] = bytemuck::cast(members.to_le_bytes().map(spread));
-        of_word.iter_mut().zip(flags).for_each(|(mask, flag)| *mask |= u16::from(flag) << position);
+        of_word.iter_mut().zip(flags).for_each(|(mask, flag)| *mask |= u32::from(flag) << position);
     }
     masks[first..].iter().zip(of_word).for_each(|(mask, lanes)| mask.store(lanes, Relaxed));
 }
 
 /// Opens each message slot in the lanes of its mask.
-fn open_slots(context: &Context, lanes: &[&Lane], masks: &[AtomicU16]) {
+fn open_slots(context: &Context, lanes: &[&Lane], masks: &[AtomicU32]) {
     for (set, (first_mark, numbers)) in Lane::slot_ranges(&context.layout).into_iter().enumerate() {
         context.workers.for_each(numbers.len().div_ceil(BLOCK), |block| {
             for first in numbers.clone().skip(block * BLOCK).take(BLOCK).step_by(64) {
                 let masks = &masks[first_mark + first..first_mark + numbers.end];
-                let masks: [u16; 64] =
+                let masks: [u32; 64] =
                     std::array::from_fn(|i| masks.get(i).map_or(0, |mask| mask.load(Relaxed)));
                 for (position, lane) in lanes.iter().enumerate() {
                     let open = flags_to_bits(masks.map(|mask| (mask >> position) as u8 & 1));
@@ -128,7 +132,7 @@ struct Counting<'a> {
     layout: &'a Layout,
     hubs: &'a Hubs,
     /// By mark.
-    masks: &'a [AtomicU16],
+    masks: &'a [AtomicU32],
     mirrors: Vec<SlotRun>,
     lanes: Vec<&'a Lane>,
     /// A thread adds to a lane's degrees only while it holds that lane's lock.
@@ -141,17 +145,17 @@ impl Counting<'_> {
         let masters = first..self.layout.numbering.masters().min(first + ROWS);
         let rows: Vec<usize> =
             masters.clone().filter(|&master| self.masks[master].load(Relaxed) != 0).collect();
-        let mut totals: [Bytes; ROWS] = [0; ROWS];
-        let mut of_hubs: Vec<(usize, [u32; TOGETHER])> = Vec::new();
+        let mut totals: [Bytes; ROWS] = [[0; _]; ROWS];
+        let hubs = rows.iter().filter(|&&master| self.hubs.contains(master));
+        let mut of_hubs = Vec::from_iter(hubs.map(|&hub| (hub, [0u32; TOGETHER])));
         let mut add = |master: usize, counts: Bytes| {
             if !self.hubs.contains(master) {
-                return totals[master - first] += counts;
+                return totals[master - first] = sum(totals[master - first], counts);
             }
-            if of_hubs.last().is_none_or(|&(hub, _)| hub != master) {
-                of_hubs.push((master, [0; TOGETHER]));
-            }
-            let (_, totals) = of_hubs.last_mut().expect("the hub has been listed");
-            totals.iter_mut().zip(counts.to_le_bytes()).for_each(|(total, count)| *total += u32::from(count));
+            let position = of_hubs.partition_point(|&(hub, _)| hub < master);
+            let (_, totals) = &mut of_hubs[position];
+            let counts: [u8; TOGETHER] = bytemuck::cast(counts);
+            totals.iter_mut().zip(counts).for_each(|(total, count)| *total += u32::from(count));
         };
         for flow in Direction::Both.flows() {
             let side = &self.layout.sides[1 - flow.side];
@@ -162,8 +166,8 @@ impl Counting<'_> {
         let totals: &[[u8; TOGETHER]] = bytemuck::cast_slice(&totals);
         for (position, lane) in self.lanes.iter().enumerate() {
             let degrees = lane.degrees.low()[masters.clone()].iter();
-            degrees.zip(totals).for_each(|(degree, total)| degree.store(total[position % TOGETHER], Relaxed));
-            of_hubs.iter().for_each(|&(hub, totals)| lane.degrees.add(hub, totals[position]));
+            degrees.zip(totals).for_each(|(degree, total)| degree.store(total[place(position)], Relaxed));
+            of_hubs.iter().for_each(|&(hub, totals)| lane.degrees.set(hub, totals[place(position)]));
         }
     }
 }
@@ -190,7 +194,8 @@ impl Traffic for Counting<'_> {
         batch.clear(run.side);
         count_rows(&side.members, &rows, self.masks, skip_mutual, &mut |mirror, counts| {
             let slot = mirror - side.peers[run.peer].mirrors.start;
-            batch.add(slot, counts & (bytes_of(mask(mirror)) * 0xff), run.peer, exchange);
+            let wanted = bytes_of(mask(mirror)).map(|flags| flags * 0xff);
+            batch.add(slot, std::array::from_fn(|i| counts[i] & wanted[i]), run.peer, exchange);
         });
         batch.send(run.peer, exchange);
     }
@@ -212,7 +217,7 @@ impl Traffic for Counting<'_> {
             let degrees = &*self.lanes[position].degrees;
             let low = degrees.low();
             for (&master, counts) in masters.iter().zip(counts) {
-                let count = counts[position % TOGETHER];
+                let count = counts[place(position)];
                 match low[master].load(Relaxed).checked_add(count) {
                     Some(sum) => low[master].store(sum, Relaxed),
                     None => degrees.add(master, count.into()),
@@ -224,38 +229,43 @@ impl Traffic for Counting<'_> {
 
 /// A byte for each lane, which is 1 if the mask has that lane.
 #[inline(always)]
-fn bytes_of(mask: u16) -> Bytes {
-    bytemuck::cast(mask.to_le_bytes().map(spread))
+fn bytes_of(mask: u32) -> Bytes {
+    std::array::from_fn(|i| mask >> i & 0x0101_0101)
+}
+
+/// Where [`bytes_of`] puts a lane.
+#[inline(always)]
+fn place(lane: usize) -> usize {
+    const { assert!(cfg!(target_endian = "little")) };
+    lane % 8 * 4 + lane / 8 % 4
+}
+
+#[inline(always)]
+fn sum(a: Bytes, b: Bytes) -> Bytes {
+    std::array::from_fn(|i| a[i].wrapping_add(b[i]))
 }
 
 /// Counts the entries of some rows that are in each lane. A row comes to `visit` in parts of at most 255 entries.
 fn count_rows(
     lists: &Lists,
     rows: &[usize],
-    masks: &[AtomicU16],
+    masks: &[AtomicU32],
     skip_mutual: bool,
     visit: &mut impl FnMut(usize, Bytes),
 ) {
     const PART: usize = u8::MAX as usize;
+    const ROOM: usize = CHUNK + PART + AHEAD;
     if lists.len() == 0 {
         return;
     }
-    let mut count = |entries: &[Entry], parts: &mut Vec<(usize, usize)>| {
-        // The masks are fetched in a loop of their own, in which the processor overlaps the waits for memory.
-        let mut fetched = [0; CHUNK + PART];
-        for (mask, entry) in fetched.iter_mut().zip(entries) {
-            *mask = masks[entry.number()].load(Relaxed) * u16::from(!(skip_mutual & entry.mutual()));
-        }
+    let mut count = |entries: &[Entry; ROOM], parts: &mut Vec<(usize, usize)>| {
         let mut start = 0;
         for (row, end) in parts.drain(..) {
-            let total = fetched[start..end].iter().fold([0u64; 2], |[low, high], mask| {
-                [low + spread(*mask as u8), high + spread((*mask >> 8) as u8)]
-            });
-            visit(row, bytemuck::cast(total));
+            visit(row, count_part(&entries[start..end], &entries[start + AHEAD..], masks, skip_mutual));
             start = end;
         }
     };
-    let mut entries = [Entry::default(); CHUNK + PART + GROUP];
+    let mut entries = [Entry::default(); ROOM];
     let mut len = 0;
     let mut parts = Vec::with_capacity(ROWS);
     lists.for_rows(
@@ -267,10 +277,23 @@ fn count_rows(
                 len += row.unpack(&mut entries[len..len + PART + GROUP]);
                 parts.push((rows[i], len));
                 if len >= CHUNK {
-                    count(&entries[..std::mem::take(&mut len)], &mut parts);
+                    count(&entries, &mut parts);
+                    len = 0;
                 }
             }
         },
     );
-    count(&entries[..len], &mut parts);
+    count(&entries, &mut parts);
+}
+
+/// Counts at most 255 entries, and starts to fetch the masks of as many later ones.
+#[inline(always)]
+fn count_part(entries: &[Entry], later: &[Entry], masks: &[AtomicU32], skip_mutual: bool) -> Bytes {
+    let mut total = [0; _];
+    for (entry, later) in entries.iter().zip(later) {
+        prefetch(masks, later.number());
+        let skipped = u32::from(skip_mutual & entry.mutual());
+        total = sum(total, bytes_of(masks[entry.number()].load(Relaxed) & skipped.wrapping_sub(1)));
+    }
+    total
 }

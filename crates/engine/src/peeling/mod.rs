@@ -2,8 +2,9 @@
 //!
 //! Each subgraph has a [`lane`], with a bit and a degree ([`counts`]) for each vertex. The first [`degrees`] of all lanes
 //! are counted together. After that a lane reads the rows of each vertex once, when it is removed, to [`tell`] its
-//! neighbours. Cascades run on within a node, so lanes share only the [`traffic`] and the barrier of each superstep.
+//! neighbours. A [`cascade`] runs on within a node, so lanes share only the [`traffic`] and the barrier of each superstep.
 
+mod cascade;
 mod counts;
 mod degrees;
 mod lane;
@@ -14,27 +15,39 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use parking_lot::Mutex;
+
+use self::cascade::Turns;
 use self::counts::{Counts, Hubs};
 use self::lane::Lane;
 use self::traffic::{Removals, Routes};
 use crate::channel::WORTH_FORKING;
+use crate::checkpoint::Persist;
 use crate::error::Result;
 use crate::footprint::{Cost, Needs};
 use crate::graph::Graph;
 use crate::merge::{Merge, Min};
+use crate::shard::Shard;
 use crate::state::{VertexSet, Vertices};
 use crate::vertex::{PassId, Vertex};
 
-/// Some subgraphs that are being peeled, a lane each.
+/// Some subgraphs that are being peeled, a lane each, and further lanes that may hold copies of those.
 pub struct Peeling {
-    lanes: Vec<Lane>,
+    /// Checkpoints hold the subgraphs' own lanes. Each further one is absent until it is first copied to.
+    lanes: Vec<Option<Lane>>,
+    width: usize,
+    copies: Arc<CopiesSize>,
     hubs: Arc<Hubs>,
     routes: Routes,
     pass: PassId,
+    /// The work by which supersteps on this node have recently exceeded what is worth a barrier.
+    excess_work: u64,
 }
 
 /// What a lane starts with.
 pub struct Subgraph {
+    /// Which lane it is.
+    pub lane: usize,
     /// Its vertices.
     pub vertices: Vertices,
     /// The least k that it will be peeled to. Vertices with fewer neighbours even in the snapshot may be left out.
@@ -48,19 +61,21 @@ pub struct Peel<'a> {
     pub lane: usize,
     /// It removes the vertices that have fewer neighbours than this, which is at least 1.
     pub k: u32,
-    /// Where those get the number k − 1, which must be no more than their degree in the snapshot.
-    pub shells: Option<&'a Shells>,
+    /// Where those get the number k − 1, if the lane was the core before k. It may then go on in the same way to later
+    /// cores, up to the one that is given.
+    pub shells: Option<(&'a Shells, u32)>,
 }
 
-/// How far a lane has come.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Peeled {
-    /// It needs another superstep with the same k.
-    Partly,
-    /// What remains is the k-core, and also the core for every k up to this one.
-    ToCore(u32),
-    /// No vertex remains.
-    Wholly,
+/// What a superstep has achieved.
+pub struct Peeled {
+    /// For each peel, the highest core that its lane has reached, unless it needs another superstep with the same k.
+    /// The lane is still that core if it is the last that the peel allowed, or a later one.
+    pub cores: Vec<Option<u32>>,
+    /// Whether recent supersteps have had less work than is worth a barrier. It depends on the layout, so it may only
+    /// steer what a [`Loop`](crate::Loop) carries.
+    pub has_time_to_spare: bool,
+    /// Whether the pass has just resumed, so that the lanes beyond the subgraphs' own are gone and were not peeled.
+    pub has_lost_copies: bool,
 }
 
 /// For each vertex, the highest k for which it is known to be in the k-core. It is zero at first.
@@ -80,51 +95,108 @@ impl Shells {
     }
 }
 
-/// What a barrier tells of a lane: 0 if it is partly peeled, the largest byte if wholly, and else one more than how far
-/// its least degree is above k.
-type Progress = [Min<u8>; Peeling::MOST_LANES];
+/// What a barrier tells of each lane: by how many cores it has advanced, or the largest byte if it is empty. Two more
+/// bytes follow, which are 1 for yes.
+type Progress = [Min<u8>; Peeling::MOST_LANES + 2];
+const HAS_TIME_TO_SPARE: usize = Peeling::MOST_LANES;
+const HAS_LOST_COPIES: usize = Peeling::MOST_LANES + 1;
+
+/// The most cores by which a lane advances in one superstep.
+const FURTHEST: u32 = u8::MAX as u32 - 1;
+
+/// The entries that a thread reads in about the time of a barrier between machines.
+const WORTH_A_BARRIER: u64 = 1 << 20;
+
+/// The lanes for copies that a peeling on several nodes is sure of. It has more if memory is spare.
+const SURE_COPIES: usize = 16;
+
+/// Counts the lanes for copies among a pass's state, although checkpoints leave them out.
+#[derive(Default)]
+struct CopiesSize(AtomicUsize);
+
+impl Persist for CopiesSize {
+    fn size(&self) -> usize {
+        self.0.load(Relaxed)
+    }
+
+    fn save(&self, _: Shard, _: &mut Vec<u8>) {}
+
+    fn restore(&self, _: Shard, _: &mut &[u8]) -> Option<()> {
+        Some(())
+    }
+}
 
 impl Peeling {
     /// The most lanes that one can have.
     pub const MOST_LANES: usize = 64;
 
-    /// What one with so many lanes takes.
-    pub fn needs(lanes: usize) -> Needs {
-        // A lane has its degrees, the remaining and the leaving, and two lists of a few. Both sides' slots have a bit.
-        let unsaved_bits = (2 * u32::BITS as usize).div_ceil(lane::LISTED) as u64;
+    /// The core that a lane has reached when no vertex remains.
+    pub const EMPTY_CORE: u32 = u32::MAX;
 
-        let of_lane = Shells::COST
-            + Cost { vertex_bits: 2 + unsaved_bits, unsaved_bits, slot_bits: 2, ..Cost::NOTHING };
+    /// What one takes that has so many subgraphs, and at most so many lanes for copies.
+    pub fn needs(subgraphs: usize, copies: usize) -> Needs {
         // All lanes have the hubs in common, and the masks by which degrees are counted. Later the notes take the place
-        // of the slots' masks, and as much again while they are sorted.
-        let unsaved_bits = 2 + degrees::TOGETHER as u64;
-        let common = Cost {
-            vertex_bits: unsaved_bits,
-            unsaved_bits,
-            slot_bits: 2 * u64::from(u32::BITS),
-            ..Cost::NOTHING
-        };
-        Needs { state: of_lane * lanes + common, ..Needs::default() }
+        // of the slots' masks.
+        let common =
+            Cost { vertex_bits: 2, unsaved_bits: 2, slot_bits: 2 * u64::from(u32::BITS), ..Cost::NOTHING };
+        Needs {
+            state: common + Lane::COST * subgraphs + Self::cost_of_copies(copies.min(SURE_COPIES)),
+            optional: Self::cost_of_copies(copies.saturating_sub(SURE_COPIES)),
+            scratch_bytes: size_of::<u32>(),
+            ..Needs::default()
+        }
     }
 
-    /// Puts some subgraphs in the first of so many lanes.
-    pub async fn new(graph: &mut Graph, subgraphs: &[Subgraph], lanes: usize) -> Result<Self> {
-        assert!(subgraphs.len() <= lanes && lanes <= Self::MOST_LANES, "each subgraph has a lane");
+    /// One node has no barriers to save, and makes no copies.
+    fn cost_of_copies(copies: usize) -> Cost {
+        let Cost { vertex_bits, slot_bits, .. } = Lane::COST * copies;
+        Cost { cut_vertex_bits: vertex_bits, slot_bits, ..Cost::NOTHING }
+    }
+
+    /// Makes empty lanes for so many subgraphs. It may have at most so many more for copies.
+    pub fn new(graph: &mut Graph, subgraphs: usize, copies: usize) -> Self {
+        assert!(subgraphs + copies <= Self::MOST_LANES, "a peeling has few lanes");
+        let bytes = |cost: Cost| cost.on(&graph.budget.census, graph.engine.copies);
+        let room = bytes(Self::cost_of_copies(copies.min(SURE_COPIES))) + graph.spare_bytes();
+        let width = subgraphs + (room / bytes(Lane::COST).max(1)).min(copies as u64) as usize;
+
+        let context = &graph.engine.context;
+        let containers = &graph.engine.containers;
+        let hubs = Arc::new(Hubs::new(context));
+        let mut lanes = context.workers.map(0..subgraphs, |_| Some(Lane::new(context, &hubs)));
+        lanes.iter().flatten().for_each(|lane| lane.include_in(containers));
+        lanes.resize_with(Self::MOST_LANES, || None);
+        let copies = containers.track(CopiesSize::default());
+        let routes = Routes::new(&context.layout);
+        Self { lanes, width, copies, hubs, routes, pass: context.pass, excess_work: 0 }
+    }
+
+    /// How many lanes there is memory for. It may be different when the pass resumes.
+    pub fn width(&self) -> usize {
+        self.width
+    }
+
+    fn lane(&self, lane: usize) -> &Lane {
+        self.lanes[lane].as_ref().expect("a lane is filled before it is used")
+    }
+
+    /// Replaces what some of the subgraphs' own lanes hold.
+    pub async fn fill(&mut self, graph: &mut Graph, subgraphs: &[Subgraph]) -> Result<()> {
         let engine = &mut graph.engine;
         let context = engine.context.clone();
-        let hubs = Arc::new(Hubs::new(&context));
-        let lanes: Vec<Lane> = (0..lanes).map(|_| Lane::new(engine, &hubs)).collect();
+        let lanes = subgraphs.iter().map(|subgraph| (self.lane(subgraph.lane), subgraph));
         if engine.is_replaying() {
-            context.workers.map(&lanes, |lane| lane.open_all_slots(&context.layout));
-        } else {
-            let is_whole = |(_, it): &(&Lane, &Subgraph)| Arc::ptr_eq(&it.vertices.bits, &context.vertices);
-            let (whole, filtered): (Vec<_>, Vec<_>) = lanes.iter().zip(subgraphs).partition(is_whole);
-            whole.iter().for_each(|(lane, _)| degrees::fill_with_all(&context, lane));
-            for together in filtered.chunks(degrees::TOGETHER) {
-                degrees::fill(engine, &hubs, together).await?;
-            }
+            context.workers.map(lanes, |(lane, _)| lane.open_all_slots(&context.layout));
+            return Ok(());
         }
-        Ok(Self { lanes, hubs, routes: Routes::new(&context.layout), pass: context.pass })
+        lanes.clone().for_each(|(lane, _)| lane.clear());
+        let is_whole = |(_, it): &(&Lane, &Subgraph)| Arc::ptr_eq(&it.vertices.bits, &context.vertices);
+        let (whole, filtered): (Vec<_>, Vec<_>) = lanes.partition(is_whole);
+        whole.iter().for_each(|(lane, _)| degrees::fill_with_all(&context, lane));
+        for together in filtered.chunks(degrees::TOGETHER) {
+            degrees::fill(engine, &self.hubs, together).await?;
+        }
+        Ok(())
     }
 
     /// New shells, all zero.
@@ -134,18 +206,22 @@ impl Peeling {
     }
 
     /// One superstep, in which each of some lanes is peeled towards its k-core. Tells how far each has come.
-    pub async fn peel(&mut self, graph: &mut Graph, peels: &[Peel<'_>]) -> Result<Vec<Peeled>> {
+    pub async fn peel(&mut self, graph: &mut Graph, peels: &[Peel<'_>]) -> Result<Peeled> {
         assert!(graph.engine.context.pass == self.pass, "a peeling is used only in the pass that made it");
         let progress = match graph.engine.begin().await? {
             Some(progress) => progress,
             None => self.superstep(graph, peels).await?,
         };
-        let peeled = |peel: &Peel| match progress[peel.lane] {
-            Min(0) => Peeled::Partly,
-            Min(u8::MAX) => Peeled::Wholly,
-            Min(above) => Peeled::ToCore(peel.k + u32::from(above - 1)),
+        let core = |peel: &Peel| match progress[peel.lane] {
+            Min(0) => None,
+            Min(u8::MAX) => Some(Self::EMPTY_CORE),
+            Min(advance) => Some(peel.k - 1 + u32::from(advance)),
         };
-        Ok(peels.iter().map(peeled).collect())
+        Ok(Peeled {
+            cores: peels.iter().map(core).collect(),
+            has_time_to_spare: progress[HAS_TIME_TO_SPARE] == Min(1),
+            has_lost_copies: progress[HAS_LOST_COPIES] == Min(1),
+        })
     }
 
     async fn superstep(&mut self, graph: &mut Graph, peels: &[Peel<'_>]) -> Result<Progress> {
@@ -155,58 +231,66 @@ impl Peeling {
         let workers = &context.workers;
         let distinct = peels.iter().fold(0u64, |lanes, peel| lanes | 1 << peel.lane).count_ones();
         assert!(distinct as usize == peels.len(), "a lane is peeled to one k at a time");
-        peels.iter().for_each(|peel| self.lanes[peel.lane].aim_at(peel.k));
+        let has_lost_copies = peels.iter().any(|peel| self.lanes[peel.lane].is_none());
+        let peels =
+            Vec::from_iter(peels.iter().filter_map(|peel| Some((self.lanes[peel.lane].as_ref()?, peel))));
+        peels.iter().for_each(|(lane, peel)| lane.aim_at(peel.k));
 
         // A lane is quickest on one thread, so each has its own, and is helped only by those that have none left.
         let mut by_backlog =
-            Vec::from_iter(peels.iter().map(|peel| (self.lanes[peel.lane].backlog(&context), peel)));
-        by_backlog.sort_by_key(|&(backlog, _)| Reverse(backlog));
-        let backlog: usize = by_backlog.iter().map(|(backlog, _)| backlog).sum();
-        // All lanes together make about a note for each slot of one side.
-        let most_notes = ((layout.marks() - context.masters()) / 2 / peels.len().max(1)).max(lane::FEW);
+            Vec::from_iter(peels.iter().map(|&(lane, peel)| (lane.backlog(&context), lane, peel)));
+        by_backlog.sort_by_key(|&(backlog, ..)| Reverse(backlog));
+        let backlog: usize = by_backlog.iter().map(|(backlog, ..)| backlog).sum();
+        let turns = Turns::new(&context, peels.len());
         let next = AtomicUsize::new(0);
-        let unfinished = AtomicUsize::new(peels.len());
-        let ended = parking_lot::Mutex::new((Progress::NOTHING, 0, Vec::new()));
+        let ended = Mutex::new(([Min(0); _], Vec::new()));
         workers.fork(peels.len().min(backlog / WORTH_FORKING), || {
-            while let Some((_, peel)) = by_backlog.get(next.fetch_add(1, Relaxed)) {
-                let lane = &self.lanes[peel.lane];
-                let shells = peel.shells.map(|shells| &*shells.counts);
-                let turn = lane
-                    .take_turn(&context, shells, most_notes, || workers.threads() / unfinished.load(Relaxed));
+            while let Some(&(_, lane, peel)) = by_backlog.get(next.fetch_add(1, Relaxed)) {
+                let shells = peel.shells.map(|(shells, _)| &*shells.counts);
+                let last_k = peel.shells.map_or(peel.k, |(_, last)| last.min(peel.k - 1 + FURTHEST));
+                let advance = match turns.take(lane, shells, last_k) {
+                    Self::EMPTY_CORE => u8::MAX,
+                    core => core.saturating_sub(peel.k - 1).min(FURTHEST) as u8,
+                };
                 let notes = std::mem::take(&mut *lane.notes.lock());
                 let sections = workers.map(notes, |notes| self.routes.pack(layout, peel.lane, notes));
-                unfinished.fetch_sub(1, Relaxed);
-                let (progress, work, all_sections) = &mut *ended.lock();
-                progress[peel.lane] = Min(match turn.least_degree {
-                    None => 0,
-                    Some(Lane::EMPTY) => u8::MAX,
-                    Some(least) => (least - peel.k).min(u32::from(u8::MAX) - 2) as u8 + 1,
-                });
-                *work += turn.work;
+                let (progress, all_sections) = &mut *ended.lock();
+                progress[peel.lane] = Min(advance);
                 all_sections.extend(sections.into_iter().flatten());
             }
         });
 
-        let (progress, work, sections) = ended.into_inner();
-        engine.channel.report.work += work;
+        let (mut progress, sections): (Progress, _) = ended.into_inner();
+        engine.channel.report.work += turns.work();
+        let worth_a_barrier = WORTH_A_BARRIER * workers.threads() as u64;
+        self.excess_work = (self.excess_work + turns.work()).saturating_sub(worth_a_barrier);
+        progress[HAS_LOST_COPIES] = Min(has_lost_copies.into());
+        progress[HAS_TIME_TO_SPARE] = Min(u8::from(self.excess_work == 0 && layout.numbering.nodes() > 1));
         let tally = engine.tally(progress);
         let traffic = Removals::new(layout, &self.routes, &self.lanes, sections);
         let total = engine.channel.exchange(&traffic, &[tally]).await?;
         Ok(engine.end(total[0]))
     }
 
-    /// Replaces a lane with a copy of one that has been peeled to a core.
+    /// Replaces a lane with a copy of another.
     pub fn copy(&mut self, graph: &mut Graph, from: usize, to: usize) {
-        assert!(from != to, "a lane is copied to another");
-        if !graph.engine.is_replaying() {
-            self.lanes[to].copy_from(&self.lanes[from], &graph.engine.context);
+        assert!(from != to && to < self.width, "a lane is copied to another that there is memory for");
+        if graph.engine.is_replaying() {
+            return;
         }
+        let context = &graph.engine.context;
+        self.lanes[to].get_or_insert_with(|| {
+            let lane = Lane::new(context, &self.hubs);
+            self.copies.0.fetch_add(lane.size(), Relaxed);
+            lane
+        });
+        self.lane(to).copy_from(self.lane(from), context);
     }
 
     /// A new set, of the vertices that remain in a lane.
     pub fn remaining(&self, graph: &mut Graph, lane: usize) -> VertexSet {
         let set = graph.set();
-        let words = self.lanes[lane].remaining().words(0..graph.engine.context.masters());
+        let words = self.lane(lane).remaining().words(0..graph.engine.context.masters());
         words.for_each(|(first, members)| set.bits.insert_word(first, members));
         set
     }

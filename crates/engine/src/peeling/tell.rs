@@ -1,6 +1,5 @@
 //! Telling the neighbours of removed vertices: lowering the degrees of masters, and making notes for message slots.
 
-use std::convert::identity;
 use std::sync::atomic::Ordering::Relaxed;
 
 use phantom_layout::{Entries, Entry, Layout, Lists};
@@ -49,8 +48,7 @@ impl<'a> Teller<'a> {
         let mut work = masters.len() * ROW_WORK;
         for flow in Direction::Both.flows() {
             let side = &layout.sides[flow.side];
-            let rows =
-                Rows { rows: masters, row: |&master: &u32| master as usize, skip_mutual: flow.skip_mutual };
+            let rows = Rows { rows: masters, first: 0, skip_mutual: flow.skip_mutual };
             work += rows.sift(&side.neighbours, lane.remaining(), entries, |mut kept| {
                 if side.members.rows() > 0 {
                     kept = set_mirrors_aside(kept, first_mirror, &mut notes[0]);
@@ -69,7 +67,7 @@ impl<'a> Teller<'a> {
         let Self { lane, layout, staging, entries, .. } = self;
         let side = &layout.sides[side];
         let first = side.mirror_proxies().start;
-        let rows = Rows { rows: mirrors, row: |&mirror: &u32| mirror as usize - first, skip_mutual };
+        let rows = Rows { rows: mirrors, first, skip_mutual };
         rows.sift(&side.members, lane.remaining(), entries, |kept| {
             lower(lane, staging, kept, |master| (master.number(), 1));
         });
@@ -92,13 +90,14 @@ impl Drop for Teller<'_> {
 }
 
 /// Some scattered rows.
-struct Rows<'a, F> {
+struct Rows<'a> {
     rows: &'a [u32],
-    row: F,
+    /// What their numbers exceed those in their lists by.
+    first: usize,
     skip_mutual: bool,
 }
 
-impl<F: Fn(&u32) -> usize> Rows<'_, F> {
+impl Rows<'_> {
     /// Calls `visit` with those of their entries that are in a set, many at a time. Says how many entries it has read.
     #[inline]
     fn sift(
@@ -118,7 +117,7 @@ impl<F: Fn(&u32) -> usize> Rows<'_, F> {
             visit(&mut entries[..kept]);
         };
         let mut len = 0;
-        lists.for_rows(self.rows, &self.row, identity, |_, mut row: Entries| {
+        lists.for_whole_rows(self.rows, self.first, |_, mut row: Entries| {
             while !row.is_empty() {
                 len += row.unpack(&mut entries[len..]);
                 if len == CHUNK {
@@ -196,7 +195,7 @@ impl Degrees<'_> {
         const TOGETHER: usize = 256;
         let degrees = &*self.0.degrees;
         let low = degrees.low();
-        let k = self.0.k as u8;
+        let k = self.0.k() as u8;
         items.iter().for_each(|item| prefetch(low, loss(item).0));
         let _lock = lock();
         for items in items.chunks(TOGETHER) {

@@ -69,7 +69,7 @@ impl Routes {
         alone: bool,
     ) -> Option<()> {
         let layout = traffic.layout;
-        let lane = traffic.lanes.get(usize::from(*bytes.split_off_first()?))?;
+        let lane = traffic.lanes.get(usize::from(*bytes.split_off_first()?))?.as_ref()?;
         let marks = SlotRun::read(layout, from, bytes)?;
         let run = self.0.get(self.0.partition_point(|run| run.marks.end <= marks.start))?;
         let set = if run.starts_at_mirrors() { 0 } else { 1 + run.side };
@@ -112,7 +112,7 @@ impl Routes {
 pub(super) struct Removals<'a> {
     layout: &'a Layout,
     routes: &'a Routes,
-    lanes: &'a [Lane],
+    lanes: &'a [Option<Lane>],
     batches: Vec<Section>,
 }
 
@@ -120,7 +120,7 @@ impl<'a> Removals<'a> {
     pub fn new(
         layout: &'a Layout,
         routes: &'a Routes,
-        lanes: &'a [Lane],
+        lanes: &'a [Option<Lane>],
         mut sections: Vec<Section>,
     ) -> Self {
         // Peers take turns, starting after this node, so that none hears from everyone at once.

@@ -4,7 +4,7 @@
 //! ends and tells them to the other, so that both know what will travel.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU16, AtomicU32, Ordering::Relaxed};
 
 use phantom_format::groups::{self, GROUP, WINDOW};
 use phantom_layout::Layout;
@@ -86,11 +86,37 @@ fn marks(layout: &Layout, side: usize, peer: usize, kind: usize) -> Range<usize>
     first + numbers.start..first + numbers.end
 }
 
+/// A bit for each lane that a master or a message slot is in.
+pub(crate) trait SharedLanes: Sync {
+    fn get(&self) -> u32;
+    fn set(&self, lanes: u32);
+}
+
+impl SharedLanes for AtomicU16 {
+    fn get(&self) -> u32 {
+        self.load(Relaxed).into()
+    }
+
+    fn set(&self, lanes: u32) {
+        self.store(lanes as u16, Relaxed);
+    }
+}
+
+impl SharedLanes for AtomicU32 {
+    fn get(&self) -> u32 {
+        self.load(Relaxed)
+    }
+
+    fn set(&self, lanes: u32) {
+        self.store(lanes, Relaxed);
+    }
+}
+
 impl Engine {
     /// Is given the lanes of each master, the first of `lanes` by mark, and fills in those of each message slot.
     pub(crate) async fn find_lanes_of_slots(
         &mut self,
-        lanes: &[AtomicU16],
+        lanes: &[impl SharedLanes],
         width: usize,
     ) -> Result<(), Broken> {
         const SLOTS_A_BATCH: usize = 1 << 14;
@@ -99,18 +125,18 @@ impl Engine {
         let runs: Vec<SlotRun> = runs.flat_map(|run| run.split(SLOTS_A_BATCH)).collect();
         self.context.workers.map(&runs, |run| {
             let side = &layout.sides[run.side];
-            let of_master = |master: phantom_layout::Entry| lanes[master.number()].load(Relaxed);
+            let of_master = |master: phantom_layout::Entry| lanes[master.number()].get();
             if run.starts_at_mirrors() {
                 for mark in run.marks.clone() {
                     let members = side.members.row(mark - side.mirror_proxies().start);
-                    lanes[mark].store(members.fold(0, |near, member| near | of_master(member)), Relaxed);
+                    lanes[mark].set(members.fold(0, |near, member| near | of_master(member)));
                 }
             } else {
                 let first = layout.first_terminal_marks()[run.side];
                 side.terminals.for_each(
                     run.marks.start - first..run.marks.end - first,
                     |terminal, master| {
-                        lanes[first + terminal].store(of_master(master), Relaxed);
+                        lanes[first + terminal].set(of_master(master));
                     },
                 );
             }
@@ -121,20 +147,20 @@ impl Engine {
 }
 
 /// Each end of each slot tells the other its lanes. If it has heard first, it tells only those that both have.
-struct Telling<'a> {
+struct Telling<'a, L> {
     layout: &'a Layout,
     runs: Vec<SlotRun>,
-    lanes: &'a [AtomicU16],
+    lanes: &'a [L],
     /// The bits that a slot's lanes take.
     width: usize,
 }
 
-impl Telling<'_> {
+impl<L: SharedLanes> Telling<'_, L> {
     fn hear(&self, from: usize, mut bytes: &[u8]) -> Option<()> {
         let marks = SlotRun::read(self.layout, from, &mut bytes)?;
         for slots in self.lanes[marks].chunks(GROUP) {
             for (near, far) in slots.iter().zip(groups::unpack(bytes.first_chunk()?, self.width)) {
-                near.store(near.load(Relaxed) & far as u16, Relaxed);
+                near.set(near.get() & far);
             }
             bytes = &bytes[self.width..];
         }
@@ -142,7 +168,7 @@ impl Telling<'_> {
     }
 }
 
-impl Traffic for Telling<'_> {
+impl<L: SharedLanes> Traffic for Telling<'_, L> {
     type Scratch = ();
 
     fn tasks(&self) -> usize {
@@ -161,7 +187,7 @@ impl Traffic for Telling<'_> {
         let start = out.len();
         out.resize(start + packed_bytes, 0);
         for (slots, at) in self.lanes[run.marks.clone()].chunks(GROUP).zip((start..).step_by(self.width)) {
-            let group = std::array::from_fn(|i| slots.get(i).map_or(0, |lanes| lanes.load(Relaxed).into()));
+            let group = std::array::from_fn(|i| slots.get(i).map_or(0, L::get));
             groups::pack(
                 &group,
                 self.width,

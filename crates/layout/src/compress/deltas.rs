@@ -250,6 +250,18 @@ impl Sums<'_> {
         prefetch(&self.deltas.bytes, self.bit / 8 + WINDOW);
     }
 
+    /// Starts loading them all, or as many as [`unpack`](Self::unpack) does not prefetch by itself.
+    #[inline(always)]
+    pub fn prefetch_all(&self) {
+        let width = self.width(self.position);
+        let first = (self.bit - self.position % GROUP * width) / 8;
+        // Later groups are taken to be as wide as the first.
+        let last = (self.bit + (self.end - self.position) * width) / 8 + WINDOW / 2;
+        for line in 0..5 {
+            prefetch(&self.deltas.bytes, last.min(first + 64 * line));
+        }
+    }
+
     #[inline(always)]
     pub fn next(&mut self) -> Option<u32> {
         if self.position == self.end {

@@ -134,6 +134,37 @@ impl Lists {
         }
     }
 
+    /// Calls `visit(i, entries)` with the entries of `rows[i] - first`, for each row in order, for a caller that
+    /// [unpacks](Entries::unpack) all of each. The loads for later rows are made a step at a time between the visits.
+    #[inline]
+    pub fn for_whole_rows(&self, rows: &[u32], first: usize, mut visit: impl FnMut(usize, Entries)) {
+        const STEP: usize = 8;
+        let row = |i: usize| rows.get(i).map(|&row| row as usize - first);
+        let mut positions = [(0, 0); STEP];
+        let mut found = [self.entries(0, 0..0); STEP];
+        let step = STEP.min(rows.len());
+        let mut slot = 0;
+        for i in 0..rows.len() + 3 * step {
+            if i >= 3 * step {
+                visit(i - 3 * step, found[slot]);
+            }
+            if row(i.wrapping_sub(2 * step)).is_some() {
+                let (start, end) = positions[slot];
+                found[slot] = self.entries(start, start..end);
+                found[slot].0.prefetch_all();
+            }
+            if let Some(row) = row(i.wrapping_sub(step)) {
+                let Range { start, end } = self.positions(row);
+                self.deltas.prefetch_header(start);
+                positions[slot] = (start, end);
+            }
+            if let Some(row) = row(i) {
+                self.offsets.prefetch(row);
+            }
+            slot = if slot + 1 == step { 0 } else { slot + 1 };
+        }
+    }
+
     /// Reads all of a piece.
     pub fn sweep(&self, piece: &Piece) -> Sweep<'_> {
         let row_start = self.offsets.get(piece.rows.start) as usize;

@@ -28,7 +28,8 @@ impl Entries<'_> {
     /// Moves entries to the start of `out`, and says how many. The last eight places are only overwritten.
     #[inline(always)]
     pub fn unpack(&mut self, out: &mut [Entry]) -> usize {
-        self.0.unpack(bytemuck::cast_slice_mut(out), 2 * WINDOW, |_| 0)
+        let is_long = self.0.end - self.0.position > 96;
+        self.0.unpack(bytemuck::cast_slice_mut(out), if is_long { 10 * WINDOW } else { 0 }, |_| 0)
     }
 }
 
