@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 
 use bytemuck::{Pod, Zeroable};
-use phantom_engine::{Direction, Edges, Graph, Key, List, Output, Protocol, Result, Row};
+use phantom_engine::{Direction, Edges, Graph, Key, Output, Protocol, Result, Row};
 use serde::Deserialize;
 
 use crate::algorithm::Algorithm;
@@ -34,8 +34,7 @@ impl Algorithm for Communities {
 
         graph.vertex_map(&vertices, |v| voters.set(v, Voter { label: v.key(), votes: 0 }));
         for _ in 0..self.iterations.unwrap_or(10) {
-            let everyone = graph.copy(&vertices);
-            graph.sparse_push(&Vote, &voters, &everyone, &vertices, u64::MAX).await?;
+            graph.sparse_push(&Vote, &voters, &vertices, &vertices).await?;
             graph.vertex_map(&vertices, |v| {
                 let label = commonest(voters.row(v)).unwrap_or(voters.get(v).label);
                 voters.set(v, Voter { label, votes: 0 });
@@ -49,7 +48,7 @@ impl Algorithm for Communities {
     }
 }
 
-fn commonest(votes: Row<List<i64>>) -> Option<i64> {
+fn commonest(votes: Row<i64>) -> Option<i64> {
     let mut labels: Vec<i64> = (0..votes.columns()).map(|column| votes.get(column)).collect();
     labels.sort_unstable();
     labels.chunk_by(|a, b| a == b).min_by_key(|same| Reverse(same.len())).map(|same| same[0])
@@ -68,21 +67,20 @@ struct Vote;
 
 impl Protocol for Vote {
     type State = Voter;
-    type Items = List<i64>;
+    type Item = i64;
     type Message = i64;
 
     fn edges(&self) -> Edges {
         Edges::EachBothWays
     }
 
-    fn send(&self, voter: &mut Voter, _: Row<List<i64>>) -> i64 {
+    fn send(&self, voter: &mut Voter, _: Row<i64>) -> i64 {
         voter.label
     }
 
-    fn receive(&self, voter: &mut Voter, votes: Row<List<i64>>, label: i64, copies: u32) -> bool {
+    fn receive(&self, voter: &mut Voter, votes: Row<i64>, label: i64, copies: u32) {
         (voter.votes..voter.votes + copies).for_each(|column| votes.set(column, label));
         voter.votes += copies;
-        false
     }
 
     fn column(&self, voter: Voter, _: i64) -> Option<u32> {

@@ -6,7 +6,7 @@
 //! of edges, and a hub's is among the shortest. Lists go a few entries a superstep, so their length takes no memory.
 
 use bytemuck::{Pod, Zeroable};
-use phantom_engine::{Address, Direction, Edges, Graph, List, Output, Protocol, Result, Row, Vertex};
+use phantom_engine::{Address, Direction, Edges, Graph, Output, Protocol, Result, Row, Vertex};
 use serde::Deserialize;
 
 use crate::algorithm::Algorithm;
@@ -31,8 +31,7 @@ impl Algorithm for Triangles {
         });
         drop((out_degree, in_degree));
 
-        let senders = graph.copy(&vertices);
-        graph.sparse_push(&ListNeighbours, &table, &senders, &vertices, u64::MAX).await?;
+        graph.sparse_push(&ListNeighbours, &table, &vertices, &vertices).await?;
         graph.vertex_map(&vertices, |v| {
             let state = table.get(v);
             table.set(v, State { neighbours: sort_and_merge(table.row(v)), ..state });
@@ -40,7 +39,7 @@ impl Algorithm for Triangles {
 
         loop {
             let senders = graph.filter(&vertices, |v| table.get(v).next_to_send(&table.row(v)).is_some());
-            if graph.sparse_push(&CountEdges, &table, &senders, &vertices, u64::MAX).await?.frontier == 0 {
+            if !graph.sparse_push(&CountEdges, &table, &senders, &vertices).await? {
                 break;
             }
         }
@@ -82,13 +81,13 @@ struct State {
 }
 
 impl State {
-    fn next_to_send(&self, row: &Row<List<u64>>) -> Option<u64> {
+    fn next_to_send(&self, row: &Row<u64>) -> Option<u64> {
         (self.sent < self.neighbours).then(|| row.get(self.sent)).filter(|&neighbour| neighbour < self.name)
     }
 }
 
 /// Sorts a row, and makes one [`MUTUAL`] entry of each name that it has twice. Returns how many entries are left.
-fn sort_and_merge(row: Row<List<u64>>) -> u32 {
+fn sort_and_merge(row: Row<u64>) -> u32 {
     row.sort();
     let mut kept = 0;
     for name in (0..row.columns()).map(|column| row.get(column)) {
@@ -107,21 +106,20 @@ struct ListNeighbours;
 
 impl Protocol for ListNeighbours {
     type State = State;
-    type Items = List<u64>;
+    type Item = u64;
     type Message = u64;
 
     fn edges(&self) -> Edges {
         Edges::EachBothWays
     }
 
-    fn send(&self, state: &mut State, _: Row<List<u64>>) -> u64 {
+    fn send(&self, state: &mut State, _: Row<u64>) -> u64 {
         state.name
     }
 
-    fn receive(&self, state: &mut State, row: Row<List<u64>>, name: u64, copies: u32) -> bool {
+    fn receive(&self, state: &mut State, row: Row<u64>, name: u64, copies: u32) {
         (state.neighbours..state.neighbours + copies).for_each(|column| row.set(column, name));
         state.neighbours += copies;
-        false
     }
 
     fn column(&self, state: State, _: u64) -> Option<u32> {
@@ -137,18 +135,18 @@ type Entries = [u64; 8];
 
 impl Protocol for CountEdges {
     type State = State;
-    type Items = List<u64>;
+    type Item = u64;
     type Message = Entries;
 
     fn edges(&self) -> Edges {
         Edges::Along(Direction::Both)
     }
 
-    fn send(&self, state: &mut State, row: Row<List<u64>>) -> Entries {
+    fn send(&self, state: &mut State, row: Row<u64>) -> Entries {
         std::array::from_fn(|_| state.next_to_send(&row).inspect(|_| state.sent += 1).unwrap_or(0))
     }
 
-    fn receive(&self, state: &mut State, row: Row<List<u64>>, entries: Entries, copies: u32) -> bool {
+    fn receive(&self, state: &mut State, row: Row<u64>, entries: Entries, copies: u32) {
         let mut column = 0;
         for entry in entries.into_iter().take_while(|&entry| entry != 0) {
             let name = entry & !MUTUAL;
@@ -158,7 +156,6 @@ impl Protocol for CountEdges {
                 state.mutual += u64::from(copies) * (entry & MUTUAL);
             }
         }
-        false
     }
 
     fn column(&self, _: State, _: Entries) -> Option<u32> {

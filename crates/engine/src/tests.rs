@@ -307,7 +307,7 @@ async fn containers(graph: &mut Graph, is_empty: bool) -> Result<Vec<Touch>> {
     let set = graph.set();
     let mailbox = graph.mailbox();
     let aggregator = graph.aggregator(Sum(7u64));
-    let table = graph.table::<u32, List<i32>>(|_| if is_empty { 0 } else { 2 });
+    let table = graph.table::<u32, i32>(|_| if is_empty { 0 } else { 2 });
     if !is_empty {
         graph.vertex_map(&vertices, |v| {
             field.set(v, v.key());

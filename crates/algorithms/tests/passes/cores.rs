@@ -47,14 +47,12 @@ async fn ends(rig: &Rig, jobs: &[Job]) -> Vec<u64> {
 }
 
 #[tokio::test]
-async fn jobs_with_one_filter_cost_what_the_deepest_of_them_does() {
+async fn k_cores_cost_nothing_beside_the_core_numbers_of_their_filter() {
     let rig = Rig::new(&skewed(5000, 100_000), ONE_NODE);
-    let many = || (1..30).map(k_core);
-    for (deepest, others) in [(numbers(), many()), (k_core(30), many())] {
-        let alone = cost(&rig, [filtered(deepest.clone(), 8, 0)]).await.work;
-        let together = cost(&rig, others.chain([deepest]).map(|job| filtered(job, 8, 0))).await.work;
-        assert!(together < alone * 11 / 10, "{together} and {alone}");
-    }
+    let alone = cost(&rig, [filtered(numbers(), 8, 0)]).await.work;
+    let jobs = (1..30).map(k_core).chain([numbers()]);
+    let together = cost(&rig, jobs.map(|job| filtered(job, 8, 0))).await.work;
+    assert!(together < alone * 11 / 10, "{together} and {alone}");
 }
 
 #[tokio::test]
@@ -98,7 +96,11 @@ async fn the_lanes_of_withdrawn_jobs_stop() {
 
 #[tokio::test]
 async fn spare_memory_buys_fewer_barriers_and_none_is_needed() {
-    let edges = skewed(800, 200_000);
+    // Each clique has a tail of 20 that peel one after another.
+    let tail = |k: i64| {
+        (k + 1..k + 21).flat_map(move |a| (a + 1 - k..a).map(move |b| (-k * 1000 - a, -k * 1000 - b)))
+    };
+    let edges: Vec<_> = cliques(100).into_iter().chain((2..=100).flat_map(tail)).collect();
     let mut supersteps = Vec::new();
     for (width, spare_bytes) in [(1, 0), (64, 0), (64, PLENTY)] {
         let rig = Rig::new(&edges, Shape { width, spare_bytes, ..USUAL });

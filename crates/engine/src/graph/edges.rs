@@ -4,8 +4,8 @@ use super::handle::Graph;
 use crate::direction::Direction;
 use crate::error::Result;
 use crate::merge::{Merge, Or, Sum};
-use crate::sparse_push::{Protocol, Pushed, SparsePush};
-use crate::state::{Field, Mailbox, Table, VertexSet, Vertices};
+use crate::sparse_push::{Protocol, SparsePush};
+use crate::state::{Field, Mailbox, Table, Vertices};
 use crate::vertex::Vertex;
 
 impl Graph {
@@ -40,23 +40,18 @@ impl Graph {
         });
     }
 
-    /// Runs a superstep in which the members of `frontier` leave it, and each sends one message to those of its
-    /// neighbours that are `targets`. These act on each message as it arrives, and may join the frontier.
-    ///
-    /// Unlike in an [`edge_map`](Self::edge_map), messages are not merged. If the frontier is small, some of the
-    /// vertices that join it send in the same superstep, so a cascade within one node needs no barriers. If it has
-    /// more than about `budget` members, those with less urgent messages stay in it, but never those whose message is
-    /// the most urgent of all. Which vertices do either depends on the layout, so the answer must not.
+    /// Runs a superstep in which each of the `senders` sends one message to those of its neighbours that are `targets`.
+    /// Unlike in an [`edge_map`](Self::edge_map), messages are not merged, and a vertex acts on each as it arrives.
+    /// Returns whether any vertex has sent.
     pub async fn sparse_push<P: Protocol>(
         &mut self,
         protocol: &P,
-        table: &Table<P::State, P::Items>,
-        frontier: &VertexSet,
+        table: &Table<P::State, P::Item>,
+        senders: &Vertices,
         targets: &Vertices,
-        budget: u64,
-    ) -> Result<Pushed> {
+    ) -> Result<bool> {
         self.note_scratch(SparsePush::<P>::SCRATCH_BYTES);
-        let push = SparsePush { protocol, table, frontier: &frontier.bits, targets: &targets.bits, budget };
+        let push = SparsePush { protocol, table, senders: &senders.bits, targets: &targets.bits };
         push.run(&mut self.engine, &self.subgraph, self.confines).await
     }
 

@@ -13,7 +13,7 @@ use crate::merge::Merge;
 use crate::meter::Meter;
 use crate::pass::{Budget, Keeper};
 use crate::run::{JobGraph, MOST_JOBS};
-use crate::state::{Aggregator, Field, Items, Mailbox, Table, VertexSet, Vertices};
+use crate::state::{Aggregator, Field, Mailbox, Table, VertexSet, Vertices};
 use crate::vertex::Vertex;
 
 /// A job's graph: the vertices that pass its filter, and the edges between them.
@@ -114,7 +114,10 @@ impl Graph {
     }
 
     /// A new table, in which each vertex has as many items as `len` gives it, up to the limit of their kind.
-    pub fn table<T: Pod + Send, I: Items>(&mut self, len: impl Fn(Vertex) -> u32 + Sync) -> Table<T, I> {
+    pub fn table<T: Pod + Send, I: Pod + Send + Sync>(
+        &mut self,
+        len: impl Fn(Vertex) -> u32 + Sync,
+    ) -> Table<T, I> {
         let charge = self.meter.charge(Table::<T, I>::cost());
         Table::new(&mut self.engine, &self.subgraph.vertices, len, charge)
     }

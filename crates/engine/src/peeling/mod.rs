@@ -26,7 +26,7 @@ use crate::checkpoint::Persist;
 use crate::error::Result;
 use crate::footprint::{Cost, Needs};
 use crate::graph::Graph;
-use crate::merge::{Merge, Min};
+use crate::merge::Min;
 use crate::shard::Shard;
 use crate::state::{VertexSet, Vertices};
 use crate::vertex::{PassId, Vertex};

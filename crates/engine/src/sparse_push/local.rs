@@ -1,4 +1,4 @@
-//! Carrying messages from their senders' rows to the masters on this node only.
+//! Carrying messages from their senders' rows when there is no other node, so that they need no sorting.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -13,17 +13,16 @@ use crate::scatter::{Sink, Staging, Stripes};
 /// Gives the senders' messages to the targets on this node. No other thread may be at work on the pass.
 pub(super) fn deliver_locally<P: Protocol>(
     senders: &[Vec<Sender<P::Message>>],
-    cost: usize,
     targets: &Bits,
     receivers: &Receivers<P>,
     stripes: &Stripes,
 ) {
     let workers = &receivers.context.workers;
+    let cost: usize = senders.iter().flatten().map(Sender::cost).sum();
     let threads = (cost / WORTH_FORKING).clamp(1, workers.threads());
     let task_weight = (cost / threads / 8).clamp(WORTH_FORKING / 4, WEIGHT);
     let lists = senders.iter().filter(|list| !list.is_empty());
-    let lists: Vec<_> =
-        lists.map(|list| (list, tasks(list, task_weight, true), AtomicUsize::new(0))).collect();
+    let lists: Vec<_> = lists.map(|list| (list, tasks(list, task_weight), AtomicUsize::new(0))).collect();
     let next_thread = AtomicUsize::new(0);
     workers.fork(threads, || {
         // A thread must flush its staging whenever it goes on to another list, so each begins with a different one.

@@ -3,7 +3,6 @@
 use bytemuck::{Pod, Zeroable};
 
 use super::protocol::Protocol;
-use crate::bits::Bits;
 use crate::cells::AHEAD;
 use crate::scatter::{Sink, Staging, Stripes};
 use crate::state::table::Rows;
@@ -20,8 +19,7 @@ pub(super) struct Repeated<M> {
 /// The vertices of this node, as a sparse push's messages change them. The pass's lock is held while it lives.
 pub(super) struct Receivers<'a, P: Protocol> {
     pub context: &'a Context,
-    pub rows: &'a Rows<P::State, P::Items>,
-    pub frontier: &'a Bits,
+    pub rows: &'a Rows<P::State, P::Item>,
     pub protocol: &'a P,
 }
 
@@ -44,11 +42,10 @@ pub(super) struct Delivery<'a, P: Protocol, F> {
 impl<P: Protocol, F: Fn(u32) -> Repeated<P::Message> + Copy> Sink for Delivery<'_, P, F> {
     #[inline]
     fn apply<Guard>(&self, updates: &[(u32, u32)], lock: impl FnOnce() -> Guard) {
-        let Receivers { context, rows, frontier, protocol } = *self.receivers;
+        let Receivers { context, rows, protocol } = *self.receivers;
         let message_at = self.message;
         // SAFETY: only these masters are read or changed, and with their stripe locked or no other thread at work.
         let rows = unsafe { rows.share(context) };
-        let join_frontier = frontier.inserter();
         // A row is found through its head, so heads are loaded twice as far ahead as rows.
         let load_head = |&(master, _): &(u32, u32)| rows.prefetch_head(master as usize);
         let load_item = |&(master, position): &(u32, u32)| {
@@ -62,9 +59,7 @@ impl<P: Protocol, F: Fn(u32) -> Repeated<P::Message> + Copy> Sink for Delivery<'
             updates.get(i + AHEAD / 2).into_iter().for_each(load_item);
             let Repeated { message, repeats } = message_at(position);
             let copies = u32::from(repeats) + 1;
-            if rows.change(master as usize, |state, row| protocol.receive(state, row, message, copies)) {
-                join_frontier(master as usize);
-            }
+            rows.change(master as usize, |state, row| protocol.receive(state, row, message, copies));
         }
     }
 }

@@ -35,20 +35,6 @@ impl<M> Sender<M> {
     }
 }
 
-/// The least urgency that lets at most `budget` vertices send, or else only the most urgent. Each thread has counted
-/// its vertices by urgency.
-pub(super) fn least_urgency_to_send(urgencies: &[[u64; 256]], budget: u64) -> u8 {
-    let mut senders = 0;
-    for urgency in (0..=u8::MAX).rev() {
-        let more: u64 = urgencies.iter().map(|counts| counts[usize::from(urgency)]).sum();
-        if senders > 0 && senders + more > budget {
-            return urgency + 1;
-        }
-        senders += more;
-    }
-    0
-}
-
 /// Some senders, or one of several equal parts of a hub's rows.
 pub(super) struct Task<'a, M> {
     pub senders: &'a [Sender<M>],
@@ -57,8 +43,6 @@ pub(super) struct Task<'a, M> {
     pub part: usize,
     pub parts: usize,
     pub weight: usize,
-    /// Whether the masters on this node have yet to get the messages.
-    pub is_new_here: bool,
 }
 
 impl<M> Task<'_, M> {
@@ -71,7 +55,7 @@ impl<M> Task<'_, M> {
 }
 
 /// Cuts senders into tasks of at most `most` entries.
-pub(super) fn tasks<M>(senders: &[Sender<M>], most: usize, is_new_here: bool) -> Vec<Task<'_, M>> {
+pub(super) fn tasks<M>(senders: &[Sender<M>], most: usize) -> Vec<Task<'_, M>> {
     let mut tasks = Vec::new();
     let mut first = 0;
     while let Some(sender) = senders.get(first) {
@@ -85,31 +69,8 @@ pub(super) fn tasks<M>(senders: &[Sender<M>], most: usize, is_new_here: bool) ->
         }
         let senders = &senders[first..end];
         let parts = weight.div_ceil(most);
-        tasks.extend((0..parts).map(|part| Task {
-            senders,
-            first,
-            part,
-            parts,
-            weight: weight / parts,
-            is_new_here,
-        }));
+        tasks.extend((0..parts).map(|part| Task { senders, first, part, parts, weight: weight / parts }));
         first = end;
     }
     tasks
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_most_urgent_always_send_and_others_while_there_is_room() {
-        let mut counts = [0; 256];
-        counts[255] = 5;
-        counts[7] = 2;
-        counts[0] = 1;
-        let senders =
-            |budget| 2 * counts[least_urgency_to_send(&[counts; 2], budget).into()..].iter().sum::<u64>();
-        assert_eq!([0, 13, 14, 15, 16].map(senders), [10, 10, 14, 14, 16]);
-    }
 }

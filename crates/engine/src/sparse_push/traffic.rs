@@ -102,9 +102,7 @@ impl<P: Protocol> PushTraffic<'_, P> {
         let mut for_mirrors = 0;
         let mut walk = Walk::new(|block| {
             let local = block.below(masters);
-            if task.is_new_here {
-                stage(block, local & block.within(self.targets, flow.skip_mutual), staging);
-            }
+            stage(block, local & block.within(self.targets, flow.skip_mutual), staging);
             for (mirror, message) in block.pick(block.all & !local) {
                 for_mirrors = note(0, side.mirror_proxies().start, mirror, message);
             }

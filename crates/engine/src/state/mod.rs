@@ -13,4 +13,4 @@ pub use self::field::Field;
 pub use self::levels::Levels;
 pub use self::mailbox::Mailbox;
 pub use self::set::{VertexSet, Vertices};
-pub use self::table::{Items, List, Row, Table};
+pub use self::table::{Row, Table};

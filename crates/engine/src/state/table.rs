@@ -19,59 +19,8 @@ use crate::shard::Shard;
 use crate::sweep::Run;
 use crate::vertex::{Context, PassId, Vertex};
 
-/// For each vertex, a value `T` and a [`Row`] of a [`List`]. All are zero at first.
+/// For each vertex, a value `T` and a [`Row`] of up to one item `I` for each edge, in or out. All are zero at first.
 pub struct Table<T, I>(pub(crate) Arc<Rows<T, I>>);
-
-/// What the rows of a table hold.
-pub trait Items: Sized + Send + Sync + 'static + sealed::Layout {}
-
-/// No rows at all, for a [sparse push](crate::Graph::sparse_push) that needs only the values.
-impl Items for () {}
-impl<T: Pod + Send + Sync> Items for List<T> {}
-
-/// Up to one `T` for each edge, in or out.
-pub struct List<T>(PhantomData<T>);
-
-mod sealed {
-    use super::*;
-
-    pub trait Layout {
-        /// The most items that a row may have for each neighbour.
-        const PER_NEIGHBOUR: u32;
-
-        /// The bytes of one item in a row of `len`.
-        fn width(len: u32) -> usize;
-
-        /// What all rows cost at their longest.
-        fn cost() -> Cost;
-    }
-
-    impl Layout for () {
-        const PER_NEIGHBOUR: u32 = 0;
-
-        #[inline]
-        fn width(_: u32) -> usize {
-            0
-        }
-
-        fn cost() -> Cost {
-            Cost::default()
-        }
-    }
-
-    impl<T> Layout for List<T> {
-        const PER_NEIGHBOUR: u32 = 2;
-
-        #[inline]
-        fn width(_: u32) -> usize {
-            size_of::<T>()
-        }
-
-        fn cost() -> Cost {
-            Cost { edge_end_bytes: size_of::<T>() as u64, ..Cost::default() }
-        }
-    }
-}
 
 pub(crate) struct Rows<T, I> {
     heads: Cells<Head<T>>,
@@ -101,16 +50,13 @@ fn unit_for(bytes: usize) -> usize {
     bytes.div_ceil(1 << 31).next_multiple_of(SMALLEST_UNIT).max(SMALLEST_UNIT)
 }
 
-/// Every counter is read as four bytes, so a row has this many more at its end.
-const SPARE: usize = 3;
-
 #[inline]
-fn row_bytes<I: Items>(len: u32) -> usize {
-    if len == 0 { 0 } else { len as usize * I::width(len) + SPARE }
+fn row_bytes<I>(len: u32) -> usize {
+    len as usize * size_of::<I>()
 }
 
-fn longest<I: Items>(neighbours: u32) -> u32 {
-    neighbours.saturating_mul(I::PER_NEIGHBOUR)
+fn longest(neighbours: u32) -> u32 {
+    neighbours.saturating_mul(2)
 }
 
 /// One vertex's row of a table.
@@ -120,27 +66,24 @@ pub struct Row<'a, I> {
     items: PhantomData<I>,
 }
 
-impl<I: Items> Row<'_, I> {
+#[derive(Clone, Copy)]
+#[repr(C, packed)]
+struct Unaligned<T>(T);
+
+impl<T: Pod> Row<'_, T> {
     /// The number of items.
     #[inline]
     pub fn columns(&self) -> u32 {
         self.len
     }
 
-    /// The bytes from the start of an item, as a `T`.
     #[inline]
-    fn cell<T: Pod>(&self, column: u32) -> &Cell<Unaligned<T>> {
-        let bytes = &self.bytes[column as usize * I::width(self.len)..][..size_of::<T>()];
+    fn cell(&self, column: u32) -> &Cell<Unaligned<T>> {
+        let bytes = &self.bytes[row_bytes::<T>(column)..][..size_of::<T>()];
         // SAFETY: so many cells of a byte are laid out as one cell of them all, and any bytes are a valid `T`.
         unsafe { &*bytes.as_ptr().cast() }
     }
-}
 
-#[derive(Clone, Copy)]
-#[repr(C, packed)]
-struct Unaligned<T>(T);
-
-impl<T: Pod + Send + Sync> Row<'_, List<T>> {
     /// One item.
     #[inline]
     pub fn get(&self, column: u32) -> T {
@@ -180,11 +123,11 @@ impl<T: Pod + Send + Sync> Row<'_, List<T>> {
     }
 }
 
-impl<T: Pod + Send, I: Items> Table<T, I> {
+impl<T: Pod + Send, I: Pod + Send + Sync> Table<T, I> {
     /// The most that it costs.
     pub(crate) fn cost() -> Cost {
-        let slack = if I::PER_NEIGHBOUR == 0 { 0 } else { SPARE + SMALLEST_UNIT };
-        Cost { vertex_bits: 8 * (size_of::<Head<T>>() + slack) as u64, ..I::cost() }
+        let vertex_bits = 8 * (size_of::<Head<T>>() + SMALLEST_UNIT) as u64;
+        Cost { vertex_bits, edge_end_bytes: size_of::<I>() as u64, ..Cost::NOTHING }
     }
 
     pub(crate) fn new(
@@ -196,7 +139,7 @@ impl<T: Pod + Send, I: Items> Table<T, I> {
         let context = engine.context.clone();
         let masters = context.masters();
         let longest_rows = |masters| {
-            context.layout.degrees.undirected_in(masters).map(|degree| row_bytes::<I>(longest::<I>(degree)))
+            context.layout.degrees.undirected_in(masters).map(|degree| row_bytes::<I>(longest(degree)))
         };
         let sum_part = |first: usize| longest_rows(first..masters.min(first + (1 << 16))).sum::<usize>();
         let unit = unit_for(context.workers.map((0..masters).step_by(1 << 16), sum_part).into_iter().sum());
@@ -216,7 +159,7 @@ impl<T: Pod + Send, I: Items> Table<T, I> {
         let lay_out = |run: Run| {
             let mut size = 0;
             run.for_each(set, |v| {
-                let len = len(v).min(longest::<I>(v.degree_in_snapshot().undirected));
+                let len = len(v).min(longest(v.degree_in_snapshot().undirected));
                 rows.head(v).set(Head { len, ..Zeroable::zeroed() });
                 size += rows.units(len);
             });
@@ -262,7 +205,7 @@ pub(crate) struct View<'a, T, I> {
     items: PhantomData<I>,
 }
 
-impl<'a, T: Pod, I: Items> View<'a, T, I> {
+impl<'a, T: Pod, I: Pod + Send + Sync> View<'a, T, I> {
     #[inline]
     fn row(&self, Head { first_unit, len, .. }: Head<T>) -> Row<'a, I> {
         Row {
@@ -274,12 +217,11 @@ impl<'a, T: Pod, I: Items> View<'a, T, I> {
 
     /// Calls `change` with a master's value and row.
     #[inline]
-    pub fn change<R>(&self, master: usize, change: impl FnOnce(&mut T, Row<I>) -> R) -> R {
+    pub fn change(&self, master: usize, change: impl FnOnce(&mut T, Row<I>)) {
         let head = self.heads[master].get();
         let mut value = head.value;
-        let result = change(&mut value, self.row(head));
+        change(&mut value, self.row(head));
         self.heads[master].update(|head| Head { value, ..head });
-        result
     }
 
     #[inline]
@@ -292,12 +234,12 @@ impl<'a, T: Pod, I: Items> View<'a, T, I> {
     pub fn prefetch_item(&self, master: usize, column: impl FnOnce(T) -> Option<u32>) {
         let Head { value, first_unit, len } = self.heads[master].get();
         if let Some(column) = column(value) {
-            prefetch(self.bytes, first_unit as usize * self.unit + column.min(len) as usize * I::width(len));
+            prefetch(self.bytes, first_unit as usize * self.unit + row_bytes::<I>(column.min(len)));
         }
     }
 }
 
-impl<T: Pod, I: Items> Rows<T, I> {
+impl<T: Pod, I: Pod + Send + Sync> Rows<T, I> {
     /// # Safety
     /// The caller must hold the lock of the context's pass, or use only lent vertices. No master may be changed
     /// through one thread's view while another thread reads or changes it.
@@ -341,7 +283,7 @@ impl<T: Pod, I: Items> Rows<T, I> {
     }
 }
 
-impl<T: Pod + Send, I: Items> Persist for Rows<T, I> {
+impl<T: Pod + Send, I: Pod + Send + Sync> Persist for Rows<T, I> {
     fn size(&self) -> usize {
         self.heads.len() * size_of::<Head<T>>() + self.used_units.load(Relaxed) * self.unit
     }
@@ -356,7 +298,7 @@ impl<T: Pod + Send, I: Items> Persist for Rows<T, I> {
     fn restore(&self, shard: Shard, saved: &mut &[u8]) -> Option<()> {
         let mut size = 0;
         for v in shard.vertices() {
-            let most = longest::<I>(v.degree_in_snapshot().undirected);
+            let most = longest(v.degree_in_snapshot().undirected);
             let head = take(saved).filter(|head: &Head<T>| head.len <= most)?;
             self.head(v).set(head);
             size += self.units(head.len);
