@@ -104,8 +104,8 @@ const HAS_LOST_COPIES: usize = Peeling::MOST_LANES + 1;
 /// The most cores by which a lane advances in one superstep.
 const FURTHEST: u32 = u8::MAX as u32 - 1;
 
-/// The entries that a thread reads in about the time of a barrier between machines.
-const WORTH_A_BARRIER: u64 = 1 << 20;
+/// The entries that a thread reads in about a millisecond, which is the least that a barrier between machines takes.
+const WORTH_A_BARRIER: u64 = 1 << 18;
 
 /// The lanes for copies that a peeling on several nodes is sure of. It has more if memory is spare.
 const SURE_COPIES: usize = 16;

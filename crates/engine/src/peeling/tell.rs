@@ -73,10 +73,11 @@ impl<'a> Teller<'a> {
         });
     }
 
-    /// Tells each of some masters that it has lost so many neighbours.
-    pub fn tell_masters(&mut self, losses: &[(u32, u32)]) {
-        for losses in losses.chunks(CHUNK) {
-            lower(self.lane, &mut self.staging, losses, |&(master, lost)| (master as usize, lost));
+    /// Tells each of some masters that it has lost a neighbour, and so many more.
+    pub fn tell_masters(&mut self, masters: &[u32], more: &[u32]) {
+        for (masters, more) in masters.chunks(CHUNK).zip(more.chunks(CHUNK)) {
+            let losses = Vec::from_iter(masters.iter().zip(more).map(|(&master, &more)| (master, more + 1)));
+            lower(self.lane, &mut self.staging, &losses, |&(master, lost)| (master as usize, lost));
         }
     }
 }

@@ -93,20 +93,24 @@ pub(crate) trait SharedLanes: Sync {
 }
 
 impl SharedLanes for AtomicU16 {
+    #[inline]
     fn get(&self) -> u32 {
         self.load(Relaxed).into()
     }
 
+    #[inline]
     fn set(&self, lanes: u32) {
         self.store(lanes as u16, Relaxed);
     }
 }
 
 impl SharedLanes for AtomicU32 {
+    #[inline]
     fn get(&self) -> u32 {
         self.load(Relaxed)
     }
 
+    #[inline]
     fn set(&self, lanes: u32) {
         self.store(lanes, Relaxed);
     }
