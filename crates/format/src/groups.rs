@@ -26,7 +26,10 @@ pub fn width(group: &Group) -> usize {
 /// Keeps the first `count` numbers, and makes the others zero.
 #[inline(always)]
 pub fn take(numbers: Group, count: usize) -> Group {
-    std::array::from_fn(|i| if (i as i32) < count as i32 { numbers[i] } else { 0 })
+    // A window into a table is one load, where comparing each place with the count is compiled to twenty instructions.
+    static MASKS: [Group; 2] = [[u32::MAX; GROUP], [0; GROUP]];
+    let masks = &MASKS.as_flattened()[GROUP - count.min(GROUP)..][..GROUP];
+    std::array::from_fn(|i| numbers[i] & masks[i])
 }
 
 /// Writes a group to the first `width` bytes of a window, and may overwrite the rest.

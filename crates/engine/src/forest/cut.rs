@@ -9,6 +9,7 @@ use phantom_transport::Exchange;
 
 use super::links::{Link, Piece};
 use super::local::Pieces;
+use crate::bits::Bits;
 use crate::channel::{Traffic, WORTH_FORKING};
 use crate::plan::{Plan, Span};
 use crate::post::Letter;
@@ -18,6 +19,8 @@ use crate::wire::Batch;
 pub(super) struct Cut<'a> {
     layout: &'a Layout,
     forests: &'a [Pieces],
+    /// The masters that are elements of any of them.
+    elements: Bits,
     /// Each with its side.
     spans: Vec<(usize, &'a Span)>,
     /// By forest.
@@ -30,7 +33,13 @@ impl<'a> Cut<'a> {
         let spans = spans.filter(|(_, span)| !span.terminals.is_empty()).collect();
         // What the search has reached is one component, though it has a piece on every node.
         let reached = (Piece::new(layout.numbering.rank() as u32, 0), Piece::new(0, 0));
-        Self { layout, forests, spans, links: forests.iter().map(|_| Mutex::new(vec![reached])).collect() }
+        let links = forests.iter().map(|_| Mutex::new(vec![reached])).collect();
+        let masters = layout.numbering.masters();
+        let elements = Bits::new(masters);
+        for (first, members) in forests.iter().flat_map(|forest| forest.members.words(0..masters)) {
+            elements.insert_word(first, members);
+        }
+        Self { layout, forests, elements, spans, links }
     }
 
     pub fn into_links(self) -> Vec<Vec<Link>> {
@@ -42,7 +51,7 @@ impl Traffic for Cut<'_> {
     type Scratch = Batch<u32>;
 
     fn tasks(&self) -> usize {
-        self.spans.len() * self.forests.len()
+        self.spans.len()
     }
 
     fn heavy(&self) -> bool {
@@ -50,9 +59,7 @@ impl Traffic for Cut<'_> {
     }
 
     fn produce(&self, task: usize, batch: &mut Batch<u32>, exchange: &Exchange) {
-        let number = task % self.forests.len();
-        let forest = &self.forests[number];
-        let (side, span) = self.spans[task / self.forests.len()];
+        let (side, span) = self.spans[task];
         let slots = &self.layout.sides[side].peers[span.peer];
         // A phantom is spoken for by the end at which its edge arrives.
         let end = if side == 1 { slots.phantoms.end } else { slots.mirrored.end };
@@ -60,14 +67,21 @@ impl Traffic for Cut<'_> {
         if terminals.is_empty() {
             return;
         }
-        batch.clear(2 * number + side);
+        let mut speakers = Vec::new();
         self.layout.sides[side].terminals.for_each(terminals, |terminal, master| {
-            if let Some(element) = forest.element(master.number()) {
-                let slot = slots.mirrors.len() + terminal - slots.mirrored.start;
-                batch.add(slot, forest.root(element), span.peer, exchange);
+            if self.elements.contains(master.number()) {
+                speakers.push((slots.mirrors.len() + terminal - slots.mirrored.start, master.number()));
             }
         });
-        batch.send(span.peer, exchange);
+        for (number, forest) in self.forests.iter().enumerate() {
+            batch.clear(2 * number + side);
+            for &(slot, master) in &speakers {
+                if let Some(element) = forest.element(master) {
+                    batch.add(slot, forest.root(element), span.peer, exchange);
+                }
+            }
+            batch.send(span.peer, exchange);
+        }
     }
 
     fn consume(&self, from: usize, bytes: &[u8], batch: &mut Batch<u32>, _: bool) {

@@ -22,7 +22,7 @@ const SIDE: usize = 1;
 /// One job's forest on one node.
 pub(super) struct Pieces {
     /// The masters that are elements, and then an empty word that stands for all mirrors.
-    members: Bits,
+    pub members: Bits,
     /// For each word of them, the element of its first.
     firsts: Vec<u32>,
     /// For each element, another of its piece, or itself if it is the root.

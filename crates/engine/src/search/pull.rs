@@ -48,10 +48,10 @@ impl Pull<'_> {
     pub fn run(&self, masks: impl Masks, mut found: impl FnMut(usize, usize, u64)) -> usize {
         let Table { lists, first_row, .. } = *self.table;
         let proxies = first_row + self.piece.rows.start..first_row + self.piece.rows.end;
-        // Where distances do not count, a vertex that has been found is a sender at once. Hubs come first, so one
+        // Where distances do not count, a master that has been found is a sender at once. Hubs come first, so one
         // sweep then does the work of several levels.
-        let spreading =
-            ones(0, self.active).filter(|&lane| self.lanes[lane].hop == 0).map(|lane| 1 << lane).sum();
+        let spreads = |&lane: &usize| self.lanes[lane].hop == 0 && first_row == 0;
+        let spreading = ones(0, self.active).filter(spreads).map(|lane| 1 << lane).sum();
         // By word and lane, the proxies that are wanted.
         let mut wanted = [[0; 64]; WORDS];
         // By word and proxy, the lanes that want it and have found no sender yet.
@@ -121,8 +121,9 @@ fn read_round(
             let reading = readings[due];
             let proxy = reading.proxy as usize;
             let senders = group.iter().fold(0, |senders, entry| senders | masks.load(entry.number()));
-            if spreading != 0 {
-                masks.store(proxy, masks.load(proxy) | senders & missing[proxy % ROWS] & spreading);
+            // Other threads read this mask's cache line, so it is written only if it changes.
+            if let found @ 1.. = senders & missing[proxy % ROWS] & spreading {
+                masks.store(proxy, masks.load(proxy) | found);
             }
             missing[proxy % ROWS] &= !senders;
             readings[kept] = reading;
