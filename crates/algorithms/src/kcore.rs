@@ -59,7 +59,8 @@ impl SharedAlgorithm for Cores {
     }
 
     fn sweeps(&self, _: usize) -> f64 {
-        if self.k.is_none() { 3.0 } else { 1.0 }
+        // Core numbers visit each edge only a few times, but their hundreds of supersteps take as long as this.
+        if self.k.is_none() { 20.0 } else { 1.0 }
     }
 }
 

@@ -78,9 +78,11 @@ impl Effort {
         Self { width: width.clamp(1, self.width), ..self }
     }
 
-    /// Of its longest lane alone.
-    pub fn of_one_lane(self) -> Self {
-        Self { total: self.longest, lanes: 1, ..self }
+    /// Of the turn that has its longest lane.
+    pub fn of_one_turn(self) -> Self {
+        let lanes = self.lanes.min(self.width);
+        let total = (self.total * lanes as f64 / self.lanes.max(1) as f64).max(self.longest);
+        Self { total, lanes, ..self }
     }
 
     pub fn turns(self) -> usize {

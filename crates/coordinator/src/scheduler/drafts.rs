@@ -24,8 +24,6 @@ pub struct Draft<'a> {
     /// That of the first lane, unless this is an interrupted pass.
     pub first: Option<&'a Queued>,
     pub effort: Effort,
-    /// Of the longest part that cannot be divided.
-    pub indivisible: Effort,
 }
 
 impl<'a> Draft<'a> {
@@ -35,14 +33,13 @@ impl<'a> Draft<'a> {
             lanes: jobs.iter().map(|queued| &queued.job).collect(),
             first: Some(jobs[0]),
             effort: measured.effort(jobs.iter().map(|queued| queued.demand)),
-            indivisible: measured.effort([jobs[0].demand]).of_one_lane(),
         }
     }
 
     pub fn of_interrupted(view: View, pass: &'a Pass, measured: &Measurements) -> Self {
         let lanes: Vec<_> = pass.record.open_lanes().map(|(_, job)| job).collect();
         let effort = measured.effort(lanes.iter().map(|job| Demand::new(job, view.algorithms)));
-        Self { lanes, first: None, effort, indivisible: effort }
+        Self { lanes, first: None, effort }
     }
 
     pub fn algorithm(&self) -> &'a str {

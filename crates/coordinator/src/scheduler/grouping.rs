@@ -1,10 +1,11 @@
 //! Policy for groups: how the ring is divided for one snapshot's queue.
 //!
 //! Groups that take work from one queue end by Graham's bound: the time to form them, plus the work over their number,
-//! plus the longest piece that cannot be divided. Small groups lower the middle term, since they send fewer bytes and wait
+//! plus the longest turn, which is costly to divide. Small groups lower the middle term, since they send fewer bytes and wait
 //! at quicker barriers, and they raise the other two. The rule is to take the *fewest* groups whose bound is close to
 //! the least. Groups that stand cost nothing to form, which is why a failure rarely disturbs the others.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use phantom_algorithms::Copies;
@@ -13,7 +14,6 @@ use tracing::debug;
 
 use super::divisions::{Divider, Division};
 use super::drafts::{self, Draft};
-use super::layouts;
 use super::measurements::{Measurements, Shape};
 use super::slots::SLOTS_WHEN_IDLE;
 use crate::ids::NodeId;
@@ -22,8 +22,6 @@ use crate::sizing;
 
 /// Each group takes the memory of another graph, so more of them must end this much sooner.
 const WORTH_FORMING: f64 = 1.15;
-/// They must also end this many seconds sooner, so that a moment's work is never divided.
-const LEAST_GAIN: f64 = 1.0;
 /// A group must have room for every job at this width. Narrower, a job of many sources would take far longer.
 const NARROWEST: usize = 4;
 /// A layout is predicted from counts alone, so a group is given this much more memory than predicted.
@@ -68,10 +66,8 @@ pub fn divide(divider: Divider, drafts: &[Draft], measured: &Measurements, may_k
 struct Weight {
     shape: Shape,
     seconds: f64,
-    /// Of the longest piece that cannot be divided.
+    /// Of the longest turn.
     longest: f64,
-    /// What must be free on each member to form the group and run any one job.
-    least_memory: u64,
 }
 
 /// Weighs divisions.
@@ -84,7 +80,8 @@ struct Scales<'a> {
 }
 
 impl Scales<'_> {
-    /// Of the divisions that would end about as soon as any, the one that has the fewest groups to form.
+    /// Of the divisions that would end about as soon as any, the one that uses the most nodes and has the fewest
+    /// groups to form.
     fn choose(&mut self, divisions: Vec<Division>) -> Option<Division> {
         let with_bound = |division| Some((self.bound(&division)?, division));
         let bounded: Vec<_> = divisions.into_iter().filter_map(with_bound).collect();
@@ -92,12 +89,13 @@ impl Scales<'_> {
             || Vec::from_iter(bounded.iter().map(|(bound, division)| (division.len(), *bound as f32)));
         debug!(seconds_by_groups = ?by_count(), "divisions are weighed");
         let least = bounded.iter().map(|&(bound, _)| bound).fold(f64::INFINITY, f64::min);
-        let close = bounded
-            .into_iter()
-            .filter(|&(bound, _)| bound <= (least * WORTH_FORMING).max(least + LEAST_GAIN));
-        let to_form =
-            |division: &Division| division.iter().filter(|nodes| !self.divider.is_standing(nodes)).count();
-        let fewest = close.min_by(|a, b| to_form(&a.1).cmp(&to_form(&b.1)).then(a.0.total_cmp(&b.0)));
+        let close = bounded.into_iter().filter(|&(bound, _)| bound <= least * WORTH_FORMING);
+        // Machines that would have no group lose nothing by forming one.
+        let disturbance = |division: &Division| {
+            let to_form = division.iter().filter(|nodes| !self.divider.is_standing(nodes)).count();
+            (Reverse(division.iter().map(Vec::len).sum::<usize>()), to_form)
+        };
+        let fewest = close.min_by(|a, b| disturbance(&a.1).cmp(&disturbance(&b.1)).then(a.0.total_cmp(&b.0)));
         fewest.map(|(_, division)| division)
     }
 
@@ -116,20 +114,23 @@ impl Scales<'_> {
         Some((1.0 + missed) / pace + longest * (1.0 - 1.0 / division.len() as f64))
     }
 
-    /// How long it takes to form a group, and before that for running passes to free the memory.
+    /// For how long a group is taken up by forming, and by the passes that run on its nodes already.
     fn delay(&self, nodes: &[NodeId], weight: Weight) -> f64 {
         let Divider { view, snapshot, .. } = self.divider;
-        if self.divider.is_standing(nodes) {
-            return 0.0;
-        }
-        let is_cramped = layouts::reclaimable(view, nodes, None) < weight.least_memory;
-        let in_the_way =
-            view.computing_passes().filter(|(_, attempt)| is_cramped && attempt.group.overlaps(nodes));
-        let left = in_the_way.map(|(pass, attempt)| {
-            let shape = Shape::of(view, snapshot, attempt.group.nodes());
-            drafts::seconds_left(pass, attempt, shape, self.measured)
+        let forming =
+            if self.divider.is_standing(nodes) { 0.0 } else { self.measured.seconds_to_form(weight.shape) };
+        let left = view.computing_passes().map(|(pass, attempt)| {
+            let theirs = attempt.group.nodes();
+            let shared = theirs.iter().filter(|node| nodes.contains(node)).count();
+            let seconds =
+                || drafts::seconds_left(pass, attempt, Shape::of(view, snapshot, theirs), self.measured);
+            if shared == 0 || pass.record.snapshot != snapshot {
+                0.0
+            } else {
+                seconds() * shared as f64 / nodes.len() as f64
+            }
         });
-        left.sum::<f64>() + self.measured.seconds_to_form(weight.shape)
+        forming + left.sum::<f64>()
     }
 
     fn weight(&mut self, nodes: &[NodeId]) -> Option<Weight> {
@@ -146,9 +147,9 @@ impl Scales<'_> {
         let estimate = sizing::layout(&view.tables.snapshots[snapshot].graph, nodes.len());
         let census = shape.census;
         let room = ((budget as f64 / SLACK) as u64).saturating_sub(estimate.census.bytes).max(1);
-        let jobs = self.drafts.iter().flat_map(|draft| &draft.lanes);
-        let narrowed =
-            jobs.map(|job| view.algorithms.footprint(&[job], &census, Copies::Stored, NARROWEST).total());
+        let narrow =
+            |draft: &Draft| view.algorithms.footprint(&draft.lanes[..1], &census, Copies::Stored, NARROWEST);
+        let narrowed = self.drafts.iter().map(|draft| narrow(draft).total());
         let largest_job = narrowed.max().unwrap_or(0);
         let fits = largest_job <= room && estimate.build_peak <= budget && estimate.check().is_ok();
         let is_whole = nodes.len() == view.members.ring().nodes().len();
@@ -156,17 +157,16 @@ impl Scales<'_> {
             return None;
         }
 
-        let least_memory = estimate.build_peak.max(estimate.census.bytes + largest_job);
-        let mut weight = Weight { shape, seconds: f64::EPSILON, longest: 0.0, least_memory };
+        let mut weight = Weight { shape, seconds: f64::EPSILON, longest: 0.0 };
         for draft in self.drafts {
             // Short of memory, a pass runs narrower, and fewer passes can hide each other's barriers.
             let fitting =
                 room as f64 / view.algorithms.memory(&draft.lanes, &census, Copies::Stored).max(1) as f64;
             let time = |effort| self.measured.time(draft.algorithm(), effort, shape);
             let width = (draft.effort.width.min(draft.effort.lanes) as f64 * fitting) as usize;
-            weight.seconds +=
-                time(draft.effort.at_width(width)).among(fitting.clamp(1.0, SLOTS_WHEN_IDLE as f64));
-            weight.longest = weight.longest.max(time(draft.indivisible).alone());
+            let effort = draft.effort.at_width(width);
+            weight.seconds += time(effort).among(fitting.clamp(1.0, SLOTS_WHEN_IDLE as f64));
+            weight.longest = weight.longest.max(time(effort.of_one_turn()).alone());
         }
         Some(weight)
     }

@@ -18,12 +18,14 @@ use crate::view::View;
 
 /// What is assumed until it has been measured. The first two are one thread's time.
 const SECONDS_TO_WALK_AN_EDGE: f64 = 5e-9;
-const SECONDS_TO_LAY_OUT_AN_EDGE: f64 = 100e-9;
-const BYTES_A_SLOT: f64 = 2.0;
+const SECONDS_TO_LAY_OUT_AN_EDGE: f64 = 60e-9;
+const BYTES_A_SLOT: f64 = 1.2;
 const KEPT_BY_A_FILTER: f64 = 0.5;
 /// A turn takes a superstep for each sweep, and about this many more in which its frontier is thin.
 const THIN_SUPERSTEPS: f64 = 50.0;
 
+/// What forming any group takes, so that a moment's work is never divided.
+const LEAST_SECONDS_TO_FORM: f64 = 1.0;
 /// The stored topology of an edge, which a new group must fetch.
 const FETCHED_BYTES_AN_EDGE: f64 = 3.0;
 /// One connection does not fill a link, so a member with fewer peers than this cannot use all of its own.
@@ -222,7 +224,7 @@ fn assumed_supersteps(effort: Effort) -> f64 {
 }
 
 fn fetching(shape: Shape) -> f64 {
-    shape.census.edges as f64 * FETCHED_BYTES_AN_EDGE / shape.bytes_a_second
+    LEAST_SECONDS_TO_FORM + shape.census.edges as f64 * FETCHED_BYTES_AN_EDGE / shape.bytes_a_second
 }
 
 /// Observations.

@@ -94,8 +94,9 @@ impl Outlook {
         let mut waiting: Vec<_> = drafts.iter().filter_map(with_seconds).collect();
         waiting.sort_by(|a, b| b.is_untried.cmp(&a.is_untried).then(b.seconds.total_cmp(&a.seconds)));
 
-        let indivisible = |draft: &Draft| measured.time(draft.algorithm(), draft.indivisible, shape).alone();
-        let last_started = drafts.iter().map(|draft| offers[0].backlog.min(share) + indivisible(draft));
+        let one_turn =
+            |draft: &Draft| measured.time(draft.algorithm(), draft.effort.of_one_turn(), shape).alone();
+        let last_started = drafts.iter().map(|draft| offers[0].backlog.min(share) + one_turn(draft));
         let last_running = offers.iter().filter(|offer| offer.layout.is_some()).map(|offer| offer.backlog);
         let seconds_left = last_started.chain(last_running).fold(share, f64::max);
         Self { offers, share, waiting, next_formed_in, seconds_left }

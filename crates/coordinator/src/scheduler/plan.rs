@@ -129,12 +129,12 @@ impl Plans {
             return;
         }
         plan.made_at = now;
-        if !has_changed && constraints.required.is_some() {
+        let drafts = plan.packing.drafts(view, queue, snapshot, &plan.measured);
+        if !has_changed && (constraints.required.is_some() || drafts.is_empty()) {
             return;
         }
 
         let divider = Divider { view, snapshot, constraints };
-        let drafts = plan.packing.drafts(view, queue, snapshot, &plan.measured);
         let is_repair = plan.has_groups() && constraints.required == plan.basis.constraints.required;
         let division =
             grouping::divide(divider, &drafts, &plan.measured, is_repair || constraints.required.is_none());

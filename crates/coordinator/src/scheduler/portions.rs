@@ -53,10 +53,7 @@ impl Limit {
             return effort.lanes.min(effort.width).div_ceil(parts.min(share.takers));
         }
         let least = if share.takers > 1 { 0.0 } else { LEAST_SECONDS };
-        // What has not been measured may be far longer than expected. But each piece of a job costs an output.
-        let is_trusted = measured.knows(&first.job.algorithm) || first.demand.lanes > effort.width;
-        let part = if is_trusted { PART * share.seconds } else { 0.0 };
-        let turns = (part.max(least) / turn) as usize;
+        let turns = ((PART * share.seconds).max(least) / turn) as usize;
         effort.width.saturating_mul(turns.max(1))
     }
 

@@ -1,9 +1,11 @@
 //! Policy for how many passes compute at once, and whose.
 //!
-//! A few passes run together to fill each other's waits, as long as a batch's passes take no more than a few times the
-//! memory of the graph. Further passes and further memory buy time only while the cores are idle, as they are when passes
-//! send, wait at barriers or have thin frontiers. So while a group's cores are seen to be idle it takes more passes, of
-//! any size, one at a time.
+//! A few passes run together to fill each other's waits. Further passes buy time only while the cores are idle, as they
+//! are when passes send, wait at barriers or have thin frontiers. So while a group's cores are seen to be idle it takes
+//! more passes, of any size, one at a time.
+//!
+//! On one host no link makes a pass wait, and one wide pass keeps the cores busy. There the first few must also stay
+//! within the memory of about one wide pass, unless the cores are idle.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -20,16 +22,16 @@ const SLOTS: usize = 3;
 /// How many passes are expected to wait at barriers together, where memory allows.
 pub const USUAL_OVERLAP: f64 = 4.0;
 /// The most passes that compute at once to keep the cores busy.
-pub const SLOTS_WHEN_IDLE: usize = 8;
+pub const SLOTS_WHEN_IDLE: usize = 6;
 /// Cores are idle if they work for less than this share of the time.
 const BUSY: f64 = 0.8;
 /// A pass that has run for this long no longer takes a slot from users who have nothing running.
 const LONG: Duration = Duration::from_secs(3);
 /// The most passes that compute at once, long ones included.
 const MOST_PASSES: usize = 12;
-/// Nodes that share a host also share its memory, and no link delays them. They take more only if they are this idle.
+/// Several nodes on one host pay for each pass with mirrors too, so they take more memory only if they are this idle.
 const BUSY_ON_ONE_HOST: f64 = 0.5;
-/// What a batch's passes may take for each vertex while the cores are busy. It is about one pass of sixteen lanes.
+/// What a batch's passes may take for each vertex on one host, while the cores are busy. It is about one pass of sixteen lanes.
 const USUAL_BYTES_A_VERTEX: u64 = 400;
 /// Less memory than this is not worth saving.
 const LEAST_USUAL_BYTES: u64 = 32 << 20;
@@ -100,9 +102,9 @@ pub fn is_extravagant(view: View, layout: &Layout, batch: BatchId, bytes: u64) -
     };
     let held: u64 = view.computing_passes().filter(is_beside).map(|(_, attempt)| attempt.memory).sum();
     let usual = (USUAL_BYTES_A_VERTEX * layout.censuses.most.vertices).max(LEAST_USUAL_BYTES);
-    let enough =
-        if nodes.len() > 1 && view.members.roster().share_a_host(nodes) { BUSY_ON_ONE_HOST } else { BUSY };
-    held > 0 && held + bytes > usual && busy(view, nodes) >= enough
+    let enough = if nodes.len() > 1 { BUSY_ON_ONE_HOST } else { BUSY };
+    let is_beyond_usual = held > 0 && held + bytes > usual;
+    is_beyond_usual && view.members.roster().share_a_host(nodes) && busy(view, nodes) >= enough
 }
 
 fn is_long(view: View, attempt: &Attempt) -> bool {

@@ -1,5 +1,7 @@
 //! Which pass starts next, where and beside what, and when the work is expected to end.
 
+use phantom_protocol::memory::Shares;
+
 use super::groups::pageranks;
 use super::*;
 
@@ -63,26 +65,14 @@ fn passes_are_added_one_at_a_time_while_the_cores_are_idle_and_up_to_a_limit() {
     rig.stay_busy(0.3);
     assert_eq!(rig.passes.len(), 4);
     (0..20).for_each(|_| rig.stay_busy(0.3));
-    assert_eq!(rig.passes.len(), 8);
+    assert_eq!(rig.passes.len(), 6);
 }
 
 #[test]
-fn a_wide_pass_in_a_thin_phase_does_not_keep_the_next_one_from_the_cores() {
-    let mut rig = Rig::new(2, None);
-    rig.submit_to("g", (0..4).map(wide).collect(), 1);
-    rig.stay_busy(0.95);
-    assert_eq!(rig.passes.len(), 1);
-    rig.stay_busy(0.1);
-    assert_eq!(rig.passes.len(), 2);
-}
-
-#[test]
-fn a_second_wide_pass_takes_its_memory_only_when_that_buys_time_and_another_user_does_not_wait() {
-    let passes_at = |busy, is_one_host| {
+fn on_one_host_a_second_wide_pass_starts_only_if_the_cores_are_idle_or_it_is_another_users() {
+    let passes_at = |busy| {
         let mut rig = Rig::with_large_snapshot(2, None);
-        if is_one_host {
-            rig.move_to_one_host("127.0.0.1:");
-        }
+        rig.move_to_one_host("127.0.0.1:");
         rig.submit_to("large", (0..4).map(wide).collect(), 1);
         rig.stay_busy(busy);
         let before = rig.passes.len();
@@ -92,17 +82,59 @@ fn a_second_wide_pass_takes_its_memory_only_when_that_buys_time_and_another_user
         assert_eq!(rig.job(5).state, JobState::Running);
         before
     };
-    assert_eq!([0.9, 0.6].map(|busy| passes_at(busy, false)), [1, 2]);
-    assert_eq!([0.6, 0.3].map(|busy| passes_at(busy, true)), [1, 2]);
+    assert_eq!([0.6, 0.3].map(passes_at), [1, 2]);
+}
+
+#[test]
+fn wide_passes_on_several_machines_fill_each_others_waits_from_the_start() {
+    let mut rig = Rig::new(2, None);
+    rig.submit_to("g", (0..8).map(wide).collect(), 1);
+    assert_eq!(rig.passes.len(), 3);
 }
 
 #[test]
 fn one_short_lull_starts_no_pass() {
     let mut rig = Rig::new(2, None);
-    rig.submit_to("g", (0..4).map(wide).collect(), 1);
+    rig.submit_to("g", (0..20).map(|number| equal(number, 1)).collect(), 1);
     rig.report_busy(0.6);
     rig.wait(1);
-    assert_eq!(rig.passes.len(), 1);
+    assert_eq!(rig.passes.len(), 3);
+}
+
+#[test]
+fn an_algorithm_that_has_not_been_tried_starts_early_however_short_it_seems() {
+    let mut rig = Rig::with_large_snapshot(2, None);
+    let mut jobs: Vec<_> = (0..20).map(|number| equal(number, 100)).collect();
+    jobs.push(json!({"name": "unknown", "algorithm": "tally"}));
+    rig.submit_to("large", jobs, 1);
+    assert_eq!(rig.lanes()[1], ["unknown"]);
+}
+
+#[test]
+fn a_smaller_pass_of_the_batch_takes_the_memory_that_is_too_little_for_the_next_job() {
+    let job = phantom_format::jobs::parse_job(&equal(0, 1)).unwrap();
+    let need = config().algorithms.memory(&[&job], &census(), Default::default());
+    let mut rig = Rig::new(2, Some(Shares::limit_for(census().bytes + need * 19 / 10)));
+    rig.submit_to("g", vec![equal(0, 1), equal(1, 1), json!({"name": "small", "algorithm": "tally"})], 1);
+    assert_eq!(rig.lanes(), [["e0"], ["small"]]);
+    rig.finish();
+    assert_eq!(rig.job(2).state, JobState::Running);
+}
+
+#[test]
+fn two_narrower_passes_run_side_by_side_where_one_wide_pass_would_take_all_the_memory() {
+    let job = phantom_format::jobs::parse_job(&wide(0)).unwrap();
+    let needs = |width| config().algorithms.footprint(&[&job], &census(), Default::default(), width);
+    let grants = |jobs, room| {
+        let mut rig = Rig::new(2, Some(Shares::limit_for(census().bytes + room)));
+        rig.submit_to("g", (0..jobs).map(wide).collect(), 1);
+        Vec::from_iter(rig.passes.values().map(|members| (members[&0].width, members[&0].memory)))
+    };
+    let room = needs(8).total() * 5 / 2;
+    assert_eq!(Vec::from_iter(grants(8, room).iter().map(|grant| grant.0)), [8, 8]);
+    // Memory that only buys speed is granted if nothing else waits for it.
+    assert!(grants(8, room)[0].1 < needs(8).total() + needs(8).optional / 2);
+    assert_eq!(grants(1, 10 * room), [(16, needs(16).total() + needs(16).optional)]);
 }
 
 #[test]

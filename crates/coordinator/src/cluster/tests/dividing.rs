@@ -144,3 +144,14 @@ fn the_survivors_of_a_group_that_are_too_few_to_hold_the_graph_are_put_to_work_i
     }
     assert_eq!(rig.busy_groups().into_iter().flatten().count(), 15);
 }
+
+#[test]
+fn the_survivors_of_a_group_form_another_although_the_work_that_is_left_seems_short() {
+    let mut rig = Rig::with_large_snapshot(16, Some(4 * GIB));
+    rig.submit_to("large", pageranks(400), 0);
+    let sizes = rig.group_sizes();
+    assert!(sizes.len() > 1);
+    rig.kill(0);
+    rig.wait(2);
+    assert_eq!(rig.busy_groups().into_iter().flatten().count(), 15, "{sizes:?}");
+}

@@ -71,18 +71,14 @@ fn in_one_group_a_job_is_split_only_if_its_pieces_can_fill_each_others_waits() {
 }
 
 #[test]
-fn a_pass_takes_a_small_part_of_what_is_left_and_only_one_turn_until_its_algorithm_is_measured() {
-    let first_pass = |jobs, is_measured| {
+fn a_pass_takes_a_small_part_of_what_is_left_and_never_less_than_a_turn() {
+    let first_pass = |jobs| {
         let mut rig = Rig::with_large_snapshot(2, None);
-        if is_measured {
-            rig.measure_sums(0.0);
-        }
         rig.submit_to("large", (0..jobs).map(|number| sum(number, 4)).collect(), 1);
         rig.lanes()[0].len()
     };
-    assert!((12..=16).contains(&first_pass(64, true)), "{}", first_pass(64, true));
-    assert_eq!(first_pass(6, true), 2);
-    assert_eq!(first_pass(64, false), 2);
+    assert!((10..=16).contains(&first_pass(64)), "{}", first_pass(64));
+    assert_eq!(first_pass(6), 2);
 }
 
 #[test]
