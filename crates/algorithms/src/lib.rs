@@ -25,5 +25,7 @@ mod triangles;
 
 pub use algorithm::{Algorithm, Planned, SharedAlgorithm, Sources};
 pub use pass::Input;
-pub use phantom_engine::{Answer, Budget, Cadence, Copies, Footprint, Keeper, Pass, PassReport, Step, Stop};
+pub use phantom_engine::{
+    Answer, Budget, Cadence, Copies, Footprint, Keeper, MOST_JOBS, Pass, PassReport, Step, Stop,
+};
 pub use registry::Registry;

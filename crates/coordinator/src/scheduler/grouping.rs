@@ -20,8 +20,9 @@ use crate::ids::NodeId;
 use crate::runs::memory;
 use crate::sizing;
 
-/// Each group takes the memory of another graph, so more of them must end this much sooner.
-const WORTH_FORMING: f64 = 1.15;
+/// Each group takes the memory of another graph, and suffers more from a pass that is longer than expected. So more
+/// of them must end this much sooner.
+const WORTH_FORMING: f64 = 1.25;
 /// A group must have room for every job at this width. Narrower, a job of many sources would take far longer.
 const NARROWEST: usize = 4;
 /// A layout is predicted from counts alone, so a group is given this much more memory than predicted.

@@ -88,7 +88,10 @@ impl<'a> Straggler<'a> {
     /// Takes back the jobs that it would come to last, if an idle group or its own idle cores can start on them now.
     fn take_back(&self, idle: Option<&Layout>) -> Option<Decision> {
         let nodes = self.attempt.group.nodes();
-        let has_room = self.view.runs.ledger().free(nodes, self.view.members.roster()) >= self.attempt.memory;
+        let layout = self.view.runs.layout(self.progress.layout);
+        let batch = self.view.tables.jobs[self.pass.jobs().next()?].batch;
+        let has_room = self.view.runs.ledger().free(nodes, self.view.members.roster()) >= self.attempt.memory
+            && !slots::is_extravagant(self.view, layout, batch, self.attempt.memory);
         let has_helper = idle.is_some() || (has_room && slots::has_idle_slot_on(self.view, nodes));
         let delay = self.pass.record.checkpoint.map_or(0.0, |_| self.seconds_to_move(self.shape));
         if !has_helper || 2.0 * delay > self.seconds_here() {

@@ -1,6 +1,6 @@
 //! How much memory a pass needs on a layout, and filling a new pass with the jobs that can share it.
 
-use phantom_algorithms::{Copies, Registry};
+use phantom_algorithms::{Copies, MOST_JOBS, Registry};
 use phantom_api::JobId;
 use phantom_format::jobs::Job;
 use phantom_layout::{Census, Mirroring};
@@ -94,30 +94,45 @@ pub struct Lanes<'a> {
 
 impl<'a> Lanes<'a> {
     /// The pass of `first` and as many of `companions`, in order, as can share it within the room and in `most` lanes.
+    /// Each of them must be able to share a pass with `first`.
     pub fn fill(first: &'a Queued, companions: &[&'a Queued], room: &Room, most: usize) -> Self {
-        let mut lanes = vec![&first.job];
-        let mut pass =
-            Self { firsts: vec![first], jobs_by_lane: vec![vec![first.id]], grant: room.grant(&lanes) };
+        let alone = room.grant(&[&first.job]);
+        let mut pass = Self { firsts: vec![first], jobs_by_lane: vec![vec![first.id]], grant: alone };
         let mut taken = first.demand.lanes;
+        // Whatever the limit, others may fill the last turn of the first job.
+        let most = if taken > most { taken.next_multiple_of(alone.width) } else { most };
         for &queued in companions {
             let is_same = |other: &&Queued| {
                 other.question == queued.question && have_one_answer(&other.job, &queued.job)
             };
             if let Some(lane) = pass.firsts.iter().position(is_same) {
                 pass.jobs_by_lane[lane].push(queued.id);
-            } else if taken + queued.demand.lanes <= most && room.algorithms.can_share(&lanes, &queued.job) {
-                lanes.push(&queued.job);
-                let grant = room.grant_with(&lanes, pass.grant.copies, pass.grant.width);
-                if grant.bytes > room.bytes {
-                    lanes.pop();
-                    continue;
-                }
+            } else if taken + queued.demand.lanes <= most && pass.firsts.len() < MOST_JOBS {
                 taken += queued.demand.lanes;
-                pass.grant = grant;
                 pass.firsts.push(queued);
                 pass.jobs_by_lane.push(vec![queued.id]);
             }
         }
+
+        // Each question to the algorithm reads every job, so the longest start that fits is found by bisection.
+        let lanes = pass.jobs();
+        let mut fitting = 1;
+        let mut too_many = lanes.len() + 1;
+        let mut count = lanes.len();
+        while count > fitting {
+            let can_share = room.algorithms.can_share(&lanes[..count - 1], lanes[count - 1]);
+            let grant = can_share.then(|| room.grant_with(&lanes[..count], alone.copies, alone.width));
+            match grant.filter(|grant| grant.bytes <= room.bytes) {
+                Some(grant) => {
+                    pass.grant = grant;
+                    fitting = count;
+                }
+                None => too_many = count,
+            }
+            count = fitting.midpoint(too_many);
+        }
+        pass.firsts.truncate(fitting);
+        pass.jobs_by_lane.truncate(fitting);
         pass
     }
 

@@ -15,9 +15,7 @@ use crate::runs::{Layout, Work, memory};
 use crate::view::View;
 use crate::work::Pass;
 
-/// How many passes should have room to run together, in a group of several nodes.
-const SIDE_BY_SIDE: u64 = 2;
-/// For that a pass runs with this many times fewer lanes at most.
+/// To start beside others, a pass runs with this many times fewer lanes at most.
 const NARROWING: usize = 2;
 
 /// Which free slots a new pass may take.
@@ -111,10 +109,22 @@ pub fn form(
         ));
     }
 
+    let free = free_memory(view, layout);
+    let may_narrow = slots::has_idle_slot_on(view, layout.group.nodes());
+    let narrowest = || room.grant_at(&[&first.job], (alone.width.min(first.demand.lanes) / NARROWING).max(1));
+    if alone.bytes <= free || !may_narrow || narrowest().bytes > free {
+        wait_for_memory(view, layout, alone)?;
+    }
+
     let companions = companions(view, queue, measured, first);
+    let has_links = !view.members.roster().share_a_host(layout.group.nodes());
+    let can_overlap = |full: &Lanes| {
+        let half = room.grant_at(&full.jobs()[..1], full.breadth().div_ceil(NARROWING).next_power_of_two());
+        has_links && full.grant().bytes + half.bytes <= room.bytes
+    };
     let fill = |room: Room| {
         let full = Lanes::fill(first, &companions, &room, usize::MAX);
-        let most = limit.lanes(first, &full, measured);
+        let most = limit.lanes(first, &full, measured, can_overlap(&full));
         let is_cut = most < full.demands().map(|demand| demand.lanes).sum();
         (if is_cut { Lanes::fill(first, &companions, &room, most) } else { full }, most)
     };
@@ -122,27 +132,19 @@ pub fn form(
     if most == 0 {
         return Err(Obstacle::Width(lanes.firsts()).into());
     }
-    let free = free_memory(view, layout);
     let others_wait = queue.len_on(first.snapshot) > lanes.count_jobs();
     if lanes.grant().bytes > free
         && let Some(superseded) = layouts::superseded_by(view, layout)
     {
         return Ok(Decision::DropLayout(superseded));
     }
-    // A pass that is alone leaves the cores idle while it sends and waits, so two narrower ones are quicker.
-    if first.options.sharing && layout.group.nodes().len() > 1 {
-        let half = others_wait.then(|| free.min(room.bytes / SIDE_BY_SIDE));
-        let rest = slots::has_idle_slot_on(view, layout.group.nodes()).then_some(free);
-        let too_little = half.into_iter().chain(rest).take_while(|&bytes| bytes < lanes.grant().bytes);
-        let mut narrower = too_little.map(|bytes| (fill(room.reduced_to(bytes)), bytes));
-        let is_fair = |narrow: &Lanes, bytes| {
-            let grant = narrow.grant();
-            grant.bytes <= bytes
-                && grant.copies == alone.copies
-                && NARROWING * narrow.breadth() >= lanes.breadth()
-        };
-        if let Some((narrow, _)) = narrower.find(|((narrow, _), bytes)| is_fair(narrow, *bytes)) {
-            (lanes, most) = narrow;
+    // A pass that is alone leaves the cores idle while it sends and waits, and a narrower one can use them.
+    if lanes.grant().bytes > free && may_narrow {
+        let (narrow, its_most) = fill(room.reduced_to(free));
+        let Grant { bytes, copies, .. } = narrow.grant();
+        if bytes <= free && copies == alone.copies && NARROWING * narrow.breadth() >= lanes.breadth() {
+            lanes = narrow;
+            most = its_most;
         }
     }
     if lanes.grant().bytes > free {
@@ -164,7 +166,6 @@ pub fn form(
         }
         lanes = Lanes::fill(first, &companions, &room.reduced_to(free), most);
     }
-    layouts::make_room(view, layout.group.nodes(), 0, Some(layout.id))?;
     let grant = room.with_spare_memory(lanes.grant(), &lanes.jobs(), free, others_wait);
     Ok(Decision::StartPass(lanes.into_pass(), grant))
 }
@@ -204,6 +205,7 @@ fn companions<'a>(view: View, queue: &'a Queue, measured: &Measurements, first: 
         other.piece() != first.piece()
             && other.snapshot == first.snapshot
             && other.options == first.options
+            && other.job.algorithm == first.job.algorithm
             && !crashes.is_isolated(other.id)
     };
     let users = queue.in_turn(&slots::busy_users(view)).into_iter();
@@ -213,7 +215,10 @@ fn companions<'a>(view: View, queue: &'a Queue, measured: &Measurements, first: 
         // The bits of numbers that are not negative sort as the numbers do.
         (has_other_filter, Reverse(measured.sweeps(other.demand).to_bits()), position)
     });
-    ranked.into_iter().map(|(_, queued)| queued).collect()
+    let can_join = |other: &&Queued| {
+        other.question == first.question || view.algorithms.can_share(&[&first.job], &other.job)
+    };
+    ranked.into_iter().map(|(_, queued)| queued).filter(can_join).collect()
 }
 
 /// Whether a pass's jobs must run apart, to show which is at fault. That costs them their checkpoint, so a pass that

@@ -37,14 +37,16 @@ pub struct Share {
 }
 
 impl Limit {
-    /// How many lanes a pass may have, if it would be `full` otherwise.
-    pub fn lanes(self, first: &Queued, full: &Lanes, measured: &Measurements) -> usize {
+    /// How many lanes a pass may have, if it would be `full` otherwise. It `can_overlap` if it will wait for links,
+    /// and another pass would fit beside it.
+    pub fn lanes(self, first: &Queued, full: &Lanes, measured: &Measurements, can_overlap: bool) -> usize {
         let effort = measured.effort(full.demands());
         let time = |shape| measured.time(&first.job.algorithm, effort, shape);
         let share = match self {
             Self::Within(shape, seconds) if time(shape).alone() * USUAL_OVERLAP > seconds => return 0,
-            // Jobs can share lanes, which a cut would spoil. On one node it would gain nothing, unless their work is thin.
-            Self::Share(share) if share.has_peers || share.shape.nodes > 1 || first.demand.is_sum => share,
+            // A cut leaves lanes empty, and each part has arrays of its own. So in one group it pays only if the parts
+            // can fill each other's waits.
+            Self::Share(share) if share.has_peers || can_overlap => share,
             _ => return usize::MAX,
         };
         let turn = time(share.shape).alone() / effort.turns() as f64;

@@ -1,5 +1,6 @@
 //! Which pass starts next, where and beside what, and when the work is expected to end.
 
+use phantom_algorithms::Footprint;
 use phantom_protocol::memory::Shares;
 
 use super::groups::pageranks;
@@ -7,6 +8,11 @@ use super::*;
 
 fn wide(number: usize) -> Value {
     json!({"name": format!("w{number}"), "algorithm": "betweenness", "samples": 64, "seed": number})
+}
+
+fn needs(width: usize) -> Footprint {
+    let job = phantom_format::jobs::parse_job(&wide(0)).unwrap();
+    config().algorithms.footprint(&[&job], &census(), Default::default(), width)
 }
 
 /// One of many jobs of equal length that share no pass.
@@ -74,6 +80,7 @@ fn on_one_host_a_second_wide_pass_starts_only_if_the_cores_are_idle_or_it_is_ano
         let mut rig = Rig::with_large_snapshot(2, None);
         rig.move_to_one_host("127.0.0.1:");
         rig.submit_to("large", (0..4).map(wide).collect(), 1);
+        assert_eq!(rig.lanes(), [["w0", "w1", "w2", "w3"]]);
         rig.stay_busy(busy);
         let before = rig.passes.len();
         let mut another = wide(9);
@@ -122,19 +129,37 @@ fn a_smaller_pass_of_the_batch_takes_the_memory_that_is_too_little_for_the_next_
 }
 
 #[test]
-fn two_narrower_passes_run_side_by_side_where_one_wide_pass_would_take_all_the_memory() {
-    let job = phantom_format::jobs::parse_job(&wide(0)).unwrap();
-    let needs = |width| config().algorithms.footprint(&[&job], &census(), Default::default(), width);
-    let grants = |jobs, room| {
-        let mut rig = Rig::new(2, Some(Shares::limit_for(census().bytes + room)));
+fn a_narrower_pass_takes_idle_cores_and_the_memory_that_a_wide_one_leaves() {
+    let mut rig =
+        Rig::new(2, Some(Shares::limit_for(census().bytes + needs(16).total() + needs(8).total() * 5 / 4)));
+    rig.submit_to("g", (0..8).map(wide).collect(), 1);
+    rig.stay_busy(0.95);
+    assert_eq!(rig.passes.len(), 1);
+    rig.stay_busy(0.3);
+    assert_eq!(Vec::from_iter(rig.passes.values().map(|members| members[&0].width)), [16, 8]);
+}
+
+#[test]
+fn memory_that_only_buys_speed_is_granted_unless_other_work_waits_for_it() {
+    let spare = |jobs, room| {
+        let mut rig = Rig::new(2, Some(Shares::limit_for(census().bytes + room * needs(16).total())));
         rig.submit_to("g", (0..jobs).map(wide).collect(), 1);
-        Vec::from_iter(rig.passes.values().map(|members| (members[&0].width, members[&0].memory)))
+        rig.pass().1[&0].memory - needs(16).total()
     };
-    let room = needs(8).total() * 5 / 2;
-    assert_eq!(Vec::from_iter(grants(8, room).iter().map(|grant| grant.0)), [8, 8]);
-    // Memory that only buys speed is granted if nothing else waits for it.
-    assert!(grants(8, room)[0].1 < needs(8).total() + needs(8).optional / 2);
-    assert_eq!(grants(1, 10 * room), [(16, needs(16).total() + needs(16).optional)]);
+    assert_eq!([spare(1, 4), spare(8, 4), spare(8, 40)], [needs(16).optional, 0, needs(16).optional]);
+}
+
+#[test]
+fn passes_are_not_cut_where_only_one_fits_at_a_time() {
+    let job =
+        |seed| json!({"name": format!("w{seed}"), "algorithm": "betweenness", "samples": 9, "seed": seed});
+    let first_pass = |room| {
+        let mut rig = Rig::new(2, Some(Shares::limit_for(census().bytes + room)));
+        rig.submit_to("g", (0..12).map(job).collect(), 1);
+        rig.lanes()[0].len()
+    };
+    assert_eq!(first_pass(needs(16).total() * 3 / 2), 12);
+    assert!(first_pass(needs(16).total() * 10) < 8);
 }
 
 #[test]
@@ -182,11 +207,11 @@ fn the_first_layout_runs_short_passes_while_groups_form_and_leaves_them_the_long
 fn the_group_that_is_ready_first_takes_no_more_than_its_share_however_idle_its_cores_are() {
     let mut rig = Rig::with_links(4, 1e8);
     rig.held_builds = Some(Vec::new());
-    rig.submit_to("large", (0..16).map(|number| equal(number, 10_000)).collect(), 0);
+    rig.submit_to("large", pageranks(256), 0);
     rig.release_builds(0..1);
     (0..8).for_each(|_| rig.stay_busy(0.1));
     assert_eq!(rig.busy_groups(), [vec![0]].into());
-    assert!((4..=5).contains(&rig.passes.len()), "{:?}", rig.lanes());
+    assert!((64..=96).contains(&rig.running().len()), "{:?}", rig.running().len());
 }
 
 #[test]

@@ -53,7 +53,7 @@ fn a_shorter_batch_forms_fewer_groups_and_one_job_none() {
         rig.group_sizes().len()
     };
     assert_eq!(groups(1), 0);
-    assert!(1 < groups(40) && 2 * groups(40) < groups(500), "{} and {}", groups(40), groups(500));
+    assert!(1 < groups(150) && 2 * groups(150) < groups(500), "{} and {}", groups(150), groups(500));
 }
 
 #[test]
@@ -123,7 +123,8 @@ fn a_night_that_turns_out_to_send_more_than_expected_is_divided_while_it_runs() 
     assert!(rig.group_sizes().is_empty());
     rig.report.bytes_sent = 100_000_000_000;
     rig.finish();
-    rig.wait(6);
+    rig.wait(3);
+    rig.finish();
     assert!(rig.group_sizes().len() > 1);
 }
 

@@ -9,7 +9,7 @@ fn bfs(source: usize) -> Value {
 #[test]
 fn a_small_job_does_not_wait_behind_a_hundred_of_another_users() {
     let mut rig = Rig::new(2, None);
-    rig.submit((0..100).map(|number| lone(number, "greedy")).collect());
+    rig.submit_to("g", (0..100).map(|number| lone(number, "greedy")).collect(), 1);
     rig.submit(vec![lone(200, "modest")]);
     rig.finish();
     assert!(rig.running().contains(&101));
