@@ -12,7 +12,7 @@ A night is BUILD:MODEL:EDGES, and then any of these, each after a colon:
     memory=SIZE     each node's --memory
     groups=N        `submit --groups`
     searches=1      time one 2-hop search after another during the batch
-    jobs=0          time the load alone
+    jobs=N          run only the first N jobs, or with 0 time the load alone
     early=0         submit the batch only when the load has ended, as a build without `--await-load` must
     lose=batch@S    the first machine falls silent S seconds into the batch, or into the load with `load@S`
 

@@ -68,8 +68,9 @@ class Client:
 
     def run_night(self, night, graph, scratch):
         """Loads a graph and runs its batch. The batch's time is what follows the load, however early it was submitted."""
-        batch = graph / "jobs.jsonl"
-        jobs = read_jobs(batch)
+        jobs = read_jobs(graph / "jobs.jsonl")[: int(night.jobs) if night.jobs else None]
+        batch = scratch / "jobs.jsonl"
+        batch.write_text("".join(json.dumps(job) + "\n" for job in jobs))
         submit = ["submit", GRAPH, batch, "--wait", *(["--groups", night.groups] if night.groups else [])]
         is_early = night.early != "0" and self.can_submit_early()
         night_is_over = threading.Event()
@@ -106,7 +107,8 @@ class Client:
 
     def download_sample(self, batch, count, seed, folder):
         ids = {job["name"]: job["id"] for job in self.ask("jobs")}
-        sample = random.Random(seed).sample(read_jobs(batch), count)
+        jobs = read_jobs(batch)
+        sample = random.Random(seed).sample(jobs, min(count, len(jobs)))
         folder.mkdir(parents=True)
         with ThreadPoolExecutor(4) as pool:
             list(pool.map(lambda job: self.ask("result", ids[job["name"]], "--out", folder / job["name"]), sample))

@@ -52,7 +52,7 @@ class Machine:
                 record |= self.client.load(graph)
             else:
                 record |= self.client.run_night(self.night, graph, self.args.scratch)
-                self.client.download_sample(graph / "jobs.jsonl", self.args.sample, self.number, self.args.data / name)
+                self.client.download_sample(self.args.scratch / "jobs.jsonl", self.args.sample, self.number, self.args.data / name)
         except (RuntimeError, subprocess.TimeoutExpired) as error:
             record["error"] = str(error)
         (self.args.out / f"{name}.json").write_text(json.dumps(record))

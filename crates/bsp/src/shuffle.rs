@@ -11,6 +11,7 @@ use crate::round::Outbox;
 /// Which rank holds each shard, as one node sees it.
 ///
 /// A *local shard* is a shard's place among those of its own node, in ascending order.
+#[derive(Clone)]
 pub struct ShardMap {
     /// By shard.
     ranks: Vec<u32>,

@@ -41,8 +41,9 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
 
     let source = Arc::new(source);
     let exchanges = phantom_transport::loopback(nodes).await;
+    let others = phantom_transport::loopback(nodes).await;
     let start = Instant::now();
-    let loads = exchanges.iter().cloned().map(|exchange| {
+    let loads = exchanges.iter().zip(&others).map(|(exchange, other)| {
         let ranks = (0..shards).map(|shard| (shard % nodes) as u32).collect();
         let workers = Workers::new(threads);
         let scratch = Scratch::new(Arc::new(MemoryDisk::default()));
@@ -52,19 +53,28 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
             ranks,
             backups: vec![Some((exchange.rank() + 1) % nodes); shards.div_ceil(nodes)],
             saved: Saved::default(),
-            exchange,
+            exchanges: [exchange.clone(), other.clone()],
             workers,
             memory: None,
             scratch,
         };
-        async { load_topology(load, Count).await?.load_properties().await }
+        async {
+            let (numbered, properties) = futures::channel::oneshot::channel();
+            let summary = load_topology(load, Count, numbered).await?;
+            properties
+                .await
+                .expect("the vertices are numbered")
+                .finish()
+                .await
+                .map(|stored| stored.add_to(summary))
+        }
     });
     let summary = futures::future::try_join_all(loads).await?.remove(0);
     let seconds = start.elapsed().as_secs_f64();
 
     let status = std::fs::read_to_string("/proc/self/status")?;
     let peak = status.split("VmHWM:").nth(1).and_then(|rest| rest.split_whitespace().next()?.parse().ok());
-    let sent = exchanges.iter().map(|exchange| exchange.stats().bytes_sent).sum();
+    let sent = exchanges.iter().chain(&others).map(|exchange| exchange.stats().bytes_sent).sum();
     let each = |bytes: u64| bytes as f64 / summary.edges as f64;
     println!(
         "{} vertices, {} edges in {seconds:.2} s; bytes an edge: {:.2} peak memory, {:.2} sent, {:.2} packed",

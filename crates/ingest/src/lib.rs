@@ -1,6 +1,6 @@
 //! Builds a snapshot's shards on all nodes at once, from tables or a generator.
 //!
-//! Every node calls [`load_topology`] and then [`HalfLoaded::load_properties`], reads its share of the input, and goes
+//! Every node calls [`load_topology`] and finishes the [`PropertyLoad`] that it hands out, reads its share of the input, and goes
 //! through the same bulk-synchronous rounds. `pipeline` has them in order:
 //!
 //! 1. `string_ids`: string ids, if there are any, are sorted to give each an integer key.
@@ -10,7 +10,8 @@
 //! 5. `partition` gives every vertex a shard and a position, if that would bring neighbours together, and `placement`
 //!    moves it there. Otherwise vertices stay in their hash shards. Either way there is now a `numbering`.
 //! 6. `blocks`: the edges between each two shards are brought together, sorted, packed and given to both.
-//! 7. `properties`: each row of the vertex table goes to its vertex's shard, and from there straight to disk.
+//! 7. `properties`: each row of the vertex table goes to its vertex's shard, and from there straight to disk. Given room,
+//!    this runs beside the last step, so that the disks have work sooner.
 //!
 //! A row therefore crosses the network once. An edge crosses as two small numbers, and packed. Whatever grows with the
 //! edges waits in a spill buffer, so only a node's vertices must fit in its memory. What is `saved` of an attempt that
@@ -57,7 +58,8 @@ mod vertices;
 pub use loader::Load;
 pub use output::Sink;
 pub use phantom_bsp::Error;
-pub use pipeline::{HalfLoaded, load_topology};
+pub use pipeline::load_topology;
+pub use properties::{PropertyLoad, StoredProperties};
 pub use saved::Saved;
 pub use source::Source;
 pub use summary::{ShardSummary, Summary};

@@ -25,8 +25,8 @@ pub struct Load {
     pub backups: Vec<Option<usize>>,
     /// What earlier attempts at this load have left on this node, and where this one leaves its own work.
     pub saved: Saved,
-    /// An exchange that is used for nothing else.
-    pub exchange: Exchange,
+    /// For the topology and for the properties.
+    pub exchanges: [Exchange; 2],
     /// The node's threads.
     pub workers: Workers,
     /// The bytes that the load may use, besides the exchange's buffers and the sink's.
@@ -35,9 +35,17 @@ pub struct Load {
     pub scratch: Scratch,
 }
 
+impl Load {
+    /// About the most memory that storing the properties takes, with the work that is saved.
+    pub fn memory_for_properties(&self) -> u64 {
+        Budget::new(self.memory, self.scratch.clone()).for_properties() as u64
+    }
+}
+
 /// The rounds of a load, which write its finished pieces as they go.
 pub type Rounds = phantom_bsp::Rounds<Arc<Output>>;
 
+#[derive(Clone)]
 pub struct Loader {
     pub source: Arc<Source>,
     splits: Vec<usize>,
@@ -55,7 +63,9 @@ pub struct Loader {
 
 impl Loader {
     pub fn new(load: Load, sink: impl Sink) -> Self {
-        let Load { source, splits, ranks, backups, exchange, workers, memory, scratch, .. } = load;
+        let Load {
+            source, splits, ranks, backups, exchanges: [exchange, _], workers, memory, scratch, ..
+        } = load;
         let nodes = exchange.size();
         assert!(
             ranks.iter().all(|&rank| (rank as usize) < nodes),
@@ -97,6 +107,11 @@ impl Loader {
             output: self.output.clone(),
             max_shard_vertices: self.max_shard_vertices,
         }
+    }
+
+    /// The same, for rounds that run beside this one's.
+    pub fn with_own_output(&self) -> Self {
+        Self { output: Arc::new(self.output.another()), ..self.clone() }
     }
 
     /// The splits of a table that this node reads.

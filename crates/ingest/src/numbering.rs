@@ -12,6 +12,7 @@ use crate::string_ids::StringIds;
 /// With this many buckets for each shard, few locations lie beyond the shard in which their bucket begins.
 const BUCKETS_A_SHARD: u64 = 64;
 
+#[derive(Clone)]
 pub struct Numbering {
     /// Each shard's first location, and then the number of vertices.
     starts: Vec<i64>,

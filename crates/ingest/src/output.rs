@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
@@ -29,12 +30,18 @@ pub trait Sink: Send + Sync + 'static {
 
     /// Is told how far this node has come, from 0 to 1.
     fn progress(&self, fraction: f64);
+
+    /// Whether the jobs that wait for the snapshot are too few to win back the time that placing its vertices takes.
+    fn has_little_work(&self) -> bool {
+        false
+    }
 }
 
 /// A [`Sink`] that can be boxed, so that no phase has to be generic over it.
 trait AnySink: Send + Sync {
     fn store(&self, shard: ShardId, piece: Piece, bytes: Bytes) -> BoxFuture<'_, Result<(), String>>;
     fn progress(&self, fraction: f64);
+    fn has_little_work(&self) -> bool;
 }
 
 impl<S: Sink> AnySink for S {
@@ -44,6 +51,10 @@ impl<S: Sink> AnySink for S {
 
     fn progress(&self, fraction: f64) {
         Sink::progress(self, fraction);
+    }
+
+    fn has_little_work(&self) -> bool {
+        Sink::has_little_work(self)
     }
 }
 
@@ -55,7 +66,7 @@ pub struct Stored {
 }
 
 pub struct Output {
-    sink: Box<dyn AnySink>,
+    sink: Arc<dyn AnySink>,
     queue: Mutex<Vec<(ShardId, Piece, Vec<u8>)>>,
     queued_bytes: AtomicUsize,
     stored: Mutex<BTreeMap<ShardId, Stored>>,
@@ -63,12 +74,16 @@ pub struct Output {
 
 impl Output {
     pub fn new(sink: impl Sink) -> Self {
-        Self {
-            sink: Box::new(sink),
-            queue: Mutex::default(),
-            queued_bytes: AtomicUsize::new(0),
-            stored: Mutex::default(),
-        }
+        Self::to(Arc::new(sink))
+    }
+
+    /// An output to the same sink, with a queue and counts of its own.
+    pub fn another(&self) -> Self {
+        Self::to(self.sink.clone())
+    }
+
+    fn to(sink: Arc<dyn AnySink>) -> Self {
+        Self { sink, queue: Mutex::default(), queued_bytes: AtomicUsize::new(0), stored: Mutex::default() }
     }
 
     /// Queues a piece. Rounds flush the queue themselves; outside one, call [`flush`](Host::flush).
@@ -84,6 +99,11 @@ impl Output {
     /// Reports that `fraction` of a phase is done. `phase` is the part of the whole load that it is expected to take.
     pub fn report_progress(&self, phase: Range<f64>, fraction: f64) {
         self.sink.progress(phase.start + fraction * (phase.end - phase.start));
+    }
+
+    /// See [`Sink::has_little_work`].
+    pub fn has_little_work(&self) -> bool {
+        self.sink.has_little_work()
     }
 
     fn count(&self, shard: ShardId, bytes: usize) {

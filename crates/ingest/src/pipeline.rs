@@ -1,5 +1,6 @@
 //! The phases of a load, in order. Every node runs this same program.
 
+use futures::channel::oneshot;
 use phantom_bsp::{Error, Gathered, Host, Result, Sums};
 use phantom_transport::Exchange;
 use tracing::debug;
@@ -11,7 +12,7 @@ use crate::output::Sink;
 use crate::partition::{self, End};
 use crate::placement::HashedGraph;
 use crate::placement::migrate::{self, Migrated};
-use crate::properties::{LaterColumns, Properties};
+use crate::properties::PropertyLoad;
 use crate::saved::{Saved, SavedWork};
 use crate::string_ids::StringIds;
 use crate::summary::{ShardSummary, Summary};
@@ -19,91 +20,39 @@ use crate::vertex_ids::{self, RowLocations};
 use crate::vertices::VertexTables;
 use crate::{blocks, ghosts};
 
-/// Does the first half of this node's part of a load: all that a layout is built from.
+/// Does this node's part of a load, except for the properties: all that a layout is built from. As soon as the vertices
+/// have their numbers, it gives `numbered` the rest of the load, which may run beside this or after it.
 ///
 /// Once it has returned `Ok` on any node, every node's sink has been given its keys, ids and topologies. Unless the
-/// exchange breaks, a failure on one node ends the load on all, with one error.
-pub async fn load_topology(load: Load, sink: impl Sink) -> Result<HalfLoaded> {
+/// exchange breaks, a failure on one node ends it on all, with one error. The summary counts no properties.
+pub async fn load_topology(
+    load: Load,
+    sink: impl Sink,
+    numbered: oneshot::Sender<PropertyLoad>,
+) -> Result<Summary> {
     let workers = load.workers.clone();
-    let exchange = load.exchange.clone();
+    let exchanges = load.exchanges.clone();
     let saved = load.saved.clone();
-    workers.drive(async move { run(Loader::new(load, sink), exchange, saved).await }).await
+    workers.drive(async move { run(Loader::new(load, sink), exchanges, saved, numbered).await }).await
 }
 
-/// A load whose properties have yet to be stored.
-pub struct HalfLoaded {
+async fn run(
     loader: Loader,
-    rounds: Rounds,
-    stored: StoredTopology,
-    /// Present if some columns have been stored already.
-    later: Option<LaterColumns>,
-}
-
-struct StoredTopology {
-    summary: Summary,
-    numbering: Numbering,
-    rows: RowLocations,
-}
-
-impl StoredTopology {
-    fn properties<'a>(&'a self, loader: &'a Loader) -> Properties<'a> {
-        Properties { loader, numbering: &self.numbering, locations: &self.rows }
-    }
-}
-
-impl HalfLoaded {
-    /// What the snapshot will be, except that its shards' pieces and bytes are only those stored so far.
-    pub fn summary(&self) -> &Summary {
-        &self.stored.summary
-    }
-
-    /// About the most memory that the rest of the load takes, with the work that is saved.
-    pub fn memory(&self) -> u64 {
-        self.loader.budget.for_properties() as u64
-    }
-
-    /// Stores the orders and the `named` columns ahead of the rest, if every node names some and that saves much
-    /// waiting. Returns those that every node's sink has then been given. All nodes call it, or none.
-    pub async fn load_first_columns(
-        mut self,
-        named: Option<Vec<usize>>,
-    ) -> Result<(Self, Option<Vec<usize>>)> {
-        let workers = self.loader.workers.clone();
-        let store = async move {
-            let properties = self.stored.properties(&self.loader);
-            let outcome = properties.store_first(&mut self.rounds, named.as_deref()).await;
-            let (first, later) = agree(&mut self.rounds, outcome).await?.unzip();
-            Ok((Self { later, ..self }, first))
-        };
-        workers.drive(store).await
-    }
-
-    /// Does what is left of the second half. Once it has returned `Ok` on any node, every node's sink has been given all its pieces.
-    pub async fn load_properties(self) -> Result<Summary> {
-        let Self { loader, mut rounds, stored, later } = self;
-        let workers = loader.workers.clone();
-        let finish = async move {
-            let outcome = store_properties(&loader, &mut rounds, stored, later).await;
-            let outcome = agree(&mut rounds, outcome).await;
-            // The exchange's buffers are freed with it.
-            drop(rounds);
-            loader.workers.release_memory();
-            outcome
-        };
-        workers.drive(finish).await
-    }
-}
-
-async fn run(loader: Loader, exchange: Exchange, saved: Saved) -> Result<HalfLoaded> {
-    let mut rounds = Rounds::new(exchange, loader.workers.clone(), loader.output.clone());
+    [for_topology, for_properties]: [Exchange; 2],
+    saved: Saved,
+    numbered: oneshot::Sender<PropertyLoad>,
+) -> Result<Summary> {
+    let mut rounds = Rounds::new(for_topology, loader.workers.clone(), loader.output.clone());
     let mut saved = saved.resume(&loader).await;
-    let outcome = store_topology(&loader, &mut rounds, &mut saved).await;
-    let stored = agree(&mut rounds, outcome).await?;
-    Ok(HalfLoaded { loader, rounds, stored, later: None })
+    // Nobody may want it any more, if the load is being stopped.
+    let hand_over =
+        |numbering, rows| drop(numbered.send(PropertyLoad::new(&loader, for_properties, numbering, rows)));
+    let outcome = store_topology(&loader, &mut rounds, &mut saved, hand_over).await;
+    agree(&mut rounds, outcome).await
 }
 
 /// Tells the other nodes of an error, and returns the one that all agree on.
-async fn agree<T>(rounds: &mut Rounds, outcome: Result<T>) -> Result<T> {
+pub(crate) async fn agree<T>(rounds: &mut Rounds, outcome: Result<T>) -> Result<T> {
     match outcome {
         Ok(value) => Ok(value),
         Err(error) => Err(rounds.abort(error).await),
@@ -114,7 +63,8 @@ async fn store_topology(
     loader: &Loader,
     rounds: &mut Rounds,
     saved: &mut Option<SavedWork>,
-) -> Result<StoredTopology> {
+    hand_over: impl FnOnce(Numbering, RowLocations),
+) -> Result<Summary> {
     let SavedWork { edges, placement: backup } = saved.as_mut().expect("it has been resumed");
     let mut string_ids =
         if loader.source.has_text_ids() { Some(StringIds::assign_keys(loader, rounds).await?) } else { None };
@@ -144,24 +94,24 @@ async fn store_topology(
 
     let by_community = migrated.is_some();
     let ranks = |local: usize, ordinal: usize| graph.vertices.local[local].ranks[ordinal];
-    let (numbering, rows, block_edges) = match migrated {
+    let (numbering, block_edges) = match migrated {
         Some(Migrated { numbering, locations }) => {
             let location = |local, ordinal| locations[local][ranks(local, ordinal) as usize].into();
-            let rows = requests.reply(loader, rounds, location).await?;
+            hand_over(numbering.clone(), requests.reply(loader, rounds, location).await?);
             let ends = graph.end_values(&loader.workers, |local, rank| locations[local][rank]);
             drop(locations);
             let edges =
                 blocks::shuffle(loader, rounds, &numbering, ends, |_, location| location.into()).await?;
-            (numbering, rows, edges)
+            (numbering, edges)
         }
         None => {
             let numbering = Numbering::new(&graph.vertices.sizes);
             let location =
                 |local, ordinal| numbering.location(loader.shards.local()[local], ranks(local, ordinal));
-            let rows = requests.reply(loader, rounds, location).await?;
+            hand_over(numbering.clone(), requests.reply(loader, rounds, location).await?);
             store_hashed_ids(loader, &graph, string_ids.as_ref()).await?;
             let edges = shuffle_by_rank(loader, rounds, &graph, &numbering, described_ends.take()).await?;
-            (numbering, rows, edges)
+            (numbering, edges)
         }
     };
     debug!("the edges have reached their blocks");
@@ -175,7 +125,7 @@ async fn store_topology(
     let packed = blocks::store(loader, rounds, &numbering, block_edges).await?;
     let summary = summarise(loader, rounds, &numbering, counts, &packed).await?;
     debug!("the blocks are packed");
-    Ok(StoredTopology { summary: Summary { by_community, ..summary }, numbering, rows })
+    Ok(Summary { by_community, ..summary })
 }
 
 /// Stores the ids of vertices that stay in their hash shards.
@@ -211,7 +161,7 @@ async fn shuffle_by_rank(
     blocks::shuffle(loader, rounds, numbering, ranks, |shard, rank| numbering.location(shard, rank)).await
 }
 
-/// The barrier that ends the first half. `counts` has the rows and the self-loops that this node read.
+/// The barrier that ends the topology. `counts` has the rows and the self-loops that this node read.
 async fn summarise(
     loader: &Loader,
     rounds: &mut Rounds,
@@ -237,29 +187,6 @@ async fn summarise(
         by_community: false,
         shards: shards.into_iter().map(|(_, summary)| summary).collect(),
     })
-}
-
-/// Ends with the last barrier, which no node passes until all have given their sinks every piece.
-async fn store_properties(
-    loader: &Loader,
-    rounds: &mut Rounds,
-    stored: StoredTopology,
-    later: Option<LaterColumns>,
-) -> Result<Summary> {
-    match later {
-        Some(later) => stored.properties(loader).store_later(rounds, &later).await?,
-        None => stored.properties(loader).store_all(rounds).await?,
-    }
-    let mut summary = stored.summary;
-    debug!("the rows have reached their shards");
-    let own = loader.shards.local().iter().map(|&shard| (shard, loader.output.stored(shard)));
-    let Gathered(all) = rounds.reduce(Gathered(own.collect())).await?;
-    for (shard, stored) in all {
-        let shard = summary.shards.get_mut(shard).ok_or_else(Error::malformed)?;
-        shard.pieces = stored.pieces;
-        shard.bytes = stored.bytes;
-    }
-    Ok(summary)
 }
 
 #[cfg(test)]

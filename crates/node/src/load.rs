@@ -1,6 +1,6 @@
 //! This node's part in a load: its shards stream to their replicas, and its layout is built while they do.
 //!
-//! [`phantom_ingest`] reads the tables and hands over each shard piece by piece: first the topology, and then the
+//! [`phantom_ingest`] reads the tables and hands over each shard piece by piece, for the topology and for the
 //! properties. Most pieces leave at once. Those that the layout is built from are kept if there is room, which saves
 //! reading them back.
 
@@ -9,9 +9,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 
 use bytes::Bytes;
+use futures::channel::oneshot;
 use parking_lot::Mutex;
 use phantom_format::graph::{Piece, ShardId};
-use phantom_ingest::{Error, HalfLoaded, Saved, Sink, Summary};
+use phantom_ingest::{Error, PropertyLoad, Saved, Sink, StoredProperties, Summary};
 use phantom_layout::Mirroring;
 use phantom_protocol::memory::{Shares, mebibytes};
 use phantom_protocol::{Awaited, Build, Event, Fault, Load, Peers, Route, RunId, Snapshot};
@@ -64,108 +65,166 @@ pub async fn load(
     open: Arc<OpenLoad>,
 ) -> Result<(Option<LocalGraph>, Option<Summary>), Fault> {
     let (faults, mut fault) = mpsc::channel(1);
-    let writer = Arc::new(ShardWriter::new(run, &order, faults));
+    let writer = Arc::new(ShardWriter::new(run, &order, open.clone(), faults));
     let is_first = order.peers.rank == 0;
     let (graph, summary) = tokio::select! {
         biased;
         Some(fault) = fault.recv() => Err(fault),
-        loaded = store_and_lay_out(run, order, open, writer) => loaded,
+        loaded = Attempt { run, order: &order, open: &open, writer }.store_and_lay_out() => loaded,
     }?;
     Ok((graph, is_first.then_some(summary)))
 }
 
-async fn store_and_lay_out(
-    run: &Run,
-    order: Load,
-    open: Arc<OpenLoad>,
+/// One attempt at a load.
+struct Attempt<'a> {
+    run: &'a Run,
+    order: &'a Load,
+    open: &'a OpenLoad,
     writer: Arc<ShardWriter>,
-) -> Result<(Option<LocalGraph>, Summary), Fault> {
-    let Load { source, splits, mirroring, peers, routes, memory, .. } = order;
-    let load = phantom_ingest::Load {
-        source: source.clone(),
-        splits,
-        ranks: peers.ranks.to_vec(),
-        backups: routes.iter().map(|route| backup_rank(&peers, route)).collect(),
-        saved: open.saved.clone(),
-        exchange: run.exchange(&peers, Channel::Work),
-        workers: run.node.workers.clone(),
-        memory,
-        scratch: run.node.store.scratch(),
-    };
-    let half = phantom_ingest::load_topology(load, SharedWriter(writer.clone())).await.map_err(fault_of)?;
-    let spare = check_room(run, half.summary(), &peers, mirroring)?;
-    let build = |summary: &Summary| Build {
-        snapshot: Arc::new(Snapshot::loaded(run.id, &source, mirroring, summary)),
-        peers: peers.clone(),
-        routes: routes.clone(),
-    };
-    let early_build = build(half.summary());
-    let topology_stored = Event::TopologyStored((peers.rank == 0).then(|| half.summary().clone()));
-
-    // Storing and laying out overlap only if there is room for both, because a slow disk may hold the pieces in memory
-    // until the layout is built.
-    let kept = std::mem::take(&mut *writer.kept.lock());
-    let has_room = memory.is_none() || size(&kept) + half.memory() <= spare;
-    let piece = |route: &Route, piece| kept.get(&(route.shard, piece)).cloned();
-    let shard = |route| Some([piece(route, Piece::KEYS)?, piece(route, Piece::TOPOLOGY)?]);
-    let shards = routes.iter().map(shard).collect::<Option<Vec<_>>>().filter(|_| has_room);
-    let store_topology = async {
-        for ((shard, piece), bytes) in kept {
-            writer.send(shard, piece, bytes).await?;
-        }
-        writer.topology.finish().await?;
-        debug!("the topology is stored");
-        run.report(topology_stored);
-        Ok::<_, Fault>(())
-    };
-    let store_properties = async {
-        let summary = store_properties(run, half, &open, &writer).await?;
-        check_room(run, &summary, &peers, mirroring).map(|_| summary)
-    };
-
-    let skips_layout = || open.awaited.lock().is_some();
-    let Some(shards) = shards.filter(|_| !skips_layout()) else {
-        store_topology.await?;
-        let summary = store_properties.await?;
-        if skips_layout() {
-            return Ok((None, summary));
-        }
-        let saved = open.saved.clone();
-        run.node.workers.blocking(move || saved.spill()).await;
-        run.node.workers.release_memory();
-        return Ok((Some(local_graph::build(run, build(&summary)).await?), summary));
-    };
-    let builder = run.clone();
-    let lay_out = run.node.workers.drive(async move { local_graph::lay_out(&builder, &early_build, shards) });
-    let (graph, (), summary) = futures::try_join!(lay_out, store_topology, store_properties)?;
-    let graph = graph.of_snapshot(build(&summary).snapshot);
-    Ok((Some(local_graph::add_records(run, graph, &routes).await?), summary))
 }
 
-/// Stores the columns that waiting jobs name, and then the rest.
-async fn store_properties(
-    run: &Run,
-    half: HalfLoaded,
-    open: &OpenLoad,
-    writer: &ShardWriter,
-) -> Result<Summary, Fault> {
-    let named = open.awaited.lock().as_ref().and_then(|awaited| awaited.columns.clone());
-    let named = named.filter(|_| !open.has_divided_columns.load(Relaxed));
-    let (half, first) = half.load_first_columns(named).await.map_err(fault_of)?;
-    let is_divided = first.is_some();
-    if let Some(first) = first {
-        open.has_divided_columns.store(true, Relaxed);
-        writer.properties.finish().await?;
-        debug!(?first, "the first columns are stored");
-        run.report(Event::ColumnsStored(first));
+/// How far the properties have come when the topology is stored.
+enum Properties {
+    Stored(StoredProperties),
+    /// The columns that waiting jobs name are stored. The rest would have held the topology up.
+    Divided(Box<PropertyLoad>),
+}
+
+impl Attempt<'_> {
+    async fn store_and_lay_out(self) -> Result<(Option<LocalGraph>, Summary), Fault> {
+        let Self { run, order, open, .. } = self;
+        let Load { mirroring, peers, routes, .. } = order;
+        let for_properties = run.exchange(peers, Channel::Properties);
+        let for_records = (*mirroring == Mirroring::FullRecords).then(|| for_properties.clone());
+        let load = phantom_ingest::Load {
+            source: order.source.clone(),
+            splits: order.splits.clone(),
+            ranks: peers.ranks.to_vec(),
+            backups: routes.iter().map(|route| backup_rank(peers, route)).collect(),
+            saved: open.saved.clone(),
+            exchanges: [run.exchange(peers, Channel::Work), for_properties],
+            workers: run.node.workers.clone(),
+            memory: order.memory,
+            scratch: run.node.store.scratch(),
+        };
+
+        // Neither is given up when the other fails, or the other nodes would blame the network.
+        let (numbered, properties) = oneshot::channel();
+        let (room_made, has_room) = oneshot::channel();
+        let (topology, properties) = futures::join!(
+            self.store_topology(load, numbered, room_made),
+            self.begin_properties(properties, has_room)
+        );
+        let (graph, summary) = topology?;
+        let stored = match properties?.expect("they begin unless the topology fails") {
+            Properties::Stored(stored) => stored,
+            Properties::Divided(rest) => {
+                self.finish_properties(*rest).await.map_err(|fault| match fault {
+                    Fault::NoRoom(reason) => Fault::OutOfMemory(reason),
+                    fault => fault,
+                })?
+            }
+        };
+        let summary = stored.add_to(summary);
+        check_room(run, &summary, peers, *mirroring)?;
+
+        let build = self.build(&summary);
+        let graph = match graph {
+            Some(graph) => graph.of_snapshot(build.snapshot),
+            None if open.awaited.lock().is_some() => return Ok((None, summary)),
+            None => {
+                let saved = open.saved.clone();
+                run.node.workers.blocking(move || saved.spill()).await;
+                run.node.workers.release_memory();
+                local_graph::fetch_and_lay_out(run, build).await?
+            }
+        };
+        match for_records {
+            Some(exchange) => {
+                Ok((Some(local_graph::add_records(run, graph, routes, exchange).await?), summary))
+            }
+            None => Ok((Some(graph), summary)),
+        }
     }
-    let summary = half.load_properties().await.map_err(|error| match error {
-        Error::Memory(reason) if is_divided => Fault::OutOfMemory(reason),
-        error => fault_of(error),
-    })?;
-    writer.properties.finish().await?;
-    debug!("the properties are stored");
-    Ok(summary)
+
+    /// Also returns the layout, if it is wanted and can be built meanwhile. Tells `room_made` when the properties fit.
+    async fn store_topology(
+        &self,
+        load: phantom_ingest::Load,
+        numbered: oneshot::Sender<PropertyLoad>,
+        room_made: oneshot::Sender<()>,
+    ) -> Result<(Option<LocalGraph>, Summary), Fault> {
+        let Self { run, order, open, writer } = self;
+        let property_bytes = load.memory_for_properties();
+        let sink = SharedWriter(writer.clone());
+        let summary = phantom_ingest::load_topology(load, sink, numbered).await.map_err(fault_of)?;
+        let spare = check_room(run, &summary, &order.peers, order.mirroring)?;
+
+        // Storing and laying out overlap only if there is room for both, because a slow disk may hold the pieces in
+        // memory until the layout is built.
+        let kept = std::mem::take(&mut *writer.kept.lock());
+        let has_room = order.memory.is_none() || size(&kept) + property_bytes <= spare;
+        let piece = |route: &Route, piece| kept.get(&(route.shard, piece)).cloned();
+        let shard = |route| Some([piece(route, Piece::KEYS)?, piece(route, Piece::TOPOLOGY)?]);
+        let shards = order.routes.iter().map(shard).collect::<Option<Vec<_>>>();
+        let shards = shards.filter(|_| has_room && open.awaited.lock().is_none());
+        let store = async {
+            for ((shard, piece), bytes) in kept {
+                writer.send(shard, piece, bytes).await?;
+            }
+            writer.topology.finish().await?;
+            debug!("the topology is stored");
+            run.report(Event::TopologyStored((order.peers.rank == 0).then(|| summary.clone())));
+            Ok::<_, Fault>(())
+        };
+        let Some(shards) = shards else {
+            store.await?;
+            let _ = room_made.send(());
+            return Ok((None, summary));
+        };
+        let _ = room_made.send(());
+        let builder = Run::clone(run);
+        let build = self.build(&summary);
+        let lay_out = run.node.workers.drive(async move { local_graph::lay_out(&builder, &build, shards) });
+        let (graph, ()) = futures::try_join!(lay_out, store)?;
+        Ok((Some(graph), summary))
+    }
+
+    /// Stores the columns that waiting jobs name, or else all. Returns nothing if the topology fails before they begin.
+    async fn begin_properties(
+        &self,
+        properties: oneshot::Receiver<PropertyLoad>,
+        has_room: oneshot::Receiver<()>,
+    ) -> Result<Option<Properties>, Fault> {
+        let Ok(properties) = properties.await else { return Ok(None) };
+        if !self.order.has_ample_memory && has_room.await.is_err() {
+            return Ok(None);
+        }
+        let named = self.open.awaited.lock().as_ref().and_then(|awaited| awaited.columns.clone());
+        let named = named.filter(|_| !self.open.has_divided_columns.load(Relaxed));
+        let (rest, first) = properties.store_first(named).await.map_err(fault_of)?;
+        let Some(first) = first else {
+            return Ok(Some(Properties::Stored(self.finish_properties(rest).await?)));
+        };
+        self.open.has_divided_columns.store(true, Relaxed);
+        self.writer.properties.finish().await?;
+        debug!(?first, "the first columns are stored");
+        self.run.report(Event::ColumnsStored(first));
+        Ok(Some(Properties::Divided(rest.into())))
+    }
+
+    async fn finish_properties(&self, properties: PropertyLoad) -> Result<StoredProperties, Fault> {
+        let stored = properties.finish().await.map_err(fault_of)?;
+        self.writer.properties.finish().await?;
+        debug!("the properties are stored");
+        Ok(stored)
+    }
+
+    fn build(&self, summary: &Summary) -> Build {
+        let Load { source, mirroring, peers, routes, .. } = self.order;
+        let snapshot = Arc::new(Snapshot::loaded(self.run.id, source, *mirroring, summary));
+        Build { snapshot, peers: peers.clone(), routes: routes.clone() }
+    }
 }
 
 /// The member that has a shard's other replica, and so is on another machine.
@@ -216,6 +275,8 @@ fn check_room(run: &Run, summary: &Summary, peers: &Peers, mirroring: Mirroring)
 /// Sends each piece to its shard's replicas. Those that the layout needs are kept, and sent while it is built.
 struct ShardWriter {
     run: Run,
+    open: Arc<OpenLoad>,
+    has_ample_memory: bool,
     routes: Vec<Route>,
     /// The pieces that a layout is built from, and the ids.
     topology: Upload,
@@ -236,12 +297,14 @@ fn size(kept: &Kept) -> u64 {
 }
 
 impl ShardWriter {
-    fn new(run: &Run, order: &Load, faults: mpsc::Sender<Fault>) -> Self {
+    fn new(run: &Run, order: &Load, open: Arc<OpenLoad>, faults: mpsc::Sender<Fault>) -> Self {
         let shares = Shares::of(run.node.config.memory);
         // A node receives about as much as it sends, for each of the two uploads.
         let upload = || run.upload().widened_to((shares.slack / 4).min(WIDEST_WINDOW) as u32);
         Self {
             run: run.clone(),
+            open,
+            has_ample_memory: order.has_ample_memory,
             routes: order.routes.clone(),
             topology: upload(),
             properties: upload(),
@@ -275,6 +338,12 @@ impl Sink for SharedWriter {
             std::future::pending::<()>().await;
         }
         Ok(())
+    }
+
+    fn has_little_work(&self) -> bool {
+        // Placed, the graph also takes less memory.
+        self.0.has_ample_memory
+            && self.0.open.awaited.lock().as_ref().is_some_and(|awaited| awaited.is_little_work)
     }
 
     fn progress(&self, fraction: f64) {

@@ -10,6 +10,7 @@ use phantom_format::columns::{Column, Value};
 use phantom_format::graph::{Malformed, Topology, decode_keys, read_column};
 use phantom_layout::{Assignment, Builder, Census, Layout, Mirroring, TooLarge};
 use phantom_protocol::{Build, Fault, Peers, Route, ShardSize, Snapshot};
+use phantom_transport::Exchange;
 use tokio::sync::mpsc::{self, UnboundedReceiver};
 use tracing::debug;
 
@@ -35,8 +36,19 @@ impl LocalGraph {
     }
 }
 
-/// Reads the shards that this node owns, from whoever has them, and lays them out while the rest are on their way.
+/// Builds a layout from a stored snapshot.
 pub async fn build(run: &Run, order: Build) -> Result<LocalGraph, Fault> {
+    let routes = order.routes.clone();
+    let graph = fetch_and_lay_out(run, order).await?;
+    if graph.snapshot.mirroring != Mirroring::FullRecords {
+        return Ok(graph);
+    }
+    let exchange = run.exchange(&graph.peers, Channel::Properties);
+    add_records(run, graph, &routes, exchange).await
+}
+
+/// Reads the shards that this node owns, from whoever has them, and lays them out while the rest are on their way.
+pub async fn fetch_and_lay_out(run: &Run, order: Build) -> Result<LocalGraph, Fault> {
     let order = Arc::new(order);
     // The channel holds no more than the node's shards, which it must have room for anyway.
     let (arrived, arrivals) = mpsc::unbounded_channel();
@@ -46,7 +58,7 @@ pub async fn build(run: &Run, order: Build) -> Result<LocalGraph, Fault> {
     let fetching =
         topology::fetch(run, &order.snapshot, &order.routes, move |shard| drop(arrived.send(shard)));
     let (fetched_bytes, graph) = futures::try_join!(fetching, laying_out)?;
-    add_records(run, LocalGraph { fetched_bytes, ..graph }, &order.routes).await
+    Ok(LocalGraph { fetched_bytes, ..graph })
 }
 
 async fn lay_out_arrivals(
@@ -109,11 +121,13 @@ fn no_room(too_large: TooLarge) -> Fault {
     Fault::NoRoom(too_large.to_string())
 }
 
-/// Copies every mirrored vertex's properties to its mirrors, if the snapshot asks for that.
-pub async fn add_records(run: &Run, mut graph: LocalGraph, routes: &[Route]) -> Result<LocalGraph, Fault> {
-    if graph.snapshot.mirroring != Mirroring::FullRecords {
-        return Ok(graph);
-    }
+/// Copies every mirrored vertex's properties to its mirrors, as `full-records` asks.
+pub async fn add_records(
+    run: &Run,
+    mut graph: LocalGraph,
+    routes: &[Route],
+    exchange: Exchange,
+) -> Result<LocalGraph, Fault> {
     let mut shards: Vec<Vec<Column>> = Vec::new();
     for route in routes {
         let mut columns = Vec::new();
@@ -126,7 +140,6 @@ pub async fn add_records(run: &Run, mut graph: LocalGraph, routes: &[Route]) -> 
     let record = |position: usize, index: u32, out: &mut Vec<u8>| {
         shards[position].iter().for_each(|column| append(column.get(index as usize), out));
     };
-    let exchange = run.exchange(&graph.peers, Channel::Records);
     let records = replicate_records(&graph.layout, &exchange, &run.node.workers, record).await?;
     graph.census.bytes += graph.records.insert(records).bytes();
     Ok(graph)

@@ -39,8 +39,8 @@ pub struct Run {
 pub enum Channel {
     /// The supersteps of a load or a pass.
     Work,
-    /// Copying properties to mirrors, under `full-records`.
-    Records,
+    /// Sending properties to their shards, and under `full-records` to mirrors.
+    Properties,
 }
 
 impl Run {

@@ -83,6 +83,8 @@ pub struct RouteVersion(pub u32);
 pub struct Awaited {
     /// The numbers of the columns that their filters name, ascending, if any of them has a filter.
     pub columns: Option<Vec<usize>>,
+    /// Whether they would not win back the time that placing the vertices takes.
+    pub is_little_work: bool,
 }
 
 /// One node's part in a load.
@@ -92,6 +94,8 @@ pub struct Load {
     pub load: RunId,
     /// What to read.
     pub source: Arc<Source>,
+    /// Whether it has far more memory than it needs, so that its steps may overlap.
+    pub has_ample_memory: bool,
     /// Which of its splits this node reads, ascending.
     pub splits: Vec<usize>,
     /// Which remote copies the layout keeps.

@@ -37,6 +37,8 @@ pub type Verdict = Result<Job, String>;
 pub struct CheckedBatch {
     pub key: String,
     pub graph: String,
+    /// Who submits it, unless the operator does.
+    pub user: Option<String>,
     pub checkpoint_every: Option<u64>,
     pub no_sharing: bool,
     pub groups: Option<NonZeroU32>,
@@ -59,7 +61,7 @@ pub fn check_batch(
     earlier: &EarlierJobs,
     algorithms: Registry,
 ) -> Result<CheckedBatch> {
-    let Submission { key, graph, jobs, checkpoint_every, no_sharing, groups, .. } = submission;
+    let Submission { key, graph, jobs, checkpoint_every, no_sharing, groups, user } = submission;
     let invalid = |reason: String| ErrorKind::Invalid.because(shorten(reason));
     check_names(&jobs).map_err(invalid)?;
     // Each tree of values is freed as soon as it has become text.
@@ -90,6 +92,7 @@ pub fn check_batch(
     let snapshot = snapshot.map(|snapshot| snapshot.id);
     Ok(CheckedBatch {
         key,
+        user,
         graph,
         checkpoint_every,
         no_sharing,

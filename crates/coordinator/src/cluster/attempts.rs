@@ -14,6 +14,7 @@ use crate::ids::{LoadKey, NodeId, PassId};
 use crate::placement::ByShard;
 use crate::runs::{Group, Launch, LayoutProgress, LoadProgress, PassProgress, Progress, Work};
 use crate::scheduler::{Decision, Grant, NewPass};
+use crate::sizing;
 use crate::tables::records::{End, PassRecord};
 
 impl Cluster {
@@ -63,7 +64,10 @@ impl Cluster {
         let assignment: Vec<_> = replicas.iter().map(|replicas| replicas[0]).collect();
         let group = Arc::new(Group::new(&assignment, &self.members));
         let nodes = group.nodes().len();
-        let splits = self.loads.get_mut(&key).divide(replicas.len(), group.nodes());
+        let load = self.loads.get_mut(&key);
+        let splits = load.divide(replicas.len(), group.nodes());
+        let has_ample_memory =
+            memory.is_none_or(|bytes| bytes >= sizing::ample_for_load(&load.source, nodes));
         self.say_if_awaited(&key);
         let load = &self.loads[&key];
         let order = |run, peers: protocol::Peers, routes| {
@@ -72,7 +76,16 @@ impl Cluster {
             let mirroring = load.mirroring;
             Order::Load(
                 run,
-                protocol::Load { load: load.id, source, splits, mirroring, peers, routes, memory },
+                protocol::Load {
+                    load: load.id,
+                    source,
+                    has_ample_memory,
+                    splits,
+                    mirroring,
+                    peers,
+                    routes,
+                    memory,
+                },
             )
         };
         let launch = Launch {

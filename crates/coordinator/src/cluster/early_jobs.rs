@@ -22,6 +22,18 @@ use crate::work::{Load, Preview};
 /// How long after a change of leader its client has to ask for a load again, before the jobs that await it fail.
 const ASKED_AGAIN_WITHIN: Duration = Duration::from_secs(300);
 
+/// Placing the vertices takes about as long as it saves in so many [sweeps](crate::effort).
+const SWEEPS_THAT_REPAY_PLACEMENT: f64 = 100.0;
+
+/// What a load needs to know of a batch that is submitted to it.
+pub(super) struct EarlyBatch {
+    pub first: JobId,
+    pub user: Option<String>,
+    pub sweeps: f64,
+    /// By job.
+    pub named_columns: Vec<Option<Vec<usize>>>,
+}
+
 impl Cluster {
     /// The jobs that await a load, and have not ended.
     pub(super) fn early_jobs(&self, load: &Load) -> Vec<JobId> {
@@ -32,17 +44,16 @@ impl Cluster {
             .collect()
     }
 
-    /// Notes that a batch whose jobs begin with `first` has been submitted to a load. Returns the snapshot of its
-    /// preview, if it has one.
-    pub(super) fn note_early_batch(
-        &mut self,
-        key: &LoadKey,
-        first: JobId,
-        named_columns: Vec<Option<Vec<usize>>>,
-    ) -> Option<RunId> {
+    /// Notes that a batch has been submitted to a load. Returns the snapshot of its preview, if it has one.
+    pub(super) fn note_early_batch(&mut self, key: &LoadKey, batch: EarlyBatch) -> Option<RunId> {
+        let EarlyBatch { first, user, sweeps, named_columns } = batch;
         let load = self.loads.get_mut(key);
         let before = load.awaited.clone();
         let awaited = load.awaited.get_or_insert_default();
+        load.sweeps += sweeps;
+        // Another user's few jobs say nothing of what the snapshot is for.
+        load.is_awaited_by_owner |= user == load.user;
+        awaited.is_little_work = load.is_awaited_by_owner && load.sweeps < SWEEPS_THAT_REPAY_PLACEMENT;
         load.named_columns.retain(|&id, _| self.tables.jobs.is_open(id));
         for (id, named) in (first.0..).map(JobId).zip(named_columns) {
             let Some(named) = named else { continue };

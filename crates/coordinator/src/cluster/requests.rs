@@ -9,6 +9,7 @@ use phantom_protocol::{Awaited, RunId};
 use phantom_storage::Object;
 
 use super::Cluster;
+use super::early_jobs::EarlyBatch;
 use crate::admission::{CheckedBatch, Verdict, outdated, shorten};
 use crate::queries::{jobs, snapshots, users};
 use crate::source::{Planned, Request};
@@ -32,6 +33,7 @@ impl Cluster {
             verdicts,
             uses,
             named_columns,
+            user,
             ..
         } = checked;
         let load = self.loads.named(&graph);
@@ -49,7 +51,10 @@ impl Cluster {
         users::allow_results(self.view(), &lines)?;
 
         let (batch, ids) = self.tables.root.draw_ids(lines.len(), &mut self.cx);
-        let preview = load.as_ref().and_then(|load| self.note_early_batch(load, ids.start, named_columns));
+        let preview = load.as_ref().and_then(|load| {
+            let sweeps = verdicts.iter().flatten().map(|job| self.algorithms.sweeps(job)).sum();
+            self.note_early_batch(load, EarlyBatch { first: ids.start, user, sweeps, named_columns })
+        });
         let snapshot = preview.unwrap_or(snapshot);
         let awaits_load = load.is_some();
         if !awaits_load {
@@ -224,7 +229,9 @@ impl Cluster {
         }
         let load = Load::new(request, planned, mirroring, self.cx.fresh_run(), self.cx.now());
         let awaited = (!self.early_jobs(&load).is_empty()).then(Awaited::default);
-        self.loads.insert(Load { awaited, ..load });
+        // What the last leader knew of those jobs is gone.
+        let sweeps = if awaited.is_some() { f64::INFINITY } else { 0.0 };
+        self.loads.insert(Load { awaited, sweeps, ..load });
         self.cx.wake_scheduler();
         Ok(())
     }

@@ -39,6 +39,9 @@ pub struct Load {
     pub division: Option<Division>,
     /// What its nodes are told, once any job has been submitted to it.
     pub awaited: Option<Awaited>,
+    /// The [sweeps](crate::effort) of those jobs, and whether any of them is its owner's.
+    pub sweeps: f64,
+    pub is_awaited_by_owner: bool,
     /// The columns that each of those jobs names, if it has a filter and was submitted to this leader.
     pub named_columns: BTreeMap<JobId, Vec<usize>>,
     pub preview: Option<Preview>,
@@ -97,6 +100,8 @@ impl Load {
             id,
             division: None,
             awaited: None,
+            sweeps: 0.0,
+            is_awaited_by_owner: false,
             named_columns: BTreeMap::new(),
             preview: None,
         }

@@ -85,6 +85,10 @@ pub async fn place<'a>(
     if !is_small && !probed.has_locality {
         return Ok(None);
     }
+    let [hurried] = rounds.sum([loader.output.has_little_work().into()]).await?;
+    if !is_small && !probed.is_sparse && hurried == loader.nodes as u64 {
+        return Ok(None);
+    }
     let Some(arcs_a_vertex) = survey.affordable_arcs(loader, rounds).await? else { return Ok(None) };
 
     let ends = ends.take().expect("they have just been described");

@@ -50,6 +50,8 @@ pub struct Findings {
     /// About how many edges there are for each pair of neighbours.
     pub repeats: f32,
     pub has_locality: bool,
+    /// Whether vertices have so few neighbours that searches are deep, and cross few nodes once they are placed.
+    pub is_sparse: bool,
 }
 
 /// Which vertices observe their neighbours.
@@ -96,9 +98,9 @@ pub async fn probe(
     let sums = std::array::from_fn(|field| counts.iter().map(|counts| counts[field]).sum());
     let [agreeing, by_chance, rows, pairs] = rounds.sum(sums).await?;
     let repeats = rows.max(1) as f32 / pairs.max(1) as f32;
-    let has_locality =
-        survey.mean_degree / repeats <= SPARSE || agreeing >= FACTOR * by_chance / 1000 + MARGIN;
-    Ok(Findings { repeats, has_locality })
+    let is_sparse = survey.mean_degree / repeats <= SPARSE;
+    let has_locality = is_sparse || agreeing >= FACTOR * by_chance / 1000 + MARGIN;
+    Ok(Findings { repeats, has_locality, is_sparse })
 }
 
 impl<'a> Observers<'a> {

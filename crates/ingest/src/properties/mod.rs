@@ -7,6 +7,7 @@
 
 mod first;
 mod later;
+mod load;
 mod shuffle;
 
 use parking_lot::Mutex;
@@ -15,8 +16,8 @@ use phantom_format::graph::Order;
 use phantom_io::tables::Chunk;
 
 use self::first::ArrivingRows;
-use self::later::LaterChunks;
-pub use self::later::LaterColumns;
+use self::later::{LaterChunks, LaterColumns};
+pub use self::load::{PropertyLoad, StoredProperties};
 use crate::budget::Portion;
 use crate::loader::{Loader, Rounds};
 use crate::numbering::Numbering;
@@ -29,22 +30,22 @@ const CHUNK_BYTES: usize = 1 << 20;
 const CHUNK_BYTES_A_COLUMN: usize = 64 << 10;
 
 /// The vertex table, and where each of its rows is to go.
-pub struct Properties<'a> {
-    pub loader: &'a Loader,
-    pub numbering: &'a Numbering,
-    pub locations: &'a RowLocations,
+struct Properties<'a> {
+    loader: &'a Loader,
+    numbering: &'a Numbering,
+    locations: &'a RowLocations,
 }
 
 impl Properties<'_> {
     /// Stores all columns of this node's shards, and their orders.
-    pub async fn store_all(&self, rounds: &mut Rounds) -> Result<()> {
+    async fn store_all(&self, rounds: &mut Rounds) -> Result<()> {
         let all = Vec::from_iter(0..self.loader.source.fields().len());
         self.store_as_they_arrive(rounds, &all, usize::MAX).await.map(drop)
     }
 
     /// Stores the orders and the `named` columns, if all nodes name some and those are the smaller part of a row. Returns
     /// the columns that it has stored, and what the others need.
-    pub async fn store_first(
+    async fn store_first(
         &self,
         rounds: &mut Rounds,
         named: Option<&[usize]>,
@@ -74,7 +75,7 @@ impl Properties<'_> {
     }
 
     /// Stores the columns that [`store_first`](Self::store_first) has left.
-    pub async fn store_later(&self, rounds: &mut Rounds, later: &LaterColumns) -> Result<()> {
+    async fn store_later(&self, rounds: &mut Rounds, later: &LaterColumns) -> Result<()> {
         let chunks = LaterChunks::new(self.loader, later, self.chunk_bytes());
         self.shuffle(rounds, &later.columns, |local, indices, values| chunks.add(local, indices, values))
             .await?;
@@ -106,7 +107,7 @@ impl Properties<'_> {
     }
 
     fn chunk_bytes(&self) -> usize {
-        // No block is held any more, so their memory is free. A growing column may take twice its size.
+        // The blocks' memory is free by now, unless the load has plenty. A growing column may take twice its size.
         let affordable = self.loader.budget.of(Portion::Blocks) / self.loader.local_shards().max(1) / 2;
         CHUNK_BYTES.max(self.loader.source.fields().len() * CHUNK_BYTES_A_COLUMN).min(affordable)
     }

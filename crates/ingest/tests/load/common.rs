@@ -8,7 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use phantom_format::columns::Column;
 use phantom_format::graph::{Piece, ShardId, build_shards, decode_keys, link_shards, read_column};
-use phantom_ingest::{Error, Load, Saved, Sink, Source, Summary, load_topology};
+use phantom_ingest::{Error, Load, PropertyLoad, Saved, Sink, Source, Summary, load_topology};
 use phantom_io::tables::Input;
 use phantom_runtime::Workers;
 use phantom_storage::{Folder, Scratch};
@@ -23,10 +23,12 @@ pub struct Cluster {
     pub full_disk: Option<(usize, Piece)>,
     /// The columns that waiting jobs name.
     pub named: Option<&'static [usize]>,
+    /// How many of the nodes have heard that little work waits.
+    pub hurried: usize,
 }
 
 pub const SMALL: Cluster =
-    Cluster { nodes: 3, shards: 8, threads: 2, memory: None, full_disk: None, named: None };
+    Cluster { nodes: 3, shards: 8, threads: 2, memory: None, full_disk: None, named: None, hurried: 0 };
 
 type Pieces = BTreeMap<(ShardId, Piece), Bytes>;
 
@@ -36,6 +38,7 @@ type FirstColumns = (Vec<usize>, BTreeSet<(ShardId, Piece)>);
 struct Collect {
     pieces: Arc<Mutex<Pieces>>,
     refuses: Option<Piece>,
+    has_little_work: bool,
 }
 
 impl Sink for Collect {
@@ -46,6 +49,10 @@ impl Sink for Collect {
 
     fn progress(&self, fraction: f64) {
         assert!((0.0..=1.0).contains(&fraction));
+    }
+
+    fn has_little_work(&self) -> bool {
+        self.has_little_work
     }
 }
 
@@ -70,30 +77,41 @@ impl Cluster {
         let pieces = Arc::<Mutex<Pieces>>::default();
         let all_have_looked = tokio::sync::Barrier::new(self.nodes);
         let scratch = Scratch::new(Arc::new(Folder::open(folder.path()).unwrap()));
-        let nodes = phantom_transport::loopback(self.nodes).await.into_iter().map(|exchange| {
-            let refuses = self.full_disk.filter(|&(rank, _)| rank == exchange.rank()).map(|(_, piece)| piece);
-            let (splits, saved) = parts[exchange.rank()].clone();
-            let part = Load {
-                source: Arc::new(source.clone()).share(&splits),
-                splits,
-                saved,
-                backups: vec![Some((exchange.rank() + 1) % self.nodes); self.shards as usize],
-                ranks: (0..self.shards).map(|shard| shard * self.nodes as u32 / self.shards).collect(),
-                exchange,
-                workers: if self.threads == 0 { Workers::inline() } else { Workers::new(self.threads) },
-                memory: self.memory,
-                scratch: scratch.clone(),
-            };
-            let sink = Collect { pieces: Arc::clone(&pieces), refuses };
-            async {
-                let half = load_topology(part, sink).await?;
-                let (half, first) = half.load_first_columns(self.named.map(Vec::from)).await?;
-                // No node goes on until all have looked.
-                let early = BTreeSet::from_iter(pieces.lock().keys().copied());
-                all_have_looked.wait().await;
-                Ok((half.load_properties().await?, first.map(|first| (first, early))))
-            }
-        });
+        let others = phantom_transport::loopback(self.nodes).await;
+        let nodes =
+            phantom_transport::loopback(self.nodes).await.into_iter().zip(others).map(|(exchange, other)| {
+                let refuses =
+                    self.full_disk.filter(|&(rank, _)| rank == exchange.rank()).map(|(_, piece)| piece);
+                let has_little_work = exchange.rank() < self.hurried;
+                let (splits, saved) = parts[exchange.rank()].clone();
+                let part = Load {
+                    source: Arc::new(source.clone()).share(&splits),
+                    splits,
+                    saved,
+                    backups: vec![Some((exchange.rank() + 1) % self.nodes); self.shards as usize],
+                    ranks: (0..self.shards).map(|shard| shard * self.nodes as u32 / self.shards).collect(),
+                    exchanges: [exchange, other],
+                    workers: if self.threads == 0 { Workers::inline() } else { Workers::new(self.threads) },
+                    memory: self.memory,
+                    scratch: scratch.clone(),
+                };
+                let sink = Collect { pieces: Arc::clone(&pieces), refuses, has_little_work };
+                let (numbered, properties) = futures::channel::oneshot::channel::<PropertyLoad>();
+                let store_properties = async {
+                    let properties = properties.await.map_err(|_| Error::malformed())?;
+                    let (properties, first) = properties.store_first(self.named.map(Vec::from)).await?;
+                    // No node goes on until all have looked.
+                    let early =
+                        BTreeSet::from_iter(pieces.lock().keys().copied().filter(|it| it.1 >= Piece::ORDER));
+                    all_have_looked.wait().await;
+                    Ok((properties.finish().await?, first.map(|first| (first, early))))
+                };
+                let both = futures::future::join(load_topology(part, sink, numbered), store_properties);
+                async {
+                    let (summary, stored) = both.await;
+                    summary.and_then(|summary| stored.map(|(stored, first)| (stored.add_to(summary), first)))
+                }
+            });
         let mut outcomes = futures::future::join_all(nodes).await;
         outcomes.dedup();
         assert_eq!(outcomes.len(), 1, "{outcomes:?}");

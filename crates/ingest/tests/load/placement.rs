@@ -213,3 +213,15 @@ async fn a_repeated_vertex_id_is_found_after_a_move() {
     let error = SMALL.load(&csv(folder.path(), &lines(&edges), Some(("id,x", &rows)))).await.unwrap_err();
     assert!(error.to_string().contains(&format!("id {} is repeated", edges[0].0)), "{error}");
 }
+
+#[tokio::test]
+async fn only_a_sparse_graph_is_placed_for_a_short_night() {
+    let is_placed = async |edges: &[(i64, i64)], hurried| {
+        let (_folder, source) = edge_files(edges);
+        Cluster { hurried, ..SMALL }.load(&source).await.unwrap().summary.by_community
+    };
+    assert!(!is_placed(&towns(), SMALL.nodes).await);
+    assert!(is_placed(&towns(), SMALL.nodes - 1).await);
+    let chain = Vec::from_iter((0..300_000).map(|link| (link, link + 1)));
+    assert!(is_placed(&chain, SMALL.nodes).await);
+}

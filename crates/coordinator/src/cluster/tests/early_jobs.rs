@@ -106,6 +106,21 @@ fn a_load_whose_later_columns_do_not_fit_is_tried_again() {
 }
 
 #[test]
+fn only_a_few_jobs_of_its_owner_spare_a_load_the_placement() {
+    let mut rig = Rig::loading(3);
+    let mut is_little_after = |user: Option<&str>, iterations: u32| {
+        let job = json!({"name": "ranks", "user": "ann", "algorithm": "pagerank", "iterations": iterations});
+        let submission =
+            Submission { graph: "h".into(), user: user.map(String::from), ..rig.submission(vec![job]) };
+        rig.act(|cluster| cluster.submit(submission)).unwrap();
+        rig.cluster.view().loads.named("h").unwrap().awaited.as_ref().unwrap().is_little_work
+    };
+    assert!(!is_little_after(Some("ann"), 20));
+    assert!(is_little_after(None, 20));
+    assert!(!is_little_after(Some("ann"), 2000));
+}
+
+#[test]
 fn what_ran_on_an_attempt_that_lost_a_machine_runs_again_on_the_next() {
     let mut rig = Rig::loading(3);
     rig.submit_to("h", vec![lone(0, "ann")], 1);
