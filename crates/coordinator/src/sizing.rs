@@ -19,6 +19,9 @@ const BUILT: f64 = 0.85;
 const MOVED_VERTEX: u64 = 64;
 const MOVED_ROWS: u64 = 12 << 20;
 
+/// What a node keeps of each edge that it has read until the load ends, in case another node is lost.
+const SAVED_EDGE: u64 = 6;
+
 /// Predicts one node's layout of a snapshot.
 pub(crate) fn layout(graph: &Graph, nodes: usize) -> phantom_layout::Estimate {
     phantom_layout::estimate_stored(
@@ -83,7 +86,8 @@ pub(crate) fn estimate_on(
     let state_bytes = (reserved as f64 * TOUCHED) as u64;
     let buffer_bytes = if nodes > 1 { (Shares::of(None).buffers / 2).min(census.bytes / 4) } else { 0 };
     let moving = if graph.by_community { MOVED_VERTEX * census.vertices + MOVED_ROWS } else { 0 };
-    let load_bytes = PROCESS + (build_peak as f64 * BUILT) as u64 + moving + buffer_bytes;
+    let saved = if nodes > 1 { SAVED_EDGE * graph.edges / nodes as u64 } else { 0 };
+    let load_bytes = PROCESS + (build_peak as f64 * BUILT) as u64 + moving + saved + buffer_bytes;
     Ok(Estimate {
         nodes: nodes as u32,
         graph_bytes: census.bytes,

@@ -25,6 +25,8 @@ use crate::scenario::{final_tally, pick};
 use crate::workload::Workload;
 use crate::world::{Shape, World};
 
+const BYTES_A_SECOND: f64 = 2e6;
+
 /// Loads a random graph beside a batch, and cuts one host's power on the way.
 pub fn crash_during_load(seed: u64) -> Result<Tally> {
     let (_, load_time) = night(seed, None)?;
@@ -58,17 +60,25 @@ fn night(seed: u64, healthy_load_time: Option<Duration>) -> Result<(Tally, Durat
     let adversary = CrashOnce { host, crash_at: crash_at.clone(), outage, back_at: None };
     let mut client = Client::new(World::new(shape, SmallRng::from_rng(random)), adversary);
     client.wait(Duration::from_secs(15))?;
+    // On links without a limit, the last columns would be stored before any job could begin.
+    client.world.network.lock().bandwidths.extend((0..nodes).map(|node| (node, BYTES_A_SECOND)));
 
     let jobs = batch()?;
     let mut workload = Workload::new(client, spec, mirroring, &jobs)?;
     workload.is_loaded(Duration::ZERO)?;
     let start = workload.client.world.now();
-    crash_at.set(healthy_load_time.map(|time| start + time.mul_f64(moment)));
+    let crash_time = healthy_load_time.map(|time| start + time.mul_f64(moment));
+    crash_at.set(crash_time);
     workload.run(&jobs, checkpoint_every, true, false, groups)?;
     let load_time = workload.loaded_at - start;
-    if healthy_load_time.is_none() {
-        return Ok((Tally::default(), load_time));
-    }
+    let Some(crash_time) = crash_time else { return Ok((Tally::default(), load_time)) };
+    let hit_early_jobs =
+        workload.started_early_at.is_some_and(|at| (at..workload.loaded_at).contains(&crash_time));
+    workload
+        .client
+        .world
+        .tally
+        .add("crashes between the start of a job and the end of its load", hit_early_jobs.into());
     workload.client.wait(outage)?;
     Ok((final_tally(workload.end(0)?), load_time))
 }

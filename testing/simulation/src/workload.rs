@@ -42,6 +42,8 @@ pub struct Workload {
     /// Until the load has ended, its request and the vertices and edges that it must find.
     loading: Option<(LoadRequest, (u64, u64))>,
     pub loaded_at: Duration,
+    /// When a job was first seen to run, if that was before the load had ended.
+    pub started_early_at: Option<Duration>,
     /// Every job that was accepted, and how it was last seen.
     jobs: BTreeMap<JobId, (Job, JobState)>,
     /// The jobs that a bad disk has failed, and those that failed because they use one of these.
@@ -70,6 +72,7 @@ impl Workload {
             oracle,
             loading: Some((request, size)),
             loaded_at: Duration::ZERO,
+            started_early_at: None,
             jobs: BTreeMap::new(),
             disk_victims: BTreeSet::new(),
             requests: 1,
@@ -99,22 +102,19 @@ impl Workload {
 
     /// Submits a batch while the graph loads, and watches it until the load has ended.
     fn submit_early(&mut self, request: &Submission) -> Result<()> {
-        let mut has_started_early = false;
         loop {
             // A new leader knows nothing of the load until it is asked for again.
             let request = request.clone();
             let outcome = call!(self.submit(request))?;
             if self.is_loaded(Duration::ZERO)? {
-                self.client
-                    .world
-                    .tally
-                    .add("batches that began before their load ended", has_started_early.into());
                 return Ok(());
             }
             match outcome {
                 Ok(batch) => {
                     ensure!(batch.ended() == 0, "a job has ended before its snapshot was loaded: {batch:?}");
-                    has_started_early |= batch.jobs.iter().any(|job| job.state == JobState::Running);
+                    if batch.jobs.iter().any(|job| job.state == JobState::Running) {
+                        self.started_early_at.get_or_insert(self.client.world.now());
+                    }
                 }
                 Err(error) => ensure!(error.kind == ErrorKind::NotFound, "{error}"),
             }

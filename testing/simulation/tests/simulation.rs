@@ -163,7 +163,8 @@ fn a_host_may_fail_at_any_moment_of_a_load_that_a_batch_has_been_submitted_to() 
     let run =
         |seed| crash_during_load(seed).unwrap_or_else(|error| panic!("seed {seed}, --loading: {error:#}"));
     let tally = (0..150).into_par_iter().map(run).reduce(Tally::default, Tally::merge);
-    for event in ["batches that began before their load ended", "graphs placed by community"] {
+    for event in ["crashes between the start of a job and the end of its load", "graphs placed by community"]
+    {
         assert!(tally.get(event) >= 10, "{tally}");
     }
 }
