@@ -142,7 +142,11 @@ impl<'a> Lanes<'a> {
 
     /// How many lanes run at once.
     pub fn breadth(&self) -> usize {
-        self.demands().map(|demand| demand.lanes).sum::<usize>().min(self.grant.width)
+        self.count().min(self.grant.width)
+    }
+
+    pub fn count(&self) -> usize {
+        self.demands().map(|demand| demand.lanes).sum()
     }
 
     pub fn count_jobs(&self) -> usize {

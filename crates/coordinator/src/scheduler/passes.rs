@@ -91,25 +91,9 @@ pub fn form(
 ) -> Result<Decision, Verdict> {
     let room = Room::beside(view, layout);
     let alone = room.grant(&[&first.job]);
-    let fits = alone.bytes <= room.bytes;
-    if !fits && !layout.group.spans_ring() {
-        return Ok(enlarge(layout));
-    }
-    wait_for_running_passes(view, layout, [first.id].into_iter(), fits)?;
-    if !fits && may_fit_with_slow_nodes(view, layout, alone) {
-        return Ok(Decision::RecallSlowNodes(vec![first.id]));
-    }
-    if !fits && view.members.expects_nodes() {
-        return Err(wait_for_nodes(view, layout, alone));
-    }
-    if !fits {
-        return Ok(Decision::FailJob(
-            first.id,
-            format!("the job does not fit: {}", shortfall(view, layout, alone)),
-        ));
-    }
-
+    check_fit(view, first, layout, alone)?;
     let free = free_memory(view, layout);
+    // A pass that is alone leaves the cores idle while it sends and waits, and a narrower one can use them.
     let may_narrow = slots::has_idle_slot_on(view, layout.group.nodes());
     let narrowest = || room.grant_at(&[&first.job], (alone.width.min(first.demand.lanes) / NARROWING).max(1));
     if alone.bytes <= free || !may_narrow || narrowest().bytes > free {
@@ -117,57 +101,73 @@ pub fn form(
     }
 
     let companions = companions(view, queue, measured, first);
-    let has_links = !view.members.roster().share_a_host(layout.group.nodes());
-    let can_overlap = |full: &Lanes| {
-        let half = room.grant_at(&full.jobs()[..1], full.breadth().div_ceil(NARROWING).next_power_of_two());
-        has_links && full.grant().bytes + half.bytes <= room.bytes
-    };
-    let fill = |room: Room| {
-        let full = Lanes::fill(first, &companions, &room, usize::MAX);
-        let most = limit.lanes(first, &full, measured, can_overlap(&full));
-        let is_cut = most < full.demands().map(|demand| demand.lanes).sum();
-        (if is_cut { Lanes::fill(first, &companions, &room, most) } else { full }, most)
-    };
-    let (mut lanes, mut most) = fill(room);
+    let mut lanes = Lanes::fill(first, &companions, &room, usize::MAX);
+    let most = limit.lanes(first, &lanes, measured, can_overlap(view, layout, &lanes));
     if most == 0 {
         return Err(Obstacle::Width(lanes.firsts()).into());
     }
+    if most < lanes.count() {
+        lanes = Lanes::fill(first, &companions, &room, most);
+    }
     let others_wait = queue.len_on(first.snapshot) > lanes.count_jobs();
-    if lanes.grant().bytes > free
-        && let Some(superseded) = layouts::superseded_by(view, layout)
-    {
-        return Ok(Decision::DropLayout(superseded));
-    }
-    // A pass that is alone leaves the cores idle while it sends and waits, and a narrower one can use them.
-    if lanes.grant().bytes > free && may_narrow {
-        let (narrow, its_most) = fill(room.reduced_to(free));
-        let Grant { bytes, copies, .. } = narrow.grant();
-        if bytes <= free && copies == alone.copies && NARROWING * narrow.breadth() >= lanes.breadth() {
-            lanes = narrow;
-            most = its_most;
-        }
-    }
     if lanes.grant().bytes > free {
-        wait_for_memory(view, layout, alone)?;
+        if let Some(superseded) = layouts::superseded_by(view, layout) {
+            return Ok(Decision::DropLayout(superseded));
+        }
+        let narrow = Lanes::fill(first, &companions, &room.reduced_to(free), most);
+        let Grant { bytes, copies, .. } = narrow.grant();
+        if !(may_narrow
+            && bytes <= free
+            && copies == alone.copies
+            && NARROWING * narrow.breadth() >= lanes.breadth())
+        {
+            wait_for_memory(view, layout, alone)?;
+            // Each pass reads all the edges, so a full one a little later beats a thin one now.
+            if free < room.bytes / 2 && slots::has_short_pass(view) && priority != Priority::Overdue {
+                return Err(Obstacle::Imminent.into());
+            }
+        }
+        lanes = narrow;
+    }
+    if priority != Priority::Overdue && slots::is_extravagant(view, layout, first.batch, lanes.grant().bytes)
+    {
+        return Err(Obstacle::Width(lanes.firsts()).into());
     }
     let pieces =
         limit.pieces(first, most, measured).min(view.most_ways_to_split(first.id, &first.job) as usize);
     if pieces > 1 && first.options.sharing && !view.members.crashes().is_isolated(first.id) {
         return Ok(Decision::SplitJob(first.id, first.job.share, pieces as u32));
     }
-    if priority != Priority::Overdue && slots::is_extravagant(view, layout, first.batch, lanes.grant().bytes)
-    {
-        return Err(Obstacle::Width(lanes.firsts()).into());
-    }
-    if lanes.grant().bytes > free {
-        // Each pass reads all the edges, so a full one a little later beats a thin one now.
-        if free < room.bytes / 2 && slots::has_short_pass(view) && priority != Priority::Overdue {
-            return Err(Obstacle::Imminent.into());
-        }
-        lanes = Lanes::fill(first, &companions, &room.reduced_to(free), most);
-    }
     let grant = room.with_spare_memory(lanes.grant(), &lanes.jobs(), free, others_wait);
     Ok(Decision::StartPass(lanes.into_pass(), grant))
+}
+
+/// Fails unless a job that needs this much `alone` could start on a layout, if enough memory were free.
+fn check_fit(view: View, first: &Queued, layout: &Layout, alone: Grant) -> Result<(), Verdict> {
+    let fits = alone.bytes <= Room::beside(view, layout).bytes;
+    if !fits && !layout.group.spans_ring() {
+        return Err(enlarge(layout).into());
+    }
+    wait_for_running_passes(view, layout, [first.id].into_iter(), fits)?;
+    if !fits && may_fit_with_slow_nodes(view, layout, alone) {
+        return Err(Decision::RecallSlowNodes(vec![first.id]).into());
+    }
+    if !fits && view.members.expects_nodes() {
+        return Err(wait_for_nodes(view, layout, alone));
+    }
+    if !fits {
+        let reason = format!("the job does not fit: {}", shortfall(view, layout, alone));
+        return Err(Decision::FailJob(first.id, reason).into());
+    }
+    Ok(())
+}
+
+/// Whether a pass will wait for links, and another with fewer lanes would fit beside it.
+fn can_overlap(view: View, layout: &Layout, lanes: &Lanes) -> bool {
+    let room = Room::beside(view, layout);
+    let another = room.grant_at(&lanes.jobs()[..1], lanes.breadth().div_ceil(NARROWING).next_power_of_two());
+    lanes.grant().bytes + another.bytes <= room.bytes
+        && !view.members.roster().share_a_host(layout.group.nodes())
 }
 
 /// A pass for this job alone, if it can start at once beside whatever is running.

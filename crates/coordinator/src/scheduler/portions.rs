@@ -37,8 +37,7 @@ pub struct Share {
 }
 
 impl Limit {
-    /// How many lanes a pass may have, if it would be `full` otherwise. It `can_overlap` if it will wait for links,
-    /// and another pass would fit beside it.
+    /// How many lanes a pass may have, if it would be `full` otherwise. It `can_overlap` with another in its group.
     pub fn lanes(self, first: &Queued, full: &Lanes, measured: &Measurements, can_overlap: bool) -> usize {
         let effort = measured.effort(full.demands());
         let time = |shape| measured.time(&first.job.algorithm, effort, shape);
