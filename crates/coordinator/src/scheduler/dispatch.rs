@@ -2,7 +2,6 @@
 //!
 //! Groups take passes from one queue as they have [slots](super::slots), the least busy group first and the long passes
 //! of a batch first. A group takes no more than its fair share, and a pass that is longer than a share is divided.
-//! While the groups are being formed, the layout that stands runs the passes that are short enough to end first.
 
 use std::cell::OnceCell;
 use std::collections::BTreeSet;
@@ -16,7 +15,7 @@ use super::measurements::Shape;
 use super::outlook::{Offer, Outlook, Waiting};
 use super::passes::{self, Priority};
 use super::plan::Plan;
-use super::portions::{LEAST_SECONDS, Limit, Share};
+use super::portions::{LEAST_SECONDS, Share};
 use super::queue::{Queue, Queued};
 use super::{layouts, slots};
 use crate::runs::Layout;
@@ -45,8 +44,6 @@ pub struct Dispatcher<'a> {
 /// Where a snapshot's passes can run now.
 enum Place<'a> {
     Ring(&'a Layout),
-    /// No group is ready yet.
-    RingMeanwhile(&'a Layout),
     Groups,
 }
 
@@ -61,7 +58,6 @@ impl<'a> Dispatcher<'a> {
         }
         match self.place(pass.jobs().next().expect("a pass has a job"))? {
             Place::Ring(layout) => passes::resume(self.view, pass, layout),
-            Place::RingMeanwhile(_) => Err(Obstacle::Building.into()),
             Place::Groups
                 if self.offers().all(|(offer, _)| offer.backlog > self.outlook().next_formed_in) =>
             {
@@ -85,16 +81,7 @@ impl<'a> Dispatcher<'a> {
             Place::Ring(layout) => {
                 let shape = Shape::of(self.view, self.snapshot, layout.group.nodes());
                 let share = Share { shape, seconds: self.outlook().share, has_peers: false, takers: 1 };
-                self.form_on(layout, job, priority, Limit::Share(share))
-            }
-            Place::RingMeanwhile(_) if priority == Priority::Overdue => Err(Obstacle::Building.into()),
-            // Forming is bound by the links and leaves the cores idle, but more passes would only delay it.
-            Place::RingMeanwhile(layout) if !slots::has_usual_slot_on(self.view, layout.group.nodes()) => {
-                Err(Obstacle::Building.into())
-            }
-            Place::RingMeanwhile(layout) => {
-                let shape = Shape::of(self.view, self.snapshot, layout.group.nodes());
-                self.form_on(layout, job, priority, Limit::Within(shape, self.outlook().next_formed_in))
+                self.form_on(layout, job, priority, share)
             }
             Place::Groups => self.form_in_a_group(job, priority),
         };
@@ -148,7 +135,7 @@ impl<'a> Dispatcher<'a> {
             outlook.offers.iter().filter(|offer| offer.is_idle && offer.backlog < outlook.share).count();
         let outcomes = self.offers().filter(is_willing).map(|(offer, layout)| {
             let share = Share { shape: offer.shape, seconds: outlook.share, has_peers: true, takers };
-            self.form_on(layout, job, priority, Limit::Share(share))
+            self.form_on(layout, job, priority, share)
         });
         first_to_accept(outcomes.chain([Err(Obstacle::Width(vec![job.id]).into())]))
     }
@@ -170,9 +157,9 @@ impl<'a> Dispatcher<'a> {
         layout: &Layout,
         job: &Queued,
         priority: Priority,
-        limit: Limit,
+        share: Share,
     ) -> Result<Decision, Verdict> {
-        passes::form(self.view, self.queue, &self.plan.measured, job, layout, priority, limit)
+        passes::form(self.view, self.queue, &self.plan.measured, job, layout, priority, share)
     }
 
     /// Where a job should run, or else the next step towards a layout for it.
@@ -194,7 +181,6 @@ impl<'a> Dispatcher<'a> {
         match (layouts::form_groups(view, snapshot, plan.groups(), plan.starts_together()), ring) {
             // Running work leaves no room to form a group, and may go on for ever.
             (Err(Verdict::Wait(Obstacle::Snapshot(_))), Some(ring)) => Ok(Place::Ring(ring)),
-            (Err(Verdict::Wait(Obstacle::Building)), Some(ring)) => Ok(Place::RingMeanwhile(ring)),
             (outcome, _) => outcome.map(|()| Place::Groups),
         }
     }

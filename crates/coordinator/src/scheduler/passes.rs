@@ -8,7 +8,7 @@ use phantom_protocol::memory::mebibytes;
 use super::decision::{Decision, Grant, Need, Obstacle, Verdict, Wait};
 use super::lanes::{Lanes, Room};
 use super::measurements::Measurements;
-use super::portions::Limit;
+use super::portions::Share;
 use super::queue::{Queue, Queued};
 use super::{layouts, slots};
 use crate::runs::{Layout, Work, memory};
@@ -87,7 +87,7 @@ pub fn form(
     first: &Queued,
     layout: &Layout,
     priority: Priority,
-    limit: Limit,
+    share: Share,
 ) -> Result<Decision, Verdict> {
     let room = Room::beside(view, layout);
     let alone = room.grant(&[&first.job]);
@@ -102,10 +102,7 @@ pub fn form(
 
     let companions = companions(view, queue, measured, first);
     let mut lanes = Lanes::fill(first, &companions, &room, usize::MAX);
-    let most = limit.lanes(first, &lanes, measured, can_overlap(view, layout, &lanes));
-    if most == 0 {
-        return Err(Obstacle::Width(lanes.firsts()).into());
-    }
+    let most = share.lanes(first, &lanes, measured, can_overlap(view, layout, &lanes));
     if most < lanes.count() {
         lanes = Lanes::fill(first, &companions, &room, most);
     }
@@ -134,7 +131,7 @@ pub fn form(
         return Err(Obstacle::Width(lanes.firsts()).into());
     }
     let pieces =
-        limit.pieces(first, most, measured).min(view.most_ways_to_split(first.id, &first.job) as usize);
+        share.pieces(first, most, measured).min(view.most_ways_to_split(first.id, &first.job) as usize);
     if pieces > 1 && first.options.sharing && !view.members.crashes().is_isolated(first.id) {
         return Ok(Decision::SplitJob(first.id, first.job.share, pieces as u32));
     }

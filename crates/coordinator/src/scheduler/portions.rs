@@ -8,7 +8,6 @@
 use super::lanes::Lanes;
 use super::measurements::{Measurements, Shape};
 use super::queue::Queued;
-use super::slots::USUAL_OVERLAP;
 
 /// A pass takes at most this part of a group's share of the work, unless one turn is more.
 const PART: f64 = 0.25;
@@ -16,14 +15,6 @@ const PART: f64 = 0.25;
 pub const LEAST_SECONDS: f64 = 0.5;
 /// Where cutting has a cost, what is only this many times a share is left whole.
 const TOLERANCE: f64 = 1.25;
-
-/// How long a new pass may be.
-#[derive(Clone, Copy)]
-pub enum Limit {
-    /// It starts only if it would end within so many seconds, beside others.
-    Within(Shape, f64),
-    Share(Share),
-}
 
 /// A group's part in the work that is left.
 #[derive(Clone, Copy)]
@@ -36,34 +27,30 @@ pub struct Share {
     pub takers: usize,
 }
 
-impl Limit {
+impl Share {
     /// How many lanes a pass may have, if it would be `full` otherwise. It `can_overlap` with another in its group.
     pub fn lanes(self, first: &Queued, full: &Lanes, measured: &Measurements, can_overlap: bool) -> usize {
-        let effort = measured.effort(full.demands());
-        let time = |shape| measured.time(&first.job.algorithm, effort, shape);
-        let share = match self {
-            Self::Within(shape, seconds) if time(shape).alone() * USUAL_OVERLAP > seconds => return 0,
-            // A cut leaves lanes empty, and each part has arrays of its own. So in one group it pays only if the parts
-            // can fill each other's waits.
-            Self::Share(share) if share.has_peers || can_overlap => share,
-            _ => return usize::MAX,
-        };
-        let turn = time(share.shape).alone() / effort.turns() as f64;
-        let parts = (turn / (TOLERANCE * share.seconds)).ceil() as usize;
-        if parts > 1 && share.takers > 1 {
-            return effort.lanes.min(effort.width).div_ceil(parts.min(share.takers));
+        // A cut leaves lanes empty, and each part has arrays of its own. So in one group it pays only if the parts can
+        // fill each other's waits.
+        if !self.has_peers && !can_overlap {
+            return usize::MAX;
         }
-        let least = if share.takers > 1 { 0.0 } else { LEAST_SECONDS };
-        let turns = ((PART * share.seconds).max(least) / turn) as usize;
+        let effort = measured.effort(full.demands());
+        let turn = measured.time(&first.job.algorithm, effort, self.shape).alone() / effort.turns() as f64;
+        let parts = (turn / (TOLERANCE * self.seconds)).ceil() as usize;
+        if parts > 1 && self.takers > 1 {
+            return full.breadth().div_ceil(parts.min(self.takers));
+        }
+        let least = if self.takers > 1 { 0.0 } else { LEAST_SECONDS };
+        let turns = ((PART * self.seconds).max(least) / turn) as usize;
         effort.width.saturating_mul(turns.max(1))
     }
 
     /// Into how many pieces a job should be split, if a pass may have so many `lanes`.
     pub fn pieces(self, job: &Queued, lanes: usize, measured: &Measurements) -> usize {
-        let Self::Share(share) = self else { return 1 };
-        let alone = measured.time(&job.job.algorithm, measured.effort([job.demand]), share.shape).alone();
+        let alone = measured.time(&job.job.algorithm, measured.effort([job.demand]), self.shape).alone();
         // In one group, pieces can only fill each other's waits.
-        let is_worth_it = alone > LEAST_SECONDS && (share.has_peers || alone > TOLERANCE * share.seconds);
+        let is_worth_it = alone > LEAST_SECONDS && (self.has_peers || alone > TOLERANCE * self.seconds);
         if is_worth_it { job.demand.lanes.div_ceil(lanes) } else { 1 }
     }
 }

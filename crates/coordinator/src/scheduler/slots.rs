@@ -64,11 +64,6 @@ pub fn has_slot_on(view: View, nodes: &[NodeId], is_busy: bool) -> bool {
         || (!is_busy && short < SLOTS && computing < MOST_PASSES)
 }
 
-/// Whether these nodes run fewer passes than they always may.
-pub fn has_usual_slot_on(view: View, nodes: &[NodeId]) -> bool {
-    view.computing_passes().filter(|(_, attempt)| attempt.group.overlaps(nodes)).count() < SLOTS
-}
-
 /// Whether these nodes have idle cores, and may start a pass to use them.
 pub fn has_idle_slot_on(view: View, nodes: &[NodeId]) -> bool {
     busy(view, nodes) < BUSY && has_slot_on(view, nodes, true)

@@ -191,19 +191,6 @@ fn jobs_of_like_length_share_a_pass() {
 }
 
 #[test]
-fn the_first_layout_runs_short_passes_while_groups_form_and_leaves_them_the_long_ones() {
-    let mut rig = Rig::with_large_snapshot(8, None);
-    rig.held_builds = Some(Vec::new());
-    let mut jobs = pageranks(200);
-    jobs.push(json!({"name": "short", "algorithm": "cc"}));
-    rig.submit_to("large", jobs, 0);
-    assert_eq!(rig.lanes(), [["short"]]);
-    assert_eq!(rig.pass().1.len(), 8);
-    rig.release_builds(0..8);
-    assert!(rig.busy_groups().len() > 2);
-}
-
-#[test]
 fn the_group_that_is_ready_first_takes_no_more_than_its_share_however_idle_its_cores_are() {
     let mut rig = Rig::with_links(4, 1e8);
     rig.held_builds = Some(Vec::new());
