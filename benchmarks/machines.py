@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
 """Times nights on real machines. Run the same command on every machine, each with its own --rank.
 
-    benchmarks/machines.py run --addresses a,b,c,d --rank 0 --credentials DIR --data DIR --scratch DIR --out DIR \\
-        --build new=PATH --build old=PATH  new:rough:3e8 old:rough:3e8 new:rough:3e8:groups=2
+    benchmarks/machines.py run --addresses a,b,c,d --rank 0 --credentials DIR \\
+        --data DIR --scratch DIR --out DIR --build new=PATH --build old=PATH \\
+        new:rough:3e8 old:rough:3e8 new:rough:3e8:groups=2
     benchmarks/machines.py verify --data DIR --out DIR --binary PATH     # on every machine
-    benchmarks/machines.py table OUT...                                   # on the --out folders of all machines
+    benchmarks/machines.py table OUT...                                   # all machines' --out folders
 
 A night is BUILD:MODEL:EDGES, and then any of these, each after a colon:
 
@@ -16,9 +17,10 @@ A night is BUILD:MODEL:EDGES, and then any of these, each after a colon:
     early=0         submit the batch only when the load has ended, as a build without `--await-load` must
     lose=batch@S    the first machine falls silent S seconds into the batch, or into the load with `load@S`
 
-Every night has a new cluster, and loads from files that each machine generates for itself with the first build. One
-machine after another is the *head*: it runs the coordinator and the client, and keeps 20 answers to verify later. The
-others start a node when that coordinator appears, and stop it when it has gone. To slow a link, shape it beforehand.
+Every night has a new cluster, and loads from files that each machine generates for itself with the first
+build. One machine after another is the *head*: it runs the coordinator and the client, and keeps 20 answers
+to verify later. The others start a node when that coordinator appears, and stop it when it has gone. To slow
+a link, shape it beforehand.
 """
 
 import argparse
@@ -41,11 +43,17 @@ def arguments():
     running.set_defaults(command=run)
     running.add_argument("nights", nargs="+", type=Night.parse)
     running.add_argument("--addresses", type=lambda text: text.split(","), required=True)
-    running.add_argument("--rank", type=int, required=True, help="this machine's position among the addresses")
+    running.add_argument(
+        "--rank", type=int, required=True, help="this machine's position among the addresses"
+    )
     running.add_argument("--build", action="append", required=True, metavar="NAME=PATH")
-    running.add_argument("--credentials", type=Path, required=True, help="a copy of the same folder on every machine")
+    running.add_argument(
+        "--credentials", type=Path, required=True, help="a copy of the same folder on every machine"
+    )
     running.add_argument("--scratch", type=Path, required=True, help="for the processes' own folders")
-    running.add_argument("--first", type=int, default=0, help="the number of the first night, to add to earlier ones")
+    running.add_argument(
+        "--first", type=int, default=0, help="the number of the first night, to add to earlier ones"
+    )
     running.add_argument("--sample", type=int, default=20, help="how many answers of each night to keep")
 
     verifying = commands.add_parser("verify")
@@ -53,7 +61,9 @@ def arguments():
     verifying.add_argument("--binary", required=True)
 
     for command in (running, verifying):
-        command.add_argument("--data", type=Path, required=True, help="for inputs and answers, the same path everywhere")
+        command.add_argument(
+            "--data", type=Path, required=True, help="for inputs and answers, the same path everywhere"
+        )
         command.add_argument("--out", type=Path, required=True, help="for figures and logs")
 
     tabulating = commands.add_parser("table")
@@ -91,7 +101,9 @@ def verify(args):
         command = [args.binary, "verify", *tables, "--results", answers, answers / "sample.jsonl"]
         outcome = subprocess.run(command, capture_output=True, text=True)
         count = len((answers / "sample.jsonl").read_text().splitlines())
-        record["verified"] = count if outcome.returncode == 0 else f"FAILED: {(outcome.stdout + outcome.stderr)[-1000:]}"
+        record["verified"] = (
+            count if outcome.returncode == 0 else f"FAILED: {(outcome.stdout + outcome.stderr)[-1000:]}"
+        )
         path.write_text(json.dumps(record))
         print(record["night"], record["verified"], flush=True)
         if outcome.returncode == 0:

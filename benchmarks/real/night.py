@@ -41,11 +41,17 @@ class Night:
 class Client:
     def __init__(self, binary, url, credentials):
         self.binary = binary
-        self.environment = {**os.environ, "PHANTOM_CLUSTER": url, "PHANTOM_TOKEN_FILE": str(credentials / "token")}
+        self.environment = {
+            **os.environ,
+            "PHANTOM_CLUSTER": url,
+            "PHANTOM_TOKEN_FILE": str(credentials / "token"),
+        }
 
     def ask(self, *words):
         command = [self.binary, *map(str, words), "--json"]
-        reply = subprocess.run(command, capture_output=True, text=True, env=self.environment, timeout=LONGEST_COMMAND)
+        reply = subprocess.run(
+            command, capture_output=True, text=True, env=self.environment, timeout=LONGEST_COMMAND
+        )
         if reply.returncode != 0:
             raise RuntimeError(f"{' '.join(command)}: {reply.stderr[-1000:]}")
         return json.loads(reply.stdout)
@@ -64,10 +70,12 @@ class Client:
             time.sleep(0.2)
 
     def load(self, graph):
-        return {"load": self.time("load", GRAPH, "--edges", graph / "edges", "--vertices", graph / "vertices")}
+        return {
+            "load": self.time("load", GRAPH, "--edges", graph / "edges", "--vertices", graph / "vertices")
+        }
 
     def run_night(self, night, graph, scratch):
-        """Loads a graph and runs its batch. The batch's time is what follows the load, however early it was submitted."""
+        """Loads a graph and runs its batch. The batch's time is what follows the load."""
         jobs = read_jobs(graph / "jobs.jsonl")[: int(night.jobs) if night.jobs else None]
         batch = scratch / "jobs.jsonl"
         batch.write_text("".join(json.dumps(job) + "\n" for job in jobs))
@@ -77,7 +85,9 @@ class Client:
         with ThreadPoolExecutor() as clients:
             early = clients.submit(self.time, *submit, "--await-load", "1m") if is_early else None
             record = self.load(graph) | {"jobs": len(jobs), "early": is_early}
-            searches = clients.submit(self.time_searches, jobs, scratch, night_is_over) if night.searches else None
+            searches = (
+                clients.submit(self.time_searches, jobs, scratch, night_is_over) if night.searches else None
+            )
             try:
                 _, end = early.result() if early else self.time(*submit)
             finally:
@@ -86,7 +96,9 @@ class Client:
             record["searches"] = searches.result() if searches else []
         first = next(job for job in self.ask("jobs") if job["name"] == jobs[0]["name"])
         record["report"] = self.ask("report", "--batch", first["batch"])
-        record["slow"] = {node["id"]: node["slow"] for node in self.ask("status")["nodes"] if node.get("slow")}
+        record["slow"] = {
+            node["id"]: node["slow"] for node in self.ask("status")["nodes"] if node.get("slow")
+        }
         return record
 
     def can_submit_early(self):
@@ -111,7 +123,11 @@ class Client:
         sample = random.Random(seed).sample(jobs, min(count, len(jobs)))
         folder.mkdir(parents=True)
         with ThreadPoolExecutor(4) as pool:
-            list(pool.map(lambda job: self.ask("result", ids[job["name"]], "--out", folder / job["name"]), sample))
+            list(
+                pool.map(
+                    lambda job: self.ask("result", ids[job["name"]], "--out", folder / job["name"]), sample
+                )
+            )
         (folder / "sample.jsonl").write_text("".join(json.dumps(job) + "\n" for job in sample))
 
 

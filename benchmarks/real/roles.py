@@ -1,4 +1,4 @@
-"""What one machine does in one night: it runs a node and watches it, and may be the head or the one that is lost."""
+"""What one machine does in one night: it runs a node and watches it, and may be the head or be lost."""
 
 import json
 import os
@@ -13,7 +13,7 @@ from pathlib import Path
 
 from .night import LONGEST_COMMAND, Client
 
-# Each night has two ports of its own from here on, so that a machine which is behind cannot join the wrong one.
+# Each night has two ports of its own from here on, so a machine that is behind cannot join the wrong one.
 FIRST_PORT = 7400
 SAMPLE_SECONDS = 0.2
 
@@ -33,7 +33,13 @@ class Machine:
 
     def take_part(self):
         if self.args.rank == self.head:
-            flags = ["--port", self.port, "--http-port", self.http_port, *["--single-copy"] * (self.size == 1)]
+            flags = [
+                "--port",
+                self.port,
+                "--http-port",
+                self.http_port,
+                *["--single-copy"] * (self.size == 1),
+            ]
             with self.process("coordinator", flags), self.node():
                 self.lead()
         elif self.args.rank < self.size:
@@ -44,7 +50,12 @@ class Machine:
     def lead(self):
         graph = self.args.data / self.night.graph
         name = f"night-{self.number:03}"
-        record = {"number": self.number, "night": self.night.text, "graph": self.night.graph, "machines": self.size}
+        record = {
+            "number": self.number,
+            "night": self.night.text,
+            "graph": self.night.graph,
+            "machines": self.size,
+        }
         try:
             self.wait_until(self.is_head_up)
             self.client.wait_for(self.size)
@@ -52,11 +63,15 @@ class Machine:
                 record |= self.client.load(graph)
             else:
                 record |= self.client.run_night(self.night, graph, self.args.scratch)
-                self.client.download_sample(self.args.scratch / "jobs.jsonl", self.args.sample, self.number, self.args.data / name)
+                self.client.download_sample(
+                    self.args.scratch / "jobs.jsonl", self.args.sample, self.number, self.args.data / name
+                )
         except (RuntimeError, subprocess.TimeoutExpired) as error:
             record["error"] = str(error)
         (self.args.out / f"{name}.json").write_text(json.dumps(record))
-        seconds = [round(record[phase][1] - record[phase][0], 1) for phase in ("load", "batch") if phase in record]
+        seconds = [
+            round(record[phase][1] - record[phase][0], 1) for phase in ("load", "batch") if phase in record
+        ]
         print(self.night.text, *seconds, record.get("error", ""), flush=True)
 
     @contextmanager
@@ -66,7 +81,16 @@ class Machine:
         folder.mkdir(parents=True)
         rank = self.args.rank
         identity = ["--machine", f"machine-{rank:03}", "--advertise", self.args.addresses[rank]]
-        common = ["--dir", folder, "--credentials", self.args.credentials, "--bind", "0.0.0.0", "--tls", "off"]
+        common = [
+            "--dir",
+            folder,
+            "--credentials",
+            self.args.credentials,
+            "--bind",
+            "0.0.0.0",
+            "--tls",
+            "off",
+        ]
         with open(self.args.out / f"{role}-{self.number:03}.log", "w") as log:
             process = subprocess.Popen(map(str, [self.binary, role, *common, *identity, *flags]), stderr=log)
         try:
@@ -80,7 +104,9 @@ class Machine:
     def node(self):
         memory = ["--memory", self.night.memory] if self.night.memory else []
         is_over = threading.Event()
-        with self.process("node", ["--join", f"{self.args.addresses[self.head]}:{self.port}", *memory]) as node:
+        with self.process(
+            "node", ["--join", f"{self.args.addresses[self.head]}:{self.port}", *memory]
+        ) as node:
             watcher = threading.Thread(target=self.watch, args=(node, is_over))
             watcher.start()
             if self.night.lose and self.args.rank == 0:
@@ -92,21 +118,25 @@ class Machine:
                 watcher.join()
 
     def watch(self, node, is_over):
-        """Samples the clock, the node's processor seconds and peak memory, and the machine's busy and stolen seconds."""
+        """Samples the clock, the node's time and peak memory, and the machine's busy and stolen time."""
         samples = []
         tick = os.sysconf("SC_CLK_TCK")
         while not is_over.wait(SAMPLE_SECONDS) and node.poll() is None:
             own = Path(f"/proc/{node.pid}/stat").read_text().rsplit(")")[-1].split()[11:13]
             status = Path(f"/proc/{node.pid}/status").read_text()
-            peak = next((int(line.split()[1]) << 10 for line in status.splitlines() if line.startswith("VmHWM")), 0)
-            user, nice, system, _, _, hard, soft, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
+            peak = next(
+                (int(line.split()[1]) << 10 for line in status.splitlines() if line.startswith("VmHWM")), 0
+            )
+            user, nice, system, _, _, hard, soft, stolen = map(
+                int, Path("/proc/stat").read_text().split()[1:9]
+            )
             busy = user + nice + system + hard + soft
             samples.append([time.time(), sum(map(int, own)) / tick, peak, busy / tick, stolen / tick])
         usage = {"number": self.number, "cores": len(os.sched_getaffinity(0)), "samples": samples}
         (self.args.out / f"usage-{self.number:03}.json").write_text(json.dumps(usage))
 
     def fall_silent(self, node, is_over):
-        """Stops the node without closing its connections, which is how a machine that is destroyed looks to the others."""
+        """Stops the node without closing its connections, which is how a destroyed machine looks."""
         phase, seconds = self.night.lose.split("@")
         if phase == "batch":
             self.wait_until(lambda: self.client.ask("graphs"))

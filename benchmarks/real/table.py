@@ -2,7 +2,17 @@
 
 import json
 
-COLUMNS = ["night", "machines", "load, s", "batch, s", "jobs an hour", "groups", "peak, GiB", "sent, GB", "batch busy"]
+COLUMNS = [
+    "night",
+    "machines",
+    "load, s",
+    "batch, s",
+    "jobs an hour",
+    "groups",
+    "peak, GiB",
+    "sent, GB",
+    "batch busy",
+]
 COLUMNS += ["slowest search, s", "verified"]
 
 
@@ -18,7 +28,9 @@ def print_table(folders):
 
 
 def row(record, usages):
-    load, batch = (record[phase][1] - record[phase][0] if phase in record else 0 for phase in ("load", "batch"))
+    load, batch = (
+        record[phase][1] - record[phase][0] if phase in record else 0 for phase in ("load", "batch")
+    )
     report = record.get("report", {})
     end = record.get("batch", record.get("load", [0, 0]))[1]
     peak = sum(nearest(usage, end)[2] for usage in usages)

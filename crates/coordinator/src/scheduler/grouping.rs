@@ -23,10 +23,6 @@ use crate::sizing;
 /// Each group takes the memory of another graph, and suffers more from a pass that is longer than expected. So more
 /// of them must end this much sooner.
 const WORTH_FORMING: f64 = 1.25;
-/// A group must have room for every job at this width. Narrower, a job of many sources would take far longer.
-const NARROWEST: usize = 4;
-/// A layout is predicted from counts alone, so a group is given this much more memory than predicted.
-const SLACK: f64 = 1.1;
 
 /// Chooses a division for this work, or none. With `may_keep`, the groups that stand may be part of it.
 pub fn divide(divider: Divider, drafts: &[Draft], measured: &Measurements, may_keep: bool) -> Division {
@@ -147,9 +143,8 @@ impl Scales<'_> {
         let shape = Shape::of(view, snapshot, nodes);
         let estimate = sizing::layout(&view.tables.snapshots[snapshot].graph, nodes.len());
         let census = shape.census;
-        let room = ((budget as f64 / SLACK) as u64).saturating_sub(estimate.census.bytes).max(1);
-        let narrow =
-            |draft: &Draft| view.algorithms.footprint(&draft.lanes[..1], &census, Copies::Stored, NARROWEST);
+        let room = budget.saturating_sub(estimate.census.bytes).max(1);
+        let narrow = |draft: &Draft| view.algorithms.footprint(&draft.lanes[..1], &census, Copies::Stored, 1);
         let narrowed = self.drafts.iter().map(|draft| narrow(draft).total());
         let largest_job = narrowed.max().unwrap_or(0);
         let fits = largest_job <= room && estimate.build_peak <= budget && estimate.check().is_ok();

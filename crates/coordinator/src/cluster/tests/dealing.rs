@@ -54,7 +54,7 @@ impl Rig {
     }
 
     /// Lets the layouts that are being built on these nodes be ready.
-    fn release_builds(&mut self, nodes: Range<usize>) {
+    pub(super) fn release_builds(&mut self, nodes: Range<usize>) {
         let held = self.held_builds.as_mut().unwrap();
         for (node, report) in Vec::from_iter(held.extract_if(.., |(node, _)| nodes.contains(node))) {
             self.tell(node, report);
@@ -129,14 +129,17 @@ fn a_smaller_pass_of_the_batch_takes_the_memory_that_is_too_little_for_the_next_
 }
 
 #[test]
-fn a_narrower_pass_takes_idle_cores_and_the_memory_that_a_wide_one_leaves() {
-    let mut rig =
-        Rig::new(2, Some(Shares::limit_for(census().bytes + needs(16).total() + needs(8).total() * 5 / 4)));
-    rig.submit_to("g", (0..8).map(wide).collect(), 1);
-    rig.stay_busy(0.95);
-    assert_eq!(rig.passes.len(), 1);
-    rig.stay_busy(0.3);
-    assert_eq!(Vec::from_iter(rig.passes.values().map(|members| members[&0].width)), [16, 8]);
+fn a_pass_of_half_the_width_but_no_less_takes_idle_cores_and_the_memory_that_a_wide_one_leaves() {
+    let widths = |room_for_width, busy| {
+        let room = needs(16).total() + needs(room_for_width).total() * 5 / 4;
+        let mut rig = Rig::new(2, Some(Shares::limit_for(census().bytes + room)));
+        rig.submit_to("g", (0..8).map(wide).collect(), 1);
+        rig.stay_busy(busy);
+        Vec::from_iter(rig.passes.values().map(|members| members[&0].width))
+    };
+    assert_eq!(widths(8, 0.3), [16, 8]);
+    assert_eq!(widths(8, 0.95), [16]);
+    assert_eq!(widths(2, 0.3), [16]);
 }
 
 #[test]
@@ -163,11 +166,23 @@ fn passes_are_not_cut_where_only_one_fits_at_a_time() {
 }
 
 #[test]
-fn the_long_pass_of_a_batch_starts_first_in_one_group_too() {
+fn the_long_passes_of_a_batch_start_first_unless_they_are_a_tiny_part_of_it() {
+    let first_passes = |short_jobs: usize| {
+        let mut rig = Rig::with_large_snapshot(4, None);
+        let short = (2..2 + short_jobs).map(|number| equal(number, 20));
+        rig.submit_to("large", short.chain([equal(0, 200), equal(1, 100)]).collect(), 1);
+        rig.lanes().concat()
+    };
+    assert_eq!(first_passes(20), ["e0", "e1", "e2"]);
+    assert_eq!(first_passes(400), ["e0", "e2", "e3"]);
+}
+
+#[test]
+fn a_filter_is_expected_to_shorten_its_job() {
     let mut rig = Rig::with_large_snapshot(4, None);
-    let jobs = (0..20).map(|number| equal(number, if number == 19 { 100 } else { 2 }));
-    rig.submit_to("large", jobs.collect(), 1);
-    assert_eq!(rig.lanes()[0], ["e19"]);
+    let whole = json!({"name": "whole", "algorithm": "communities", "iterations": 80});
+    rig.submit_to("large", vec![equal(0, 100), whole], 1);
+    assert_eq!(rig.lanes()[0], ["whole"]);
 }
 
 #[test]
@@ -191,14 +206,26 @@ fn jobs_of_like_length_share_a_pass() {
 }
 
 #[test]
-fn the_group_that_is_ready_first_takes_no_more_than_its_share_however_idle_its_cores_are() {
-    let mut rig = Rig::with_links(4, 1e8);
+fn the_group_that_is_ready_first_takes_only_its_share_unless_the_others_are_minutes_away() {
+    let jobs_taken = |link_speed| {
+        let mut rig = Rig::with_links(4, link_speed);
+        rig.held_builds = Some(Vec::new());
+        rig.submit_to("large", pageranks(192), 0);
+        rig.release_builds(0..1);
+        (0..8).for_each(|_| rig.stay_busy(0.1));
+        assert_eq!(rig.busy_groups(), [vec![0]].into());
+        rig.running().len()
+    };
+    assert!((48..=80).contains(&jobs_taken(2e8)), "{}", jobs_taken(2e8));
+    assert!(jobs_taken(1e7) > 80, "{}", jobs_taken(1e7));
+}
+
+#[test]
+fn the_expected_finish_counts_the_time_to_fetch_and_lay_out_the_graph() {
+    let mut rig = Rig::with_large_snapshot(4, None);
     rig.held_builds = Some(Vec::new());
-    rig.submit_to("large", pageranks(256), 0);
-    rig.release_builds(0..1);
-    (0..8).for_each(|_| rig.stay_busy(0.1));
-    assert_eq!(rig.busy_groups(), [vec![0]].into());
-    assert!((64..=96).contains(&rig.running().len()), "{:?}", rig.running().len());
+    rig.submit_to("large", vec![json!({"name": "short", "algorithm": "tally"})], 4);
+    assert!((18.0..26.0).contains(&rig.seconds_left().unwrap()), "{:?}", rig.seconds_left());
 }
 
 #[test]

@@ -156,3 +156,27 @@ fn the_survivors_of_a_group_form_another_although_the_work_that_is_left_seems_sh
     rig.wait(2);
     assert_eq!(rig.busy_groups().into_iter().flatten().count(), 15, "{sizes:?}");
 }
+
+#[test]
+fn a_large_batch_is_divided_at_once_although_a_small_one_has_just_started() {
+    let mut rig = Rig::with_large_snapshot(8, None);
+    rig.submit_to("large", vec![lone(0, "ann")], 0);
+    rig.submit_to("large", pageranks(400), 0);
+    assert!(rig.group_sizes().len() > 1);
+}
+
+#[test]
+fn more_groups_are_not_formed_once_forming_has_been_seen_to_take_long() {
+    let groups = |seconds| {
+        let mut rig = Rig::with_large_snapshot(8, None);
+        rig.held_builds = Some(Vec::new());
+        rig.submit_to("large", vec![lone(0, "ann")], 2);
+        rig.wait(seconds);
+        rig.release_builds(0..8);
+        rig.held_builds = None;
+        rig.act(|cluster| cluster.cancel(JobId(1))).unwrap();
+        rig.submit_to("large", pageranks(400), 0);
+        rig.group_sizes().len()
+    };
+    assert_eq!([5, 100].map(groups), [8, 2]);
+}

@@ -38,7 +38,10 @@ impl Rig {
 
     /// Finishes every pass but those that have one of these jobs.
     fn finish_all_but(&mut self, names: &[&str]) {
-        let is_spared = |order: &Pass| order.jobs.iter().any(|job| names.contains(&&*job.name));
+        let is_spared = |order: &Pass| {
+            let mut open = order.jobs.iter().enumerate().filter(|&(lane, _)| !order.withdrawn.contains(lane));
+            open.any(|(_, job)| names.contains(&&*job.name))
+        };
         while let Some((&run, _)) = self.passes.iter().find(|(_, members)| !members.values().any(is_spared)) {
             let members = self.passes.remove(&run).unwrap();
             members.iter().for_each(|(&node, order)| self.finish_on(node, run, order));
@@ -123,4 +126,29 @@ fn the_last_long_pass_of_a_night_is_taken_over_from_its_checkpoint_by_all_machin
     assert!(rig.asked_to_save.contains(&run));
     rig.checkpoint(7, members.keys().copied());
     assert_eq!((rig.pass().1.len(), rig.pass().1[&0].resume), (8, Some(run.checkpoint(7))));
+}
+
+#[test]
+fn a_pass_is_not_moved_to_a_group_that_is_only_a_little_quicker() {
+    let mut rig = Rig::with_links(7, 1e11);
+    let mut quick = alone(1, 1000.0);
+    quick["algorithm"] = "turns".into();
+    rig.submit_to("large", vec![quick, alone(0, 1000.0)], 2);
+    rig.finish_all_but(&["a0"]);
+    rig.wait(1);
+    assert_eq!((rig.busy_groups(), rig.job(3).moves), ([vec![0, 1, 2]].into(), 0));
+}
+
+#[test]
+fn a_job_is_taken_back_only_a_few_times() {
+    let mut rig = Rig::with_large_snapshot(2, None);
+    rig.move_to_one_host("127.0.0.1:");
+    rig.report.bytes_sent = 1_000_000;
+    rig.submit_to("large", (0..64).map(|number| sum(number, 8)).collect(), 1);
+    for _ in 0..5 {
+        rig.wait(30);
+        rig.stay_busy(0.1);
+        rig.finish_all_but(&["s63"]);
+    }
+    assert_eq!(rig.job(64).moves, 3);
 }
