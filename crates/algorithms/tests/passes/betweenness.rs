@@ -52,10 +52,10 @@ async fn sources_share_their_dense_levels_however_far_from_the_core_they_start()
 }
 
 #[tokio::test]
-async fn spare_memory_spares_the_backward_pass_its_search_and_its_requests() {
+async fn spare_memory_spares_the_backward_pass_its_requests() {
     let edges = core();
     let mut costs = Vec::new();
-    for spare_bytes in [0, 3_000_000, PLENTY] {
+    for spare_bytes in [0, 100_000, PLENTY] {
         costs.push(cost(&Rig::new(&edges, Shape { spare_bytes, ..USUAL }), [from(0..16)]).await);
     }
     assert!(costs[2].work < costs[0].work && costs[1].work <= costs[0].work, "{costs:?}");

@@ -4,7 +4,6 @@
 //! Backward, the senders are one level and the targets are the level before it. This module serves the edges within
 //! the node, and [`remote`](super::remote) those that leave it.
 
-use std::convert::identity;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
@@ -34,7 +33,7 @@ pub(super) struct Arrays {
     pub reached: Masks,
     /// The targets that have any such lane.
     pub any_reached: Bits,
-    /// How many rows, entries and links the pass has looked at.
+    /// How many rows and entries the pass has looked at.
     pub work: AtomicUsize,
     stripes: Vec<Stripe>,
     idle: Mutex<Vec<Scratch>>,
@@ -97,13 +96,13 @@ pub(super) struct Carry<'a> {
     pub is_forward: bool,
     pub senders: Party<'a>,
     pub targets: Party<'a>,
-    /// Where to note the edges that it finds.
+    /// Where to note the message slots that bring anything of use.
     pub record: Option<&'a Record>,
 }
 
 impl Carry<'_> {
     /// Finds the edges within this node from the party that has fewer (Beamer et al., SC 2012), and adds along them.
-    pub fn search_locally(&self) {
+    pub fn add_locally(&self) {
         // Edges that are found from the senders' side come in no order of their targets, which costs more.
         let (near, far, row_is) = match self.senders.weight * 3 / 2 <= self.targets.weight {
             true => (self.senders, self.targets, RowIs::From),
@@ -115,46 +114,21 @@ impl Carry<'_> {
         let members = near.members.filter(|_| near.weight < lists.rows().max(WORTH_FORKING));
         let parts = members.map(|members| Vec::from_iter(split(members, near.weight)));
         let tasks = parts.as_ref().map_or(pieces.len(), Vec::len);
-        self.share(tasks, |next, chunk, sums| {
-            let mut take = |links: &[Link]| {
-                self.record.into_iter().for_each(|record| record.add_links(links));
-                sums.add(links, identity);
-            };
-            let mut scan = Scan::new(chunk, row_is, far.masks, &mut take);
-            while let Some(task) = next() {
-                match &parts {
-                    Some(parts) => scan.rows(lists, parts[task], 0, |i| parts[task][i].number),
-                    None => scan.piece(lists, &pieces[task], near.masks, self.lanes),
-                }
-            }
-            scan.finish()
-        });
-    }
-
-    /// Adds backward along the links that the forward pass recorded.
-    pub fn retrace(&self, runs: &[&[Link]]) {
-        let links = runs.iter().map(|run| run.len()).sum::<usize>();
-        let tasks = Vec::from_iter(runs.chunks(if links < WORTH_FORKING { runs.len().max(1) } else { 1 }));
-        self.share(tasks.len(), |next, _, sums| {
-            let reversed = |link: Link| Link { from: link.to, to: link.from, ..link };
-            std::iter::from_fn(next).flat_map(|task| tasks[task]).for_each(|run| sums.add(run, reversed));
-            0
-        });
-        self.arrays.work.fetch_add(links, Relaxed);
-    }
-
-    /// Runs `work` on as many threads as some tasks can use. It takes tasks from `next`, and says how much it looked at.
-    fn share(
-        &self,
-        tasks: usize,
-        work: impl Fn(&dyn Fn() -> Option<usize>, &mut Chunk, &mut Sums) -> usize + Sync,
-    ) {
-        let taken = AtomicUsize::new(0);
-        let next = || Some(taken.fetch_add(1, Relaxed)).filter(|&task| task < tasks);
+        let next = AtomicUsize::new(0);
         self.workers.fork(tasks, || {
             self.arrays.with_scratch(|Scratch { chunk, held, .. }| {
                 let mut sums = self.sums(self.arrays.numbers.view(), held, tasks == 1);
-                let work = work(&next, chunk, &mut sums);
+                let mut take = |links: &[Link]| sums.add(links);
+                let mut scan = Scan::new(chunk, row_is, far.masks, &mut take);
+                while let task = next.fetch_add(1, Relaxed)
+                    && task < tasks
+                {
+                    match &parts {
+                        Some(parts) => scan.rows(lists, parts[task], 0, |i| parts[task][i].number),
+                        None => scan.piece(lists, &pieces[task], near.masks, self.lanes),
+                    }
+                }
+                let work = scan.finish();
                 sums.finish();
                 work
             });

@@ -5,10 +5,11 @@
 //! that a search reaches lie on a shortest path, so each level first finds those, with a bit for each lane, and touches
 //! numbers only along them.
 //!
-//! - `round` takes the steps, and `course` decides which. `levels`, `arrays` and `numbers` are what a node keeps meanwhile, and
-//!   `persist` saves that.
-//! - `carry` is one level's sums. It finds edges with a `scan`, or in the `record` of the forward pass. Its `remote`
-//!   half sends numbers down the message `slots`, in one of the `formats`, where the error bound is proved.
+//! - `round` takes the steps, and `course` decides which. `levels`, `arrays` and `numbers` are what a node keeps
+//!   meanwhile, and `persist` saves that.
+//! - `carry` does one level: a `scan` finds its edges, and `sums` adds along them. Its `remote` half sends numbers down
+//!   the message `slots`, in one of the `formats`, where the error bound is proved. The backward pass sends only down
+//!   those in the forward pass's `record`.
 //! - `settle` applies the equation to a level whose sums are complete.
 //! - `tail` finishes a deep, thin search with far fewer barriers than it has levels.
 
@@ -39,7 +40,7 @@ use self::carry::Arrays;
 use self::levels::Levels;
 use self::persist::Resting;
 use self::record::Record;
-use self::round::{OUT, Rounds};
+use self::round::Rounds;
 use self::tail::TAIL_BYTES;
 use crate::bits::Bits;
 use crate::cells::Words;
@@ -108,7 +109,7 @@ impl ShortestPaths {
             totals: vec![None; sources.len()],
             arrays: Arrays::new(context.masters(), width, &context.workers),
             levels: Levels::new(context.masters(), width),
-            record: Record::new(spare, context.layout.sides[OUT].neighbours.len()),
+            record: Record::new(spare),
             tails: None,
             tails_at_once: width,
             aside: None,
@@ -171,8 +172,11 @@ impl ShortestPaths {
             Cost::bytes(width * lane_bytes + 3 * size_of::<Lanes>() + jobs.min(width) * size_of::<f64>());
         Needs {
             state: state + Cost { slot_bits: 8 * size_of::<Member>() as u64, ..Cost::bits(1) },
-            // A round of sixteen has a link for about every other edge, and one for each slot.
-            optional: Cost { edge_bits: (width as u64 + 12) * 2, slot_bits: 64, ..Cost::NOTHING },
+            // The record has each slot about twice, and a quarter of the tails can then be searched together.
+            optional: Cost {
+                slot_bits: 16 * size_of::<Member>() as u64,
+                ..Cost::bytes(width / 4 * TAIL_BYTES)
+            },
             scratch_bytes: scratch_bytes(width),
             row_bytes: f64::VALUE_BYTES,
         }

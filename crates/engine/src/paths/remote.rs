@@ -184,7 +184,7 @@ impl<'a> Crossing<'a> {
         let mut taken = vec![0; slots.len()];
         let mut take = |links: &[Link]| {
             links.iter().for_each(|link| taken[link.from as usize] |= link.lanes);
-            sums.add(links, identity);
+            sums.add(links);
         };
         let mut scan = Scan::new(chunk, RowIs::From, targets.masks, &mut take);
         scan.slots(layout, targets.side, peer, &slots, |position| position as u32);
@@ -192,7 +192,7 @@ impl<'a> Crossing<'a> {
         sums.finish();
         self.arrivals.fetch_add(taken.iter().filter(|&&lanes| lanes != 0).count(), Relaxed);
         if let Some(record) = record {
-            record.add_request(Request { peer, slots: used(&slots, taken) });
+            record.add(Request { peer, slots: used(&slots, taken) });
         }
         work
     }

@@ -184,8 +184,8 @@ impl Rounds {
         let weight = survey.unseen as usize;
         let targets = Party { masks: &self.arrays.targets, members: unseen.as_deref(), side: IN, weight };
         let carry =
-            Carry { record: self.record.if_open(), ..self.carry(&context, &plan, lanes, senders, targets) };
-        carry.search_locally();
+            Carry { record: Some(&self.record), ..self.carry(&context, &plan, lanes, senders, targets) };
+        carry.add_locally();
         let (total, arrivals) = self.cross(engine, &carry, Format::Count, None, survey).await?;
         let steps = self.course.steps.len();
         self.course.advance(&{ total.value }, layout.numbering.nodes(), self.tails_at_once);
@@ -246,7 +246,6 @@ impl Rounds {
         self.levels.select(lanes, &self.arrays.senders);
         let level = self.levels.level(depth);
         let mut aside = self.aside.take().unwrap_or_else(|| Pages::zeroed(context.masters() * self.width));
-        aside.reach(level.len() * self.width, workers);
         let unsettled = Unsettled::new(level, &mut aside, &self.arrays, workers);
 
         let party = |masks, members: &'_ [Member], side: usize| {
@@ -259,16 +258,13 @@ impl Rounds {
         let senders = Party { members: Some(top), ..party(&self.arrays.senders, top, IN) };
         let targets = Party { members: Some(level), ..party(&self.arrays.targets, level, OUT) };
         let carry = self.carry(&context, &plan, lanes & open, senders, targets);
-        match self.record.has(depth) {
-            true => self.record.with_links(depth, |runs| carry.retrace(runs)),
-            false => carry.search_locally(),
-        }
+        carry.add_locally();
         let total = match last {
             Some(total) => total,
             None => {
                 let lacks_record = self.course.later_heavy_level().is_some_and(|it| !self.record.has(it));
                 let survey = Survey { lacks_record: lacks_record.into(), ..Survey::default() };
-                let requests = self.record.has(depth).then(|| self.record.take_requests(depth));
+                let requests = self.record.take(depth);
                 self.cross(engine, &carry, self.course.backward_format(), requests, survey).await?.0
             }
         };

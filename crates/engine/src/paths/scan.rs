@@ -21,7 +21,7 @@ const SLACK: usize = 8;
 const AHEAD: usize = 96;
 
 /// Links are handed on once there are this many.
-pub(super) const LINKS: usize = 8 * CHUNK;
+const LINKS: usize = 2 * CHUNK;
 
 /// What a thread reuses from scan to scan.
 pub(super) struct Chunk {

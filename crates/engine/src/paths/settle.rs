@@ -6,21 +6,20 @@
 use std::array::from_fn;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use parking_lot::Mutex;
-use phantom_runtime::{Workers, prefetch_to_write};
+use phantom_runtime::{Pages, Workers, prefetch_to_write};
 
 use super::Dependency;
 use super::arrays::{Lanes, Member};
 use super::carry::Arrays;
 use super::formats::{set_aside, take_back};
-use super::numbers::{View, for_width, lanes_in, load, only, plus, store};
+use super::numbers::{LINE, View, for_width, lanes_in, load, only, plus, store};
 use crate::cells::AHEAD;
 use crate::channel::WORTH_FORKING;
 
 /// A level whose sums are being made, in parts that are worth a thread each.
 pub(super) struct Unsettled<'a> {
     numbers: View<'a>,
-    parts: Vec<Vec<Part<'a>>>,
+    parts: Vec<[Part<'a>; 2]>,
 }
 
 /// The members that have a lane in one line of their row.
@@ -34,20 +33,32 @@ struct Part<'a> {
 
 impl<'a> Unsettled<'a> {
     /// Makes a level's members the targets, with sums of zero. `aside` has a place for every number.
-    pub fn new(level: &'a [Member], aside: &'a mut [u32], arrays: &'a Arrays, workers: &Workers) -> Self {
+    pub fn new(
+        level: &'a [Member],
+        aside: &'a mut Pages<u32>,
+        arrays: &'a Arrays,
+        workers: &Workers,
+    ) -> Self {
         let numbers = arrays.numbers.view();
-        let aside = Mutex::new(aside);
-        let parts = workers.map(level.chunks(WORTH_FORKING), |members| {
+        let has_line = |line: usize| move |member: &&Member| lanes_in(line, member.lanes) != 0;
+        let sizes = workers.map(level.chunks(WORTH_FORKING), |members| {
             members.iter().for_each(|member| arrays.targets.set(member.number(), member.lanes));
-            let part = |line: usize| {
-                let chosen = in_line(members, line);
-                let counts = aside.lock().split_off_mut(..chosen.len() * (numbers.width >> numbers.shift()));
-                let counts = counts.expect("there is a place for every number");
-                let mut part = Part { numbers, members, line, counts };
-                for_width!(numbers.width, part.set_aside(&chosen));
-                part
-            };
-            (0..=numbers.shift()).map(part).collect()
+            [0, 1].map(|line| members.iter().filter(has_line(line)).count() * numbers.width.min(LINE))
+        });
+        aside.reach(sizes.iter().flatten().sum(), workers);
+
+        let mut free = &mut aside[..];
+        let parts = level.chunks(WORTH_FORKING).zip(sizes).map(|(members, sizes)| {
+            [0, 1].map(|line| {
+                let counts = free.split_off_mut(..sizes[line]).expect("there is a place for every number");
+                Part { numbers, members, line, counts }
+            })
+        });
+        let parts = workers.map(parts, |mut parts| {
+            for part in parts.iter_mut().filter(|part| !part.counts.is_empty()) {
+                for_width!(numbers.width, part.set_aside());
+            }
+            parts
         });
         Self { numbers, parts }
     }
@@ -64,7 +75,7 @@ impl<'a> Unsettled<'a> {
             Vec::from_iter(jobs.filter(|&(lanes, _)| lanes != 0))
         });
         workers.map(self.parts, |parts| {
-            for part in parts {
+            for part in parts.iter().filter(|part| !part.counts.is_empty()) {
                 for_width!(self.numbers.width, part.settle(&jobs[part.line], equation));
             }
         });
@@ -85,9 +96,10 @@ fn in_line(members: &[Member], line: usize) -> Vec<(u32, u8)> {
 }
 
 impl Part<'_> {
-    fn set_aside<const N: usize>(&mut self, chosen: &[(u32, u8)]) {
+    fn set_aside<const N: usize>(&mut self) {
+        let chosen = in_line(self.members, self.line);
         let places = self.counts.as_chunks_mut::<N>().0;
-        visit::<N>(self.numbers, chosen, self.line, |position, line| {
+        visit::<N>(self.numbers, &chosen, self.line, |position, line| {
             let paths = load(line);
             places[position] = paths.map(set_aside);
             store(line, only(!chosen[position].1, paths));

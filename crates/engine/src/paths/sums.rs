@@ -62,7 +62,7 @@ pub(super) struct Sums<'a> {
 impl Sums<'_> {
     /// Adds the numbers at the start of each link to the master at its end.
     #[inline]
-    pub fn add(&mut self, links: &[Link], orient: impl Fn(Link) -> Link) {
+    pub fn add(&mut self, links: &[Link]) {
         let stripes = self.stripes.len();
         let shift = self.from.shift();
         let taking_part = self.lanes;
@@ -71,7 +71,7 @@ impl Sums<'_> {
         }
         for links in links.chunks(HELD / 8) {
             let all = &mut self.held[..stripes];
-            for link in links.iter().copied().map(&orient) {
+            for link in links {
                 let held = &mut all[(link.to as usize / RUN) & (stripes - 1)];
                 let mut len = held.len;
                 for line in 0..2 {
