@@ -12,24 +12,21 @@ use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytemuck::{Pod, Zeroable};
-use parking_lot::Mutex;
 use phantom_layout::Layout;
 use phantom_runtime::{Pages, Workers};
-use phantom_transport::Exchange;
 
 use super::arrays::{Lanes, Member};
 use super::carry::Arrays;
 use super::course::{Phase, Survey};
 use super::round::{IN, OUT, Rounds};
 use super::settle::add;
-use super::slots::{Stretch, slot_of};
 use super::{Dependency, scratch_bytes};
-use crate::channel::{Traffic, WORTH_FORKING};
+use crate::channel::WORTH_FORKING;
 use crate::engine::{Engine, Tally};
 use crate::error::Result;
 use crate::lanes::ones;
 use crate::merge::Merge;
-use crate::wire::Batch;
+use crate::post::{Letter, Post, down_slots};
 
 /// One thread takes longer than a barrier over a frontier of this many vertices, or over several times as many entries.
 pub(super) const WIDEST_TAIL: usize = 1 << 15;
@@ -37,37 +34,38 @@ pub(super) const WIDEST_TAIL: usize = 1 << 15;
 /// A search stops for a barrier after this many vertices, which bounds the work that a shorter way can undo.
 const BETWEEN_BARRIERS: usize = 1 << 18;
 
-/// What a tail may take for each master: a visit, and a place in the queue.
-pub(super) const TAIL_BYTES: usize = size_of::<Visit>() + 8;
+/// What a tail may take for each master: a visit, a place in the queue, and a flag.
+pub(super) const TAIL_BYTES: usize = size_of::<Visit>() + 8 + 1;
 
 /// A count is scaled down once it is 2^256.
 const SCALE: i32 = 256;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
+    /// Each vertex also counts the neighbours that offer its final distance, for whose paths it must wait.
     Distances,
-    /// Each vertex counts the neighbours that it must wait for, and then the sums flow.
-    CountNearer,
+    /// Each vertex also counts the neighbours on its node that take its paths, for whose dependencies it must wait.
     Paths,
-    CountFurther,
+    /// Those on other nodes say that they have taken them.
+    Receipts,
     Dependencies,
 }
 
 impl Stage {
     /// The side by which its messages leave.
     fn side(self) -> usize {
-        if matches!(self, Self::CountFurther | Self::Dependencies) { IN } else { OUT }
+        if matches!(self, Self::Receipts | Self::Dependencies) { IN } else { OUT }
     }
 
     fn next(self) -> Option<Self> {
-        [Self::CountNearer, Self::Paths, Self::CountFurther, Self::Dependencies].get(self as usize).copied()
+        [Self::Paths, Self::Receipts, Self::Dependencies].get(self as usize).copied()
     }
 }
 
 /// The tails that are searched together.
 pub(super) struct Tails {
     stage: Stage,
-    searches: Vec<(usize, Mutex<Search>)>,
+    searches: Vec<Search>,
 }
 
 /// A vertex of a tail. Its σ is `paths` × 2^`exponent`, and what was passed back to it is `sum` / 2^`exponent`.
@@ -93,15 +91,18 @@ struct Message {
 }
 
 /// This node's part of one tail. A vertex's number in the lane holds the position of its visit.
+#[derive(Default)]
 struct Search {
     lane: usize,
     /// The frontier comes first, in ascending order. It keeps its numbers.
     visits: Vec<Visit>,
     frontier: usize,
+    /// For each visit, whether it has taken paths from another node.
+    owes_receipts: Vec<bool>,
     /// The visits that have yet to send, each after its distance.
     queue: VecDeque<(u32, u32)>,
-    /// Each after its peer and its slot.
-    outgoing: Vec<((usize, usize), Message)>,
+    /// What the last superstep brought from other nodes.
+    arrived: Vec<Letter<Message>>,
 }
 
 impl Rounds {
@@ -114,54 +115,61 @@ impl Rounds {
         equation: &(impl Fn(f64, f64) -> Dependency + Sync),
     ) -> Result<Tally<Survey>> {
         let context = engine.context.clone();
-        let mut tails = self.tails.take().unwrap_or_else(|| self.start_tails(lanes));
-        tails.searches.retain(|(lane, _)| lanes >> lane & 1 == 1);
-        let stage = tails.stage;
-        let traffic = TailTraffic { layout: &context.layout, arrays: &self.arrays, tails: &tails };
+        let layout = &*context.layout;
+        let Tails { stage, mut searches } = self.tails.take().unwrap_or_else(|| self.start_tails(lanes));
+        searches.retain(|search| search.is_in(lanes));
         let room = (context.masters() * scratch_bytes(self.width)).saturating_add(self.record.room_left());
-        let visits_in = |bytes: usize| bytes / TAIL_BYTES / tails.searches.len().max(1);
+        let count = searches.len().max(1);
+        let visits_in = |bytes: usize| bytes / TAIL_BYTES / count;
         // The backward pass shares this room. It keeps its part until the tails need that, since fresh memory is dear.
         let beside = |aside: &Pages<u32>| visits_in(room.saturating_sub(aside.reached()));
-        self.aside
-            .take_if(|aside| tails.searches.iter().any(|(_, it)| it.lock().visits.len() > beside(aside)));
+        self.aside.take_if(|aside| searches.iter().any(|search| search.visits.len() > beside(aside)));
         let most_visits = self.aside.as_ref().map_or(visits_in(room), beside);
-        let run = |(lane, search): &(usize, Mutex<Search>)| {
-            let mut search = search.lock();
-            let is_wide = search.run(&traffic, most_visits, equation);
-            Survey {
-                busy: Lanes::from(search.is_busy(stage)) << lane,
-                too_wide: Lanes::from(is_wide && !must) << lane,
+        let run = |search: &mut Search| {
+            search.read_letters(stage, layout, &self.arrays);
+            let (letters, is_wide) = search.run(stage, layout, &self.arrays, most_visits, equation);
+            let is_busy = !search.queue.is_empty() || (stage != Stage::Receipts && !letters.is_empty());
+            let survey = Survey {
+                busy: Lanes::from(is_busy) << search.lane,
+                too_wide: Lanes::from(is_wide && !must) << search.lane,
                 lacks_room: (search.visits.len() > visits_in(room)).into(),
                 ..Survey::NOTHING
-            }
+            };
+            (letters, survey)
         };
-        let survey =
-            context.workers.map(&tails.searches, run).into_iter().fold(Survey::NOTHING, Survey::merge);
-        let tally = engine.tally(survey);
-        let total = engine.channel.exchange(&traffic, &[tally]).await?[0];
+        let (letters, surveys): (_, Vec<_>) = context.workers.map(&mut searches, run).into_iter().unzip();
+        let post = Post::new(letters);
+        let tally = engine.tally(surveys.into_iter().fold(Survey::NOTHING, Survey::merge));
+        let total = engine.channel.exchange(&post, &[tally]).await?[0];
+        searches.iter_mut().zip(post.into_arrived()).for_each(|(search, arrived)| search.arrived = arrived);
 
         let Survey { busy, too_wide, lacks_room, .. } = total.value;
         lanes &= !too_wide;
         if lacks_room != 0 {
-            self.tails_at_once = tails.searches.len().div_ceil(2);
-            tails.searches.truncate(self.tails_at_once);
+            self.tails_at_once = searches.len().div_ceil(2);
+            searches.truncate(self.tails_at_once);
             if !must && !self.course.crosses_seldom(lanes, self.tails_at_once) {
                 lanes = 0;
             }
         }
-        tails.searches.retain(|(lane, _)| lanes >> lane & 1 == 1);
+        searches.retain(|search| search.is_in(lanes));
         match stage.next() {
-            _ if tails.searches.is_empty() => {}
-            _ if tails.searches.iter().any(|(lane, _)| busy >> lane & 1 == 1) => self.tails = Some(tails),
+            _ if searches.is_empty() => {}
+            _ if searches.iter().any(|search| search.is_in(busy)) => {
+                self.tails = Some(Tails { stage, searches })
+            }
             Some(next) => {
-                context.workers.map(&tails.searches, |(_, search)| search.lock().begin(next));
-                self.tails = Some(Tails { stage: next, ..tails });
+                context.workers.map(&mut searches, |search| {
+                    search.read_letters(stage, layout, &self.arrays);
+                    search.begin(next);
+                });
+                self.tails = Some(Tails { stage: next, searches });
             }
             None => {
-                for (lane, search) in tails.searches {
-                    self.settle_tail(&search.into_inner(), &context.workers, equation);
-                    lanes &= !(1 << lane);
-                    self.course.alive &= !(1 << lane);
+                for search in searches {
+                    self.settle_tail(&search, &context.workers, equation);
+                    lanes &= !(1 << search.lane);
+                    self.course.alive &= !(1 << search.lane);
                 }
             }
         }
@@ -171,7 +179,7 @@ impl Rounds {
 
     fn start_tails(&mut self, lanes: Lanes) -> Tails {
         self.levels.select(lanes, &self.arrays.senders);
-        let search = |lane| (lane, Mutex::new(Search::new(lane, self.levels.top(), &self.arrays)));
+        let search = |lane| Search::new(lane, self.levels.top(), &self.arrays);
         Tails {
             stage: Stage::Distances,
             searches: ones(lanes).take(self.tails_at_once).map(search).collect(),
@@ -207,38 +215,63 @@ impl Search {
         };
         let visits =
             Vec::from_iter(frontier.iter().filter(|member| member.lanes >> lane & 1 == 1).map(visit));
-        let mut search =
-            Self { lane, frontier: visits.len(), visits, queue: VecDeque::new(), outgoing: Vec::new() };
+        let mut search = Self { lane, frontier: visits.len(), visits, ..Self::default() };
         search.begin(Stage::Distances);
         search
     }
 
-    /// Queues the vertices that wait for nothing.
-    fn begin(&mut self, stage: Stage) {
-        let first = if stage.side() == IN { self.frontier } else { 0 };
-        let visits = self.visits.iter().zip(0..).skip(first).filter(|(visit, _)| visit.awaited == 0);
-        self.queue.extend(visits.map(|(visit, position)| (visit.distance, position)));
+    fn is_in(&self, lanes: Lanes) -> bool {
+        lanes >> self.lane & 1 == 1
     }
 
-    /// Lets the queue send, the nearest vertices first. Says whether the tail has turned out too wide.
+    /// Queues the vertices that wait for nothing.
+    fn begin(&mut self, stage: Stage) {
+        self.owes_receipts.resize(self.visits.len(), false);
+        let is_ready = |&position: &usize| match stage {
+            Stage::Distances | Stage::Paths => position < self.frontier,
+            Stage::Receipts => self.owes_receipts[position],
+            Stage::Dependencies => position >= self.frontier && self.visits[position].awaited == 0,
+        };
+        let ready = (0..self.visits.len()).filter(is_ready);
+        self.queue.extend(ready.map(|position| (self.visits[position].distance, position as u32)));
+    }
+
+    /// Takes the messages that have come from other nodes.
+    fn read_letters(&mut self, stage: Stage, layout: &Layout, arrays: &Arrays) {
+        let side = 1 - stage.side();
+        for letter in std::mem::take(&mut self.arrived) {
+            layout.for_each_master(side, letter.mark(layout, side), |master| {
+                if let Some(taker) = self.receive(stage, master, letter.value, arrays)
+                    && stage == Stage::Paths
+                {
+                    self.owes_receipts[taker] = true;
+                }
+            });
+        }
+    }
+
+    /// Lets the queue send, the nearest vertices first. Gives the letters for other nodes, and says whether the tail has
+    /// turned out too wide.
     fn run(
         &mut self,
-        traffic: &TailTraffic,
+        stage: Stage,
+        layout: &Layout,
+        arrays: &Arrays,
         most_visits: usize,
         equation: &impl Fn(f64, f64) -> Dependency,
-    ) -> bool {
-        let TailTraffic { layout, arrays, tails } = *traffic;
-        let stage = tails.stage;
+    ) -> (Vec<Letter<Message>>, bool) {
         let side = &layout.sides[stage.side()];
         let first_mirror = side.mirror_proxies().start;
+        let first_terminal = layout.first_terminal_marks()[stage.side()];
+        // Each message after the mark of its slot.
+        let mut outgoing = Vec::new();
         let mut earlier = std::mem::take(&mut self.queue);
         if stage == Stage::Distances {
             earlier.make_contiguous().sort_unstable();
         }
         let mut sent = 0;
         let mut is_wide = false;
-        while sent < BETWEEN_BARRIERS && self.outgoing.len() < WIDEST_TAIL && self.visits.len() <= most_visits
-        {
+        while sent < BETWEEN_BARRIERS && outgoing.len() < WIDEST_TAIL && self.visits.len() <= most_visits {
             let is_earlier_next =
                 self.queue.is_empty() || earlier.front().is_some_and(|it| *it < self.queue[0]);
             let next = if is_earlier_next { earlier.pop_front() } else { self.queue.pop_front() };
@@ -249,34 +282,30 @@ impl Search {
             }
             let master = visit.master as usize;
             let message = visit.send(stage, equation);
+            let mut takers = 0;
             for proxy in side.neighbours.row(master).map(|entry| entry.number()) {
-                match proxy.checked_sub(first_mirror) {
-                    None => self.receive(stage, proxy, message, arrays),
-                    Some(mirror) => {
-                        self.outgoing.push((slot_of(layout, stage.side(), true, mirror), message))
-                    }
+                if proxy >= first_mirror {
+                    outgoing.push((proxy, message));
+                } else if stage != Stage::Receipts {
+                    takers += u32::from(self.receive(stage, proxy, message, arrays).is_some());
                 }
             }
-            let terminals = side.terminals_of.row(master);
-            self.outgoing
-                .extend(terminals.map(|it| (slot_of(layout, stage.side(), false, it.number()), message)));
+            if stage == Stage::Paths {
+                self.visits[position as usize].awaited = takers;
+            }
+            outgoing.extend(side.terminals_of.row(master).map(|it| (first_terminal + it.number(), message)));
             sent += 1;
-            is_wide |= stage == Stage::Distances && self.queue.len() + self.outgoing.len() >= WIDEST_TAIL;
+            is_wide |= stage == Stage::Distances && self.queue.len() + outgoing.len() >= WIDEST_TAIL;
         }
         arrays.work.fetch_add(sent, Relaxed);
         earlier.append(&mut self.queue);
         self.queue = earlier;
-        is_wide
+        (down_slots(layout, stage.side(), outgoing), is_wide)
     }
 
-    /// Whether the stage needs another superstep for this node's sake.
-    fn is_busy(&self, stage: Stage) -> bool {
-        let can_wake = !matches!(stage, Stage::CountNearer | Stage::CountFurther);
-        !self.queue.is_empty() || (can_wake && !self.outgoing.is_empty())
-    }
-
+    /// Gives the position of the master's visit, if the message is meant for it.
     #[inline]
-    fn receive(&mut self, stage: Stage, master: usize, message: Message, arrays: &Arrays) {
+    fn receive(&mut self, stage: Stage, master: usize, message: Message, arrays: &Arrays) -> Option<usize> {
         let numbers = arrays.numbers.view();
         let is_unseen = arrays.targets.get(master) >> self.lane & 1 == 1;
         let position = match message.distance {
@@ -287,7 +316,7 @@ impl Search {
             _ if is_unseen => Some(numbers.get(master, self.lane) as usize).filter(|&position| {
                 self.visits.get(position).is_some_and(|visit| visit.master as usize == master)
             }),
-            _ => return,
+            _ => return None,
         };
         let position = match position {
             Some(position) => position,
@@ -304,12 +333,13 @@ impl Search {
                 });
                 self.visits.len() - 1
             }
-            None => return,
+            None => return None,
         };
         // Nothing in a tail is before the frontier, so that never passes anything back.
         if self.visits[position].receive(stage, message) && message.distance > 0 {
             self.queue.push_back((message.distance, position as u32));
         }
+        (self.visits[position].distance == message.distance).then_some(position)
     }
 }
 
@@ -334,12 +364,12 @@ impl Visit {
     fn receive(&mut self, stage: Stage, Message { distance, exponent, number }: Message) -> bool {
         if stage == Stage::Distances && distance < self.distance {
             self.distance = distance;
+            self.awaited = 1;
             return true;
         }
         match stage {
             _ if distance != self.distance => return false,
-            Stage::Distances => return false,
-            Stage::CountNearer | Stage::CountFurther => {
+            Stage::Distances | Stage::Receipts => {
                 self.awaited += 1;
                 return false;
             }
@@ -359,55 +389,4 @@ impl Visit {
 #[inline]
 fn two_to(power: i32) -> f64 {
     f64::from_bits(((power.max(-1023) + 1023) as u64) << 52)
-}
-
-/// Sends each search's outgoing messages, in batches that are tagged with its lane.
-struct TailTraffic<'a> {
-    layout: &'a Layout,
-    arrays: &'a Arrays,
-    tails: &'a Tails,
-}
-
-impl Traffic for TailTraffic<'_> {
-    type Scratch = Batch<Message>;
-
-    fn tasks(&self) -> usize {
-        self.tails.searches.len()
-    }
-
-    fn heavy(&self) -> bool {
-        false
-    }
-
-    fn produce(&self, task: usize, batch: &mut Batch<Message>, exchange: &Exchange) {
-        let (lane, search) = &self.tails.searches[task];
-        let mut outgoing = std::mem::take(&mut search.lock().outgoing);
-        outgoing.sort_unstable_by_key(|&(place, _)| place);
-        batch.clear(*lane);
-        for to_peer in outgoing.chunk_by(|((one, _), _), ((other, _), _)| one == other) {
-            let ((peer, _), _) = to_peer[0];
-            to_peer.iter().for_each(|&((_, slot), message)| batch.add(slot, message, peer, exchange));
-            batch.send(peer, exchange);
-        }
-    }
-
-    fn consume(&self, peer: usize, bytes: &[u8], batch: &mut Batch<Message>, _: bool) {
-        batch.decode(bytes);
-        let Tails { stage, searches } = self.tails;
-        let search = searches.iter().find(|(lane, _)| *lane == batch.tag);
-        let mut search = search.expect("all nodes search the same tails").1.lock();
-        let entering = 1 - stage.side();
-        let side = &self.layout.sides[entering];
-        for stretch in Stretch::all(self.layout, entering, peer) {
-            for position in stretch.positions(&batch.slots, |&slot| slot as usize) {
-                let end = stretch.end(batch.slots[position] as usize);
-                let mut receive =
-                    |master: usize| search.receive(*stage, master, batch.values[position], self.arrays);
-                match stretch.has_mirrors {
-                    true => side.members.row(end).for_each(|member| receive(member.number())),
-                    false => receive(side.terminals.get(end).number()),
-                }
-            }
-        }
-    }
 }
