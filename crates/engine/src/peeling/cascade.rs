@@ -147,11 +147,9 @@ impl Cascade<'_> {
         let k = lane.k();
         let has_removed = AtomicBool::new(false);
         self.scan(|masters| {
-            let mut words = 0;
             let mut removed = 0;
             lane.remaining().words(masters).for_each(|(first, members)| {
                 let below = lane.degrees.below(k, first, members);
-                words += 1;
                 if below != 0 {
                     removed = below;
                     lane.remove_word(first, below, below & !lane.degrees.below(1, first, below));
@@ -159,7 +157,6 @@ impl Cascade<'_> {
                 }
             });
             has_removed.fetch_or(removed != 0, Relaxed);
-            words
         });
         lane.rewind_leaving();
         has_removed.into_inner()
@@ -169,17 +166,15 @@ impl Cascade<'_> {
         let lane = self.lane;
         let least = AtomicU32::new(Peeling::EMPTY_CORE);
         self.scan(|masters| {
-            let mut words = 0;
-            let members = lane.remaining().words(masters).inspect(|_| words += 1);
+            let members = lane.remaining().words(masters);
             let degrees = members.map(|(first, members)| lane.degrees.least(first, members));
             least.fetch_min(degrees.min().unwrap_or(Peeling::EMPTY_CORE), Relaxed);
-            words
         });
         least.into_inner()
     }
 
-    /// Calls `visit` with all masters, in ranges of whole blocks. It gives back its work.
-    fn scan(&self, visit: impl Fn(Range<usize>) -> u64 + Sync) {
+    /// Calls `visit` with all masters, in ranges of whole blocks.
+    fn scan(&self, visit: impl Fn(Range<usize>) + Sync) {
         const TOGETHER: usize = 32 * BLOCK;
         let context = self.turns.context;
         let masters = context.masters();
@@ -188,7 +183,10 @@ impl Cascade<'_> {
             while let start = next.fetch_add(TOGETHER, Relaxed)
                 && start < masters
             {
-                self.work.fetch_add(visit(start..masters.min(start + TOGETHER)), Relaxed);
+                let end = masters.min(start + TOGETHER);
+                let words_in = |block| u64::from(self.lane.remaining().summary(block).count_ones());
+                self.work.fetch_add((start / BLOCK..end.div_ceil(BLOCK)).map(words_in).sum(), Relaxed);
+                visit(start..end);
             }
         });
     }
