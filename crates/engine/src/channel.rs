@@ -39,6 +39,8 @@ pub(crate) struct Channel {
     /// Absent in a rehearsal.
     driver: Option<Driver>,
     pub report: PassReport,
+    /// How long this node waited at the barrier of the last superstep.
+    pub last_wait: Duration,
     began: Instant,
     step_began: Instant,
 }
@@ -46,7 +48,7 @@ pub(crate) struct Channel {
 impl Channel {
     pub fn new(driver: Option<Driver>) -> Self {
         let now = Instant::now();
-        Self { driver, report: PassReport::default(), began: now, step_began: now }
+        Self { driver, report: PassReport::default(), last_wait: Duration::ZERO, began: now, step_began: now }
     }
 
     /// Merges values, item by item, across the cluster. It takes a barrier for each 32 KiB of them.
@@ -78,6 +80,7 @@ impl Channel {
     pub fn end_superstep(&mut self) {
         let now = Instant::now();
         let costs = self.driver().take_costs();
+        self.last_wait = costs.barrier_wait;
         let mut step = Step {
             transfer_micros: micros(costs.send_wait),
             barrier_micros: micros(costs.barrier_wait),

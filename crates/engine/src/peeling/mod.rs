@@ -42,6 +42,8 @@ pub struct Peeling {
     pass: PassId,
     /// The work by which supersteps on this node have recently exceeded what is worth a barrier.
     excess_work: u64,
+    /// What a barrier took when it was last timed.
+    barrier_millis: u64,
 }
 
 /// What a lane starts with.
@@ -71,7 +73,7 @@ pub struct Peeled {
     /// For each peel, the highest core that its lane has reached, unless it needs another superstep with the same k.
     /// The lane is still that core if it is the last that the peel allowed, or a later one.
     pub cores: Vec<Option<u32>>,
-    /// Whether recent supersteps have had less work than is worth a barrier. It depends on the layout, so it may only
+    /// Whether recent supersteps have had less work than is worth a barrier. It depends on the cluster, so it may only
     /// steer what a [`Loop`](crate::Loop) carries.
     pub has_time_to_spare: bool,
     /// Whether the pass has just resumed, so that the lanes beyond the subgraphs' own are gone and were not peeled.
@@ -95,17 +97,19 @@ impl Shells {
     }
 }
 
-/// What a barrier tells of each lane: by how many cores it has advanced, or the largest byte if it is empty. Two more
-/// bytes follow, which are 1 for yes.
-type Progress = [Min<u8>; Peeling::MOST_LANES + 2];
+/// What a barrier tells of each lane: by how many cores it has advanced, or the largest byte if it is empty. Three more
+/// bytes follow. The first two are 1 for yes.
+type Progress = [Min<u8>; Peeling::MOST_LANES + 3];
 const HAS_TIME_TO_SPARE: usize = Peeling::MOST_LANES;
 const HAS_LOST_COPIES: usize = Peeling::MOST_LANES + 1;
+/// The least wait at the barrier before, which is that of the last node to arrive.
+const BARRIER_MILLIS: usize = Peeling::MOST_LANES + 2;
 
 /// The most cores by which a lane advances in one superstep.
 const FURTHEST: u32 = u8::MAX as u32 - 1;
 
-/// The entries that a thread reads in about a millisecond, which is the least that a barrier between machines takes.
-const WORTH_A_BARRIER: u64 = 1 << 18;
+/// The entries that a thread reads in about a millisecond.
+const WORK_A_MILLISECOND: u64 = 1 << 18;
 
 /// The lanes for copies that a peeling on several nodes is sure of. It has more if memory is spare.
 const SURE_COPIES: usize = 16;
@@ -168,7 +172,7 @@ impl Peeling {
         lanes.resize_with(Self::MOST_LANES, || None);
         let copies = containers.track(CopiesSize::default());
         let routes = Routes::new(&context.layout);
-        Self { lanes, width, copies, hubs, routes, pass: context.pass, excess_work: 0 }
+        Self { lanes, width, copies, hubs, routes, pass: context.pass, excess_work: 0, barrier_millis: 0 }
     }
 
     /// How many lanes there is memory for. It may be different when the pass resumes.
@@ -262,14 +266,17 @@ impl Peeling {
 
         let (mut progress, sections): (Progress, _) = ended.into_inner();
         engine.channel.report.work += turns.work();
-        let worth_a_barrier = WORTH_A_BARRIER * workers.threads() as u64;
+        let worth_a_barrier = self.barrier_millis.max(1) * WORK_A_MILLISECOND * workers.threads() as u64;
         self.excess_work = (self.excess_work + turns.work()).saturating_sub(worth_a_barrier);
         progress[HAS_LOST_COPIES] = Min(has_lost_copies.into());
         progress[HAS_TIME_TO_SPARE] = Min(u8::from(self.excess_work == 0 && layout.numbering.nodes() > 1));
+        progress[BARRIER_MILLIS] = Min(engine.channel.last_wait.as_millis().try_into().unwrap_or(u8::MAX));
         let tally = engine.tally(progress);
         let traffic = Removals::new(layout, &self.routes, &self.lanes, sections);
         let total = engine.channel.exchange(&traffic, &[tally]).await?;
-        Ok(engine.end(total[0]))
+        let progress = engine.end(total[0]);
+        self.barrier_millis = progress[BARRIER_MILLIS].0.into();
+        Ok(progress)
     }
 
     /// Replaces a lane with a copy of another.
