@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use phantom_transport::{Address, Broken, Epoch, Exchange, Mesh, MeshConfig, Network, Secret, Server};
+use tokio::sync::Barrier;
 use tokio::time::sleep;
 use turmoil::Sim;
 
@@ -46,14 +47,19 @@ where
     let mut sim =
         builder.simulation_duration(20 * MINUTE).tick_duration(Duration::from_millis(20)).rng_seed(1).build();
     let outcomes = Outcomes::default();
+    let listening = Rc::new(Barrier::new(NODES));
     for rank in 0..NODES {
         let outcomes = outcomes.clone();
+        let listening = listening.clone();
         sim.host(host(rank), move || {
             let outcomes = outcomes.clone();
+            let listening = listening.clone();
             async move {
                 let network = Network::over(simulated::Turmoil, Secret::new("test"));
                 let mesh = Mesh::new(network.clone(), MeshConfig::default());
                 tokio::spawn(Server::new().mesh(&mesh).serve(network.listen(&"0.0.0.0:7000".into()).await?));
+                // As in a real cluster, no member is named in an exchange before it listens.
+                listening.wait().await;
                 let outcome = work(Node { mesh, rank }).await;
                 outcomes.borrow_mut().push((rank, outcome));
                 std::future::pending().await
