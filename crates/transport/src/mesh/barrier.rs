@@ -1,4 +1,4 @@
-//! The end of a superstep: one reduction up a [tree](super::tree) and one broadcast down.
+//! The end of a superstep: a reduction up each [tree](super::tree), one exchange among their roots, and a broadcast down.
 //!
 //! Going up, a subtree reports how many batches it sent to each rank. Coming down, each rank learns how many to
 //! expect. So nobody acknowledges a batch, nobody sends an empty one, and the barrier runs while the last batches
@@ -11,7 +11,6 @@ use phantom_runtime::varint;
 
 use super::Merge;
 use super::route::{Hop, LEGS, Leg};
-use super::tree::Tree;
 
 /// How many batches go to each rank on each leg. Zeros at the end are left out, so an idle superstep allocates nothing.
 #[derive(Default)]
@@ -49,7 +48,7 @@ impl Counts {
     }
 }
 
-/// What a subtree reports to its parent, and what the root then broadcasts.
+/// What a subtree reports to its parent, or a root to the others, and what each root then broadcasts.
 pub(super) struct Report {
     pub counts: Counts,
     /// The consumers' values, merged.
@@ -90,10 +89,10 @@ impl Report {
     }
 }
 
-/// The reports that one member collects in one superstep: its own, and one from each child.
+/// The reports that one member collects in one superstep: its own, and one from each child or from each other root.
 #[derive(Default)]
 pub(super) struct Reduction {
-    /// By rank. This node's own report comes first, because it leads its subtree.
+    /// By rank.
     reports: BTreeMap<usize, Report>,
     /// Set when this member arrives.
     merge: Option<Merge>,
@@ -119,17 +118,17 @@ impl Reduction {
         }
     }
 
-    /// Returns the whole subtree's report if all its parts have come, and only once.
+    /// Returns the merged report once this member has arrived and so many `others` have reported, and only once.
     ///
     /// Values merge in rank order whatever order they came in, so a sum of floats has the same bits in every run.
-    pub fn take_if_complete(&mut self, tree: &Tree) -> Option<Report> {
-        let merge = self.merge.filter(|_| self.reports.len() > tree.children.len())?;
+    pub fn take_if_complete(&mut self, others: usize) -> Option<(Report, Merge)> {
+        let merge = self.merge.filter(|_| self.reports.len() > others)?;
         self.complete = true;
         let whole = std::mem::take(&mut self.reports).into_values().reduce(|mut whole, part| {
             merge(&mut whole.value, &part.value);
             whole.counts.merge(&part.counts);
             whole
         })?;
-        Some(Report { last_to_arrive: self.last_to_arrive, ..whole })
+        Some((Report { last_to_arrive: self.last_to_arrive, ..whole }, merge))
     }
 }

@@ -4,7 +4,7 @@
 //! [`Protocol::take_frames`]. One superstep goes like this:
 //!
 //! 1. [`send`](Protocol::send) gives each batch a route of up to three [legs](Leg), and counts it on every hop.
-//! 2. [`arrive`](Protocol::arrive) sends those counts up the barrier's tree. The root adds them up and releases
+//! 2. [`arrive`](Protocol::arrive) sends those counts up the barrier's trees. Each root adds up those of all and releases
 //!    the barrier, which tells each member how many batches it must receive and how many it must forward.
 //! 3. Meanwhile [`handle_frame`](Protocol::handle_frame) puts batches in the inbox, or forwards them.
 //! 4. [`depart`](Protocol::depart) succeeds once the member has handed out and forwarded that many.
@@ -55,7 +55,7 @@ pub(super) struct Protocol {
 impl Protocol {
     pub fn new(channel: u64, rank: usize, router: Router, pool: Arc<Pool>) -> Self {
         Self {
-            tree: Tree::new(router.size(), rank),
+            tree: Tree::new(&router.machines, rank),
             router,
             hops: Hops::new(channel, rank, pool),
             current: Superstep::default(),
@@ -274,10 +274,16 @@ impl Protocol {
             Kind::Bundle(leg) => self.accept_bundle(header, leg, payload)?,
             Kind::Credit(leg) => self.hops.credit(Hop { neighbour: sender, leg }, number, self.shares()),
             Kind::Arrived if superstep >= self.superstep() => {
-                if !self.tree.children.iter().any(|child| child.start == sender) {
+                let leads_one =
+                    |subtrees: &[Range<usize>]| subtrees.iter().any(|subtree| subtree.start == sender);
+                let reduction = if leads_one(&self.tree.children) {
+                    &mut self.state_of(superstep)?.reduction
+                } else if leads_one(&self.tree.others) {
+                    &mut self.state_of(superstep)?.among_roots
+                } else {
                     return Err("it has a different list of members");
-                }
-                self.state_of(superstep)?.reduction.add(sender, report()?);
+                };
+                reduction.add(sender, report()?);
                 self.report_upward();
             }
             Kind::Released if superstep == self.superstep() && self.current.release.is_none() => {
@@ -349,12 +355,20 @@ impl Protocol {
         }
     }
 
-    /// Once this member's whole subtree has arrived, tells its parent. The root releases the barrier instead.
+    /// Once this member's whole subtree has arrived, tells its parent. A root tells the other roots instead, and
+    /// releases the barrier in its own tree once it has heard from them all.
     fn report_upward(&mut self) {
-        let Some(report) = self.current.reduction.take_if_complete(&self.tree) else { return };
-        match self.tree.parent {
-            Some(parent) => self.send_report(parent, Kind::Arrived, &report, 0..self.router.size()),
-            None => self.release(report),
+        if let Some((report, merge)) = self.current.reduction.take_if_complete(self.tree.children.len()) {
+            if let Some(parent) = self.tree.parent {
+                return self.send_report(parent, Kind::Arrived, &report, 0..self.router.size());
+            }
+            for tree in self.tree.others.clone() {
+                self.send_report(tree.start, Kind::Arrived, &report, tree);
+            }
+            self.current.among_roots.arrive(self.hops.rank, report, merge);
+        }
+        if let Some((report, _)) = self.current.among_roots.take_if_complete(self.tree.others.len()) {
+            self.release(report);
         }
     }
 

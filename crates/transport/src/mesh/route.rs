@@ -82,6 +82,8 @@ pub(super) struct Hop {
 pub(super) struct Router {
     /// By rank, the ranks of its row.
     rows: Vec<Range<u32>>,
+    /// How many members each machine has, in order of rank.
+    pub machines: Vec<usize>,
     /// The most bytes that one hop may have in flight, which is its share of what the network can hold.
     pub widest_window: usize,
     /// Which member of each row is its hub.
@@ -145,7 +147,8 @@ impl Router {
     pub fn new(members: &[Address], config: &MeshConfig, channel: u64) -> Self {
         let size = members.len();
         let side = (size - 1).isqrt() + 1;
-        let local_rows = rows_within_machines(&machine_sizes(members), side);
+        let machines = machine_sizes(members);
+        let local_rows = rows_within_machines(&machines, side);
         let are_relays_local = local_rows.is_some();
         // Otherwise the grid is as nearly square as it can be.
         let lengths = local_rows.unwrap_or_else(|| even_rows(size, side).collect());
@@ -179,6 +182,7 @@ impl Router {
         let neighbours = if routing == Routing::Grid { grid_neighbours } else { size };
         Self {
             rows,
+            machines,
             widest_window: widest_window(members, neighbours),
             hub_column: channel as usize % shortest,
             hub_bytes,

@@ -1,37 +1,53 @@
-//! The tree along which a barrier travels.
+//! The trees along which a barrier travels.
 //!
-//! Every subtree is a range of consecutive ranks, and its root is the first of them. Rank 0 is the root of all. A
-//! root divides the rest of its range evenly among its children. Nodes of one machine have adjacent ranks, so the
-//! lowest edges of the tree tend to stay within a machine.
+//! Every subtree is a range of consecutive ranks, and its root is the first of them. A root divides the rest of its
+//! range evenly among its children.
+//!
+//! Each machine has a tree of its own, and the trees' roots report to each other, all at once. So a barrier crosses
+//! the network once, where a single tree would cross it on the way up and again on the way down. That takes a frame
+//! for each pair of roots, so beyond [`MOST_ROOTS`] machines several share a tree.
 
 use std::ops::Range;
 
 /// The most children of one member.
 const FAN_OUT: usize = 8;
+const MOST_ROOTS: usize = 16;
 
-/// One member's place in the tree.
+/// One member's place in its tree.
 pub(super) struct Tree {
     pub parent: Option<usize>,
     /// The subtree of each child.
     pub children: Vec<Range<usize>>,
+    /// For a root, all the other trees.
+    pub others: Vec<Range<usize>>,
 }
 
 impl Tree {
-    /// Finds the place of `rank` among `size` members, by descending from the root.
-    pub fn new(size: usize, rank: usize) -> Self {
+    /// Finds the place of `rank`, given how many members each machine has in order of rank.
+    pub fn new(machines: &[usize], rank: usize) -> Self {
+        let mut others = trees(machines);
+        let own = others.iter().position(|tree| tree.contains(&rank)).expect("the rank is a member's");
+        let mut subtree = others.remove(own);
         let mut parent = None;
-        let mut subtree = 0..size;
         while subtree.start != rank {
+            others.clear();
             parent = Some(subtree.start);
-            subtree = children(subtree).find(|child| child.contains(&rank)).expect("rank is below size");
+            subtree =
+                children(subtree).find(|child| child.contains(&rank)).expect("the subtree has the rank");
         }
-        Self { parent, children: children(subtree).collect() }
+        Self { parent, children: children(subtree).collect(), others }
     }
 
-    /// The ranks of the parent and the children.
+    /// The ranks of the parent or the other roots, and of the children.
     pub fn neighbours(&self) -> impl Iterator<Item = usize> {
-        self.parent.into_iter().chain(self.children.iter().map(|child| child.start))
+        self.parent.into_iter().chain(self.others.iter().chain(&self.children).map(|subtree| subtree.start))
     }
+}
+
+fn trees(machines: &[usize]) -> Vec<Range<usize>> {
+    let count = machines.len().min(MOST_ROOTS);
+    let first_rank = |tree: usize| machines[..tree * machines.len() / count].iter().sum();
+    (0..count).map(|tree| first_rank(tree)..first_rank(tree + 1)).collect()
 }
 
 fn children(subtree: Range<usize>) -> impl Iterator<Item = Range<usize>> {
@@ -44,11 +60,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_thousand_nodes_are_within_four_steps_of_the_root() {
-        for rank in 1..1000 {
-            let parent = Tree::new(1000, rank).parent.unwrap();
-            assert!(Tree::new(1000, parent).children.iter().any(|child| child.start == rank));
-            assert!(std::iter::successors(Some(rank), |&rank| Tree::new(1000, rank).parent).count() <= 5);
+    fn a_thousand_nodes_are_within_four_steps_of_a_root_on_one_machine_and_two_on_many() {
+        for (machines, steps) in [(&[1000][..], 4), (&[1; 1000], 2), (&[4; 250], 2)] {
+            let parent_of = |&rank: &usize| Tree::new(machines, rank).parent;
+            for rank in 0..1000 {
+                let Some(parent) = parent_of(&rank) else { continue };
+                assert!(Tree::new(machines, parent).children.iter().any(|child| child.start == rank));
+                assert!(std::iter::successors(Some(parent), parent_of).count() <= steps);
+            }
         }
     }
 }

@@ -51,6 +51,8 @@ pub struct Superstep {
 
     /// The barrier on its way up the tree.
     pub reduction: Reduction,
+    /// At a root, the reports of all the trees.
+    pub among_roots: Reduction,
     /// The barrier's outcome, once it has come down the tree.
     pub release: Option<Report>,
 }

@@ -34,7 +34,13 @@ fn batches(size: usize, from: usize, superstep: u64) -> Vec<(usize, Vec<u8>)> {
 }
 
 fn router(size: usize, routing: Routing) -> Router {
-    Router::new(&vec![Address::new("host", 0); size], &MeshConfig { routing, ..MeshConfig::default() }, 0)
+    router_on(1, size, routing)
+}
+
+fn router_on(machines: usize, size: usize, routing: Routing) -> Router {
+    let members =
+        Vec::from_iter((0..size).map(|rank| Address::new(&format!("host{}", rank * machines / size), 0)));
+    Router::new(&members, &MeshConfig { routing, ..MeshConfig::default() }, 0)
 }
 
 fn concatenate(value: &mut Vec<u8>, more: &[u8]) {
@@ -43,8 +49,12 @@ fn concatenate(value: &mut Vec<u8>, more: &[u8]) {
 
 impl World {
     fn new(size: usize, routing: Routing, seed: u64) -> Self {
+        Self::on(1, size, routing, seed)
+    }
+
+    fn on(machines: usize, size: usize, routing: Routing, seed: u64) -> Self {
         let member = |rank| Member {
-            protocol: Protocol::new(0, rank, router(size, routing), Pool::new(64 << 10)),
+            protocol: Protocol::new(0, rank, router_on(machines, size, routing), Pool::new(64 << 10)),
             unsent: batches(size, rank, 0).into(),
             received: Vec::new(),
         };
@@ -132,6 +142,50 @@ fn every_batch_arrives_once_and_in_its_superstep_despite_delays_and_replays() {
         World::new(size, Routing::Direct, seed).run();
         World::new(size, Routing::Grid, seed).run();
     }
+}
+
+#[test]
+fn the_same_holds_with_a_tree_for_each_machine_or_for_several() {
+    for seed in 0..48 {
+        let (machines, size) = [(2, 2), (3, 3), (2, 7), (7, 7), (4, 13), (19, 20)][seed as usize % 6];
+        World::on(machines, size, [Routing::Direct, Routing::Grid][seed as usize / 6 % 2], seed).run();
+    }
+}
+
+/// How many times, one after another, frames cross between machines in a superstep in which all send a little to all.
+fn network_trips(machines: usize, size: usize) -> usize {
+    let mut world = World::on(machines, size, Routing::Auto, 0);
+    for rank in 0..size {
+        let protocol = &mut world.members[rank].protocol;
+        (0..size).filter(|&to| to != rank).for_each(|to| protocol.send(to, vec![0; 10]));
+        protocol.arrive(Vec::new(), concatenate);
+        world.collect(rank);
+    }
+    let is_local = |(from, to): (usize, usize)| from * machines / size == to * machines / size;
+    for trips in 0.. {
+        while let Some((&(from, to), _)) =
+            world.links.iter().find(|&(&link, frames)| is_local(link) && !frames.is_empty())
+        {
+            world.carry(from, to);
+        }
+        let in_flight =
+            Vec::from_iter(world.links.iter().flat_map(|(&link, frames)| vec![link; frames.len()]));
+        if in_flight.is_empty() {
+            for Member { protocol, .. } in &mut world.members {
+                assert_eq!(std::iter::from_fn(|| protocol.receive()).count(), size - 1);
+                assert!(protocol.may_depart());
+            }
+            return trips;
+        }
+        in_flight.into_iter().for_each(|(from, to)| world.carry(from, to));
+    }
+    unreachable!()
+}
+
+#[test]
+fn a_thin_superstep_crosses_the_network_once_among_up_to_sixteen_machines() {
+    let shapes = [(2, 2), (4, 4), (16, 16), (4, 16), (64, 64)];
+    assert_eq!(shapes.map(|(machines, size)| network_trips(machines, size)), [1, 1, 1, 1, 4]);
 }
 
 #[test]
