@@ -145,9 +145,9 @@ fn every_batch_arrives_once_and_in_its_superstep_despite_delays_and_replays() {
 }
 
 #[test]
-fn the_same_holds_with_a_tree_for_each_machine_or_for_several() {
+fn the_same_holds_with_a_tree_for_each_machine() {
     for seed in 0..48 {
-        let (machines, size) = [(2, 2), (3, 3), (2, 7), (7, 7), (4, 13), (19, 20)][seed as usize % 6];
+        let (machines, size) = [(2, 2), (3, 3), (2, 7), (7, 7), (4, 13), (18, 22)][seed as usize % 6];
         World::on(machines, size, [Routing::Direct, Routing::Grid][seed as usize / 6 % 2], seed).run();
     }
 }
@@ -184,8 +184,9 @@ fn network_trips(machines: usize, size: usize) -> usize {
 
 #[test]
 fn a_thin_superstep_crosses_the_network_once_among_up_to_sixteen_machines() {
-    let shapes = [(2, 2), (4, 4), (16, 16), (4, 16), (64, 64)];
-    assert_eq!(shapes.map(|(machines, size)| network_trips(machines, size)), [1, 1, 1, 1, 4]);
+    // Among 64, batches go by relays, which forward them once the barrier has said how many there are.
+    let shapes = [(2, 2), (4, 4), (16, 16), (4, 16), (17, 17), (64, 64)];
+    assert_eq!(shapes.map(|(machines, size)| network_trips(machines, size)), [1, 1, 1, 1, 2, 3]);
 }
 
 #[test]
