@@ -123,10 +123,8 @@ pub fn main(algorithms: Registry) -> ExitCode {
         Err(error) => return Console::new(false).fail(&error),
     };
     let console = Console::new(cli.json);
-    let mut runtime = match cli.command {
-        // A node computes on threads of its own. One more is enough for its sockets, and a host can then
-        // hold a thousand nodes.
-        Command::Node(_) => Builder::new_current_thread(),
+    let mut runtime = match &cli.command {
+        Command::Node(args) => phantom_runtime::Workers::node_runtime(args.threads()),
         _ => Builder::new_multi_thread(),
     };
     let runtime = runtime.enable_all().build().expect("threads can be started");

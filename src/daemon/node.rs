@@ -45,9 +45,13 @@ pub struct Args {
 }
 
 impl Args {
+    pub fn threads(&self) -> usize {
+        self.threads.map_or_else(host::cores, |threads| threads as usize)
+    }
+
     /// `command` is what would start this process again.
     pub async fn run(self, command: Vec<String>, algorithms: Registry) -> Result<()> {
-        let threads = self.threads.map_or_else(host::cores, |threads| threads as usize);
+        let threads = self.threads();
         let limit = self.memory.unwrap_or_else(host::spare_memory);
         memory::tune_heap(threads);
         memory::set_limit(limit);
@@ -58,7 +62,7 @@ impl Args {
             self.common.listen(command, self.port, self.http_port, failure_timeout, max_strangers).await?;
         let disk = Folder::open(self.common.dir.join("data"))
             .with_context(|| format!("cannot use {}", process.dir))?;
-        let workers = Workers::new(threads);
+        let workers = Workers::of_node(threads);
         let unusable = format!("cannot use {}", process.dir);
         let config = phantom_node::Config {
             process,

@@ -24,5 +24,6 @@ mod slow;
 mod snapshots;
 mod soak;
 mod strangers;
+mod threads;
 mod upgrades;
 mod uses;

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use phantom_runtime::Workers;
+use phantom_runtime::{Turn, Workers};
 use phantom_transport::{Broken, Exchange, Merge, Received};
 use tokio::time::Instant;
 
@@ -183,19 +183,19 @@ impl<'a, T: Traffic, I: Fn() -> bool + Sync> Superstep<'a, T, I> {
             taken: Mutex::new([second, first].into_iter().flatten().collect()),
             is_over: AtomicBool::new(false),
         };
-        workers.fork(threads, || {
+        workers.fork_in_turns(threads, |turn| {
             let mut scratch = self.idle_scratch.lock().pop().unwrap_or_default();
-            self.work(&burst, &mut scratch);
+            self.work(&burst, turn, &mut scratch);
             self.idle_scratch.lock().push(scratch);
         });
         true
     }
 
     /// One thread's part in a burst.
-    fn work(&self, burst: &Burst, scratch: &mut T::Scratch) {
+    fn work(&self, burst: &Burst, turn: &Turn, scratch: &mut T::Scratch) {
         for handled in 1.. {
             let taken = burst.taken.lock().pop();
-            if taken.is_none() && burst.is_over.load(Relaxed) {
+            if taken.is_none() && (burst.is_over.load(Relaxed) || turn.should_end()) {
                 return;
             }
             let may_continue = match taken.or_else(|| burst.exchange.try_receive()) {

@@ -73,11 +73,10 @@ impl Loader {
         );
         let shards = ShardMap::new(ranks, exchange.rank());
 
-        // Every thread that ever takes a task keeps some heap. So a load that can afford only a few threads starts its
-        // own, instead of using a few at a time of the node's.
+        // Every thread that ever takes a task keeps some heap. So a load that can afford only a few threads always uses
+        // the same few.
         let budget = Budget::new(memory, scratch);
-        let affordable = budget.affordable_threads();
-        let workers = if affordable < workers.threads() { Workers::new(affordable) } else { workers };
+        let workers = workers.at_most(budget.affordable_threads());
 
         Self {
             source,

@@ -7,17 +7,20 @@
 
 mod checksum;
 mod contain;
+mod drivers;
 mod fork;
 pub mod memory;
 mod prefetch;
 pub mod private;
 mod processor;
+mod sleepers;
 pub mod varint;
 pub mod version;
 mod workers;
 
 pub use checksum::checksum;
 pub use contain::contain;
+pub use fork::Turn;
 pub use memory::Pages;
 pub use prefetch::{prefetch, prefetch_address, prefetch_to_write};
 pub use processor::CoreTimes;

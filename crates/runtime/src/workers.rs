@@ -1,7 +1,10 @@
 //! A node's threads.
 //!
-//! Each load or pass has a *driver*: a thread of its own, which runs its future and so may compute between awaits.
-//! For parallel work a driver borrows threads from one pool that all drivers share, and works beside them.
+//! Each load or pass has a *driver*: a future that may compute between its awaits, and so is polled by the
+//! [`drivers`](crate::drivers)' threads and not by the one that serves sockets. For parallel work a driver
+//! [borrows](crate::fork) helpers from one pool that all drivers share, and works beside them.
+//!
+//! Each kind of thread has a fixed limit, however many peers, passes and requests there are.
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -11,61 +14,95 @@ use std::task::Poll;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
+use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::Instant;
 
-use crate::fork;
+use crate::drivers::Drivers;
+use crate::fork::{Pool, Turn};
 use crate::memory::stop::{self, StopSignal};
 use crate::memory::{self, OutOfMemory};
+
+/// A node polls so many more drivers at once than it has compute threads, and makes so many more blocking calls. A
+/// few long ones then do not keep a short one waiting.
+const SPARE_THREADS: usize = 3;
 
 /// A node's compute threads, shared by all of its passes and loads.
 #[derive(Clone)]
 pub struct Workers {
+    threads: usize,
     /// The threads that help a caller, which works too. Absent when there is one thread.
-    pool: Option<Arc<rayon::ThreadPool>>,
-    simulated: bool,
+    pool: Option<Arc<Pool>>,
+    /// Absent in a simulation.
+    drivers: Option<Arc<Drivers>>,
+    /// One for each blocking call that may be under way, if those are limited.
+    blocking_turns: Option<Arc<Semaphore>>,
 }
 
 impl Workers {
     /// Starts `threads` compute threads.
     pub fn new(threads: usize) -> Self {
-        let pool = (threads > 1).then(|| {
-            let builder = rayon::ThreadPoolBuilder::new().num_threads(threads - 1);
-            Arc::new(builder.thread_name(|i| format!("worker-{i}")).build().expect("threads can be started"))
-        });
-        Self { pool, simulated: false }
+        let threads = threads.max(1);
+        let pool = (threads > 1).then(|| Arc::new(Pool::new(threads - 1)));
+        Self { threads, pool, drivers: Some(Drivers::new(threads + SPARE_THREADS)), blocking_turns: None }
+    }
+
+    /// The workers of a node, which also limit their [blocking](Self::blocking) calls. They belong on a runtime from
+    /// [`node_runtime`](Self::node_runtime).
+    pub fn of_node(threads: usize) -> Self {
+        Self { blocking_turns: Some(Arc::new(Semaphore::new(threads + SPARE_THREADS))), ..Self::new(threads) }
+    }
+
+    /// The runtime of a node with so many compute threads. One thread serves its sockets. Tokio looks up hosts' names
+    /// on its blocking threads, so there is one more of those than a disk that hangs can hold.
+    pub fn node_runtime(threads: usize) -> tokio::runtime::Builder {
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        builder.max_blocking_threads(threads + SPARE_THREADS + 1).thread_name("disk");
+        builder
     }
 
     /// Workers that start no thread at all: everything runs on the caller's Tokio runtime.
     pub fn inline() -> Self {
-        Self { pool: None, simulated: true }
+        Self { threads: 1, pool: None, drivers: None, blocking_turns: None }
+    }
+
+    /// The same workers, except that forks use only the first so many threads.
+    pub fn at_most(&self, threads: usize) -> Self {
+        Self { threads: threads.clamp(1, self.threads), ..self.clone() }
     }
 
     pub(crate) fn is_simulated(&self) -> bool {
-        self.simulated
+        self.drivers.is_none()
     }
 
     /// How many tasks can run at once.
     pub fn threads(&self) -> usize {
-        self.pool.as_ref().map_or(1, |pool| pool.current_num_threads() + 1)
+        self.threads
     }
 
     /// Runs `work` on this thread and on free ones, up to `copies` at once, and waits for them. One run of `work`
     /// must be able to do it all, and must never wait for the network or for another run.
     /// Call it from a [driver](Self::drive), not from the thread that serves sockets.
     pub fn fork(&self, copies: usize, work: impl Fn() + Sync) {
+        self.fork_in_turns(copies, |_| work());
+    }
+
+    /// As [`fork`](Self::fork), for long work that asks between its tasks whether its turn [should end](Turn::should_end).
+    /// A helper that has left may come back, so there can be more runs than `copies`, though never at once.
+    pub fn fork_in_turns(&self, copies: usize, work: impl Fn(&Turn) + Sync) {
         stop::safe_point();
-        match &self.pool {
-            Some(pool) if copies > 1 => fork::run(pool, copies.min(self.threads()) - 1, &work),
-            _ => work(),
+        match (&self.pool, copies.min(self.threads)) {
+            (Some(pool), copies @ 2..) => pool.run(copies - 1, self.threads - 1, &work),
+            _ => work(&Turn::default()),
         }
     }
 
     /// Calls `task(0)` to `task(count - 1)` in parallel, handing them out in order.
     pub fn for_each(&self, count: usize, task: impl Fn(usize) + Sync) {
         let next = AtomicUsize::new(0);
-        self.fork(count, || {
-            while let index = next.fetch_add(1, Relaxed)
+        self.fork_in_turns(count, |turn| {
+            while !turn.should_end()
+                && let index = next.fetch_add(1, Relaxed)
                 && index < count
             {
                 task(index);
@@ -89,12 +126,12 @@ impl Workers {
         results.into_iter().map(|result| result.into_inner().expect("every task ran")).collect()
     }
 
-    /// Runs a future that computes between its awaits, on a thread of its own so that it cannot delay
-    /// heartbeats. Dropping the returned future stops it at its next await.
+    /// Runs a future that computes between its awaits, on another thread so that it cannot delay heartbeats.
+    /// Dropping the returned future stops it at its next await.
     ///
     /// If the caller runs [within the budget](Self::drive_within_budget), so does the future, and both stop together.
     pub async fn drive<T: Send + 'static>(&self, driver: impl Future<Output = T> + Send + 'static) -> T {
-        self.on_own_thread(stop::signal(), driver).await.unwrap_or_else(|error| stop::raise(error))
+        self.on_driver_thread(stop::signal(), driver).await.unwrap_or_else(|error| stop::raise(error))
     }
 
     /// As [`drive`](Self::drive), but if the process reaches its [memory limit](memory::set_limit), the future is
@@ -110,48 +147,57 @@ impl Workers {
         let mut stopped = signal.subscribe();
         tokio::select! {
             biased;
-            outcome = self.on_own_thread(Some(signal.clone()), driver) => outcome,
+            outcome = self.on_driver_thread(Some(signal.clone()), driver) => outcome,
             Ok(error) = stopped.wait_for(Option::is_some) => Err(error.expect("it was waited for")),
         }
     }
 
-    async fn on_own_thread<T: Send + 'static>(
+    async fn on_driver_thread<T: Send + 'static>(
         &self,
         signal: Option<StopSignal>,
         driver: impl Future<Output = T> + Send + 'static,
     ) -> Result<T, OutOfMemory> {
-        if self.simulated {
-            return Ok(taking_time(driver).await);
-        }
+        let Some(drivers) = &self.drivers else { return Ok(taking_time(driver).await) };
         let (mut done, result) = oneshot::channel();
         let runtime = tokio::runtime::Handle::current();
-        let run = move || {
-            let until_abandoned = async {
-                tokio::select! {
-                    biased;
-                    () = done.closed() => None,
-                    value = with_safe_points(driver) => Some(value),
+        drivers.spawn(async move {
+            // The future is gone, with all that it held, before its outcome is sent.
+            let mut driver = Some(Box::pin(driver));
+            let outcome = poll_fn(|context| {
+                let _entered = runtime.enter();
+                let poll = || {
+                    let mut future = driver.take().expect("it has not ended");
+                    if done.poll_closed(context).is_ready() {
+                        return Poll::Ready(None);
+                    }
+                    stop::safe_point();
+                    let poll = future.as_mut().poll(context);
+                    driver = poll.is_pending().then_some(future);
+                    poll.map(Some)
+                };
+                match stop::catching(signal.clone(), poll) {
+                    Ok(poll) => poll.map(|value| value.map(Ok)),
+                    Err(error) => Poll::Ready(Some(Err(error))),
                 }
-            };
-            if let Some(outcome) = stop::catching(signal, || runtime.block_on(until_abandoned)).transpose() {
+            });
+            if let Some(outcome) = outcome.await {
                 let _ = done.send(outcome);
             }
-        };
-        std::thread::Builder::new().name("driver".into()).spawn(run).expect("a thread can be started");
+        });
         result.await.expect("a driver does not panic")
     }
 
     /// Gives the heap's free pages back to the operating system. Call it when much has just been freed:
     /// [`Pages`](crate::Pages) and other large arrays cannot reuse them, so the two would add up.
     pub fn release_memory(&self) {
-        if !self.simulated {
+        if !self.is_simulated() {
             memory::trim();
         }
     }
 
     /// Runs a call that blocks on a disk.
     pub async fn blocking<T: Send + 'static>(&self, call: impl FnOnce() -> T + Send + 'static) -> T {
-        if self.simulated {
+        if self.is_simulated() {
             return call();
         }
         let call = move || {
@@ -159,7 +205,21 @@ impl Workers {
             let _ = memory::check(0);
             call()
         };
-        tokio::task::spawn_blocking(call).await.expect("a blocking call does not panic")
+        let Some(turns) = self.blocking_turns.clone() else { return outcome_of(spawn_blocking(call)).await };
+        // The turn is awaited in a task of its own, or a caller that is busy elsewhere could sit on one.
+        let in_turn = async move {
+            let _turn = turns.acquire().await;
+            outcome_of(spawn_blocking(call)).await
+        };
+        outcome_of(tokio::spawn(in_turn)).await
+    }
+}
+
+/// A task is cancelled only when the process is about to exit, and its caller then has nothing more to do.
+async fn outcome_of<T>(task: JoinHandle<T>) -> T {
+    match task.await {
+        Err(error) if error.is_cancelled() => std::future::pending().await,
+        outcome => outcome.expect("a blocking call does not panic"),
     }
 }
 
@@ -181,14 +241,4 @@ async fn taking_time<T>(driver: impl Future<Output = T>) -> T {
             None => tokio::time::sleep(POLLS * Duration::from_millis(1)).await,
         }
     }
-}
-
-/// Makes each poll of a future a safe point.
-async fn with_safe_points<T>(future: impl Future<Output = T>) -> T {
-    let mut future = pin!(future);
-    poll_fn(|context| {
-        stop::safe_point();
-        future.as_mut().poll(context)
-    })
-    .await
 }

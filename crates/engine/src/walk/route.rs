@@ -158,9 +158,10 @@ impl Route {
         let together = (self.blocks.len() / context.workers.threads() / 8).clamp(1, BLOCKS_A_TASK);
         let next = AtomicUsize::new(0);
         let is_light = context.masters() + table.lists.len() < 2 * WORTH_FORKING;
-        context.workers.fork(if is_light { 1 } else { self.blocks.len() }, || {
+        context.workers.fork_in_turns(if is_light { 1 } else { self.blocks.len() }, |turn| {
             let mut scratch = SCRATCH.take();
-            let tasks = std::iter::from_fn(|| self.blocks.chunks(together).nth(next.fetch_add(1, Relaxed)));
+            let next_task = || self.blocks.chunks(together).nth(next.fetch_add(1, Relaxed));
+            let tasks = std::iter::from_fn(|| (!turn.should_end()).then(next_task)?);
             for block in tasks.flatten().filter(|block| members.any(block.piece.rows.clone())) {
                 let masters = block.piece.rows.clone();
                 // SAFETY: nothing writes the half that was sent, or the slots.

@@ -223,7 +223,13 @@ fn connect(bucket: &str) -> io::Result<Arc<dyn ObjectStore>> {
 fn wait<T: Send + 'static>(request: impl Future<Output = T> + Send + 'static) -> T {
     static RUNTIME: LazyLock<tokio::runtime::Runtime> = LazyLock::new(|| {
         let mut builder = tokio::runtime::Builder::new_multi_thread();
-        builder.worker_threads(2).thread_name("s3").enable_all().build().expect("threads can be started")
+        builder
+            .worker_threads(2)
+            .max_blocking_threads(2)
+            .thread_name("s3")
+            .enable_all()
+            .build()
+            .expect("threads can be started")
     });
     let (reply, outcome) = mpsc::sync_channel(1);
     RUNTIME.spawn(async move { reply.send(request.await).is_ok() });

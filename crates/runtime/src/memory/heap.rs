@@ -6,7 +6,7 @@
 ///
 /// After it has seen one large array freed, glibc serves arrays of that size from its per-thread arenas, and
 /// lets each arena keep up to 64 MiB that nothing can make it give back. Fixed thresholds turn that off.
-/// Threads that only wait for the disk come and go in dozens, so the arenas are limited too: to one for each of
+/// Threads that only wait for the disk come and go, so the arenas are limited too: to one for each of
 /// the node's compute `threads`, and a few to share.
 pub fn tune_heap(threads: usize) {
     #[cfg(target_env = "gnu")]

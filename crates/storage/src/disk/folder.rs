@@ -101,15 +101,19 @@ impl File for RealFile {
     }
 
     /// Without this, Linux keeps gigabytes of dirty pages and leaves the disk idle until the fsync. The call that
-    /// starts write-back blocks while the disk's queue is full, so it runs on a thread of its own.
+    /// starts write-back blocks while the disk's queue is full, so it runs on another thread. There is one of those at a
+    /// time, since the disk is busy while it runs.
     #[cfg(target_os = "linux")]
     fn start_write_back(&self) {
         use std::os::fd::AsRawFd;
 
-        // A thread from an earlier call is still running, and will see the new bytes.
-        if Arc::strong_count(&self.0) > 1 {
+        static THREAD: parking_lot::Mutex<Option<std::thread::JoinHandle<()>>> =
+            parking_lot::Mutex::new(None);
+        let mut thread = THREAD.lock();
+        if thread.as_ref().is_some_and(|thread| !thread.is_finished()) {
             return;
         }
+        drop(thread.take().map(std::thread::JoinHandle::join));
         let file = self.0.clone();
         let size = |file: &fs::File| file.metadata().map_or(0, |metadata| metadata.len());
         let catch_up = move || {
@@ -122,7 +126,7 @@ impl File for RealFile {
             }
         };
         // Without the thread the fsync merely has more to do.
-        let _ = std::thread::Builder::new().name("write-back".into()).spawn(catch_up);
+        *thread = std::thread::Builder::new().name("write-back".into()).spawn(catch_up).ok();
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -1,0 +1,78 @@
+//! The threads that poll futures which compute between their awaits.
+//!
+//! A future has a thread only while it is polled, so one that waits at a barrier or for a disk has none. A thread is
+//! started when a future is ready and all the others are busy, up to a fixed number. Beyond that, futures take turns.
+//! No poll may therefore block until another future has been polled.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_task::{Runnable, ScheduleInfo, WithInfo};
+use parking_lot::Mutex;
+
+use crate::sleepers::Sleepers;
+
+/// A thread that has been idle for so long ends.
+const IDLE_LIFE: Duration = Duration::from_secs(10);
+
+pub struct Drivers {
+    most_threads: usize,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    ready: VecDeque<Runnable>,
+    sleepers: Sleepers,
+    threads: usize,
+}
+
+impl Drivers {
+    pub fn new(most_threads: usize) -> Arc<Self> {
+        Arc::new(Self { most_threads, state: Mutex::default() })
+    }
+
+    /// Polls a future until it ends. A panic ends only that future.
+    pub fn spawn(self: &Arc<Self>, future: impl Future<Output = ()> + Send + 'static) {
+        let drivers = self.clone();
+        let schedule =
+            move |runnable, info: ScheduleInfo| drivers.schedule(runnable, info.woken_while_running);
+        let builder = async_task::Builder::new().propagate_panic(true);
+        let (runnable, task) = builder.spawn(|()| future, WithInfo(schedule));
+        task.detach();
+        runnable.schedule();
+    }
+
+    fn schedule(self: &Arc<Self>, runnable: Runnable, has_just_run: bool) {
+        let mut state = self.state.lock();
+        state.ready.push_back(runnable);
+        if has_just_run {
+            // This is the thread that ran it, which is free now.
+            return;
+        }
+        if let Some(thread) = state.sleepers.take() {
+            drop(state);
+            thread.unpark();
+        } else if state.threads < self.most_threads {
+            let drivers = self.clone();
+            match std::thread::Builder::new().name("driver".into()).spawn(move || drivers.serve()) {
+                Ok(_) => state.threads += 1,
+                // If the host has run out of threads, the future waits for one of ours.
+                Err(error) => assert!(state.threads > 0, "a thread cannot be started: {error}"),
+            }
+        }
+    }
+
+    fn serve(&self) {
+        let mut state = self.state.lock();
+        loop {
+            if let Some(runnable) = state.ready.pop_front() {
+                parking_lot::MutexGuard::unlocked(&mut state, || runnable.run());
+            } else if !Sleepers::sleep(&mut state, |state| &mut state.sleepers, 0, Some(IDLE_LIFE)) {
+                state.threads -= 1;
+                return;
+            }
+        }
+    }
+}
