@@ -116,7 +116,8 @@ impl Protocol {
 
     fn shares(&self) -> Shares {
         let shares = self.hops.pool.shares(self.router.neighbours());
-        Shares { window: shares.window.min(self.router.widest_window), ..shares }
+        let widest = self.router.widest_window_among(self.hops.pool.exchanges());
+        Shares { window: shares.window.min(widest), ..shares }
     }
 
     /// How many batches must come to this member on a leg. It is known once the barrier has been released.

@@ -52,7 +52,14 @@ const LIGHT_BYTES_WITH_REMOTE_HUB: usize = 16 << 10;
 /// queues until they drop packets (`journal/congestion.md`).
 const IN_FLIGHT_PER_MACHINE: usize = 16 << 20;
 
-/// No hop's part of that is less than this.
+/// The same for one exchange of one member, while other exchanges are open. Whatever is in flight beyond what keeps the
+/// link busy waits in a queue, and the others' barriers wait behind it (`journal/thin-supersteps.md`).
+const IN_FLIGHT_BESIDE_OTHERS: usize = 3 << 19;
+
+/// No hop's part of that is less than this, or a machine with many neighbours would be slowed.
+const NARROWEST_WINDOW_BESIDE_OTHERS: usize = 256 << 10;
+
+/// No hop's part of what a machine has in flight is less than this.
 const NARROWEST_WINDOW: usize = 64 << 10;
 
 /// The kinds of hop, in order. A route begins with any of them, and takes all the later ones.
@@ -201,6 +208,15 @@ impl Router {
     /// About how many members a node sends bundles to.
     pub fn neighbours(&self) -> usize {
         if self.routing == Routing::Grid { self.grid_neighbours } else { self.size() - 1 }
+    }
+
+    /// The most bytes that one hop may have in flight, while the node has so many `exchanges` open.
+    pub fn widest_window_among(&self, exchanges: usize) -> usize {
+        if exchanges == 1 || self.machines.len() == 1 {
+            return self.widest_window;
+        }
+        self.widest_window
+            .min((IN_FLIGHT_BESIDE_OTHERS / self.neighbours()).max(NARROWEST_WINDOW_BESIDE_OTHERS))
     }
 
     /// How many bytes of a superstep to hold back in case it stays light.

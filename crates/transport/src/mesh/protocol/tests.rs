@@ -215,6 +215,18 @@ fn a_heavy_superstep_keeps_its_route_when_more_exchanges_open() {
 }
 
 #[test]
+fn a_dense_pass_puts_less_on_the_network_while_another_is_open() {
+    let in_flight = |exchanges| {
+        let pool = Pool::new(MeshConfig::default().buffer_limit);
+        (0..exchanges).for_each(|_| pool.exchange_opened());
+        let mut protocol = Protocol::new(0, 0, router_on(4, 4, Routing::Auto), pool);
+        (0..300).for_each(|batch| protocol.send(1 + batch % 3, vec![0; 64 << 10]));
+        protocol.take_frames().map(|(_, frame)| frame.size()).sum::<usize>()
+    };
+    assert!(in_flight(1) >= 6 << 20 && in_flight(2) < 2 << 20, "{} and {}", in_flight(1), in_flight(2));
+}
+
+#[test]
 fn a_little_for_everyone_leaves_in_few_writes() {
     let mut protocol = Protocol::new(0, 0, router(36, Routing::Auto), Pool::new(1 << 24));
     (1..36).for_each(|to| protocol.send(to, vec![0; 100]));
