@@ -123,6 +123,16 @@ fn an_idle_cluster_measures_nothing_until_a_check_up_finds_what_no_vitals_show()
 }
 
 #[test]
+fn a_slow_link_is_found_although_it_held_up_the_first_measurement_of_all_the_others() {
+    let mut rig = Rig::new(5);
+    (0..5).for_each(|node| rig.set(node, Resource::Link, 0.05));
+    rig.wait(1.1);
+    (1..5).for_each(|node| rig.set(node, Resource::Link, 1.0));
+    rig.wait(10.0);
+    assert_eq!(rig.slow(), [0]);
+}
+
+#[test]
 fn machines_that_differ_by_a_factor_of_three_are_all_well() {
     let mut rig = Rig::new(16);
     for resource in RESOURCES {

@@ -259,6 +259,13 @@ impl Watch {
             self.typical_speeds.push_back(typical);
             self.compared_at = now;
         }
+        // One link that is slow and full can hold up everybody's calls to it. If the speed found then were taken for
+        // typical, that link would pass for well and never be suspected again. So the first comparison is made twice.
+        if self.resource == Resource::Link && self.typical_speeds.len() == 1 {
+            measured
+                .iter()
+                .for_each(|(peer, _)| self.cases.entry(peer.id).or_default().needs_comparison = true);
+        }
     }
 }
 
