@@ -111,7 +111,7 @@ impl<'a> Straggler<'a> {
                 lanes.push(lane);
             }
         }
-        (!lanes.is_empty()).then(|| Decision::TakeBack(self.pass.record.id, lanes))
+        (!lanes.is_empty()).then_some(Decision::TakeBack(self.pass.record.id, lanes))
     }
 
     /// Moves it to a layout over the whole ring, or takes the next step towards one.
@@ -140,7 +140,7 @@ impl<'a> Straggler<'a> {
             Room::beside(self.view, layout).grant_at(&lanes, width).bytes <= free
         };
         (self.is_quicker_on(nodes, shape, 0.0) && fits())
-            .then(|| Decision::MovePass(self.pass.record.id, layout.id))
+            .then_some(Decision::MovePass(self.pass.record.id, layout.id))
     }
 
     fn is_quicker_on(&self, nodes: &[NodeId], shape: Shape, delay: f64) -> bool {
