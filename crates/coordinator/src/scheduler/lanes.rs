@@ -13,6 +13,9 @@ use crate::ids::LayoutId;
 use crate::runs::{Layout, memory};
 use crate::view::View;
 
+/// About what a search of a few hops needs.
+const EXPRESS_BYTES_A_VERTEX: u64 = 24;
+
 /// What a layout leaves for passes when nothing else is on its nodes.
 #[derive(Clone, Copy)]
 pub struct Room {
@@ -57,6 +60,12 @@ impl Room {
         } else {
             stored
         }
+    }
+
+    /// What other passes leave free for a short search, unless that would be much of the room.
+    pub fn kept_for_an_express(&self) -> u64 {
+        let bytes = EXPRESS_BYTES_A_VERTEX * self.census.vertices;
+        if bytes <= self.bytes / 8 { bytes } else { 0 }
     }
 
     /// The same, but with only so many bytes.

@@ -92,12 +92,17 @@ pub fn form(
     let room = Room::beside(view, layout);
     let alone = room.grant(&[&first.job]);
     check_fit(view, first, layout, alone)?;
-    let free = free_memory(view, layout);
+    // A job that is alone in the queue, or overdue, may be just as urgent as an express.
+    let is_one_of_many = priority == Priority::Normal && queue.len_on(first.snapshot) > 1;
+    let kept = if is_one_of_many { room.kept_for_an_express().min(room.bytes - alone.bytes) } else { 0 };
+    let room = room.reduced_to(room.bytes - kept);
+    let free = free_memory(view, layout).saturating_sub(kept);
+    let wait_for_memory = || wait_for_memory(view, layout, Grant { bytes: alone.bytes + kept, ..alone });
     // A pass that is alone leaves the cores idle while it sends and waits, and a narrower one can use them.
     let may_narrow = slots::has_idle_slot_on(view, layout.group.nodes());
     let narrowest = || room.grant_at(&[&first.job], (alone.width.min(first.demand.lanes) / NARROWING).max(1));
     if alone.bytes <= free || !may_narrow || narrowest().bytes > free {
-        wait_for_memory(view, layout, alone)?;
+        wait_for_memory()?;
     }
 
     let companions = companions(view, queue, measured, first);
@@ -118,7 +123,7 @@ pub fn form(
             && copies == alone.copies
             && NARROWING * narrow.breadth() >= lanes.breadth())
         {
-            wait_for_memory(view, layout, alone)?;
+            wait_for_memory()?;
             // Each pass reads all the edges, so a full one a little later beats a thin one now.
             if free < room.bytes / 2 && slots::has_short_pass(view) && priority != Priority::Overdue {
                 return Err(Obstacle::Imminent.into());

@@ -256,3 +256,12 @@ fn the_expected_finish_follows_from_what_passes_have_taken() {
         assert_eq!(rig.seconds_left(), None);
     }
 }
+
+#[test]
+fn passes_that_could_fill_the_memory_leave_room_for_a_short_search() {
+    let mut rig = Rig::new(2, Some(Shares::limit_for(census().bytes + 2 * needs(16).total() + (4 << 20))));
+    rig.submit_to("g", (0..8).map(wide).collect(), 1);
+    rig.stay_busy(0.1);
+    rig.submit(vec![json!({"name": "now", "algorithm": "bfs", "sources": [1], "max_depth": 2})]);
+    assert_eq!(rig.job(9).state, JobState::Running);
+}
