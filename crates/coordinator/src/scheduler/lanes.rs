@@ -74,11 +74,11 @@ impl Room {
     }
 
     /// Raises a grant by the memory that would make its pass quicker, as far as half of the `free` bytes that it leaves.
-    /// While other work waits, it is not raised beyond a slot's part of the room.
+    /// It is not raised beyond half the room, which later work may need, nor beyond a slot's part while other work waits.
     pub fn with_spare_memory(&self, grant: Grant, lanes: &[&Job], free: u64, others_wait: bool) -> Grant {
         let optional = self.algorithms.footprint(lanes, &self.census, grant.copies, grant.width).optional;
         let raised = grant.bytes + optional.min(free.saturating_sub(grant.bytes) / 2);
-        let most = if others_wait { self.bytes / SLOTS_WHEN_IDLE as u64 } else { u64::MAX };
+        let most = self.bytes / if others_wait { SLOTS_WHEN_IDLE as u64 } else { 2 };
         Grant { bytes: raised.min(most).max(grant.bytes), ..grant }
     }
 
