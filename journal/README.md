@@ -14,6 +14,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Programs for one job](one-job-programs.md): what the engine supplies, and what that cost
 - [The superstep's inner loops, and sharing them](superstep-kernels.md)
 - [Keeping one node busy](one-node.md): vertex maps, serial parts, and what is still slow
+- [One search for all jobs](shared-searches.md), and [components by a search and a forest](forests.md)
 - [Searches of deep graphs](deep-searches.md): many hops between barriers
 - [Fewer lanes for the same PageRanks](pagerank-lanes.md)
 - [State in proportion to the work: stages, compact copies and widths](state-in-proportion.md)

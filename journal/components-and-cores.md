@@ -1,5 +1,7 @@
 # Components and core numbers in few supersteps
 
+*Superseded.* What a search leaves of the components is now joined by [a forest](forests.md).
+
 Times are the nodes' core-seconds on a busy 32-core host, 8 nodes × 4 threads, and are good to about 15%. Supersteps and
 bytes do not depend on the host.
 

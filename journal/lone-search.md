@@ -1,5 +1,7 @@
 # One search on one large node
 
+*Superseded.* A lone search is now one lane of [the search that all jobs share](shared-searches.md).
+
 **Problem.** On one node of 32 threads, a BFS of Graph500 scale 24 took 0.059 s against GAP's 0.026, though on one thread we were
 level with GAP. So the loss was in sharing the work. It lasts too short a time to sample, so we timed each phase and took its least
 over 15 runs, which also hides a busy host.

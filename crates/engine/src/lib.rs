@@ -54,6 +54,7 @@
 //! - `state` has the containers. `footprint` says what memory they need, which `rehearsal` and `meter` can find out, and
 //!   `checkpoint` saves and replays them.
 //! - `edge_map`, `walk`, `sparse_push` and `addressed` are the supersteps, over `scatter`, `wire` and `channel`.
+//! - `search` and `forest` are BFS and components, and `paths` and `peeling` are betweenness and cores.
 //! - `sweep`, `shard` and `vertex` lend vertices to threads, on behalf of `engine`.
 
 mod addressed;
