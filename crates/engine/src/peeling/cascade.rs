@@ -13,7 +13,7 @@ use crate::bits::BLOCK;
 use crate::channel::WORTH_FORKING;
 use crate::vertex::Context;
 
-/// In one superstep a lane reads about one entry in this many, which bounds how long other lanes' answers wait.
+/// In one superstep a lane does about one part in this many of the work of a whole graph, which bounds how long other lanes' answers wait.
 const SHARE_OF_A_SUPERSTEP: usize = 8;
 
 /// On a small layout a lane may still read so many entries in a superstep.
@@ -40,11 +40,11 @@ pub(super) struct Turns<'a> {
 impl<'a> Turns<'a> {
     pub fn new(context: &'a Context, lanes: usize) -> Self {
         let layout = &*context.layout;
-        let entries: usize =
-            layout.sides.iter().map(|side| side.neighbours.len() + side.terminals_of.len()).sum();
+        let entries = layout.sides.iter().map(|side| side.neighbours.len() + side.terminals_of.len());
+        let whole_graph = entries.sum::<usize>() + context.masters() * ROW_WORK;
         Self {
             context,
-            most_work: (entries / SHARE_OF_A_SUPERSTEP).max(LEAST_WORK) as u64,
+            most_work: (whole_graph / SHARE_OF_A_SUPERSTEP).max(LEAST_WORK) as u64,
             most_notes: (layout.marks() - context.masters()) / 2,
             work: AtomicU64::new(0),
             notes: AtomicUsize::new(0),

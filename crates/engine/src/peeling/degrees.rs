@@ -3,7 +3,6 @@
 //! Each master and message slot gets a mask of the lanes that it is in. A row is counted by spreading each entry's mask
 //! to a byte for each lane, and adding those as a vector. A mirror's members are counted on their own node.
 
-use std::convert::identity;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use parking_lot::Mutex;
@@ -143,11 +142,11 @@ impl Counting<'_> {
     /// Sets the degrees of some masters to the neighbours that their own rows tell of.
     fn count_masters(&self, first: usize) {
         let masters = first..self.layout.numbering.masters().min(first + ROWS);
-        let rows: Vec<usize> =
-            masters.clone().filter(|&master| self.masks[master].load(Relaxed) != 0).collect();
+        let rows = masters.clone().filter(|&master| self.masks[master].load(Relaxed) != 0);
+        let rows = Vec::from_iter(rows.map(|master| master as u32));
         let mut totals: [Bytes; ROWS] = [[0; _]; ROWS];
-        let hubs = rows.iter().filter(|&&master| self.hubs.contains(master));
-        let mut of_hubs = Vec::from_iter(hubs.map(|&hub| (hub, [0u32; TOGETHER])));
+        let hubs = rows.iter().map(|&master| master as usize).filter(|&master| self.hubs.contains(master));
+        let mut of_hubs = Vec::from_iter(hubs.map(|hub| (hub, [0u32; TOGETHER])));
         let mut add = |master: usize, counts: Bytes| {
             if !self.hubs.contains(master) {
                 return totals[master - first] = sum(totals[master - first], counts);
@@ -188,8 +187,8 @@ impl Traffic for Counting<'_> {
         let side = &self.layout.sides[run.side];
         let first = side.mirror_proxies().start;
         let mask = |mirror: usize| self.masks[first + mirror].load(Relaxed);
-        let rows: Vec<usize> =
-            run.marks.clone().map(|mark| mark - first).filter(|&row| mask(row) != 0).collect();
+        let rows = run.marks.clone().map(|mark| mark - first).filter(|&row| mask(row) != 0);
+        let rows = Vec::from_iter(rows.map(|row| row as u32));
         let skip_mutual = Direction::Both.flows()[run.side].skip_mutual;
         batch.clear(run.side);
         count_rows(&side.members, &rows, self.masks, skip_mutual, &mut |mirror, counts| {
@@ -248,7 +247,7 @@ fn sum(a: Bytes, b: Bytes) -> Bytes {
 /// Counts the entries of some rows that are in each lane. A row comes to `visit` in parts of at most 255 entries.
 fn count_rows(
     lists: &Lists,
-    rows: &[usize],
+    rows: &[u32],
     masks: &[AtomicU32],
     skip_mutual: bool,
     visit: &mut impl FnMut(usize, Bytes),
@@ -268,21 +267,16 @@ fn count_rows(
     let mut entries = [Entry::default(); ROOM];
     let mut len = 0;
     let mut parts = Vec::with_capacity(ROWS);
-    lists.for_rows(
-        rows,
-        |&row| row,
-        identity,
-        |i, mut row| {
-            while !row.is_empty() {
-                len += row.unpack(&mut entries[len..len + PART + GROUP]);
-                parts.push((rows[i], len));
-                if len >= CHUNK {
-                    count(&entries, &mut parts);
-                    len = 0;
-                }
+    lists.for_whole_rows(rows, 0, |i, mut row| {
+        while !row.is_empty() {
+            len += row.unpack(&mut entries[len..len + PART + GROUP]);
+            parts.push((rows[i] as usize, len));
+            if len >= CHUNK {
+                count(&entries, &mut parts);
+                len = 0;
             }
-        },
-    );
+        }
+    });
     count(&entries, &mut parts);
 }
 

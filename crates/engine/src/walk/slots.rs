@@ -132,8 +132,14 @@ impl Engine {
             let of_master = |master: phantom_layout::Entry| lanes[master.number()].get();
             if run.starts_at_mirrors() {
                 for mark in run.marks.clone() {
-                    let members = side.members.row(mark - side.mirror_proxies().start);
-                    lanes[mark].set(members.fold(0, |near, member| near | of_master(member)));
+                    let mut members = side.members.row(mark - side.mirror_proxies().start);
+                    let mut near: u32 = 0;
+                    while near.count_ones() < width as u32
+                        && let Some(member) = members.next()
+                    {
+                        near |= of_master(member);
+                    }
+                    lanes[mark].set(near);
                 }
             } else {
                 let first = layout.first_terminal_marks()[run.side];
