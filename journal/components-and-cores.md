@@ -24,6 +24,8 @@ a fifth of a lone job's time. A pass now makes five, once (3b05a07).
 
 ## Core numbers, the first time
 
+*Superseded* by [peeling many filters at once](peeling.md).
+
 **Problem.** Peeling one k at a time does the least work, but takes a barrier for every step of every cascade.
 
 The h-index iteration is the usual cure. We rejected it on paper: a vertex needs each neighbour's value, so merging mirrors

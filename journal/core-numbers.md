@@ -1,5 +1,7 @@
 # Core numbers without a barrier for each peel
 
+*Superseded.* Core numbers are [peeled again](peeling.md), in bands that share their barriers.
+
 **Problem.** [Peeling in windows](components-and-cores.md) took 350 supersteps for one of the night's jobs and 1,065 at 1e9 edges.
 It was a fifth of the night's processor time, and most of the time at 1,000 nodes. Its profile was flat, so tuning would not do.
 
