@@ -5,8 +5,8 @@
 //! reading them back.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use futures::channel::oneshot;
@@ -35,6 +35,8 @@ pub struct OpenLoads(Mutex<BTreeMap<RunId, Arc<OpenLoad>>>);
 pub struct OpenLoad {
     pub saved: Saved,
     pub awaited: Mutex<Option<Awaited>>,
+    /// The layout that the running attempt has built. Jobs may need it before the load ends.
+    layout: Mutex<Weak<LocalGraph>>,
     /// Only one attempt stores some columns ahead of the rest, because that may be what it has failed of.
     has_divided_columns: AtomicBool,
 }
@@ -48,6 +50,15 @@ impl OpenLoads {
         self.0.lock().remove(&load)
     }
 
+    /// The layout that an order asks for, if a load that has not ended has built it already.
+    pub fn layout_for(&self, order: &Build) -> Option<LocalGraph> {
+        let loads = self.0.lock();
+        let mut layouts = loads.values().filter_map(|load| load.layout.lock().upgrade());
+        let same =
+            layouts.find(|graph| graph.snapshot.id == order.snapshot.id && graph.peers == order.peers)?;
+        Some(same.of_snapshot(order.snapshot.clone()))
+    }
+
     pub fn clear(&self) {
         self.0.lock().clear();
     }
@@ -58,12 +69,12 @@ impl OpenLoads {
     }
 }
 
-/// Returns the layout, if one is wanted, and on rank 0 the summary.
+/// Returns the layout, and on rank 0 the summary.
 pub async fn load(
     run: &Run,
     order: Load,
     open: Arc<OpenLoad>,
-) -> Result<(Option<LocalGraph>, Option<Summary>), Fault> {
+) -> Result<(LocalGraph, Option<Summary>), Fault> {
     let (faults, mut fault) = mpsc::channel(1);
     let writer = Arc::new(ShardWriter::new(run, &order, open.clone(), faults));
     let is_first = order.peers.rank == 0;
@@ -91,7 +102,7 @@ enum Properties {
 }
 
 impl Attempt<'_> {
-    async fn store_and_lay_out(self) -> Result<(Option<LocalGraph>, Summary), Fault> {
+    async fn store_and_lay_out(self) -> Result<(LocalGraph, Summary), Fault> {
         let Self { run, order, open, .. } = self;
         let Load { mirroring, peers, routes, .. } = order;
         let for_properties = run.exchange(peers, Channel::Properties);
@@ -131,7 +142,6 @@ impl Attempt<'_> {
         let build = self.build(&summary);
         let graph = match graph {
             Some(graph) => graph.of_snapshot(build.snapshot),
-            None if open.awaited.lock().is_some() => return Ok((None, summary)),
             None => {
                 let saved = open.saved.clone();
                 run.node.workers.blocking(move || saved.spill()).await;
@@ -140,20 +150,18 @@ impl Attempt<'_> {
             }
         };
         match for_records {
-            Some(exchange) => {
-                Ok((Some(local_graph::add_records(run, graph, routes, exchange).await?), summary))
-            }
-            None => Ok((Some(graph), summary)),
+            Some(exchange) => Ok((local_graph::add_records(run, graph, routes, exchange).await?, summary)),
+            None => Ok((graph, summary)),
         }
     }
 
-    /// Also returns the layout, if it is wanted and can be built meanwhile. Tells `room_made` when the properties fit.
+    /// Also returns the layout, if it can be built meanwhile. Tells `room_made` when the properties fit.
     async fn store_topology(
         &self,
         load: phantom_ingest::Load,
         numbered: oneshot::Sender<PropertyLoad>,
         room_made: oneshot::Sender<()>,
-    ) -> Result<(Option<LocalGraph>, Summary), Fault> {
+    ) -> Result<(Option<Arc<LocalGraph>>, Summary), Fault> {
         let Self { run, order, open, writer } = self;
         let property_bytes = load.memory_for_properties();
         let sink = SharedWriter(writer.clone());
@@ -167,18 +175,19 @@ impl Attempt<'_> {
         let piece = |route: &Route, piece| kept.get(&(route.shard, piece)).cloned();
         let shard = |route| Some([piece(route, Piece::KEYS)?, piece(route, Piece::TOPOLOGY)?]);
         let shards = order.routes.iter().map(shard).collect::<Option<Vec<_>>>();
-        let shards = shards.filter(|_| has_room && open.awaited.lock().is_none());
+        let shards = shards.filter(|_| has_room);
         let store = async {
             for ((shard, piece), bytes) in kept {
                 writer.send(shard, piece, bytes).await?;
             }
             writer.topology.finish().await?;
             debug!("the topology is stored");
-            run.report(Event::TopologyStored((order.peers.rank == 0).then(|| summary.clone())));
             Ok::<_, Fault>(())
         };
+        let report = || run.report(Event::TopologyStored((order.peers.rank == 0).then(|| summary.clone())));
         let Some(shards) = shards else {
             store.await?;
+            report();
             let _ = room_made.send(());
             return Ok((None, summary));
         };
@@ -187,6 +196,9 @@ impl Attempt<'_> {
         let build = self.build(&summary);
         let lay_out = run.node.workers.drive(async move { local_graph::lay_out(&builder, &build, shards) });
         let (graph, ()) = futures::try_join!(lay_out, store)?;
+        let graph = Arc::new(graph);
+        *open.layout.lock() = Arc::downgrade(&graph);
+        report();
         Ok((Some(graph), summary))
     }
 

@@ -152,9 +152,7 @@ impl Session {
                 let open = self.node.open_loads.of(order.load);
                 self.start(id, |run| async move {
                     let (graph, summary) = load::load(&run, order, open).await?;
-                    let census = graph.as_ref().map(|graph| graph.census).unwrap_or_default();
-                    *cell.lock() = graph.map(Arc::new);
-                    Ok(Event::Loaded(census, summary))
+                    Ok(Event::Loaded(cell.lock().insert(graph.into()).census, summary))
                 });
             }
             Order::Awaited(load, awaited) => *self.node.open_loads.of(load).awaited.lock() = Some(awaited),

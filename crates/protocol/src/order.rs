@@ -27,7 +27,7 @@ pub enum Order {
     Epoch(Epoch),
     /// Load a snapshot, then build its layout under the same run.
     Load(RunId, Load),
-    /// Jobs wait for this [load](Load::load). They will have layouts of their own, so it need not build one.
+    /// Jobs wait for this [load](Load::load).
     Awaited(RunId, Awaited),
     /// A [load](Load::load) has ended, so what its attempts have saved can go.
     ForgetLoad(RunId),
@@ -64,7 +64,7 @@ pub enum Order {
 }
 
 /// The group of nodes that shares a load or a layout, as one of them is told of it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Peers {
     /// By rank. Each has at least one shard.
     pub members: Arc<[Address]>,

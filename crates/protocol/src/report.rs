@@ -78,8 +78,7 @@ pub enum Event {
     TopologyStored(Option<Summary>),
     /// So are the orders of its shards, and the columns with these numbers.
     ColumnsStored(Vec<usize>),
-    /// The node's shards are fsynced at all their replicas, and its layout is built unless the load is
-    /// [awaited](crate::Order::Awaited). Rank 0 adds the summary.
+    /// The node's shards are fsynced at all their replicas, and its layout is built. Rank 0 adds the summary.
     Loaded(Census, Option<Summary>),
     /// The node's layout is built, from so many bytes that it fetched from other nodes.
     Built(Census, u64),

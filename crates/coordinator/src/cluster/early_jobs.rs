@@ -69,8 +69,7 @@ impl Cluster {
         self.loads[key].preview.as_ref().map(|preview| preview.snapshot)
     }
 
-    /// Tells the nodes what the jobs want of a load. It then builds no layout: one over the whole ring may not be what
-    /// they need, and the scheduler could not see it.
+    /// Tells the nodes what the jobs want of a load.
     pub(super) fn say_if_awaited(&mut self, key: &LoadKey) {
         let load = &self.loads[key];
         let Some(awaited) = load.awaited.as_ref().filter(|_| wants_preview(load)) else { return };
@@ -164,8 +163,10 @@ impl Cluster {
 
     /// Lets the jobs that awaited a load go on, now that `snapshot` has been committed.
     pub(super) fn release_early_jobs(&mut self, load: Load, snapshot: RunId) {
-        if wants_preview(&load) {
-            // Some members may have been told too late to skip their parts of this layout.
+        let has_others = self.runs.layouts_of(snapshot).any(|layout| layout.id.0 != snapshot)
+            || self.runs.attempt_at(&Work::Layout(snapshot)).is_some();
+        if has_others {
+            // The jobs have layouts already. One over the whole ring shares its memory with the load's.
             self.runs.drop_layouts_where(
                 |layout| layout.id.0 == snapshot,
                 self.members.roster(),

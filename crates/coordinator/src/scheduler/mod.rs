@@ -128,7 +128,8 @@ impl Scheduler {
         let shape = |snapshot| Shape::of(view, snapshot, attempt.group.nodes());
         let seconds = (view.cx.now() - attempt.started_at).as_secs_f64();
         match (&attempt.work, attempt.pass()) {
-            (&Work::Layout(snapshot), _) => {
+            // One over the whole ring may have been taken from the load, in no time.
+            (&Work::Layout(snapshot), _) if !attempt.group.spans_ring() => {
                 self.plans.measurements(snapshot).note_build(shape(snapshot), seconds);
             }
             (_, Some((id, progress))) if !progress.is_express && !progress.is_resumed => {

@@ -121,6 +121,20 @@ fn only_a_few_jobs_of_its_owner_spare_a_load_the_placement() {
 }
 
 #[test]
+fn a_snapshot_keeps_one_layout_whether_its_jobs_began_before_the_load_ended_or_after() {
+    for begins_early in [true, false] {
+        let mut rig = Rig::loading(3);
+        rig.submit_to("h", vec![lone(0, "ann")], 1);
+        rig.store_topology(if begins_early { 0..3 } else { 0..0 });
+        rig.end_load(0..3);
+        let (run, _) = rig.latest_load();
+        let layouts = Vec::from_iter(rig.cluster.view().runs.layouts_of(run).map(|layout| layout.id.0));
+        assert_eq!(layouts, [rig.pass().1[&0].layout]);
+        assert_eq!(layouts == [run], !begins_early);
+    }
+}
+
+#[test]
 fn what_ran_on_an_attempt_that_lost_a_machine_runs_again_on_the_next() {
     let mut rig = Rig::loading(3);
     rig.submit_to("h", vec![lone(0, "ann")], 1);
