@@ -34,6 +34,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Reading input, and filters](input.md)
 - [Columns on Arrow, and what stayed hand-written](arrow-columns.md), and [Parquet inside the memory limit](parquet-memory.md)
 - [Loading](load.md), and [a load's memory](load-memory.md)
+- [A quicker load, and a batch that does not wait for it](load-beside-the-batch.md)
 - [More than 2³² edges on a node](many-edges.md)
 - [Blocks and outputs on disk](stored-formats.md), and [blobs in packs](storage.md)
 

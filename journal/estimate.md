@@ -48,6 +48,9 @@ at 0.82, 0.84 and 0.70. Its load moves vertices to their communities, so for a s
 vertex and 12 MiB. On another seed that gave 0.98, 1.03 and 0.83 (88abee5). From counts alone `estimate` cannot know
 this, and the lower ratios stand.
 
+A load now [keeps its edges](load-beside-the-batch.md) until it ends. On the test's graph a node then peaked at 184 MB against a prediction
+of 126, so on several nodes the prediction adds 6 bytes for each edge that a node reads.
+
 ## What it does not predict
 
 It speaks of one job at a time. Given spare memory, a batch fills it with shared passes: the peak of a night is

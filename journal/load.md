@@ -1,5 +1,7 @@
 # Loading: how edges travel, and where the time went
 
+*The way that edges travel here is superseded by [a later entry](load-beside-the-batch.md).*
+
 Load counts in the night's jobs per hour, and its peak counts in peak memory (see
 [load-memory.md](load-memory.md)). It must also work with 1,000 nodes, 4,000 shards, any int64 or string id,
 and an input larger than memory.

@@ -72,6 +72,8 @@ and 4.1 on cnr-2000 against 3.6 to 3.8. Ordering 850 to 1,850 vertices took 20 t
 
 ## It spends only what the night wins back
 
+*[A later entry](load-beside-the-batch.md#placement-only-for-a-night-that-repays-it) adds the size of the night to this rule, and has newer costs.*
+
 The standard night at 1e8 edges with no padding, `phantom bench --data DIR --groups 1 --no-verify`, on a quiet 32-core machine, with
 the decision forced by a throwaway switch. Two runs each, alternating, before the speed-ups of the next section.
 

@@ -33,6 +33,8 @@ the fatal pairs that we had planned for. We had wanted four so that a dead machi
 matching spreads it just as well over two, so we left it. The other two neighbours come into use when copies are
 rebuilt. The price is that a rebuild reads from two machines and not four; that was not timed.
 
+*Since then a machine sends [half of its second copies to each neighbour](load-beside-the-batch.md#what-was-changed). The pairs are the same.*
+
 ## What it costs
 
 - Whole shards are the unit, so one failure costs the busiest node a shard: 12.5% with 8 shards a node, and
