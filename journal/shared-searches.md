@@ -83,6 +83,12 @@ sends, so each heavy level reads most rows of mirrors to their end. Two fifths o
 At `1c8233b`, one job alone took 0.1 to 1.0 times the core-seconds of release 0.1 in 23 of 24 single runs, on payments and rough, on 1 × 8 and 4 × 8. The other was
 a whole-graph search of rough on one node, at 0.41 against 0.32, which still ended sooner.
 
+With `--memory 500MiB` on each of four nodes, which is 21 bytes an edge, no job on rough was refused. They took 15.5 + 12.4 core-seconds against 10.5 + 9.9, in one run at `16a2255`.
+How busy these jobs keep 32 cores was not measured, since the host was never quiet.
+
+The timed runs were not verified. The same binary's answers on 4 × 2 were, on roads, cnr-2000 and the four other graphs at 5e7 edges, but not on hyperbolic.
+The road graph's night has 87 searches, because the filters of three remove their sources.
+
 ## What is left as it was
 
 - **`cycles` keeps its own flood of 128 bits over `edge_map`.** It makes a tiny search from each of up to millions of vertices, and a lane here starts by filling a set the size of the graph.
