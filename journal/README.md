@@ -25,6 +25,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Degrees, parents, a tolerance, triangles and cycles](more-algorithms.md), as a test of the API
 - [One search on one large node](lone-search.md)
 - [Barriers](barriers.md), [flow control](flow-control.md), [routing](routing.md) and [combining on the way](combining.md)
+- [Thin supersteps: one trip across the network](thin-supersteps.md), and [a node's threads](threads.md)
 - [A thousand nodes on a network that drops packets](congestion.md)
 - [One superstep loop for the engine and the loader](one-superstep-loop.md)
 - [One budget for every allocation](memory-budget.md), and [a year of nights](soak.md)
@@ -63,6 +64,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Auditing groups, slow machines and chained jobs](audit-groups.md)
 
 **Users**
+- [Seeing where a night went](timeline.md): `busy` and the timeline
 - [The client, and a cluster on one host](clients.md)
 - [Jobs that use other jobs' results](uses.md)
 - [Exports by the nodes, and picking a few rows](export.md)

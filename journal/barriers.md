@@ -1,5 +1,7 @@
 # Barriers: count up, expect down
 
+*The counts are as described here. Between machines, [a flatter shape](thin-supersteps.md) has replaced the single tree.*
+
 **Problem.** A node may leave a superstep only when everyone has finished sending *and* it has everything
 that was sent to it. The simple way is an end marker from every node to every other. Among 1,024 bare
 processes on one 32-core host, measured before any engine existed, that costs 494 ms a superstep; markers

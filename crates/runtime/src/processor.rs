@@ -75,7 +75,7 @@ impl Workers {
         }
     }
 
-    /// For how long all threads of the process have run. No thread spins while it waits, so all of that is work.
+    /// For how long all threads of the process have run. Idle ones sleep at once, so none of that is spinning.
     pub fn processor_time(&self) -> Duration {
         if self.is_simulated() {
             return Duration::ZERO;
