@@ -72,7 +72,7 @@ impl Shape {
         bytes / self.bytes_a_second * CONNECTIONS_TO_FILL_A_LINK / peers
     }
 
-    /// A barrier is a tree, so it takes a step for each doubling of the group.
+    /// A barrier takes about equally much longer with each doubling of the group.
     fn doublings(self) -> f64 {
         (self.nodes as f64).log2()
     }

@@ -242,6 +242,18 @@ fn a_batchs_last_job_starts_although_every_group_runs_an_endless_pass_of_that_ba
 }
 
 #[test]
+fn a_job_is_not_held_back_for_a_less_busy_group_whose_passes_may_never_end() {
+    let mut rig = Rig::new(4, None);
+    let endless = (1..4).map(|number| equal(number, 1_000_000_000));
+    rig.submit_to(
+        "g",
+        [equal(0, 9_000_000_000)].into_iter().chain(endless).chain([equal(4, 1)]).collect(),
+        2,
+    );
+    assert_eq!(rig.running(), [1, 2, 3, 4, 5]);
+}
+
+#[test]
 fn the_expected_finish_follows_from_what_passes_have_taken() {
     for seconds in [3, 30] {
         let mut rig = Rig::with_large_snapshot(4, None);
