@@ -163,15 +163,22 @@ impl Scheduler {
         if self.reservation.as_ref().is_some_and(|reservation| !self.is_waiting(view, &reservation.holder)) {
             self.reservation = None;
         }
-        // Expresses go first, except past work that has waited long for memory, which they could otherwise starve.
-        let is_reserved = self.reservation.as_ref().is_some_and(|held| held.is_overdue(view.cx.now()));
-        if !is_reserved
-            && let Some(decision) = dispatch::express(view, &self.queue)
-            && !loads::is_premature(view, &decision)
-        {
-            self.take_jobs(view, &decision, None);
-            return Some(decision);
+        // Expresses go first, except past work that has waited long for memory. That gets the first look whenever
+        // none of them runs, so that they cannot starve it.
+        if !self.reservation.as_ref().is_some_and(|held| held.is_overdue(view.cx.now())) {
+            return self.start_express(view).or_else(|| self.decide_in_turn(view, round));
         }
+        self.decide_in_turn(view, round)
+            .or_else(|| slots::has_no_express(view).then(|| self.start_express(view))?)
+    }
+
+    fn start_express(&mut self, view: View) -> Option<Decision> {
+        let decision = dispatch::express(view, &self.queue).filter(|it| !loads::is_premature(view, it))?;
+        self.take_jobs(view, &decision, None);
+        Some(decision)
+    }
+
+    fn decide_in_turn(&mut self, view: View, round: &mut Round) -> Option<Decision> {
         let mut outlooks = Outlooks::new();
         loop {
             let Some(candidate) = self.next_candidate(view, round) else { return self.help(view) };

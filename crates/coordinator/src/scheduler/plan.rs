@@ -16,6 +16,7 @@ use super::grouping;
 use super::measurements::Measurements;
 use super::queue::Queue;
 use crate::ids::NodeId;
+use crate::tables::records::Options;
 use crate::view::View;
 
 /// How many of a snapshot's oldest jobs a plan looks at.
@@ -106,8 +107,10 @@ impl Plans {
     pub fn refresh(&mut self, view: View, queue: &Queue, snapshot: RunId) {
         let plan = self.by_snapshot.entry(snapshot).or_default();
         let now = view.cx.now();
-        let constraints =
-            Constraints { required: required_groups(view, queue, snapshot), too_small: plan.too_small };
+        // Passes that have all started keep to the groups that they asked for.
+        let required = oldest_options(view, queue, snapshot)
+            .map_or(plan.basis.constraints.required, |it| it.required_groups());
+        let constraints = Constraints { required, too_small: plan.too_small };
         let ring = view.members.ring().nodes().to_vec();
         let basis = Basis { ring, is_hedging: !view.members.bypassed().is_empty(), constraints };
         let has_changed = basis != plan.basis || plan.arrived_jobs as f64 > GROWTH * plan.planned_jobs as f64;
@@ -154,13 +157,12 @@ impl Plans {
     }
 }
 
-/// The number of groups that the snapshot's oldest waiting job asks for.
-fn required_groups(view: View, queue: &Queue, snapshot: RunId) -> Option<usize> {
+/// What the snapshot's oldest waiting job asks for.
+fn oldest_options(view: View, queue: &Queue, snapshot: RunId) -> Option<Options> {
     let interrupted = view.waiting_passes().filter(|pass| pass.record.snapshot == snapshot);
     let interrupted = interrupted.filter_map(|pass| Some((pass.jobs().min()?, pass.record.options)));
     let queued = queue.oldest_on(snapshot).map(|queued| (queued.id, queued.options));
-    let (_, options) = interrupted.chain(queued).min_by_key(|&(job, _)| job)?;
-    options.required_groups()
+    interrupted.chain(queued).min_by_key(|&(job, _)| job).map(|(_, options)| options)
 }
 
 impl Plan {

@@ -84,6 +84,11 @@ pub fn has_express_slot(view: View, user: &User) -> bool {
         && !expresses.flat_map(|(pass, _)| pass.jobs()).any(|job| view.tables.jobs[job].line.user == *user)
 }
 
+/// Whether no express holds memory.
+pub fn has_no_express(view: View) -> bool {
+    view.runs.attempts().filter_map(Attempt::pass).all(|(_, progress)| !progress.is_express)
+}
+
 /// Whether any pass started so lately that it may be about to end.
 pub fn has_short_pass(view: View) -> bool {
     view.running_passes().any(|(_, attempt)| !is_long(view, attempt))

@@ -270,10 +270,26 @@ fn the_expected_finish_follows_from_what_passes_have_taken() {
 }
 
 #[test]
-fn passes_that_could_fill_the_memory_leave_room_for_a_short_search() {
+fn a_short_search_starts_at_once_although_the_nights_passes_have_long_waited_for_memory() {
     let mut rig = Rig::new(2, Some(Shares::limit_for(census().bytes + 2 * needs(16).total() + (4 << 20))));
     rig.submit_to("g", (0..8).map(wide).collect(), 1);
     rig.stay_busy(0.1);
+    rig.wait(5);
     rig.submit(vec![json!({"name": "now", "algorithm": "bfs", "sources": [1], "max_depth": 2})]);
     assert_eq!(rig.job(9).state, JobState::Running);
+}
+
+#[test]
+fn a_stream_of_short_searches_does_not_starve_a_job_that_needs_all_the_memory() {
+    let search =
+        |user: &str| json!({"name": "now", "user": user, "algorithm": "bfs", "sources": [1], "max_depth": 2});
+    let mut rig = Rig::new(2, Some(Shares::limit_for(census().bytes + needs(16).total())));
+    rig.submit(vec![search("ann")]);
+    rig.submit(vec![wide(0)]);
+    rig.wait(5);
+    for user in ["bob", "cat", "dan"] {
+        rig.submit(vec![search(user)]);
+        rig.finish();
+    }
+    assert_ne!(rig.job(2).state, JobState::Queued);
 }
