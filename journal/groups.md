@@ -1,5 +1,7 @@
 # Groups: moving the graph instead of the messages
 
+*Superseded in part.* The forecast was replaced by [dealing work by what the night measures](dealing.md). What a group copies and stores stays.
+
 ## The problem
 
 At 32c87b2 every pass spanned every node. On 16 virtual machines of 8 cores, the night on `--model chung-lu --edges 3e8` sent

@@ -1,5 +1,7 @@
 # Scheduling: turns, lanes, and how many passes at once
 
+*Superseded in part.* How many passes run at once, and wide passes taking turns, were replaced by [dealing](dealing.md). Users still take turns.
+
 **Problem.** Forty users' jobs should share passes over the edges, fill each other's barrier waits and stay inside
 `--memory`, and one user's hundred jobs must not bury another's one.
 
