@@ -92,7 +92,7 @@ async fn a_rough_graph_resumes_from_any_superstep_on_any_layout() {
 async fn chains_beyond_a_dense_region_take_few_barriers_even_after_a_late_source() {
     let edges = rough();
     let report = cost(&Rig::placed(&edges, USUAL), [from([1, 2, CORE + 492])]).await;
-    assert!(report.supersteps < 60, "{} supersteps", report.supersteps);
+    assert!(report.supersteps < 40, "{} supersteps", report.supersteps);
 }
 
 #[tokio::test]

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 use bytemuck::{Pod, Zeroable};
 use phantom_runtime::Workers;
 
+use crate::bits::Bits;
 use crate::cells::Words;
 use crate::channel::WORTH_FORKING;
 
@@ -68,6 +69,20 @@ impl Masks {
     pub fn all(&self) -> &[AtomicU16] {
         // SAFETY: the words hold that many masks, and are never read or written in any other way.
         unsafe { std::slice::from_raw_parts(self.words.as_ptr().cast(), self.masters + 1) }
+    }
+
+    /// Gives each master the lanes of the sets that it is in, and no others.
+    pub fn fill(&self, sets: &[(&Bits, Lanes)], workers: &Workers) {
+        workers.map(self.all()[..self.masters].chunks(LIGHT_WORK).enumerate(), |(part, masks)| {
+            for (masks, first) in masks.chunks(16).zip((part * LIGHT_WORK..).step_by(16)) {
+                let mut filled = [0; 16];
+                for &(set, lanes) in sets {
+                    let bits = (set.word(first) >> (first % 64)) as u16;
+                    (0..16).for_each(|bit| filled[bit] |= if bits & 1 << bit != 0 { lanes } else { 0 });
+                }
+                masks.iter().zip(filled).for_each(|(mask, lanes)| mask.store(lanes, Relaxed));
+            }
+        });
     }
 
     /// The masters that have any of some lanes, in ascending order, each with those.

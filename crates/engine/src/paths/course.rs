@@ -230,10 +230,9 @@ impl Course {
         self.steps.len() > 1 && self.steps.last().is_some_and(|step| step.is_local && !step.is_heavy)
     }
 
-    /// The first heavy level that the backward pass will come to after its next step.
+    /// The first heavy level after the next step back, unless it is too far on for the next superstep to come to it.
     pub fn later_heavy_level(&self) -> Option<usize> {
-        let soon = self.steps.iter().enumerate().rev().skip(1).take(STEPS_ALONE + 1);
-        soon.filter(|(_, step)| step.is_heavy).map(|(level, _)| level).next()
+        (0..self.steps.len()).rev().skip(1).take(STEPS_ALONE + 1).find(|&level| self.steps[level].is_heavy)
     }
 
     /// Notes a step back, given the last barrier's survey.

@@ -1,11 +1,11 @@
 //! One node's part in the rounds: starting one, and its steps forward and back.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
 
 use phantom_runtime::{Pages, Workers};
 
-use super::arrays::{Lanes, Masks, Member};
+use super::arrays::{Lanes, Member};
 use super::carry::{Arrays, Carry, Party, ROW_WEIGHT, sample, weight_of};
 use super::course::{Course, Phase, STEPS_ALONE, Survey};
 use super::formats::Format;
@@ -15,7 +15,6 @@ use super::remote::Request;
 use super::settle::Unsettled;
 use super::tail::Tails;
 use super::{Dependency, Searches};
-use crate::bits::{BLOCK, Bits};
 use crate::cells::Words;
 use crate::channel::WORTH_FORKING;
 use crate::engine::{Engine, Tally};
@@ -82,7 +81,7 @@ impl Rounds {
         };
         if self.course.phase == Phase::Forward && self.course.alive == 0 {
             self.course.turn_back();
-            fill(&self.arrays.targets, &[], &context);
+            self.arrays.targets.fill(&[], &context.workers);
         }
         // The first level is the sources, which do not depend on themselves.
         let is_over = self.course.phase == Phase::Backward && (self.course.steps.len() <= 1 || open == 0);
@@ -121,7 +120,7 @@ impl Rounds {
             subgraphs.push((&*searches[job].vertices, self.course.lanes_of(1 << job)));
         }
         let Arrays { numbers, senders, targets: unseen, .. } = &self.arrays;
-        fill(unseen, &subgraphs, context);
+        unseen.fill(&subgraphs, &context.workers);
 
         let numbering = &context.layout.numbering;
         let mut sources = Vec::new();
@@ -329,23 +328,4 @@ impl Rounds {
     pub fn totals_of(&self, lane: usize) -> &[AtomicU64] {
         self.totals[self.course.jobs[lane]].as_deref().expect("a job has sums from its first round on")
     }
-}
-
-/// Gives each master the lanes of the sets that it is in, and no others.
-fn fill(masks: &Masks, sets: &[(&Bits, Lanes)], context: &Context) {
-    const TOGETHER: usize = 16 * BLOCK;
-    let masters = context.masters();
-    context.workers.for_each(masters.div_ceil(TOGETHER), |task| {
-        for first in (task * TOGETHER..masters.min((task + 1) * TOGETHER)).step_by(64) {
-            let mut word: [[Lanes; 16]; 4] = [[0; _]; _];
-            for &(set, lanes) in sets {
-                for (quarter, masks) in word.iter_mut().enumerate() {
-                    let bits = (set.word(first) >> (16 * quarter)) as u16;
-                    (0..16).for_each(|bit| masks[bit] |= if bits & 1 << bit != 0 { lanes } else { 0 });
-                }
-            }
-            let places = &masks.all()[first..masters.min(first + 64)];
-            places.iter().zip(word.as_flattened()).for_each(|(place, &lanes)| place.store(lanes, Relaxed));
-        }
-    });
 }
