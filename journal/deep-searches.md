@@ -1,6 +1,7 @@
 # Searches of deep graphs
 
 *Superseded.* Searches now [run ahead](shared-searches.md) while they are thin, and share their barriers. The model of depth is gone.
+Betweenness's cascades are now [the tails of its rounds](shortest-paths.md).
 
 **Problem.** A search takes a barrier for each level. On a road graph one BFS took 1,087 to 1,929 supersteps, and betweenness
 from one source twice as many. Between machines each costs milliseconds, and carries a few hundred vertices.

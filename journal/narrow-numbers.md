@@ -1,6 +1,6 @@
 # Thirty-two bits on the wire, with a proof
 
-*Superseded in part.* Each primitive now chooses its own format, and no pass starts again: see [one program a pass](one-program-a-pass.md). PageRank keeps this form and its proof.
+*Superseded in part.* Each primitive now chooses its own format, and no pass starts again: see [one program a pass](one-program-a-pass.md). PageRank keeps this form and its proof. Betweenness has [its own](shortest-paths.md).
 
 **Problem.** Ranks and path counts are nearly all of the night's bytes (42 of 47 GB at first), and answers must be within
 1e-6 of the reference at every vertex, on any graph.

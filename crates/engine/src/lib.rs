@@ -33,6 +33,7 @@
 //! | along paths of any length | [`search`](Graph::search), which is one of [`Searches`] |
 //! | along edges, one message at a time | [`sparse_push`](Graph::sparse_push) |
 //! | along all edges, for many jobs at once | a [`Walk`] |
+//! | along shortest paths, from many sources at once | [`ShortestPaths`] |
 //! | with the vertex at any address | [`send_to`](Graph::send_to), [`read`](Graph::read) |
 //! | with all vertices | [`reduce`](Graph::reduce), [`aggregate`](Graph::aggregate) |
 //!

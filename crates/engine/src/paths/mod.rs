@@ -1,8 +1,8 @@
 //! Sums over the shortest paths from many sources: the two passes of Brandes' algorithm (2001).
 //!
 //! Sources go in *rounds* of up to sixteen, a lane each, whatever their jobs and filters. A round goes forward level by
-//! level and counts the paths to each vertex, and then back through the same levels. Only a fifth or so of the edges
-//! that a search reaches lie on a shortest path, so each level first finds those, with a bit for each lane, and touches
+//! level and counts the paths to each vertex, and then back through the same levels. Few of the edges that a
+//! search reaches lie on a shortest path, so each level first finds those, with a bit for each lane, and touches
 //! numbers only along them.
 //!
 //! - `round` takes the steps, and `course` decides which. `levels`, `arrays` and `numbers` are what a node keeps
