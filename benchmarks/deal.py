@@ -50,8 +50,9 @@ class DealtGraph:
         """Whether each vertex passes the job's filter."""
         where = job.get("where", "true")
         if where not in self.passing_by_filter:
-            column = duckdb.from_arrow(self.vertices).select(f"coalesce({where}, false) AS passes")
-            self.passing_by_filter[where] = column.fetchnumpy()["passes"]
+            # DuckDB may return the rows in any order, and does for a long IN list.
+            passing = duckdb.from_arrow(self.vertices).filter(where).select("id")
+            self.passing_by_filter[where] = np.isin(self.ids, passing.fetchnumpy()["id"])
         return self.passing_by_filter[where]
 
     def any_sources(self, job, count):
