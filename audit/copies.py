@@ -3,6 +3,7 @@
 import hashlib
 import time
 from concurrent.futures import ThreadPoolExecutor
+from itertools import chain
 from random import Random
 
 from .client import Client, until
@@ -33,6 +34,19 @@ class CopyFinder:
         self.record.write("acknowledged", job=job["name"])
         if manifest := self._manifest(job):
             self._search(job, random.choice(manifest["parts"])["output"], start)
+
+    def find_in_snapshot(self, job: dict, columns: list[str], random: Random):
+        """Looks for a few pieces of the snapshot that a job is done on."""
+        start = time.time()
+        blobs = self.blobs_of_snapshot(job, columns)
+        for blob in random.sample(blobs, min(len(blobs), 3)):
+            self._search(job, blob, start)
+
+    def blobs_of_snapshot(self, job: dict, columns: list[str]) -> list[dict]:
+        """Its keys and the chunks of these columns. Clients are never told where its edges are."""
+        query = f"?with={','.join(columns)}" if columns else ""
+        manifest = self.client.ask(f"/v1/jobs/{job['id']}/result{query}") or {"parts": []}
+        return [blob for part in manifest["parts"] for blob in chain([part["keys"]], *part["with"])]
 
     def find_every_part(self, job: dict, without: list[str]):
         """Looks for all parts of an output, on every node but those at these URLs."""

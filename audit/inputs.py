@@ -103,18 +103,21 @@ def write(
     """The loader places communities together only in a large graph; a small one gives more jobs a fault."""
     files, model, night, distinct = payments(binary, folder / "payments", seed, edges)
     large_files, large_model, large_night, _ = payments(binary, folder / "large", seed, large_edges)
+    # Its columns take far longer to store than its edges, so jobs can start well before its load ends.
+    padded_files, padded_model, padded_night, _ = payments(binary, folder / "padded", seed, 8 * edges, 4000)
     return [
         Dataset("payments", files, night),
         Dataset("generated", model, distinct),
         Dataset("large", large_model if seed % 2 else large_files, large_night, weight=1),
+        Dataset("padded", padded_model if seed % 2 else padded_files, padded_night, weight=0),
         *([accounts(folder / "accounts", Random(seed), edges)] if string_ids else []),
         ribbon(folder / "ribbon.csv", Random(seed)),
     ]
 
 
-def payments(binary: Path, folder: Path, seed: int, edges: int):
+def payments(binary: Path, folder: Path, seed: int, edges: int, pad_bytes=64):
     """The flags that read the graph, those that generate it, and its two nights."""
-    model = ["--model", "payments", "--edges", str(edges), "--pad-bytes", "64", "--seed", str(seed)]
+    model = ["--model", "payments", "--edges", str(edges), "--pad-bytes", str(pad_bytes), "--seed", str(seed)]
     if not folder.exists():
         subprocess.run([binary, "generate", *model, "--out", folder], check=True, capture_output=True)
     files = ["--edges", str(folder / "edges"), "--vertices", str(folder / "vertices")]

@@ -72,6 +72,10 @@ def group_lost(*interrupted):
     return event("group lost", elsewhere=["b", "c"], interrupted=interrupted)
 
 
+def early(is_loaded, saved=(), done=()):
+    return event("early", key="b0", is_loaded=is_loaded, running=["b0-0"], saved=saved, done=done)
+
+
 def chain(state_of_used, state):
     """A batch whose second job uses its first, and a listing of it."""
     batch = event(
@@ -128,6 +132,16 @@ FAILED = seen(state="failed", error="too few machines")
             durability.jobs_resume_from_their_last_checkpoint,
             [CHECKPOINTED, killed("m0"), CHECKPOINTED],
             [CHECKPOINTED, killed("m0"), seen(state="running")],
+        ),
+        (
+            durability.no_job_is_done_before_its_snapshot_is_loaded,
+            [early(False), early(True, done=["b0-0"])],
+            [early(False, done=["b0-0"])],
+        ),
+        (
+            durability.no_job_is_done_before_its_snapshot_is_loaded,
+            [early(True, saved=["b0-0"])],
+            [early(False, saved=["b0-0"])],
         ),
         (answers.a_load_is_whole, [load(9), load(9)], [load(9), load(8)]),
         (service.nothing_fails_without_cause, [killed("m0"), killed("m1"), FAILED], [killed("m0"), FAILED]),

@@ -18,12 +18,13 @@ from random import Random
 
 from .client import Client, Stuck, error_kind, until
 from .copies import CopyFinder
+from .early import EarlyBatch
 from .inputs import UNKNOWN_VERTEX, Dataset
 from .record import is_hostile
 
 MIRRORING = ["partial", "partial", "none", "full", "full-records"]
 BATCHES_KEPT = 12
-MORE_HABITS = ["groups", "chains", "exports", "sums", "companions"]
+MORE_HABITS = ["groups", "chains", "exports", "sums", "companions", "early"]
 GROUPS = [None, None, 1, 2, 3, 5, 100]
 
 
@@ -56,7 +57,8 @@ class Workload:
     def start(self):
         self.record.write("datasets", flags={dataset.name: dataset.flags for dataset in self.datasets})
         for dataset in self.datasets:
-            self.load(dataset.name, dataset, "partial")
+            if dataset.weight:
+                self.load(dataset.name, dataset, "partial")
         self._watchers = [self._spawn(self._watch_jobs), self._spawn(self._watch_status)]
         habits = [self._analyse, self._analyse, self._change_mind, self._ask_everyone]
         habits += [self._use_own_snapshot, self._run_night]
@@ -68,6 +70,8 @@ class Workload:
             habits += [self._sum_over_sources]
         if "companions" in self.more_habits:
             habits += [self._share_with_companions]
+        if "early" in self.more_habits:
+            habits += [self._submit_during_load]
         self._users = [self._spawn(self._repeat, habit, number) for number, habit in enumerate(habits)]
 
     def finish(self):
@@ -82,6 +86,9 @@ class Workload:
             list(pool.map(self._read_again, itertools.chain(*self._kept)))
         self.client.run("graphs", final=True)
         self.client.run("jobs", final=True)
+
+    def dataset(self, name: str) -> Dataset:
+        return next(dataset for dataset in self.datasets if dataset.name == name)
 
     def new_name(self, prefix: str) -> str:
         return f"{prefix}{next(self._numbers)}"
@@ -147,10 +154,10 @@ class Workload:
 
     def _draw(self, random: Random, dataset=None, graph=None) -> Batch:
         dataset = dataset or self._draw_dataset(random)
-        flags = self._draw_flags(random)
+        flags = self.draw_flags(random)
         return self.draft(graph or dataset.name, dataset.draw_jobs(random), flags)
 
-    def _draw_flags(self, random: Random) -> list:
+    def draw_flags(self, random: Random) -> list:
         flags = ["--checkpoint-every", random.choice([1, 2, 3, 7])] if random.random() < 0.8 else []
         return flags + (["--no-sharing"] if random.random() < 0.1 else self._draw_groups(random))
 
@@ -159,7 +166,7 @@ class Workload:
         groups = "groups" in self.more_habits and random.choice(GROUPS)
         return ["--groups", groups] if groups else []
 
-    def _see_through(self, batch: Batch, random: Random) -> Batch:
+    def see_through(self, batch: Batch, random: Random) -> Batch:
         """Looks for the copies of the first job to be done the moment it is, then downloads them all."""
         if self.submit(batch):
             news = self.client.ask(f"/v1/batches/{batch.id}?ended=1&wait=1") or {"jobs": []}
@@ -168,12 +175,12 @@ class Workload:
         return batch
 
     def _analyse(self, random: Random) -> Batch:
-        return self._see_through(self._draw(random), random)
+        return self.see_through(self._draw(random), random)
 
     def _run_night(self, random: Random) -> Batch:
         dataset = next(self._nights)
         flags = self._draw_groups(random)
-        batch = self._see_through(self.draft(dataset.name, dataset.night, flags), random)
+        batch = self.see_through(self.draft(dataset.name, dataset.night, flags), random)
         report = self.client.ask(f"/v1/batches/{batch.id}/report")
         self.record.write("night", dataset=dataset.name, report=report, asked=flags[-1] if flags else None)
         self._stopping.wait(20)
@@ -187,7 +194,7 @@ class Workload:
             reply = self.client.run("cancel", job["id"], job=job["name"])
             if not error_kind(reply) and reply[0]["state"] == "cancelled" and random.random() < 0.5:
                 self.client.run("rerun", job["id"], job=job["name"])
-        return self._see_through(batch, random)
+        return self.see_through(batch, random)
 
     def _ask_everyone(self, random: Random) -> Batch:
         """Sends one submission to every coordinator at once, a paused or deposed leader among them."""
@@ -203,7 +210,7 @@ class Workload:
 
         with ThreadPoolExecutor(6) as pool:
             list(pool.map(post, self.client.urls * 2))
-        self._see_through(batch, random)
+        self.see_through(batch, random)
         if batch.id is not None:
             other = body | {
                 "jobs": [{"name": job["name"], "algorithm": "cc", "where": "id < 0"} for job in batch.jobs]
@@ -217,14 +224,20 @@ class Workload:
         graph = self.new_name("g")
         if not self.load(graph, dataset, random.choice(MIRRORING)):
             return None
-        batch = self._see_through(self._draw(random, dataset, graph), random)
+        batch = self.see_through(self._draw(random, dataset, graph), random)
         self.client.run("rm", "--graph", graph, graph=graph)
         return batch
+
+    def _submit_during_load(self, random: Random) -> Batch:
+        early = EarlyBatch(self, random, [*self.datasets, self.dataset("padded")])
+        early.run()
+        early.remove_snapshot()
+        return early.batch
 
     def _chain(self, random: Random) -> Batch:
         dataset = self._draw_dataset(random)
         jobs = [*dataset.draw_chain(random), dataset.draw_newer_job(random)]
-        return self._see_through(self.draft(dataset.name, jobs, self._draw_flags(random)), random)
+        return self.see_through(self.draft(dataset.name, jobs, self.draw_flags(random)), random)
 
     def _use_earlier_result(self, random: Random) -> Batch | None:
         """Uses a result by its id, and at once tries to remove it, which must wait until it has been read."""
@@ -235,10 +248,10 @@ class Workload:
             return earlier
         job = {"algorithm": "pagerank", "iterations": random.randint(10, 60)}
         job |= {"uses": {"y": jobs[0]}, "where": "y.id IS NOT NULL"}
-        batch = self.draft(graph, [job], self._draw_flags(random))
+        batch = self.draft(graph, [job], self.draw_flags(random))
         self.submit(batch)
         is_refused = error_kind(self.client.run("rm", "--batch", earlier.id, key=earlier.key, in_use=True))
-        self._see_through(batch, random)
+        self.see_through(batch, random)
         if is_refused:
             self.client.run("rm", "--batch", earlier.id, key=earlier.key)
         return batch
@@ -247,18 +260,18 @@ class Workload:
         """Exports while the jobs still run. Whatever is in the folder when the command ends is recorded."""
         dataset = self._draw_dataset(random)
         jobs = [random.choice(dataset.night), dataset.draw_newer_job(random)]
-        batch = self.draft(dataset.name, jobs, self._draw_flags(random))
+        batch = self.draft(dataset.name, jobs, self.draw_flags(random))
         if self.submit(batch):
             folder = self.record.folder / "downloads" / batch.key
             reply = self.client.run("export", "--batch", batch.id, "--to", folder, key=batch.key)
             files = self.record.keep(folder)
             self.record.write("exported", key=batch.key, whole=not error_kind(reply), files=files)
-        return self._see_through(batch, random)
+        return self.see_through(batch, random)
 
     def _sum_over_sources(self, random: Random) -> Batch:
         dataset = self._draw_dataset(random)
         jobs = [dataset.draw_sum(random) for _ in range(random.randint(1, 3))]
-        return self._see_through(self.draft(dataset.name, jobs, self._draw_flags(random)), random)
+        return self.see_through(self.draft(dataset.name, jobs, self.draw_flags(random)), random)
 
     def _share_with_companions(self, random: Random) -> Batch | None:
         """Two jobs must end beside companions that fail, are cancelled and lose their input, or never end."""
@@ -284,7 +297,7 @@ class Workload:
         self.client.run("rm", "--batch", used.id, key=used.key)
         self._await_beside_endless_job(batch, 1, random)
         self.client.run("cancel", listed[4]["id"], job=listed[4]["name"])
-        return self._see_through(batch, random)
+        return self.see_through(batch, random)
 
     def _await_beside_endless_job(self, batch: Batch, line: int, random: Random):
         """Waits for one job of a batch whose last job never ends, and looks for its copies at once."""
@@ -302,7 +315,7 @@ class Workload:
         )
 
     def _read_again(self, batch: Batch):
-        if len(batch.jobs) > 10:
+        if len(batch.jobs) > 100:
             self.submit(batch, download=True)
             return
         jobs = self.client.run("jobs", "--batch", batch.id, key=batch.key)

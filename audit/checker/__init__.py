@@ -18,6 +18,7 @@ PROMISES = [
     answers.nothing_stale_is_passed_off_as_new,
     answers.a_load_is_whole,
     durability.done_means_on_two_machines,
+    durability.no_job_is_done_before_its_snapshot_is_loaded,
     durability.what_is_acknowledged_survives_a_power_loss,
     durability.acknowledged_output_is_never_lost_or_changed,
     durability.a_job_that_has_ended_stays_so,

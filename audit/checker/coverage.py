@@ -50,6 +50,7 @@ def coverage(history: History) -> dict:
         ],
         "loads": len(loads),
         "loads that placed communities": sum(load["by_community"] for load in loads),
+        **_early_batches(history),
         "jobs": Counter(job["state"] for job in last),
         "jobs resumed from a checkpoint": resumed,
         "jobs done that used others": sum(job["state"] == "done" and bool(job.get("uses")) for job in last),
@@ -76,4 +77,23 @@ def coverage(history: History) -> dict:
         "strangers' connections": sum(siege["connections"] for siege in history.all("siege")),
         "peak MiB": {role: max(sizes) >> 20 for role, sizes in peaks.items()},
         "host": history.host_between(0, math.inf),
+    }
+
+
+def _early_batches(history: History) -> dict:
+    looks = [look for look in history.all("early") if not look["is_loaded"]]
+    ran_at = {look["key"]: look["start"] for look in reversed(looks) if look["running"]}
+    loaded_at = {call["graph"]: call["end"] for call in history.all("load")}
+    strikes = [
+        strike
+        for strike in history.all("load struck")
+        if strike["end"] < loaded_at.get(history.batches[strike["key"]]["graph"], 0)
+    ]
+    return {
+        "batches submitted during their load": len({look["key"] for look in looks}),
+        "batches seen to run during their load": len(ran_at),
+        "faults that struck such a load": len(strikes),
+        "faults that struck such a load after a job had started": sum(
+            ran_at.get(strike["key"], math.inf) < strike["end"] for strike in strikes
+        ),
     }

@@ -23,6 +23,14 @@ def done_means_on_two_machines(history: History):
             yield f"the copies of {search['blob']} differ"
 
 
+def no_job_is_done_before_its_snapshot_is_loaded(history: History):
+    """Nor does a checkpoint count. The rules on copies then apply to the snapshot's keys and columns."""
+    for look in history.all("early"):
+        if not look["is_loaded"]:
+            yield from (f"{name} was done before its snapshot was listed" for name in look["done"])
+            yield from (f"{name} had a checkpoint before its snapshot was listed" for name in look["saved"])
+
+
 def what_is_acknowledged_survives_a_power_loss(history: History):
     for search in history.all("survivors"):
         if len(search["holders"]) < 2:

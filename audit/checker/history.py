@@ -11,9 +11,9 @@ from ..client import error_kind
 ENDED = {"done", "failed", "cancelled"}
 MARKER = "_SUCCESS"
 """The file that says that a download is complete."""
-LOSE_DATA = {"wipe", "restore_old_disk", "rot", "destroy"}
+LOSE_DATA = {"wipe", "restore_old_disk", "rot", "destroy", "wipe_during_load"}
 SPARE_NODES = {"kill_coordinator", "pause_coordinator", "lose_replies", "old_catalogue", "poison_catalogue"}
-SPARE_NODES |= {"slow_link", "slow_processor"}
+SPARE_NODES |= {"slow_link", "slow_processor", "kill_leader_during_load"}
 """Faults that leave every node running."""
 CHANGES = {"add_machine", "drain_node"}
 """Not faults, though recorded among them: no machine is out, so they excuse nothing."""

@@ -4,7 +4,7 @@ A new fault is a function in one of these modules, and a line here. A seed's fau
 families in this order, so a new line changes what the seeds of its family do.
 """
 
-from . import changes, disks, groups, hostile, links, memory, power, processes, slow, stranger
+from . import changes, disks, groups, hostile, links, loads, memory, power, processes, slow, stranger
 from .fault import Fault, Scope, Trait
 
 ALONE = Trait.ALONE | Trait.MAY_STALL
@@ -51,6 +51,17 @@ FAMILIES = {
         Fault(groups.lose_power_under_groups, Trait.NEEDS_WHOLE_CLUSTER | ALONE, Scope.EVERY_MACHINE),
         Fault(groups.lose_power_under_checkpoints, Trait.NEEDS_WHOLE_CLUSTER | ALONE, Scope.EVERY_MACHINE),
     ],
+    "loads": [
+        Fault(loads.kill_during_load, Trait.NEEDS_WHOLE_CLUSTER),
+        Fault(loads.crash_silently_during_load, Trait.NEEDS_WHOLE_CLUSTER),
+        Fault(loads.pause_during_load, Trait.NEEDS_WHOLE_CLUSTER),
+        Fault(loads.cut_off_during_load, Trait.NEEDS_WHOLE_CLUSTER),
+        Fault(loads.wipe_during_load, Trait.NEEDS_WHOLE_CLUSTER),
+        Fault(loads.kill_leader_during_load, Trait.NEEDS_WHOLE_CLUSTER | Trait.AT_COORDINATOR),
+    ],
+    "loads_and_power": [
+        Fault(loads.lose_all_power_after_load, Trait.NEEDS_WHOLE_CLUSTER | ALONE, Scope.EVERY_MACHINE),
+    ],
     "slow": [
         Fault(slow.slow_processor, Trait.NEEDS_WHOLE_CLUSTER),
         Fault(slow.slow_link, Trait.NEEDS_WHOLE_CLUSTER),
@@ -79,7 +90,7 @@ FAMILIES = {
     ],
 }
 
-NEED_BLOCK_DISKS = FAMILIES["power"] + FAMILIES["groups_and_power"]
+NEED_BLOCK_DISKS = FAMILIES["power"] + FAMILIES["groups_and_power"] + FAMILIES["loads_and_power"]
 
 
 def choose(names: str) -> list[Fault]:

@@ -1,0 +1,87 @@
+"""Faults aimed at a load that a batch awaits: at any moment of it, or once a job has started."""
+
+import math
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+from random import Random
+
+from ..early import EarlyBatch
+from ..testbed import network
+from . import disks, links, processes
+from .fault import Target
+from .power import look_for_survivors, powered_off
+
+LINK_MBIT = 100
+
+
+def kill_during_load(target: Target):
+    return _during_load(target, processes.kill_machine)
+
+
+def crash_silently_during_load(target: Target):
+    return _during_load(target, links.crash_silently)
+
+
+def pause_during_load(target: Target):
+    return _during_load(target, processes.pause_machine)
+
+
+def cut_off_during_load(target: Target):
+    return _during_load(target, links.cut_off)
+
+
+def wipe_during_load(target: Target):
+    return _during_load(target, disks.wipe)
+
+
+def kill_leader_during_load(target: Target):
+    return _during_load(target, processes.kill_coordinator)
+
+
+@contextmanager
+def lose_all_power_after_load(target: Target):
+    """Strikes when the first job is done. Two machines must then have the snapshot, with every column."""
+    workload = target.workload
+    with _early_batch(target) as (early, _):
+        early.has_news.wait()
+        job = early.first_done
+        blobs = workload.copies.blobs_of_snapshot(job, early.columns) if job else []
+        sample = target.random.sample(blobs, min(len(blobs), 100))
+        with powered_off(target.cluster.machines):
+            yield
+            look_for_survivors(target, [(job, blob) for blob in sample], target.cluster.machines)
+
+
+@contextmanager
+def _during_load(target: Target, strike):
+    """Half the time the fault stays until the batch has ended."""
+    random = target.random
+    with ExitStack() as slow_link, _early_batch(target) as (early, running):
+        if random.random() < 0.4:
+            early.await_progress(random.uniform(0.1, 0.9))
+        else:
+            # The last columns then take long enough for jobs to start, and for some to end.
+            slow_link.enter_context(network.throttled(target.machine.name, LINK_MBIT))
+            early.await_progress(math.inf)
+            time.sleep(random.choice([0, 0.3, 1]))
+        with strike(target):
+            slow_link.close()
+            target.workload.record.write("load struck", key=early.batch.key)
+            if random.random() < 0.5:
+                running.result()
+            yield
+
+
+@contextmanager
+def _early_batch(target: Target):
+    slow_to_load = [target.workload.dataset(name) for name in ("padded", "padded", "large")]
+    early = EarlyBatch(target.workload, Random(target.random.random()), slow_to_load)
+    with ThreadPoolExecutor(1) as pool:
+        running = pool.submit(early.run)
+        yield early, running
+        running.result()
+    # What was loaded beside a fault must be whole, and must serve a later batch too.
+    later = target.workload.draft(early.graph, early.dataset.draw_jobs(target.random))
+    target.workload.submit(later, download=True)
+    early.remove_snapshot()
