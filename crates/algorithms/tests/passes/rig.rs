@@ -35,12 +35,14 @@ pub struct Shape {
     pub routing: Routing,
     /// The most lanes at once.
     pub width: usize,
-    /// What a pass is granted beyond its footprint.
+    /// The most that a pass is granted beyond its footprint.
     pub spare_bytes: u64,
 }
 
 /// More spare memory than any pass here can use.
 pub const PLENTY: u64 = 1 << 40;
+/// As much, and granted in full. No coordinator does that, and it leaves what a pass holds unchecked.
+pub const MORE_THAN_ASKED: u64 = PLENTY + 1;
 
 /// Jobs that the first node is told to drop once so many supersteps have ended.
 #[derive(Clone, Copy, Default)]
@@ -258,7 +260,7 @@ impl Rig {
             // The levels of a deep search may also use the room that is kept for checkpoints.
             let is_deep = outcome.report.supersteps > 100;
             let reserved = footprint.state + output_bytes + if is_deep { footprint.leaving } else { 0 };
-            let reserved = reserved + self.shape.spare_bytes;
+            let reserved = reserved + self.granted_spare(&self.budget(jobs).census, jobs);
             let used = outcome.report.state_bytes;
             // Containers take a few bytes even on a node with no vertex.
             assert!(
@@ -288,8 +290,16 @@ impl Rig {
     pub fn budget(&self, jobs: &[Job]) -> Budget {
         let censuses = self.nodes.iter().map(|node| census_of(&node.layout));
         let census = censuses.fold(Census::default(), |most, census| most.combine(census, u64::max));
-        let bytes = self.footprint_for(&census, jobs).total() + self.shape.spare_bytes;
+        let bytes = self.footprint_for(&census, jobs).total() + self.granted_spare(&census, jobs);
         Budget { width: self.shape.width, bytes, census }
+    }
+
+    /// As from a coordinator, a pass gets no more spare memory than it has said that it can use.
+    fn granted_spare(&self, census: &Census, jobs: &[Job]) -> u64 {
+        match self.shape.spare_bytes {
+            MORE_THAN_ASKED => MORE_THAN_ASKED,
+            bytes => bytes.min(self.footprint_for(census, jobs).optional),
+        }
     }
 
     fn input(&self, node: &Node, job: &Job) -> Input {

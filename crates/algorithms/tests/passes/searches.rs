@@ -212,7 +212,7 @@ async fn the_supersteps_of_components_do_not_multiply_with_their_jobs() {
     let mut ring = path(20_000);
     ring.push((19_999, 0));
     for edges in [ring, grid(150, 150)] {
-        let rig = Rig::new(&edges, Shape { spare_bytes: PLENTY, ..USUAL });
+        let rig = Rig::new(&edges, Shape { spare_bytes: rig::MORE_THAN_ASKED, ..USUAL });
         let alone = rig.check(&components(1), Cadence::Adaptive, None).await.0.supersteps;
         let together = rig.check(&components(40), Cadence::Adaptive, None).await.0.supersteps;
         assert!(alone < 70 && together < 2 * alone, "{alone} and {together}");

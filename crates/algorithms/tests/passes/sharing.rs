@@ -2,6 +2,37 @@
 
 use super::*;
 
+/// Jobs whose filter keeps a tenth of the vertices, or none.
+fn passes_on_little() -> Vec<Vec<Job>> {
+    let jobs = [
+        json!({"algorithm": "pagerank"}),
+        json!({"algorithm": "betweenness", "samples": 21}),
+        json!({"algorithm": "bfs", "sources": [0], "direction": "both"}),
+        json!({"algorithm": "cc"}),
+        json!({"algorithm": "kcore"}),
+    ];
+    let within = |filter: &str, mut job: Value| {
+        job["where"] = json!(filter);
+        pass([job])
+    };
+    ["bucket < 1", "bucket < 0"]
+        .iter()
+        .flat_map(|filter| jobs.clone().map(|job| within(filter, job)))
+        .collect()
+}
+
+#[tokio::test]
+async fn jobs_that_keep_few_vertices_or_none_are_right_on_every_layout() {
+    let chains = (20_000..23_000).filter(|v| v % 70 != 69).map(|v| (v, v + 1));
+    let edges: Vec<_> = skewed(20_000, 150_000).into_iter().chain(chains).collect();
+    for shape in SHAPES {
+        let rig = Rig::new(&edges, shape);
+        for pass in passes_on_little() {
+            rig.check(&pass, Cadence::Adaptive, None).await;
+        }
+    }
+}
+
 #[tokio::test]
 async fn every_pass_is_right_and_within_its_footprint_at_any_width_with_spare_memory_or_without() {
     let edges = skewed(5000, 40_000);
@@ -20,9 +51,11 @@ async fn a_checkpoint_resumes_whatever_memory_is_spare_before_and_after() {
     let edges = skewed(1500, 9000);
     let roomy = Rig::new(&edges, Shape { width: 4, spare_bytes: PLENTY, ..USUAL });
     let cramped = Rig::new(&edges, Shape { width: 4, ..SHAPES[3] });
-    for pass in passes() {
-        for checkpoint in roomy.check(&pass, Cadence::Every(7), None).await.1.values() {
-            let (_, later) = cramped.check(&pass, Cadence::Every(5), Some(checkpoint)).await;
+    for pass in passes().into_iter().chain(passes_on_little()) {
+        for (superstep, checkpoint) in &roomy.check(&pass, Cadence::Every(3), None).await.1 {
+            let (rest, later) = cramped.check(&pass, Cadence::Every(2), Some(checkpoint)).await;
+            let run: u64 = rest.timeline.iter().map(|step| step.supersteps).sum();
+            assert_eq!(superstep + run, rest.supersteps, "nothing before the checkpoint runs again");
             if let Some(checkpoint) = later.values().next() {
                 roomy.check(&pass, Cadence::Adaptive, Some(checkpoint)).await;
             }
