@@ -112,7 +112,9 @@ impl Cluster {
         let attempt = self.runs.get(run).expect("it has just reported");
         let (_, progress) = attempt.pass().expect("it is an attempt at a pass");
         let is_peer = |layout: &&Layout| layout.group.spans_ring() == attempt.group.spans_ring();
-        let among = self.runs.layouts_of(snapshot).filter(is_peer).count() as u32;
+        // Any more have been formed since, for other work, or are left over from earlier work.
+        let among =
+            self.runs.layouts_of(snapshot).filter(is_peer).count().min(progress.planned_groups) as u32;
         let group = GroupReport { layout: Some(progress.layout.0), among, forming_bytes };
         let report = reports::of_attempt(self.view(), attempt, progress, group);
         self.tables.jobs.insert_report(report, &mut self.cx);

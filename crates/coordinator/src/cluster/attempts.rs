@@ -134,6 +134,7 @@ impl Cluster {
             memory: grant.bytes,
             progress: Progress::Pass(PassProgress::new(
                 layout,
+                self.scheduler.planned_groups(snapshot),
                 pass.jobs().count(),
                 demands,
                 grant.is_express,

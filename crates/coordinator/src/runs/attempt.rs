@@ -105,6 +105,8 @@ pub struct PassProgress {
     pub is_express: bool,
     /// The layout that it runs on.
     pub layout: LayoutId,
+    /// Into how many groups the ring was divided when it began.
+    pub planned_groups: usize,
     pub censuses: Censuses,
     /// False once only the outputs remain to be stored.
     pub is_computing: bool,
@@ -274,6 +276,7 @@ impl Attempt {
 impl PassProgress {
     pub fn new(
         layout: &Layout,
+        planned_groups: usize,
         jobs: usize,
         demands: BTreeMap<usize, Demand>,
         is_express: bool,
@@ -287,6 +290,7 @@ impl PassProgress {
             jobs,
             is_express,
             layout: layout.id,
+            planned_groups,
             censuses: layout.censuses,
             is_computing: true,
             report: PassReport::default(),

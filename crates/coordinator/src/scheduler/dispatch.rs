@@ -50,7 +50,15 @@ enum Place<'a> {
 impl<'a> Dispatcher<'a> {
     /// Resumes a pass where it was being moved to, or else in the least busy group that has room for it.
     pub fn resume(&self, pass: &Pass) -> Result<Decision, Verdict> {
-        if let Some(layout) = self.view.runs.layouts().find(|layout| pass.destination == Some(layout.id)) {
+        let destination = self.view.runs.layouts().find(|layout| pass.destination == Some(layout.id));
+        // Groups that were formed for another batch would be more than this one asked for.
+        let is_allowed = |layout: &&Layout| {
+            pass.record.options.groups.is_none_or(|count| {
+                self.plan.satisfies(Some(count.get() as usize))
+                    && self.plan.groups().iter().any(|nodes| nodes == layout.group.nodes())
+            })
+        };
+        if let Some(layout) = destination.filter(is_allowed) {
             layouts::check_storage(self.view, self.snapshot)?;
             if let Ok(decision) = passes::resume(self.view, pass, layout) {
                 return Ok(decision);

@@ -141,6 +141,11 @@ impl Scheduler {
         }
     }
 
+    /// Into how many groups the ring is divided for a snapshot's work.
+    pub fn planned_groups(&self, snapshot: RunId) -> usize {
+        self.plans.in_force().find(|&(other, _)| other == snapshot).map_or(1, |(_, plan)| plan.groups().len())
+    }
+
     /// In how many seconds the work that is queued or running is expected to end, if there is any.
     pub fn seconds_left(&self, view: View) -> Option<f64> {
         let has_nodes =

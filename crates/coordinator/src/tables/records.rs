@@ -358,7 +358,7 @@ pub struct ReportRecord {
 pub struct GroupReport {
     /// The run that built the group's layout.
     pub layout: Option<RunId>,
-    /// How many groups there were when the pass ended.
+    /// How many groups there were when the pass ended, but no more than were planned when it began.
     pub among: u32,
     /// What forming groups has sent since the pass that ended before it.
     pub forming_bytes: u64,

@@ -287,3 +287,35 @@ fn a_pass_whose_checkpoint_is_too_wide_for_one_group_resumes_in_another_and_diss
     }
     assert!(limits_tried > 0);
 }
+
+/// The first batch asks for two groups, and has a pass in each. A later one has had four groups formed beside them.
+fn two_groups_beside_four() -> Rig {
+    let mut rig = Rig::new(4, None);
+    rig.submit_to("g", (0..2).map(|number| lone(number, "ann")).collect(), 2);
+    rig.submit_to("g", (2..10).map(|number| lone(number, "bob")).collect(), 4);
+    rig.wait(2);
+    assert_eq!(rig.cluster.runs.layouts().filter(|layout| !layout.group.spans_ring()).count(), 6);
+    rig
+}
+
+#[test]
+fn a_pass_is_not_moved_into_the_groups_of_a_batch_that_asked_for_more() {
+    let mut rig = two_groups_beside_four();
+    let pass = rig.cluster.passes.iter().find(|pass| pass.jobs().eq([JobId(1)])).unwrap().record.id;
+    let lone_node = rig.passes.values().find(|members| members.len() == 1).unwrap();
+    let destination = crate::ids::LayoutId(lone_node.values().next().unwrap().layout);
+    rig.decide(Decision::MovePass(pass, destination));
+    rig.checkpoint(5, rig.pass().1.into_keys());
+    rig.wait(2);
+    let has_it =
+        |members: &&BTreeMap<usize, Pass>| members.values().any(|pass| pass.jobs[0].name == rig.job(1).name);
+    assert_eq!((rig.job(1).moves, rig.passes.values().find(has_it).unwrap().len()), (1, 2));
+}
+
+#[test]
+fn a_batchs_report_does_not_count_the_groups_that_a_later_batch_has_formed() {
+    let mut rig = two_groups_beside_four();
+    let (run, _) = rig.pass();
+    rig.finish();
+    assert_eq!(rig.cluster.tables.jobs.report(run).unwrap().group.among, 2);
+}
