@@ -5,7 +5,7 @@ machines for a rough graph of 3e8 edges, and used a fifth of their cores. Nothin
 machine made it start again from its files.
 
 All figures are from 16 virtual machines of 8 cores, at 3e8 edges from Parquet with 128 bytes of padding, by `benchmarks/machines.py`.
-The phases are from the nodes' logs at `--log-level debug`. There were three sets of machines, and 37d3a4b's load of the rough graph took
+The phases are from the nodes' logs at `--log-level debug`. There were four sets of machines, and 37d3a4b's load of the rough graph took
 15.0 s on the first and 9.5 s on the third, so only figures from one set can be compared.
 
 ## Where it stands
@@ -66,7 +66,16 @@ three ways to store some ahead of the rest, and built the last:
 when it was not (rough), and 17.1 against 16.7 s (payments; one run each). We had told an awaited load to build no layout, since the
 scheduler might want groups. The ring's layout was then built only after the slowest disk had synced the topology, which was 0.9 s behind
 the median, and was ready half a second before the load ended. Now the load always builds it, and the first order for that layout takes it.
-EARLY
+
+Payments on a fourth set, in three alternating runs:
+
+| | first pass starts, s | load ends, s | night, s |
+|---|---|---|---|
+| submitted early | 7.3, 6.1, 6.1 | 9.1, 8.0, 8.3 | 17.8, 16.6, 16.4 |
+| submitted after the load | 7.5, 7.2, 7.3 | 7.5, 7.2, 7.2 | 16.9, 17.1, 17.8 |
+
+Jobs start a second sooner, but the last columns then share the links with them, so the night gains about 3%, which is within the noise.
+The gain should be larger where rows are wider. We have not measured that.
 
 Forming groups overlaps the last columns, but it is not quick: 4.1 s for four groups and 8.2 s for sixteen (first set), against 1.1 s for
 the ring. A machine that holds the whole graph spends about 20 core-seconds on fetching it and laying it out. We did not make that cheaper.
@@ -95,7 +104,14 @@ adopt another's blobs, against the rule that a name always means the same bytes.
 
 A machine fell silent 4 s into the load of the rough night, just before the search would have ended, which is the worst moment. The night
 took 31.5 s against 22.7 s, with a failure timeout of 8 s (third set). Reading took 0.2 s the second time. The search is not saved part of the
-way, and was repeated. With string ids nothing but the placement is kept, because their keys are given afresh.
+way, and was repeated.
+
+On payments a machine fell silent at 4.7 s, when the placement had been saved (fourth set). The second attempt had it back in 0.1 s, and
+took 4.5 s in all. The night took 31.4 s against 16.6 s, which **misses** 1.25 times plus the timeout by 2.6 s. Of that, 0.9 s went to building
+the ring's layout a second time, because the load had ended between the order and its arrival; a node now looks at ended loads too. The batch
+itself took 13.5 s on 15 machines and about 10.5 s on 16. We suspect the uneven shards and a placement that was cut for 16, and did not check.
+
+With string ids nothing but the placement is kept, because their keys are given afresh.
 
 The simulation cuts the power of a random host at a random moment of a load that a batch awaits. In 850 seeds it found nothing. In 296 of
 them the crash fell between the start of a job and the end of the load. At first its links had no limit, and hardly a job began early.

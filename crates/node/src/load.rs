@@ -50,13 +50,9 @@ impl OpenLoads {
         self.0.lock().remove(&load)
     }
 
-    /// The layout that an order asks for, if a load that has not ended has built it already.
-    pub fn layout_for(&self, order: &Build) -> Option<LocalGraph> {
-        let loads = self.0.lock();
-        let mut layouts = loads.values().filter_map(|load| load.layout.lock().upgrade());
-        let same =
-            layouts.find(|graph| graph.snapshot.id == order.snapshot.id && graph.peers == order.peers)?;
-        Some(same.of_snapshot(order.snapshot.clone()))
+    /// The layouts that the running attempts have built.
+    pub fn layouts(&self) -> Vec<Arc<LocalGraph>> {
+        self.0.lock().values().filter_map(|load| load.layout.lock().upgrade()).collect()
     }
 
     pub fn clear(&self) {

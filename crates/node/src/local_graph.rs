@@ -30,6 +30,13 @@ pub struct LocalGraph {
 }
 
 impl LocalGraph {
+    /// Whether an order asks for just this layout.
+    pub fn satisfies(&self, order: &Build) -> bool {
+        self.snapshot.id == order.snapshot.id
+            && self.peers == order.peers
+            && order.snapshot.mirroring != Mirroring::FullRecords
+    }
+
     /// Shares a layout that has no records yet, under another account of its snapshot's pieces.
     pub fn of_snapshot(&self, snapshot: Arc<Snapshot>) -> Self {
         Self { snapshot, peers: self.peers.clone(), layout: self.layout.clone(), records: None, ..*self }
@@ -38,9 +45,6 @@ impl LocalGraph {
 
 /// Builds a layout from a stored snapshot.
 pub async fn build(run: &Run, order: Build) -> Result<LocalGraph, Fault> {
-    if let Some(graph) = run.node.open_loads.layout_for(&order) {
-        return Ok(graph);
-    }
     let routes = order.routes.clone();
     let graph = fetch_and_lay_out(run, order).await?;
     if graph.snapshot.mirroring != Mirroring::FullRecords {

@@ -166,9 +166,16 @@ impl Session {
                 }
             }
             Order::Build(id, order) => {
+                // The snapshot's load may have built it, and may have ended since the leader gave this order.
+                let of_ended_load = self.graphs.get(&order.snapshot.id).and_then(|cell| cell.lock().clone());
+                let mut of_loads = self.node.open_loads.layouts().into_iter().chain(of_ended_load);
+                let built = of_loads.find(|graph| graph.satisfies(&order));
                 let cell = self.graphs.entry(id).or_default().clone();
                 self.start(id, |run| async move {
-                    let graph = local_graph::build(&run, order).await?;
+                    let graph = match built {
+                        Some(graph) => graph.of_snapshot(order.snapshot),
+                        None => local_graph::build(&run, order).await?,
+                    };
                     let built = Event::Built(graph.census, graph.fetched_bytes);
                     *cell.lock() = Some(graph.into());
                     Ok(built)
