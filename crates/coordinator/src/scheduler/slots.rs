@@ -7,7 +7,7 @@
 //! On one host no link makes a pass wait, and one wide pass keeps the cores busy. There the first few must also stay
 //! within the memory of about one wide pass, unless the cores are idle.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use phantom_api::BatchId;
@@ -27,7 +27,9 @@ pub const SLOTS_WHEN_IDLE: usize = 6;
 const BUSY: f64 = 0.8;
 /// A pass that has run for this long no longer takes a slot from users who have nothing running.
 const LONG: Duration = Duration::from_secs(3);
-/// The most passes that compute at once, long ones included.
+/// A pass that has run for this long may never end.
+const VERY_LONG: Duration = Duration::from_secs(60);
+/// The most passes that compute at once on a node, long ones included.
 const MOST_PASSES: usize = 12;
 /// Several nodes on one host pay for each pass with mirrors too, so they take more memory only if they are this idle.
 const BUSY_ON_ONE_HOST: f64 = 0.5;
@@ -38,10 +40,21 @@ const LEAST_USUAL_BYTES: u64 = 32 << 20;
 /// How many expresses compute at once, beside all the rest.
 const EXPRESS_SLOTS: usize = 2;
 
-/// The users who have a job in a pass that is computing.
+/// The users who have a job in a pass that is computing. One whose passes are all very long does not count while another
+/// has more than twice as many, or that other could keep all of her further jobs waiting for ever.
 pub fn busy_users(view: View<'_>) -> BTreeSet<&User> {
-    let jobs = view.computing_passes().flat_map(|(pass, _)| pass.jobs());
-    jobs.map(|job| &view.tables.jobs[job].line.user).collect()
+    let mut passes = BTreeMap::<&User, usize>::new();
+    let mut busy = BTreeSet::new();
+    for (pass, attempt) in view.computing_passes() {
+        let users = BTreeSet::from_iter(pass.jobs().map(|job| &view.tables.jobs[job].line.user));
+        users.iter().for_each(|&user| *passes.entry(user).or_default() += 1);
+        if view.cx.now() < attempt.started_at + VERY_LONG {
+            busy.extend(users);
+        }
+    }
+    let most = passes.values().copied().max().unwrap_or(0);
+    busy.extend(passes.into_iter().filter(|&(_, count)| 2 * count >= most).map(|(user, _)| user));
+    busy
 }
 
 /// Whether another pass may start anywhere, for a user who is busy or for one who is not.
@@ -58,10 +71,18 @@ pub fn has_slot_on(view: View, nodes: &[NodeId], is_busy: bool) -> bool {
     let part =
         |(_, attempt): (&Pass, &Attempt)| (nodes.len() as f64 / attempt.group.nodes().len() as f64).min(1.0);
     let computing = passes.clone().map(part).sum::<f64>() as usize;
-    let short = passes.filter(|(_, attempt)| !is_long(view, attempt)).map(part).sum::<f64>() as usize;
+    let short = passes.clone().filter(|(_, attempt)| !is_long(view, attempt)).map(part).sum::<f64>() as usize;
+    // Passes in smaller groups do not all share one node's cores.
+    let most_on_a_node = || {
+        let mut counts = BTreeMap::from_iter(nodes.iter().map(|node| (node, 0)));
+        for node in passes.clone().flat_map(|(_, attempt)| attempt.group.nodes()) {
+            counts.entry(node).and_modify(|count| *count += 1);
+        }
+        counts.into_values().max().unwrap_or(0)
+    };
     computing < SLOTS
         || (computing < SLOTS_WHEN_IDLE && busy(view, nodes) < BUSY)
-        || (!is_busy && short < SLOTS && computing < MOST_PASSES)
+        || (!is_busy && short < SLOTS && (computing < MOST_PASSES || most_on_a_node() < MOST_PASSES))
 }
 
 /// Whether these nodes have idle cores, and may start a pass to use them.

@@ -112,3 +112,32 @@ fn one_users_endless_passes_do_not_slow_the_others_to_a_trickle() {
         orders.iter().for_each(|(&node, order)| rig.finish_on(node, run, order));
     }
 }
+
+/// One user has as many endless passes as there can be, on each of eight nodes apart.
+fn with_a_greedy_user_in_every_group() -> Rig {
+    let mut rig = Rig::new(8, None);
+    rig.submit_to("g", (0..60).map(|number| lone(number, "greedy")).collect(), 8);
+    rig.wait(4);
+    rig
+}
+
+#[test]
+fn one_users_endless_passes_in_small_groups_do_not_keep_another_out_of_large_ones() {
+    let mut rig = with_a_greedy_user_in_every_group();
+    rig.begin(&load_request("second", "h", 1000, None)).unwrap();
+    rig.wait(1);
+    rig.submit_to("h", vec![lone(200, "modest")], 2);
+    rig.wait(4);
+    assert_eq!(rig.job(61).state, JobState::Running);
+}
+
+#[test]
+fn a_user_with_one_long_pass_gets_another_in_the_end_if_someone_else_has_all_the_rest() {
+    let mut rig = with_a_greedy_user_in_every_group();
+    let greedy = rig.running().len();
+    rig.submit_to("g", (100..103).map(|number| lone(number, "modest")).collect(), 8);
+    rig.wait(10);
+    assert_eq!(rig.running()[greedy..], [61]);
+    rig.wait(60);
+    assert_eq!(rig.running()[greedy..], [61, 62]);
+}
