@@ -12,13 +12,15 @@ MIRRORING = ["partial", "partial", "partial", "none", "full", "full-records"]
 
 
 class EarlyBatch:
-    def __init__(self, workload, random: Random, datasets: list[Dataset]):
+    def __init__(self, workload, random: Random, dataset: Dataset):
         self.workload = workload
         self.client = workload.client
         self.random = random
-        self.dataset = random.choice(datasets)
+        self.dataset = dataset
         self.graph = workload.new_name("g")
-        self.batch = workload.draft(self.graph, _draw_jobs(self.dataset, random), workload.draw_flags(random))
+        # A user who has nothing else running need not wait for a turn.
+        jobs = [job | {"user": self.graph} for job in _draw_jobs(self.dataset, random)]
+        self.batch = workload.draft(self.graph, jobs, workload.draw_flags(random))
         self.batch.flags += ["--await-load", f"{STUCK_SECONDS // 2}s"]
         self.has_started = False
         self.first_done = None
@@ -30,7 +32,8 @@ class EarlyBatch:
         """Loads, submits, watches until a job is done, and downloads everything."""
         try:
             with ThreadPoolExecutor(1) as pool:
-                mirroring = self.random.choice(MIRRORING)
+                # Copies of the padded records would not fit in the memory that some audits give.
+                mirroring = self.random.choice(MIRRORING[:-1] if self.dataset.name == "padded" else MIRRORING)
                 load = pool.submit(self.workload.load, self.graph, self.dataset, mirroring)
                 time.sleep(self.random.choice([0, 0, 0, 0.2]))
                 if jobs := self.workload.submit(self.batch):
@@ -97,7 +100,10 @@ class EarlyBatch:
 
 
 def _draw_jobs(dataset: Dataset, random: Random) -> list[dict]:
-    """The first job names no column, and so can start as soon as the topology is stored."""
+    """The first job names no column, and so can start as soon as the topology is stored.
+
+    One that names a narrow column makes the load leave the padding until last.
+    """
     match random.randrange(4):
         case 0:
             return dataset.draw_chain(random)
@@ -105,4 +111,7 @@ def _draw_jobs(dataset: Dataset, random: Random) -> list[dict]:
             others = random.sample(dataset.night, 30)
         case _:
             others = [*dataset.draw_jobs(random), dataset.draw_sum(random)]
-    return [{"algorithm": "pagerank", "damping": 0.99, "iterations": random.choice([1, 5, 60])}, *others]
+    first = {"algorithm": "pagerank", "damping": 0.99, "iterations": random.choice([1, 5, 60])}
+    if dataset.name == "padded":
+        others.append({"algorithm": "cc", "where": "risk > 0.3"})
+    return [first, *others]

@@ -229,7 +229,7 @@ class Workload:
         return batch
 
     def _submit_during_load(self, random: Random) -> Batch:
-        early = EarlyBatch(self, random, [*self.datasets, self.dataset("padded")])
+        early = EarlyBatch(self, random, random.choice([*self.datasets, self.dataset("padded")]))
         early.run()
         early.remove_snapshot()
         return early.batch

@@ -12,7 +12,7 @@ from . import disks, links, processes
 from .fault import Target
 from .power import look_for_survivors, powered_off
 
-LINK_MBIT = 100
+LINK_MBIT = 60
 
 
 def kill_during_load(target: Target):
@@ -43,7 +43,7 @@ def kill_leader_during_load(target: Target):
 def lose_all_power_after_load(target: Target):
     """Strikes when the first job is done. Two machines must then have the snapshot, with every column."""
     workload = target.workload
-    with _early_batch(target) as (early, _):
+    with _early_batch(target, "padded") as (early, _):
         early.has_news.wait()
         job = early.first_done
         blobs = workload.copies.blobs_of_snapshot(job, early.columns) if job else []
@@ -57,8 +57,10 @@ def lose_all_power_after_load(target: Target):
 def _during_load(target: Target, strike):
     """Half the time the fault stays until the batch has ended."""
     random = target.random
-    with ExitStack() as slow_link, _early_batch(target) as (early, running):
-        if random.random() < 0.4:
+    is_before_jobs = random.random() < 0.4
+    dataset = random.choice(["padded", "large"]) if is_before_jobs else "padded"
+    with ExitStack() as slow_link, _early_batch(target, dataset) as (early, running):
+        if is_before_jobs:
             early.await_progress(random.uniform(0.1, 0.9))
         else:
             # The last columns then take long enough for jobs to start, and for some to end.
@@ -74,9 +76,8 @@ def _during_load(target: Target, strike):
 
 
 @contextmanager
-def _early_batch(target: Target):
-    slow_to_load = [target.workload.dataset(name) for name in ("padded", "padded", "large")]
-    early = EarlyBatch(target.workload, Random(target.random.random()), slow_to_load)
+def _early_batch(target: Target, dataset: str):
+    early = EarlyBatch(target.workload, Random(target.random.random()), target.workload.dataset(dataset))
     with ThreadPoolExecutor(1) as pool:
         running = pool.submit(early.run)
         yield early, running
