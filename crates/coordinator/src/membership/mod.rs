@@ -282,6 +282,10 @@ impl Membership {
         warn!(node = node.name(), "a node has failed");
         node.failures += 1;
         node.interruptions += u32::from(interrupted_work);
+        // A node that was bypassed has left the ring already, but its time to reconnect begins only now.
+        if interrupted_work {
+            self.ring_changed_at = self.now;
+        }
         self.roster.disconnect(id);
         self.detector.unwatch(id);
         self.health.forget(id);

@@ -77,3 +77,13 @@ fn a_pass_that_would_not_fit_on_the_others_keeps_its_attempt_and_its_checkpoint(
     rig.hush(0..0, 1);
     assert_eq!((rig.pass().0, rig.job(1).resumed_from), (first, vec![]));
 }
+
+#[test]
+fn a_machine_that_was_worked_around_has_as_long_to_reconnect_as_any_other() {
+    let (mut rig, ..) = stalled(None);
+    assert_eq!(rig.hush(3..4, 7), 3);
+    rig.wait(5);
+    assert!(rig.cluster.members.is_in_flux());
+    rig.wait(5);
+    assert!(!rig.cluster.members.is_in_flux());
+}
