@@ -83,6 +83,10 @@ impl Args {
             format!("Queued {unfailed} of {total} jobs as batch {id}. See `phantom jobs --batch {id}`.")
         };
         console.answer(&batch, text);
+        if !waits {
+            // Only jobs that were refused count. Whether any other has failed yet depends on how long the reply took.
+            batch.jobs.retain(|job| !has_no_result(job) || job.ended_at == Some(job.submitted_at));
+        }
         file.report_failures(&batch)
     }
 }

@@ -64,3 +64,15 @@ fn a_job_keeps_its_checkpoint_when_another_in_its_pass_is_cancelled_and_its_inpu
     fixture.command(&format!("rm {cores}")).succeed()?;
     check_resumes(&fixture, "plain")
 }
+
+#[test]
+fn a_submission_that_does_not_wait_fails_only_for_jobs_that_were_refused() -> Result<()> {
+    let fixture = Fixture::start("--nodes 2 --threads 1")?;
+    fixture.load("g", &Sample::skewed(100, 500), "")?;
+    let lost = [json!({"name": "lost", "algorithm": "bfs", "sources": [4_040_404_040u64]})];
+    fixture.submit("g", &lost)?.words("--key once --wait").fail(&["4040404040"])?;
+    fixture.submit("g", &lost)?.words("--key once").succeed()?;
+    let misspelt = [json!({"algorithm": "cc", "where": "no_such_column > 1"})];
+    fixture.submit("g", &misspelt)?.fail(&["no_such_column"])?;
+    Ok(())
+}
