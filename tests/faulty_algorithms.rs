@@ -60,6 +60,7 @@ impl Algorithm for Faulty {
         1.0
     }
 
+    #[expect(clippy::while_immutable_condition, reason = "these faults are loops that never end")]
     async fn run(&self, graph: &mut Graph) -> engine::Result<Output> {
         let vertices = graph.vertices();
         let mailbox = graph.mailbox::<Min<i64>>();
