@@ -87,13 +87,13 @@ def _early_batches(history: History) -> dict:
     strikes = [
         strike
         for strike in history.all("load struck")
-        if strike["end"] < loaded_at.get(history.batches[strike["key"]]["graph"], 0)
+        if strike["start"] < loaded_at.get(history.batches[strike["key"]]["graph"], 0)
     ]
     return {
         "batches submitted during their load": len({look["key"] for look in looks}),
         "batches seen to run during their load": len(ran_at),
         "faults that struck such a load": len(strikes),
         "faults that struck such a load after a job had started": sum(
-            ran_at.get(strike["key"], math.inf) < strike["end"] for strike in strikes
+            ran_at.get(strike["key"], math.inf) < strike["start"] for strike in strikes
         ),
     }

@@ -67,9 +67,10 @@ def _during_load(target: Target, strike):
             slow_link.enter_context(network.throttled(target.machine.name, LINK_MBIT))
             early.await_progress(math.inf)
             time.sleep(random.choice([0, 0.3, 1]))
+        start = time.time()
         with strike(target):
             slow_link.close()
-            target.workload.record.write("load struck", key=early.batch.key)
+            target.workload.record.write("load struck", start=start, key=early.batch.key)
             if random.random() < 0.5:
                 running.result()
             yield
