@@ -140,8 +140,10 @@ pub struct JobStatus {
     /// The supersteps at which it restarted.
     pub resumed_from: Vec<u64>,
     /// How often the scheduler has stopped it to run it elsewhere. Those restarts are in `resumed_from` too.
+    #[serde(default)]
     pub moves: u32,
     /// Into how many pieces its sources are split. Its supersteps are those of the least advanced.
+    #[serde(default)]
     pub pieces: u32,
     /// The machines that hold parts of its output.
     pub stored_on: Vec<String>,
