@@ -2,7 +2,7 @@
 
 use phantom_algorithms::{Copies, MOST_JOBS, Registry};
 use phantom_api::JobId;
-use phantom_format::jobs::Job;
+use phantom_format::jobs::{Id, Job};
 use phantom_layout::{Census, Mirroring};
 
 use super::decision::{Grant, NewPass};
@@ -15,6 +15,10 @@ use crate::view::View;
 
 /// About what a search of a few hops needs.
 const EXPRESS_BYTES_A_VERTEX: u64 = 24;
+/// The leader encodes a pass's jobs once for each member. It adds jobs only while that takes so much in all, or so little
+/// for each.
+const MOST_ORDERS_BYTES: usize = 16 << 20;
+const SHORT_ORDER_BYTES: usize = 256 << 10;
 
 /// What a layout leaves for passes when nothing else is on its nodes.
 #[derive(Clone, Copy)]
@@ -22,6 +26,7 @@ pub struct Room {
     /// On each member.
     pub bytes: u64,
     layout: LayoutId,
+    members: usize,
     /// Of the fullest member.
     census: Census,
     algorithms: Registry,
@@ -35,6 +40,7 @@ impl Room {
         Self {
             bytes: budget.saturating_sub(layout.memory()),
             layout: layout.id,
+            members: layout.group.nodes().len(),
             census: layout.censuses.most,
             algorithms: view.algorithms,
             may_stream: view.tables.snapshots[layout.snapshot].shape.mirroring == Mirroring::Partial,
@@ -110,13 +116,19 @@ impl<'a> Lanes<'a> {
         let mut taken = first.demand.lanes;
         // Whatever the limit, others may fill the last turn of the first job.
         let most = if taken > most { taken.next_multiple_of(alone.width) } else { most };
+        let most_order_bytes = (MOST_ORDERS_BYTES / room.members).max(SHORT_ORDER_BYTES);
+        let mut order_bytes = bytes_in_an_order(&first.job);
         for &queued in companions {
             let is_same = |other: &&Queued| {
                 other.question == queued.question && have_one_answer(&other.job, &queued.job)
             };
             if let Some(lane) = pass.firsts.iter().position(is_same) {
                 pass.jobs_by_lane[lane].push(queued.id);
-            } else if taken + queued.demand.lanes <= most && pass.firsts.len() < MOST_JOBS {
+            } else if taken + queued.demand.lanes <= most
+                && pass.firsts.len() < MOST_JOBS
+                && order_bytes + bytes_in_an_order(&queued.job) <= most_order_bytes
+            {
+                order_bytes += bytes_in_an_order(&queued.job);
                 taken += queued.demand.lanes;
                 pass.firsts.push(queued);
                 pass.jobs_by_lane.push(vec![queued.id]);
@@ -184,6 +196,12 @@ impl<'a> Lanes<'a> {
             jobs_by_lane: self.jobs_by_lane,
         }
     }
+}
+
+/// About what a job's filters and sources add to an order.
+fn bytes_in_an_order(job: &Job) -> usize {
+    let source = |id: &Id| if let Id::Text(text) = id { text.len() } else { size_of::<i64>() };
+    job.filters().map(str::len).chain(job.sources.iter().flatten().map(source)).sum()
 }
 
 /// Whether two jobs ask the same, whatever their names and users.

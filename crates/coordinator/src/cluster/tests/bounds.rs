@@ -123,3 +123,14 @@ fn the_jobs_of_a_pass_whose_order_is_too_long_to_send_run_one_by_one() {
     }
     assert!(rig.cluster.job_statuses().iter().all(|job| job.state == JobState::Done));
 }
+
+#[test]
+fn jobs_with_long_filters_share_a_pass_only_as_far_as_its_orders_to_all_members_stay_small() {
+    let job = |number: usize| {
+        let filter = format!("id IN ({number}{})", ",1".repeat(500_000));
+        json!({"name": number.to_string(), "algorithm": "cc", "where": filter})
+    };
+    let mut rig = Rig::new(8, None);
+    rig.submit_to("g", (0..8).map(job).collect(), 1);
+    assert_eq!(rig.pass().1[&0].jobs.len(), 2);
+}
