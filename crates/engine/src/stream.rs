@@ -3,7 +3,7 @@
 use std::convert::identity;
 
 use phantom_format::groups::GROUP;
-use phantom_layout::{Entries, Entry, Lists};
+use phantom_layout::{Cursor, Entry, Lists};
 
 /// The entries that are handed on together.
 pub(crate) const CHUNK: usize = 1024;
@@ -41,7 +41,7 @@ impl Stream {
 
     /// Adds some entries, and calls `visit` with each chunk that they fill.
     #[inline(always)]
-    pub fn add(&mut self, mut entries: Entries, mut visit: impl FnMut(&mut [Entry])) {
+    pub fn add(&mut self, mut entries: Cursor, mut visit: impl FnMut(&mut [Entry])) {
         self.read_so_far += 1;
         while !entries.is_empty() {
             self.len += entries.unpack(&mut self.entries[self.len..]);

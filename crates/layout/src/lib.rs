@@ -52,7 +52,7 @@ pub use degrees::{Degree, Degrees};
 pub use entry::Entry;
 pub use layout::Layout;
 pub use limits::{MAX_IDS, TooLarge};
-pub use lists::{Entries, Lists, Piece, Sweep};
+pub use lists::{Cursor, Lists, Piece, Sweep};
 pub use numbering::{Address, Assignment, Numbering, ShardRun};
 pub use rule::{Mirroring, Rule};
 pub use side::{PeerSlots, Side};

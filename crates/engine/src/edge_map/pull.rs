@@ -6,7 +6,7 @@
 
 use std::cell::Cell;
 
-use phantom_layout::{Entries, Entry, Lists, Piece};
+use phantom_layout::{Cursor, Entry, Lists, Piece};
 use phantom_runtime::prefetch;
 
 use super::rows::Rows;
@@ -66,15 +66,15 @@ impl<'a, U: Merge, F: FnMut(usize, U)> Chunk<'a, U, F> {
     #[inline]
     fn add_piece(&mut self, lists: &Lists, piece: &Piece) {
         let mut sweep = lists.sweep(piece);
-        while let Some((len, rows)) = sweep.next_chunk(&mut self.entries, &mut self.ends) {
-            self.len = len;
+        while let Some((positions, rows)) = sweep.next_chunk(&mut self.entries, &mut self.ends) {
+            self.len = positions.len();
             self.rows = rows;
             self.read_rows();
         }
     }
 
     #[inline]
-    fn add_row(&mut self, row: usize, mut entries: Entries) {
+    fn add_row(&mut self, row: usize, mut entries: Cursor) {
         while !entries.is_empty() {
             self.len += entries.unpack(&mut self.entries[self.len..CHUNK + GROUP]);
             self.ends[self.rows] = (row as u32, self.len as u32);

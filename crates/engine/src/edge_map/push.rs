@@ -3,7 +3,7 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use phantom_layout::{Entries, Lists, Piece};
+use phantom_layout::{Cursor, Lists, Piece};
 
 use super::rows::Rows;
 use super::step::Superstep;
@@ -62,7 +62,7 @@ impl<U: Merge> Superstep<'_, U> {
         &self,
         senders: Senders,
         merging: bool,
-        visit: impl Fn(&mut Scatter<U>, usize, Entries) + Sync,
+        visit: impl Fn(&mut Scatter<U>, usize, Cursor) + Sync,
     ) {
         let Senders { lists, pieces, first, weight } = senders;
         if lists.len() == 0 || !self.buffers.sending.any(first..first + lists.rows()) {

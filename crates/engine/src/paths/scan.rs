@@ -6,7 +6,7 @@
 use std::convert::identity;
 use std::sync::atomic::Ordering::Relaxed;
 
-use phantom_layout::{Entries, Entry, Layout, Lists, Piece, Side, Sweep};
+use phantom_layout::{Cursor, Entry, Layout, Lists, Piece, Side, Sweep};
 use phantom_runtime::prefetch;
 
 use super::arrays::{Lanes, Link, Masks, Member};
@@ -142,8 +142,9 @@ impl<'a> Scan<'a> {
     pub fn sweep(&mut self, lists: &Lists, piece: &Piece, member: impl Fn(usize) -> Member) {
         self.sift();
         let mut sweep = lists.sweep(piece);
-        while let Some(sizes) = sweep.next_chunk(&mut self.chunk.entries, &mut self.chunk.ends) {
-            (self.len, self.rows) = sizes;
+        while let Some((positions, rows)) = sweep.next_chunk(&mut self.chunk.entries, &mut self.chunk.ends) {
+            self.len = positions.len();
+            self.rows = rows;
             for (place, &(row, _)) in self.chunk.rows.iter_mut().zip(&self.chunk.ends[..self.rows]) {
                 *place = member(row as usize);
             }
@@ -167,7 +168,7 @@ impl<'a> Scan<'a> {
     }
 
     #[inline]
-    fn add_row(&mut self, row: Member, mut entries: Entries) {
+    fn add_row(&mut self, row: Member, mut entries: Cursor) {
         while !entries.is_empty() {
             self.len += entries.unpack(&mut self.chunk.entries[self.len..CHUNK + SLACK]);
             self.end_row(row);

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use phantom_layout::{Entries, Entry, Layout, Lists};
+use phantom_layout::{Cursor, Entry, Layout, Lists};
 use phantom_runtime::prefetch;
 
 use super::lane::{Lane, ROW_WORK};
@@ -118,7 +118,7 @@ impl Rows<'_> {
             visit(&mut entries[..kept]);
         };
         let mut len = 0;
-        lists.for_whole_rows(self.rows, self.first, |_, mut row: Entries| {
+        lists.for_whole_rows(self.rows, self.first, |_, mut row: Cursor| {
             while !row.is_empty() {
                 len += row.unpack(&mut entries[len..]);
                 if len == CHUNK {

@@ -5,7 +5,7 @@
 //! those that need another.
 
 use phantom_format::groups::GROUP;
-use phantom_layout::{Entries, Entry, Layout, Piece};
+use phantom_layout::{Cursor, Entry, Layout, Piece};
 
 use super::hop::Table;
 use super::lane::Lane;
@@ -38,7 +38,7 @@ pub(super) struct Pull<'a> {
 /// A row that has entries left, and lanes that have found no sender among the others.
 #[derive(Clone, Copy)]
 struct Reading<'a> {
-    entries: Entries<'a>,
+    entries: Cursor<'a>,
     proxy: u32,
 }
 

@@ -5,7 +5,7 @@ use std::convert::identity;
 use std::hint::select_unpredictable;
 
 use bytemuck::{Pod, Zeroable};
-use phantom_layout::{Entries, Entry, Layout, Lists, Side};
+use phantom_layout::{Cursor, Entry, Layout, Lists, Side};
 use phantom_transport::Exchange;
 
 use super::local::stage;
@@ -72,7 +72,7 @@ thread_local! {
 
 /// Calls `visit` with a task's part of each sender's row, and the number of that sender's message.
 #[inline]
-fn for_rows<M>(task: &Task<M>, rows: &[(u32, u32)], lists: &Lists, mut visit: impl FnMut(Entries, u32)) {
+fn for_rows<M>(task: &Task<M>, rows: &[(u32, u32)], lists: &Lists, mut visit: impl FnMut(Cursor, u32)) {
     let master = |&(master, _): &(u32, u32)| master as usize;
     lists.for_rows(rows, master, |row| task.part_of(row), |i, entries| visit(entries, rows[i].1));
 }

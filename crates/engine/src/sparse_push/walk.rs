@@ -1,6 +1,6 @@
 //! Reading scattered rows as one stream, so that their entries can be tested many at a time.
 
-use phantom_layout::{Entries, Entry};
+use phantom_layout::{Cursor, Entry};
 
 use crate::bits::{Bits, ones};
 use crate::edge_map::sieve::{GROUP, group};
@@ -33,7 +33,7 @@ impl<F: FnMut(Block)> Walk<F> {
 
     /// Adds some entries, all with the same value.
     #[inline]
-    pub fn add(&mut self, mut entries: Entries, value: u32) {
+    pub fn add(&mut self, mut entries: Cursor, value: u32) {
         while !entries.is_empty() {
             let count = entries.unpack(&mut self.entries[self.len..CHUNK + GROUP]);
             self.values[self.len..].as_chunks_mut().0[..count.div_ceil(GROUP)].fill([value; GROUP]);

@@ -185,15 +185,15 @@ impl Block {
         let rows = self.piece.rows.clone();
         let mut append = |lists: &Lists, piece: &Piece, first_index: usize| {
             let mut sweep = lists.sweep(piece);
-            while let Some((entries, chunk_rows)) = sweep.next_chunk(chunk, chunk_ends) {
+            while let Some((positions, chunk_rows)) = sweep.next_chunk(chunk, chunk_ends) {
                 let before = expanded.indices.len() as u32;
                 let ends = chunk_ends[..chunk_rows]
                     .iter()
                     .map(|&(row, end)| (row - rows.start as u32, before + end));
                 expanded.ends.extend(ends);
-                expanded
-                    .indices
-                    .extend(chunk[..entries].iter().map(|entry| (first_index + entry.number()) as i32));
+                expanded.indices.extend(
+                    chunk[..positions.len()].iter().map(|entry| (first_index + entry.number()) as i32),
+                );
             }
         };
         append(table.lists, &self.piece, 0);

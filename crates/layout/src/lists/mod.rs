@@ -2,17 +2,20 @@
 //!
 //! Every entry has a *position*, counted from the first of the first row, so an array beside the lists can hold a value
 //! for each edge. A row's first entry is stored whole, and each later one as its difference from the one before.
-//! `part` packs rows in that form, and `read` gives them back.
+//! `part` packs rows in that form, and a [`Cursor`] gives their entries back and knows the position of each.
+//!
+//! The ways to read differ only in how they reach rows: [one](Lists::row), [scattered ones](Lists::for_rows) with their
+//! loads overlapped, [the same](Lists::for_whole_rows) with all their bytes loaded ahead, or [consecutive ones](Lists::sweep).
 
+mod cursor;
 mod part;
-mod read;
 
 use std::ops::Range;
 
 use phantom_runtime::Workers;
 
+pub use self::cursor::{Cursor, Sweep};
 pub(crate) use self::part::Part;
-pub use self::read::{Entries, Sweep};
 use crate::compress::{Deltas, Frames};
 
 /// How many scattered rows are looked up together.
@@ -80,16 +83,16 @@ impl Lists {
 
     /// One row's entries.
     #[inline(always)]
-    pub fn row(&self, row: usize) -> Entries<'_> {
+    pub fn row(&self, row: usize) -> Cursor<'_> {
         let positions = self.positions(row);
-        self.entries(positions.start, positions)
+        self.cursor(positions.start, positions)
     }
 
     /// The entries at some positions of the row that starts at `row_start`.
     #[inline(always)]
-    fn entries(&self, row_start: usize, Range { start, end }: Range<usize>) -> Entries<'_> {
+    fn cursor(&self, row_start: usize, Range { start, end }: Range<usize>) -> Cursor<'_> {
         let previous = if start == row_start { 0 } else { self.entry_before(row_start, start) };
-        Entries(self.deltas.sums(start, end, previous))
+        Cursor(self.deltas.sums(start, end, previous))
     }
 
     #[cold]
@@ -108,13 +111,13 @@ impl Lists {
         items: &[T],
         row: impl Fn(&T) -> usize,
         part: impl Fn(Range<usize>) -> Range<usize>,
-        mut visit: impl FnMut(usize, Entries<'a>),
+        mut visit: impl FnMut(usize, Cursor<'a>),
     ) {
         if items.is_empty() {
             return;
         }
         let mut positions = [(0, 0); ROWS_AHEAD];
-        let mut found = [[self.entries(0, 0..0); ROWS_AHEAD]; 2];
+        let mut found = [[self.cursor(0, 0..0); ROWS_AHEAD]; 2];
         let mut waiting = 0..0;
         // The last, empty batch is there to visit the one before it.
         for (turn, batch) in items.chunks(ROWS_AHEAD).chain([&[][..]]).enumerate() {
@@ -127,7 +130,7 @@ impl Lists {
                 visit(i, entries);
             }
             for (&(start, end), entries) in positions[..batch.len()].iter().zip(&mut found[turn % 2]) {
-                *entries = self.entries(start, part(start..end));
+                *entries = self.cursor(start, part(start..end));
                 entries.0.prefetch();
             }
             waiting = waiting.end..waiting.end + batch.len();
@@ -135,13 +138,13 @@ impl Lists {
     }
 
     /// Calls `visit(i, entries)` with the entries of `rows[i] - first`, for each row in order, for a caller that
-    /// [unpacks](Entries::unpack) all of each. The loads for later rows are made a step at a time between the visits.
+    /// [unpacks](Cursor::unpack) all of each. The loads for later rows are made a step at a time between the visits.
     #[inline]
-    pub fn for_whole_rows(&self, rows: &[u32], first: usize, mut visit: impl FnMut(usize, Entries)) {
+    pub fn for_whole_rows(&self, rows: &[u32], first: usize, mut visit: impl FnMut(usize, Cursor)) {
         const STEP: usize = 8;
         let row = |i: usize| rows.get(i).map(|&row| row as usize - first);
         let mut positions = [(0, 0); STEP];
-        let mut found = [self.entries(0, 0..0); STEP];
+        let mut found = [self.cursor(0, 0..0); STEP];
         let step = STEP.min(rows.len());
         let mut slot = 0;
         for i in 0..rows.len() + 3 * step {
@@ -150,7 +153,7 @@ impl Lists {
             }
             if row(i.wrapping_sub(2 * step)).is_some() {
                 let (start, end) = positions[slot];
-                found[slot] = self.entries(start, start..end);
+                found[slot] = self.cursor(start, start..end);
                 found[slot].0.prefetch_all();
             }
             if let Some(row) = row(i.wrapping_sub(step)) {
@@ -171,7 +174,7 @@ impl Lists {
         Sweep {
             offsets: &self.offsets,
             rows: piece.rows.clone(),
-            sums: self.entries(row_start, piece.entries.clone()).0,
+            cursor: self.cursor(row_start, piece.entries.clone()),
             is_at_row_start: false,
         }
     }

@@ -1,4 +1,6 @@
-//! Every way of reading lists gives back the rows that were put in.
+//! Every way of reading lists gives back the rows that were put in, and the position of each entry.
+
+use phantom_format::groups::GROUP;
 
 use super::*;
 use crate::entry::Entry;
@@ -85,17 +87,116 @@ fn sweeps_of_all_pieces_give_each_entry_once_with_its_row() {
         let mut read = Vec::new();
         for piece in lists.pieces(0..lists.rows(), weight) {
             let mut sweep = lists.sweep(&piece);
-            while let Some((len, rows)) = sweep.next_chunk(&mut entries, &mut ends) {
+            while let Some((positions, rows)) = sweep.next_chunk(&mut entries, &mut ends) {
                 let mut start = 0;
                 for &(row, end) in &ends[..rows] {
                     assert!(end as usize > start);
                     read.extend(entries[start..end as usize].iter().map(|&entry| (row, entry)));
                     start = end as usize;
                 }
-                assert_eq!(start, len);
+                assert_eq!(start, positions.len());
             }
         }
         assert!(read.into_iter().eq(expected.clone()), "pieces of {weight}");
+    }
+}
+
+/// What a column beside the lists would hold if it named each edge: its row and its entry, by position.
+fn column_of(rows: &[Vec<Entry>]) -> Vec<(usize, Entry)> {
+    rows.iter()
+        .enumerate()
+        .flat_map(|(row, entries)| entries.iter().map(move |&entry| (row, entry)))
+        .collect()
+}
+
+/// Reads a cursor to its end in each of its ways by turns, and looks up every entry in the column. Says how many it read.
+fn look_up_all(mut cursor: Cursor, row: usize, column: &[(usize, Entry)]) -> usize {
+    let mut buffer = vec![Entry::default(); GROUP + 1 + row % 50];
+    let mut count = 0;
+    for way in (0..3).cycle().skip(row % 3) {
+        if cursor.is_empty() {
+            break;
+        }
+        let first = cursor.positions().start;
+        let read = match way {
+            0 => Vec::from_iter(cursor.next()),
+            1 => {
+                let group = cursor.next_group();
+                group[..cursor.positions().start - first].to_vec()
+            }
+            _ => {
+                let len = cursor.unpack(&mut buffer);
+                buffer[..len].to_vec()
+            }
+        };
+        assert!(
+            read.iter()
+                .map(|&entry| (row, entry))
+                .eq(column[first..cursor.positions().start].iter().copied())
+        );
+        count += read.len();
+    }
+    count
+}
+
+#[test]
+fn a_cursor_gives_each_entrys_position_however_its_row_was_reached() {
+    let rows = rows();
+    let lists = lists_of(&rows);
+    let column = column_of(&rows);
+    let alone = (0..rows.len()).map(|row| look_up_all(lists.row(row), row, &column));
+    assert_eq!(alone.sum::<usize>(), column.len());
+
+    // Pieces start in the middle of the hubs' rows.
+    let mut count = 0;
+    for piece in lists.pieces(0..lists.rows(), 5001) {
+        let wanted = Vec::from_iter(piece.rows.clone().rev());
+        let clip = |positions| piece.clip(positions);
+        lists.for_rows(
+            &wanted,
+            |&row| row,
+            clip,
+            |i, cursor| count += look_up_all(cursor, wanted[i], &column),
+        );
+    }
+    assert_eq!(count, column.len());
+
+    const FIRST: usize = 77;
+    for len in [0, 1, 7, 8, 25, rows.len()] {
+        let wanted = Vec::from_iter((0..len).map(|i| (3 + i * 1501) % rows.len()));
+        let numbers = Vec::from_iter(wanted.iter().map(|row| (FIRST + row) as u32));
+        let mut counts = Vec::new();
+        lists.for_whole_rows(&numbers, FIRST, |i, cursor| {
+            counts.push(look_up_all(cursor, wanted[i], &column))
+        });
+        assert!(counts.into_iter().eq(wanted.iter().map(|&row| rows[row].len())));
+    }
+}
+
+#[test]
+fn a_sweep_gives_the_position_of_each_rows_run() {
+    let rows = rows();
+    let lists = lists_of(&rows);
+    let column = column_of(&rows);
+    let mut entries = [Entry::default(); Sweep::CHUNK + GROUP];
+    let mut ends = [(0, 0); Sweep::CHUNK + 1];
+    for weight in [100, 5001, 1 << 20] {
+        let mut count = 0;
+        for piece in lists.pieces(0..lists.rows(), weight) {
+            let mut sweep = lists.sweep(&piece);
+            while let Some((positions, rows)) = sweep.next_chunk(&mut entries, &mut ends) {
+                let beside = &column[positions];
+                let mut start = 0;
+                for &(row, end) in &ends[..rows] {
+                    let run = start..end as usize;
+                    let read = entries[run.clone()].iter().map(|&entry| (row as usize, entry));
+                    assert!(read.eq(beside[run.clone()].iter().copied()), "pieces of {weight}");
+                    count += run.len();
+                    start = run.end;
+                }
+            }
+        }
+        assert_eq!(count, column.len());
     }
 }
 

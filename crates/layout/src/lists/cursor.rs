@@ -1,4 +1,4 @@
-//! The two ways to read lists: a row by itself, or all rows of a piece as one stream.
+//! The cursor that decodes every entry which is read from lists, and the sweep, which drives one across many rows.
 
 use std::ops::{ControlFlow, Range};
 
@@ -8,10 +8,18 @@ use crate::compress::{Frames, Sums};
 use crate::entry::Entry;
 
 /// The entries of one row or of a part of it, in ascending order. They can be read one by one, or faster in bulk.
+///
+/// Whichever way they are read, they have consecutive [positions](Self::positions).
 #[derive(Clone, Copy)]
-pub struct Entries<'a>(pub(super) Sums<'a>);
+pub struct Cursor<'a>(pub(super) Sums<'a>);
 
-impl Entries<'_> {
+impl Cursor<'_> {
+    /// The positions of the entries that are left. The `i`-th entry that it gives from now on is at the `i`-th of them.
+    #[inline(always)]
+    pub fn positions(&self) -> Range<usize> {
+        self.0.position..self.0.end
+    }
+
     /// Whether all have been read.
     #[inline]
     pub fn is_empty(&self) -> bool {
@@ -19,7 +27,7 @@ impl Entries<'_> {
     }
 
     /// Reads up to eight entries with no branch, and repeats the last to make up the number. If none was left, they
-    /// mean nothing, but are still entries that the lists could hold.
+    /// mean nothing, but are still entries that the lists could hold. Only those that it has moved past have a position.
     #[inline(always)]
     pub fn next_group(&mut self) -> [Entry; GROUP] {
         bytemuck::cast(self.0.next_group())
@@ -33,7 +41,7 @@ impl Entries<'_> {
     }
 }
 
-impl Iterator for Entries<'_> {
+impl Iterator for Cursor<'_> {
     type Item = Entry;
 
     #[inline(always)]
@@ -42,12 +50,13 @@ impl Iterator for Entries<'_> {
     }
 }
 
-/// Reads consecutive rows a chunk at a time, with no branch at the end of each.
+/// Drives a cursor across consecutive rows, a chunk at a time, with no branch at the end of each.
 pub struct Sweep<'a> {
     pub(super) offsets: &'a Frames,
     /// Those that have not been read to their end.
     pub(super) rows: Range<usize>,
-    pub(super) sums: Sums<'a>,
+    /// Only a sweep may move it, since it runs over the ends of rows.
+    pub(super) cursor: Cursor<'a>,
     /// Whether the next entry is the first of its row.
     pub(super) is_at_row_start: bool,
 }
@@ -57,14 +66,15 @@ impl Sweep<'_> {
     pub const CHUNK: usize = 2048;
 
     /// Reads the next chunk into `entries`, which has room for a chunk and eight more. `ends` gets each row that has
-    /// any of those entries, and where they end. Returns the numbers of entries and of rows, until none is left.
+    /// any of those entries, and where they end. Returns the positions of the entries and the number of rows, until
+    /// none is left. A row's run starts where the one before it ends, so its positions are that slice of the chunk's.
     pub fn next_chunk(
         &mut self,
         entries: &mut [Entry],
         ends: &mut [(u32, u32); Sweep::CHUNK + 1],
-    ) -> Option<(usize, usize)> {
-        let start = self.sums.position;
-        let len = (self.sums.end - start).min(Self::CHUNK);
+    ) -> Option<(Range<usize>, usize)> {
+        let Range { start, end } = self.cursor.positions();
+        let len = (end - start).min(Self::CHUNK);
         if len == 0 {
             return None;
         }
@@ -104,7 +114,7 @@ impl Sweep<'_> {
         };
         // The processor's own prefetching loses track while the caller works on a chunk.
         const AHEAD: usize = 2048;
-        self.sums.unpack(bytemuck::cast_slice_mut(&mut entries[..len + GROUP]), AHEAD, restarts);
-        Some((len, rows))
+        self.cursor.0.unpack(bytemuck::cast_slice_mut(&mut entries[..len + GROUP]), AHEAD, restarts);
+        Some((start..start + len, rows))
     }
 }
