@@ -10,7 +10,6 @@ use phantom_layout::{Numbering, ShardRun};
 
 use crate::bits::Bits;
 use crate::cells::Cells;
-use crate::checkpoint::take;
 use crate::vertex::{Context, Vertex};
 
 /// One of this node's shards, lent to one thread.
@@ -144,4 +143,10 @@ impl<'a> Shard<'a> {
     fn numbering(self) -> &'a Numbering {
         &self.context.layout.numbering
     }
+}
+
+/// Reads the next value of a checkpoint.
+#[inline]
+pub(crate) fn take<T: Pod>(saved: &mut &[u8]) -> Option<T> {
+    saved.split_off(..size_of::<T>()).map(bytemuck::pod_read_unaligned)
 }

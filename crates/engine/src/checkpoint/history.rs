@@ -3,7 +3,7 @@
 //! A loop mostly gets the same answer every time, so equal entries in a row are stored once, with a count. A
 //! [`Loop`](crate::Loop) goes further, and replaces all entries of its finished rounds by its state.
 
-use super::persist::take;
+use crate::shard::take;
 
 /// Comes before each entry: its length, and how many times in a row it was returned.
 type Header = [u32; 2];

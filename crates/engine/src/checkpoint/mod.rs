@@ -23,7 +23,7 @@ use self::history::{Cursor, History};
 pub(crate) use self::parts::WAVES;
 #[cfg(test)]
 pub(crate) use self::persist::refill;
-pub(crate) use self::persist::{Containers, Persist, take};
+pub(crate) use self::persist::{Containers, Persist};
 use crate::channel::Channel;
 use crate::error::{Error, Result, Stop};
 use crate::pass::{Cadence, Keeper};

@@ -9,12 +9,12 @@ use bytes::Bytes;
 use futures::future::join_all;
 use tokio::sync::mpsc;
 
-use super::persist::{Containers, read_section, refill, take, write_section};
+use super::persist::{Containers, read_section, refill, write_section};
 use crate::channel::Channel;
 use crate::error::Stop;
 use crate::merge::{Max, Or};
 use crate::pass::Keeper;
-use crate::shard::Shard;
+use crate::shard::{Shard, take};
 use crate::vertex::Context;
 
 /// A node's shards are saved and restored in this many waves. While one is encoded, the last is on its way.

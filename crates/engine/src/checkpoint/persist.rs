@@ -2,11 +2,10 @@
 
 use std::sync::{Arc, Weak};
 
-use bytemuck::Pod;
 use parking_lot::Mutex;
 
 use crate::bits::Bits;
-use crate::shard::Shard;
+use crate::shard::{Shard, take};
 
 /// A container that checkpoints hold, shard by shard, so that any later layout can restore it.
 pub(crate) trait Persist: Send + Sync {
@@ -44,12 +43,6 @@ impl Containers {
     pub fn size(&self) -> usize {
         self.live().iter().map(|container| container.size()).sum()
     }
-}
-
-/// Reads the next value of a checkpoint.
-#[inline]
-pub(crate) fn take<T: Pod>(saved: &mut &[u8]) -> Option<T> {
-    saved.split_off(..size_of::<T>()).map(bytemuck::pod_read_unaligned)
 }
 
 impl Persist for Bits {

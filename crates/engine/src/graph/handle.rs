@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytemuck::Pod;
 
-use super::jobs::Answers;
+use super::answers::Answers;
 use crate::buffers::TOO_WIDE_TO_MERGE;
 use crate::confinement::Subgraph;
 use crate::engine::Engine;

@@ -3,47 +3,14 @@
 //! No job waits for another: its output leaves as soon as the program has made it, and a job that is withdrawn is
 //! closed at the next barrier, so that the program can drop its lanes.
 
-use std::collections::VecDeque;
-use std::sync::Arc;
-
-use futures::FutureExt;
-use futures::future::BoxFuture;
-
 use super::handle::Graph;
 use super::output::Output;
 use crate::bits::{ones, transpose};
 use crate::footprint::WAITING_OUTPUTS;
 use crate::lanes::LaneMask;
-use crate::pass::{Answer, Keeper};
+use crate::pass::Answer;
 use crate::state::{Field, Vertices};
 use crate::sweep::{Grain, for_each_block, words_of};
-
-/// The answers that are on their way to disk.
-pub(super) struct Answers {
-    /// Absent in a rehearsal.
-    keeper: Option<Arc<dyn Keeper>>,
-    /// The size of each, and the end of its storing, the oldest first.
-    waiting: VecDeque<(u64, BoxFuture<'static, ()>)>,
-}
-
-impl Answers {
-    pub fn new(keeper: Option<Arc<dyn Keeper>>) -> Self {
-        Self { keeper, waiting: VecDeque::new() }
-    }
-
-    /// Hands an answer to the keeper, once earlier ones take at most `most_bytes`.
-    async fn give(&mut self, job: usize, answer: Result<Answer, String>, most_bytes: u64) {
-        let Some(keeper) = &self.keeper else { return };
-        let bytes = answer.iter().flat_map(|answer| &answer.parts).map(|part| part.len() as u64).sum();
-        self.waiting.retain_mut(|(_, stored)| stored.now_or_never().is_none());
-        self.waiting.push_back((bytes, keeper.answer(job, answer)));
-        while self.waiting.iter().map(|(bytes, _)| bytes).sum::<u64>() > most_bytes
-            && let Some((_, stored)) = self.waiting.pop_front()
-        {
-            stored.await;
-        }
-    }
-}
 
 impl Graph {
     /// A bit for each job that has been neither answered nor withdrawn. It is the same on every node.

@@ -3,9 +3,10 @@
 //! [`handle`] defines [`Graph`] and makes containers. The other files each add one family of methods: work on this
 //! node's vertices ([`vertex_map`]), the ways to communicate ([`edges`], [`addresses`], [`reduce`]), what is built
 //! on those ([`sources`], [`listing`]), and the [`output`]. [`jobs`] is for programs that answer several
-//! jobs together, and [`loops`] for those that run for long.
+//! jobs together, whose [`answers`] leave one by one, and [`loops`] for those that run for long.
 
 mod addresses;
+mod answers;
 mod edges;
 mod handle;
 mod jobs;

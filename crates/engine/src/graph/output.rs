@@ -10,10 +10,10 @@ use phantom_format::graph::Part;
 use super::handle::Graph;
 use super::row::OutputRow;
 use crate::bits::Bits;
-use crate::checkpoint::{Persist, take};
+use crate::checkpoint::Persist;
 use crate::footprint::Needs;
 use crate::pass::Answer;
-use crate::shard::Shard;
+use crate::shard::{Shard, take};
 use crate::state::{Levels, Vertices};
 use crate::vertex::Vertex;
 

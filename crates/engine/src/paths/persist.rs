@@ -10,9 +10,9 @@ use super::arrays::{Lanes, Member};
 use super::course::{Course, Phase};
 use super::round::Rounds;
 use crate::cells::Words;
-use crate::checkpoint::{Persist, take};
+use crate::checkpoint::Persist;
 use crate::lanes::ones;
-use crate::shard::Shard;
+use crate::shard::{Shard, take};
 
 /// The rounds, while no superstep is using them.
 pub(super) struct Resting(pub RwLock<Option<Rounds>>);

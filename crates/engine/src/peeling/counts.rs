@@ -7,8 +7,8 @@ use phantom_layout::Census;
 
 use crate::bits::{BLOCK, Bits, ones};
 use crate::cells::Cells;
-use crate::checkpoint::{Persist, take};
-use crate::shard::Shard;
+use crate::checkpoint::Persist;
+use crate::shard::{Shard, take};
 use crate::vertex::Context;
 
 /// The masters whose degree does not fit in a byte.

@@ -9,7 +9,6 @@ use phantom_layout::Layout;
 
 use super::Shells;
 use super::counts::{Counts, Hubs};
-use super::tell::Notes;
 use crate::bits::{BLOCK, Bits, ones};
 use crate::checkpoint::{Containers, Persist};
 use crate::footprint::Cost;
@@ -25,6 +24,10 @@ const LISTED: usize = 128;
 
 /// On a small layout, a list may still hold so many.
 const FEW: usize = 4096;
+
+/// The message slots down which a removal must be told, once for each removal, by their numbers in a lane's
+/// [open](Lane::open) sets.
+pub(super) type Notes = [Vec<u32>; 3];
 
 /// A subgraph that is being peeled.
 pub(super) struct Lane {

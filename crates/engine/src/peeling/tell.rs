@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use phantom_layout::{Cursor, Entry, Layout, Lists};
 use phantom_runtime::prefetch;
 
-use super::lane::{Lane, ROW_WORK};
+use super::lane::{Lane, Notes, ROW_WORK};
 use crate::bits::Bits;
 use crate::direction::Direction;
 use crate::edge_map::sieve::{GROUP, group};
@@ -13,10 +13,6 @@ use crate::scatter::{Sink, Staging};
 
 /// The entries that are sifted together.
 const CHUNK: usize = 1024;
-
-/// The message slots down which a removal must be told, once for each removal, by their numbers in a lane's
-/// [open](Lane::open) sets.
-pub(super) type Notes = [Vec<u32>; 3];
 
 /// One thread's way of telling, in one lane. All that it was given has arrived by the time it is dropped.
 pub(super) struct Teller<'a> {

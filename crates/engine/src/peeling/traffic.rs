@@ -11,8 +11,8 @@ use phantom_layout::Layout;
 use phantom_runtime::varint;
 use phantom_transport::Exchange;
 
-use super::lane::Lane;
-use super::tell::{Notes, Teller};
+use super::lane::{Lane, Notes};
+use super::tell::Teller;
 use crate::channel::Traffic;
 use crate::direction::Direction;
 use crate::sparse_push::sort;

@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use crate::checkpoint::{Persist, take};
+use crate::checkpoint::Persist;
 use crate::engine::Engine;
 use crate::merge::Merge;
 use crate::meter::Charge;
-use crate::shard::Shard;
+use crate::shard::{Shard, take};
 use crate::vertex::{PassId, Vertex};
 
 /// The result of the last [`aggregate`](crate::Graph::aggregate), as in Pregel.

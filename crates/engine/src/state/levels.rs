@@ -6,10 +6,10 @@ use phantom_format::groups::{self, GROUP};
 
 use super::set::Vertices;
 use crate::bits::{Bits, ones};
-use crate::checkpoint::{Persist, take};
+use crate::checkpoint::Persist;
 use crate::engine::Engine;
 use crate::meter::Charge;
-use crate::shard::Shard;
+use crate::shard::{Shard, take};
 use crate::vertex::Vertex;
 
 /// The vertices that a search has reached, and the distance of each.

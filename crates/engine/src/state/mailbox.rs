@@ -6,11 +6,11 @@ use std::sync::Arc;
 use crate::bits::Bits;
 use crate::buffers::Buffers;
 use crate::cells::Cells;
-use crate::checkpoint::{Persist, take};
+use crate::checkpoint::Persist;
 use crate::engine::Engine;
 use crate::merge::Merge;
 use crate::meter::Charge;
-use crate::shard::Shard;
+use crate::shard::{Shard, take};
 use crate::sweep::Run;
 use crate::vertex::{PassId, Vertex};
 

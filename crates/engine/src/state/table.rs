@@ -11,11 +11,11 @@ use phantom_runtime::prefetch;
 
 use crate::bits::Bits;
 use crate::cells::Cells;
-use crate::checkpoint::{Persist, take};
+use crate::checkpoint::Persist;
 use crate::engine::Engine;
 use crate::footprint::Cost;
 use crate::meter::Charge;
-use crate::shard::Shard;
+use crate::shard::{Shard, take};
 use crate::sweep::Run;
 use crate::vertex::{Context, PassId, Vertex};
 

@@ -10,9 +10,9 @@ use parking_lot::Mutex;
 use super::MOST_LANES;
 use super::blocks::Values;
 use crate::cells::Cells;
-use crate::checkpoint::{Persist, take};
+use crate::checkpoint::Persist;
 use crate::engine::Engine;
-use crate::shard::Shard;
+use crate::shard::{Shard, take};
 use crate::vertex::Context;
 
 /// One of the two rows that each master has. A step reads one half and writes the other.
