@@ -10,9 +10,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use parking_lot::Mutex;
 use phantom_layout::{Entry, Layout, Lists, Piece};
 
+use super::inbox::Inbox;
 use super::lane::Lane;
-use super::senders::mask_bits;
-use super::signals::Inbox;
 use crate::bits::ones;
 use crate::cells::Words;
 use crate::edge_map::rows::Rows;
@@ -32,6 +31,11 @@ pub(super) fn heavy_weight(layout: &Layout) -> usize {
     let masters = layout.numbering.masters();
     let all = layout.sides[0].neighbours.len() + layout.sides[0].terminal_count() + ROW * masters;
     WORTH_A_BARRIER.min(all / 16).max(masters / 64)
+}
+
+/// The bits of the narrowest mask for so many lanes. One lane needs none, since its frontier will do.
+pub(super) fn mask_bits(lanes: usize) -> usize {
+    if lanes > 1 { lanes.next_power_of_two().max(8) } else { 0 }
 }
 
 /// The memory that the lanes share.

@@ -72,7 +72,7 @@ impl<'a> Level<'a> {
     /// The half after the barrier. `pushed` has, by side, a bit for each lane whose masters have pushed before it.
     pub fn deliver(&self, pushed: [u64; 2]) {
         const BLOCKS_TOGETHER: usize = 64;
-        self.room.inbox.get().into_iter().for_each(|inbox| inbox.deliver(self));
+        self.room.inbox.get().into_iter().for_each(|inbox| inbox.deliver(&self.context.workers, self.lanes));
         (0..2).for_each(|side| self.hop_to_masters(side, pushed[side]));
         let masters = self.context.masters();
         let blocks = masters.div_ceil(BLOCK);

@@ -14,6 +14,7 @@
 mod ahead;
 mod hop;
 mod hubs;
+mod inbox;
 mod lane;
 mod level;
 mod pull;

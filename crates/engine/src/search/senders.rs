@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU8, AtomicU16, AtomicU32, AtomicU64, Ordering::Rel
 use phantom_layout::{Layout, Piece, Terminals};
 use phantom_runtime::prefetch;
 
-use super::hop::{Room, Table};
+use super::hop::{Room, Table, mask_bits};
 use super::lane::Lane;
 use super::pull::{Masks, Pull, by_lane};
 use crate::bits::{BLOCK, Bits, transpose};
@@ -20,11 +20,6 @@ pub(super) struct Senders<'a> {
     masks: Option<Words>,
     /// Where those go back to.
     room: &'a Room,
-}
-
-/// The bits of the narrowest mask for so many lanes. One lane needs none, since its frontier will do.
-pub(super) fn mask_bits(lanes: usize) -> usize {
-    if lanes > 1 { lanes.next_power_of_two().max(8) } else { 0 }
 }
 
 /// Evaluates `$body` with `$masks` as the senders' [`Masks`], whichever type they have.

@@ -8,13 +8,12 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
 use phantom_layout::{Layout, Terminals};
-use phantom_runtime::{Workers, prefetch};
+use phantom_runtime::prefetch;
 use phantom_transport::Exchange;
 
+use super::inbox::Inbox;
 use super::level::Level;
-use crate::bits::{Bits, ones, transpose};
-use crate::cells::Words;
-use crate::vertex::Context;
+use crate::bits::{ones, transpose};
 use crate::wire::Batch;
 
 /// With more signals than this in all lanes, 64 terminals are served sooner by their masks than one signal at a time.
@@ -177,34 +176,5 @@ impl<'a> Arrivals<'a> {
                 used.insert(master as usize / 64);
             }
         }
-    }
-}
-
-/// For each master, the lanes in which signals have come for it by their masks.
-pub(super) struct Inbox {
-    masks: Words,
-    /// A bit for each 64 masters that may have any.
-    used: Bits,
-}
-
-impl Inbox {
-    fn new(context: &Context) -> Self {
-        let masks = Words::zeroed(context.masters(), &Workers::inline());
-        Self { masks, used: Bits::new(context.masters() / 64) }
-    }
-
-    /// Lets the signals reach their masters, and empties itself.
-    pub fn deliver(&self, level: &Level) {
-        level.context.workers.map(self.used.words(0..self.masks.len() / 64), |(first_word, used)| {
-            for first in ones(first_word, used).map(|word| word * 64) {
-                let masks = &self.masks[first..first + 64];
-                let mut square = std::array::from_fn(|master| masks[master].load(Relaxed));
-                masks.iter().for_each(|mask| mask.store(0, Relaxed));
-                transpose(&mut square);
-                let reached = level.lanes.iter().zip(square).filter(|&(_, masters)| masters != 0);
-                reached.for_each(|(lane, masters)| lane.reach(first, masters));
-            }
-        });
-        self.used.clear_from(0);
     }
 }
