@@ -6,72 +6,20 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use parking_lot::Mutex;
 use phantom_layout::{Layout, Side};
 use phantom_runtime::Workers;
 
 use super::arrays::{Lanes, Link, Masks, Member};
-use super::numbers::{Numbers, View};
+use super::numbers::View;
 use super::record::Record;
-use super::remote::Letters;
-use super::scan::{Chunk, RowIs, Scan};
-use super::sums::{Held, Stripe, Sums};
-use crate::bits::Bits;
+use super::scan::{RowIs, Scan};
+use super::sums::Sums;
+use super::workspace::{Arrays, Held, Scratch};
 use crate::channel::WORTH_FORKING;
 use crate::plan::Plan;
 
 /// Finding a row costs about as much as reading this many entries.
 pub(super) const ROW_WEIGHT: usize = 4;
-
-/// What each vertex holds during a round.
-pub(super) struct Arrays {
-    /// σ until the backward pass comes to the vertex, and then what it passes back.
-    pub numbers: Numbers,
-    pub senders: Masks,
-    pub targets: Masks,
-    /// The lanes in which the forward pass has reached a target in this level. The first term replaces the old number.
-    pub reached: Masks,
-    /// The targets that have any such lane.
-    pub any_reached: Bits,
-    /// How many rows and entries the pass has looked at.
-    pub work: AtomicUsize,
-    stripes: Vec<Stripe>,
-    idle: Mutex<Vec<Scratch>>,
-}
-
-/// What one thread works in. It is kept, since making it would cost more than a thin level does.
-pub(super) struct Scratch {
-    pub chunk: Box<Chunk>,
-    pub held: Vec<Held>,
-    pub letters: Letters,
-}
-
-impl Arrays {
-    pub fn new(masters: usize, width: usize, workers: &Workers) -> Self {
-        Self {
-            numbers: Numbers::new(masters, width, workers),
-            senders: Masks::new(masters, workers),
-            targets: Masks::new(masters, workers),
-            reached: Masks::new(masters, workers),
-            any_reached: Bits::with_workers(masters, workers),
-            work: AtomicUsize::new(0),
-            stripes: Stripe::all(workers.threads()),
-            idle: Mutex::default(),
-        }
-    }
-
-    /// Lends a scratch to `work`, which says how much it looked at.
-    pub fn with_scratch(&self, work: impl FnOnce(&mut Scratch) -> usize) {
-        let idle = self.idle.lock().pop();
-        let mut scratch = idle.unwrap_or_else(|| Scratch {
-            chunk: Box::default(),
-            held: Vec::new(),
-            letters: Letters::new(self.numbers.view().width),
-        });
-        self.work.fetch_add(work(&mut scratch), Relaxed);
-        self.idle.lock().push(scratch);
-    }
-}
 
 /// The senders or the targets of a level.
 #[derive(Clone, Copy)]

@@ -6,9 +6,15 @@ use serde::{Deserialize, Serialize};
 
 use super::arrays::{Lanes, MOST_SOURCES};
 use super::formats::{Format, NARROW_LEVELS};
-use super::tail::WIDEST_TAIL;
 use crate::lanes::ones;
 use crate::merge::Merge;
+
+/// The side of the layout by which paths leave a vertex, and the side by which they enter it.
+pub(super) const OUT: usize = 0;
+pub(super) const IN: usize = 1;
+
+/// One thread takes longer than a barrier over a frontier of this many vertices, or over several times as many entries.
+pub(super) const WIDEST_TAIL: usize = 1 << 15;
 
 /// A round goes level by level no further than this, which bounds what it keeps for each level.
 const DEEPEST: usize = 1 << 16;

@@ -4,7 +4,7 @@
 use phantom_runtime::{Pages, Workers};
 
 use super::arrays::{LIGHT_WORK, Lanes, Masks, Member, for_each_member};
-use super::carry::Arrays;
+use super::workspace::Arrays;
 use crate::bits::BLOCK;
 
 pub(super) struct Levels {

@@ -6,12 +6,12 @@
 //! numbers only along them.
 //!
 //! - `round` takes the steps, and `course` decides which. `levels`, `arrays` and `numbers` are what a node keeps
-//!   meanwhile, and `persist` saves that.
+//!   meanwhile, and `persist` saves that. Its threads share a `workspace`.
 //! - `carry` does one level: a `scan` finds its edges, and `sums` adds along them. Its `remote` half sends numbers down
 //!   the message `slots`, in one of the `formats`, where the error bound is proved. The backward pass sends only down
 //!   those in the forward pass's `record`.
 //! - `settle` applies the equation to a level whose sums are complete.
-//! - `tail` finishes a deep, thin search with far fewer barriers than it has levels.
+//! - `tail` finishes a deep, thin search with far fewer barriers than it has levels, and `tails` runs its supersteps.
 
 mod arrays;
 mod carry;
@@ -28,6 +28,8 @@ mod settle;
 mod slots;
 mod sums;
 mod tail;
+mod tails;
+mod workspace;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -36,12 +38,12 @@ use parking_lot::RwLock;
 use phantom_layout::Address;
 
 use self::arrays::{Lanes, MOST_SOURCES, Member};
-use self::carry::Arrays;
 use self::levels::Levels;
 use self::persist::Resting;
 use self::record::Record;
 use self::round::Rounds;
 use self::tail::TAIL_BYTES;
+use self::workspace::Arrays;
 use crate::bits::Bits;
 use crate::cells::Words;
 use crate::error::Result;

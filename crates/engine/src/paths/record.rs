@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use parking_lot::Mutex;
 
-use super::remote::Request;
+use super::slots::Request;
 
 pub(super) struct Record {
     /// The levels of which it has every slot. The next one is being recorded.

@@ -11,55 +11,23 @@ use std::convert::identity;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use phantom_runtime::{Workers, varint};
+use phantom_runtime::varint;
 use phantom_transport::Exchange;
 
-use super::arrays::{Lanes, Link, MOST_SOURCES, Member};
-use super::carry::{Carry, Party, Scratch, split};
+use super::arrays::{Lanes, Link, Member};
+use super::carry::{Carry, Party, split};
 use super::formats::Format;
-use super::numbers::{Numbers, for_width, plus};
+use super::numbers::{for_width, plus};
 use super::scan::{Chunk, RowIs, Scan};
-use super::slots::{Stretch, slot_of};
+use super::slots::{Request, Stretch, slot_of};
 use super::sums::Sums;
+use super::workspace::{Letters, SLOTS, Scratch};
 use crate::cells::AHEAD;
 use crate::channel::{Traffic, WORTH_FORKING};
 use crate::lanes::ones;
-use crate::wire::Batch;
 
-/// The most slots in a batch, and the bytes of numbers at which one is sent anyway.
-const SLOTS: usize = 2048;
+/// The bytes of numbers at which a batch is sent before it is full.
 const NUMBER_BYTES: usize = 32 << 10;
-
-/// Message slots in ascending order, each with the lanes that a peer wants on it. A slot that was named twice would
-/// be answered twice, so no exchange sends down one more than once.
-pub(super) struct Request {
-    pub peer: usize,
-    pub slots: Vec<Member>,
-}
-
-/// What a thread writes and reads batches in. A batch is its numbers, and then its slots with their lanes.
-pub(super) struct Letters {
-    batch: Batch<Lanes>,
-    numbers: Vec<u8>,
-    /// The slot that links are being merged into, and its sums.
-    open: Member,
-    sums: [f64; MOST_SOURCES],
-    /// By position in a batch that has come.
-    received: Numbers,
-}
-
-impl Letters {
-    pub fn new(width: usize) -> Self {
-        let received = Numbers::new(SLOTS, width, &Workers::inline());
-        Self {
-            batch: Batch::default(),
-            numbers: Vec::new(),
-            open: Member::default(),
-            sums: [0.0; _],
-            received,
-        }
-    }
-}
 
 /// The batches of one exchange.
 pub(super) struct Crossing<'a> {

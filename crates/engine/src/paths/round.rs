@@ -6,14 +6,15 @@ use std::sync::atomic::AtomicU64;
 use phantom_runtime::{Pages, Workers};
 
 use super::arrays::{Lanes, Member};
-use super::carry::{Arrays, Carry, Party, ROW_WEIGHT, sample, weight_of};
-use super::course::{Course, Phase, STEPS_ALONE, Survey};
+use super::carry::{Carry, Party, ROW_WEIGHT, sample, weight_of};
+use super::course::{Course, IN, OUT, Phase, STEPS_ALONE, Survey};
 use super::formats::Format;
 use super::levels::Levels;
 use super::record::Record;
-use super::remote::Request;
 use super::settle::Unsettled;
+use super::slots::Request;
 use super::tail::Tails;
+use super::workspace::Arrays;
 use super::{Dependency, Searches};
 use crate::cells::Words;
 use crate::channel::WORTH_FORKING;
@@ -23,10 +24,6 @@ use crate::lanes::ones;
 use crate::merge::Max;
 use crate::plan::Plan;
 use crate::vertex::Context;
-
-/// The side of the layout by which paths leave a vertex, and the side by which they enter it.
-pub(super) const OUT: usize = 0;
-pub(super) const IN: usize = 1;
 
 /// Counts of paths are looked at in one level of so many, and those from 2^700 up are too large to go on with. A lane
 /// that waits may miss a look, and each level multiplies a count by less than 2^32, so none passes 2^1000.

@@ -10,9 +10,9 @@ use phantom_runtime::{Pages, Workers, prefetch_to_write};
 
 use super::Dependency;
 use super::arrays::{Lanes, Member};
-use super::carry::Arrays;
 use super::formats::{set_aside, take_back};
 use super::numbers::{LINE, View, for_width, lanes_in, load, only, plus, store};
+use super::workspace::Arrays;
 use crate::cells::AHEAD;
 use crate::channel::WORTH_FORKING;
 

@@ -7,6 +7,15 @@ use std::ops::Range;
 
 use phantom_layout::Layout;
 
+use super::arrays::Member;
+
+/// Message slots in ascending order, each with the lanes that a peer wants on it. A slot that was named twice would
+/// be answered twice, so no exchange sends down one more than once.
+pub(super) struct Request {
+    pub peer: usize,
+    pub slots: Vec<Member>,
+}
+
 /// Consecutive message slots that all end the same way on this node.
 pub(super) struct Stretch {
     pub slots: Range<usize>,

@@ -6,45 +6,17 @@
 use std::convert::identity;
 use std::sync::atomic::Ordering::Relaxed;
 
-use parking_lot::Mutex;
 use phantom_runtime::{prefetch, prefetch_to_write};
 
 use super::arrays::{Lanes, Link};
-use super::carry::Arrays;
 use super::numbers::{LINE, View, for_width, lanes_in, load, only, plus, store};
+use super::workspace::{Arrays, HELD, Held, Stripe, Term};
 
 /// Masters go to the stripes in runs of this many: one cache line of their bits.
 const RUN: usize = 512;
 
-/// How many terms a thread can hold for a stripe. From half of that on, it adds them if the lock is free.
-const HELD: usize = 1024;
-
 /// How many terms ahead their numbers are loaded.
 const AHEAD: usize = 64;
-
-#[derive(Default)]
-#[repr(align(64))]
-pub(super) struct Stripe(Mutex<()>);
-
-impl Stripe {
-    pub fn all(threads: usize) -> Vec<Self> {
-        (0..(2 * threads - 1).next_power_of_two().min(64)).map(|_| Self::default()).collect()
-    }
-}
-
-/// Some lanes of one line of numbers, to be added to another line.
-#[derive(Clone, Copy, Default)]
-struct Term {
-    from: u32,
-    to: u32,
-    lanes: u8,
-}
-
-/// One thread's terms for one stripe.
-pub(super) struct Held {
-    len: usize,
-    terms: [Term; HELD],
-}
 
 /// One thread's way to the targets' numbers. It must be [finished](Self::finish).
 pub(super) struct Sums<'a> {

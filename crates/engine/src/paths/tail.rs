@@ -13,23 +13,12 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytemuck::{Pod, Zeroable};
 use phantom_layout::Layout;
-use phantom_runtime::{Pages, Workers};
 
+use super::Dependency;
 use super::arrays::{Lanes, Member};
-use super::carry::Arrays;
-use super::course::{Phase, Survey};
-use super::round::{IN, OUT, Rounds};
-use super::settle::add;
-use super::{Dependency, scratch_bytes};
-use crate::channel::WORTH_FORKING;
-use crate::engine::{Engine, Tally};
-use crate::error::Result;
-use crate::lanes::ones;
-use crate::merge::Merge;
-use crate::post::{Letter, Post, down_slots};
-
-/// One thread takes longer than a barrier over a frontier of this many vertices, or over several times as many entries.
-pub(super) const WIDEST_TAIL: usize = 1 << 15;
+use super::course::{IN, OUT, WIDEST_TAIL};
+use super::workspace::Arrays;
+use crate::post::{Letter, down_slots};
 
 /// A search stops for a barrier after this many vertices, which bounds the work that a shorter way can undo.
 const BETWEEN_BARRIERS: usize = 1 << 18;
@@ -41,7 +30,7 @@ pub(super) const TAIL_BYTES: usize = size_of::<Visit>() + 8 + 1;
 const SCALE: i32 = 256;
 
 #[derive(Clone, Copy, PartialEq)]
-enum Stage {
+pub(super) enum Stage {
     /// Each vertex also counts the neighbours that offer its final distance, for whose paths it must wait.
     Distances,
     /// Each vertex also counts the neighbours on its node that take its paths, for whose dependencies it must wait.
@@ -57,33 +46,33 @@ impl Stage {
         if matches!(self, Self::Receipts | Self::Dependencies) { IN } else { OUT }
     }
 
-    fn next(self) -> Option<Self> {
+    pub fn next(self) -> Option<Self> {
         [Self::Paths, Self::Receipts, Self::Dependencies].get(self as usize).copied()
     }
 }
 
 /// The tails that are searched together.
 pub(super) struct Tails {
-    stage: Stage,
-    searches: Vec<Search>,
+    pub stage: Stage,
+    pub searches: Vec<Search>,
 }
 
 /// A vertex of a tail. Its σ is `paths` × 2^`exponent`, and what was passed back to it is `sum` / 2^`exponent`.
 #[derive(Clone, Copy)]
-struct Visit {
-    master: u32,
+pub(super) struct Visit {
+    pub master: u32,
     /// From the frontier.
-    distance: u32,
+    pub distance: u32,
     /// How many neighbours it has yet to hear from.
     awaited: u32,
-    exponent: i32,
-    paths: f64,
-    sum: f64,
+    pub exponent: i32,
+    pub paths: f64,
+    pub sum: f64,
 }
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
-struct Message {
+pub(super) struct Message {
     /// The distance of the vertices that it is meant for.
     distance: u32,
     exponent: i32,
@@ -92,123 +81,21 @@ struct Message {
 
 /// This node's part of one tail. A vertex's number in the lane holds the position of its visit.
 #[derive(Default)]
-struct Search {
-    lane: usize,
+pub(super) struct Search {
+    pub lane: usize,
     /// The frontier comes first, in ascending order. It keeps its numbers.
-    visits: Vec<Visit>,
+    pub visits: Vec<Visit>,
     frontier: usize,
     /// For each visit, whether it has taken paths from another node.
     owes_receipts: Vec<bool>,
     /// The visits that have yet to send, each after its distance.
-    queue: VecDeque<(u32, u32)>,
+    pub queue: VecDeque<(u32, u32)>,
     /// What the last superstep brought from other nodes.
-    arrived: Vec<Letter<Message>>,
-}
-
-impl Rounds {
-    /// Runs one superstep of the tails that fit in memory, out of those of some lanes.
-    pub async fn search_tails(
-        &mut self,
-        engine: &mut Engine,
-        mut lanes: Lanes,
-        must: bool,
-        equation: &(impl Fn(f64, f64) -> Dependency + Sync),
-    ) -> Result<Tally<Survey>> {
-        let context = engine.context.clone();
-        let layout = &*context.layout;
-        let Tails { stage, mut searches } = self.tails.take().unwrap_or_else(|| self.start_tails(lanes));
-        searches.retain(|search| search.is_in(lanes));
-        let room = (context.masters() * scratch_bytes(self.width)).saturating_add(self.record.room_left());
-        let count = searches.len().max(1);
-        let visits_in = |bytes: usize| bytes / TAIL_BYTES / count;
-        // The backward pass shares this room. It keeps its part until the tails need that, since fresh memory is dear.
-        let beside = |aside: &Pages<u32>| visits_in(room.saturating_sub(aside.reached()));
-        self.aside.take_if(|aside| searches.iter().any(|search| search.visits.len() > beside(aside)));
-        let most_visits = self.aside.as_ref().map_or(visits_in(room), beside);
-        let run = |search: &mut Search| {
-            search.read_letters(stage, layout, &self.arrays);
-            let (letters, is_wide) = search.run(stage, layout, &self.arrays, most_visits, equation);
-            let is_busy = !search.queue.is_empty() || (stage != Stage::Receipts && !letters.is_empty());
-            let survey = Survey {
-                busy: Lanes::from(is_busy) << search.lane,
-                too_wide: Lanes::from(is_wide && !must) << search.lane,
-                lacks_room: (search.visits.len() > visits_in(room)).into(),
-                ..Survey::NOTHING
-            };
-            (letters, survey)
-        };
-        let (letters, surveys): (_, Vec<_>) = context.workers.map(&mut searches, run).into_iter().unzip();
-        let post = Post::new(letters);
-        let tally = engine.tally(surveys.into_iter().fold(Survey::NOTHING, Survey::merge));
-        let total = engine.channel.exchange(&post, &[tally]).await?[0];
-        searches.iter_mut().zip(post.into_arrived()).for_each(|(search, arrived)| search.arrived = arrived);
-
-        let Survey { busy, too_wide, lacks_room, .. } = total.value;
-        lanes &= !too_wide;
-        if lacks_room != 0 {
-            self.tails_at_once = searches.len().div_ceil(2);
-            searches.truncate(self.tails_at_once);
-            if !must && !self.course.crosses_seldom(lanes, self.tails_at_once) {
-                lanes = 0;
-            }
-        }
-        searches.retain(|search| search.is_in(lanes));
-        match stage.next() {
-            _ if searches.is_empty() => {}
-            _ if searches.iter().any(|search| search.is_in(busy)) => {
-                self.tails = Some(Tails { stage, searches })
-            }
-            Some(next) => {
-                context.workers.map(&mut searches, |search| {
-                    search.read_letters(stage, layout, &self.arrays);
-                    search.begin(next);
-                });
-                self.tails = Some(Tails { stage: next, searches });
-            }
-            None => {
-                for search in searches {
-                    self.settle_tail(&search, &context.workers, equation);
-                    lanes &= !(1 << search.lane);
-                    self.course.alive &= !(1 << search.lane);
-                }
-            }
-        }
-        self.course.phase = if lanes == 0 { Phase::Forward } else { Phase::Tails { lanes, must } };
-        Ok(total)
-    }
-
-    fn start_tails(&mut self, lanes: Lanes) -> Tails {
-        self.levels.select(lanes, &self.arrays.senders);
-        let search = |lane| Search::new(lane, self.levels.top(), &self.arrays);
-        Tails {
-            stage: Stage::Distances,
-            searches: ones(lanes).take(self.tails_at_once).map(search).collect(),
-        }
-    }
-
-    /// Adds a tail's dependencies to its job's sums, and leaves with its frontier what that passes back.
-    fn settle_tail(
-        &self,
-        search: &Search,
-        workers: &Workers,
-        equation: &(impl Fn(f64, f64) -> Dependency + Sync),
-    ) {
-        let totals = self.totals_of(search.lane);
-        workers.map(search.visits.chunks(WORTH_FORKING), |visits| {
-            for visit in visits {
-                let Dependency { own, passed_back } = equation(visit.paths, visit.sum);
-                add(&totals[visit.master as usize], own);
-                if visit.distance == 0 {
-                    let passed_back = passed_back * two_to(-visit.exponent);
-                    self.arrays.numbers.view().set(visit.master as usize, search.lane, passed_back);
-                }
-            }
-        });
-    }
+    pub arrived: Vec<Letter<Message>>,
 }
 
 impl Search {
-    fn new(lane: usize, frontier: &[Member], arrays: &Arrays) -> Self {
+    pub fn new(lane: usize, frontier: &[Member], arrays: &Arrays) -> Self {
         let visit = |member: &Member| {
             let paths = arrays.numbers.view().get(member.number(), lane);
             Visit { master: member.number, distance: 0, awaited: 0, exponent: 0, paths, sum: 0.0 }
@@ -220,12 +107,12 @@ impl Search {
         search
     }
 
-    fn is_in(&self, lanes: Lanes) -> bool {
+    pub fn is_in(&self, lanes: Lanes) -> bool {
         lanes >> self.lane & 1 == 1
     }
 
     /// Queues the vertices that wait for nothing.
-    fn begin(&mut self, stage: Stage) {
+    pub fn begin(&mut self, stage: Stage) {
         self.owes_receipts.resize(self.visits.len(), false);
         let is_ready = |&position: &usize| match stage {
             Stage::Distances | Stage::Paths => position < self.frontier,
@@ -237,7 +124,7 @@ impl Search {
     }
 
     /// Takes the messages that have come from other nodes.
-    fn read_letters(&mut self, stage: Stage, layout: &Layout, arrays: &Arrays) {
+    pub fn read_letters(&mut self, stage: Stage, layout: &Layout, arrays: &Arrays) {
         let side = 1 - stage.side();
         for letter in std::mem::take(&mut self.arrived) {
             layout.for_each_master(side, letter.mark(layout, side), |master| {
@@ -252,7 +139,7 @@ impl Search {
 
     /// Lets the queue send, the nearest vertices first. Gives the letters for other nodes, and says whether the tail has
     /// turned out too wide.
-    fn run(
+    pub fn run(
         &mut self,
         stage: Stage,
         layout: &Layout,
@@ -387,6 +274,6 @@ impl Visit {
 
 /// Zero if the power is too small for an `f64`. What that drops is less than 2^-700 of the sum that it was meant for.
 #[inline]
-fn two_to(power: i32) -> f64 {
+pub(super) fn two_to(power: i32) -> f64 {
     f64::from_bits(((power.max(-1023) + 1023) as u64) << 52)
 }

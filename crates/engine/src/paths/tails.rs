@@ -1,0 +1,118 @@
+//! The supersteps of a round's [tails](super::tail): which of them fit in memory, and when all go on to their next stage.
+
+use phantom_runtime::{Pages, Workers};
+
+use super::arrays::Lanes;
+use super::course::{Phase, Survey};
+use super::round::Rounds;
+use super::settle::add;
+use super::tail::{Search, Stage, TAIL_BYTES, Tails, two_to};
+use super::{Dependency, scratch_bytes};
+use crate::channel::WORTH_FORKING;
+use crate::engine::{Engine, Tally};
+use crate::error::Result;
+use crate::lanes::ones;
+use crate::merge::Merge;
+use crate::post::Post;
+
+impl Rounds {
+    /// Runs one superstep of the tails that fit in memory, out of those of some lanes.
+    pub async fn search_tails(
+        &mut self,
+        engine: &mut Engine,
+        mut lanes: Lanes,
+        must: bool,
+        equation: &(impl Fn(f64, f64) -> Dependency + Sync),
+    ) -> Result<Tally<Survey>> {
+        let context = engine.context.clone();
+        let layout = &*context.layout;
+        let Tails { stage, mut searches } = self.tails.take().unwrap_or_else(|| self.start_tails(lanes));
+        searches.retain(|search| search.is_in(lanes));
+        let room = (context.masters() * scratch_bytes(self.width)).saturating_add(self.record.room_left());
+        let count = searches.len().max(1);
+        let visits_in = |bytes: usize| bytes / TAIL_BYTES / count;
+        // The backward pass shares this room. It keeps its part until the tails need that, since fresh memory is dear.
+        let beside = |aside: &Pages<u32>| visits_in(room.saturating_sub(aside.reached()));
+        self.aside.take_if(|aside| searches.iter().any(|search| search.visits.len() > beside(aside)));
+        let most_visits = self.aside.as_ref().map_or(visits_in(room), beside);
+        let run = |search: &mut Search| {
+            search.read_letters(stage, layout, &self.arrays);
+            let (letters, is_wide) = search.run(stage, layout, &self.arrays, most_visits, equation);
+            let is_busy = !search.queue.is_empty() || (stage != Stage::Receipts && !letters.is_empty());
+            let survey = Survey {
+                busy: Lanes::from(is_busy) << search.lane,
+                too_wide: Lanes::from(is_wide && !must) << search.lane,
+                lacks_room: (search.visits.len() > visits_in(room)).into(),
+                ..Survey::NOTHING
+            };
+            (letters, survey)
+        };
+        let (letters, surveys): (_, Vec<_>) = context.workers.map(&mut searches, run).into_iter().unzip();
+        let post = Post::new(letters);
+        let tally = engine.tally(surveys.into_iter().fold(Survey::NOTHING, Survey::merge));
+        let total = engine.channel.exchange(&post, &[tally]).await?[0];
+        searches.iter_mut().zip(post.into_arrived()).for_each(|(search, arrived)| search.arrived = arrived);
+
+        let Survey { busy, too_wide, lacks_room, .. } = total.value;
+        lanes &= !too_wide;
+        if lacks_room != 0 {
+            self.tails_at_once = searches.len().div_ceil(2);
+            searches.truncate(self.tails_at_once);
+            if !must && !self.course.crosses_seldom(lanes, self.tails_at_once) {
+                lanes = 0;
+            }
+        }
+        searches.retain(|search| search.is_in(lanes));
+        match stage.next() {
+            _ if searches.is_empty() => {}
+            _ if searches.iter().any(|search| search.is_in(busy)) => {
+                self.tails = Some(Tails { stage, searches })
+            }
+            Some(next) => {
+                context.workers.map(&mut searches, |search| {
+                    search.read_letters(stage, layout, &self.arrays);
+                    search.begin(next);
+                });
+                self.tails = Some(Tails { stage: next, searches });
+            }
+            None => {
+                for search in searches {
+                    self.settle_tail(&search, &context.workers, equation);
+                    lanes &= !(1 << search.lane);
+                    self.course.alive &= !(1 << search.lane);
+                }
+            }
+        }
+        self.course.phase = if lanes == 0 { Phase::Forward } else { Phase::Tails { lanes, must } };
+        Ok(total)
+    }
+
+    fn start_tails(&mut self, lanes: Lanes) -> Tails {
+        self.levels.select(lanes, &self.arrays.senders);
+        let search = |lane| Search::new(lane, self.levels.top(), &self.arrays);
+        Tails {
+            stage: Stage::Distances,
+            searches: ones(lanes).take(self.tails_at_once).map(search).collect(),
+        }
+    }
+
+    /// Adds a tail's dependencies to its job's sums, and leaves with its frontier what that passes back.
+    fn settle_tail(
+        &self,
+        search: &Search,
+        workers: &Workers,
+        equation: &(impl Fn(f64, f64) -> Dependency + Sync),
+    ) {
+        let totals = self.totals_of(search.lane);
+        workers.map(search.visits.chunks(WORTH_FORKING), |visits| {
+            for visit in visits {
+                let Dependency { own, passed_back } = equation(visit.paths, visit.sum);
+                add(&totals[visit.master as usize], own);
+                if visit.distance == 0 {
+                    let passed_back = passed_back * two_to(-visit.exponent);
+                    self.arrays.numbers.view().set(visit.master as usize, search.lane, passed_back);
+                }
+            }
+        });
+    }
+}
