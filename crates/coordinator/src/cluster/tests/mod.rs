@@ -20,6 +20,7 @@ mod history;
 mod identity;
 mod moves;
 mod pieces;
+mod pretended;
 mod quotas;
 mod runs;
 mod set_aside;
@@ -213,130 +214,6 @@ impl Rig {
                     self.cluster.hear(session, report);
                 }
             }
-        }
-    }
-
-    fn obey(&mut self, node: usize, order: Order) -> Option<Report> {
-        match order {
-            Order::Load(run, load) if !self.loads_hang => return Some(self.finish_load(run, &load)),
-            Order::Load(run, load) => drop(self.loads.entry(run).or_default().insert(node, load)),
-            Order::Build(run, build) => {
-                let census = self.realistic_census(build.peers.members.len()).unwrap_or(self.census);
-                let built = Report::Run(run, Event::Built(census, FETCHED_BYTES));
-                let Some(held) = &mut self.held_builds else { return Some(built) };
-                held.push((node, built));
-            }
-            Order::Pass(run, pass) => drop(self.passes.entry(run).or_default().insert(node, pass)),
-            Order::Reroute(run, version, routes) => {
-                self.versions.insert(run, version);
-                if let Some(pass) = self.passes.get_mut(&run).and_then(|members| members.get_mut(&node)) {
-                    pass.routes = routes;
-                }
-            }
-            Order::Withdraw(run, lanes) => {
-                if let Some(pass) = self.passes.get_mut(&run).and_then(|members| members.get_mut(&node)) {
-                    pass.withdrawn = lanes;
-                }
-            }
-            Order::Measure(order) => {
-                let speed = match order.resource {
-                    Resource::Processor => Some(self.cores_of(node) as f64),
-                    Resource::Link => self.link_speed,
-                    Resource::Disk => None,
-                };
-                return Some(Report::Measured(order.resource, order.round, speed.map(Speed::exactly)));
-            }
-            Order::Stamp(stamp) => self.stamps[node] = self.stamps[node].max(Some(stamp)),
-            Order::Sum(run, sum) => drop(self.sums.entry(run).or_default().insert(node, sum)),
-            Order::Checkpoint(run) => self.asked_to_save.push(run),
-            Order::Epoch(_) => {
-                self.passes.clear();
-                self.sums.clear();
-            }
-            Order::Stop(run) => {
-                self.passes.remove(&run);
-                self.sums.remove(&run);
-            }
-            Order::Delete(objects) => self.disks[node].retain(|(object, _), _| !objects.contains(object)),
-            Order::Repair(task) => {
-                self.tasks.push(task.clone());
-                self.disks[node].retain(|copy, _| task.drop.iter().all(|it| (it.object, it.shard) != *copy));
-                let mut fault = None;
-                for want in task.fetch {
-                    let copy = (want.object, want.shard);
-                    let sources =
-                        (0..self.disks.len()).filter(|&other| want.holders.contains(&address(other)));
-                    let found = sources.chain([node]).filter_map(|other| self.disks[other].get(&copy));
-                    let pieces = found.fold(0, |pieces, more| pieces | more);
-                    self.disks[node].extend((pieces != 0).then_some((copy, pieces)));
-                    if pieces.count_ones() < want.pieces {
-                        fault = Some(Fault::Unreadable("pieces are missing".into()));
-                    }
-                }
-                return Some(Report::Stock(self.stock(node), fault));
-            }
-            _ => {}
-        }
-        None
-    }
-
-    fn finish_load(&mut self, run: RunId, load: &Load) -> Report {
-        self.store(run.ids(), 0b11, &load.routes);
-        self.store(run.body(), 0b11, &load.routes);
-        let census = self.realistic_census(load.peers.members.len()).unwrap_or_else(census);
-        Report::Run(run, Event::Loaded(census, self.summary(load)))
-    }
-
-    fn summary(&self, load: &Load) -> Option<Summary> {
-        let shard = ShardSummary { vertices: 1, pieces: 4, ..Default::default() };
-        let shards = vec![shard; load.peers.ranks.len()];
-        let summary = Summary { shards, edges: self.edges, vertices: self.edges / 20, ..Summary::default() };
-        (load.peers.rank == 0).then_some(summary)
-    }
-
-    /// What each of so many nodes would hold of a snapshot that has edges.
-    fn realistic_census(&self, nodes: usize) -> Option<Census> {
-        let estimate = phantom_layout::estimate(self.edges / 20, self.edges, nodes, Mirroring::Partial);
-        (self.edges > 0).then_some(estimate.census)
-    }
-
-    fn store(&mut self, object: Object, pieces: u32, routes: &[Route]) {
-        for (node, disk) in self.disks.iter_mut().enumerate() {
-            let here = routes.iter().filter(|route| route.replicas.contains(&address(node)));
-            disk.extend(here.map(|route| ((object, route.shard), pieces)));
-        }
-    }
-
-    fn cores_of(&self, node: usize) -> usize {
-        self.cores.get(node).copied().unwrap_or(8)
-    }
-
-    fn stock(&self, node: usize) -> Stock {
-        self.disks[node]
-            .iter()
-            .map(|(&(object, shard), &pieces)| Holding { object, shard, pieces: pieces.count_ones() })
-            .collect()
-    }
-
-    fn hello(&self, node: usize) -> NodeHello {
-        let process = Process {
-            id: format!("n{node}"),
-            machine: format!("m{node}"),
-            url: format!("url{node}"),
-            ..Process::default()
-        };
-        let address = address(node);
-        let stock = self.stock(node);
-        NodeHello {
-            process,
-            address,
-            memory: self.memory,
-            threads: 8,
-            cluster: None,
-            epoch: Epoch(0),
-            stamp: self.stamps[node],
-            crash: None,
-            stock,
         }
     }
 
