@@ -40,6 +40,7 @@ mod edges;
 mod ends;
 mod ghosts;
 mod key_table;
+mod load;
 mod loader;
 mod numbering;
 mod output;
@@ -55,7 +56,7 @@ mod summary;
 mod vertex_ids;
 mod vertices;
 
-pub use loader::Load;
+pub use load::Load;
 pub use output::Sink;
 pub use phantom_bsp::Error;
 pub use pipeline::load_topology;

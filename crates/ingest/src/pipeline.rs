@@ -6,7 +6,8 @@ use phantom_transport::Exchange;
 use tracing::debug;
 
 use crate::ends::EndValues;
-use crate::loader::{Load, Loader, Rounds};
+use crate::load::Load;
+use crate::loader::{Loader, Rounds};
 use crate::numbering::{self, Numbering};
 use crate::output::Sink;
 use crate::partition::{self, End};

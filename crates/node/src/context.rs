@@ -14,8 +14,8 @@ use phantom_storage::{Disk, FreeSpace, Replicas, Store};
 use phantom_transport::{Address, Client, Mesh, MeshConfig, Network, Routing};
 
 use crate::cache::Cache;
-use crate::load::OpenLoads;
 use crate::meter::MeteredDisk;
+use crate::open_loads::OpenLoads;
 use crate::running::{ComputingRuns, StoppedRuns};
 
 /// One node's settings.

@@ -7,7 +7,7 @@
 //! Three orders start a `run`, which all the nodes of a team carry out together:
 //!
 //! - `load` turns tables into stored shards, and leaves a `local_graph`: this node's part of the graph, in memory.
-//! - A build makes the `local_graph` again from the stored `topology`, after a failure or to form a group.
+//! - A `build` makes the `local_graph` again from the stored `topology`, after a failure or to form a group.
 //! - A `pass` runs jobs on it. `inputs` finds their sources and filters' verdicts, by a `lookup` on whichever node
 //!   stores each shard's `columns`, through a `cache`. `filters` may also read other jobs' results, whose string ids
 //!   are in the `directory`. `holders` sends such questions to the right nodes.
@@ -20,6 +20,7 @@
 //!
 //! This crate must not know where replicas belong, which job runs next, or what HTTP is.
 
+mod build;
 mod cache;
 mod columns;
 mod context;
@@ -36,6 +37,7 @@ mod local_graph;
 mod lookup;
 mod memory;
 mod meter;
+mod open_loads;
 mod pass;
 mod probe;
 mod reports;

@@ -5,65 +5,28 @@
 //! reading them back.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures::channel::oneshot;
 use parking_lot::Mutex;
 use phantom_format::graph::{Piece, ShardId};
-use phantom_ingest::{Error, PropertyLoad, Saved, Sink, StoredProperties, Summary};
+use phantom_ingest::{Error, PropertyLoad, Sink, StoredProperties, Summary};
 use phantom_layout::Mirroring;
 use phantom_protocol::memory::{Shares, mebibytes};
-use phantom_protocol::{Awaited, Build, Event, Fault, Load, Peers, Route, RunId, Snapshot};
+use phantom_protocol::{Build, Event, Fault, Load, Peers, Route, Snapshot};
 use phantom_storage::Upload;
 use tokio::sync::mpsc;
 use tracing::debug;
 
-use crate::local_graph::{self, LocalGraph};
+use crate::build;
+use crate::local_graph::LocalGraph;
+use crate::open_loads::OpenLoad;
 use crate::run::{Channel, Run};
 
 /// The most that each of a load's two uploads has on its way, memory permitting.
 const WIDEST_WINDOW: u64 = 64 << 20;
-
-/// The loads that have not ended, by the number that all attempts at each share.
-#[derive(Default)]
-pub struct OpenLoads(Mutex<BTreeMap<RunId, Arc<OpenLoad>>>);
-
-/// What outlasts one attempt at a load.
-#[derive(Default)]
-pub struct OpenLoad {
-    pub saved: Saved,
-    pub awaited: Mutex<Option<Awaited>>,
-    /// The layout that the running attempt has built. Jobs may need it before the load ends.
-    layout: Mutex<Weak<LocalGraph>>,
-    /// Only one attempt stores some columns ahead of the rest, because that may be what it has failed of.
-    has_divided_columns: AtomicBool,
-}
-
-impl OpenLoads {
-    pub fn of(&self, load: RunId) -> Arc<OpenLoad> {
-        self.0.lock().entry(load).or_default().clone()
-    }
-
-    pub fn remove(&self, load: RunId) -> Option<Arc<OpenLoad>> {
-        self.0.lock().remove(&load)
-    }
-
-    /// The layouts that the running attempts have built.
-    pub fn layouts(&self) -> Vec<Arc<LocalGraph>> {
-        self.0.lock().values().filter_map(|load| load.layout.lock().upgrade()).collect()
-    }
-
-    pub fn clear(&self) {
-        self.0.lock().clear();
-    }
-
-    /// Frees the saved work that no attempt is using, because the node is short of memory.
-    pub fn shed(&self) {
-        self.0.lock().values().for_each(|load| load.saved.discard());
-    }
-}
 
 /// Returns the layout, and on rank 0 the summary.
 pub async fn load(
@@ -142,11 +105,11 @@ impl Attempt<'_> {
                 let saved = open.saved.clone();
                 run.node.workers.blocking(move || saved.spill()).await;
                 run.node.workers.release_memory();
-                local_graph::fetch_and_lay_out(run, build).await?
+                build::fetch_and_lay_out(run, build).await?
             }
         };
         match for_records {
-            Some(exchange) => Ok((local_graph::add_records(run, graph, routes, exchange).await?, summary)),
+            Some(exchange) => Ok((build::add_records(run, graph, routes, exchange).await?, summary)),
             None => Ok((graph, summary)),
         }
     }
@@ -190,7 +153,7 @@ impl Attempt<'_> {
         let _ = room_made.send(());
         let builder = Run::clone(run);
         let build = self.build(&summary);
-        let lay_out = run.node.workers.drive(async move { local_graph::lay_out(&builder, &build, shards) });
+        let lay_out = run.node.workers.drive(async move { build::lay_out(&builder, &build, shards) });
         let (graph, ()) = futures::try_join!(lay_out, store)?;
         let graph = Arc::new(graph);
         *open.layout.lock() = Arc::downgrade(&graph);

@@ -16,10 +16,11 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tracing::warn;
 
+use crate::build::build;
 use crate::context::Context;
 use crate::health::{self, Monitor};
 use crate::leader::{self, Connection};
-use crate::local_graph::{self, LocalGraph};
+use crate::local_graph::LocalGraph;
 use crate::pass::Requests;
 use crate::probe::{self, probe};
 use crate::reports::ReportQueue;
@@ -174,7 +175,7 @@ impl Session {
                 self.start(id, |run| async move {
                     let graph = match built {
                         Some(graph) => graph.of_snapshot(order.snapshot),
-                        None => local_graph::build(&run, order).await?,
+                        None => build(&run, order).await?,
                     };
                     let built = Event::Built(graph.census, graph.fetched_bytes);
                     *cell.lock() = Some(graph.into());

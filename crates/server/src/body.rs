@@ -20,10 +20,10 @@ use tokio::time::timeout;
 
 use crate::Server;
 use crate::access::Caller;
+use crate::bound::Bound;
 use crate::budget::Lease;
 use crate::failure::Failure;
 use crate::limits::MAX_PARSED_BYTES;
-use crate::routes::Bound;
 
 /// A body must arrive within this time, plus a second for every [`SLOWEST_UPLOAD`] bytes.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);

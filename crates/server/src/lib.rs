@@ -10,6 +10,7 @@
 mod access;
 mod blobs;
 mod body;
+mod bound;
 mod budget;
 mod dashboard;
 mod failure;

@@ -1,7 +1,6 @@
 //! The coordinator's routes. The OpenAPI file is made from the same list that serves them, in which each has its
 //! [`Bound`].
 
-mod bound;
 mod cluster;
 mod exports;
 mod graphs;
@@ -32,9 +31,8 @@ use utoipa::{IntoParams, OpenApi};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-pub(crate) use self::bound::Bound;
-use self::bound::{KIB, MIB, Routes};
 use crate::access::Authenticated;
+use crate::bound::{Bound, KIB, MIB, Routes};
 use crate::failure::{self, Failure};
 use crate::{Server, access, dashboard, limits};
 

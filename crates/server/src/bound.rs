@@ -46,7 +46,7 @@ impl Bound {
 
 /// Routes that each have a bound.
 #[derive(Default)]
-pub(super) struct Routes(OpenApiRouter<Arc<Server>>);
+pub(crate) struct Routes(OpenApiRouter<Arc<Server>>);
 
 impl Routes {
     pub fn with(self, route: UtoipaMethodRouter<Arc<Server>>, bound: Bound) -> Self {

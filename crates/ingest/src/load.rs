@@ -1,0 +1,76 @@
+//! What a node is given for its part in a load, and the loader that is made of it.
+
+use std::sync::Arc;
+
+use phantom_bsp::ShardMap;
+use phantom_format::graph::MAX_SHARD_VERTICES;
+use phantom_runtime::Workers;
+use phantom_storage::Scratch;
+use phantom_transport::Exchange;
+
+use crate::budget::Budget;
+use crate::loader::Loader;
+use crate::output::{Output, Sink};
+use crate::saved::Saved;
+use crate::source::Source;
+
+/// One node's part in a load. `ranks` is the same on all nodes.
+pub struct Load {
+    /// The whole input, or this node's share of it.
+    pub source: Arc<Source>,
+    /// The splits that this node reads, ascending. Every split is read by one node.
+    pub splits: Vec<usize>,
+    /// For each shard, the rank that builds it. A rank that has none still reads its share of the input.
+    pub ranks: Vec<u32>,
+    /// For each shard that this node builds, a rank on another machine, if there is one.
+    pub backups: Vec<Option<usize>>,
+    /// What earlier attempts at this load have left on this node, and where this one leaves its own work.
+    pub saved: Saved,
+    /// For the topology and for the properties.
+    pub exchanges: [Exchange; 2],
+    /// The node's threads.
+    pub workers: Workers,
+    /// The bytes that the load may use, besides the exchange's buffers and the sink's.
+    pub memory: Option<u64>,
+    /// Where edges wait when they do not fit in `memory`.
+    pub scratch: Scratch,
+}
+
+impl Load {
+    /// About the most memory that storing the properties takes, with the work that is saved.
+    pub fn memory_for_properties(&self) -> u64 {
+        Budget::new(self.memory, self.scratch.clone()).for_properties() as u64
+    }
+}
+
+impl Loader {
+    pub fn new(load: Load, sink: impl Sink) -> Self {
+        let Load {
+            source, splits, ranks, backups, exchanges: [exchange, _], workers, memory, scratch, ..
+        } = load;
+        let nodes = exchange.size();
+        assert!(
+            ranks.iter().all(|&rank| (rank as usize) < nodes),
+            "every shard is on a node of the exchange"
+        );
+        let shards = ShardMap::new(ranks, exchange.rank());
+
+        // Every thread that ever takes a task keeps some heap. So a load that can afford only a few threads always uses
+        // the same few.
+        let budget = Budget::new(memory, scratch);
+        let workers = workers.at_most(budget.affordable_threads());
+
+        Self {
+            source,
+            splits,
+            workers,
+            rank: exchange.rank(),
+            nodes,
+            shards,
+            backups,
+            budget: Arc::new(budget),
+            output: Arc::new(Output::new(sink)),
+            max_shard_vertices: MAX_SHARD_VERTICES as usize,
+        }
+    }
+}
