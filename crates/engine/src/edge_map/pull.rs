@@ -6,11 +6,12 @@
 
 use std::cell::Cell;
 
+use phantom_format::groups::GROUP;
 use phantom_layout::{Cursor, Entry, Lists, Piece};
 use phantom_runtime::prefetch;
 
 use super::rows::Rows;
-use super::sieve::{CHUNK, GROUP, Sieve};
+use super::sieve::{CHUNK, Sieve};
 use super::step::{Flow, Superstep};
 use crate::bits::Bits;
 use crate::cells::AHEAD;

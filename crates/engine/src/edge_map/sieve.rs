@@ -1,11 +1,9 @@
 //! Picking out the entries whose proxy is sending, eight at a time and with no branch on any of them.
 
+use phantom_format::groups::GROUP;
 use phantom_layout::{Entry, Sweep};
 
 use crate::bits::Bits;
-
-/// Entries that are sifted together.
-pub(crate) const GROUP: usize = 8;
 
 /// The most entries in one sifting.
 pub(super) const CHUNK: usize = Sweep::CHUNK;

@@ -6,6 +6,7 @@
 use std::convert::identity;
 use std::sync::atomic::Ordering::Relaxed;
 
+use phantom_format::groups::GROUP;
 use phantom_layout::{Cursor, Entry, Layout, Lists, Piece, Side, Sweep};
 use phantom_runtime::prefetch;
 
@@ -13,9 +14,6 @@ use super::arrays::{Lanes, Link, Masks, Member};
 use super::slots::Stretch;
 
 const CHUNK: usize = Sweep::CHUNK;
-
-/// What unpacking may overwrite beyond the entries that it gives.
-const SLACK: usize = 8;
 
 /// How many entries ahead their masks are loaded.
 const AHEAD: usize = 96;
@@ -170,7 +168,7 @@ impl<'a> Scan<'a> {
     #[inline]
     fn add_row(&mut self, row: Member, mut entries: Cursor) {
         while !entries.is_empty() {
-            self.len += entries.unpack(&mut self.chunk.entries[self.len..CHUNK + SLACK]);
+            self.len += entries.unpack(&mut self.chunk.entries[self.len..CHUNK + GROUP]);
             self.end_row(row);
         }
     }

@@ -2,13 +2,14 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use phantom_format::groups::GROUP;
 use phantom_layout::{Cursor, Entry, Layout, Lists};
 use phantom_runtime::prefetch;
 
 use super::lane::{Lane, Notes, ROW_WORK};
 use crate::bits::Bits;
 use crate::direction::Direction;
-use crate::edge_map::sieve::{GROUP, group};
+use crate::edge_map::sieve::group;
 use crate::scatter::{Sink, Staging};
 
 /// The entries that are sifted together.

@@ -1,9 +1,10 @@
 //! Reading scattered rows as one stream, so that their entries can be tested many at a time.
 
+use phantom_format::groups::GROUP;
 use phantom_layout::{Cursor, Entry};
 
 use crate::bits::{Bits, ones};
-use crate::edge_map::sieve::{GROUP, group};
+use crate::edge_map::sieve::group;
 
 /// Entries that are collected before they are tested.
 const CHUNK: usize = 1024;

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
+use phantom_format::groups::GROUP;
 use phantom_layout::{Entry, Lists, Piece, Sweep};
 
 use super::MOST_LANES;
@@ -179,7 +180,7 @@ impl Block {
         let Scratch { expanded, chunk, chunk_ends, .. } = scratch;
         expanded.indices.clear();
         expanded.ends.clear();
-        chunk.resize(Sweep::CHUNK + 8, Entry::default());
+        chunk.resize(Sweep::CHUNK + GROUP, Entry::default());
         chunk_ends.resize(Sweep::CHUNK + 1, (0, 0));
         let chunk_ends = chunk_ends.first_chunk_mut().expect("there is room for a chunk's rows");
         let rows = self.piece.rows.clone();
