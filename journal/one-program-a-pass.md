@@ -53,3 +53,44 @@ A checkpoint used to be packed whole before any of it was written, so a pass res
 packed and restored in eight waves of shards, of which one is compressed while another is on its way. The reservation is
 three eighths of the saved state. The price is that the pass waits for the disks during all but the last waves, and that a checkpoint is given up
 if a replica changes in the middle of it, since its earlier waves are no longer in memory.
+
+## One cursor
+
+Edge columns will lie beside the lists, so a kernel must be able to tell an entry's position. All four ways to read a list already ended in
+one decoder, which counted positions and kept them to itself. It is now `layout::Cursor`, a sweep drives one too, and both give positions.
+No reader could go: each has callers, and they differ in how far ahead they load, which is what the kernels' speed rests on.
+
+It adds no work for an entry. Against `8532a51`, the machine code of the searches, the walk and the peeling is the same size to within
+64 bytes each, and that of betweenness, whose files were rearranged, is 4% larger. Timing was too noisy to confirm that it is free. On 2 nodes × 4 threads at 5e7 edges,
+in alternating runs on a host loaded to seven times its cores, the night's six kinds of job took 51.7, 53.6 and 55.0 core-seconds
+before and 54.1, 55.8 and 57.4 after on payments, and 78.9, 85.8 and 81.9 before and 83.1 and 83.0 after on rough. Other changes lie between
+the two builds as well. A cost of a few per cent is not ruled out.
+
+We did not carry positions through the kernels' chunks. That would be a second array to write for every entry, which nothing reads yet.
+[The architecture](../docs/architecture.md#room-to-grow) lists each place that will need one.
+
+## The engine grew
+
+The aim was no more lines and half the tuning constants. **Both were missed, by far.**
+
+| | `37d3a4b` | `79d1a24` | ratio |
+|---|---|---|---|
+| `engine` and `algorithms`: lines | 12,618 | 18,583 | 1.47 |
+| of which code | 9,431 | 14,185 | 1.50 |
+| numeric constants | 91 | 130 | 1.43 |
+| of which tuning constants | 56 | 97 | 1.73 |
+| all of `crates/`: lines | 63,187 | 76,102 | 1.20 |
+| of which code | 47,374 | 57,401 | 1.21 |
+| numeric constants | 571 | 672 | 1.18 |
+
+Lines are those of the `.rs` files under each crate's `src`, without files and modules of tests. Code leaves out blank lines and comments.
+A numeric constant is a `const` of an integer, float or `Duration` type whose value names no other constant and no type's size. From the
+engine's we took away by hand those that a format, a proof or the hardware fixes, which were 35 then and are 33 now, and call the rest
+tuning constants. Those of the other crates were not sorted in this way. Numbers that have no name are not counted.
+
+The five kernels are about 9,200 lines: `paths` 3,100, `walk` 2,000, `search` 1,700, `peeling` 1,700 and `forest` 700. Each has its own chunks,
+distance of prefetching and batches on the wire, and so its own constants. `edge_map`, `sparse_push` and the containers
+stay beside them, for the one-job API and the algorithms that are written on it. A search for public functions without callers found only
+`Graph::at`, which is part of that API, and no two places in the engine share six identical lines but for the openings of tests. So what is left to save is in the design:
+several kernels fill a chunk from rows in nearly the same way, and `plan`, `post` and `paths/slots` each turn a slot's number into its end.
+Merging those changes the innermost loops, and was not tried.
