@@ -63,7 +63,7 @@ No reader could go: each has callers, and they differ in how far ahead they load
 It adds no work for an entry. Against `8532a51`, the machine code of the searches, the walk and the peeling is the same size to within
 64 bytes each, and that of betweenness, whose files were rearranged, is 4% larger. Timing was too noisy to confirm that it is free. On 2 nodes × 4 threads at 5e7 edges,
 in alternating runs on a host loaded to seven times its cores, the night's six kinds of job took 51.7, 53.6 and 55.0 core-seconds
-before and 54.1, 55.8 and 57.4 after on payments, and 78.9, 85.8 and 81.9 before and 83.1 and 83.0 after on rough. Other changes lie between
+before and 54.1, 55.8 and 57.4 after on payments, and 78.9, 85.8 and 81.9 before and 83.1, 83.0 and 82.4 after on rough. Other changes lie between
 the two builds as well. A cost of a few per cent is not ruled out.
 
 We did not carry positions through the kernels' chunks. That would be a second array to write for every entry, which nothing reads yet.
