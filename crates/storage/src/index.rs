@@ -147,6 +147,10 @@ impl Index {
         self.packs.iter().map(|(&pack, summary)| (pack, summary))
     }
 
+    pub fn highest_pack(&self) -> Option<PackId> {
+        self.packs.keys().next_back().copied()
+    }
+
     pub fn summary(&self, pack: PackId) -> Option<&Summary> {
         self.packs.get(&pack)
     }

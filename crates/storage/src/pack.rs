@@ -118,8 +118,12 @@ impl Draft {
         self.table.iter().map(|&(id, _)| id)
     }
 
-    /// Makes the pack durable. It takes the draft, because a failed fsync must never be tried again.
-    pub fn seal(mut self) -> io::Result<(PackId, Table)> {
+    pub fn id(&self) -> PackId {
+        self.id
+    }
+
+    /// Makes the pack durable, under the number `id`. It takes the draft, because a failed fsync must never be tried again.
+    pub fn seal(mut self, id: PackId) -> io::Result<Table> {
         let mut tail = postcard::to_stdvec(&self.table).expect("a table can be encoded");
         let size = tail.len() as u64;
         let checksum = phantom_runtime::checksum(&tail);
@@ -128,10 +132,10 @@ impl Draft {
         tail.extend(MAGIC);
         self.file.write_at(self.size, &tail)?;
         self.file.sync()?;
-        self.disk.rename(&self.id.draft_file(), &self.id.file())?;
+        self.disk.rename(&self.id.draft_file(), &id.file())?;
         // A name that may not be durable must not be counted as a copy after the process restarts.
-        self.disk.sync().inspect_err(|_| drop(self.disk.remove(&self.id.file())))?;
-        Ok((self.id, std::mem::take(&mut self.table)))
+        self.disk.sync().inspect_err(|_| drop(self.disk.remove(&id.file())))?;
+        Ok(std::mem::take(&mut self.table))
     }
 }
 

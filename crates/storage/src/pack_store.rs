@@ -236,12 +236,20 @@ impl PackStore {
     }
 
     pub fn new_draft(&self) -> io::Result<Draft> {
-        Draft::create(&self.disk, PackId(self.next_pack.fetch_add(1, Relaxed)))
+        Draft::create(&self.disk, self.fresh_pack())
+    }
+
+    fn fresh_pack(&self) -> PackId {
+        PackId(self.next_pack.fetch_add(1, Relaxed))
     }
 
     /// Makes a draft durable, and then readable.
     pub fn publish(&self, draft: Draft) -> io::Result<()> {
-        let (pack, entries) = draft.seal()?;
+        // After a restart the highest pack with a blob is believed. That must not be one whose copy is dead, since no
+        // scrub reads those.
+        let is_overtaken = self.index.lock().highest_pack() > Some(draft.id());
+        let pack = if is_overtaken { self.fresh_pack() } else { draft.id() };
+        let entries = draft.seal(pack)?;
         // A file that the index does not know would never be deleted.
         self.add(pack, SortedTable::new(entries)).inspect_err(|_| drop(self.disk.remove(&pack.file())))
     }

@@ -167,6 +167,23 @@ async fn damage_is_announced_and_mended_by_writing_the_blob_again() {
 }
 
 #[tokio::test]
+async fn a_mended_blob_outlasts_a_restart_although_its_draft_is_older_than_the_damaged_pack() {
+    let disk = MemoryDisk::default();
+    let store = open(&disk).await;
+    let values = disk.used();
+    put(&store, &[0, 1, 2].map(output)).await.unwrap();
+    let in_table = disk.used() - values - 20;
+    write(&store, &[output(3)]).await.unwrap();
+    // The scrub moves the first three to a pack that comes after the open draft.
+    disk.rot(in_table * 8);
+    store.scrub(u64::MAX).await;
+    disk.rot((contents(output(3)).len() as u64 + 5) * 8);
+    assert_eq!(store.get(output(0)).await, Err(Error::Damaged(output(0))));
+    put(&store, &[output(0)]).await.unwrap();
+    assert_eq!(jobs(&open(&disk.after_power_loss(0)).await).await, [0, 1, 2, 3]);
+}
+
+#[tokio::test]
 async fn an_ended_epoch_can_neither_write_nor_be_acknowledged() {
     let disk = MemoryDisk::default();
     let store = open(&disk).await;

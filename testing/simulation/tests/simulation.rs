@@ -26,6 +26,11 @@ fn a_pack_with_a_flipped_bit_in_its_version_is_not_left_behind() {
 }
 
 #[test]
+fn a_dead_copy_that_has_rotted_does_not_hide_the_live_one_after_a_restart() {
+    restless_storm(30064).unwrap();
+}
+
+#[test]
 fn a_starved_host_evicts_nobody_and_interrupts_no_job() {
     let setbacks: Vec<_> = (0..20).into_par_iter().map(|seed| setbacks_when_starved(seed).unwrap()).collect();
     assert_eq!(setbacks, [0; 20]);
