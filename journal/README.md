@@ -64,6 +64,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [A second attack on the mended cluster](second-attack.md)
 - [Auditing attacks, power losses and tight memory](audit-attacks.md)
 - [Auditing groups, slow machines and chained jobs](audit-groups.md)
+- [Auditing shared passes, pieces, and batches that do not wait for their load](audit-shared-passes.md)
 
 **Users**
 - [Seeing where a night went](timeline.md): `busy` and the timeline

@@ -67,7 +67,7 @@ since. A client cannot tell that from a machine that is lost a moment after the 
 
 ## The final audit
 
-[fault-tolerance.md](../docs/fault-tolerance.md#the-audit-of-7d6f0c8) has the commands and the counts: 194 faults on the release build of 7d6f0c8, with no wrong answer and no loss. The
+[The last section](#the-audit-of-7d6f0c8) has the commands and the counts: 194 faults on the release build of 7d6f0c8, with no wrong answer and no loss. The
 leaders' logs show 200 reroutes. Two small breaches stand, and neither run was repeated.
 
 - Seed 103 asked for five groups and got six. A plan that is repaired keeps the groups that stand and adds some for nodes that have returned, without
@@ -75,3 +75,47 @@ leaders' logs show 200 reroutes. Two small breaches stand, and neither run was r
 - Seed 105 had 64 MiB, because `phantom estimate` asked for 54. That was a wrong guess: without `--jobs` its figure does not cover `communities`, which needed 74.
 
 Not audited: slow disks, `export --join` and S3, the queries of `result`, more than 18 nodes, and graphs of more than 5e6 edges.
+
+## The audit of `7d6f0c8`
+
+Seven clusters of the release build, with TLS and etcd, each run once. They shared a 32-core virtual machine with each other and with
+other work, at up to 1,316 runnable threads. They met 194 faults, 100 of them on the leader's machine, and 11 additions or drains
+of nodes: all 51 kinds that the audit has.
+
+**No answer was wrong, nothing acknowledged was lost, nothing was stuck, no process panicked, and no node passed its `--memory`.**
+Five runs kept all 27 rules. Two broke one each, as told below.
+
+```sh
+python3 -m audit run --out DIR --habits groups,chains,exports --string-ids --seed SEED FLAGS
+```
+
+| seed | `FLAGS`, with `--large-edges 1000000` but for 105 | faults | jobs done | a node's peak, MiB | verdict |
+|---|---|---|---|---|---|
+| 101 | `--faults 40 --memory-mib 128` | 38 | 4,037 | 102 | kept |
+| 102 | `--faults 45 --memory-mib 96 --kinds machines,power,groups_and_power` | 42 | 3,083 | 83 | kept |
+| 103 | `--faults 22 --memory-mib 128 --kinds hostile,stranger,groups,slow` | 22 | 3,215 | 123 | **one group too many** |
+| 104 | `--faults 34 --memory-mib 128 --nodes 3,3,3,3,3,3 --kinds machines,power,kill_under_groups,groups_and_power,slow` | 32 | 2,397 | 73 | kept |
+| 105 | `--faults 20 --memory-mib 64 --kinds memory,kill_under_groups,groups_and_power,kill_machine,crash_silently,wipe,kill_coordinator,drain_node` | 18 | 2,445 | 61 | **two jobs refused** |
+| 106 | `--faults 28 --memory-mib 96 --routing direct --kinds machines,power,kill_under_groups` | 26 | 3,481 | 80 | kept |
+| 107 | `--faults 16 --memory-mib 128 --nodes 3,3,3,3,3,3 --kinds stranger,kill_under_groups,groups_and_power,slow,poison_catalogue,touch_what_is_anothers,endless_jobs,cut_off,kill_coordinator` | 16 | 2,685 | 85 | kept |
+
+| what was checked | in all |
+|---|---|
+| jobs done | 21,343, of which 1,122 used others' results |
+| jobs that resumed from a checkpoint | 183 |
+| downloads, and exports, equal to the reference | 41,491, and 387 |
+| loads | 381 |
+| searches of the nodes for two copies of a part | 9,869 |
+| parts found twice after a power loss, before any repair | 3,096 |
+| jobs that kept their checkpoint through a power loss and two machines' outages | 18 |
+| jobs in other groups than a lost machine's, none of them interrupted | 44, at 15 losses |
+| slow machines named, and taken back | 9, in 2.1 to 10.6 s |
+
+Both have been mended since.
+
+- **A batch with `--groups 5` ran in six.** It was planned while three machines were down, and an earlier group counted again when its node
+  returned. The scheduler now keeps no more standing groups than were asked for, and a test of the coordinator fails without that.
+  Seed 103 was run once more with the mend, and kept all 27 rules through 22 faults and 5,006 finished jobs.
+- **Two `communities` jobs were refused, since they needed 74 MiB.** The refusal is as documented. But the 64 MiB had been chosen because
+  `phantom estimate` asked for 54, and its help said that this covered one job of each algorithm, where it covers the standard night's five. Given these jobs with `--jobs`, it asks for 73.
+  Only the help was changed, so an estimate from counts can still be 1 MiB short.
