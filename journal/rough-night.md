@@ -104,3 +104,10 @@ None of these was kept, or committed. The figures for seed 5400 are medians of t
 | Call a level heavy at an eighth of the weight | 5400: 6.6 → 5.7 core-s | The same gain, but it would send more of a deep search's levels through a barrier. |
 | Let a batch's passes take 128 MiB a node, in place of 32, however small the graph | 5400: 0.35 → 0.53 GiB (release 0.1: 0.45); cnr-2000 on 4 × 2: 0.26 → 0.34 GiB | The memory is certain, and the gain could not be timed. The cliff would come back on a graph three times as large. |
 | Sum a hub's row before taking its stripe's lock | 5507: no gain, and `add_terms` fell only from 31% to 29% | The guess that threads queue for the hubs' stripe was wrong: these hubs mostly send. |
+
+### A search that reaches almost nothing
+
+[On real machines](../docs/scaling.md#random-nights) the worst night was seed 9181: one betweenness job of ten sources on chains of 2e7 edges, which took
+1.03 s against 0.26. Its filter leaves the sources almost nothing to reach, and it ends in five supersteps. A profile puts 97% of its processor time in the kernel's clearing of fresh
+pages, because a pass makes all its rows of numbers resident before its first level. The nodes peaked at 3.3 GiB. It is not mended. The thing to try is to make
+the rows resident only when a level first turns out heavy.
