@@ -135,6 +135,17 @@ pub async fn loopback(nodes: usize) -> Vec<Exchange> {
 
 /// As [`loopback`], with other settings.
 pub async fn loopback_with(nodes: usize, config: MeshConfig) -> Vec<Exchange> {
+    let (exchanges, mut servers) = loopback_with_servers(nodes, config).await;
+    servers.detach_all();
+    exchanges
+}
+
+/// As [`loopback_with`], but dropping the servers closes their sockets, so that a test can make thousands in turn.
+pub async fn loopback_with_servers(
+    nodes: usize,
+    config: MeshConfig,
+) -> (Vec<Exchange>, tokio::task::JoinSet<()>) {
+    let mut servers = tokio::task::JoinSet::new();
     let network = if cfg!(miri) { Network::in_process() } else { Network::tcp(Secret::new("loopback")) };
     let mut meshes = Vec::new();
     let mut members = Vec::new();
@@ -142,9 +153,11 @@ pub async fn loopback_with(nodes: usize, config: MeshConfig) -> Vec<Exchange> {
         let listener = network.listen(&"127.0.0.1:0".into()).await.expect("loopback has a free port");
         let mesh = Mesh::new(network.clone(), config);
         members.push(Address::new("127.0.0.1", listener.port()));
-        tokio::spawn(Server::new().mesh(&mesh).serve(listener));
+        servers.spawn(Server::new().mesh(&mesh).serve(listener));
         meshes.push(mesh);
     }
     let members: Arc<[Address]> = members.into();
-    meshes.iter().enumerate().map(|(rank, mesh)| mesh.exchange(Epoch(1), 0, members.clone(), rank)).collect()
+    let exchanges =
+        meshes.iter().enumerate().map(|(rank, mesh)| mesh.exchange(Epoch(1), 0, members.clone(), rank));
+    (exchanges.collect(), servers)
 }
