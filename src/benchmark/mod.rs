@@ -181,7 +181,7 @@ fn verify(
     let statuses = cluster.jobs()?;
     let graph = Graph::read(source, jobs)?;
     let archive = answers.map(|folder| Archive::open(&graph, folder)).transpose()?;
-    let verdicts = check_each(jobs, |job| {
+    let verdicts = check_each(&graph, jobs, |job| {
         let answer = archive.as_ref().map_or_else(|| solve(&graph, job), |archive| archive.solve(job))?;
         let status = statuses.iter().find(|status| status.name == job.name).context("it is not listed")?;
         let folder = tempfile::tempdir_in(scratch)?;

@@ -107,7 +107,7 @@ impl Args {
 fn verify(tables: Input, jobs: &[Job], results: &Path, console: &Console) -> Result<()> {
     let bar = console.progress("Verifying", jobs.len() as u64);
     let graph = Graph::read(&phantom_reference::Source::Files(tables), jobs)?;
-    let verdicts = check_each(jobs, |job| {
+    let verdicts = check_each(&graph, jobs, |job| {
         bar.inc(1);
         solve(&graph, job)?
             .check_folder(&results.join(&job.name))

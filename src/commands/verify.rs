@@ -70,7 +70,7 @@ impl Args {
         let graph = read(&self.source.for_reference()?, jobs)?;
         let bar = console.progress("Verifying", jobs.len() as u64);
         let earlier = self.used.into_iter().collect();
-        Ok(check_each(jobs, |job| {
+        Ok(check_each(&graph, jobs, |job| {
             bar.inc(1);
             let used = Used::read(&graph, job, &self.results, &earlier)?;
             solve_using(&graph, job, &used)?.check_folder(&self.results.join(&job.name))

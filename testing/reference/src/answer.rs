@@ -82,11 +82,9 @@ impl Answer<'_> {
     /// Checks that `rows`, in any order, are this answer: none missing, extra, repeated or wrong.
     pub fn check(&self, rows: impl IntoIterator<Item = (Id, Vec<Cell>)>) -> Result<()> {
         let mut unseen = self.table.present.clone();
-        // Looking up many ids before using any lets their cache misses overlap.
         for chunk in &rows.into_iter().chunks(1024) {
-            let chunk = chunk.collect_vec();
-            let vertices = chunk.iter().map(|(id, _)| self.graph.numbering.find(id)).collect_vec();
-            for ((id, found), vertex) in chunk.into_iter().zip(vertices) {
+            let (ids, cells): (Vec<_>, Vec<_>) = chunk.unzip();
+            for ((id, found), vertex) in ids.iter().zip(cells).zip(self.graph.numbering.find_all(&ids)) {
                 let vertex = vertex.with_context(|| format!("{id} is not a vertex"))?;
                 ensure!(self.table.present[vertex], "vertex {id} should have no row");
                 ensure!(std::mem::take(&mut unseen[vertex]), "vertex {id} has two rows");

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, ensure};
-use foldhash::HashMap;
 use phantom_format::jobs::Id;
 use rayon::prelude::*;
 
+use crate::numbering::Numbering;
+use crate::property::Property;
 use crate::value::Value;
 
 /// A vertex's place in the order of ids, so the smallest vertex has the smallest id.
@@ -17,7 +17,7 @@ pub struct Graph {
     pub(crate) numbering: Numbering,
     pub(crate) successors: Adjacency,
     pub(crate) predecessors: Adjacency,
-    pub(crate) columns: BTreeMap<String, Vec<Value>>,
+    pub(crate) columns: BTreeMap<String, Property>,
 }
 
 impl Graph {
@@ -33,7 +33,10 @@ impl Graph {
         let endpoints = edges.iter().flat_map(|(src, dst)| [src, dst]);
         let ids = vertices.iter().chain(endpoints).cloned().collect();
         let numbering = Numbering::new(ids).expect("a graph listed in memory has under 2^32 vertices");
-        let edges = edges.iter().map(|(src, dst)| numbering.edge(src, dst)).collect();
+        let edges = edges
+            .iter()
+            .map(|(src, dst)| Edge::new(numbering.vertex(src) as u32, numbering.vertex(dst) as u32))
+            .collect();
         Self::new(numbering, edges)
     }
 
@@ -42,23 +45,20 @@ impl Graph {
         edges.par_sort_unstable();
         edges.dedup();
         let successors = Adjacency::from_sorted(numbering.len(), &edges);
-
-        edges.par_iter_mut().for_each(|edge| *edge = Edge::new(edge.dst(), edge.src()));
-        edges.par_sort_unstable();
-        let predecessors = Adjacency::from_sorted(numbering.len(), &edges);
-
+        drop(edges);
+        let predecessors = successors.reversed();
         Self { numbering, successors, predecessors, columns: BTreeMap::new() }
     }
 
     /// Adds a property that filters can name.
     pub fn with_column(mut self, name: &str, value: impl Fn(&Id) -> Value) -> Self {
-        self.columns.insert(name.to_owned(), self.ids().iter().map(value).collect());
+        self.columns.insert(name.to_owned(), Property::of_each(self.ids().iter().map(value).collect()));
         self
     }
 
     /// Every vertex's id, ascending.
     pub fn ids(&self) -> &[Id] {
-        &self.numbering.ids
+        self.numbering.ids()
     }
 
     /// How many distinct edges there are, self-loops apart.
@@ -67,47 +67,12 @@ impl Graph {
     }
 }
 
-/// The two-way map between ids and vertices.
-pub(crate) struct Numbering {
-    ids: Vec<Id>,
-    vertices: HashMap<Id, u32>,
-}
-
-impl Numbering {
-    /// Numbers `ids`, which may repeat.
-    pub fn new(mut ids: Vec<Id>) -> Result<Self> {
-        ids.par_sort_unstable();
-        ids.dedup();
-        ensure!(ids.len() < u32::MAX as usize, "{} vertices are too many for the reference", ids.len());
-        let vertices = ids.iter().cloned().zip(0..).collect();
-        Ok(Self { ids, vertices })
-    }
-
-    pub fn len(&self) -> usize {
-        self.ids.len()
-    }
-
-    /// The vertex of an id that is known to be in the graph.
-    pub fn vertex(&self, id: &Id) -> Vertex {
-        self.vertices[id] as Vertex
-    }
-
-    pub fn find(&self, id: &Id) -> Option<Vertex> {
-        self.vertices.get(id).map(|&vertex| vertex as Vertex)
-    }
-
-    /// The edge between two ids that are known to be in the graph.
-    pub fn edge(&self, src: &Id, dst: &Id) -> Edge {
-        Edge::new(self.vertices[src], self.vertices[dst])
-    }
-}
-
 /// Source and destination in one word, which sorts by source first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Edge(u64);
 
 impl Edge {
-    fn new(src: u32, dst: u32) -> Self {
+    pub fn new(src: u32, dst: u32) -> Self {
         Self(u64::from(src) << 32 | u64::from(dst))
     }
 
@@ -134,6 +99,29 @@ impl Adjacency {
             starts: (0..=vertices).into_par_iter().map(start).collect(),
             targets: edges.par_iter().map(|edge| edge.dst()).collect(),
         }
+    }
+
+    /// The same edges, from their other ends. They are sorted in slices by those ends, so that only one slice at a
+    /// time takes eight bytes an edge.
+    fn reversed(&self) -> Self {
+        const SLICES: usize = 8;
+        let vertices = self.starts.len() - 1;
+        let mut reversed = Self { starts: vec![0], targets: Vec::with_capacity(self.targets.len()) };
+        for slice in 0..SLICES {
+            let ends = &(vertices * slice / SLICES..vertices * (slice + 1) / SLICES);
+            let reverse_row = |src: Vertex| {
+                self.of(src)
+                    .filter(|dst| ends.contains(dst))
+                    .map(move |dst| Edge::new(dst as u32, src as u32))
+            };
+            let mut edges: Vec<_> = (0..vertices).into_par_iter().flat_map_iter(reverse_row).collect();
+            edges.par_sort_unstable();
+            let before = reversed.targets.len();
+            let row_end = |vertex| before + edges.partition_point(|edge| edge.src() as Vertex <= vertex);
+            reversed.starts.par_extend(ends.clone().into_par_iter().map(row_end));
+            reversed.targets.par_extend(edges.par_iter().map(|edge| edge.dst()));
+        }
+        reversed
     }
 
     /// The vertices next to `vertex`, ascending.

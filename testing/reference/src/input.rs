@@ -1,73 +1,111 @@
 //! Building the graph from chunks of its tables.
 //!
-//! The input is read twice, first for its ids and then for its edges, so that an edge never takes more
-//! than the eight bytes of two vertex numbers.
+//! Ids are numbered first, so that an edge never takes more than the eight bytes of two vertex numbers. If the edges
+//! name ids that the vertex table lacks, those are numbered too, and the edges are read again.
 
 use std::hash::BuildHasher;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use foldhash::HashSet;
 use foldhash::quality::RandomState;
 use parking_lot::Mutex;
 use phantom_format::columns::{self as columns, Kind};
 use phantom_format::jobs::Id;
-use phantom_io::tables::{Chunk, Chunks, Ids};
+use phantom_io::tables::{Chunk, Chunks, Error, Ids};
 use rayon::prelude::*;
 
-use crate::graph::Numbering;
+use crate::graph::{Edge, Vertex};
+use crate::numbering::Numbering;
+use crate::property::{Property, PropertyBuilder};
 use crate::{Graph, Value};
 
 const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
 
-/// Builds the graph from the chunks that `read` gives for each of `splits`. `edge_rows` only reserves memory.
-pub(crate) fn build<'a, S: Sync + 'a>(
+/// Builds the graph from the chunks that `read` gives for each split of its two tables. `edge_rows` only reserves memory.
+pub(crate) fn build<S: Sync>(
     fields: &[columns::Field],
-    splits: impl ParallelIterator<Item = &'a S> + Clone,
+    vertices: &[S],
+    edges: &[S],
     edge_rows: u64,
     read: impl Fn(&S) -> Chunks + Sync,
 ) -> Result<Graph> {
-    let distinct = Distinct::new();
-    splits.clone().flat_map_iter(&read).try_for_each(|chunk| {
-        chunk.map(|chunk| match chunk {
-            Chunk::Edges { src, dst } => distinct.add(each_id(&src).chain(each_id(&dst))),
-            Chunk::Vertices { ids, .. } => distinct.add(each_id(&ids)),
-        })
+    let ids = Distinct::new();
+    vertices.par_iter().flat_map_iter(&read).try_for_each(|chunk| {
+        let Chunk::Vertices { ids: listed, .. } = chunk? else { bail!("the vertex table holds edges") };
+        ids.add(each_id(&listed));
+        Ok(())
     })?;
-    let numbering = Numbering::new(distinct.into_ids())?;
+    let mut ids = ids.into_ids();
+    let (numbering, edges) = loop {
+        let numbering = Numbering::new(ids)?;
+        match read_edges(edges.par_iter().flat_map_iter(&read), edge_rows, &numbering)? {
+            Edges::All(edges) => break (numbering, edges),
+            Edges::UnknownEnds(ends) => ids = [numbering.ids(), &ends].concat(),
+        }
+    };
+    let graph = Graph::new(numbering, edges);
+    let properties =
+        read_properties(vertices.par_iter().flat_map_iter(&read), fields.len(), &graph.numbering)?;
+    Ok(Graph { columns: fields.iter().map(|field| field.name.clone()).zip(properties).collect(), ..graph })
+}
 
-    let edges = Mutex::new(Vec::with_capacity(edge_rows as usize));
-    let is_listed = Mutex::new(vec![false; numbering.len()]);
-    let properties: Vec<_> = fields.iter().map(|_| Mutex::new(vec![Value::Null; numbering.len()])).collect();
-    splits.flat_map_iter(&read).try_for_each(|chunk| {
-        match chunk? {
-            Chunk::Edges { src, dst } => {
-                let chunk: Vec<_> =
-                    each_id(&src).zip(each_id(&dst)).map(|(a, b)| numbering.edge(&a, &b)).collect();
-                edges.lock().extend(chunk);
-            }
-            Chunk::Vertices { ids, columns } => {
-                let vertices: Vec<_> = each_id(&ids).map(|id| numbering.vertex(&id)).collect();
-                let mut listed = is_listed.lock();
-                for (id, &v) in each_id(&ids).zip(&vertices) {
-                    ensure!(!std::mem::replace(&mut listed[v], true), "{id} is repeated in the vertex table");
-                }
-                drop(listed);
-                for (column, property) in columns.iter().zip(&properties) {
-                    let mut property = property.lock();
-                    vertices
-                        .iter()
-                        .zip(column.iter())
-                        .for_each(|(&v, cell)| property[v] = value(column.kind(), cell));
-                }
-            }
+enum Edges {
+    All(Vec<Edge>),
+    /// The ids that must be numbered before the edges can be read.
+    UnknownEnds(Vec<Id>),
+}
+
+fn read_edges(
+    chunks: impl ParallelIterator<Item = Result<Chunk, Error>>,
+    rows: u64,
+    numbering: &Numbering,
+) -> Result<Edges> {
+    let edges = Mutex::new(Vec::with_capacity(rows as usize));
+    let unknown = Distinct::new();
+    let find = |ids: &Ids| -> Option<Vec<Vertex>> {
+        let ids: Vec<_> = each_id(ids).collect();
+        let vertices = numbering.find_all(&ids);
+        unknown.add(ids.into_iter().zip(&vertices).filter(|(_, vertex)| vertex.is_none()).map(|(id, _)| id));
+        vertices.into_iter().collect()
+    };
+    chunks.try_for_each(|chunk| {
+        let Chunk::Edges { src, dst } = chunk? else { bail!("the edge table holds vertices") };
+        if let (Some(src), Some(dst)) = (find(&src), find(&dst)) {
+            edges.lock().extend(src.into_iter().zip(dst).map(|(src, dst)| Edge::new(src as u32, dst as u32)));
         }
         Ok(())
     })?;
+    let unknown = unknown.into_ids();
+    Ok(if unknown.is_empty() { Edges::All(edges.into_inner()) } else { Edges::UnknownEnds(unknown) })
+}
 
-    let mut graph = Graph::new(numbering, edges.into_inner());
-    let names = fields.iter().map(|field| field.name.clone());
-    graph.columns.extend(names.zip(properties.into_iter().map(Mutex::into_inner)));
-    Ok(graph)
+fn read_properties(
+    chunks: impl ParallelIterator<Item = Result<Chunk, Error>>,
+    count: usize,
+    numbering: &Numbering,
+) -> Result<Vec<Property>> {
+    let is_listed = Mutex::new(vec![false; numbering.len()]);
+    let properties: Vec<_> = (0..count).map(|_| Mutex::new(PropertyBuilder::new(numbering.len()))).collect();
+    chunks.try_for_each(|chunk| {
+        let Chunk::Vertices { ids, columns } = chunk? else { bail!("the vertex table holds edges") };
+        let ids: Vec<_> = each_id(&ids).collect();
+        let vertices: Option<Vec<_>> = numbering.find_all(&ids).into_iter().collect();
+        let vertices = vertices.context("the vertex table changed while it was read")?;
+        let mut listed = is_listed.lock();
+        for (id, &v) in ids.iter().zip(&vertices) {
+            ensure!(!std::mem::replace(&mut listed[v], true), "{id} is repeated in the vertex table");
+        }
+        drop(listed);
+        for (column, property) in columns.iter().zip(&properties) {
+            let mut property = property.lock();
+            vertices
+                .iter()
+                .zip(column.iter())
+                .for_each(|(&v, cell)| property.set(v, value(column.kind(), cell)));
+        }
+        Ok(())
+    })?;
+    Ok(properties.into_iter().map(|property| property.into_inner().finish()).collect())
 }
 
 pub(crate) fn each_id(ids: &Ids) -> impl Iterator<Item = Id> {

@@ -4,7 +4,8 @@
 //! its own way, so that a mistake would have to be made twice to go unnoticed. Each algorithm is the
 //! textbook's. It is made fast enough by checking many jobs in parallel.
 //!
-//! - `source` and `input` read a whole `graph`, and `partial` reads only what one filter keeps.
+//! - `source` and `input` read a whole `graph` with its `numbering` and `property` columns, and `partial` reads
+//!   only what one filter keeps.
 //! - `filter` evaluates a job's `where` over `value`s and the results that it `uses`, which gives a `subgraph`.
 //! - `algorithms` computes an `answer` on it, and `results` compares that with downloaded Parquet files.
 //! - `batch` checks many jobs in parallel, and `archive` keeps answers on disk for reuse.
@@ -27,8 +28,10 @@ mod batch;
 mod filter;
 mod graph;
 mod input;
+mod numbering;
 mod partial;
 mod proof;
+mod property;
 mod results;
 mod source;
 mod subgraph;

@@ -71,7 +71,9 @@ fn take(ids: &Ids, rows: &[u32]) -> Ids {
 }
 
 pub(crate) fn from_chunks<S>(plan: &Plan<S>, chunks: Vec<Chunk>) -> Result<Graph> {
-    build(&plan.fields, chunks.par_iter(), 0, |chunk| Box::new(std::iter::once(Ok(chunk.clone()))))
+    let (vertices, edges): (Vec<_>, _) =
+        chunks.into_iter().partition(|chunk| matches!(chunk, Chunk::Vertices { .. }));
+    build(&plan.fields, &vertices, &edges, 0, |chunk| Box::new(std::iter::once(Ok(chunk.clone()))))
 }
 
 #[cfg(test)]

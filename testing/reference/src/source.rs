@@ -4,7 +4,6 @@ use anyhow::{Result, ensure};
 use phantom_format::jobs::Job;
 use phantom_io::generate::Spec;
 use phantom_io::tables::{Chunks, Plan};
-use rayon::prelude::*;
 
 use crate::Graph;
 use crate::input::build;
@@ -58,6 +57,6 @@ fn from_plan<S: Sync>(
 ) -> Result<Graph> {
     match within {
         Some(filter) => build_within(plan, read, filter),
-        None => build(&plan.fields, plan.edges.par_iter().chain(&plan.vertices), plan.edge_rows, read),
+        None => build(&plan.fields, &plan.vertices, &plan.edges, plan.edge_rows, read),
     }
 }

@@ -3,6 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 use phantom_format::jobs::{Id, Job};
+use rayon::prelude::*;
 
 use crate::filter;
 use crate::graph::{Graph, Vertex};
@@ -41,6 +42,12 @@ impl<'g> Subgraph<'g> {
     /// One `value` for each vertex of the whole graph.
     pub fn array<T: Clone>(&self, value: T) -> Vec<T> {
         vec![value; self.selected.len()]
+    }
+
+    /// The `value` of each vertex that is selected, and `otherwise` for each other vertex of the whole graph.
+    pub fn map<T: Copy + Send + Sync>(&self, otherwise: T, value: impl Fn(Vertex) -> T + Sync) -> Vec<T> {
+        let each = |v| if self.contains(v) { value(v) } else { otherwise };
+        (0..self.selected.len()).into_par_iter().with_min_len(256).map(each).collect()
     }
 
     pub fn contains(&self, vertex: Vertex) -> bool {

@@ -5,6 +5,7 @@ use std::num::NonZeroUsize;
 use anyhow::{Result, bail};
 use itertools::Itertools;
 use phantom_format::jobs::Id;
+use rayon::prelude::*;
 use serde::Deserialize;
 
 use super::bfs;
@@ -37,25 +38,35 @@ pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Result<Answer<
     Ok(super::answer(graph, graph.vertices(), [("score", Values::Reals { values: score, floor: 1.0 })]))
 }
 
-/// Adds each vertex's dependency on `source` to its score: shortest paths are counted in the order of a
+/// Adds each vertex's dependency on `source` to its score: shortest paths are counted level by level of a
 /// breadth-first search, and dependencies are accumulated in the reverse order.
 fn add_dependencies(graph: &Subgraph, source: Vertex, score: &mut [f64]) {
-    let (order, distance) = bfs::search(graph, vec![source], u64::MAX, |v| graph.successors(v));
+    let (levels, distance) = bfs::search(graph, vec![source], u64::MAX, |v| graph.successors(v));
     let distance = &distance;
-    let children = |v: Vertex| graph.successors(v).filter(move |&w| distance[w] == distance[v] + 1);
+    // A vertex that is filtered out has no distance, so it is nobody's parent or child.
+    let parents = |w: Vertex| graph.graph.predecessors.of(w).filter(move |&v| distance[v] == distance[w] - 1);
+    let children = |v: Vertex| graph.graph.successors.of(v).filter(move |&w| distance[w] == distance[v] + 1);
 
     let mut paths = graph.array(Wide::ZERO);
     paths[source] = Wide::ONE;
-    for &v in &order {
-        for w in children(v) {
-            paths[w] = paths[w] + paths[v];
-        }
+    for level in &levels[1..] {
+        set_each(level, &mut paths, |w, paths| parents(w).fold(Wide::ZERO, |sum, v| sum + paths[v]));
     }
 
     let mut dependency = graph.array(0.0);
-    for &v in order[1..].iter().rev() {
-        dependency[v] = children(v).map(|w| paths[v].fraction_of(paths[w]) * (1.0 + dependency[w])).sum();
-        score[v] += dependency[v];
+    for level in levels[1..].iter().rev() {
+        set_each(level, &mut dependency, |v, dependency| {
+            children(v).map(|w| paths[v].fraction_of(paths[w]) * (1.0 + dependency[w])).sum()
+        });
+        level.iter().for_each(|&v| score[v] += dependency[v]);
+    }
+}
+
+/// Sets `array[v]` for each vertex of a level, to a `value` that depends only on other levels.
+fn set_each<T: Send + Sync>(level: &[Vertex], array: &mut [T], value: impl Fn(Vertex, &[T]) -> T + Sync) {
+    for vertices in level.chunks(1 << 20) {
+        let values: Vec<T> = bfs::in_parallel(vertices).map(|&v| value(v, array)).collect();
+        vertices.iter().zip(values).for_each(|(&v, value)| array[v] = value);
     }
 }
 

@@ -1,7 +1,10 @@
 //! Breadth-first search: each vertex's distance from the nearest source, and with `paths` its parent.
 
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
 use anyhow::Result;
 use phantom_format::jobs::Id;
+use rayon::prelude::*;
 use serde::Deserialize;
 
 use crate::answer::{Answer, Values};
@@ -33,14 +36,14 @@ enum Direction {
 pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Result<Answer<'g>> {
     let sources = graph.sources(&parameters.sources)?;
     let max_depth = parameters.max_depth.unwrap_or(u64::MAX);
-    let (order, distance) = match parameters.direction {
+    let (levels, distance) = match parameters.direction {
         Direction::Out => search(graph, sources, max_depth, |v| graph.successors(v)),
         Direction::In => search(graph, sources, max_depth, |v| graph.predecessors(v)),
         Direction::Both => search(graph, sources, max_depth, |v| graph.neighbours(v)),
     };
     let parents = parameters.paths.then(|| {
         let mut parent = graph.array(None);
-        for &v in order.iter().filter(|&&v| distance[v] > 0) {
+        for &v in levels[1..].iter().flatten() {
             let is_nearer = |&u: &Vertex| distance[u] == distance[v] - 1;
             parent[v] = match parameters.direction {
                 Direction::Out => graph.predecessors(v).filter(is_nearer).min(),
@@ -51,28 +54,31 @@ pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Result<Answer<
         ("parent", Values::LabelsOrNulls(parent))
     });
     let columns = [("distance", Values::Counts(distance))].into_iter().chain(parents);
-    Ok(super::answer(graph, order.into_iter(), columns))
+    Ok(super::answer(graph, levels.into_iter().flatten(), columns))
 }
 
-/// The vertices reached, nearest first, and every vertex's distance.
+/// The vertices at each distance, nearest first, and every vertex's distance.
 pub fn search<Next: Iterator<Item = Vertex>>(
     graph: &Subgraph,
     sources: Vec<Vertex>,
     max_depth: u64,
-    next: impl Fn(Vertex) -> Next,
-) -> (Vec<Vertex>, Vec<u32>) {
-    let mut distance = graph.array(UNREACHED);
-    sources.iter().for_each(|&source| distance[source] = 0);
-    let mut queue = sources;
-    let mut head = 0;
-    while let Some(&v) = queue.get(head).filter(|&&v| u64::from(distance[v]) < max_depth) {
-        head += 1;
-        next(v).for_each(|w| {
-            if distance[w] == UNREACHED {
-                distance[w] = distance[v] + 1;
-                queue.push(w);
-            }
-        });
+    next: impl Fn(Vertex) -> Next + Sync,
+) -> (Vec<Vec<Vertex>>, Vec<u32>) {
+    let distance: Vec<_> = graph.selected.iter().map(|_| AtomicU32::new(UNREACHED)).collect();
+    sources.iter().for_each(|&source| distance[source].store(0, Relaxed));
+    let mut levels = vec![sources];
+    while let Some(last) = levels.last().filter(|last| !last.is_empty() && levels.len() as u64 <= max_depth) {
+        let depth = levels.len() as u32;
+        // Of all the threads that reach a vertex, the swap tells exactly one that it was the first.
+        let is_first_visit = |&w: &Vertex| {
+            distance[w].load(Relaxed) == UNREACHED && distance[w].swap(depth, Relaxed) == UNREACHED
+        };
+        levels.push(in_parallel(last).flat_map_iter(|&v| next(v).filter(is_first_visit)).collect());
     }
-    (queue, distance)
+    (levels, distance.into_iter().map(AtomicU32::into_inner).collect())
+}
+
+/// The vertices of a level. A short level stays on its thread, since a deep search has very many of them.
+pub fn in_parallel(level: &[Vertex]) -> impl IndexedParallelIterator<Item = &Vertex> {
+    level.par_iter().with_min_len(256)
 }

@@ -1,6 +1,5 @@
 //! Cores of the simple undirected graph, by peeling (Matula and Beck, 1983).
 
-use rayon::prelude::*;
 use serde::Deserialize;
 
 use crate::answer::{Answer, Values};
@@ -26,9 +25,7 @@ pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Answer<'g> {
 
 fn core_numbers(graph: &Subgraph) -> Vec<u32> {
     // A degree stops falling when its vertex is peeled, and is then its core number.
-    let mut degree = graph.array(0);
-    let selected = degree.par_iter_mut().enumerate().filter(|&(v, _)| graph.contains(v));
-    selected.for_each(|(v, degree)| *degree = graph.neighbours(v).count() as u32);
+    let mut degree = graph.map(0, |v| graph.neighbours(v).count() as u32);
 
     let mut remaining: Vec<Vertex> = graph.vertices().collect();
     while let Some(k) = remaining.iter().map(|&v| degree[v]).min() {

@@ -26,16 +26,16 @@ pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Result<Answer<
         None => graph.vertices().collect(),
     };
     let mut teleport = graph.array(0.0);
-    sources.iter().for_each(|&source| teleport[source] = 1.0 / sources.len() as f64);
-    let mut degree = graph.array(0);
-    graph.vertices().for_each(|v| degree[v] = graph.successors(v).count());
+    let each = 1.0 / sources.len() as f64;
+    sources.into_iter().for_each(|source| teleport[source] = each);
+    let degree = graph.map(0, |v| graph.successors(v).count() as u32);
 
     let mut rank = teleport.clone();
     let mut iterations = 0;
     while iterations < parameters.iterations.unwrap_or(20) {
         let previous = parameters.tolerance.map(|tolerance| (tolerance, rank.clone()));
         let dangling: f64 = graph.vertices().filter(|&v| degree[v] == 0).map(|v| rank[v]).sum();
-        let share: Vec<f64> = (0..rank.len()).map(|v| rank[v] / degree[v].max(1) as f64).collect();
+        let share = graph.map(0.0, |v| rank[v] / f64::from(degree[v].max(1)));
         rank.par_iter_mut().enumerate().filter(|&(v, _)| graph.contains(v)).for_each(|(v, rank)| {
             // A vertex that is filtered out never has rank, so its share adds nothing.
             let received: f64 = graph.graph.predecessors.of(v).map(|u| share[u]).sum();

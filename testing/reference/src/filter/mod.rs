@@ -10,6 +10,7 @@ use phantom_format::jobs::Id;
 use rayon::prelude::*;
 
 use crate::graph::{Graph, Vertex};
+use crate::property::Property;
 use crate::uses::Used;
 use crate::value::Value;
 
@@ -20,7 +21,9 @@ type Comparison = fn(Ordering) -> bool;
 #[derive(Clone)]
 enum Expression<'g> {
     Literal(Value),
-    Column(&'g [Value]),
+    Property(&'g Property),
+    /// A column of another job's result.
+    Used(&'g [Value]),
     Id(&'g [Id]),
     Compare(Box<[Self; 2]>, Comparison),
     Is(Box<Self>, Value),
@@ -56,7 +59,9 @@ impl Expression<'_> {
             Self::Not(operand) => Ok(operand.truth(v)?.map(|truth| !truth)),
             Self::All(terms) => Self::decide(terms, v, false),
             Self::Any(terms) => Self::decide(terms, v, true),
-            Self::Literal(_) | Self::Column(_) | Self::Id(_) => self.with_value(v, Value::truth),
+            Self::Literal(_) | Self::Property(_) | Self::Used(_) | Self::Id(_) => {
+                self.with_value(v, Value::truth)
+            }
         }
     }
 
@@ -76,7 +81,8 @@ impl Expression<'_> {
     fn with_value<T>(&self, v: Vertex, visit: impl FnOnce(&Value) -> Result<T>) -> Result<T> {
         match self {
             Self::Literal(value) => visit(value),
-            Self::Column(values) => visit(&values[v]),
+            Self::Property(property) => visit(property.of(v)),
+            Self::Used(values) => visit(&values[v]),
             Self::Id(ids) => visit(&Value::from(&ids[v])),
             condition => visit(&condition.truth(v)?.map_or(Value::Null, Value::Bool)),
         }

@@ -121,8 +121,9 @@ impl<'g> Parser<'g> {
             };
             return self.column(&format!("{name}.{column}"));
         }
-        match self.graph.columns.get(name).or(self.used.0.get(name)) {
-            Some(values) => Ok(Expression::Column(values)),
+        let property = self.graph.columns.get(name).map(Expression::Property);
+        match property.or(self.used.0.get(name).map(|values| Expression::Used(values))) {
+            Some(column) => Ok(column),
             None if name == "id" => Ok(Expression::Id(self.graph.ids())),
             None => bail!("there is no column {name:?}"),
         }

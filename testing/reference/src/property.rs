@@ -1,0 +1,66 @@
+//! A column of the vertex table, at four bytes a vertex and each distinct value once.
+
+use foldhash::HashMap;
+
+use crate::graph::Vertex;
+use crate::value::Value;
+
+/// One value for each vertex.
+pub(crate) struct Property {
+    values: Vec<Value>,
+    /// For each vertex, the place of its value among those.
+    places: Vec<u32>,
+}
+
+impl Property {
+    pub fn of_each(values: Vec<Value>) -> Self {
+        Self { places: (0..values.len() as u32).collect(), values }
+    }
+
+    pub fn of(&self, vertex: Vertex) -> &Value {
+        &self.values[self.places[vertex] as usize]
+    }
+}
+
+/// A property that is being read. Its values are all of one kind, or NULL.
+pub(crate) struct PropertyBuilder {
+    property: Property,
+    places: HashMap<Bits, u32>,
+}
+
+/// What tells two values of one kind apart. Unlike a float, it always equals itself.
+#[derive(PartialEq, Eq, Hash)]
+enum Bits {
+    Number(u64),
+    Text(Box<[u8]>),
+}
+
+impl PropertyBuilder {
+    /// Every vertex's value is NULL until it is set.
+    pub fn new(vertices: usize) -> Self {
+        Self {
+            property: Property { values: vec![Value::Null], places: vec![0; vertices] },
+            places: HashMap::default(),
+        }
+    }
+
+    /// Gives a vertex its value, which it must not have yet.
+    pub fn set(&mut self, vertex: Vertex, value: Value) {
+        let bits = match &value {
+            Value::Null => return,
+            Value::Bool(truth) => Bits::Number(u64::from(*truth)),
+            Value::Int(number) | Value::Time(number) => Bits::Number(*number as u64),
+            Value::Float(number) => Bits::Number(number.to_bits()),
+            Value::Text(bytes) => Bits::Text(bytes.clone()),
+        };
+        let Property { values, places } = &mut self.property;
+        places[vertex] = *self.places.entry(bits).or_insert_with(|| {
+            values.push(value);
+            values.len() as u32 - 1
+        });
+    }
+
+    pub fn finish(self) -> Property {
+        self.property
+    }
+}
