@@ -78,6 +78,8 @@ enum Command {
     Report(report::Args),
     /// Check downloaded results against a plain single-machine implementation
     Verify(verify::Args),
+    /// Check every row of the results on a `lifted` graph of any size, as the jobs end
+    VerifyLifted(verify_lifted::Args),
     /// Time a night of jobs on a cluster of its own, and verify the answers
     Bench(bench::Args),
     /// Predict a node's peak memory
@@ -154,6 +156,7 @@ async fn run(Cli { command, target, .. }: Cli, algorithms: Registry, console: &C
         Command::Rm(args) => args.run(&target.connect()?, console).await,
         Command::Report(args) => args.run(&target.connect()?, console).await,
         Command::Verify(args) => args.run(console),
+        Command::VerifyLifted(args) => args.run(&target.connect()?, console).await,
         Command::Bench(args) => args.run(console),
         Command::Estimate(args) => args.run(&target, algorithms, console).await,
         Command::Status => cluster::status(&target.connect()?, console).await,

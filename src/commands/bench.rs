@@ -40,7 +40,7 @@ pub struct Args {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Graph")]
 struct Generated {
-    /// rmat, chung-lu, payments, geometric, hyperbolic, chains or rough
+    /// rmat, chung-lu, payments, geometric, hyperbolic, chains, rough or lifted
     #[arg(long, default_value = "payments")]
     model: Model,
     /// How many edges to draw

@@ -11,7 +11,7 @@ use crate::units::parse_count;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// rmat, chung-lu, payments, geometric, hyperbolic, chains or rough
+    /// rmat, chung-lu, payments, geometric, hyperbolic, chains, rough or lifted
     #[arg(long)]
     model: Model,
     /// How many edges to draw, such as 1e8

@@ -22,3 +22,4 @@ mod source_flags;
 pub mod submit;
 pub mod token;
 pub mod verify;
+pub mod verify_lifted;

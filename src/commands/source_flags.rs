@@ -16,7 +16,7 @@ pub struct SourceFlags {
     edges: Vec<String>,
     #[command(flatten)]
     tables: Tables,
-    /// Generate the graph inside the cluster: rmat, chung-lu, payments, geometric, hyperbolic, chains or rough
+    /// Generate the graph inside the cluster: rmat, chung-lu, payments, geometric, hyperbolic, chains, rough or lifted
     #[arg(long, conflicts_with = "Tables", help_heading = "Generating")]
     model: Option<String>,
     #[command(flatten, next_help_heading = "Generating")]

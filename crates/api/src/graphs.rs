@@ -77,7 +77,7 @@ fn one_or_many<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<String>
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Generated {
-    /// `rmat`, `chung-lu`, `payments`, `geometric`, `hyperbolic`, `chains` or `rough`.
+    /// `rmat`, `chung-lu`, `payments`, `geometric`, `hyperbolic`, `chains`, `rough` or `lifted`.
     pub model: String,
     /// How many edges to draw.
     pub edges: u64,

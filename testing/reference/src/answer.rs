@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::graph::{Graph, Vertex};
 
 /// The promised accuracy of ranks and scores.
-const RELATIVE_ERROR: f64 = 1e-6;
+pub(crate) const RELATIVE_ERROR: f64 = 1e-6;
 
 /// What a row of a result holds in one of the columns beside its id.
 #[derive(Clone, Debug, PartialEq)]

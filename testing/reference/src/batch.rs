@@ -24,7 +24,11 @@ pub fn read_jobs(path: &Path) -> Result<Vec<Job>> {
 
 /// Runs `check` on each of `jobs`, with one job on each core at a time, or fewer if `graph` is large. Verdicts come
 /// in the order of the jobs.
-pub fn check_each(graph: &Graph, jobs: &[Job], check: impl Fn(&Job) -> Result<()> + Sync) -> Vec<Result<()>> {
+pub fn check_each<T: Send>(
+    graph: &Graph,
+    jobs: &[Job],
+    check: impl Fn(&Job) -> Result<T> + Sync,
+) -> Vec<Result<T>> {
     let job_bytes = JOB_BYTES_A_VERTEX * graph.ids().len().max(1);
     let at_once = (BYTES_FOR_JOBS / job_bytes).clamp(1, rayon::current_num_threads());
     let next = AtomicUsize::new(0);

@@ -10,6 +10,7 @@
 //! - `algorithms` computes an `answer` on it, and `results` compares that with downloaded Parquet files.
 //! - `batch` checks many jobs in parallel, and `archive` keeps answers on disk for reuse.
 //! - `proof` checks results against conditions, for graphs whose edges do not fit in memory.
+//! - `lifted` checks every row at any size, on a generated graph whose answers follow from a small one's.
 //!
 //! ```
 //! use phantom_format::jobs::Id;
@@ -28,6 +29,7 @@ mod batch;
 mod filter;
 mod graph;
 mod input;
+mod lifted;
 mod numbering;
 mod partial;
 mod proof;
@@ -43,6 +45,7 @@ pub use answer::{Answer, Cell};
 pub use archive::Archive;
 pub use batch::{check_each, read_jobs};
 pub use graph::Graph;
+pub use lifted::{Expected, Quotient, Tally};
 pub use proof::prove;
 pub use source::Source;
 pub use uses::Used;

@@ -21,10 +21,8 @@ pub(crate) fn build_within<S: Sync>(
         graph.with_column(&field.name, |_| Value::Null)
     };
     let unlisted = plan.fields.iter().fold(Graph::from_edges(&[0], &[]), unlisted);
-    let is_about_ids =
-        filter.split(|c: char| !c.is_alphanumeric() && c != '_').any(|word| word.eq_ignore_ascii_case("id"));
     ensure!(
-        !is_about_ids && filter::select(&unlisted, filter)? == [false],
+        !filter::may_name_id(filter) && filter::select(&unlisted, filter)? == [false],
         "{filter:?} may keep vertices that have no row, so the whole graph must be read"
     );
 

@@ -5,7 +5,7 @@
 //!
 //! - `shard` decodes one shard's part into typed columns, and fetches its ids and properties.
 //! - `ids` shows vertices' keys as the ids that their user wrote.
-//! - [`download`] writes all the rows through `file`, and [`top`] keeps only the leading ones.
+//! - [`for_each_table`] hands out all the rows, [`download`] writes them through `file`, and [`top`] keeps only the leading ones.
 //! - [`Resuming`] renews a manifest under either, and [`pick`] has the nodes find a few rows with no manifest at all.
 
 mod file;
@@ -40,6 +40,28 @@ pub async fn download(
     fetch: &impl Fetch,
     destination: Destination<'_>,
 ) -> Result<()> {
+    let mut file = None;
+    let mut written = 0;
+    for_each_table(manifest, with, fetch, async |table| {
+        written += table.columns[0].len() as u64;
+        let open = file.take().map_or_else(|| ResultFile::create(destination, &table.fields), Ok)?;
+        file = Some(open.append(table.columns).await?);
+        Ok::<_, Error>(())
+    })
+    .await?;
+    match file {
+        Some(file) if written == manifest.rows => file.commit().await,
+        _ => Err(damaged(format!("it has {written} rows where its manifest says {}", manifest.rows))),
+    }
+}
+
+/// Gives `visit` the rows of each of the manifest's parts in turn.
+pub async fn for_each_table<E: From<Error>>(
+    manifest: &Manifest,
+    with: &[String],
+    fetch: &impl Fetch,
+    mut visit: impl AsyncFnMut(Table) -> Result<(), E>,
+) -> Result<(), E> {
     let mut lookup = IdLookup::new(manifest, fetch);
     let mut shards = stream::iter(0..manifest.parts.len())
         .map(|number| async move {
@@ -51,17 +73,9 @@ pub async fn download(
         })
         .buffered(SHARDS_AHEAD);
 
-    let mut file = None;
-    let mut written = 0;
     while let Some((ids, values, properties)) = shards.try_next().await? {
-        written += ids.len() as u64;
         let columns = [ids].into_iter().chain(lookup.show(values).await?).chain(properties).collect();
-        let table = Table::new(manifest, with, columns)?;
-        let open = file.map_or_else(|| ResultFile::create(destination, &table.fields), Ok)?;
-        file = Some(open.append(table.columns).await?);
+        visit(Table::new(manifest, with, columns)?).await?;
     }
-    match file {
-        Some(file) if written == manifest.rows => file.commit().await,
-        _ => Err(damaged(format!("it has {written} rows where its manifest says {}", manifest.rows))),
-    }
+    Ok(())
 }

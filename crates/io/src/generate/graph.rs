@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use crate::generate::chains::Chains;
+use crate::generate::lift::Lift;
 use crate::generate::payments::Payments;
 use crate::generate::random::{Permutation, PowerLaw, Random, Stream};
 use crate::generate::rough::Rough;
@@ -29,12 +30,13 @@ pub enum Shape {
     Spatial(Spatial),
     Chains(Chains),
     Rough(Rough),
+    Lifted(Box<Lift>),
 }
 
 impl Graph {
     pub fn new(spec: &Spec) -> Self {
         let edge_factor = match spec.model {
-            Model::Rmat | Model::Rough => 16,
+            Model::Rmat | Model::Rough | Model::Lifted => 16,
             Model::Chains => 8,
             _ => 20,
         };
@@ -57,6 +59,10 @@ impl Graph {
             }
             Model::Chains => (wanted, 63, Shape::Chains(Chains::new(wanted))),
             Model::Rough => (wanted, 63, Shape::Rough(Rough::new(spec.seed, wanted))),
+            Model::Lifted => {
+                let lift = Lift::new(spec, wanted);
+                (lift.vertices(), 63, Shape::Lifted(Box::new(lift)))
+            }
         };
         Self { spec: spec.clone(), vertices, shape, ids: Permutation::new(spec.seed, id_bits) }
     }
@@ -64,6 +70,12 @@ impl Graph {
     #[inline]
     pub fn id(&self, vertex: u64) -> i64 {
         self.ids.apply(vertex) as i64
+    }
+
+    /// The number that has this id, which may be beyond the last vertex.
+    #[inline]
+    pub fn vertex_with(&self, id: i64) -> Option<u64> {
+        self.ids.undo(id as u64)
     }
 
     /// The vertex numbers of the ends of edge number `row`.
@@ -77,6 +89,7 @@ impl Graph {
             Shape::Spatial(spatial) => spatial.edge(random),
             Shape::Chains(chains) => chains.edge(random),
             Shape::Rough(rough) => rough.edge(row, random),
+            Shape::Lifted(lift) => lift.edge(row),
         }
     }
 

@@ -6,13 +6,14 @@
 //!
 //! Benchmarks compare commits on these graphs and nights, so they are frozen: a test pins their checksums.
 //!
-//! `graph` maps a row's number to its edge, with the larger models in `payments`, `spatial`, `chains` and
-//! `rough`, and `properties` does the same for a vertex. `night` writes the jobs, and `files` writes everything to a
+//! `graph` maps a row's number to its edge, with the larger models in `payments`, `spatial`, `chains`, `rough`
+//! and `lift`, and `properties` does the same for a vertex. `night` writes the jobs, and `files` writes everything to a
 //! folder. All draw from `random`.
 
 mod chains;
 mod files;
 mod graph;
+mod lift;
 mod night;
 mod payments;
 mod properties;
@@ -30,6 +31,7 @@ use serde::{Deserialize, Serialize};
 use crate::tables::{CHUNK_BYTES, CHUNK_ROWS, Chunk, Chunks, Error, IdKind, Ids, Plan};
 
 use graph::Graph;
+pub use lift::{Lift, Place};
 pub use night::Night;
 
 /// How edges are drawn.
@@ -52,11 +54,13 @@ pub enum Model {
     /// The payments model with payment processors, dead ends, long chains and islands, and 16 edges a vertex. Its
     /// nights have sources in all of those, more filters that remove the hubs, and more betweenness.
     Rough,
+    /// A random lift of a smaller rough graph, with that graph's nights. Their answers can be [checked](Lift) at any size.
+    Lifted,
 }
 
 impl Model {
     /// Every model.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Rmat,
         Self::ChungLu,
         Self::Payments,
@@ -64,6 +68,7 @@ impl Model {
         Self::Hyperbolic,
         Self::Chains,
         Self::Rough,
+        Self::Lifted,
     ];
 }
 
@@ -77,6 +82,7 @@ impl fmt::Display for Model {
             Self::Hyperbolic => "hyperbolic",
             Self::Chains => "chains",
             Self::Rough => "rough",
+            Self::Lifted => "lifted",
         })
     }
 }
@@ -88,7 +94,7 @@ impl FromStr for Model {
         let known = Self::ALL.into_iter().find(|model| model.to_string() == name);
         known.ok_or_else(|| {
             format!(
-                "unknown model {name:?}; choose rmat, chung-lu, payments, geometric, hyperbolic, chains or rough"
+                "unknown model {name:?}; choose rmat, chung-lu, payments, geometric, hyperbolic, chains, rough or lifted"
             )
         })
     }

@@ -6,6 +6,9 @@
 //!
 //! The rough graph's nights differ in three ways, so that their jobs are not all alike. Sources also lie in its
 //! chains, dead ends and islands, more filters remove the hubs, and betweenness is a tenth of the jobs.
+//!
+//! A lifted graph has its base's nights, except that betweenness always names its sources. A sample would fall outside the
+//! first sheet.
 
 use std::collections::BTreeSet;
 
@@ -101,6 +104,7 @@ pub fn jobs(graph: &Graph, night: Night) -> Vec<Job> {
 struct JobWriter<'a> {
     graph: &'a Graph,
     rough: Option<&'a Rough>,
+    may_sample: bool,
     night: Night,
     edges: Vec<(u64, u64)>,
     fields: Vec<Field>,
@@ -112,6 +116,10 @@ struct JobWriter<'a> {
 impl<'a> JobWriter<'a> {
     fn new(graph: &'a Graph, night: Night) -> Self {
         let mut random = Random::new(graph.spec.seed, Stream::Night, 1);
+        let (graph, may_sample) = match &graph.shape {
+            Shape::Lifted(lift) => (&lift.base, false),
+            _ => (graph, true),
+        };
         let rough = match &graph.shape {
             Shape::Rough(rough) => Some(rough),
             _ => None,
@@ -125,6 +133,7 @@ impl<'a> JobWriter<'a> {
         Self {
             graph,
             rough,
+            may_sample,
             night,
             edges,
             fields: properties::fields(&graph.spec),
@@ -137,7 +146,7 @@ impl<'a> JobWriter<'a> {
         let seed = self.graph.spec.seed;
         let mut random = Random::new(seed, Stream::Job, number);
         let (params, source_count) = match (algorithm, self.rough) {
-            ("betweenness", Some(_)) => rough_betweenness(&mut random),
+            ("betweenness", Some(_)) => rough_betweenness(&mut random, self.may_sample),
             _ => parameters(algorithm, &mut random),
         };
         let (filter, inside) = self.filter(&mut Random::new(seed, Stream::Filter, number));
@@ -236,10 +245,13 @@ fn parameters(algorithm: &str, random: &mut Random) -> (serde_json::Map<String, 
 }
 
 /// The parameters of a betweenness job with 1 to 16 sources, and how many of them it names.
-fn rough_betweenness(random: &mut Random) -> (serde_json::Map<String, serde_json::Value>, u64) {
+fn rough_betweenness(
+    random: &mut Random,
+    may_sample: bool,
+) -> (serde_json::Map<String, serde_json::Value>, u64) {
     let mut params = serde_json::Map::new();
     let sources = random.between(1, 16);
-    if random.percent(75) {
+    if !may_sample || random.percent(75) {
         return (params, sources);
     }
     params.insert("samples".to_owned(), json!(sources));

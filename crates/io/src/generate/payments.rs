@@ -94,6 +94,12 @@ impl Payments {
         vertex % self.regions
     }
 
+    /// Whether two vertices are both in rings, or in the same one of several regions.
+    pub fn are_near(&self, a: u64, b: u64) -> bool {
+        let first_in_a_ring = self.vertices - self.rings * LARGEST_RING;
+        a.min(b) >= first_in_a_ring || (self.regions > 1 && self.region(a) == self.region(b))
+    }
+
     /// The vertex's place in its fraud ring, if it is in one.
     pub fn place_in_ring(&self, vertex: u64) -> Option<u64> {
         let from_end = self.vertices - 1 - vertex;

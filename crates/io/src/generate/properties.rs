@@ -68,6 +68,7 @@ pub fn columns(graph: &Graph, vertices: impl Iterator<Item = u64>) -> Vec<Column
 fn row(graph: &Graph, vertex: u64) -> [Value<'static>; FIELDS.len()] {
     let seed = graph.spec.seed;
     let (vertex, payments) = match &graph.shape {
+        Shape::Lifted(lift) => return row(&lift.base, lift.original_of(vertex)),
         Shape::Payments(payments) => (vertex, Some(payments)),
         Shape::Rough(rough) if rough.is_in_core(vertex) => (vertex, Some(&rough.core)),
         Shape::Rough(rough) => (rough.takes_properties_from(vertex), None),

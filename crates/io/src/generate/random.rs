@@ -19,6 +19,9 @@ pub enum Stream {
     DeadEnd,
     Block,
     Unlike,
+    Sheet,
+    Level,
+    Voltage,
 }
 
 /// SplitMix64 (Steele, Lea and Flood, 2014).
@@ -92,12 +95,18 @@ impl Random {
 pub struct Permutation {
     bits: u32,
     keys: [u64; 3],
+    /// What undoes a multiplication by each key, made odd.
+    inverses: [u64; 3],
 }
 
 impl Permutation {
     pub fn new(seed: u64, bits: u32) -> Self {
         let mut random = Random::new(seed, Stream::Ids, 0);
-        Self { bits, keys: [random.bits(), random.bits(), random.bits()] }
+        let keys = [random.bits(), random.bits(), random.bits()];
+        // Newton's method. An odd number is its own inverse in three bits, and each step doubles them.
+        let invert =
+            |odd: u64| (0..5).fold(odd, |x, _| x.wrapping_mul(2u64.wrapping_sub(odd.wrapping_mul(x))));
+        Self { bits, keys, inverses: keys.map(|key| invert(key | 1)) }
     }
 
     /// Where `number` goes. Each step can be undone, so no two numbers collide: adding, multiplying by an odd
@@ -108,6 +117,17 @@ impl Permutation {
             let mixed = number.wrapping_add(key >> 7).wrapping_mul(key | 1) & ((1 << self.bits) - 1);
             mixed ^ (mixed >> self.bits.div_ceil(2))
         })
+    }
+
+    /// The number that goes to `image`, if that has no more bits than the shuffle.
+    #[inline]
+    pub fn undo(&self, image: u64) -> Option<u64> {
+        let steps = self.keys.iter().zip(self.inverses).rev();
+        let number = steps.fold(image, |image, (key, inverse)| {
+            let mixed = image ^ (image >> self.bits.div_ceil(2));
+            mixed.wrapping_mul(inverse).wrapping_sub(key >> 7) & ((1 << self.bits) - 1)
+        });
+        (image >> self.bits == 0).then_some(number)
     }
 }
 

@@ -14,7 +14,7 @@
 
 use std::ops::Range;
 
-use crate::generate::payments::Payments;
+use crate::generate::payments::{MERCHANT_ONE_IN, Payments};
 use crate::generate::random::{Random, Stream};
 
 const ROWS_A_FRINGE_VERTEX: u64 = 2;
@@ -67,6 +67,17 @@ impl Rough {
 
     pub fn is_in_core(&self, vertex: u64) -> bool {
         vertex < self.dead_ends.start
+    }
+
+    /// Whether an edge between two vertices would lie within a region, a ring or the fringe.
+    pub fn are_near(&self, a: u64, b: u64) -> bool {
+        if self.is_in_core(a.max(b)) { self.core.are_near(a, b) } else { !self.is_in_core(a.min(b)) }
+    }
+
+    /// The merchant at a `share` of the way from the busiest to the quietest, on a logarithmic scale. It is no processor.
+    pub fn hub_at(&self, share: f64) -> u64 {
+        let merchants = self.dead_ends.start / MERCHANT_ONE_IN;
+        (libm::pow(merchants as f64, share) as u64).max(PROCESSORS)
     }
 
     /// The vertex whose properties this one has. The accounts of a chain or an island were opened together, so a

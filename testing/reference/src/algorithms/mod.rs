@@ -4,7 +4,7 @@
 //! file and give it a line in [`solve_on`].
 
 mod betweenness;
-mod bfs;
+pub(crate) mod bfs;
 mod cc;
 mod communities;
 mod cycles;
@@ -19,6 +19,7 @@ use anyhow::{Result, bail};
 use phantom_format::jobs::Job;
 use serde::de::DeserializeOwned;
 
+pub(crate) use self::betweenness::splitmix64;
 use crate::answer::{Answer, Table, Values};
 use crate::graph::{Graph, Vertex};
 use crate::subgraph::Subgraph;
@@ -52,7 +53,7 @@ pub(crate) fn solve_on<'g>(subgraph: &Subgraph<'g>, job: &Job) -> Result<Answer<
 }
 
 /// Reads `sources` with the other parameters, so that it too is refused where it does not belong.
-fn parameters<P: DeserializeOwned>(job: &Job) -> Result<P> {
+pub(crate) fn parameters<P: DeserializeOwned>(job: &Job) -> Result<P> {
     let mut fields = job.params.clone();
     if let Some(sources) = &job.sources {
         fields.insert("sources".to_owned(), serde_json::to_value(sources)?);

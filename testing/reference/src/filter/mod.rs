@@ -46,6 +46,11 @@ pub(crate) fn select_using(graph: &Graph, used: &Used, filter: &str) -> Result<V
     select().with_context(|| format!("in the filter {filter:?}"))
 }
 
+/// Whether `filter` has the word `id`, even in a string.
+pub(crate) fn may_name_id(filter: &str) -> bool {
+    filter.split(|c: char| !c.is_alphanumeric() && c != '_').any(|word| word.eq_ignore_ascii_case("id"))
+}
+
 impl Expression<'_> {
     /// `None` is SQL's unknown.
     fn truth(&self, v: Vertex) -> Result<Option<bool>> {
