@@ -6,6 +6,7 @@
         new:rough:3e8 old:rough:3e8 new:rough:3e8:groups=2
     benchmarks/machines.py verify --data DIR --out DIR --binary PATH     # on every machine
     benchmarks/machines.py table OUT...                                   # all machines' --out folders
+    benchmarks/machines.py large --help                                   # a night too large for files
 
 A night is BUILD:MODEL:EDGES, and then any of these, each after a colon:
 
@@ -28,6 +29,7 @@ import json
 import subprocess
 from pathlib import Path
 
+from real import large
 from real.night import Night
 from real.roles import Machine
 from real.table import print_table
@@ -65,6 +67,10 @@ def arguments():
             "--data", type=Path, required=True, help="for inputs and answers, the same path everywhere"
         )
         command.add_argument("--out", type=Path, required=True, help="for figures and logs")
+
+    large.add_arguments(
+        commands.add_parser("large", description=large.__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    )
 
     tabulating = commands.add_parser("table")
     tabulating.set_defaults(command=lambda args: print_table(args.folders))

@@ -14,6 +14,7 @@ use phantom_storage::Object;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
+use tracing::info;
 
 use super::answers::{News, Writer};
 use super::{Requests, parts};
@@ -176,12 +177,20 @@ async fn store_checkpoint(
     routes: Routes,
 ) -> Result<bool, Fault> {
     let Some(mut states) = states else { return Ok(false) };
+    let began = Instant::now();
     let upload = run.upload();
+    let mut bytes = 0;
+    // The pass does nothing else until it has handed over its last state, which is at most this long.
+    let mut stalled = 0.0;
     for (route, lookup) in routes.iter().zip(lookups.by_shard()) {
         let Some(state) = states.recv().await else { return Ok(false) };
+        stalled = began.elapsed().as_secs_f64();
         let part = parts::seal(state, lookup, run.node.config.build_id);
+        bytes += part.len();
         upload.add(run.id.checkpoint(superstep).blob(route.shard, 0), part, &route.replicas).await?;
     }
     upload.finish().await?;
+    let seconds = began.elapsed().as_secs_f64();
+    info!(run = %run.id, superstep, bytes, stalled, seconds, "a checkpoint is stored");
     Ok(true)
 }
