@@ -1,17 +1,17 @@
 """One night of any size, on a graph that is generated inside the cluster, with every answer checked.
 
     benchmarks/machines.py large --addresses a,b,c,d --rank 0 --credentials DIR --binary PATH \\
-        --scratch DIR --out DIR --edges 6e10 --vertex-count 3e9 --pad-bytes 64 --slow-after 50 --lose-after 100
+        --scratch DIR --out DIR --edges 6e10 --vertex-count 3e9 --slow-after 50 --lose-after 100
 
-Run the same command on each of four machines or more, each with its own --rank. The credentials must name the first
-three addresses as hosts. Everything uses TLS, except the figures that the machines send to the head.
+Run the same command on each of four machines or more, each with its own --rank. The credentials must name
+the first three addresses as hosts. Everything uses TLS, except the figures that are sent to the head.
 
     machines 0, 1 and 2    each run a member of etcd
     machine 0              falls silent for good after --lose-after jobs have ended
     machine 1              is the head: it runs the leading coordinator and the client, and prints the figures
     machine 2              runs a standby coordinator
     the last machine       is confined to one core after --slow-after jobs have ended
-    all the healthy ones   check the results as they come, at the lowest priority, with `phantom verify-lifted`
+    all the healthy ones   check the results as they come, at a low priority, with `phantom verify-lifted`
 
 A checked result is removed when a disk runs short. docs/real-size.md has the settings for each size.
 """

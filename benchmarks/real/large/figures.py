@@ -3,8 +3,6 @@
 from collections import defaultdict
 from statistics import median
 
-GB = 1e9
-
 
 def verdicts(tallies, slices):
     """For each job of which every slice has been checked: why it is wrong, or None."""
@@ -17,7 +15,7 @@ def verdicts(tallies, slices):
 def verdict(parts):
     if errors := [part["error"] for part in parts if part["error"]]:
         return errors[0]
-    rows = sum(part["rows"] for part in parts)
+    rows = total(parts, "rows")
     if rows != parts[0]["right_rows"]:
         return f"it has {rows} rows, not {parts[0]['right_rows']}"
     if sum(int(part["fingerprint"]) for part in parts) % 2**128 != int(parts[0]["right_fingerprint"]):
@@ -25,181 +23,137 @@ def verdict(parts):
     return None
 
 
-class Samples:
-    def __init__(self, samples):
-        self.by_rank = defaultdict(list)
-        for sample in samples:
-            self.by_rank[sample["rank"]].append(sample)
+def total(items, name):
+    return sum(item[name] for item in items)
+
+
+def largest(items, name):
+    return max((item[name] for item in items), default=0)
+
+
+def gb(count):
+    return f"{count / 1e9:,.2f} GB"
+
+
+class Figures:
+    """Each section yields pairs of a name and a text."""
+
+    def __init__(self, record):
+        self.record = record
+        self.heard = defaultdict(list, record["heard"])
+        self.jobs = list(record["jobs"].values())
+        self.start = record["start"]
+        self.loaded = record["loaded_at"]
+        self.end = largest(self.jobs, "ended_at") / 1e3
+        self.samples = defaultdict(list)
+        for sample in self.heard["sample"]:
+            self.samples[sample["rank"]].append(sample)
+
+    def print(self):
+        print("| | |\n|---|---|")
+        for section in (self.speed, self.memory, self.traffic, self.faults, self.check):
+            for name, text in section():
+                print(f"| {name} | {text} |")
 
     def at(self, moment, name):
-        """Each machine's figure at the sample that is nearest to a moment."""
-        return [
-            min(own, key=lambda sample: abs(sample["time"] - moment))[name] for own in self.by_rank.values()
-        ]
-
-    def between(self, start, end, name):
-        return sum(self.at(end, name)) - sum(self.at(start, name))
+        """Each machine's figure at its sample that is nearest to a moment."""
+        return [min(own, key=lambda one: abs(one["time"] - moment))[name] for own in self.samples.values()]
 
     def most(self, name):
-        return [max(sample[name] for sample in own) for own in self.by_rank.values()]
+        return [largest(own, name) for own in self.samples.values()]
 
-    def share(self, start, end, name="node_seconds"):
+    def by_phase(self, name):
+        """How much a counter rose on all machines: in the whole night, in the load, and after it."""
+        start, loaded, end = (sum(self.at(moment, name)) for moment in (self.start, self.loaded, self.end))
+        return end - start, loaded - start, end - loaded
+
+    def shares(self, name):
         """Of the time of all cores, those of a lost or slowed machine included."""
-        return self.between(start, end, name) / (max(end - start, 1) * sum(self.most("cores")))
+        phases = (self.end - self.start, self.loaded - self.start, self.end - self.loaded)
+        cores = sum(self.most("cores"))
+        pairs = zip(self.by_phase(name), phases, strict=True)
+        return [f"{used / max(seconds, 1) / cores:.0%}" for used, seconds in pairs]
 
-
-def figures(record):
-    """Pairs of a name and a text."""
-    samples = Samples(record["heard"]["sample"])
-    end = max(job["ended_at"] for job in record["jobs"].values()) / 1e3
-    for section in (speed, memory, traffic, faults, check):
-        yield from section(record, samples, record["start"], end)
-
-
-def speed(record, samples, start, end):
-    graph = record["graph"]
-    loaded = record["loaded_at"]
-    jobs = len(record["jobs"])
-    placed = "by community" if graph["by_community"] else "by hash"
-    yield (
-        "machines",
-        f"{record['machines']}, with {sum(samples.most('cores'))} cores and {record['nodes']} nodes",
-    )
-    yield "graph", f"{graph['vertices']:,} vertices and {graph['edges']:,} edges, placed {placed}"
-    yield "load, batch", f"{loaded - start:.0f} s, and {end - loaded:.0f} s more"
-    yield "jobs an hour, load included", f"{jobs * 3600 / (end - start):,.0f}"
-    used = samples.between(start, end, "node_seconds")
-    yield (
-        "the nodes' core-seconds",
-        (
-            f"{used:,.0f}, of which {samples.between(start, loaded, 'node_seconds'):,.0f} until the load's end: "
-            f"{used / jobs:,.1f} a job, and {used / graph['edges'] * 1e9:,.0f} for 1e9 edges"
-        ),
-    )
-    yield (
-        "busy",
-        (
-            f"{samples.share(start, end):.0%}: {samples.share(start, loaded):.0%} in the load, and "
-            f"{samples.share(loaded, end):.0%} after it. With all other work {samples.share(start, end, 'machine_seconds'):.0%}, "
-            f"and {samples.share(start, end, 'stolen_seconds'):.0%} was stolen"
-        ),
-    )
-    yield "groups, passes", f"{record['report']['groups']}, {len(record['passes'])}"
-    waits = [max(0, job["started_at"] / 1e3 - loaded) for job in record["jobs"].values() if job["started_at"]]
-    yield "a job's wait after the load", f"median {median(waits):.0f} s, longest {max(waits):.0f} s"
-    forecasts = [
-        step["expected_finish"] / 1e3 - start
-        for step in record["progress"]
-        if step["loaded"] and step["expected_finish"]
-    ]
-    if forecasts:
+    def speed(self):
+        record = self.record
+        graph = record["graph"]
+        seconds = self.end - self.start
+        used, in_load, _ = self.by_phase("node_seconds")
+        yield "machines, cores, nodes", f"{record['machines']}, {sum(self.most('cores'))}, {record['nodes']}"
+        yield "vertices, edges", f"{graph['vertices']:,}, {graph['edges']:,}"
+        yield "placed", "by community" if graph["by_community"] else "by hash"
         yield (
-            "expected finish",
-            (
-                f"{forecasts[0]:.0f} s at the load's end, and {forecasts[len(forecasts) // 2]:.0f} s halfway, for {end - start:.0f} s"
-            ),
+            "the load, and what followed",
+            f"{self.loaded - self.start:.0f} s, {self.end - self.loaded:.0f} s",
         )
+        yield "jobs an hour, load included", f"{len(self.jobs) * 3600 / seconds:,.0f}"
+        yield "the nodes' core-seconds: all, during the load", f"{used:,.0f}, {in_load:,.0f}"
+        yield "for a job, for 1e9 edges", f"{used / len(self.jobs):,.1f}, {used / graph['edges'] * 1e9:,.0f}"
+        yield "busy: the night, the load, after it", ", ".join(self.shares("node_seconds"))
+        yield "with the network and the check", ", ".join(self.shares("machine_seconds"))
+        yield "stolen", ", ".join(self.shares("stolen_seconds"))
+        yield "groups, passes", f"{record['report']['groups']}, {len(record['passes'])}"
+        waits = [max(0, job["started_at"] / 1e3 - self.loaded) for job in self.jobs if job["started_at"]]
+        yield "a job's wait after the load: median, longest", f"{median(waits):.0f} s, {max(waits):.0f} s"
+        steps = [step for step in record["progress"] if step["loaded"] and step["expected_finish"]]
+        if steps:
+            first, middle = (steps[at]["expected_finish"] / 1e3 - self.start for at in (0, len(steps) // 2))
+            yield "finish: first expected, halfway, real", f"{first:.0f} s, {middle:.0f} s, {seconds:.0f} s"
 
+    def memory(self):
+        record = self.record
+        report = record["report"]
+        estimate = record["estimate"]
+        peaks = f"{gb(sum(self.most('peak')))}, {gb(max(self.most('largest_peak')))}"
+        yield "peak memory: summed, the largest node", peaks
+        parts = ", ".join(gb(report[f"{part}_bytes"]) for part in ("graph", "state", "buffer"))
+        yield "graph, state, buffers", parts + " (of the results that were kept)" * bool(record["removed"])
+        in_load = max(self.at(self.loaded, "largest_peak"))
+        yield "a node's load: `estimate`, peak until its end", f"{gb(estimate['load_bytes'])}, {gb(in_load)}"
+        layout = gb(report["graph_bytes"] / max(report["groups"], 1))
+        yield "one layout: `estimate`, real", f"{gb(estimate['graph_bytes'] * record['nodes'])}, {layout}"
+        grown = [largest(own, "disk_used") - own[0]["disk_used"] for own in self.samples.values()]
+        yield "one copy of the snapshot", gb(record["graph"]["bytes"])
+        yield "peak disk: summed, the fullest machine", f"{gb(sum(grown))}, {gb(max(grown))}"
+        yield "results removed to make room", len(record["removed"])
 
-def memory(record, samples, start, end):
-    report = record["report"]
-    estimate = record["estimate"]
-    yield (
-        "peak memory",
-        (
-            f"{sum(samples.most('peak')) / GB:.1f} GB summed, and {max(samples.most('largest_peak')) / GB:.2f} on the largest node. "
-            f"Graph {report['graph_bytes'] / GB:.1f}, state {report['state_bytes'] / GB:.1f}, buffers {report['buffer_bytes'] / GB:.1f}"
-        ),
-    )
-    yield (
-        "`estimate`, for one group and one job",
-        (
-            f"a node's load {estimate['load_bytes'] / GB:.2f} GB, against a peak of "
-            f"{max(samples.at(record['loaded_at'], 'largest_peak')) / GB:.2f} by the load's end. "
-            f"One layout {estimate['graph_bytes'] * record['nodes'] / GB:.1f} GB, against "
-            f"{report['graph_bytes'] / max(report['groups'], 1) / GB:.1f} a group"
-        ),
-    )
-    before = samples.at(start, "disk_used")
-    grown = [most - used for most, used in zip(samples.most("disk_used"), before)]
-    yield (
-        "disk",
-        (
-            f"{record['graph']['bytes'] / GB:.1f} GB a copy of the snapshot. At most {sum(grown) / GB:.1f} summed, and "
-            f"{max(grown) / GB:.1f} on one machine. {len(record['removed'])} results were removed"
-            + (
-                ", so groups and the parts of memory count only the others' passes"
-                if record["removed"]
-                else ""
-            )
-        ),
-    )
+    def traffic(self):
+        yield "work messages of the passes that ended", gb(total(self.record["passes"], "bytes_sent"))
+        yield (
+            "all that machines sent: the night, the load, after it",
+            ", ".join(map(gb, self.by_phase("sent"))),
+        )
+        parts = self.heard["checkpoint"]
+        count = len({(part["run"], part["superstep"]) for part in parts})
+        yield "checkpoints, and one copy of them", f"{count}, {gb(total(parts, 'bytes'))}"
+        stalled = total(parts, "stalled") / self.record["nodes"]
+        yield "they stopped a node's passes for", f"{stalled:.1f} s"
+        yield "the slowest was stored in", f"{largest(parts, 'seconds'):.1f} s"
 
+    def faults(self):
+        record = self.record
+        for fault in self.heard["fault"]:
+            second = fault["time"] - self.start
+            later = [step for step in record["progress"] if step["second"] >= second]
+            if fault["what"] == "lost":
+                noticed = [step for step in later if step["up"] < record["nodes"]]
+            else:
+                noticed = [step for step in later if f"machine-{fault['rank']:03}" in step["slow"]]
+            outcome = f"noticed after {noticed[0]['second'] - second:.0f} s" if noticed else "never noticed"
+            yield f"a machine {fault['what']}", f"at {second:.0f} s, {outcome}"
+        restarts = [job["resumed_from"] for job in self.jobs if job["resumed_from"]]
+        yield "jobs restarted, and from a checkpoint", f"{len(restarts)}, {sum(map(any, restarts))}"
+        failed = sum(map(bool, record["failures"].values()))
+        yield "nodes counted as failed, nodes that crashed", f"{failed}, {sum(self.most('crashed'))}"
 
-def traffic(record, samples, start, end):
-    heard = record["heard"]
-    messages = sum(ended["bytes_sent"] for ended in record["passes"])
-    yield (
-        "sent",
-        (
-            f"{messages / GB:.1f} GB of work messages in the passes that ended. The machines sent "
-            f"{samples.between(start, end, 'sent') / GB:.1f} in all, {samples.between(start, record['loaded_at'], 'sent') / GB:.1f} "
-            "of it by the load's end"
-        ),
-    )
-    parts = heard["checkpoint"]
-    stalled = sum(part["stalled"] for part in parts)
-    yield (
-        "checkpoints",
-        (
-            f"{len({(part['run'], part['superstep']) for part in parts})}, of {sum(part['bytes'] for part in parts) / GB:.1f} GB "
-            f"a copy. They stopped a node's passes for {stalled / record['nodes']:.1f} s on average, and the longest took "
-            f"{max((part['seconds'] for part in parts), default=0):.1f} s to store"
-        ),
-    )
-
-
-def faults(record, samples, start, end):
-    for fault in record["heard"]["fault"]:
-        second = fault["time"] - start
-        machine = f"machine-{fault['rank']:03}"
-        later = [step for step in record["progress"] if step["second"] >= second]
-        if fault["what"] == "lost":
-            noticed = [step for step in later if step["up"] < record["nodes"]]
-        else:
-            noticed = [step for step in later if machine in step["slow"]]
-        outcome = f"noticed after {noticed[0]['second'] - second:.0f} s" if noticed else "never noticed"
-        yield f"a machine {fault['what']}", f"at {second:.0f} s, {outcome}"
-    resumed = [job for job in record["jobs"].values() if job["resumed_from"]]
-    yield (
-        "restarts",
-        (
-            f"{len(resumed)} jobs, {sum(any(job['resumed_from']) for job in resumed)} of them from a checkpoint. "
-            f"{sum(map(bool, record['failures'].values()))} nodes counted as failed, and {sum(samples.most('crashed'))} crashed"
-        ),
-    )
-
-
-def check(record, samples, start, end):
-    tallies = record["heard"]["tally"]
-    checkers = record["heard"]["checker"]
-    if not tallies:
-        yield "checked", "nothing"
-        return
-    right = sum(error is None for error in verdicts(tallies, record["slices"]).values())
-    yield (
-        "checked",
-        (
-            f"{right} of {len(record['jobs'])} results are right, in all {sum(tally['rows'] for tally in tallies):,} rows. "
-            f"The largest relative error is {max(tally['largest_error'] for tally in tallies):.1e}"
-        ),
-    )
-    yield (
-        "the check's cost",
-        (
-            f"{sum(checker['seconds'] for checker in checkers):,.0f} core-seconds, "
-            f"{sum(tally['fetched_bytes'] for tally in tallies) / GB:.1f} GB fetched, "
-            f"{max(checker['peak'] for checker in checkers) / GB:.1f} GB of a machine's memory, and "
-            f"{record['checked_at'] - end:.0f} s after the last job"
-        ),
-    )
+    def check(self):
+        tallies = self.heard["tally"]
+        checkers = self.heard["checker"]
+        right = sum(error is None for error in verdicts(tallies, self.record["slices"]).values())
+        yield "results found right", f"{right} of {len(self.jobs)}, with {total(tallies, 'rows'):,} rows"
+        if tallies:
+            yield "the largest relative error", f"{largest(tallies, 'largest_error'):.1e}"
+            yield "the check's core-seconds", f"{total(checkers, 'seconds'):,.0f}"
+            yield "it fetched", gb(total(tallies, "fetched_bytes"))
+            yield "its peak memory on a machine", gb(largest(checkers, "peak"))
+            yield "it ended after the last job by", f"{self.record['checked_at'] - self.end:.0f} s"

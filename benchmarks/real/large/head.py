@@ -1,4 +1,4 @@
-"""The head: it runs the night as a client would, collects what the machines say, and removes checked results."""
+"""The head: it runs the night, collects what the machines say, and removes checked results."""
 
 import json
 import socket
@@ -9,7 +9,7 @@ from collections import defaultdict
 from contextlib import suppress
 
 from ..night import GRAPH
-from .figures import figures, verdicts
+from .figures import Figures, verdicts
 from .plan import flags
 
 ENDED = ("done", "failed", "cancelled")
@@ -136,7 +136,7 @@ class Head:
         self.record["progress"].append(progress)
 
     def make_room(self):
-        """A job's report goes with it, so results stay for as long as they can. One is always kept, for the batch's."""
+        """Reports go with their jobs, so results stay while they can, and one is kept for the batch's."""
         if self.least_free() >= self.args.spare_gb * 1e9:
             return
         right = self.right_answers()
@@ -158,7 +158,7 @@ class Head:
     def conclude(self):
         """Saves the record, prints the figures, and says whether the night was whole and right."""
         log = (self.args.out / "coordinator.log").read_text().splitlines()
-        passes = [json.loads(line)["fields"] for line in log if "a pass has ended" in line]
+        passes = [json.loads(line) for line in log if "a pass has ended" in line]
         record = self.record | {"heard": self.heard, "passes": passes}
         record["errors"] += [
             f"machine {end['rank']}: {end['error']}" for end in self.heard["checker"] if end["error"]
@@ -170,8 +170,6 @@ class Head:
                 record["errors"].append(f"{name} is {job['state']}: {job['error'] or error}")
         (self.args.out / "large.json").write_text(json.dumps(record))
         if "failures" in record:
-            print("| | |\n|---|---|")
-            for name, value in figures(record):
-                print(f"| {name} | {value} |")
+            Figures(record).print()
         print(*record["errors"][:20], sep="\n")
         return not record["errors"]

@@ -139,19 +139,9 @@ class Member:
         share = night / "share.jsonl"
         share.write_text("".join(jobs[team :: self.plan.teams]))
         settings = flags(slice=f"{number}/{self.plan.slices}", tallies="/dev/stdout")
-        command = [
-            "nice",
-            "-n",
-            19,
-            self.args.binary,
-            "verify-lifted",
-            GRAPH,
-            share,
-            *self.plan.graph_flags(),
-        ]
-        checker = self.start(
-            "checker", command + settings, stdout=subprocess.PIPE, env=self.plan.client.environment
-        )
+        verify = [self.args.binary, "verify-lifted", GRAPH, share, *self.plan.graph_flags(), *settings]
+        environment = self.plan.client.environment
+        checker = self.start("checker", ["nice", *verify], stdout=subprocess.PIPE, env=environment)
         for line in checker.stdout:
             if line.startswith(b"{"):
                 self.tell("tally", **json.loads(line))
@@ -188,7 +178,7 @@ class Member:
             self.tell("sample", **self.sample())
             for line in (line for log in logs for line in log.readlines()):
                 if "a checkpoint is stored" in line and line.endswith("\n"):
-                    self.tell("checkpoint", **json.loads(line)["fields"])
+                    self.tell("checkpoint", **json.loads(line))
 
     def sample(self):
         """No node is waited for, so the figures of one that has crashed can still be read."""

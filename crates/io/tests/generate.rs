@@ -77,7 +77,10 @@ fn the_graphs_and_nights_are_frozen() {
         [Night::Standard, Night::Distinct]
             .map(|night| phantom_runtime::checksum(format_batch(&spec.night(night).unwrap()).as_bytes()))
     };
-    assert_eq!(graphs, [3954679, 634443875, 132785179, 876465929, 3529969335, 3497354082, 2094513829]);
+    assert_eq!(
+        graphs,
+        [3954679, 634443875, 132785179, 876465929, 3529969335, 3497354082, 2094513829, 3995446842]
+    );
     assert_eq!(nights(standard_graph()), [3993139903, 3067547693]);
     assert_eq!(nights(Spec::new(Model::Rough, 100_000_000)), [3646531547, 1026712118]);
 }
