@@ -11,12 +11,12 @@
 //!
 //! One lane answers all jobs that differ only in damping and iterations. With damping d, iteration k changes the ranks
 //! x by d^k times a vector that does not depend on d. So a job with damping r·d, where r ≤ 1, has after n iterations the
-//! ranks r^n·x(n) + (1 − r)·Σ r^k·x(k), summed over k < n. No weight is negative, so its relative error is no larger
+//! ranks r^(n+1)·x(n) + (1 − r)·Σ r^k·x(k), summed over k ≤ n. No weight is negative, so its relative error is no larger
 //! than that of x.
 
 use std::cmp::Reverse;
 
-use phantom_engine::{Arrival, Cost, Field, Graph, Needs, Result, Sum, Walk, ones};
+use phantom_engine::{Arrival, Cost, Field, Graph, Needs, Result, Sum, Vertex, Walk, ones};
 use serde::Deserialize;
 
 use crate::algorithm::{Planned, SharedAlgorithm, Sources};
@@ -171,15 +171,15 @@ struct Member {
     leader: usize,
     /// 1 − r.
     gap: f64,
-    /// The sum over earlier iterations, unless the gap is zero.
-    earlier: Option<Field<f64>>,
+    /// The sum over the iterations so far, unless the gap is zero.
+    series: Option<Field<f64>>,
 }
 
 impl Member {
     fn new(graph: &mut Graph, jobs: &[PageRank], job: usize, leader: usize) -> Self {
         let [own, highest] = [job, leader].map(|job| jobs[job].damping);
         let gap = if own < highest { (highest - own) / highest } else { 0.0 };
-        Self { job, leader, gap, earlier: (gap > 0.0).then(|| graph.field()) }
+        Self { job, leader, gap, series: (gap > 0.0).then(|| graph.field()) }
     }
 
     fn lane(&self, walk: &Walk) -> usize {
@@ -193,9 +193,9 @@ impl Member {
 
     async fn answer(&self, graph: &mut Graph, walk: &Walk, job: &PageRank, iteration: u64) {
         let lane = self.lane(walk);
-        let weight = self.weight(iteration);
+        let weight = self.weight(iteration + 1);
         let mut output = graph.output(&graph.vertices_of(self.job), |v| {
-            weight * walk.amount(v, lane) + self.earlier.as_ref().map_or(0.0, |earlier| earlier.get(v))
+            weight * walk.amount(v, lane) + self.series.as_ref().map_or(0.0, |series| series.get(v))
         });
         output.iterations = job.tolerance.map(|_| iteration);
         graph.answer(self.job, output).await;
@@ -206,7 +206,7 @@ impl Member {
 async fn iterate(graph: &mut Graph, jobs: &[PageRank], members: &[Member], mut walk: Walk) -> Result<()> {
     let open = |graph: &Graph| Vec::from_iter(members.iter().filter(|member| graph.is_open(member.job)));
     let mut rank = equation(&walk, jobs);
-    walk.start(graph, rank);
+    walk.start(graph, rank, add_to_series(&walk, &open(graph), 0));
     let mut iteration = graph.start_loop(0)?;
     loop {
         for member in open(graph).into_iter().filter(|member| jobs[member.job].iterations == *iteration) {
@@ -224,8 +224,7 @@ async fn iterate(graph: &mut Graph, jobs: &[PageRank], members: &[Member], mut w
             continue;
         }
 
-        add_to_earlier_sums(graph, &walk, &running, *iteration);
-        walk.step(graph, lanes, rank).await?;
+        walk.step(graph, lanes, rank, add_to_series(&walk, &running, *iteration + 1)).await?;
         *iteration += 1;
         for member in converged(graph, jobs, &walk, running).await? {
             member.answer(graph, &walk, &jobs[member.job], *iteration).await;
@@ -234,17 +233,19 @@ async fn iterate(graph: &mut Graph, jobs: &[PageRank], members: &[Member], mut w
     }
 }
 
-/// Adds this iteration's term to the sums of the jobs that have less damping than their lane.
-fn add_to_earlier_sums(graph: &mut Graph, walk: &Walk, members: &[&Member], iteration: u64) {
-    for (lane, &leader) in walk.jobs().iter().enumerate() {
-        let followers = members.iter().filter(|member| member.leader == leader);
-        let sums: Vec<_> =
-            followers.filter_map(|it| Some((it.earlier.as_ref()?, it.gap * it.weight(iteration)))).collect();
-        if !sums.is_empty() {
-            graph.vertex_map(&graph.vertices_of(leader), |v| {
-                let rank = walk.amount(v, lane);
-                sums.iter().for_each(|(sum, weight)| sum.update(v, |sum| sum + weight * rank));
-            });
+/// Adds a vertex's ranks in an iteration to the series of the jobs that have less damping than their lane.
+fn add_to_series<'a>(
+    walk: &Walk,
+    members: &[&'a Member],
+    iteration: u64,
+) -> impl Fn(Vertex, &[f64]) + use<'a> {
+    let term = |member: &&'a Member| {
+        Some((member.series.as_ref()?, member.lane(walk), member.gap * member.weight(iteration)))
+    };
+    let terms: Vec<_> = members.iter().filter_map(term).collect();
+    move |v, ranks| {
+        for &(series, lane, weight) in &terms {
+            series.update(v, |sum| sum + weight * ranks[lane]);
         }
     }
 }

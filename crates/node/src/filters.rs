@@ -32,10 +32,10 @@ pub struct Condition {
 }
 
 /// Some filters, ready to run on any shard of a snapshot.
-pub struct Filters<'a> {
-    conditions: &'a [Condition],
+pub struct Filters {
+    conditions: Arc<[Condition]>,
     prepared: Vec<Prepared>,
-    directory: &'a Directory,
+    directory: Directory,
     /// The columns that any of those on the snapshot alone reads.
     columns: BTreeSet<String>,
 }
@@ -55,17 +55,17 @@ struct Rows<'a> {
     columns: BTreeMap<&'a str, Arc<Column>>,
 }
 
-impl<'a> Filters<'a> {
+impl Filters {
     pub fn prepare(
-        conditions: &'a [Condition],
+        conditions: Arc<[Condition]>,
         snapshot: &Snapshot,
-        directory: &'a Directory,
+        directory: Directory,
     ) -> Result<Self, Fault> {
         let fields = snapshot.filterable();
         let refused = |error: filter::Error| Fault::Input(error.to_string());
         let mut columns = BTreeSet::new();
         let mut prepared = Vec::new();
-        for Condition { text, used } in conditions {
+        for Condition { text, used } in &*conditions {
             let filter = Filter::parse(text).map_err(refused)?;
             if used.is_empty() {
                 columns.extend(filter.columns().into_iter().map(str::to_owned));
@@ -146,7 +146,7 @@ impl<'a> Filters<'a> {
         }
         for (name, column) in names.into_iter().zip(result.columns.iter().cloned()) {
             let Some(name) = name else { continue };
-            let column = directory::show(shard, self.directory, column).await?;
+            let column = directory::show(shard, &self.directory, column).await?;
             whole.insert(name, column.take((0..rows.len() as u32).map(|index| result.row_of(index))).into());
         }
         Ok(whole)

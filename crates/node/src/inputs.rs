@@ -99,7 +99,7 @@ struct Selection {
 
 /// Looks up what the jobs of one pass name.
 pub struct InputReader<'a> {
-    pub node: &'a Context,
+    pub node: &'a Arc<Context>,
     pub graph: &'a LocalGraph,
     pub routes: Routes,
     /// Whether to use the nodes' caches.

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use phantom_format::columns::Bitmap;
 use phantom_protocol::{Directory, Fault, Route, Snapshot};
 use phantom_transport::{Address, Request, Server};
@@ -16,6 +17,10 @@ use crate::columns::ShardColumns;
 use crate::context::Context;
 use crate::filters::{Condition, Filters, Verdicts};
 use crate::holders::{self, ask_holders};
+
+/// One shard's chunks keep only a few threads busy, so several shards are read at once. To save memory, they are at most
+/// one in this many.
+const SHARDS_FOR_ONE_AT_ONCE: usize = 4;
 
 /// What a pass needs to know of every shard that it computes on.
 #[derive(Clone, Serialize, Deserialize)]
@@ -66,7 +71,7 @@ pub fn serve(node: &Arc<Context>, server: Server) -> Server {
 
 impl Question {
     /// Returns an answer for each route. Call it from a driver, because it computes for this node's own shards.
-    pub async fn ask(&self, node: &Context, routes: &[Route]) -> Result<Vec<Answer>, Fault> {
+    pub async fn ask(&self, node: &Arc<Context>, routes: &[Route]) -> Result<Vec<Answer>, Fault> {
         let mut answers = BTreeMap::new();
         let mut stored_here = Vec::new();
         let mut stored_elsewhere = Vec::new();
@@ -103,19 +108,24 @@ impl Question {
         Some(Answer { verdicts: verdicts.collect::<Option<_>>()?, found: Vec::new() })
     }
 
-    async fn answer_here(&self, node: &Context, routes: &[Route]) -> Result<Vec<Answer>, Fault> {
+    async fn answer_here(&self, node: &Arc<Context>, routes: &[Route]) -> Result<Vec<Answer>, Fault> {
         if routes.is_empty() {
             return Ok(Vec::new());
         }
-        let filters = Filters::prepare(&self.filters, &self.snapshot, &self.directory)?;
-        let mut answers = Vec::new();
-        for route in routes {
-            let columns = self.columns(node, route);
-            let verdicts = filters.select(&columns).await?;
-            let found = columns.locate(&self.ids).await?;
-            answers.push(Answer { verdicts, found });
-        }
-        Ok(answers)
+        let filters =
+            Arc::new(Filters::prepare(self.filters.clone(), &self.snapshot, self.directory.clone())?);
+        let answer = |route: Route| {
+            let question = self.clone();
+            let context = node.clone();
+            let filters = filters.clone();
+            node.workers.drive(async move {
+                let columns = question.columns(&context, &route);
+                let verdicts = filters.select(&columns).await?;
+                Ok(Answer { verdicts, found: columns.locate(&question.ids).await? })
+            })
+        };
+        let at_once = routes.len().div_ceil(SHARDS_FOR_ONE_AT_ONCE).min(node.workers.threads());
+        stream::iter(routes.to_vec()).map(answer).buffered(at_once).try_collect().await
     }
 
     async fn ask_source(

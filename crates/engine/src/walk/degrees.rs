@@ -1,10 +1,12 @@
 //! Each master's out-degree in each lane's subgraph, in a byte unless it is a hub's.
 
+use std::cell::Cell;
+
 use super::MOST_LANES;
 use crate::cells::Cells;
 use crate::vertex::Context;
 
-/// Stands in a master's first lane if any of its degrees is this or more.
+/// Stands for any degree that is this or more.
 const HUB: u8 = u8::MAX;
 
 /// A master whose degrees do not fit in bytes, and those degrees.
@@ -50,7 +52,6 @@ impl Degrees {
         let bytes = unsafe { &self.bytes.share().as_chunks::<W>().0[master] };
         bytes.iter().zip(degrees).for_each(|(byte, degree)| byte.set(degree as u8));
         if degrees.iter().fold(false, |is_hub, &degree| is_hub | (degree >= HUB.into())) {
-            bytes[0].set(HUB);
             hubs.push((
                 master as u32,
                 std::array::from_fn(|lane| degrees.get(lane).map_or(0, |&it| it as u32)),
@@ -69,20 +70,21 @@ impl Degrees {
     #[inline(always)]
     pub fn get<const W: usize>(&self, master: usize) -> [f64; W] {
         // SAFETY: degrees are written only while they are being counted.
-        let bytes = unsafe { &self.bytes.share().as_chunks::<W>().0[master] };
-        if bytes[0].get() == HUB {
-            let degrees = self.of_hub(master);
+        let bytes = unsafe { self.bytes.share().as_chunks::<W>().0[master].each_ref().map(Cell::get) };
+        // All bytes are tested and converted alike, which keeps them in one register.
+        if bytes.iter().fold(false, |is_hub, &byte| is_hub | (byte == HUB)) {
+            let degrees = &self.of_hub(master)[..W];
             return std::array::from_fn(|lane| degrees[lane].into());
         }
-        std::array::from_fn(|lane| i32::from(bytes[lane].get()).into())
+        bytes.map(|byte| i32::from(byte).into())
     }
 
     /// A master's degree in one lane.
     #[inline(always)]
     pub fn in_lane(&self, master: usize, lane: usize) -> u32 {
         // SAFETY: as in `get`.
-        let bytes = unsafe { &self.bytes.share()[master * self.width..] };
-        if bytes[0].get() == HUB { self.of_hub(master)[lane] } else { bytes[lane].get().into() }
+        let byte = unsafe { self.bytes.share()[master * self.width + lane].get() };
+        if byte == HUB { self.of_hub(master)[lane] } else { byte.into() }
     }
 
     #[cold]

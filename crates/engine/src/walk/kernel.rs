@@ -17,7 +17,7 @@ use crate::error::Result;
 use crate::merge::{Merge, Or};
 use crate::scatter::Stripes;
 use crate::state::Field;
-use crate::vertex::Context;
+use crate::vertex::{Context, Vertex};
 
 /// A plain copy of the rows takes about two steps to make, so a walk of fewer than this many makes none.
 pub(super) const WORTH_COPYING: u64 = 6;
@@ -35,7 +35,7 @@ pub(super) struct Kernel {
 }
 
 /// What all masters are settled with.
-pub(super) struct Settling<'a, F> {
+pub(super) struct Settling<'a, F, G> {
     pub context: &'a Context,
     pub amounts: &'a Amounts,
     pub sources: &'a Field<u16>,
@@ -44,6 +44,8 @@ pub(super) struct Settling<'a, F> {
     /// Absent at the start, when nothing has been sent and all of each lane is dangling.
     pub dangling: Option<[f64; MOST_LANES]>,
     pub amount: F,
+    /// Is shown each master with its new amounts.
+    pub observe: G,
 }
 
 impl Kernel {
@@ -191,9 +193,9 @@ impl Kernel {
     /// Gives every master its next amount, and makes those the present ones. No vertex may be lent.
     pub fn settle<C: Code, const W: usize, const WORDS: usize>(
         &self,
-        settling: &Settling<impl Fn(Arrival) -> f64 + Sync>,
+        settling: &Settling<impl Fn(Arrival) -> f64 + Sync, impl Fn(Vertex, &[f64]) + Sync>,
     ) {
-        let Settling { context, amounts, open, amount, .. } = settling;
+        let Settling { context, amounts, open, amount, observe, .. } = settling;
         let half = amounts.half();
         let total = Mutex::new([0.0; MOST_LANES]);
         let sent = settling.dangling.map(|_| half);
@@ -210,6 +212,7 @@ impl Kernel {
                     let is_in = indicators::<W>(self.lanes[master].load(Relaxed) & open);
                     let is_source = indicators::<W>(sources[master].get());
                     let degrees = self.degrees.get::<W>(master);
+                    let mut new_amounts = [0.0; W];
                     let mut shares = [0.0; W];
                     for lane in 0..W {
                         let received = sum[lane] * C::SCALE;
@@ -219,9 +222,12 @@ impl Kernel {
                         let edges = if degrees[lane] > 1.0 { degrees[lane] } else { 1.0 };
                         // The difference is 1 for a vertex with no out-edge, and else 0.
                         now_dangling[lane] += amount * (edges - degrees[lane]);
+                        new_amounts[lane] = amount;
                         shares[lane] = amount / edges;
                     }
                     next[master].set(shares.map(C::of));
+                    // SAFETY: no vertex was lent before, and each master's sum is given once.
+                    observe(unsafe { Vertex::lend(context, master) }, &new_amounts);
                 }
             }
             total.lock().iter_mut().zip(now_dangling).for_each(|(total, part)| *total += part);

@@ -179,16 +179,24 @@ impl Walk {
     }
 
     /// Gives each vertex its first amount, as after a step in which nothing was received and 1 was dangling.
-    pub fn start(&mut self, graph: &mut Graph, amount: impl Fn(Arrival) -> f64 + Sync) {
-        self.settle(graph, u16::MAX, None, amount);
+    pub fn start(
+        &mut self,
+        graph: &mut Graph,
+        amount: impl Fn(Arrival) -> f64 + Sync,
+        observe: impl Fn(Vertex, &[f64]) + Sync,
+    ) {
+        self.settle(graph, u16::MAX, None, amount, observe);
     }
 
     /// Takes a step in the lanes whose bit is set, and ends all others for good. It is one superstep.
+    ///
+    /// `observe` is shown each vertex that is in any lane, with its new amounts by lane, while those are in registers.
     pub async fn step(
         &mut self,
         graph: &mut Graph,
         lanes: u16,
         amount: impl Fn(Arrival) -> f64 + Sync,
+        observe: impl Fn(Vertex, &[f64]) + Sync,
     ) -> Result<()> {
         assert!(graph.engine.context.pass == self.pass, "a walk is used only in the pass that made it");
         if graph.engine.begin::<[Sum<f64>; MOST_LANES]>().await?.is_some() {
@@ -201,7 +209,7 @@ impl Walk {
         let dangling_here = self.amounts.dangling.lock().map(Sum);
         let tally = graph.engine.tally(dangling_here);
         let total = kernel.send(&mut graph.engine, self.format, &self.amounts, lanes, tally).await?;
-        self.settle(graph, lanes, Some(total.value.map(|Sum(dangling)| dangling)), amount);
+        self.settle(graph, lanes, Some(total.value.map(|Sum(dangling)| dangling)), amount, observe);
         graph.engine.end(total);
         Ok(())
     }
@@ -212,12 +220,20 @@ impl Walk {
         open: u16,
         dangling: Option<[f64; MOST_LANES]>,
         amount: impl Fn(Arrival) -> f64 + Sync,
+        observe: impl Fn(Vertex, &[f64]) + Sync,
     ) {
         let Some(kernel) = &self.kernel else { return };
         let context = &*graph.engine.context;
         assert!(context.pass == self.pass, "a walk is used only in the pass that made it");
-        let settling =
-            Settling { context, amounts: &self.amounts, sources: &self.sources, open, dangling, amount };
+        let settling = Settling {
+            context,
+            amounts: &self.amounts,
+            sources: &self.sources,
+            open,
+            dangling,
+            amount,
+            observe,
+        };
         for_format!(amounts: self.format, self.amounts.width, kernel.settle(&settling));
     }
 
