@@ -58,3 +58,23 @@ On 4 × 8, the gather is 35% of the time, the update 9%, making and reading batc
 
 - A sparse start for personalised lanes. Such a lane rides in a row that is read anyway, so it would save time only in a walk that has no other.
 - A compact copy of the vertices for each small filter, which the plain programs have. Rows of vertices that are in no lane are skipped instead.
+- A pool of pages for a whole node. We had put the first touch of fresh pages at a sixth of a night, and expected a pool to save it. But a gibibyte
+  that has just been freed is faulted in again in 0.11 s, and clearing it in place takes 0.12. It takes up to 1.2 s only once the virtual
+  machine has given it back to its host, some seconds later. A pool could save that only by holding memory that no pass wants.
+- Fetching ahead into the second cache, which has more room for misses. A loop that only gathers took 7.5 ns an entry against 7.4
+  when seven in ten were near, and 12.1 against 13.4 when none was.
+
+## A second profile
+
+A later profile of the whole night found three stalls, none of them in the gather.
+
+- **Two fifths of the update waited for one load.** A hub was marked in its first lane's degree, so the compiler read that byte alone, converted the
+  sixteen in five odd pieces, stored them, and read them back as vectors. Now any lane's byte can mark a hub, and all are treated alike.
+- **A job with less damping than its lane read all the rows again** in every iteration, to add one number a vertex to its series. The step now
+  shows each vertex's amounts to the program while they are in registers.
+- **A large node began each night nearly idle,** for 0.6 to 0.9 s of about 8. It evaluated filters one shard after another, and a shard's
+  chunks keep five threads busy. A quarter of the shards now go at once, and that wait is 0.3 to 0.4 s.
+
+The 40 PageRank jobs at 5e7 edges on 1 × 8, twice each and in turn, on a busy host: payments went from 25.6 and 22.9 core-seconds to 23.0 and 19.6, and Chung-Lu from
+20.3 and 20.1 to 20.1 and 18.0. On a quiet host, one run each, the whole batch at 1e8 edges on 1 × 32 went from 8.9 s to 8.3 on Chung-Lu, 6.4 to 5.6 on
+geometric, 7.7 to 7.0 on payments and 11.9 to 11.6 on rough.

@@ -20,6 +20,7 @@ pub(super) enum Format {
 
 impl Format {
     /// The words of one number.
+    #[inline]
     pub fn words(self) -> usize {
         if self == Self::Double { 2 } else { 1 }
     }
