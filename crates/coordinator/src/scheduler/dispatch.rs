@@ -88,7 +88,8 @@ impl<'a> Dispatcher<'a> {
         let form = |job: &Queued, priority| match place {
             Place::Ring(layout) => {
                 let shape = Shape::of(self.view, self.snapshot, layout.group.nodes());
-                let share = Share { shape, seconds: self.outlook().share, has_peers: false, takers: 1 };
+                let Outlook { share: seconds, ref offers, .. } = *self.outlook();
+                let share = Share { shape, seconds, backlog: offers[0].backlog, has_peers: false, takers: 1 };
                 self.form_on(layout, job, priority, share)
             }
             Place::Groups => self.form_in_a_group(job, priority),
@@ -142,7 +143,8 @@ impl<'a> Dispatcher<'a> {
         let takers =
             outlook.offers.iter().filter(|offer| offer.is_idle && offer.backlog < outlook.share).count();
         let outcomes = self.offers().filter(is_willing).map(|(offer, layout)| {
-            let share = Share { shape: offer.shape, seconds: outlook.share, has_peers: true, takers };
+            let Offer { shape, backlog, .. } = offer;
+            let share = Share { shape, seconds: outlook.share, backlog, has_peers: true, takers };
             self.form_on(layout, job, priority, share)
         });
         first_to_accept(outcomes.chain([Err(Obstacle::Width(vec![job.id]).into())]))

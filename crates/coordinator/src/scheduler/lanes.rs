@@ -88,6 +88,24 @@ impl Room {
         Grant { bytes: raised.min(most).max(grant.bytes), ..grant }
     }
 
+    /// How many of some lanes, from the first, can share a pass that is like the first one's, and what they need.
+    fn longest_start(&self, lanes: &[&Job], like: Grant) -> (usize, Grant) {
+        // Each question to the algorithm reads every job, so the answer is found by bisection.
+        let mut fitting = (1, like);
+        let mut too_many = lanes.len() + 1;
+        let mut count = lanes.len();
+        while count > fitting.0 {
+            let can_share = self.algorithms.can_share(&lanes[..count - 1], lanes[count - 1]);
+            let grant = can_share.then(|| self.grant_with(&lanes[..count], like.copies, like.width));
+            match grant.filter(|grant| grant.bytes <= self.bytes) {
+                Some(grant) => fitting = (count, grant),
+                None => too_many = count,
+            }
+            count = fitting.0.midpoint(too_many);
+        }
+        fitting
+    }
+
     fn grant_with(&self, lanes: &[&Job], copies: Copies, width: usize) -> Grant {
         Grant {
             layout: self.layout,
@@ -135,22 +153,20 @@ impl<'a> Lanes<'a> {
             }
         }
 
-        // Each question to the algorithm reads every job, so the longest start that fits is found by bisection.
         let lanes = pass.jobs();
-        let mut fitting = 1;
-        let mut too_many = lanes.len() + 1;
-        let mut count = lanes.len();
-        while count > fitting {
-            let can_share = room.algorithms.can_share(&lanes[..count - 1], lanes[count - 1]);
-            let grant = can_share.then(|| room.grant_with(&lanes[..count], alone.copies, alone.width));
-            match grant.filter(|grant| grant.bytes <= room.bytes) {
-                Some(grant) => {
-                    pass.grant = grant;
-                    fitting = count;
-                }
-                None => too_many = count,
+        let (mut fitting, grant) = room.longest_start(&lanes, alone);
+        pass.grant = grant;
+        if fitting < lanes.len() {
+            // Those that fit may use only a part of the width. At that part, the rest can take turns with them.
+            let narrower = WIDTHS.into_iter().filter(|&width| width < grant.width);
+            let grants = narrower.map(|width| room.grant_with(&lanes[..fitting], grant.copies, width));
+            if let Some(narrowest) = grants.take_while(|narrower| narrower.bytes == grant.bytes).last()
+                && let (count, grant) = room.longest_start(&lanes, narrowest)
+                && count > fitting
+            {
+                pass.grant = grant;
+                fitting = count;
             }
-            count = fitting.midpoint(too_many);
         }
         pass.firsts.truncate(fitting);
         pass.jobs_by_lane.truncate(fitting);

@@ -97,12 +97,12 @@ pub fn form(
     let kept = if is_one_of_many { room.kept_for_an_express().min(room.bytes - alone.bytes) } else { 0 };
     let room = room.reduced_to(room.bytes - kept);
     let free = free_memory(view, layout).saturating_sub(kept);
-    let wait_for_memory = || wait_for_memory(view, layout, Grant { bytes: alone.bytes + kept, ..alone });
+    let wait_for = |grant: Grant| wait_for_memory(view, layout, Grant { bytes: grant.bytes + kept, ..grant });
     // A pass that is alone leaves the cores idle while it sends and waits, and a narrower one can use them.
     let may_narrow = slots::has_idle_slot_on(view, layout.group.nodes());
     let narrowest = || room.grant_at(&[&first.job], (alone.width.min(first.demand.lanes) / NARROWING).max(1));
     if alone.bytes <= free || !may_narrow || narrowest().bytes > free {
-        wait_for_memory()?;
+        wait_for(alone)?;
     }
 
     let companions = companions(view, queue, measured, first);
@@ -116,17 +116,26 @@ pub fn form(
         if let Some(superseded) = layouts::superseded_by(view, layout) {
             return Ok(Decision::DropLayout(superseded));
         }
-        let narrow = Lanes::fill(first, &companions, &room.reduced_to(free), most);
+        let mut narrow = Lanes::fill(first, &companions, &room.reduced_to(free), most);
+        if narrow.breadth() < lanes.breadth() {
+            // It takes one turn, and leaves the rest to passes that will have more room.
+            narrow = Lanes::fill(first, &companions, &room.reduced_to(free), narrow.breadth());
+        }
         let Grant { bytes, copies, .. } = narrow.grant();
         if !(may_narrow
             && bytes <= free
             && copies == alone.copies
             && NARROWING * narrow.breadth() >= lanes.breadth())
         {
-            wait_for_memory()?;
+            wait_for(alone)?;
             // Each pass reads all the edges, so a full one a little later beats a thin one now.
             if free < room.bytes / 2 && slots::has_short_pass(view) && priority != Priority::Overdue {
                 return Err(Obstacle::Imminent.into());
+            }
+            // Within a batch a thin pass may only fill idle time, or the next pass would find no room either.
+            let is_filler = may_narrow && share.is_within_backlog(first, &narrow, measured);
+            if !is_filler && slots::serves(view, layout, first.batch) {
+                wait_for(lanes.grant())?;
             }
         }
         lanes = narrow;

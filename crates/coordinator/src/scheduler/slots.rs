@@ -118,14 +118,23 @@ pub fn has_short_pass(view: View) -> bool {
 /// Whether a batch's new pass of so many bytes a node would add much to the peak of memory, and buy little time.
 pub fn is_extravagant(view: View, layout: &Layout, batch: BatchId, bytes: u64) -> bool {
     let nodes = layout.group.nodes();
-    let is_beside = |(pass, attempt): &(&Pass, &Attempt)| {
-        attempt.layout() == Some(layout.id) && pass.jobs().any(|job| view.tables.jobs[job].batch == batch)
-    };
-    let held: u64 = view.computing_passes().filter(is_beside).map(|(_, attempt)| attempt.memory).sum();
+    let held: u64 = passes_of(view, layout, batch).map(|attempt| attempt.memory).sum();
     let usual = (USUAL_BYTES_A_VERTEX * layout.censuses.most.vertices).max(LEAST_USUAL_BYTES);
     let enough = if nodes.len() > 1 { BUSY_ON_ONE_HOST } else { BUSY };
     let is_beyond_usual = held > 0 && held + bytes > usual;
     is_beyond_usual && view.members.roster().share_a_host(nodes) && busy(view, nodes) >= enough
+}
+
+/// Whether a pass of this batch is computing on a layout.
+pub fn serves(view: View, layout: &Layout, batch: BatchId) -> bool {
+    passes_of(view, layout, batch).next().is_some()
+}
+
+fn passes_of<'a>(view: View<'a>, layout: &Layout, batch: BatchId) -> impl Iterator<Item = &'a Attempt> {
+    let is_wanted = move |(pass, attempt): &(&Pass, &Attempt)| {
+        attempt.layout() == Some(layout.id) && pass.jobs().any(|job| view.tables.jobs[job].batch == batch)
+    };
+    view.computing_passes().filter(is_wanted).map(|(_, attempt)| attempt)
 }
 
 fn is_long(view: View, attempt: &Attempt) -> bool {

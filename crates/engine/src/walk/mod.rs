@@ -41,6 +41,9 @@ use crate::vertex::{PassId, Vertex};
 
 const MOST_LANES: usize = 16;
 
+/// A walk is made at least this many times narrower or not at all, since half a row takes about as long to read as a whole one.
+const NARROWING: usize = 4;
+
 /// What is reserved for plain copies of the rows. It holds all of a subgraph that has a third of the vertices.
 const PLAIN: Cost = Cost { edge_bits: 4, vertex_bits: 16, ..Cost::NOTHING };
 
@@ -112,7 +115,7 @@ impl Walk {
             state: if copies_rows { state + PLAIN } else { state },
             optional: if copies_rows { all_plain } else { Cost::NOTHING },
             // Lanes are set aside while the walk is narrowed.
-            scratch_bytes: if width > 1 { row_bits as usize / 16 } else { 0 },
+            scratch_bytes: row_bits as usize / 8 / NARROWING,
             ..Needs::default()
         }
     }
@@ -271,10 +274,10 @@ impl Walk {
 
     /// Whether [`narrow`](Self::narrow) would make steps cheaper if only these lanes went on.
     pub fn can_narrow(&self, lanes: u16) -> bool {
-        (lanes.count_ones() as usize).next_power_of_two() < self.amounts.width
+        NARROWING * lanes.count_ones() as usize <= self.amounts.width
     }
 
-    /// A walk of only some of its lanes, in the same order and with the same amounts.
+    /// A walk of only some of its lanes, in the same order and with the same amounts. It [must gain](Self::can_narrow).
     pub async fn narrow(self, graph: &mut Graph, lanes: u16) -> Result<Self> {
         let context = graph.engine.context.clone();
         assert!(context.pass == self.pass, "a walk is used only in the pass that made it");

@@ -143,6 +143,27 @@ fn a_pass_of_half_the_width_but_no_less_takes_idle_cores_and_the_memory_that_a_w
 }
 
 #[test]
+fn a_thin_pass_of_the_same_batch_starts_only_on_idle_cores_and_if_it_will_end_first() {
+    let passes = |later_iterations: u64, busy| {
+        let rank = |number: usize| {
+            let iterations = if number < 8 { 100_000 } else { later_iterations };
+            json!({"name": format!("r{number}"), "algorithm": "pagerank", "sources": [number], "iterations": iterations})
+        };
+        let jobs =
+            Vec::from_iter((0..16).map(|number| phantom_format::jobs::parse_job(&rank(number)).unwrap()));
+        let jobs = Vec::from_iter(&jobs);
+        let bytes = |jobs| config().algorithms.memory(jobs, &census(), Default::default());
+        let room = bytes(&jobs[..8]) + bytes(&jobs[8..9]) * 9 / 8;
+        let mut rig = Rig::new(2, Some(Shares::limit_for(census().bytes + room)));
+        rig.submit_to("g", (0..16).map(rank).collect(), 1);
+        rig.wait(5);
+        rig.stay_busy(busy);
+        rig.passes.len()
+    };
+    assert_eq!([passes(1, 0.3), passes(1, 0.95), passes(100_000, 0.3)], [2, 1, 1]);
+}
+
+#[test]
 fn memory_that_only_buys_speed_is_granted_unless_other_work_waits_for_it() {
     let spare = |jobs, room| {
         let mut rig = Rig::new(2, Some(Shares::limit_for(census().bytes + room * needs(16).total())));

@@ -63,3 +63,14 @@ fn a_pass_takes_the_jobs_that_have_its_own_filter_before_older_ones() {
     rig.submit((0..10).map(job).collect());
     assert_eq!(rig.lanes()[0], ["j0", "j9", "j1", "j2", "j3", "j4", "j5", "j6"]);
 }
+
+#[test]
+fn jobs_that_do_not_fit_side_by_side_take_turns_in_one_pass_as_wide_as_fits() {
+    let rank =
+        |number: usize| json!({"name": format!("j{number}"), "algorithm": "pagerank", "sources": [number]});
+    let jobs = Vec::from_iter((0..12).map(|number| phantom_format::jobs::parse_job(&rank(number)).unwrap()));
+    let footprint = config().algorithms.footprint(&Vec::from_iter(&jobs), &census(), Default::default(), 4);
+    let mut rig = Rig::new(2, Some(Shares::limit_for(census().bytes + footprint.total() * 5 / 4)));
+    rig.submit_to("g", (0..12).map(rank).collect(), 1);
+    assert_eq!((rig.running().len(), width(&rig)), (12, 4));
+}
