@@ -5,6 +5,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,8 +19,10 @@ use tokio::time::{sleep, timeout};
 
 use crate::http;
 
-/// A dead holder refuses at once, but a frozen one is only silent. After this long the next is asked too.
+/// A dead holder refuses at once, but a frozen one is only silent. The next is asked too once this long has passed
+/// without a healthy holder's progress. A large blob may take far longer in all, and must not be fetched twice for that.
 const HEAD_START: Duration = Duration::from_millis(500);
+const HEALTHY_BYTES_A_HEAD_START: u64 = 1 << 20;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// How many blobs are asked of one node at once. A node has room for only so many connections.
@@ -117,11 +120,16 @@ impl Nodes {
         let turns = self.turns_at(self.preferred_holders(blob).first().map_or("", |holder| holder));
         let _turn = turns.acquire().await.expect("it is never closed");
 
+        let received = AtomicU64::new(0);
         let mut racing = FuturesUnordered::new();
         let mut failures = Vec::new();
         for holder in self.preferred_holders(blob) {
-            racing.push(self.fetch_from(holder, &blob.name));
-            match timeout(HEAD_START, racing.next()).await {
+            racing.push(self.fetch_from(holder, &blob.name, &received));
+            let mut outcome = timeout(HEAD_START, racing.next()).await;
+            while outcome.is_err() && received.swap(0, Relaxed) >= HEALTHY_BYTES_A_HEAD_START {
+                outcome = timeout(HEAD_START, racing.next()).await;
+            }
+            match outcome {
                 Ok(Some(Ok(bytes))) => return Ok(bytes),
                 Ok(Some(Err(failure))) => failures.push(failure),
                 Ok(None) | Err(_) => {}
@@ -137,13 +145,13 @@ impl Nodes {
         Err(Unavailable.because(format!("no holder of a part answered ({})", failures.join("; "))))
     }
 
-    async fn fetch_from(&self, holder: &str, name: &str) -> Result<Bytes, String> {
+    async fn fetch_from(&self, holder: &str, name: &str, received: &AtomicU64) -> Result<Bytes, String> {
         let fetch = async {
             let request = self.http.get(format!("{holder}/v1/blobs/{name}"));
             let response = http::send(request, ANSWER_TIMEOUT).await?;
             let checksum =
                 response.headers().get(CHECKSUM_HEADER).and_then(|sum| sum.to_str().ok()?.parse().ok());
-            let bytes = http::read(response).await?;
+            let bytes = http::read_counting(response, received).await?;
             if checksum != Some(phantom_runtime::checksum(&bytes)) {
                 return Err(Unavailable.because("the bytes were damaged on the way"));
             }

@@ -1,5 +1,6 @@
 //! One request and its answer, with any failure as the API's [`Error`].
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -34,12 +35,20 @@ pub async fn send(request: RequestBuilder, limit: Duration) -> Result<Response> 
 }
 
 /// The body of a successful answer, or the error in any other.
-pub async fn read(mut response: Response) -> Result<Bytes> {
+pub async fn read(response: Response) -> Result<Bytes> {
+    read_counting(response, &AtomicU64::default()).await
+}
+
+/// As [`read`], adding to `received` as the bytes arrive.
+pub async fn read_counting(mut response: Response, received: &AtomicU64) -> Result<Bytes> {
     let mut bytes = Vec::new();
     loop {
         let chunk = timeout(LONGEST_STALL, response.chunk()).await;
         match chunk.map_err(|_| Unavailable.because("the answer stalled"))?.map_err(describe)? {
-            Some(chunk) => bytes.extend_from_slice(&chunk),
+            Some(chunk) => {
+                received.fetch_add(chunk.len() as u64, Relaxed);
+                bytes.extend_from_slice(&chunk);
+            }
             None => break,
         }
     }

@@ -1,6 +1,7 @@
 //! The client against coordinators and nodes that fail in scripted ways.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use phantom_api::{Batch, Blob, CHECKSUM_HEADER, ErrorKind, JobId, JobState, Status, Submission};
@@ -11,7 +12,15 @@ use tokio::net::{TcpListener, TcpStream};
 enum Act {
     Answer(String),
     Refuse(ErrorKind),
-    Blob { bytes: &'static str, checksum_of: &'static str },
+    Blob {
+        bytes: &'static str,
+        checksum_of: &'static str,
+    },
+    /// A blob of so many equal pieces, with a pause after each.
+    LongBlob {
+        piece: usize,
+        pieces: usize,
+    },
     HangUp,
     Freeze,
 }
@@ -36,17 +45,29 @@ async fn act(socket: TcpStream, script: &(impl Fn(&str) -> Act + Sync)) -> Optio
     while socket.read_line(&mut request).await.ok()? > "\r\n".len() {}
     let length = request.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
     (&mut socket).take(length.unwrap_or(0)).read_to_string(&mut request).await.ok()?;
+    let mut paced_piece = None;
     let (status, checksum, body) = match script(&request) {
         Act::Answer(body) => (200, 0, body),
         Act::Refuse(kind) => (400, 0, serde_json::to_string(&kind.because("scripted")).ok()?),
         Act::Blob { bytes, checksum_of } => {
             (200, phantom_runtime::checksum(checksum_of.as_bytes()), bytes.into())
         }
+        Act::LongBlob { piece, pieces } => {
+            paced_piece = Some(piece);
+            let body = "x".repeat(piece * pieces);
+            (200, phantom_runtime::checksum(body.as_bytes()), body)
+        }
         Act::HangUp => return None,
         Act::Freeze => std::future::pending().await,
     };
     let head = format!("HTTP/1.1 {status} X\r\nconnection: close\r\n{CHECKSUM_HEADER}: {checksum}\r\n\r\n");
-    socket.write_all((head + &body).as_bytes()).await.ok()
+    let Some(piece) = paced_piece else { return socket.write_all((head + &body).as_bytes()).await.ok() };
+    socket.write_all(head.as_bytes()).await.ok()?;
+    for piece in body.as_bytes().chunks(piece) {
+        socket.write_all(piece).await.ok()?;
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    Some(())
 }
 
 fn client(urls: &[&String]) -> Client {
@@ -131,6 +152,16 @@ async fn a_blob_comes_from_the_other_copy_whatever_ails_the_first() {
     for ailment in ailments {
         let blob = Blob { name: "part".into(), holders: vec![peer(ailment).await, good.clone()] };
         assert_eq!(client(&[]).blob(&blob).await.unwrap(), "right");
+    }
+}
+
+#[tokio::test]
+async fn a_long_blob_is_asked_of_the_other_copy_only_if_it_trickles() {
+    let other = peer(|_| Act::Blob { bytes: "other", checksum_of: "other" }).await;
+    for (piece, length) in [(512 << 10, 40 * (512 << 10)), (1, "other".len())] {
+        let first = peer(move |_| Act::LongBlob { piece, pieces: 40 }).await;
+        let blob = Blob { name: "part".into(), holders: vec![first, other.clone()] };
+        assert_eq!(client(&[]).blob(&blob).await.unwrap().len(), length);
     }
 }
 
