@@ -15,6 +15,7 @@ mod exports;
 mod fixture;
 mod groups;
 mod large_values;
+mod lifted;
 mod memory;
 mod privacy;
 mod repeats;
