@@ -44,7 +44,9 @@ class Figures:
         self.jobs = list(record["jobs"].values())
         self.start = record["start"]
         self.loaded = record["loaded_at"]
-        self.end = largest(self.jobs, "ended_at") / 1e3
+        self.done = sum(job["state"] == "done" for job in self.jobs)
+        ends = [job["ended_at"] for job in self.jobs]
+        self.end = max(ends) / 1e3 if all(ends) else record["checked_at"]
         self.samples = defaultdict(list)
         for sample in self.heard["sample"]:
             self.samples[sample["rank"]].append(sample)
@@ -86,9 +88,13 @@ class Figures:
             "the load, and what followed",
             f"{self.loaded - self.start:.0f} s, {self.end - self.loaded:.0f} s",
         )
-        yield "jobs an hour, load included", f"{len(self.jobs) * 3600 / seconds:,.0f}"
+        yield "jobs done", f"{self.done} of {len(self.jobs)}"
+        yield "jobs an hour, load included", f"{self.done * 3600 / seconds:,.0f}"
         yield "the nodes' core-seconds: all, during the load", f"{used:,.0f}, {in_load:,.0f}"
-        yield "for a job, for 1e9 edges", f"{used / len(self.jobs):,.1f}, {used / graph['edges'] * 1e9:,.0f}"
+        yield (
+            "for a job, for 1e9 edges",
+            f"{used / max(self.done, 1):,.1f}, {used / graph['edges'] * 1e9:,.0f}",
+        )
         yield "busy: the night, the load, after it", ", ".join(self.shares("node_seconds"))
         yield "with the network and the check", ", ".join(self.shares("machine_seconds"))
         yield "stolen", ", ".join(self.shares("stolen_seconds"))

@@ -76,14 +76,17 @@ class Head:
         threading.Thread(target=self.load, daemon=True).start()
         submit = ["submit", GRAPH, self.batch, *flags(await_load="1m", groups=self.args.groups)]
         batch = self.client.ask(*submit)["id"]
-        while not self.is_over():
-            self.pause()
-            if record["errors"]:
-                return
+        while not self.is_over() and not record["errors"]:
+            try:
+                self.pause()
+            except RuntimeError as error:
+                record["errors"].append(str(error))
             record["jobs"] |= {job["name"]: {**job, "spec": None} for job in self.client.ask("jobs")}
             self.note_progress()
             self.make_room()
         record["checked_at"] = time.time()
+        if "graph" not in record:
+            return
         for name, job in record["jobs"].items():
             if job["state"] == "done" and name not in record["reports"]:
                 self.keep_report(job)

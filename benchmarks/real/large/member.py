@@ -145,7 +145,11 @@ class Member:
         for line in checker.stdout:
             if line.startswith(b"{"):
                 self.tell("tally", **json.loads(line))
-        _, status, usage = os.wait4(checker.pid, 0)
+        try:
+            _, status, usage = os.wait4(checker.pid, 0)
+        except ChildProcessError:
+            # The night has been given up.
+            return
         complaint = (self.args.out / "checker.log").read_text()[-500:] or f"it ended with status {status}"
         seconds = usage.ru_utime + usage.ru_stime
         self.tell("checker", error=complaint if status else None, seconds=seconds, peak=usage.ru_maxrss << 10)
