@@ -26,6 +26,9 @@ nodes, and resumes each checkpoint on three with another mirroring mode.
   of state on the standard night's graph and lasts longer than 5 s when it shares the cores, so compression showed up in
   its profile, for a checkpoint that could save a few seconds at most. The first interval now grows with the state
   (1 s for each 2 MiB on a node, and at least 2 s). Later ones are 50 times the stall or 20 times the write.
+- The state was measured when a superstep ended, so at the first barrier it was 0, and the interval 2 s. That went unseen until
+  [a node had 4e8 edges](real-size.md), where the first superstep ends later than that. Nearly every large pass then stopped for 1 to 17 s
+  to save a state that had cost it one superstep, and by the rule for later ones never saved again. No checkpoint is now due in the first two supersteps.
 
 That rule means that **on the standard night the wide passes end before their first checkpoint**, and a failure costs
 the passes that were running. That is the intended trade: Young's formula puts the best interval at minutes for any

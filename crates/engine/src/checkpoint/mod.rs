@@ -42,6 +42,9 @@ const BARRIERS_BETWEEN_YIELDS: u64 = 4 * REHEARSED_BARRIERS;
 const SHORTEST_INTERVAL: Duration = Duration::from_secs(2);
 /// For state whose saving has not been timed, the interval is its size at this many bytes a second.
 const FIRST_INTERVAL_RATE: u64 = 2 << 20;
+/// A pass makes its largest containers around its first two supersteps, and is measured when each has ended. Until then it
+/// seems to hold nothing, and on a large graph those supersteps alone outlast the shortest interval.
+const UNMEASURED_SUPERSTEPS: u64 = 2;
 /// The interval as a multiple of the time that saving stops the pass for.
 const INTERVAL_PER_STALL: u32 = 50;
 /// The interval as a multiple of the time that writing takes, which outputs need the same disks for.
@@ -65,6 +68,8 @@ pub(crate) struct Checkpoints {
     saved_bytes: u64,
     /// The size of the state when it was last asked about.
     state_bytes: u64,
+    /// How often it has been asked about, which is once a superstep that is not replayed.
+    times_asked: u64,
     /// By the timing of the last save.
     due_at: Option<Instant>,
     /// The checkpoint that is being written, and when that began.
@@ -106,6 +111,7 @@ impl Checkpoints {
             saved_at: Instant::now(),
             saved_bytes: 0,
             state_bytes: 0,
+            times_asked: 0,
             due_at: None,
             writing: None,
             agreed: false,
@@ -200,7 +206,9 @@ impl Checkpoints {
         self.state_bytes = state_bytes;
         let untimed_bytes = state_bytes.saturating_sub(2 * self.saved_bytes);
         let interval = SHORTEST_INTERVAL.max(Duration::from_secs(untimed_bytes / FIRST_INTERVAL_RATE));
+        self.times_asked += 1;
         let is_due = self.cadence == Cadence::Adaptive
+            && self.times_asked > UNMEASURED_SUPERSTEPS
             && Some(Instant::now()) >= self.due_at.max(Some(self.saved_at + interval));
         self.writing.is_none() && (is_due || self.keeper.iter().any(|keeper| keeper.wants_checkpoint()))
     }
@@ -239,5 +247,27 @@ impl Checkpoints {
         self.writing = Some((write, began));
         self.last_superstep = superstep;
         Ok(true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a pass wants to save at each barrier, if supersteps take ten seconds and its state has these sizes.
+    async fn wishes(sizes: [u64; 4]) -> Vec<bool> {
+        let mut checkpoints = Checkpoints::rehearsal();
+        let mut wishes = Vec::new();
+        for state_bytes in sizes {
+            tokio::time::advance(Duration::from_secs(10)).await;
+            wishes.push(checkpoints.is_ready(state_bytes));
+        }
+        wishes
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_start_does_not_make_a_pass_save_before_its_state_has_been_measured() {
+        assert_eq!(wishes([0, 1 << 20, 1 << 30, 1 << 30]).await, [false; 4]);
+        assert_eq!(wishes([0, 1 << 20, 1 << 20, 1 << 20]).await, [false, false, true, true]);
     }
 }
