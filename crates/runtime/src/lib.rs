@@ -22,6 +22,6 @@ pub use checksum::checksum;
 pub use contain::contain;
 pub use fork::Turn;
 pub use memory::Pages;
-pub use prefetch::{prefetch, prefetch_address, prefetch_to_write};
+pub use prefetch::{prefetch, prefetch_address, prefetch_far, prefetch_to_write};
 pub use processor::CoreTimes;
 pub use workers::Workers;

@@ -1,8 +1,10 @@
 //! Sets of lanes: for each master as masks, and for some masters, slots or edges as lists.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 
 use bytemuck::{Pod, Zeroable};
+use phantom_format::groups::Group;
 use phantom_runtime::Workers;
 
 use crate::bits::Bits;
@@ -38,13 +40,38 @@ impl Member {
     }
 }
 
-/// An edge, and the lanes in which it lies on a shortest path.
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C, packed(2))]
+/// An entry of a list, and the lanes in which its edge lies on a shortest path.
+#[derive(Clone, Copy, Default)]
 pub(super) struct Link {
-    pub from: u32,
-    pub to: u32,
+    /// A master or a message slot.
+    pub row: u32,
+    pub master: u32,
     pub lanes: Lanes,
+}
+
+/// The part of an ascending list whose numbers lie in a range.
+pub(super) fn among(members: &[Member], numbers: Range<usize>) -> &[Member] {
+    let position = |number: usize| members.partition_point(|member| member.number() < number);
+    &members[position(numbers.start)..position(numbers.end)]
+}
+
+/// The members that have any of some lanes, each with just those.
+pub(super) fn within(members: &[Member], lanes: Lanes) -> Vec<Member> {
+    let mut kept = Vec::new();
+    keep_busy(members.iter().map(|&member| Member { lanes: member.lanes & lanes, ..member }), &mut kept);
+    kept
+}
+
+/// Replaces a list by those of some members that have any lane. Which do is too random for a branch.
+#[inline]
+pub(super) fn keep_busy(members: impl ExactSizeIterator<Item = Member>, kept: &mut Vec<Member>) {
+    kept.resize(members.len(), Member::default());
+    let mut len = 0;
+    for member in members {
+        kept[len] = member;
+        len += usize::from(member.lanes != 0);
+    }
+    kept.truncate(len);
 }
 
 /// Calls `visit` with each member of a list, in parallel if they are many.
@@ -64,16 +91,16 @@ impl Masks {
         Self { words: Words::zeroed(masters / 4 + 1, workers), masters }
     }
 
-    /// The mask of each master, and then an empty one, which stands for every mirror.
+    /// The mask of each master.
     #[inline]
     pub fn all(&self) -> &[AtomicU16] {
         // SAFETY: the words hold that many masks, and are never read or written in any other way.
-        unsafe { std::slice::from_raw_parts(self.words.as_ptr().cast(), self.masters + 1) }
+        unsafe { std::slice::from_raw_parts(self.words.as_ptr().cast(), self.masters) }
     }
 
     /// Gives each master the lanes of the sets that it is in, and no others.
     pub fn fill(&self, sets: &[(&Bits, Lanes)], workers: &Workers) {
-        workers.map(self.all()[..self.masters].chunks(LIGHT_WORK).enumerate(), |(part, masks)| {
+        workers.map(self.all().chunks(LIGHT_WORK).enumerate(), |(part, masks)| {
             for (masks, first) in masks.chunks(16).zip((part * LIGHT_WORK..).step_by(16)) {
                 let mut filled = [0; 16];
                 for &(set, lanes) in sets {
@@ -88,9 +115,11 @@ impl Masks {
     /// The masters that have any of some lanes, in ascending order, each with those.
     pub fn members(&self, lanes: Lanes, workers: &Workers) -> Vec<Member> {
         let parts = workers.map((0..self.masters).step_by(LIGHT_WORK), |first| {
-            let masks = self.all()[first..self.masters].iter().take(LIGHT_WORK).zip(first..);
-            let members = masks.map(|(mask, master)| Member::new(master, mask.load(Relaxed) & lanes));
-            Vec::from_iter(members.filter(|member| member.lanes != 0))
+            let masters = first..self.masters.min(first + LIGHT_WORK);
+            let mut kept = Vec::new();
+            keep_busy(masters.map(|master| Member::new(master, self.get(master) & lanes)), &mut kept);
+            kept.shrink_to_fit();
+            kept
         });
         parts.concat()
     }
@@ -98,6 +127,20 @@ impl Masks {
     #[inline]
     pub fn get(&self, master: usize) -> Lanes {
         self.all()[master].load(Relaxed)
+    }
+
+    /// The masks of a group of masters, each in the low half of a number. No thread may be changing any mask.
+    #[inline(always)]
+    pub fn of_group(&self, masters: Group) -> Group {
+        #[cfg(all(target_feature = "avx2", not(miri)))]
+        // SAFETY: a master's number has 31 bits, and the words go on for a mask beyond the last master's.
+        return unsafe {
+            let places = masters.map(|master| master.min(self.masters.saturating_sub(1) as u32));
+            let masks = self.words.as_ptr().cast();
+            bytemuck::cast(std::arch::x86_64::_mm256_i32gather_epi32::<2>(masks, bytemuck::cast(places)))
+        };
+        #[cfg(not(all(target_feature = "avx2", not(miri))))]
+        masters.map(|master| self.get(master as usize).into())
     }
 
     #[inline]

@@ -4,22 +4,25 @@
 //! Backward, the senders are one level and the targets are the level before it. This module serves the edges within
 //! the node, and [`remote`](super::remote) those that leave it.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-
+use parking_lot::Mutex;
 use phantom_layout::{Layout, Side};
 use phantom_runtime::Workers;
 
 use super::arrays::{Lanes, Link, Masks, Member};
-use super::numbers::View;
+use super::numbers::{Numbers, with_rows};
 use super::record::Record;
-use super::scan::{RowIs, Scan};
-use super::sums::Sums;
+use super::scan::{Chunk, Scan};
+use super::sums::{Scatter, pull};
 use super::workspace::{Arrays, Held, Scratch};
 use crate::channel::WORTH_FORKING;
 use crate::plan::Plan;
 
 /// Finding a row costs about as much as reading this many entries.
 pub(super) const ROW_WEIGHT: usize = 4;
+
+/// An entry that is read from the senders' side costs about this many from the targets', since more of those are links,
+/// and each writes a row where it would have read one.
+const PUSHING: usize = 3;
 
 /// The senders or the targets of a level.
 #[derive(Clone, Copy)]
@@ -49,45 +52,58 @@ pub(super) struct Carry<'a> {
 }
 
 impl Carry<'_> {
-    /// Finds the edges within this node from the party that has fewer (Beamer et al., SC 2012), and adds along them.
+    /// Finds the edges within this node from the party for which that is cheaper (Beamer et al., SC 2012), and adds
+    /// along them.
     pub fn add_locally(&self) {
-        // Edges that are found from the senders' side come in no order of their targets, which costs more.
-        let (near, far, row_is) = match self.senders.weight * 3 / 2 <= self.targets.weight {
-            true => (self.senders, self.targets, RowIs::From),
-            false => (self.targets, self.senders, RowIs::To),
-        };
+        let Self { arrays, lanes, is_forward, .. } = *self;
+        let pushes = self.senders.weight * PUSHING <= self.targets.weight;
+        let (near, far) = if pushes { (self.senders, self.targets) } else { (self.targets, self.senders) };
         let lists = &self.layout.sides[near.side].neighbours;
         let pieces = &self.plan.neighbours[near.side];
         // Pieces share out a hub's row, but look at every master's mask.
         let members = near.members.filter(|_| near.weight < lists.rows().max(WORTH_FORKING));
         let parts = members.map(|members| Vec::from_iter(split(members, near.weight)));
         let tasks = parts.as_ref().map_or(pieces.len(), Vec::len);
-        let next = AtomicUsize::new(0);
-        self.workers.fork(tasks, || {
-            self.arrays.with_scratch(|Scratch { chunk, held, .. }| {
-                let mut sums = self.sums(self.arrays.numbers.view(), held, tasks == 1);
-                let mut take = |links: &[Link]| sums.add(links);
-                let mut scan = Scan::new(chunk, row_is, far.masks, &mut take);
-                while let task = next.fetch_add(1, Relaxed)
-                    && task < tasks
-                {
-                    match &parts {
-                        Some(parts) => scan.rows(lists, parts[task], 0, |i| parts[task][i].number),
-                        None => scan.piece(lists, &pieces[task], near.masks, self.lanes),
-                    }
-                }
-                let work = scan.finish();
-                sums.finish();
-                work
-            });
+        let scan = |task: usize, chunk: &mut Chunk, take: &mut dyn FnMut(&[Link])| {
+            let mut scan = Scan::new(chunk, far.masks, lanes, take);
+            match &parts {
+                Some(parts) => scan.rows(lists, parts[task], 0, |i| parts[task][i].number),
+                None => scan.piece(lists, &pieces[task], near.masks),
+            }
+            scan.finish()
+        };
+        let push = |task: usize, Scratch { chunk, held, .. }: &mut Scratch| {
+            let mut scatter = self.scatter(&arrays.numbers, held, tasks == 1);
+            let work = scan(task, chunk, &mut |links| scatter.add(links));
+            scatter.finish();
+            work
+        };
+        let hubs = Mutex::new(());
+        let pull = |task: usize, scratch: &mut Scratch| {
+            let is_shared = parts.is_none() && pieces[task].partial;
+            let mut any_reached = arrays.any_reached.appender();
+            scan(task, &mut scratch.chunk, &mut |links| {
+                let lock = is_shared.then_some(&hubs);
+                with_rows!(arrays.numbers, |rows| pull(
+                    rows,
+                    links,
+                    arrays,
+                    is_forward,
+                    lock,
+                    &mut any_reached
+                ));
+            })
+        };
+        self.workers.for_each(tasks, |task| {
+            arrays.with_scratch(|scratch| if pushes { push(task, scratch) } else { pull(task, scratch) });
         });
     }
 
     /// A way to add some numbers to the targets'. `is_alone` promises that no other thread is doing so.
-    pub fn sums<'b>(&'b self, from: View<'b>, held: &'b mut Vec<Held>, is_alone: bool) -> Sums<'b> {
-        let Self { arrays, lanes, is_forward, .. } = *self;
+    pub fn scatter<'b>(&'b self, from: &'b Numbers, held: &'b mut Vec<Held>, is_alone: bool) -> Scatter<'b> {
+        let Self { arrays, is_forward, .. } = *self;
         let stripes = if is_alone { &arrays.stripes[..1] } else { &arrays.stripes };
-        Sums { arrays, from, lanes, is_forward, stripes, held }
+        Scatter { arrays, from, is_forward, stripes, held }
     }
 }
 

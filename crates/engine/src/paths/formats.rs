@@ -13,77 +13,167 @@
 //! Counts of paths travel exactly. That leaves 2.8e-7 for the `f64`s themselves, which is 2.5e9 roundings along one
 //! path. Only the second row could grow with the depth of a search, and the round keeps it from doing so.
 
-use phantom_runtime::varint;
+use std::array::from_fn;
+
+use phantom_format::groups::{self, GROUP, WINDOW};
+
+use super::arrays::Lanes;
+use super::numbers::Rows;
+use crate::lanes::ones;
 
 /// The most levels of a round whose backward messages may be narrow.
 pub(super) const NARROW_LEVELS: usize = 24;
 
-/// How the numbers of one level travel.
+/// How the numbers of one level travel. A batch with any number that its format cannot hold goes as [`Format::Double`].
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Format {
-    /// Whole numbers from 1 up, exactly, and the small ones in few bytes.
+    /// Whole numbers below 2^32, exactly, in as many bits as the largest of each eight needs.
     Count,
     /// In 32 bits: 7 of exponent and 25 of fraction.
     Narrow,
     Double,
 }
 
-/// What a number follows if its format cannot hold it. It then travels as a [`Format::Double`].
-const ESCAPE: u32 = 0;
-
 const NARROW: Shortening = Shortening { least_exponent: -96, fraction_bits: 25 };
 const ASIDE: Shortening = Shortening { least_exponent: 0, fraction_bits: 22 };
 
+/// The last bit of this number's fraction is worth 1, so a whole number that is added to it can be read off the fraction.
+const WHOLE: f64 = (1u64 << 52) as f64;
+
 impl Format {
-    #[inline]
-    pub fn put(self, number: f64, out: &mut Vec<u8>) {
-        match self {
-            Self::Count if number < i64::MAX as f64 => return varint::put(out, number as i64 as u64),
-            Self::Count => varint::put(out, ESCAPE.into()),
-            Self::Narrow => {
-                let code = u32::try_from(NARROW.shorten(number)).unwrap_or(ESCAPE);
-                out.extend_from_slice(&code.to_le_bytes());
-                if code != ESCAPE {
-                    return;
+    /// Writes the numbers that each row has in its lanes. `codes` is scratch.
+    pub fn put<const W: usize>(
+        self,
+        rows: Rows<W>,
+        lanes: &[Lanes],
+        codes: &mut Vec<u32>,
+        out: &mut Vec<u8>,
+    ) {
+        let fits = match self {
+            Self::Count => shorten(rows, lanes, codes, |count| (count + WHOLE).to_bits() ^ WHOLE.to_bits()),
+            Self::Narrow => shorten(rows, lanes, codes, |number| NARROW.shorten(number)),
+            Self::Double => false,
+        };
+        let format = if fits { self } else { Self::Double };
+        out.push(format as u8);
+        match format {
+            Self::Count => pack(codes, out),
+            Self::Narrow => out.extend_from_slice(bytemuck::cast_slice(codes)),
+            Self::Double => {
+                for (row, &lanes) in lanes.iter().enumerate() {
+                    let numbers = rows.read(row, lanes);
+                    ones(lanes).for_each(|lane| out.extend(numbers[lane].to_ne_bytes()));
                 }
             }
-            Self::Double => {}
         }
-        out.extend_from_slice(&number.to_le_bytes());
     }
 
-    #[inline]
-    pub fn read(self, bytes: &mut &[u8]) -> Option<f64> {
-        match self {
-            Self::Count => match varint::read(bytes)? {
-                count if count == u64::from(ESCAPE) => {}
-                count => return Some(count as i64 as f64),
-            },
-            Self::Narrow => match u32::from_le_bytes(take(bytes)?) {
-                ESCAPE => {}
-                code => return Some(NARROW.lengthen(code)),
-            },
-            Self::Double => {}
+    /// The inverse of [`put`](Self::put).
+    pub fn read<const W: usize>(
+        bytes: &[u8],
+        rows: Rows<W>,
+        lanes: &[Lanes],
+        codes: &mut Vec<u32>,
+    ) -> Option<()> {
+        let (&format, mut bytes) = bytes.split_first()?;
+        let len = lanes.iter().map(|lanes| lanes.count_ones() as usize).sum::<usize>();
+        codes.resize(len + GROUP, 0);
+        match [Self::Count, Self::Narrow, Self::Double].get(usize::from(format))? {
+            Self::Count => {
+                unpack(bytes, &mut codes[..len.next_multiple_of(GROUP)])?;
+                lengthen(codes, rows, lanes, |code| {
+                    f64::from_bits(u64::from(code) | WHOLE.to_bits()) - WHOLE
+                });
+            }
+            Self::Narrow => {
+                bytemuck::cast_slice_mut(&mut codes[..len]).copy_from_slice(bytes.get(..4 * len)?);
+                lengthen(codes, rows, lanes, |code| NARROW.lengthen(code));
+            }
+            Self::Double => {
+                for (row, &lanes) in lanes.iter().enumerate() {
+                    let mut numbers = [0.0; W];
+                    for lane in ones(lanes) {
+                        numbers[lane] = f64::from_ne_bytes(bytes.split_off(..8)?.try_into().ok()?);
+                    }
+                    rows.write(row, numbers);
+                }
+            }
         }
-        take(bytes).map(f64::from_le_bytes)
+        Some(())
     }
 }
 
-#[inline]
-fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
-    bytes.split_off(..N)?.try_into().ok()
+/// Lists the codes of the numbers that each row has in its lanes, and says whether they all fit in 32 bits.
+#[inline(always)]
+fn shorten<const W: usize>(
+    rows: Rows<W>,
+    lanes: &[Lanes],
+    codes: &mut Vec<u32>,
+    code: impl Fn(f64) -> u64,
+) -> bool {
+    codes.resize(lanes.iter().map(|lanes| lanes.count_ones() as usize).sum::<usize>() + GROUP, 0);
+    let mut len = 0;
+    let mut too_large = 0;
+    for (row, &lanes) in lanes.iter().enumerate() {
+        for (numbers, lanes) in rows.read(row, lanes).chunks(GROUP).zip(lanes.to_le_bytes()) {
+            let group: [u64; GROUP] = from_fn(|lane| numbers.get(lane).map_or(0, |&number| code(number)));
+            too_large |= lanes & groups::nonzero(group.map(|code| (code >> 32) as u32));
+            codes[len..len + GROUP].copy_from_slice(&groups::keep(group.map(|code| code as u32), lanes));
+            len += lanes.count_ones() as usize;
+        }
+    }
+    codes.truncate(len);
+    too_large == 0
+}
+
+/// The inverse of [`shorten`], given a group of codes to spare. What the other lanes get means nothing.
+#[inline(always)]
+fn lengthen<const W: usize>(mut codes: &[u32], rows: Rows<W>, lanes: &[Lanes], number: impl Fn(u32) -> f64) {
+    for (row, &lanes) in lanes.iter().enumerate() {
+        let mut numbers = [0.0; W];
+        for (numbers, lanes) in numbers.chunks_mut(GROUP).zip(lanes.to_le_bytes()) {
+            let group = groups::spread(*codes.first_chunk().expect("there is a group to spare"), lanes);
+            numbers.iter_mut().zip(group).for_each(|(place, code)| *place = number(code));
+            codes = &codes[lanes.count_ones() as usize..];
+        }
+        rows.write(row, numbers);
+    }
+}
+
+/// Writes each group of codes after its width.
+fn pack(codes: &mut Vec<u32>, out: &mut Vec<u8>) {
+    codes.resize(codes.len().next_multiple_of(GROUP), 0);
+    for group in codes.as_chunks().0 {
+        let width = groups::width(group);
+        let start = out.len() + 1;
+        out.extend([width as u8; 1 + WINDOW]);
+        groups::pack(group, width, out.last_chunk_mut().expect("the window was just added"));
+        out.truncate(start + width);
+    }
+}
+
+fn unpack(mut bytes: &[u8], codes: &mut [u32]) -> Option<()> {
+    for group in codes.as_chunks_mut::<GROUP>().0 {
+        let width = usize::from(*bytes.split_off_first()?);
+        let window = bytes.first_chunk().copied().unwrap_or_else(|| from_fn(|i| *bytes.get(i).unwrap_or(&0)));
+        bytes = bytes.get(width..).filter(|_| width <= WINDOW)?;
+        *group = groups::unpack(&window, width);
+    }
+    Some(())
 }
 
 /// A count of paths in 32 bits, for while its place is taken by the backward pass's sum.
+pub(super) type Aside = [u8; 4];
+
 #[inline]
-pub(super) fn set_aside(paths: f64) -> u32 {
-    ASIDE.shorten(paths) as u32
+pub(super) fn set_aside(paths: f64) -> Aside {
+    (ASIDE.shorten(paths) as u32).to_ne_bytes()
 }
 
 /// The inverse of [`set_aside`].
 #[inline]
-pub(super) fn take_back(code: u32) -> f64 {
-    ASIDE.lengthen(code)
+pub(super) fn take_back(code: Aside) -> f64 {
+    ASIDE.lengthen(u32::from_ne_bytes(code))
 }
 
 /// The middle bits of an `f64`.
@@ -95,9 +185,9 @@ struct Shortening {
 impl Shortening {
     /// Rounds to the nearest code. That does not fit in 32 bits if the number is out of range.
     #[inline(always)]
-    fn shorten(&self, number: f64) -> i64 {
+    fn shorten(&self, number: f64) -> u64 {
         let dropped = 52 - self.fraction_bits;
-        (number.to_bits() as i64 - self.least() + (1 << (dropped - 1))) >> dropped
+        (number.to_bits() as i64 - self.least() + (1 << (dropped - 1))) as u64 >> dropped
     }
 
     #[inline(always)]
@@ -113,15 +203,23 @@ impl Shortening {
 
 #[cfg(test)]
 mod tests {
+    use phantom_runtime::Workers;
     use proptest::prelude::*;
 
+    use super::super::numbers::Numbers;
     use super::*;
 
+    /// Sends a number in a batch with others that every format can hold.
     fn sent(format: Format, number: f64) -> f64 {
+        let [before, after] = [(); 2].map(|()| Numbers::new(2, 16, &Workers::inline()));
+        before.rows().write(0, [3.0; 16]);
+        before.set(1, 9, number);
+        let lanes = [0x0ff7, 1 << 9];
         let mut bytes = Vec::new();
-        format.put(number, &mut bytes);
-        let mut rest = &bytes[..];
-        format.read(&mut rest).filter(|_| rest.is_empty()).unwrap()
+        format.put(before.rows::<16>(), &lanes, &mut Vec::new(), &mut bytes);
+        Format::read(&bytes, after.rows::<16>(), &lanes, &mut Vec::new()).unwrap();
+        assert!(ones(lanes[0]).all(|lane| after.get(0, lane) == 3.0));
+        after.get(1, 9)
     }
 
     #[test]
@@ -132,7 +230,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn numbers_of_any_size_keep_the_precision_that_the_bound_assumes(fraction in 1.0..2.0, power in 0..1000) {
+        fn numbers_of_any_size_keep_the_precision_that_the_bound_assumes(fraction in 1.0..2.0, power in prop_oneof![0..100, 0..1000]) {
             let paths = f64::floor(fraction * 2f64.powi(power));
             prop_assert_eq!(sent(Format::Count, paths), paths);
             prop_assert!((take_back(set_aside(paths)) / paths - 1.0).abs() <= 2f64.powi(-23));

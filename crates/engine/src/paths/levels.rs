@@ -3,12 +3,16 @@
 
 use phantom_runtime::{Pages, Workers};
 
-use super::arrays::{LIGHT_WORK, Lanes, Masks, Member, for_each_member};
+use super::arrays::{LIGHT_WORK, Lanes, Masks, Member, among, for_each_member, within};
+use super::formats::Aside;
 use super::workspace::Arrays;
 use crate::bits::BLOCK;
 
 pub(super) struct Levels {
     /// A master's lane is in one level at most, so they never hold more than a member for each.
+    ///
+    /// What the backward pass sets aside lies above the top. A count is smaller than the member that its lane has
+    /// spared by sharing one, so only one count for each master needs room of its own.
     members: Pages<Member>,
     /// Where each level starts, and then where the top one ends.
     bounds: Vec<usize>,
@@ -21,7 +25,8 @@ pub(super) struct Levels {
 
 impl Levels {
     pub fn new(masters: usize, width: usize) -> Self {
-        let members = Pages::zeroed(masters * width);
+        let members =
+            Pages::zeroed(masters * width + (masters * size_of::<Aside>()).div_ceil(size_of::<Member>()));
         Self { members, bounds: vec![0], waiting: Vec::new(), top_lanes: 0, waiting_lanes: 0 }
     }
 
@@ -40,6 +45,18 @@ impl Levels {
 
     pub fn top(&self) -> &[Member] {
         self.level(self.len() - 1)
+    }
+
+    pub fn below_top(&self) -> &[Member] {
+        self.level(self.len() - 2)
+    }
+
+    /// That level, and places for so many of its counts. They keep what they are given until the levels change.
+    pub fn below_top_with_room(&mut self, counts: usize, workers: &Workers) -> (&[Member], &mut [Aside]) {
+        let [start, end, top] = *self.bounds.last_chunk().expect("there are two levels");
+        self.members.reach(top + (counts * size_of::<Aside>()).div_ceil(size_of::<Member>()), workers);
+        let (members, free) = self.members.split_at_mut(top);
+        (&members[start..end], &mut bytemuck::cast_slice_mut(free).as_chunks_mut().0[..counts])
     }
 
     pub fn waiting(&self) -> &[Member] {
@@ -74,7 +91,7 @@ impl Levels {
     /// Adds the level that was just reached, which is no longer unseen.
     pub fn push_reached(&mut self, arrays: &Arrays, workers: &Workers) {
         let Arrays { reached, any_reached, targets: unseen, .. } = arrays;
-        let masters = reached.all().len() - 1;
+        let masters = reached.all().len();
         let range = |block: usize| block * BLOCK..masters.min((block + 1) * BLOCK);
         let blocks = (0..masters.div_ceil(BLOCK)).filter(|&block| any_reached.summary(block) != 0);
         let blocks = Vec::from_iter(blocks.map(|block| (block, any_reached.count(range(block)))));
@@ -107,25 +124,27 @@ impl Levels {
     }
 
     /// Makes the top level hold the senders of just these lanes. Those of the others wait.
-    pub fn select(&mut self, lanes: Lanes, senders: &Masks) {
+    pub fn select(&mut self, lanes: Lanes, senders: &Masks, workers: &Workers) {
         if self.top_lanes & !lanes == 0 && self.waiting_lanes & lanes == 0 {
             return;
         }
-        let mut all = [self.top(), &self.waiting].concat();
-        all.sort_by_key(|member| member.number);
-        all.dedup_by(|later, earlier| {
-            let is_same = later.number == earlier.number;
-            earlier.lanes |= if is_same { later.lanes } else { 0 };
-            is_same
+        let masters = senders.all().len();
+        let stride = masters / (1 + (self.top().len() + self.waiting.len()) / LIGHT_WORK) + 1;
+        let parts = workers.map((0..masters).step_by(stride), |first| {
+            let mut all = [self.top(), &self.waiting].map(|it| among(it, first..first + stride)).concat();
+            all.sort_by_key(|member| member.number);
+            all.dedup_by(|later, earlier| {
+                let is_same = later.number == earlier.number;
+                earlier.lanes |= if is_same { later.lanes } else { 0 };
+                is_same
+            });
+            all.iter().for_each(|member| senders.set(member.number(), member.lanes & lanes));
+            (within(&all, lanes), within(&all, !lanes))
         });
-        all.iter().for_each(|member| senders.set(member.number(), member.lanes & lanes));
-        let within = |lanes: Lanes| {
-            let members = all.iter().map(|&member| Member { lanes: member.lanes & lanes, ..member });
-            Vec::from_iter(members.filter(|member| member.lanes != 0))
-        };
+        let (moving, waiting): (Vec<_>, Vec<_>) = parts.into_iter().unzip();
         self.bounds.pop();
-        self.push(&within(lanes));
-        self.set_waiting(within(!lanes));
+        self.push(&moving.concat());
+        self.set_waiting(waiting.concat());
     }
 
     pub fn set_waiting(&mut self, members: Vec<Member>) {

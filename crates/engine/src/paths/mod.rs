@@ -17,6 +17,7 @@ mod arrays;
 mod carry;
 mod course;
 mod formats;
+mod letters;
 mod levels;
 mod numbers;
 mod persist;
@@ -38,6 +39,7 @@ use parking_lot::RwLock;
 use phantom_layout::Address;
 
 use self::arrays::{Lanes, MOST_SOURCES, Member};
+use self::formats::Aside;
 use self::levels::Levels;
 use self::persist::Resting;
 use self::record::Record;
@@ -111,10 +113,9 @@ impl ShortestPaths {
             totals: vec![None; sources.len()],
             arrays: Arrays::new(context.masters(), width, &context.workers),
             levels: Levels::new(context.masters(), width),
-            record: Record::new(spare),
+            record: Record::new(spare.saturating_add(context.masters() * TAIL_BYTES)),
             tails: None,
             tails_at_once: width,
-            aside: None,
             restored: None,
             width,
             arrivals: 0,
@@ -169,17 +170,14 @@ impl ShortestPaths {
     /// The memory that it takes at a width, for so many jobs that have at most so many sources together.
     pub fn needs(jobs: usize, sources: usize, width: usize) -> Needs {
         let width = lanes_for(sources, width);
-        let lane_bytes = size_of::<f64>() + size_of::<Member>();
-        let state =
-            Cost::bytes(width * lane_bytes + 3 * size_of::<Lanes>() + jobs.min(width) * size_of::<f64>());
+        let lanes = width * (size_of::<f64>() + size_of::<Member>());
+        let totals = jobs.min(width) * size_of::<f64>();
+        let state = Cost::bytes(lanes + size_of::<Aside>() + 3 * size_of::<Lanes>() + totals);
         Needs {
             state: state + Cost { slot_bits: 8 * size_of::<Member>() as u64, ..Cost::bits(1) },
-            // The record has each slot about twice, and a quarter of the tails can then be searched together.
-            optional: Cost {
-                slot_bits: 16 * size_of::<Member>() as u64,
-                ..Cost::bytes(width / 4 * TAIL_BYTES)
-            },
-            scratch_bytes: scratch_bytes(width),
+            // A third of the tails can then be searched together, however far they reach.
+            optional: Cost::bytes(width / 3 * TAIL_BYTES),
+            scratch_bytes: TAIL_BYTES,
             row_bytes: f64::VALUE_BYTES,
         }
     }
@@ -187,9 +185,4 @@ impl ShortestPaths {
 
 fn lanes_for(sources: usize, width: usize) -> usize {
     sources.min(width).clamp(1, MOST_SOURCES).next_power_of_two()
-}
-
-/// What each master takes for a tail, or for the counts that the backward pass sets aside.
-fn scratch_bytes(width: usize) -> usize {
-    TAIL_BYTES.max(width * size_of::<u32>())
 }

@@ -6,27 +6,34 @@
 use std::array::from_fn;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use phantom_runtime::{Workers, prefetch};
+use phantom_runtime::{Workers, prefetch_far};
 
 use super::arrays::Lanes;
 use crate::cells::Words;
 
 /// The most lanes in a cache line. The widest rows have two lines, and all others one.
-pub(super) const LINE: usize = 8;
+const LINE: usize = 8;
 
-/// Calls a function whose first generic parameter is the number of lanes in a line, given the width of a row.
-macro_rules! for_width {
-    ($width:expr, $this:ident . $function:ident $arguments:tt) => {
-        match $width {
-            1 => $this.$function::<1> $arguments,
-            2 => $this.$function::<2> $arguments,
-            4 => $this.$function::<4> $arguments,
-            _ => $this.$function::<{ super::numbers::LINE }> $arguments,
+/// How many rows are being loaded while one is used.
+pub(super) const AHEAD: usize = 64;
+
+/// Evaluates an expression in which `$rows` is the [`Rows`] of some [`Numbers`].
+macro_rules! with_rows {
+    ($numbers:expr, |$rows:ident| $body:expr) => {
+        with_rows!($numbers, $rows, $body, 1 2 4 8 16)
+    };
+    ($numbers:expr, $rows:ident, $body:expr, $($width:literal)*) => {
+        match $numbers.width() {
+            $($width => {
+                let $rows = $numbers.rows::<$width>();
+                $body
+            })*
+            _ => unreachable!("a width is a power of two"),
         }
     };
 }
 
-pub(super) use for_width;
+pub(super) use with_rows;
 
 pub(super) struct Numbers {
     words: Words,
@@ -43,80 +50,108 @@ impl Numbers {
         size_of_val(&*self.words)
     }
 
-    /// A view that a loop can hold in registers.
-    #[inline]
-    pub fn view(&self) -> View<'_> {
-        View { words: &self.words, width: self.width }
+    pub fn width(&self) -> usize {
+        self.width
     }
-}
 
-#[derive(Clone, Copy)]
-pub(super) struct View<'a> {
-    words: &'a [AtomicU64],
-    pub width: usize,
-}
-
-impl<'a> View<'a> {
     #[inline(always)]
-    pub fn get(self, row: usize, lane: usize) -> f64 {
+    pub fn get(&self, row: usize, lane: usize) -> f64 {
         f64::from_bits(self.words[row * self.width + lane].load(Relaxed))
     }
 
     #[inline(always)]
-    pub fn set(self, row: usize, lane: usize, value: f64) {
+    pub fn set(&self, row: usize, lane: usize, value: f64) {
         self.words[row * self.width + lane].store(value.to_bits(), Relaxed);
     }
 
-    /// The lines of all rows, end to end.
+    /// `W` must be the width.
     #[inline(always)]
-    pub fn lines<const N: usize>(self) -> &'a [[AtomicU64; N]] {
-        self.words.as_chunks().0
-    }
-
-    /// The logarithm of the number of lines in a row.
-    #[inline(always)]
-    pub fn shift(self) -> usize {
-        usize::from(self.width > LINE)
-    }
-
-    /// A row's numbers in some lanes, and zero in the rest, as two lines. It reads no line that has none of the lanes.
-    #[inline(always)]
-    pub fn row<const N: usize>(self, row: usize, lanes: Lanes) -> [[f64; N]; 2] {
-        let lines = self.lines::<N>();
-        let [first, last] = self.lines_of(row, lanes);
-        [only(lanes_in(0, lanes), load(&lines[first])), only(lanes_in(1, lanes), load(&lines[last]))]
-    }
-
-    /// The first and the last line of a row that hold any of some lanes.
-    #[inline(always)]
-    fn lines_of(self, row: usize, lanes: Lanes) -> [usize; 2] {
-        let last = usize::from(lanes_in(1, lanes) != 0);
-        let first = usize::from(lanes_in(0, lanes) == 0) & last;
-        [first, last].map(|line| row << self.shift() | line)
-    }
-
-    /// Starts loading those lines of a row that hold any of some lanes.
-    #[inline(always)]
-    pub fn prefetch<const N: usize>(self, row: usize, lanes: Lanes) {
-        self.lines_of(row, lanes).into_iter().for_each(|line| prefetch(self.lines::<N>(), line));
+    pub fn rows<const W: usize>(&self) -> Rows<'_, W> {
+        Rows(self.words.as_chunks().0)
     }
 }
 
-/// Those of some lanes that are in a line of their row, counted from its first.
-#[inline(always)]
-pub(super) fn lanes_in(line: usize, lanes: Lanes) -> u8 {
-    (lanes >> (line * LINE)) as u8
+/// Numbers whose width the compiler knows.
+#[derive(Clone, Copy)]
+pub(super) struct Rows<'a, const W: usize>(&'a [[AtomicU64; W]]);
+
+impl<'a, const W: usize> Rows<'a, W> {
+    /// A row's numbers in some lanes, and zero in the rest.
+    #[inline(always)]
+    pub fn read(self, row: usize, lanes: Lanes) -> [f64; W] {
+        let first = only(lanes as u8, load(self.line(row, 0)));
+        let second = if W > LINE { only((lanes >> LINE) as u8, load(self.line(row, 1))) } else { first };
+        from_fn(|lane| if lane < LINE { first[lane] } else { second[lane - LINE] })
+    }
+
+    /// Adds terms, which are zero but in `lanes`, to a row that no other thread is writing. Those of the lanes that
+    /// are `fresh` hold nothing of use, and just take their terms.
+    #[inline(always)]
+    pub fn add(self, row: usize, lanes: Lanes, fresh: Lanes, terms: [f64; W]) {
+        self.add_to_line::<0>(row, lanes, fresh, terms);
+        if W > LINE {
+            self.add_to_line::<1>(row, lanes, fresh, terms);
+        }
+    }
+
+    #[inline(always)]
+    fn add_to_line<const L: usize>(self, row: usize, lanes: Lanes, fresh: Lanes, terms: [f64; W]) {
+        let cells = self.line(row, Self::stand_in(L, lanes));
+        let old = only(!(fresh >> (L * LINE)) as u8, load(cells));
+        store(cells, from_fn(|lane| old[lane] + terms[(L * LINE + lane) % W]));
+    }
+
+    /// Replaces the whole of a row that no other thread is using.
+    #[inline(always)]
+    pub fn write(self, row: usize, numbers: [f64; W]) {
+        store(self.line(row, 0), from_fn(|lane| numbers[lane % W]));
+        if W > LINE {
+            store(self.line(row, 1), from_fn(|lane| numbers[(LINE + lane) % W]));
+        }
+    }
+
+    #[inline(always)]
+    pub fn cells(self, row: usize) -> &'a [AtomicU64; W] {
+        &self.0[row]
+    }
+
+    /// Starts loading all of a row. Its second line costs little beside its first.
+    #[inline(always)]
+    pub fn prefetch(self, row: usize) {
+        (0..W.div_ceil(LINE)).for_each(|line| prefetch_far(self.0.as_flattened(), row * W + line * LINE));
+    }
+
+    /// Starts loading the lines of a row that have any of some lanes.
+    #[inline(always)]
+    pub fn prefetch_lanes(self, row: usize, lanes: Lanes) {
+        for line in 0..W.div_ceil(LINE) {
+            prefetch_far(self.0.as_flattened(), row * W + LINE * Self::stand_in(line, lanes));
+        }
+    }
+
+    #[inline(always)]
+    fn line(self, row: usize, line: usize) -> &'a [AtomicU64] {
+        &self.0[row][line * LINE..][..W.min(LINE)]
+    }
+
+    /// The line itself if it has any of the lanes, and else the other. Which it is is too random for a branch.
+    #[inline(always)]
+    fn stand_in(line: usize, lanes: Lanes) -> usize {
+        line ^ usize::from(W > LINE && (lanes >> (line * LINE)) as u8 == 0)
+    }
 }
 
-/// For each set of four lanes, all the bits of those that are in it.
+type Line = [f64; LINE];
+
+/// For each set of a line's lanes, all the bits of those that are in it.
 #[repr(align(64))]
-struct Selectors([[u64; 4]; 16]);
+struct Selectors([[u64; LINE]; 1 << LINE]);
 
 static SELECTORS: Selectors = {
-    let mut selectors = [[0; 4]; 16];
+    let mut selectors = [[0; LINE]; 1 << LINE];
     let mut place = 0;
-    while place < 64 {
-        let (lanes, lane) = (place / 4, place % 4);
+    while place < LINE << LINE {
+        let (lanes, lane) = (place / LINE, place % LINE);
         selectors[lanes][lane] = if lanes >> lane & 1 == 1 { u64::MAX } else { 0 };
         place += 1;
     }
@@ -125,58 +160,49 @@ static SELECTORS: Selectors = {
 
 /// The numbers of some lanes, and zero in the rest.
 #[inline(always)]
-pub(super) fn only<const N: usize>(lanes: u8, numbers: [f64; N]) -> [f64; N] {
-    let selectors = [lanes % 16, lanes / 16].map(|lanes| &SELECTORS.0[usize::from(lanes)]);
-    from_fn(|lane| f64::from_bits(numbers[lane].to_bits() & selectors[lane / 4][lane % 4]))
+fn only(lanes: u8, line: Line) -> Line {
+    let selector = &SELECTORS.0[usize::from(lanes)];
+    from_fn(|lane| f64::from_bits(line[lane].to_bits() & selector[lane]))
 }
 
-/// Adds lane by lane. Adding zero leaves the bits of a number that is not negative as they were.
+/// Reads up to a line of cells.
 #[inline(always)]
-pub(super) fn plus<const N: usize>(one: [f64; N], other: [f64; N]) -> [f64; N] {
-    from_fn(|lane| one[lane] + other[lane])
-}
-
-#[inline(always)]
-pub(super) fn load<const N: usize>(line: &[AtomicU64; N]) -> [f64; N] {
+fn load(cells: &[AtomicU64]) -> Line {
     #[cfg(all(target_feature = "avx2", not(miri)))]
-    if N >= 4 {
-        let mut numbers = [0.0; N];
-        for (numbers, words) in numbers.as_chunks_mut::<4>().0.iter_mut().zip(line.as_chunks::<4>().0) {
-            let vector: std::arch::x86_64::__m256d;
-            // SAFETY: this does what four relaxed loads do, which the compiler would not join.
-            unsafe {
-                std::arch::asm!(
-                    "vmovupd {}, [{}]",
-                    out(ymm_reg) vector,
-                    in(reg) words,
-                    options(readonly, nostack, preserves_flags),
-                );
-            }
-            *numbers = bytemuck::cast(vector);
+    if cells.len() == LINE {
+        let (low, high): (std::arch::x86_64::__m256d, std::arch::x86_64::__m256d);
+        // SAFETY: this does what eight relaxed loads do, which the compiler would not join.
+        unsafe {
+            std::arch::asm!(
+                "vmovupd {low}, [{cells}]",
+                "vmovupd {high}, [{cells} + 32]",
+                low = out(ymm_reg) low,
+                high = out(ymm_reg) high,
+                cells = in(reg) cells.as_ptr(),
+                options(readonly, nostack, preserves_flags),
+            );
         }
-        return numbers;
+        return bytemuck::cast([low, high]);
     }
-    line.each_ref().map(|word| f64::from_bits(word.load(Relaxed)))
+    from_fn(|lane| cells.get(lane).map_or(0.0, |cell| f64::from_bits(cell.load(Relaxed))))
 }
 
-/// No other thread may be writing the line.
 #[inline(always)]
-pub(super) fn store<const N: usize>(line: &[AtomicU64; N], numbers: [f64; N]) {
+fn store(cells: &[AtomicU64], line: Line) {
     #[cfg(all(target_feature = "avx2", not(miri)))]
-    if N >= 4 {
-        for (&numbers, words) in numbers.as_chunks::<4>().0.iter().zip(line.as_chunks::<4>().0) {
-            let vector: std::arch::x86_64::__m256d = bytemuck::cast(numbers);
-            // SAFETY: this does what four relaxed stores do.
-            unsafe {
-                std::arch::asm!(
-                    "vmovupd [{}], {}",
-                    in(reg) words,
-                    in(ymm_reg) vector,
-                    options(nostack, preserves_flags),
-                );
-            }
-        }
-        return;
+    if cells.len() == LINE {
+        let [low, high]: [std::arch::x86_64::__m256d; 2] = bytemuck::cast(line);
+        // SAFETY: this does what eight relaxed stores do.
+        return unsafe {
+            std::arch::asm!(
+                "vmovupd [{cells}], {low}",
+                "vmovupd [{cells} + 32], {high}",
+                low = in(ymm_reg) low,
+                high = in(ymm_reg) high,
+                cells = in(reg) cells.as_ptr(),
+                options(nostack, preserves_flags),
+            );
+        };
     }
-    line.iter().zip(numbers).for_each(|(word, number)| word.store(number.to_bits(), Relaxed));
+    cells.iter().zip(line).for_each(|(cell, number)| cell.store(number.to_bits(), Relaxed));
 }

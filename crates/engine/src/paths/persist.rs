@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use parking_lot::RwLock;
 use phantom_runtime::Workers;
 
-use super::arrays::{Lanes, Member};
+use super::arrays::{Lanes, Member, among};
 use super::course::{Course, Phase};
 use super::round::Rounds;
 use crate::cells::Words;
@@ -51,13 +51,12 @@ impl Rounds {
         }
         out.extend(masters_of(shard).flat_map(|master| self.arrays.targets.get(master).to_ne_bytes()));
         let runs = Vec::from_iter(shard.runs());
-        let numbers = self.arrays.numbers.view();
+        let numbers = &self.arrays.numbers;
         for members in
             (0..self.levels.len()).map(|level| self.levels.level(level)).chain([self.levels.waiting()])
         {
             for run in &runs {
-                let position = |master: usize| members.partition_point(|member| member.number() < master);
-                for member in &members[position(run.masters.start)..position(run.masters.end)] {
+                for member in among(members, run.masters.clone()) {
                     let index = member.number() - run.masters.start + run.indices.start;
                     out.extend({ member.lanes }.to_ne_bytes());
                     out.extend((index as u32).to_ne_bytes());
@@ -91,7 +90,7 @@ impl Rounds {
         }
         masters_of(shard)
             .try_for_each(|master| take(saved).map(|lanes| self.arrays.targets.set(master, lanes)))?;
-        let numbers = self.arrays.numbers.view();
+        let numbers = &self.arrays.numbers;
         let restored = self.restored.get_or_insert_default();
         for level in 0..self.course.steps.len() + 2 {
             while let lanes @ 1.. = take::<Lanes>(saved)? {

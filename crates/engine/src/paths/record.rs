@@ -1,6 +1,6 @@
 //! The message slots on which shortest paths came in the forward pass, so that the backward pass need not ask for them.
 //!
-//! They are kept only as far as spare memory goes, and never in a checkpoint: they are named by one layout's numbers.
+//! They are kept only in the room that tails leave, and never in a checkpoint: they are named by one layout's numbers.
 
 use std::ops::Range;
 
@@ -38,6 +38,10 @@ impl Record {
     /// The bytes of its room that it has not taken.
     pub fn room_left(&self) -> usize {
         self.room.saturating_sub(self.kept.lock().bytes)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.kept.lock().bytes == 0
     }
 
     pub fn add(&self, request: Request) {

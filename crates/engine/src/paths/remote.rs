@@ -11,23 +11,19 @@ use std::convert::identity;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use phantom_runtime::varint;
+use phantom_layout::Entry;
 use phantom_transport::Exchange;
 
-use super::arrays::{Lanes, Link, Member};
+use super::arrays::{Link, Member, keep_busy};
 use super::carry::{Carry, Party, split};
 use super::formats::Format;
-use super::numbers::{for_width, plus};
-use super::scan::{Chunk, RowIs, Scan};
+use super::letters::{Envelope, Letters};
+use super::numbers::{Rows, with_rows};
+use super::scan::{Chunk, Scan};
 use super::slots::{Request, Stretch, slot_of};
-use super::sums::Sums;
-use super::workspace::{Letters, SLOTS, Scratch};
-use crate::cells::AHEAD;
+use super::sums::{Scatter, gather};
+use super::workspace::Scratch;
 use crate::channel::{Traffic, WORTH_FORKING};
-use crate::lanes::ones;
-
-/// The bytes of numbers at which a batch is sent before it is full.
-const NUMBER_BYTES: usize = 32 << 10;
 
 /// The batches of one exchange.
 pub(super) struct Crossing<'a> {
@@ -49,8 +45,8 @@ enum Task {
     Requested(Request),
     /// Consecutive slots of a peer.
     Every(usize, Stretch),
-    /// The links from masters to a peer's slots, in ascending order of slot.
-    Found(usize, Vec<Link>),
+    /// Some of a peer's slots in ascending order, each once for each of its masters that is in the party.
+    Found(usize, Vec<(u32, Entry)>),
 }
 
 impl<'a> Carry<'a> {
@@ -97,81 +93,72 @@ impl<'a> Crossing<'a> {
         }
     }
 
-    /// Sends a peer what the party has in the lanes of the slots that `read` scans.
-    fn send_slots(
-        &self,
-        peer: usize,
-        scratch: &mut Scratch,
-        exchange: &Exchange,
-        read: impl FnOnce(&mut Scan),
-    ) -> usize {
-        let Scratch { chunk, letters, .. } = scratch;
-        let mut take = |links: &[Link]| self.write(links, peer, letters, exchange);
-        let mut scan = Scan::new(chunk, RowIs::To, self.party.masks, &mut take);
-        read(&mut scan);
-        let work = scan.finish();
-        letters.finish(self.format, peer, exchange);
-        work
-    }
-
-    fn write(&self, links: &[Link], peer: usize, letters: &mut Letters, exchange: &Exchange) {
-        for_width!(self.carry.arrays.numbers.view().width, self.merge(links, peer, letters, exchange));
-    }
-
-    /// Merges links from masters into their slots, and adds the slots to the batch.
-    fn merge<const N: usize>(&self, links: &[Link], peer: usize, letters: &mut Letters, exchange: &Exchange) {
-        let numbers = self.carry.arrays.numbers.view();
-        let mut later = links.iter().filter(|_| self.format.is_some());
-        let mut load_next =
-            || later.next().into_iter().for_each(|it| numbers.prefetch::<N>(it.from as usize, it.lanes));
-        (0..AHEAD).for_each(|_| load_next());
-        for link in links {
-            if link.to != letters.open.number {
-                letters.close_slot(self.format);
-                letters.open.number = link.to;
-                if letters.batch.slots.len() == SLOTS || letters.numbers.len() >= NUMBER_BYTES {
-                    letters.finish(self.format, peer, exchange);
+    /// Finds the party's masters behind the slots of a task.
+    fn scan(&self, task: &Task, scan: &mut Scan) {
+        let Carry { layout, lanes, .. } = *self.carry;
+        let side = &layout.sides[self.party.side];
+        match task {
+            Task::Requested(Request { peer, slots }) => {
+                scan.slots(layout, self.party.side, *peer, slots, |position| slots[position].number);
+            }
+            Task::Every(_, stretch) => {
+                let ends = stretch.end(stretch.slots.start)..stretch.end(stretch.slots.end);
+                let slot = |end: usize| Member::new(end.wrapping_sub(stretch.offset), lanes);
+                match stretch.has_mirrors {
+                    true => scan.sweep(&side.members, &side.members.piece(ends), slot),
+                    false => side.terminals.for_each(ends, |end, master| scan.pair(slot(end), master)),
                 }
             }
-            let lanes = link.lanes & self.carry.lanes;
-            letters.open.lanes |= lanes;
-            if self.format.is_some() {
-                load_next();
-                let sums = letters.sums.as_chunks_mut::<N>().0;
-                for (sums, terms) in sums.iter_mut().zip(numbers.row::<N>(link.from as usize, lanes)) {
-                    *sums = plus(*sums, terms);
-                }
+            Task::Found(_, pairs) => {
+                pairs.iter().for_each(|&(number, master)| scan.pair(Member { number, lanes }, master));
             }
         }
     }
 
     /// Adds the numbers of a batch to the targets behind its slots.
-    fn absorb(&self, request: Request, chunk: &mut Chunk, mut sums: Sums) -> usize {
+    fn absorb(&self, request: Request, chunk: &mut Chunk, mut scatter: Scatter) -> usize {
         let Request { peer, slots } = request;
-        let Carry { layout, targets, record, .. } = *self.carry;
-        let mut taken = vec![0; slots.len()];
+        let Carry { layout, targets, lanes, record, .. } = *self.carry;
+        let mut taken = record.map(|_| vec![0; slots.len()]);
         let mut take = |links: &[Link]| {
-            links.iter().for_each(|link| taken[link.from as usize] |= link.lanes);
-            sums.add(links);
+            if let Some(taken) = &mut taken {
+                links.iter().for_each(|link| taken[link.row as usize] |= link.lanes);
+            }
+            scatter.add(links);
         };
-        let mut scan = Scan::new(chunk, RowIs::From, targets.masks, &mut take);
+        let mut scan = Scan::new(chunk, targets.masks, lanes, &mut take);
         scan.slots(layout, targets.side, peer, &slots, |position| position as u32);
         let work = scan.finish();
-        sums.finish();
-        self.arrivals.fetch_add(taken.iter().filter(|&&lanes| lanes != 0).count(), Relaxed);
-        if let Some(record) = record {
-            record.add(Request { peer, slots: used(&slots, taken) });
+        scatter.finish();
+        if let Some((record, taken)) = record.zip(taken) {
+            let mut used = Vec::new();
+            keep_busy(slots.iter().zip(taken).map(|(&slot, lanes)| Member { lanes, ..slot }), &mut used);
+            used.shrink_to_fit();
+            self.arrivals.fetch_add(used.len(), Relaxed);
+            record.add(Request { peer, slots: used });
         }
         work
     }
 }
 
-/// The slots from which any lanes were taken, with those lanes.
-fn used(slots: &[Member], taken: Vec<Lanes>) -> Vec<Member> {
-    let mut used = Vec::from_iter(slots.iter().zip(taken).map(|(&slot, lanes)| Member { lanes, ..slot }));
-    used.retain(|slot| slot.lanes != 0);
-    used.shrink_to_fit();
-    used
+/// Merges the numbers of masters into their slots.
+#[inline(never)]
+fn merge<const W: usize>(senders: Rows<W>, links: &[Link], letters: &mut Letters, envelope: Envelope) {
+    gather(
+        senders,
+        links,
+        |_| (),
+        #[inline(always)]
+        |slot, sums| letters.add(slot, sums, envelope),
+    );
+}
+
+/// Merges only their lanes.
+fn merge_lanes(links: &[Link], letters: &mut Letters, envelope: Envelope) {
+    for links in links.chunk_by(|link, next| link.row == next.row) {
+        let lanes = links.iter().fold(0, |lanes, link| lanes | link.lanes);
+        letters.add_slot(Member { number: links[0].row, lanes }, envelope);
+    }
 }
 
 /// The slots of a few masters.
@@ -186,10 +173,10 @@ fn slots_of(carry: &Carry, party: Party, members: &[Member]) -> Vec<Task> {
                 |member| member.number(),
                 identity,
                 |i, entries| {
-                    let Member { number: from, lanes } = members[i];
+                    let master = Entry::new(members[i].number(), false);
                     for end in entries.filter_map(|entry| entry.number().checked_sub(first)) {
                         let (peer, slot) = slot_of(carry.layout, party.side, is_mirror, end);
-                        by_peer[peer].push(Link { from, to: slot as u32, lanes });
+                        by_peer[peer].push((slot as u32, master));
                     }
                 },
             );
@@ -197,9 +184,9 @@ fn slots_of(carry: &Carry, party: Party, members: &[Member]) -> Vec<Task> {
         by_peer
     });
     let task = |peer: usize| {
-        let mut links = Vec::from_iter(parts.iter().flat_map(|by_peer| &by_peer[peer]).copied());
-        links.sort_unstable_by_key(|link| link.to);
-        Task::Found(peer, links)
+        let mut pairs = Vec::from_iter(parts.iter().flat_map(|by_peer| &by_peer[peer]).copied());
+        pairs.sort_unstable_by_key(|&(slot, _)| slot);
+        Task::Found(peer, pairs)
     };
     let peers = (0..side.peers.len()).filter(|&peer| parts.iter().any(|by_peer| !by_peer[peer].is_empty()));
     if parts.len() > 1 { carry.workers.map(peers, task) } else { peers.map(task).collect() }
@@ -236,84 +223,31 @@ impl Traffic for Crossing<'_> {
     }
 
     fn produce(&self, task: usize, (): &mut (), exchange: &Exchange) {
-        let Carry { layout, lanes, arrays, .. } = *self.carry;
-        let side = &layout.sides[self.party.side];
-        arrays.with_scratch(|scratch| match &self.tasks[task] {
-            Task::Requested(Request { peer, slots }) => self.send_slots(*peer, scratch, exchange, |scan| {
-                scan.slots(layout, self.party.side, *peer, slots, |position| slots[position].number);
-            }),
-            Task::Every(peer, stretch) => self.send_slots(*peer, scratch, exchange, |scan| {
-                let ends = stretch.end(stretch.slots.start)..stretch.end(stretch.slots.end);
-                let slot = |end: usize| Member::new(end.wrapping_sub(stretch.offset), lanes);
-                match stretch.has_mirrors {
-                    true => scan.sweep(&side.members, &side.members.piece(ends), slot),
-                    false => side.terminals.for_each(ends, |end, master| scan.pair(slot(end), master)),
-                }
-            }),
-            Task::Found(peer, links) => {
-                self.write(links, *peer, &mut scratch.letters, exchange);
-                scratch.letters.finish(self.format, *peer, exchange);
-                links.len()
-            }
+        let Carry { lanes, arrays, .. } = *self.carry;
+        let task = &self.tasks[task];
+        let (Task::Requested(Request { peer, .. }) | Task::Every(peer, _) | Task::Found(peer, _)) = *task;
+        let envelope = Envelope { peer, format: self.format, exchange };
+        arrays.with_scratch(|Scratch { chunk, letters, .. }| {
+            let mut take = |links: &[Link]| match self.format {
+                Some(_) => with_rows!(arrays.numbers, |rows| merge(rows, links, letters, envelope)),
+                None => merge_lanes(links, letters, envelope),
+            };
+            let mut scan = Scan::new(chunk, self.party.masks, lanes, &mut take);
+            self.scan(task, &mut scan);
+            let work = scan.finish();
+            letters.send(envelope);
+            work
         });
     }
 
     fn consume(&self, peer: usize, bytes: &[u8], (): &mut (), is_alone: bool) {
         self.carry.arrays.with_scratch(|Scratch { chunk, held, letters }| {
-            let slots = letters.read(bytes, self.format).expect("a batch is as it was written");
+            let request = Request { peer, slots: letters.read(bytes).expect("a batch is as it was written") };
             if self.format.is_some() {
-                let sums = self.carry.sums(letters.received.view(), held, is_alone);
-                return self.absorb(Request { peer, slots }, chunk, sums);
+                return self.absorb(request, chunk, self.carry.scatter(&letters.numbers, held, is_alone));
             }
-            self.requests.lock().push(Request { peer, slots });
+            self.requests.lock().push(request);
             0
         });
-    }
-}
-
-impl Letters {
-    /// Adds the open slot to the batch, unless it has no lane.
-    #[inline]
-    fn close_slot(&mut self, format: Option<Format>) {
-        let lanes = self.open.lanes;
-        self.open.lanes = 0;
-        if let Some(format) = format {
-            ones(lanes).for_each(|lane| format.put(std::mem::take(&mut self.sums[lane]), &mut self.numbers));
-        }
-        if lanes != 0 {
-            self.batch.push(self.open.number(), lanes);
-        }
-    }
-
-    /// Sends the batch unless it is empty, and empties it.
-    fn finish(&mut self, format: Option<Format>, peer: usize, exchange: &Exchange) {
-        self.close_slot(format);
-        if !self.batch.slots.is_empty() {
-            let mut out = exchange.buffer(self.numbers.len() + self.batch.slots.len() * 5 + 128);
-            varint::put(&mut out, self.numbers.len() as u64);
-            out.append(&mut self.numbers);
-            self.batch.encode(&mut out);
-            self.batch.clear(0);
-            exchange.send(peer, out);
-        }
-    }
-
-    /// Gives a batch's slots, and puts its numbers in `received`.
-    fn read(&mut self, mut bytes: &[u8], format: Option<Format>) -> Option<Vec<Member>> {
-        let len = varint::read_u32(&mut bytes)?;
-        let mut numbers = bytes.split_off(..len as usize)?;
-        self.batch.decode(bytes);
-        let pairs = self.batch.slots.iter().zip(&self.batch.values);
-        let slots = Vec::from_iter(pairs.map(|(&number, &lanes)| Member { number, lanes }));
-        self.batch.clear(0);
-        if let Some(format) = format {
-            let received = self.received.view();
-            for (position, slot) in slots.iter().enumerate() {
-                for lane in ones(slot.lanes) {
-                    received.set(position, lane, format.read(&mut numbers)?);
-                }
-            }
-        }
-        Some(slots)
     }
 }

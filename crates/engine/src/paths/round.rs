@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use phantom_runtime::{Pages, Workers};
+use phantom_runtime::Workers;
 
 use super::arrays::{Lanes, Member};
 use super::carry::{Carry, Party, ROW_WEIGHT, sample, weight_of};
@@ -43,8 +43,6 @@ pub(super) struct Rounds {
     pub tails: Option<Tails>,
     /// It is halved whenever they turn out not to fit.
     pub tails_at_once: usize,
-    /// The counts of paths of the level that the backward pass is at.
-    pub aside: Option<Pages<u32>>,
     /// What a checkpoint has given back, until it has been put in order: each member with its level.
     pub restored: Option<Vec<(u32, Member)>>,
     pub width: usize,
@@ -124,7 +122,7 @@ impl Rounds {
         for (lane, &(_, address)) in lanes.iter().enumerate() {
             let (rank, master) = numbering.locate(address);
             if rank == numbering.rank() {
-                numbers.view().set(master, lane, 1.0);
+                numbers.set(master, lane, 1.0);
                 unseen.set(master, unseen.get(master) & !(1 << lane));
                 senders.set(master, senders.get(master) | 1 << lane);
                 sources.push(master);
@@ -142,7 +140,7 @@ impl Rounds {
         let plan = engine.plan.clone();
         let layout = &*context.layout;
         let lanes = self.course.moving();
-        self.levels.select(lanes, &self.arrays.senders);
+        self.levels.select(lanes, &self.arrays.senders, &context.workers);
         let frontier = self.levels.top();
         let out = &layout.sides[OUT];
         let mut survey = Survey {
@@ -198,7 +196,7 @@ impl Rounds {
     /// Whether the frontier's counts have come near the end of `f64`'s range.
     fn has_too_many_paths(&self, workers: &Workers) -> bool {
         let depth = self.course.steps.len();
-        let numbers = self.arrays.numbers.view();
+        let numbers = &self.arrays.numbers;
         let is_too_large = |member: &Member| {
             ones(member.lanes).any(|lane| numbers.get(member.number(), lane) >= TOO_MANY_PATHS)
         };
@@ -239,10 +237,9 @@ impl Rounds {
         let workers = &context.workers;
         let depth = self.course.steps.len() - 1;
         let lanes = self.course.steps[depth].lanes;
-        self.levels.select(lanes, &self.arrays.senders);
-        let level = self.levels.level(depth);
-        let mut aside = self.aside.take().unwrap_or_else(|| Pages::zeroed(context.masters() * self.width));
-        let unsettled = Unsettled::new(level, &mut aside, &self.arrays, workers);
+        self.levels.select(lanes, &self.arrays.senders, &context.workers);
+        let unsettled = Unsettled::new(&mut self.levels, lanes & open, &self.arrays, workers);
+        let level = self.levels.below_top();
 
         let party = |masks, members: &'_ [Member], side: usize| {
             let weight = |(position, stands_for): (usize, usize)| {
@@ -265,12 +262,9 @@ impl Rounds {
             }
         };
 
-        let jobs =
-            self.course.jobs.chunk_by(usize::eq).map(|of_job| self.course.lanes_of(1 << of_job[0]) & open);
-        let totals =
-            jobs.filter(|&lanes| lanes != 0).map(|lanes| (lanes, self.totals_of(lanes.ilog2() as usize)));
-        unsettled.settle(&Vec::from_iter(totals), equation, workers);
-        self.aside = Some(aside);
+        let totals_of = |lane: usize| self.totals[*self.course.jobs.get(lane)?].as_deref();
+        let totals = std::array::from_fn(|lane| totals_of(lane).map_or(&[][..], |totals| totals));
+        unsettled.settle(&mut self.levels, &self.arrays, &totals, equation, workers);
         self.levels.retire_top(&self.arrays.senders, workers);
         self.levels.pop(lanes);
         std::mem::swap(&mut self.arrays.senders, &mut self.arrays.targets);

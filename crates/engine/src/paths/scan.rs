@@ -1,38 +1,39 @@
 //! Reading rows of a list, to find the entries that have a lane in common with their row.
 //!
 //! Rows are short, and which entries match is too random for a branch. So many rows are unpacked into one chunk, and
-//! the chunk is tested in loops that know nothing of where rows end.
+//! the chunk is sifted in loops that know nothing of where rows end.
 
 use std::convert::identity;
+use std::mem::take;
 use std::sync::atomic::Ordering::Relaxed;
 
-use phantom_format::groups::GROUP;
-use phantom_layout::{Cursor, Entry, Layout, Lists, Piece, Side, Sweep};
-use phantom_runtime::prefetch;
+use phantom_format::groups::{self, GROUP, Group};
+use phantom_layout::{Entry, Layout, Lists, Piece, Side, Sweep};
 
-use super::arrays::{Lanes, Link, Masks, Member};
+use super::arrays::{Lanes, Link, Masks, Member, keep_busy};
 use super::slots::Stretch;
 
 const CHUNK: usize = Sweep::CHUNK;
 
-/// How many entries ahead their masks are loaded.
-const AHEAD: usize = 96;
+/// Picking a row out of a list costs about as much as sweeping past this many rows or entries.
+const PICKING: usize = 48;
 
-/// Links are handed on once there are this many.
-const LINKS: usize = 2 * CHUNK;
+/// A row's position among those of the chunk, above some of its lanes.
+type Tag = u32;
 
 /// What a thread reuses from scan to scan.
 pub(super) struct Chunk {
-    entries: [Entry; CHUNK + AHEAD],
-    /// Each row that has any of the entries, and where they end.
+    entries: [Entry; CHUNK + GROUP],
+    /// At the first entry of each row, its tag less that of the row before. It is zero at all others.
+    steps: [Tag; CHUNK],
+    /// What the links call each row.
+    names: [u32; CHUNK],
+    /// The entries that have come through the sieve so far, each with its tag.
+    masters: [u32; CHUNK + GROUP],
+    tags: [Tag; CHUNK + GROUP],
     ends: [(u32, u32); CHUNK + 1],
-    /// For each of those rows, what its links call it, and its lanes.
-    rows: [Member; CHUNK],
-    /// For each entry, the position of its row.
-    owners: [u16; CHUNK + 1],
-    /// For each entry, the lanes that it has in common with its row.
-    common: [Lanes; CHUNK],
     chosen: Vec<Member>,
+    by_row: Vec<Member>,
     links: Vec<Link>,
 }
 
@@ -40,52 +41,71 @@ impl Default for Chunk {
     fn default() -> Self {
         Self {
             entries: [Entry::default(); _],
+            steps: [0; _],
+            names: [0; _],
+            masters: [0; _],
+            tags: [0; _],
             ends: [(0, 0); _],
-            rows: [Member::default(); _],
-            owners: [0; _],
-            common: [0; _],
             chosen: Vec::new(),
+            by_row: Vec::new(),
             links: Vec::new(),
         }
     }
 }
 
-/// Which end of a link its row is.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum RowIs {
-    From,
-    To,
-}
-
 /// One thread's scan. It gives links to `take` in the order of their rows, and must be [finished](Self::finish).
 pub(super) struct Scan<'a> {
     chunk: &'a mut Chunk,
-    row_is: RowIs,
     /// The lanes of the entries.
     masks: &'a Masks,
+    /// The lanes that take part.
+    lanes: Lanes,
     take: &'a mut dyn FnMut(&[Link]),
-    len: usize,
-    rows: usize,
-    /// How many entries it has read.
+    filled: Filled,
+    /// How many rows and entries it has looked at.
     work: usize,
+}
+
+/// How far a chunk has been filled.
+#[derive(Clone, Copy, Default)]
+struct Filled {
+    entries: usize,
+    rows: usize,
+    last_tag: Tag,
 }
 
 impl<'a> Scan<'a> {
     pub fn new(
         chunk: &'a mut Chunk,
-        row_is: RowIs,
         masks: &'a Masks,
+        lanes: Lanes,
         take: &'a mut dyn FnMut(&[Link]),
     ) -> Self {
-        Self { chunk, row_is, masks, take, len: 0, rows: 0, work: 0 }
+        Self { chunk, masks, lanes, take, filled: Filled::default(), work: 0 }
     }
 
     /// Reads the row of each member, which is its number plus `offset`, wrapping. Links call it by `name` of its
-    /// position.
+    /// position. The members are in ascending order.
     pub fn rows(&mut self, lists: &Lists, members: &[Member], offset: usize, name: impl Fn(usize) -> u32) {
         let row = |member: &Member| member.number().wrapping_add(offset);
-        lists.for_rows(members, row, identity, |i, entries| {
-            self.add_row(Member { number: name(i), lanes: members[i].lanes }, entries);
+        let named = |i: usize| Member { number: name(i), lanes: members[i].lanes };
+        if let [first, .., last] = members
+            && let piece = lists.piece(row(first)..row(last) + 1)
+            && is_dense(members, &piece)
+        {
+            let mut by_row = take(&mut self.chunk.by_row);
+            by_row.clear();
+            by_row.resize(piece.rows.len(), Member::default());
+            (0..members.len()).for_each(|i| by_row[row(&members[i]) - piece.rows.start] = named(i));
+            self.sweep(lists, &piece, |row| by_row[row - piece.rows.start]);
+            self.chunk.by_row = by_row;
+            return;
+        }
+        lists.for_rows(members, row, identity, |i, mut entries| {
+            while !entries.is_empty() {
+                let len = entries.unpack(&mut self.chunk.entries[self.filled.entries..]);
+                self.end_row(named(i), len);
+            }
         });
     }
 
@@ -107,31 +127,24 @@ impl<'a> Scan<'a> {
             }
             for position in positions {
                 let slot = slots[position];
-                self.pair(
-                    Member { number: name(position), ..slot },
-                    terminals.get(stretch.end(slot.number())),
-                );
+                let master = terminals.get(stretch.end(slot.number()));
+                self.pair(Member { number: name(position), ..slot }, master);
             }
         }
     }
 
-    /// Reads those rows of a piece whose mask has any of `lanes`.
-    pub fn piece(&mut self, lists: &Lists, piece: &Piece, masks: &Masks, lanes: Lanes) {
+    /// Reads those rows of a piece whose mask has any lane that takes part.
+    pub fn piece(&mut self, lists: &Lists, piece: &Piece, masks: &Masks) {
         let all = masks.all();
+        let lanes = self.lanes;
         let member = |row: usize| Member::new(row, all[row].load(Relaxed) & lanes);
-        let mut chosen = std::mem::take(&mut self.chunk.chosen);
-        chosen.resize(chosen.len().max(piece.rows.len()), Member::default());
-        let mut len = 0;
-        for member in piece.rows.clone().map(member) {
-            chosen[len] = member;
-            len += usize::from(member.lanes != 0);
-        }
+        let mut chosen = take(&mut self.chunk.chosen);
+        keep_busy(piece.rows.clone().map(member), &mut chosen);
         self.work += piece.rows.len();
-        // Sweeping every row is cheaper than picking rows out, as long as no more than half are thrown away.
-        if len * 2 >= piece.rows.len() {
+        if chosen.len() == piece.rows.len() || is_dense(&chosen, piece) {
             self.sweep(lists, piece, member);
         } else {
-            self.rows(lists, &chosen[..len], 0, |i| chosen[i].number);
+            self.rows(lists, &chosen, 0, |i| chosen[i].number);
         }
         self.chunk.chosen = chosen;
     }
@@ -140,12 +153,13 @@ impl<'a> Scan<'a> {
     pub fn sweep(&mut self, lists: &Lists, piece: &Piece, member: impl Fn(usize) -> Member) {
         self.sift();
         let mut sweep = lists.sweep(piece);
-        while let Some((positions, rows)) = sweep.next_chunk(&mut self.chunk.entries, &mut self.chunk.ends) {
-            self.len = positions.len();
-            self.rows = rows;
-            for (place, &(row, _)) in self.chunk.rows.iter_mut().zip(&self.chunk.ends[..self.rows]) {
-                *place = member(row as usize);
+        while let Some((_, rows)) = sweep.next_chunk(&mut self.chunk.entries, &mut self.chunk.ends) {
+            let mut filled = Filled::default();
+            for position in 0..rows {
+                let (row, end) = self.chunk.ends[position];
+                self.chunk.add_row(&mut filled, member(row as usize), end as usize);
             }
+            self.filled = filled;
             self.sift();
         }
     }
@@ -153,9 +167,8 @@ impl<'a> Scan<'a> {
     /// Reads a row that has one entry.
     #[inline]
     pub fn pair(&mut self, row: Member, entry: Entry) {
-        self.chunk.entries[self.len] = entry;
-        self.len += 1;
-        self.end_row(row);
+        self.chunk.entries[self.filled.entries] = entry;
+        self.end_row(row, 1);
     }
 
     /// Hands on the last links, and says how many rows and entries it looked at.
@@ -165,20 +178,12 @@ impl<'a> Scan<'a> {
         self.work
     }
 
+    /// Says whose entries have just been put in the chunk.
     #[inline]
-    fn add_row(&mut self, row: Member, mut entries: Cursor) {
-        while !entries.is_empty() {
-            self.len += entries.unpack(&mut self.chunk.entries[self.len..CHUNK + GROUP]);
-            self.end_row(row);
-        }
-    }
-
-    #[inline]
-    fn end_row(&mut self, row: Member) {
-        self.chunk.ends[self.rows].1 = self.len as u32;
-        self.chunk.rows[self.rows] = row;
-        self.rows += 1;
-        if self.len == CHUNK {
+    fn end_row(&mut self, row: Member, len: usize) {
+        let end = self.filled.entries + len;
+        self.chunk.add_row(&mut self.filled, row, end);
+        if end == CHUNK {
             self.sift();
         }
     }
@@ -186,37 +191,21 @@ impl<'a> Scan<'a> {
     /// Turns the chunk's entries into links, and empties it.
     #[inline(never)]
     fn sift(&mut self) {
-        let Chunk { entries, ends, rows, owners, common, links, .. } = &mut *self.chunk;
-        let len = std::mem::take(&mut self.len);
-        let masks = self.masks.all();
-        let place = |entry: &Entry| entry.number().min(masks.len() - 1);
-        entries[..len.min(AHEAD)].iter().for_each(|entry| prefetch(masks, place(entry)));
-        owners[..len].fill(0);
-        ends[..std::mem::take(&mut self.rows)].iter().for_each(|&(_, end)| owners[end as usize] = 1);
-        let mut row = 0;
-        for i in 0..len.min(CHUNK) {
-            prefetch(masks, place(&entries[i + AHEAD]));
-            row += usize::from(owners[i]);
-            owners[i] = row as u16;
-            common[i] = masks[place(&entries[i])].load(Relaxed) & rows[row % CHUNK].lanes;
+        let Filled { entries, last_tag, .. } = take(&mut self.filled);
+        // What lies beyond the last entry is in no lane.
+        if let Some(step) = self.chunk.steps.get_mut(entries) {
+            *step = last_tag.wrapping_neg();
         }
-
-        let padded = len.next_multiple_of(64);
-        common[len..padded].fill(0);
-        for (group, lanes) in common[..padded].as_chunks::<64>().0.iter().enumerate() {
-            let mut matches = not_empty(lanes);
-            let row_is = self.row_is;
-            links.extend((0..matches.count_ones()).map(|_| {
-                let i = (group * 64 + matches.trailing_zeros() as usize) % CHUNK;
-                matches &= matches.wrapping_sub(1);
-                let row = rows[usize::from(owners[i]) % CHUNK].number;
-                let entry = entries[i].number() as u32;
-                let (from, to) = if row_is == RowIs::From { (row, entry) } else { (entry, row) };
-                Link { from, to, lanes: common[i] }
-            }));
-        }
-        self.work += len;
-        if links.len() + CHUNK > LINKS {
+        let wanted = self.chunk.keep_masters(entries, self.masks.all().len(), self.lanes);
+        let matching = self.chunk.keep_matching(wanted, self.masks);
+        let Chunk { masters, tags, names, links, .. } = &mut *self.chunk;
+        links.extend(masters[..matching].iter().zip(&*tags).map(|(&master, &tag)| Link {
+            row: names[(tag >> Lanes::BITS) as usize % CHUNK],
+            master,
+            lanes: tag as Lanes,
+        }));
+        self.work += entries;
+        if links.len() >= CHUNK {
             self.hand_on();
         }
     }
@@ -229,11 +218,67 @@ impl<'a> Scan<'a> {
     }
 }
 
-/// A bit for each of some masks, which says whether it has any lane.
-#[inline]
-fn not_empty(masks: &[Lanes; 64]) -> u64 {
-    let bytes: [u64; 8] = bytemuck::cast(masks.map(|lanes| u8::from(lanes != 0)));
-    // The product moves the lowest bit of each byte into the highest byte.
-    let bits = |bytes: u64| u64::from_le(bytes).wrapping_mul(0x0102_0408_1020_4080) >> 56;
-    bytes.into_iter().rfold(0, |all, bytes| all << 8 | bits(bytes))
+/// Whether sweeping all of a piece is cheaper than picking out some of its rows.
+fn is_dense(chosen: &[Member], piece: &Piece) -> bool {
+    piece.rows.len() + piece.entries.len() <= chosen.len() * PICKING
+}
+
+impl Chunk {
+    /// Adds a row that has the entries from the last row's up to `end`, and at least one.
+    #[inline(always)]
+    fn add_row(&mut self, filled: &mut Filled, row: Member, end: usize) {
+        let tag = (filled.rows as Tag) << Lanes::BITS | Tag::from(row.lanes);
+        self.steps[filled.entries % CHUNK] = tag.wrapping_sub(filled.last_tag);
+        self.names[filled.rows % CHUNK] = row.number;
+        *filled = Filled { entries: end, rows: filled.rows + 1, last_tag: tag };
+    }
+
+    /// Keeps those of the first entries that are no mirrors, and whose row has any of some lanes. Says how many.
+    #[inline(always)]
+    fn keep_masters(&mut self, entries: usize, masters: usize, lanes: Lanes) -> usize {
+        let mut tags = Group::default();
+        let mut len = 0;
+        let steps = self.steps.as_chunks_mut().0.iter_mut().take(entries / GROUP + 1);
+        for (steps, entries) in steps.zip(self.entries.as_chunks::<GROUP>().0) {
+            tags = groups::running_sums(take(steps), 0, tags);
+            let numbers = entries.map(|entry| entry.number() as u32);
+            let beyond = numbers.map(|number| (number + 1).saturating_sub(masters as u32));
+            let tags = tags.map(|tag| tag & !Tag::from(!lanes));
+            len = keep(&mut self.masters, &mut self.tags, len, numbers, tags, !groups::nonzero(beyond));
+        }
+        len
+    }
+
+    /// Of so many masters, keeps those whose mask has any lane of their tag, with just those lanes. Says how many.
+    #[inline(always)]
+    fn keep_matching(&mut self, wanted: usize, masks: &Masks) -> usize {
+        let Self { masters, tags, .. } = self;
+        tags[wanted..wanted + GROUP].fill(0);
+        masters[wanted..wanted + GROUP].fill(0);
+        let mut len = 0;
+        for group in 0..wanted.div_ceil(GROUP) {
+            let numbers = masters.as_chunks().0[group];
+            let its_tags: Group = tags.as_chunks().0[group];
+            let found = masks.of_group(numbers);
+            let common = std::array::from_fn(|i| its_tags[i] & (found[i] | !Tag::from(Lanes::MAX)));
+            len = keep(masters, tags, len, numbers, common, u8::MAX);
+        }
+        len
+    }
+}
+
+/// Adds those of a group that are `allowed` and have a lane to two lists of length `len`, and gives their new length.
+#[inline(always)]
+fn keep(
+    masters: &mut [u32],
+    tags: &mut [Tag],
+    len: usize,
+    group: Group,
+    its_tags: Group,
+    allowed: u8,
+) -> usize {
+    let kept = allowed & groups::nonzero(its_tags.map(|tag| tag << Lanes::BITS));
+    masters[len..len + GROUP].copy_from_slice(&groups::keep(group, kept));
+    tags[len..len + GROUP].copy_from_slice(&groups::keep(its_tags, kept));
+    len + kept.count_ones() as usize
 }

@@ -3,153 +3,105 @@
 //! A vertex has one number a lane. So its count of paths is set aside while its sum takes that place, and the two are
 //! then replaced by what it passes back.
 
-use std::array::from_fn;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use phantom_runtime::{Pages, Workers, prefetch_to_write};
+use phantom_runtime::Workers;
 
 use super::Dependency;
-use super::arrays::{Lanes, Member};
-use super::formats::{set_aside, take_back};
-use super::numbers::{LINE, View, for_width, lanes_in, load, only, plus, store};
+use super::arrays::{Lanes, MOST_SOURCES, Member};
+use super::formats::{Aside, set_aside, take_back};
+use super::levels::Levels;
+use super::numbers::{Rows, with_rows};
+use super::sums::look_ahead;
 use super::workspace::Arrays;
-use crate::cells::AHEAD;
 use crate::channel::WORTH_FORKING;
+use crate::lanes::ones;
 
-/// A level whose sums are being made, in parts that are worth a thread each.
-pub(super) struct Unsettled<'a> {
-    numbers: View<'a>,
-    parts: Vec<[Part<'a>; 2]>,
+/// Some lanes of the level below the top one, while their sums are being made.
+pub(super) struct Unsettled {
+    lanes: Lanes,
+    /// How many counts each part of the level has set aside.
+    sizes: Vec<usize>,
 }
 
-/// The members that have a lane in one line of their row.
-struct Part<'a> {
-    numbers: View<'a>,
-    members: &'a [Member],
-    line: usize,
-    /// The counts of paths in that line, for each such member.
-    counts: &'a mut [u32],
-}
-
-impl<'a> Unsettled<'a> {
-    /// Makes a level's members the targets, with sums of zero. `aside` has a place for every number.
-    pub fn new(
-        level: &'a [Member],
-        aside: &'a mut Pages<u32>,
-        arrays: &'a Arrays,
-        workers: &Workers,
-    ) -> Self {
-        let numbers = arrays.numbers.view();
-        let has_line = |line: usize| move |member: &&Member| lanes_in(line, member.lanes) != 0;
-        let sizes = workers.map(level.chunks(WORTH_FORKING), |members| {
+impl Unsettled {
+    /// Makes the level's members the targets, with sums of zero.
+    pub fn new(levels: &mut Levels, lanes: Lanes, arrays: &Arrays, workers: &Workers) -> Self {
+        let sizes = workers.map(levels.below_top().chunks(WORTH_FORKING), |members| {
             members.iter().for_each(|member| arrays.targets.set(member.number(), member.lanes));
-            [0, 1].map(|line| members.iter().filter(has_line(line)).count() * numbers.width.min(LINE))
+            members.iter().map(|member| (member.lanes & lanes).count_ones() as usize).sum()
         });
-        aside.reach(sizes.iter().flatten().sum(), workers);
-
-        let mut free = &mut aside[..];
-        let parts = level.chunks(WORTH_FORKING).zip(sizes).map(|(members, sizes)| {
-            [0, 1].map(|line| {
-                let counts = free.split_off_mut(..sizes[line]).expect("there is a place for every number");
-                Part { numbers, members, line, counts }
-            })
+        let this = Self { lanes, sizes };
+        workers.map(this.parts(levels, workers), |(members, counts)| {
+            with_rows!(arrays.numbers, |rows| this.visit(rows, members, counts, |_, _, paths, count| {
+                *count = set_aside(paths);
+                0.0
+            }));
         });
-        let parts = workers.map(parts, |mut parts| {
-            for part in parts.iter_mut().filter(|part| !part.counts.is_empty()) {
-                for_width!(numbers.width, part.set_aside());
-            }
-            parts
-        });
-        Self { numbers, parts }
+        this
     }
 
-    /// Applies the equation to each lane of each member. `totals` has the lanes of each job that is open, and its sums.
+    /// Applies the equation to each lane of each member. `totals` has the sums of each lane's job.
     pub fn settle(
         self,
-        totals: &[(Lanes, &[AtomicU64])],
+        levels: &mut Levels,
+        arrays: &Arrays,
+        totals: &[&[AtomicU64]; MOST_SOURCES],
         equation: &(impl Fn(f64, f64) -> Dependency + Sync),
         workers: &Workers,
     ) {
-        let jobs = [0, 1].map(|line| {
-            let jobs = totals.iter().map(|&(lanes, totals)| (lanes_in(line, lanes), totals));
-            Vec::from_iter(jobs.filter(|&(lanes, _)| lanes != 0))
-        });
-        workers.map(self.parts, |parts| {
-            for part in parts.iter().filter(|part| !part.counts.is_empty()) {
-                for_width!(self.numbers.width, part.settle(&jobs[part.line], equation));
-            }
-        });
-    }
-}
-
-/// The members that have a lane in a line, each with those lanes. Which do is too random for a branch.
-fn in_line(members: &[Member], line: usize) -> Vec<(u32, u8)> {
-    let mut chosen = vec![(0, 0); members.len()];
-    let mut len = 0;
-    for member in members {
-        let lanes = lanes_in(line, member.lanes);
-        chosen[len] = (member.number, lanes);
-        len += usize::from(lanes != 0);
-    }
-    chosen.truncate(len);
-    chosen
-}
-
-impl Part<'_> {
-    fn set_aside<const N: usize>(&mut self) {
-        let chosen = in_line(self.members, self.line);
-        let places = self.counts.as_chunks_mut::<N>().0;
-        visit::<N>(self.numbers, &chosen, self.line, |position, line| {
-            let paths = load(line);
-            places[position] = paths.map(set_aside);
-            store(line, only(!chosen[position].1, paths));
+        workers.map(self.parts(levels, workers), |(members, counts)| {
+            with_rows!(arrays.numbers, |rows| self.visit(
+                rows,
+                members,
+                counts,
+                |master, lane, sum, count| {
+                    let Dependency { own, passed_back } = equation(take_back(*count), sum);
+                    add(&totals[lane][master], own);
+                    passed_back
+                }
+            ));
         });
     }
 
-    fn settle<const N: usize>(&self, jobs: &[(u8, &[AtomicU64])], equation: impl Fn(f64, f64) -> Dependency) {
-        let chosen = in_line(self.members, self.line);
-        let counts = self.counts.as_chunks::<N>().0;
-        visit::<N>(self.numbers, &chosen, self.line, |position, line| {
-            let (master, lanes) = chosen[position];
-            let old = load(line);
-            // The other lanes may hold anything, and arithmetic on the tiniest numbers is slow.
-            let sums = only(lanes, old);
-            let paths = counts[position].map(take_back);
-            let results: [_; N] = from_fn(|lane| equation(paths[lane], sums[lane]));
-            store(line, plus(only(lanes, results.map(|it| it.passed_back)), only(!lanes, old)));
-            let own = only(lanes, results.map(|it| it.own));
-            // Most members have nothing beyond them.
-            if own.iter().fold(0, |bits, own| bits | own.to_bits()) != 0 {
-                jobs.iter().for_each(|&(lanes, totals)| add(&totals[master as usize], sum(only(lanes, own))));
-            }
-        });
+    /// The level in parts that are worth a thread each, with the places of their counts.
+    fn parts<'a>(
+        &self,
+        levels: &'a mut Levels,
+        workers: &Workers,
+    ) -> impl Iterator<Item = (&'a [Member], &'a mut [Aside])> {
+        let (level, mut free) = levels.below_top_with_room(self.sizes.iter().sum(), workers);
+        let counts =
+            self.sizes.iter().map(move |&size| free.split_off_mut(..size).expect("they were counted"));
+        level.chunks(WORTH_FORKING).zip(counts)
     }
-}
 
-/// Calls `work` with the position of each chosen master, and one line of its numbers.
-#[inline(always)]
-fn visit<const N: usize>(
-    numbers: View,
-    chosen: &[(u32, u8)],
-    line: usize,
-    mut work: impl FnMut(usize, &[AtomicU64; N]),
-) {
-    let lines = numbers.lines::<N>();
-    let shift = numbers.shift();
-    let place = |&(master, _): &(u32, u8)| (master as usize) << shift | line;
-    chosen.iter().take(AHEAD).for_each(|master| prefetch_to_write(lines, place(master)));
-    for (position, master) in chosen.iter().enumerate() {
-        chosen.get(position + AHEAD).into_iter().for_each(|later| prefetch_to_write(lines, place(later)));
-        work(position, &lines[place(master)]);
+    /// Replaces each number of some members by what `update` makes of its master, its lane, itself and its count.
+    #[inline(never)]
+    fn visit<const W: usize>(
+        &self,
+        rows: Rows<W>,
+        members: &[Member],
+        counts: &mut [Aside],
+        update: impl Fn(usize, usize, f64, &mut Aside) -> f64,
+    ) {
+        let lanes = self.lanes;
+        let mut counts = counts.iter_mut();
+        look_ahead(
+            members,
+            #[inline(always)]
+            |member| rows.prefetch_lanes(member.number(), member.lanes),
+            #[inline(always)]
+            |member| {
+                let cells = rows.cells(member.number());
+                for (lane, count) in ones(member.lanes & lanes).zip(&mut counts) {
+                    let cell = &cells[lane % W];
+                    let number = update(member.number(), lane % W, f64::from_bits(cell.load(Relaxed)), count);
+                    cell.store(number.to_bits(), Relaxed);
+                }
+            },
+        );
     }
-}
-
-/// Adds by halves, as vector instructions do.
-#[inline(always)]
-fn sum<const N: usize>(terms: [f64; N]) -> f64 {
-    let term = |lane: usize| terms.get(lane).copied().unwrap_or(0.0);
-    let quarters: [f64; 4] = from_fn(|lane| term(lane) + term(lane + 4));
-    (quarters[0] + quarters[2]) + (quarters[1] + quarters[3])
 }
 
 /// Adds to a total that no other thread is adding to.

@@ -1,58 +1,145 @@
-//! Adding numbers along links, from many threads, with no atomic operation for each.
+//! Adding numbers along links, in two ways.
 //!
-//! Targets are dealt to *stripes*, each with a lock. A thread sorts its terms by stripe, and adds a stripe's together.
-//! That also lets it start loading each number well before it is needed.
+//! If a link's row is its target, the row [gathers](gather) from its masters, and its sum is made in registers. If the
+//! row is the sender, it [scatters](Scatter) to masters that other threads are adding to as well. Those are dealt to
+//! *stripes*, each with a lock. A thread sorts its links by stripe, and adds a stripe's together.
 
-use std::convert::identity;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 
-use phantom_runtime::{prefetch, prefetch_to_write};
+use parking_lot::Mutex;
+use phantom_runtime::prefetch_to_write;
 
-use super::arrays::{Lanes, Link};
-use super::numbers::{LINE, View, for_width, lanes_in, load, only, plus, store};
-use super::workspace::{Arrays, HELD, Held, Stripe, Term};
+use super::arrays::{Lanes, Link, Member};
+use super::numbers::{AHEAD, Numbers, Rows, with_rows};
+use super::workspace::{Arrays, HELD, Held, Stripe};
+use crate::bits::Appender;
 
-/// Masters go to the stripes in runs of this many: one cache line of their bits.
+/// Masters go to the stripes in runs of this many, so that no cache line of theirs is in two.
 const RUN: usize = 512;
 
-/// How many terms ahead their numbers are loaded.
-const AHEAD: usize = 64;
+/// Calls `visit` with each item, and `expect` well before that, so that it can start loading what `visit` needs.
+#[inline(always)]
+pub(super) fn look_ahead<T: Copy>(items: &[T], expect: impl Fn(T), mut visit: impl FnMut(T)) {
+    items.iter().take(AHEAD).for_each(|&item| expect(item));
+    for (position, &item) in items.iter().enumerate() {
+        if let Some(&later) = items.get(position + AHEAD) {
+            expect(later);
+        }
+        visit(item);
+    }
+}
 
-/// One thread's way to the targets' numbers. It must be [finished](Self::finish).
-pub(super) struct Sums<'a> {
+/// Gives `take` each row of some links, with the sum of its masters' numbers. There must be a link.
+#[inline(always)]
+pub(super) fn gather<const W: usize>(
+    senders: Rows<W>,
+    links: &[Link],
+    expect: impl Fn(Link),
+    mut take: impl FnMut(Member, [f64; W]),
+) {
+    let mut row = Member { number: links[0].row, lanes: 0 };
+    let mut sums = [0.0; W];
+    look_ahead(
+        links,
+        #[inline(always)]
+        |link| {
+            senders.prefetch(link.master as usize);
+            expect(link);
+        },
+        #[inline(always)]
+        |link| {
+            if link.row != row.number {
+                take(row, sums);
+                row = Member { number: link.row, lanes: 0 };
+                sums = [0.0; W];
+            }
+            row.lanes |= link.lanes;
+            let terms = senders.read(link.master as usize, link.lanes);
+            sums = std::array::from_fn(|lane| sums[lane] + terms[lane]);
+        },
+    );
+    take(row, sums);
+}
+
+/// One thread's way to the numbers of targets that no other thread is adding to.
+struct Targets<'a, const W: usize> {
+    rows: Rows<'a, W>,
+    /// The lanes in which each has been reached. Only the forward pass needs to know.
+    reached: Option<&'a [AtomicU16]>,
+}
+
+impl<'a, const W: usize> Targets<'a, W> {
+    fn new(arrays: &'a Arrays, is_forward: bool) -> Self {
+        Self { rows: arrays.numbers.rows(), reached: is_forward.then(|| arrays.reached.all()) }
+    }
+
+    /// Adds terms that are zero but in the target's lanes. Says whether that is the first time that it is reached.
+    #[inline(always)]
+    fn add(&self, target: Member, terms: [f64; W]) -> bool {
+        let mut earlier = Lanes::MAX;
+        if let Some(reached) = self.reached {
+            earlier = reached[target.number()].load(Relaxed);
+            reached[target.number()].store(earlier | target.lanes, Relaxed);
+        }
+        // A lane's first term replaces what an earlier round left there.
+        self.rows.add(target.number(), target.lanes, target.lanes & !earlier, terms);
+        earlier == 0
+    }
+}
+
+/// Adds the numbers of each link's master to its row, which is a master too. Threads that share a row bring a lock.
+#[inline(never)]
+pub(super) fn pull<const W: usize>(
+    rows: Rows<W>,
+    links: &[Link],
+    arrays: &Arrays,
+    is_forward: bool,
+    lock: Option<&Mutex<()>>,
+    any_reached: &mut Appender,
+) {
+    let targets = Targets::new(arrays, is_forward);
+    gather(
+        rows,
+        links,
+        #[inline(always)]
+        |link| rows.prefetch(link.row as usize),
+        #[inline(always)]
+        |target, sums| {
+            let _lock = lock.map(Mutex::lock);
+            if targets.add(target, sums) {
+                any_reached.insert(target.number());
+            }
+        },
+    );
+}
+
+/// One thread's way to add the numbers of links' rows to their masters. It must be [finished](Self::finish).
+pub(super) struct Scatter<'a> {
     pub arrays: &'a Arrays,
     /// The senders' numbers, in rows as wide as the targets'.
-    pub from: View<'a>,
-    /// The lanes that take part.
-    pub lanes: Lanes,
+    pub from: &'a Numbers,
     pub is_forward: bool,
     /// One stripe will do for a thread that is alone.
     pub stripes: &'a [Stripe],
     pub held: &'a mut Vec<Held>,
 }
 
-impl Sums<'_> {
-    /// Adds the numbers at the start of each link to the master at its end.
-    #[inline]
+impl Scatter<'_> {
     pub fn add(&mut self, links: &[Link]) {
         let stripes = self.stripes.len();
-        let shift = self.from.shift();
-        let taking_part = self.lanes;
-        if self.held.len() < stripes {
-            self.held.resize_with(stripes, || Held { len: 0, terms: [Term::default(); _] });
+        if stripes == 1 {
+            let _lock = self.stripes[0].0.lock();
+            return with_rows!(self.from, |senders| self.push(senders, links));
         }
-        for links in links.chunks(HELD / 8) {
+        if self.held.len() < stripes {
+            self.held.resize_with(stripes, || Held { len: 0, links: [Link::default(); _] });
+        }
+        for links in links.chunks(HELD / 4) {
             let all = &mut self.held[..stripes];
-            for link in links {
-                let held = &mut all[(link.to as usize / RUN) & (stripes - 1)];
-                let mut len = held.len;
-                for line in 0..2 {
-                    let lanes = lanes_in(line, link.lanes & taking_part);
-                    let line_of = |row: u32| row << shift | line as u32;
-                    held.terms[len % HELD] = Term { from: line_of(link.from), to: line_of(link.to), lanes };
-                    len += usize::from(lanes != 0);
-                }
-                held.len = len;
+            for &link in links {
+                let held = &mut all[(link.master as usize / RUN) & (stripes - 1)];
+                held.links[held.len % HELD] = link;
+                held.len += 1;
             }
             for stripe in 0..stripes {
                 let len = self.held[stripe].len;
@@ -63,7 +150,7 @@ impl Sums<'_> {
         }
     }
 
-    /// Adds the terms that it still holds.
+    /// Adds along the links that it still holds.
     pub fn finish(mut self) {
         for may_wait in [false, true] {
             (0..self.stripes.len().min(self.held.len())).for_each(|stripe| self.flush(stripe, may_wait));
@@ -71,53 +158,36 @@ impl Sums<'_> {
     }
 
     fn flush(&mut self, stripe: usize, may_wait: bool) {
-        let Held { len, terms } = &self.held[stripe];
+        let Held { len, links } = &self.held[stripe];
         let lock = &self.stripes[stripe].0;
         if *len > 0
             && let Some(_lock) = lock.try_lock().or_else(|| may_wait.then(|| lock.lock()))
         {
-            for_width!(self.from.width, self.add_terms(&terms[..*len]));
+            with_rows!(self.from, |senders| self.push(senders, &links[..*len]));
             self.held[stripe].len = 0;
         }
     }
 
     #[inline(never)]
-    fn add_terms<const N: usize>(&self, terms: &[Term]) {
-        let senders = self.from.lines::<N>();
-        let targets = self.arrays.numbers.view().lines::<N>();
-        let start_loading = |term: &Term| {
-            prefetch(senders, term.from as usize);
-            prefetch_to_write(targets, term.to as usize);
-        };
-        terms.iter().take(AHEAD).for_each(start_loading);
-        let add = identity(
+    fn push<const W: usize>(&self, senders: Rows<W>, links: &[Link]) {
+        let targets = Targets::new(self.arrays, self.is_forward);
+        let note = self.arrays.any_reached.inserter();
+        look_ahead(
+            links,
             #[inline(always)]
-            |position: usize, kept: u8| {
-                terms.get(position + AHEAD).into_iter().for_each(start_loading);
-                let Term { from, to, lanes } = terms[position];
-                let sums = &targets[to as usize];
-                store(sums, plus(only(kept, load(sums)), only(lanes, load(&senders[from as usize]))));
+            |link| {
+                targets.rows.prefetch_lanes(link.master as usize, link.lanes);
+                targets
+                    .reached
+                    .into_iter()
+                    .for_each(|reached| prefetch_to_write(reached, link.master as usize));
+            },
+            #[inline(always)]
+            |Link { row, master, lanes }| {
+                if targets.add(Member { number: master, lanes }, senders.read(row as usize, lanes)) {
+                    note(master as usize);
+                }
             },
         );
-        if !self.is_forward {
-            return (0..terms.len()).for_each(|position| add(position, u8::MAX));
-        }
-
-        // A target's first term in a lane replaces what an earlier round left there.
-        let shift = self.from.shift();
-        let reached = self.arrays.reached.all();
-        let note = self.arrays.any_reached.inserter();
-        for (position, term) in terms.iter().enumerate() {
-            terms
-                .get(position + AHEAD)
-                .into_iter()
-                .for_each(|later| prefetch_to_write(reached, later.to as usize >> shift));
-            let target = term.to as usize >> shift;
-            let line = term.to as usize & shift;
-            let earlier = reached[target].load(Relaxed);
-            reached[target].store(earlier | Lanes::from(term.lanes) << (LINE * line), Relaxed);
-            note(target);
-            add(position, !term.lanes | lanes_in(line, earlier));
-        }
     }
 }

@@ -97,7 +97,7 @@ pub(super) struct Search {
 impl Search {
     pub fn new(lane: usize, frontier: &[Member], arrays: &Arrays) -> Self {
         let visit = |member: &Member| {
-            let paths = arrays.numbers.view().get(member.number(), lane);
+            let paths = arrays.numbers.get(member.number(), lane);
             Visit { master: member.number, distance: 0, awaited: 0, exponent: 0, paths, sum: 0.0 }
         };
         let visits =
@@ -193,7 +193,7 @@ impl Search {
     /// Gives the position of the master's visit, if the message is meant for it.
     #[inline]
     fn receive(&mut self, stage: Stage, master: usize, message: Message, arrays: &Arrays) -> Option<usize> {
-        let numbers = arrays.numbers.view();
+        let numbers = &arrays.numbers;
         let is_unseen = arrays.targets.get(master) >> self.lane & 1 == 1;
         let position = match message.distance {
             0 => {

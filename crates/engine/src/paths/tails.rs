@@ -1,13 +1,14 @@
 //! The supersteps of a round's [tails](super::tail): which of them fit in memory, and when all go on to their next stage.
 
-use phantom_runtime::{Pages, Workers};
+use phantom_runtime::Workers;
 
+use super::Dependency;
 use super::arrays::Lanes;
 use super::course::{Phase, Survey};
+use super::record::Record;
 use super::round::Rounds;
 use super::settle::add;
 use super::tail::{Search, Stage, TAIL_BYTES, Tails, two_to};
-use super::{Dependency, scratch_bytes};
 use crate::channel::WORTH_FORKING;
 use crate::engine::{Engine, Tally};
 use crate::error::Result;
@@ -26,15 +27,17 @@ impl Rounds {
     ) -> Result<Tally<Survey>> {
         let context = engine.context.clone();
         let layout = &*context.layout;
-        let Tails { stage, mut searches } = self.tails.take().unwrap_or_else(|| self.start_tails(lanes));
+        let Tails { stage, mut searches } =
+            self.tails.take().unwrap_or_else(|| self.start_tails(lanes, &context.workers));
         searches.retain(|search| search.is_in(lanes));
-        let room = (context.masters() * scratch_bytes(self.width)).saturating_add(self.record.room_left());
+        // The record takes the room that tails leave, and gives it up when they need it.
         let count = searches.len().max(1);
-        let visits_in = |bytes: usize| bytes / TAIL_BYTES / count;
-        // The backward pass shares this room. It keeps its part until the tails need that, since fresh memory is dear.
-        let beside = |aside: &Pages<u32>| visits_in(room.saturating_sub(aside.reached()));
-        self.aside.take_if(|aside| searches.iter().any(|search| search.visits.len() > beside(aside)));
-        let most_visits = self.aside.as_ref().map_or(visits_in(room), beside);
+        let visits_beside = |record: &Record| record.room_left() / TAIL_BYTES / count;
+        if searches.iter().any(|search| search.visits.len() > visits_beside(&self.record)) {
+            self.record.restart(self.course.steps.len());
+        }
+        let most_visits = visits_beside(&self.record);
+        let is_last_of_room = self.record.is_empty();
         let run = |search: &mut Search| {
             search.read_letters(stage, layout, &self.arrays);
             let (letters, is_wide) = search.run(stage, layout, &self.arrays, most_visits, equation);
@@ -42,7 +45,7 @@ impl Rounds {
             let survey = Survey {
                 busy: Lanes::from(is_busy) << search.lane,
                 too_wide: Lanes::from(is_wide && !must) << search.lane,
-                lacks_room: (search.visits.len() > visits_in(room)).into(),
+                lacks_room: (is_last_of_room && search.visits.len() > most_visits).into(),
                 ..Survey::NOTHING
             };
             (letters, survey)
@@ -87,8 +90,8 @@ impl Rounds {
         Ok(total)
     }
 
-    fn start_tails(&mut self, lanes: Lanes) -> Tails {
-        self.levels.select(lanes, &self.arrays.senders);
+    fn start_tails(&mut self, lanes: Lanes, workers: &Workers) -> Tails {
+        self.levels.select(lanes, &self.arrays.senders, workers);
         let search = |lane| Search::new(lane, self.levels.top(), &self.arrays);
         Tails {
             stage: Stage::Distances,
@@ -110,7 +113,7 @@ impl Rounds {
                 add(&totals[visit.master as usize], own);
                 if visit.distance == 0 {
                     let passed_back = passed_back * two_to(-visit.exponent);
-                    self.arrays.numbers.view().set(visit.master as usize, search.lane, passed_back);
+                    self.arrays.numbers.set(visit.master as usize, search.lane, passed_back);
                 }
             }
         });

@@ -5,16 +5,13 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use parking_lot::Mutex;
 use phantom_runtime::Workers;
 
-use super::arrays::{Lanes, MOST_SOURCES, Masks, Member};
+use super::arrays::{Link, Masks};
+use super::letters::Letters;
 use super::numbers::Numbers;
 use super::scan::Chunk;
 use crate::bits::Bits;
-use crate::wire::Batch;
 
-/// The most slots in a batch.
-pub(super) const SLOTS: usize = 2048;
-
-/// How many terms a thread can hold for a stripe. From half of that on, it adds them if the lock is free.
+/// How many links a thread can hold for a stripe. From half of that on, it adds them if the lock is free.
 pub(super) const HELD: usize = 1024;
 
 /// What each vertex holds during a round.
@@ -60,34 +57,10 @@ impl Arrays {
         let mut scratch = idle.unwrap_or_else(|| Scratch {
             chunk: Box::default(),
             held: Vec::new(),
-            letters: Letters::new(self.numbers.view().width),
+            letters: Letters::new(self.numbers.width()),
         });
         self.work.fetch_add(work(&mut scratch), Relaxed);
         self.idle.lock().push(scratch);
-    }
-}
-
-/// What a thread writes and reads batches in. A batch is its numbers, and then its slots with their lanes.
-pub(super) struct Letters {
-    pub batch: Batch<Lanes>,
-    pub numbers: Vec<u8>,
-    /// The slot that links are being merged into, and its sums.
-    pub open: Member,
-    pub sums: [f64; MOST_SOURCES],
-    /// By position in a batch that has come.
-    pub received: Numbers,
-}
-
-impl Letters {
-    fn new(width: usize) -> Self {
-        let received = Numbers::new(SLOTS, width, &Workers::inline());
-        Self {
-            batch: Batch::default(),
-            numbers: Vec::new(),
-            open: Member::default(),
-            sums: [0.0; _],
-            received,
-        }
     }
 }
 
@@ -102,16 +75,8 @@ impl Stripe {
     }
 }
 
-/// Some lanes of one line of numbers, to be added to another line.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Term {
-    pub from: u32,
-    pub to: u32,
-    pub lanes: u8,
-}
-
-/// One thread's terms for one stripe.
+/// One thread's links for one stripe.
 pub(super) struct Held {
     pub len: usize,
-    pub terms: [Term; HELD],
+    pub links: [Link; HELD],
 }
