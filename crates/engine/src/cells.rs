@@ -134,6 +134,13 @@ impl Words {
         Self(Cells::new(len, len, workers))
     }
 
+    /// As [`zeroed`](Self::zeroed), but they take memory only where they are touched, a small page at a time.
+    pub fn sparse(len: usize) -> Self {
+        let mut pages = Pages::<u8>::sparse(len.saturating_mul(size_of::<u64>()));
+        let items = NonNull::slice_from_raw_parts(NonNull::from(&mut *pages).cast(), len);
+        Self(Cells { items, _heap: Vec::new(), mapped: Some((pages, Pool::default())) })
+    }
+
     /// As [`zeroed`](Self::zeroed), but it may reuse memory.
     pub fn pooled(len: usize, workers: &Workers, pool: &Pool) -> Self {
         Self(Cells::pooled(len, len, workers, pool))

@@ -52,14 +52,21 @@ async fn sources_share_their_dense_levels_however_far_from_the_core_they_start()
 }
 
 #[tokio::test]
-async fn spare_memory_spares_the_backward_pass_its_requests() {
-    let edges = core();
-    let mut costs = Vec::new();
-    for spare_bytes in [0, 100_000, PLENTY] {
-        costs.push(cost(&Rig::new(&edges, Shape { spare_bytes, ..USUAL }), [from(0..16)]).await);
-    }
-    assert!(costs[2].work < costs[0].work && costs[1].work <= costs[0].work, "{costs:?}");
-    assert!(costs[2].bytes_sent < costs[0].bytes_sent, "{costs:?}");
+async fn the_backward_pass_asks_for_numbers_only_if_memory_is_short_and_shortest_paths_are_many() {
+    let costs = async |edges: &[(i64, i64)], shape: Shape| {
+        let mut costs = Vec::new();
+        for spare_bytes in [0, 100_000, PLENTY] {
+            let report = cost(&Rig::new(edges, Shape { spare_bytes, ..shape }), [from(0..16)]).await;
+            costs.push((report.work, report.bytes_sent));
+        }
+        <[_; 3]>::try_from(costs).unwrap()
+    };
+    let [none, _, plenty] = costs(&core(), USUAL).await;
+    assert_eq!(none.0, plenty.0);
+
+    let dense = Vec::from_iter(core().into_iter().map(|(from, to)| (from % 2500, to % 2500)));
+    let [none, some, plenty] = costs(&dense, SHAPES[5]).await;
+    assert!(plenty.0 < none.0 && some.0 <= none.0 && plenty.1 < none.1, "{none:?}, {some:?}, {plenty:?}");
 }
 
 #[tokio::test]

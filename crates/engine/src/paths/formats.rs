@@ -203,7 +203,6 @@ impl Shortening {
 
 #[cfg(test)]
 mod tests {
-    use phantom_runtime::Workers;
     use proptest::prelude::*;
 
     use super::super::numbers::Numbers;
@@ -211,7 +210,7 @@ mod tests {
 
     /// Sends a number in a batch with others that every format can hold.
     fn sent(format: Format, number: f64) -> f64 {
-        let [before, after] = [(); 2].map(|()| Numbers::new(2, 16, &Workers::inline()));
+        let [before, after] = [(); 2].map(|()| Numbers::new(2, 16));
         before.rows().write(0, [3.0; 16]);
         before.set(1, 9, number);
         let lanes = [0x0ff7, 1 << 9];

@@ -1,6 +1,5 @@
 //! The batches of a level. One has some message slots, each with its lanes, and after them the numbers of those lanes.
 
-use phantom_runtime::Workers;
 use phantom_transport::Exchange;
 
 use super::arrays::{Lanes, Member};
@@ -31,7 +30,7 @@ pub(super) struct Envelope<'a> {
 
 impl Letters {
     pub fn new(width: usize) -> Self {
-        let numbers = Numbers::new(SLOTS, width, &Workers::inline());
+        let numbers = Numbers::new(SLOTS, width);
         Self { batch: Batch::default(), numbers, len: 0, codes: Vec::new() }
     }
 

@@ -63,6 +63,11 @@ impl Levels {
         &self.waiting
     }
 
+    /// Every member, waiting or not.
+    pub fn all(&self) -> [&[Member]; 2] {
+        [&self.members[..self.bounds[self.len()]], &self.waiting]
+    }
+
     /// The lanes that have any sender, waiting or not.
     pub fn lanes(&self) -> Lanes {
         self.top_lanes | self.waiting_lanes

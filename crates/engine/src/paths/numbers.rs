@@ -8,14 +8,18 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use phantom_runtime::{Workers, prefetch_far};
 
-use super::arrays::Lanes;
+use super::arrays::{Lanes, Member};
 use crate::cells::Words;
+use crate::lanes::ones;
 
 /// The most lanes in a cache line. The widest rows have two lines, and all others one.
 const LINE: usize = 8;
 
 /// How many rows are being loaded while one is used.
 pub(super) const AHEAD: usize = 64;
+
+/// Faulting in a small page, first to read it and then to write it, takes as long as clearing this much in huge ones.
+const BYTES_CLEARED_IN_A_FAULT: usize = 32 << 10;
 
 /// Evaluates an expression in which `$rows` is the [`Rows`] of some [`Numbers`].
 macro_rules! with_rows {
@@ -35,15 +39,35 @@ macro_rules! with_rows {
 
 pub(super) use with_rows;
 
+/// The numbers start out *sparse*: they take memory a small page at a time, so a search that reaches little costs little.
 pub(super) struct Numbers {
     words: Words,
     width: usize,
+    is_sparse: bool,
 }
 
 impl Numbers {
     /// The width is a power of two.
-    pub fn new(rows: usize, width: usize, workers: &Workers) -> Self {
-        Self { words: Words::zeroed(rows * width, workers), width }
+    pub fn new(rows: usize, width: usize) -> Self {
+        Self { words: Words::sparse(rows * width), width, is_sparse: true }
+    }
+
+    /// Moves them to huge pages, which are quicker to clear and to read, before so many rows are touched that it pays.
+    /// Only the numbers of some members are kept. If those are many, it is too late for this round.
+    pub fn prepare_for(&mut self, touches: usize, kept: [&[Member]; 2], workers: &Workers) {
+        let Self { width, is_sparse, .. } = *self;
+        let len = self.words.len();
+        let is_too_late = kept.iter().map(|members| members.len()).sum::<usize>() * 4 > len / width;
+        if !is_sparse || touches * BYTES_CLEARED_IN_A_FAULT < self.size() || is_too_late {
+            return;
+        }
+        let places =
+            || kept.into_iter().flatten().flat_map(|it| ones(it.lanes).map(|lane| (it.number(), lane)));
+        let numbers = Vec::from_iter(places().map(|(row, lane)| self.get(row, lane)));
+        // The old pages are given back before the new ones are taken.
+        self.words = Words::sparse(0);
+        *self = Self { words: Words::zeroed(len, workers), width, is_sparse: false };
+        places().zip(numbers).for_each(|((row, lane), number)| self.set(row, lane, number));
     }
 
     pub fn size(&self) -> usize {

@@ -156,6 +156,7 @@ impl Rounds {
             survey.weight += weight;
             ones(frontier[position].lanes).for_each(|lane| survey.lane_weights[lane] += weight);
         }
+        self.arrays.numbers.prepare_for(survey.weight as usize, self.levels.all(), &context.workers);
         // Weighing the unseen vertices would take longer than a thin level does.
         survey.unseen = survey.whole;
         if survey.weight * 256 >= survey.whole {

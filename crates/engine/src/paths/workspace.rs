@@ -40,7 +40,7 @@ pub(super) struct Scratch {
 impl Arrays {
     pub fn new(masters: usize, width: usize, workers: &Workers) -> Self {
         Self {
-            numbers: Numbers::new(masters, width, workers),
+            numbers: Numbers::new(masters, width),
             senders: Masks::new(masters, workers),
             targets: Masks::new(masters, workers),
             reached: Masks::new(masters, workers),

@@ -35,6 +35,15 @@ impl<T: Pod> Pages<T> {
     /// # Panics
     /// If its size does not fit in the address space.
     pub fn zeroed(len: usize) -> Self {
+        Self::mapped(len, true)
+    }
+
+    /// As [`zeroed`](Self::zeroed), but in small pages, for an array of which only a few scattered items may be touched.
+    pub fn sparse(len: usize) -> Self {
+        Self::mapped(len, false)
+    }
+
+    fn mapped(len: usize, has_huge_pages: bool) -> Self {
         const { assert!(align_of::<T>() <= 4096, "a mapping is aligned only to a page") };
         let bytes = len.checked_mul(size_of::<T>()).filter(|&bytes| bytes <= isize::MAX as usize);
         let bytes = bytes.expect("the size of an array fits in the address space");
@@ -49,7 +58,8 @@ impl<T: Pod> Pages<T> {
         #[cfg(target_os = "linux")]
         if whole > 0 && TAKES_ADVICE {
             // Only advice: a kernel without huge pages refuses it, and nothing is lost.
-            let _ = map.advise_range(memmap2::Advice::HugePage, 0, whole);
+            let advice = if has_huge_pages { memmap2::Advice::HugePage } else { memmap2::Advice::NoHugePage };
+            let _ = map.advise_range(advice, 0, whole);
         }
         count::add(bytes as i64);
         let pages = Self { map, len, reached: 0, item: PhantomData };
