@@ -1,0 +1,108 @@
+#!/usr/bin/env python3
+"""Times a load on one host, phase by phase.
+
+    benchmarks/load.py DATA... --binary PATH [--binary PATH] [--nodes 1] [--threads 8] [--memory SIZE]
+
+Each DATA has the folders edges/ and vertices/. A phase ends with a line of the first node's log. Its bytes are
+all that crossed the loopback interface meanwhile, so run this in a network namespace of its own:
+
+    unshare --net sh -c 'ip link set lo up && benchmarks/load.py ...'
+"""
+
+import argparse
+import bisect
+import json
+import os
+import re
+import subprocess
+import tempfile
+import threading
+import time
+from datetime import datetime
+from pathlib import Path
+
+SAMPLE_SECONDS = 0.01
+PHASE = re.compile(r"(\S+)Z DEBUG phantom_(?:ingest|node::load)\S*: (.*)")
+
+
+def sample(processes):
+    """The time, the nodes' core-seconds, and the bytes that have crossed the loopback interface."""
+    ticks = sum(int(field) for process in processes for field in stat(process)[11:13])
+    loopback = next(line for line in Path("/proc/net/dev").read_text().splitlines() if "lo:" in line)
+    return time.time(), ticks / os.sysconf("SC_CLK_TCK"), int(loopback.split()[1])
+
+
+def stat(process):
+    return (process / "stat").read_text().rpartition(")")[2].split()
+
+
+def peak_mib(process):
+    return int((process / "status").read_text().partition("VmHWM:")[2].split()[0]) / 1024
+
+
+def print_row(name, before, after):
+    seconds, core_seconds, sent = (end - start for start, end in zip(before, after, strict=True))
+    print(f"{seconds:6.2f} s {core_seconds:6.1f} core-s {sent / 1e6:6.0f} MB  {name}", flush=True)
+
+
+def print_phases(log, samples):
+    before = samples[0]
+    for moment, name in PHASE.findall(log.read_text()):
+        at = datetime.fromisoformat(moment + "+00:00").timestamp()
+        after = (at, *samples[min(bisect.bisect(samples, (at,)), len(samples) - 1)][1:])
+        print_row(name[:110], before, after)
+        before = after
+
+
+def measure(options, binary, data, folder):
+    def run(*words):
+        environment = {**os.environ, "PHANTOM_CLUSTER": folder, "PHANTOM_LOG": "debug"}
+        command = [binary, *map(str, words), "--json"]
+        return json.loads(subprocess.run(command, env=environment, stdout=subprocess.PIPE, check=True).stdout)
+
+    limit = ["--memory", options.memory] if options.memory else []
+    run("up", "--dir", folder, "--nodes", options.nodes, "--threads", options.threads, *limit)
+    try:
+        processes = [Path("/proc", str(node["pid"])) for node in run("status")["nodes"]]
+        samples = [sample(processes)]
+        has_ended = threading.Event()
+
+        def watch():
+            while not has_ended.wait(SAMPLE_SECONDS):
+                samples.append(sample(processes))
+
+        watcher = threading.Thread(target=watch)
+        watcher.start()
+        try:
+            graph = run("load", "g", "--edges", data / "edges", "--vertices", data / "vertices")
+        finally:
+            has_ended.set()
+            watcher.join()
+        samples.append(sample(processes))
+        if options.phases:
+            print_phases(Path(folder, "logs", "node-0.log"), samples)
+        peak = sum(map(peak_mib, processes))
+        summary = f"peak {peak:.0f} MiB, stored {graph['bytes'] / 1e6:.0f} MB, placed {graph['by_community']}"
+        print_row(f"{Path(binary).name} {data.name}: {summary}", samples[0], samples[-1])
+    finally:
+        run("down", "--dir", folder)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("data", nargs="+", type=lambda path: Path(path).resolve())
+    parser.add_argument("--binary", action="append", required=True)
+    parser.add_argument("--nodes", type=int, default=1)
+    parser.add_argument("--threads", type=int, default=8)
+    parser.add_argument("--memory")
+    parser.add_argument("--repeats", type=int, default=1)
+    parser.add_argument("--no-phases", dest="phases", action="store_false")
+    options = parser.parse_args()
+    for data in options.data:
+        for binary in options.binary * options.repeats:
+            with tempfile.TemporaryDirectory() as folder:
+                measure(options, binary, data, folder)
+
+
+if __name__ == "__main__":
+    main()
