@@ -53,7 +53,7 @@ impl Args {
     pub async fn run(self, command: Vec<String>, algorithms: Registry) -> Result<()> {
         let threads = self.threads();
         let limit = self.memory.unwrap_or_else(host::spare_memory);
-        memory::tune_heap(threads);
+        memory::tune_heap(threads, limit);
         memory::set_limit(limit);
         let _claim = self.common.claim()?;
         let failure_timeout = self.failure_timeout.unwrap_or(FAILURE_TIMEOUT);

@@ -5,7 +5,7 @@
 //! because a prefetch still waits for the TLB.
 
 use bytemuck::{Pod, Zeroable};
-use phantom_runtime::{Pages, Workers, prefetch};
+use phantom_runtime::{Pages, Workers, prefetch_to_write};
 
 /// How many keys ahead of the one in hand have their cells fetched from memory.
 const LOOKAHEAD: usize = 16;
@@ -13,6 +13,9 @@ const LOOKAHEAD: usize = 16;
 const FEWEST_CELLS: usize = 256;
 
 /// Distinct keys, with linear probing. Its user must keep them fewer than 2^32.
+///
+/// Threads work on neighbouring tables of a list at once, so each table has cache lines of its own.
+#[repr(align(128))]
 pub struct KeyTable {
     cells: Pages<KeyEntry>,
     len: usize,
@@ -84,11 +87,11 @@ impl KeyTable {
     #[inline]
     pub fn add(&mut self, keys: &[i64], mut visit: impl FnMut(usize, &mut KeyEntry)) {
         for &key in keys.iter().take(LOOKAHEAD) {
-            prefetch(&self.cells, self.first_cell(key));
+            prefetch_to_write(&self.cells, self.first_cell(key));
         }
         for (i, &key) in keys.iter().enumerate() {
             if let Some(&later) = keys.get(i + LOOKAHEAD) {
-                prefetch(&self.cells, self.first_cell(later));
+                prefetch_to_write(&self.cells, self.first_cell(later));
             }
             let mut cell = self.probe(key);
             if self.cells[cell].is_vacant() {

@@ -38,7 +38,7 @@ async fn main() -> Result<()> {
         args.split_first_chunk().context("usage: build DIR THREADS MIRRORING GROUP_SIZES...")?;
     let mirroring: Mirroring = mirroring.parse().map_err(|error| anyhow!("{error}"))?;
     let workers = Workers::new(threads.parse()?);
-    memory::tune_heap(workers.threads());
+    memory::tune_heap(workers.threads(), u64::MAX);
     let shards = read_shards(folder).await?;
 
     println!(

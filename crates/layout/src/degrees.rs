@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use parking_lot::Mutex;
 use phantom_format::graph::{ShardId, Topology, Way};
-use phantom_runtime::Workers;
+use phantom_runtime::{Pages, Workers};
 
 use crate::compress::Frames;
 use crate::numbering::Numbering;
@@ -87,8 +87,9 @@ pub(crate) fn count(numbering: &Numbering, shards: &[Topology], by_master: &mut 
     });
 }
 
-fn count_shard(shard: &Topology) -> Vec<Degree> {
-    let mut degrees = bytemuck::zeroed_vec::<Degree>(shard.vertices() as usize);
+fn count_shard(shard: &Topology) -> Pages<Degree> {
+    let vertices = shard.vertices() as usize;
+    let mut degrees = Pages::resident(vertices, vertices, &Workers::inline());
     for other in (0..shard.shards()).map(ShardId) {
         for segment in shard.segments(other) {
             segment.visit(|links| {

@@ -17,7 +17,7 @@ fn take_turn() -> MutexGuard<'static, ()> {
     static TURN: Mutex<()> = Mutex::new(());
     static START: Once = Once::new();
     START.call_once(|| {
-        memory::tune_heap(4);
+        memory::tune_heap(4, 0);
         memory::set_limit(LIMIT as u64);
     });
     TURN.lock()

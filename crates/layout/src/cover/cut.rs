@@ -68,7 +68,9 @@ impl Counters {
         let most_shards =
             (0..numbering.nodes()).map(|rank| numbering.shards_of(rank).len()).max().unwrap_or(0);
         let len = most_shards * stride;
-        Self { ends: [(); 2].map(|()| Pages::zeroed(len)), mirror_indices: Pages::zeroed(len), stride }
+        // A counter is read before it is written, which would fault twice.
+        let ends = [(); 2].map(|()| Pages::resident(len, len, &Workers::inline()));
+        Self { ends, mirror_indices: Pages::zeroed(len), stride }
     }
 }
 

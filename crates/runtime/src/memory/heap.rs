@@ -8,11 +8,14 @@
 /// lets each arena keep up to 64 MiB that nothing can make it give back. Fixed thresholds turn that off.
 /// Threads that only wait for the disk come and go, so the arenas are limited too: to one for each of
 /// the node's compute `threads`, and a few to share.
-pub fn tune_heap(threads: usize) {
+///
+/// Giving pages back interrupts every other thread, which on some virtual machines takes longer than the task that used
+/// them. So an arena may keep a task's temporary arrays, if the node's memory `limit` is large enough.
+pub fn tune_heap(threads: usize, limit: u64) {
     #[cfg(target_env = "gnu")]
     for (setting, value) in [
         (libc::M_MMAP_THRESHOLD, 2 << 20),
-        (libc::M_TRIM_THRESHOLD, 2 << 20),
+        (libc::M_TRIM_THRESHOLD, (limit / 256).clamp(2 << 20, 16 << 20) as i32),
         (libc::M_ARENA_MAX, threads as i32 + 3),
     ] {
         // SAFETY: the call takes no pointer, and changes only the allocator's policy.
