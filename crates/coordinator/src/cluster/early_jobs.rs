@@ -24,6 +24,8 @@ const ASKED_AGAIN_WITHIN: Duration = Duration::from_secs(300);
 
 /// Placing the vertices takes about as long as it saves in so many [sweeps](crate::effort).
 const SWEEPS_THAT_REPAY_PLACEMENT: f64 = 100.0;
+/// The same on one node, where only the caches gain.
+const SWEEPS_THAT_REPAY_PLACEMENT_ON_ONE_NODE: f64 = 2000.0;
 
 /// What a load needs to know of a batch that is submitted to it.
 pub(super) struct EarlyBatch {
@@ -47,13 +49,17 @@ impl Cluster {
     /// Notes that a batch has been submitted to a load. Returns the snapshot of its preview, if it has one.
     pub(super) fn note_early_batch(&mut self, key: &LoadKey, batch: EarlyBatch) -> Option<RunId> {
         let EarlyBatch { first, user, sweeps, named_columns } = batch;
+        let repaying_sweeps = match self.members.ring().nodes().len() {
+            1 => SWEEPS_THAT_REPAY_PLACEMENT_ON_ONE_NODE,
+            _ => SWEEPS_THAT_REPAY_PLACEMENT,
+        };
         let load = self.loads.get_mut(key);
         let before = load.awaited.clone();
         let awaited = load.awaited.get_or_insert_default();
         load.sweeps += sweeps;
         // Another user's few jobs say nothing of what the snapshot is for.
         load.is_awaited_by_owner |= user == load.user;
-        awaited.is_little_work = load.is_awaited_by_owner && load.sweeps < SWEEPS_THAT_REPAY_PLACEMENT;
+        awaited.is_little_work = load.is_awaited_by_owner && load.sweeps < repaying_sweeps;
         load.named_columns.retain(|&id, _| self.tables.jobs.is_open(id));
         for (id, named) in (first.0..).map(JobId).zip(named_columns) {
             let Some(named) = named else { continue };

@@ -212,14 +212,20 @@ impl Cluster {
 
     /// A group is stalled while a member is silent, so its passes are started again without that machine. If the machine
     /// speaks the first attempts go on, so that a pause still costs no more than its length.
+    ///
+    /// A load's next attempt needs what the last has saved, so that one is stopped for good.
     pub(super) fn consider_hedging(&mut self) {
-        let is_loading = self.runs.attempts().any(|attempt| matches!(attempt.work, Work::Load(_)));
-        if is_loading || self.view().running_passes().next().is_none() || !self.members.bypassed().is_empty()
-        {
+        let is_load = |attempt: &Attempt| matches!(attempt.work, Work::Load(_));
+        let oldest_load = self.runs.attempts().find(|attempt| is_load(attempt));
+        let is_idle = oldest_load.is_none() && self.view().running_passes().next().is_none();
+        if is_idle || !self.members.bypassed().is_empty() {
             return;
         }
         let has_groups = self.runs.attempts().any(|attempt| !attempt.group.spans_ring());
-        let least_silence = if has_groups {
+        let least_silence = if let Some(load) = oldest_load {
+            // The silence must have lasted as long as the work before it, which is the most that stopping can waste.
+            (self.cx.now() - load.started_at) / 2
+        } else if has_groups {
             // Other groups need only store elsewhere, which costs little.
             Duration::ZERO
         } else if self.runs.attempts().all(|attempt| matches!(attempt.work, Work::Pass(_) | Work::Sum(_))) {
@@ -232,6 +238,7 @@ impl Cluster {
         let Some(silent) = self.members.silent_machine(least_silence) else { return };
         let nodes = Vec::from_iter(silent.iter().copied());
         self.note_incident(|attempt| attempt.group.overlaps(&nodes));
+        self.runs.stop_where(is_load, self.members.roster(), &mut self.cx);
         self.runs.stall(&nodes, &mut self.cx);
         self.reroute_around(&nodes);
         self.members.bypass(silent);

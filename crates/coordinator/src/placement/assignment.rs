@@ -14,7 +14,10 @@ use super::{ByShard, NodeId, Ring};
 pub fn assign(held: &ByShard, ring: &Ring) -> Vec<NodeId> {
     let shards = held.len();
     let nodes = ring.nodes.len();
-    let holders = held.iter().map(|nodes| ring.positions_of(nodes)).collect();
+    let holders: Vec<_> = held.iter().map(|nodes| ring.positions_of(nodes)).collect();
+    if let Some(first_holders) = first_if_balanced(&holders, nodes) {
+        return first_holders.into_iter().map(|position| ring.nodes[position]).collect();
+    }
     let mut matching = Matching { holders, assigned: vec![Vec::new(); nodes] };
     let mut unplaced: Vec<_> = (0..shards).collect();
     for quota in [shards / nodes, shards.div_ceil(nodes)] {
@@ -34,6 +37,16 @@ pub fn assign(held: &ByShard, ring: &Ring) -> Vec<NodeId> {
         assigned.iter().for_each(|&shard| assignment[shard] = node);
     }
     assignment
+}
+
+/// Each shard's first holder, if those are evenly loaded. They are while a snapshot is being loaded, and its load's layout
+/// serves only that assignment.
+fn first_if_balanced(holders: &[Vec<usize>], nodes: usize) -> Option<Vec<usize>> {
+    let first: Vec<_> = holders.iter().map(|holders| holders.first().copied()).collect::<Option<_>>()?;
+    let mut loads = vec![0; nodes];
+    first.iter().for_each(|&position| loads[position] += 1);
+    let even = first.len() / nodes..=first.len().div_ceil(nodes);
+    loads.iter().all(|load| even.contains(load)).then_some(first)
 }
 
 /// Gives each member of a group one run of shards, wherever they are stored. Shards with neighbouring numbers have many
