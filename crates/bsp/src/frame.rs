@@ -49,11 +49,13 @@ impl Frame {
     }
 
     /// Adds integers as their distance from the least, in as few bits as the widest needs.
-    pub fn numbers(self, numbers: impl ExactSizeIterator<Item = impl Into<i64>> + Clone) -> Self {
-        let numbers = numbers.map(Into::into);
+    pub fn numbers(
+        self,
+        numbers: impl ExactSizeIterator<Item = impl Copy + Ord + Into<i64>> + Clone,
+    ) -> Self {
         let (least, width) = packed::frame_of_reference(numbers.clone());
         let mut frame = self.value((numbers.len(), least, width));
-        packed::append(&mut frame.0, numbers, least, width);
+        packed::append(&mut frame.0, numbers.map(Into::into), least, width);
         frame
     }
 
@@ -110,6 +112,15 @@ impl<'a> FrameReader<'a> {
         buffer.resize(packed.count, 0);
         packed.unpack(buffer, |number| number);
         Ok(buffer)
+    }
+
+    /// As [`numbers`](Self::numbers), for a list of `u32`, which is added to the end of `list`. Returns its length.
+    pub fn numbers_onto(&mut self, list: &mut Vec<u32>) -> Result<usize> {
+        let packed = self.packed_numbers()?;
+        let start = list.len();
+        list.resize(start + packed.count, 0);
+        packed.unpack(&mut list[start..], |number| number as u32);
+        Ok(packed.count)
     }
 
     /// As [`numbers`](Self::numbers), for a list of `u32` that must be exactly as long as `target`.

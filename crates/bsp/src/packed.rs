@@ -1,7 +1,12 @@
 //! Lists of integers in frame-of-reference encoding: each is its distance from the least, at one width in bits.
 //!
-//! A load is bound by the network, and whole bytes would waste an eighth of it. A number is written and read with one
-//! unaligned access of eight bytes, so a width that such an access might not cover is rounded up to 64.
+//! A load is bound by the network, and whole bytes would waste an eighth of it. Numbers of up to 32 bits are packed in
+//! groups, by code that is unrolled for each width. Any other is written and read with one unaligned access of eight
+//! bytes, so a width that such an access might not cover is rounded up to 64.
+
+use bitpacking::{BitPacker, BitPacker1x};
+
+const GROUP: usize = BitPacker1x::BLOCK_LEN;
 
 const WORD: usize = size_of::<u64>();
 
@@ -9,12 +14,12 @@ const WORD: usize = size_of::<u64>();
 const WIDEST_UNALIGNED: u8 = 56;
 
 /// The least of some numbers, and the bits that their distances from it need.
-pub fn frame_of_reference(numbers: impl Iterator<Item = i64>) -> (i64, u8) {
-    let extremes = |(least, most): (i64, i64), number| (least.min(number), most.max(number));
-    let (least, most) = numbers.fold((i64::MAX, i64::MIN), extremes);
-    if least > most {
-        return (0, 1);
-    }
+#[inline]
+pub fn frame_of_reference<T: Copy + Ord + Into<i64>>(mut numbers: impl Iterator<Item = T>) -> (i64, u8) {
+    let Some(first) = numbers.next() else { return (0, 1) };
+    let (least, most) =
+        numbers.fold((first, first), |(least, most), number| (least.min(number), most.max(number)));
+    let [least, most]: [i64; 2] = [least, most].map(Into::into);
     let width = most.abs_diff(least).max(1).ilog2() as u8 + 1;
     (least, if width > WIDEST_UNALIGNED { 64 } else { width })
 }
@@ -25,13 +30,23 @@ pub fn length(count: usize, width: u8) -> Option<usize> {
     count.checked_mul(width.into()).filter(|_| is_valid).map(|bits| bits.div_ceil(8))
 }
 
+/// How many whole groups a list begins with.
+fn groups(count: usize, width: u8) -> usize {
+    if u32::from(width) <= u32::BITS { count / GROUP } else { 0 }
+}
+
 #[inline]
 pub fn append(bytes: &mut Vec<u8>, numbers: impl ExactSizeIterator<Item = i64>, least: i64, width: u8) {
     let start = bytes.len();
     let end = start + length(numbers.len(), width).expect("the width is one that was chosen here");
     bytes.resize(end + WORD, 0);
-    let packed = &mut bytes[start..];
-    let distances = numbers.map(|number| number.wrapping_sub(least) as u64);
+    let mut packed = &mut bytes[start..];
+    let mut distances = numbers.map(|number| number.wrapping_sub(least) as u64);
+    for _ in 0..groups(distances.len(), width) {
+        let group: [u32; GROUP] = std::array::from_fn(|_| distances.next().unwrap_or(0) as u32);
+        let length = BitPacker1x::new().compress(&group, packed, width);
+        packed = &mut packed[length..];
+    }
     if width == 64 {
         for (word, distance) in packed.as_chunks_mut().0.iter_mut().zip(distances) {
             *word = distance.to_le_bytes();
@@ -63,6 +78,16 @@ impl Packed<'_> {
     /// Fills `numbers`, which is as long as the list.
     #[inline]
     pub fn unpack<T>(&self, numbers: &mut [T], convert: impl Fn(i64) -> T) {
+        let mut bytes = self.bytes;
+        let (grouped, numbers) = numbers.split_at_mut(GROUP * groups(self.count, self.width));
+        let mut distances = [0; GROUP];
+        for group in grouped.as_chunks_mut::<GROUP>().0 {
+            bytes = &bytes[BitPacker1x::new().decompress(bytes, &mut distances, self.width)..];
+            for (number, &distance) in group.iter_mut().zip(&distances) {
+                *number = convert(self.least.wrapping_add(distance.into()));
+            }
+        }
+
         let width = usize::from(self.width);
         let mask = u64::MAX >> (64 - width);
         let unpack_from = |bytes: &[u8], mut bit: usize, numbers: &mut [T]| {
@@ -74,11 +99,11 @@ impl Packed<'_> {
             }
         };
         // The words of the last few numbers would reach past the end, so those are read from a longer copy.
-        let tail_start = self.bytes.len().saturating_sub(WORD);
-        let (most, last) = numbers.split_at_mut((8 * tail_start).div_ceil(width).min(self.count));
-        unpack_from(self.bytes, 0, most);
+        let tail_start = bytes.len().saturating_sub(WORD);
+        let (most, last) = numbers.split_at_mut((8 * tail_start).div_ceil(width).min(numbers.len()));
+        unpack_from(bytes, 0, most);
         let mut tail = [0; 2 * WORD];
-        tail[..self.bytes.len() - tail_start].copy_from_slice(&self.bytes[tail_start..]);
+        tail[..bytes.len() - tail_start].copy_from_slice(&bytes[tail_start..]);
         unpack_from(&tail, most.len() * width - 8 * tail_start, last);
     }
 }
@@ -90,7 +115,7 @@ mod tests {
     #[test]
     fn lists_of_every_width_and_length_come_back_and_take_only_their_bits() {
         for width in 1..=64 {
-            for count in (0..20).chain([1000]) {
+            for count in (0..20).chain([32, 33, 1000]) {
                 let widest = u64::MAX >> (64 - width);
                 let distance =
                     |i: u64| if i == 1 { widest } else { i.wrapping_mul(0x9e37_79b9_7f4a_7c15) & widest };

@@ -18,7 +18,8 @@ pub struct ShardMap {
     local: Vec<usize>,
     /// The shard that this node sends to first.
     first: usize,
-    /// One shard of each rank, then another of each, and so on. Each turn begins with the rank after this one.
+    /// One shard of each rank, then another of each, and so on. Each turn begins with the rank after this one. Nodes
+    /// begin with different shards of a rank, or all of its threads would wait for one shard's lock.
     spread: Vec<usize>,
 }
 
@@ -28,11 +29,13 @@ impl ShardMap {
         assert!(!ranks.is_empty(), "there is a shard to send to");
         let local = Vec::from_iter((0..ranks.len()).filter(|&shard| ranks[shard] as usize == rank));
         let first = local.first().copied().unwrap_or(rank);
-        let mut taken = vec![0; ranks.iter().max().map_or(0, |&last| last as usize + 1)];
+        let mut sizes = vec![0; ranks.iter().max().map_or(0, |&last| last as usize + 1)];
+        ranks.iter().for_each(|&holder| sizes[holder as usize] += 1);
+        let mut taken = vec![rank; sizes.len()];
         let mut spread = Vec::from_iter(ranks.iter().enumerate().map(|(shard, &holder)| {
             let holder = holder as usize;
             taken[holder] += 1;
-            (taken[holder], holder <= rank, holder, shard)
+            (taken[holder] % sizes[holder], holder <= rank, holder, shard)
         }));
         spread.sort_unstable();
         Self { ranks, local, first, spread: spread.into_iter().map(|(.., shard)| shard).collect() }

@@ -121,6 +121,16 @@ impl SpillBuffer {
         self.spill_beyond(0)
     }
 
+    /// The memory that the lists take.
+    pub fn memory(&self) -> usize {
+        self.memory.load(Relaxed)
+    }
+
+    /// The space that the buffer takes on disk. It is freed only when the buffer is dropped.
+    pub fn disk_bytes(&self) -> u64 {
+        self.file.lock().as_ref().map_or(0, |file| file.size())
+    }
+
     /// Removes a list without reading it.
     pub fn remove(&self, name: u64) {
         let list = self.stripe(name).lock().remove(&name);

@@ -39,6 +39,11 @@ pub(crate) fn ample_for_load(source: &Source, nodes: usize) -> u64 {
     (source.rows() / nodes as u64).saturating_mul(256).saturating_add(1 << 30)
 }
 
+/// Memory with which the steps of a load can overlap, and a layout fits however its vertices are placed.
+pub(crate) fn roomy_for_load(source: &Source, nodes: usize) -> u64 {
+    ample_for_load(source, nodes) / 4
+}
+
 /// Predicts a node's peak memory from counts alone.
 pub fn estimate(request: EstimateRequest, algorithms: Registry) -> Result<Estimate> {
     estimate_on(request, None, 0, algorithms)

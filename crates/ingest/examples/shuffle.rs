@@ -53,7 +53,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
             ranks,
             backups: vec![Some((exchange.rank() + 1) % nodes); shards.div_ceil(nodes)],
             saved: Saved::default(),
-            exchanges: [exchange.clone(), other.clone()],
+            exchange: exchange.clone(),
             workers,
             memory: None,
             scratch,
@@ -64,6 +64,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
             properties
                 .await
                 .expect("the vertices are numbered")
+                .over(other.clone())
                 .finish()
                 .await
                 .map(|stored| stored.add_to(summary))

@@ -13,25 +13,45 @@ const THREAD_BYTES: usize = 8 << 20;
 /// The part of that which the chunk and its messages take.
 const SHUFFLE_BYTES: usize = 2 << 20;
 
-/// Parts of a load's memory, in 32nds. They add up to more than the whole, because not all are in use at once.
+/// The properties get a quarter of a load's memory, or this much if the load has it.
+const LEAST_FOR_PROPERTIES: usize = 128 << 20;
+
+/// Parts of a load's memory. They add up to more than the whole, because not all are in use at once.
 #[derive(Clone, Copy)]
 pub enum Portion {
     /// Tables of this node's vertices. Before there are any, the dictionary of the edges that are being read.
-    Vertices = 12,
-    /// The edges that this node has read, with their ends' keys.
-    Input = 8,
+    Vertices,
+    /// The edges that this node has read.
+    Input,
+    /// The keys of their ends.
+    Ghosts,
     /// Edges that have reached their blocks. The tables of vertices have become lists half their size by then.
-    Edges = 7,
+    Edges,
     /// Packed blocks that wait for the rest of their shard. Earlier phases borrow it.
-    Blocks = 3,
+    Blocks,
     /// Each of the smaller spill buffers.
-    Small = 1,
+    Small,
     /// The threads' working buffers.
-    Threads = 6,
-    /// The tables of vertices and the levels of a partitioning. It includes the input's portion, if it needs that.
-    Partition = 22,
+    Threads,
+    /// The tables of vertices and the levels of a partitioning. It includes those of the input, if it needs them.
+    Partition,
     /// Topologies while they are put together. The vertices and the blocks' edges are gone by then.
-    Topology = 10,
+    Topology,
+}
+
+impl Portion {
+    fn in_32nds(self) -> usize {
+        match self {
+            Self::Small => 1,
+            Self::Ghosts => 2,
+            Self::Blocks => 3,
+            Self::Input | Self::Threads => 6,
+            Self::Edges => 7,
+            Self::Topology => 10,
+            Self::Vertices => 12,
+            Self::Partition => 22,
+        }
+    }
 }
 
 pub struct Budget {
@@ -48,13 +68,17 @@ impl Budget {
 
     /// The size of a portion, in bytes.
     pub fn of(&self, portion: Portion) -> usize {
-        self.total / 32 * portion as usize
+        self.total / 32 * portion.in_32nds()
     }
 
-    /// The most that a load holds while it stores properties: its saved edges, the chunks of columns, the rows' keys
-    /// and locations, and the threads' buffers.
-    pub fn for_properties(&self) -> usize {
-        let portions = [Portion::Input, Portion::Blocks, Portion::Small, Portion::Small, Portion::Threads];
+    /// The budget for storing the properties. It is small, because a layout is built and jobs run meanwhile.
+    pub fn for_properties(&self) -> Self {
+        let total = (self.total / 4).max(self.total.min(LEAST_FOR_PROPERTIES));
+        Self::new(Some(total as u64), self.scratch.clone())
+    }
+
+    /// The sum of some portions.
+    pub fn of_all<const N: usize>(&self, portions: [Portion; N]) -> usize {
         portions.into_iter().map(|portion| self.of(portion)).sum()
     }
 
@@ -65,6 +89,11 @@ impl Budget {
     /// What each of `threads` threads may hold of a file's pages and decoded rows.
     pub fn for_decoding(&self, threads: usize) -> usize {
         (self.of(Portion::Threads) / threads).max(THREAD_BYTES) - SHUFFLE_BYTES
+    }
+
+    /// How many more bytes the scratch disk can take, if that is known.
+    pub fn free_disk(&self) -> Option<u64> {
+        self.scratch.free_bytes()
     }
 
     pub fn spill_buffer(&self, portion: Portion) -> SpillBuffer {

@@ -1,6 +1,6 @@
 //! Builds a snapshot's shards on all nodes at once, from tables or a generator.
 //!
-//! Every node calls [`load_topology`] and finishes the [`PropertyLoad`] that it hands out, reads its share of the input, and goes
+//! Every node calls [`load_topology`] and stores the [`NumberedRows`] that it hands out, reads its share of the input, and goes
 //! through the same bulk-synchronous rounds. `pipeline` has them in order:
 //!
 //! 1. `string_ids`: string ids, if there are any, are sorted to give each an integer key.
@@ -60,7 +60,7 @@ pub use load::Load;
 pub use output::Sink;
 pub use phantom_bsp::Error;
 pub use pipeline::load_topology;
-pub use properties::{PropertyLoad, StoredProperties};
+pub use properties::{NumberedRows, PropertyLoad, StoredProperties};
 pub use saved::Saved;
 pub use source::Source;
 pub use summary::{ShardSummary, Summary};

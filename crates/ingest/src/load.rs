@@ -8,7 +8,7 @@ use phantom_runtime::Workers;
 use phantom_storage::Scratch;
 use phantom_transport::Exchange;
 
-use crate::budget::Budget;
+use crate::budget::{Budget, Portion};
 use crate::loader::Loader;
 use crate::output::{Output, Sink};
 use crate::saved::Saved;
@@ -26,8 +26,8 @@ pub struct Load {
     pub backups: Vec<Option<usize>>,
     /// What earlier attempts at this load have left on this node, and where this one leaves its own work.
     pub saved: Saved,
-    /// For the topology and for the properties.
-    pub exchanges: [Exchange; 2],
+    /// For the topology.
+    pub exchange: Exchange,
     /// The node's threads.
     pub workers: Workers,
     /// The bytes that the load may use, besides the exchange's buffers and the sink's.
@@ -37,17 +37,23 @@ pub struct Load {
 }
 
 impl Load {
-    /// About the most memory that storing the properties takes, with the work that is saved.
+    /// About the most memory that storing the properties takes.
     pub fn memory_for_properties(&self) -> u64 {
-        Budget::new(self.memory, self.scratch.clone()).for_properties() as u64
+        let budget = Budget::new(self.memory, self.scratch.clone());
+        let keys_and_locations = 2 * budget.of(Portion::Small);
+        let rows = budget.for_properties().of_all([
+            Portion::Blocks,
+            Portion::Small,
+            Portion::Small,
+            Portion::Threads,
+        ]);
+        (keys_and_locations + rows) as u64
     }
 }
 
 impl Loader {
     pub fn new(load: Load, sink: impl Sink) -> Self {
-        let Load {
-            source, splits, ranks, backups, exchanges: [exchange, _], workers, memory, scratch, ..
-        } = load;
+        let Load { source, splits, ranks, backups, exchange, workers, memory, scratch, .. } = load;
         let nodes = exchange.size();
         assert!(
             ranks.iter().all(|&rank| (rank as usize) < nodes),

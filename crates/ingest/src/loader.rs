@@ -46,9 +46,11 @@ impl Loader {
         }
     }
 
-    /// The same, for rounds that run beside this one's.
-    pub fn with_own_output(&self) -> Self {
-        Self { output: Arc::new(self.output.another()), ..self.clone() }
+    /// The same for the properties, whose rounds run beside this one's.
+    pub fn for_properties(&self) -> Self {
+        let budget = Arc::new(self.budget.for_properties());
+        let workers = self.workers.at_most(budget.affordable_threads());
+        Self { output: Arc::new(self.output.another()), budget, workers, ..self.clone() }
     }
 
     /// The splits of a table that this node reads.

@@ -5,6 +5,7 @@ use phantom_bsp::{Error, Gathered, Host, Result, Sums};
 use phantom_transport::Exchange;
 use tracing::debug;
 
+use crate::edges::Edges;
 use crate::ends::EndValues;
 use crate::load::Load;
 use crate::loader::{Loader, Rounds};
@@ -13,7 +14,7 @@ use crate::output::Sink;
 use crate::partition::{self, End};
 use crate::placement::HashedGraph;
 use crate::placement::migrate::{self, Migrated};
-use crate::properties::PropertyLoad;
+use crate::properties::NumberedRows;
 use crate::saved::{Saved, SavedWork};
 use crate::string_ids::StringIds;
 use crate::summary::{ShardSummary, Summary};
@@ -29,26 +30,30 @@ use crate::{blocks, ghosts};
 pub async fn load_topology(
     load: Load,
     sink: impl Sink,
-    numbered: oneshot::Sender<PropertyLoad>,
+    numbered: oneshot::Sender<NumberedRows>,
 ) -> Result<Summary> {
     let workers = load.workers.clone();
-    let exchanges = load.exchanges.clone();
+    let exchange = load.exchange.clone();
     let saved = load.saved.clone();
-    workers.drive(async move { run(Loader::new(load, sink), exchanges, saved, numbered).await }).await
+    workers.drive(async move { run(Loader::new(load, sink), exchange, saved, numbered).await }).await
 }
 
 async fn run(
     loader: Loader,
-    [for_topology, for_properties]: [Exchange; 2],
+    exchange: Exchange,
     saved: Saved,
-    numbered: oneshot::Sender<PropertyLoad>,
+    numbered: oneshot::Sender<NumberedRows>,
 ) -> Result<Summary> {
-    let mut rounds = Rounds::new(for_topology, loader.workers.clone(), loader.output.clone());
+    let mut rounds = Rounds::new(exchange, loader.workers.clone(), loader.output.clone());
     let mut saved = saved.resume(&loader).await;
-    // Nobody may want it any more, if the load is being stopped.
-    let hand_over =
-        |numbering, rows| drop(numbered.send(PropertyLoad::new(&loader, for_properties, numbering, rows)));
-    let outcome = store_topology(&loader, &mut rounds, &mut saved, hand_over).await;
+    let saved = saved.as_mut().expect("it has been resumed");
+    // Its end tells the properties that the topology needs the network no more.
+    let (_is_unfinished, topology_end) = oneshot::channel();
+    // Nobody may want them any more, if the load is being stopped.
+    let hand_over = |numbering, locations| {
+        drop(numbered.send(NumberedRows::new(&loader, numbering, locations, topology_end)))
+    };
+    let outcome = store_topology(&loader, &mut rounds, saved, hand_over).await;
     agree(&mut rounds, outcome).await
 }
 
@@ -63,10 +68,10 @@ pub(crate) async fn agree<T>(rounds: &mut Rounds, outcome: Result<T>) -> Result<
 async fn store_topology(
     loader: &Loader,
     rounds: &mut Rounds,
-    saved: &mut Option<SavedWork>,
+    saved: &mut SavedWork,
     hand_over: impl FnOnce(Numbering, RowLocations),
 ) -> Result<Summary> {
-    let SavedWork { edges, placement: backup } = saved.as_mut().expect("it has been resumed");
+    let SavedWork { edges, placement: backup } = saved;
     let mut string_ids =
         if loader.source.has_text_ids() { Some(StringIds::assign_keys(loader, rounds).await?) } else { None };
     edges.read(loader, rounds, string_ids.as_ref()).await?;
@@ -76,6 +81,9 @@ async fn store_topology(
     let tables = VertexTables::new(loader);
     let ghosts = ghosts::register_sections(loader, rounds, edges, &tables).await?;
     debug!("their ends are registered");
+    if !edges.are_worth_keeping(loader) {
+        edges.forget_ghosts();
+    }
     let requests = vertex_ids::read(loader, rounds, &tables, string_ids.as_ref()).await?;
     let graph = HashedGraph { vertices: tables.rank(rounds).await?, edges, ghosts };
     debug!("the vertices are ranked");
@@ -101,8 +109,11 @@ async fn store_topology(
             hand_over(numbering.clone(), requests.reply(loader, rounds, location).await?);
             let ends = graph.end_values(&loader.workers, |local, rank| locations[local][rank]);
             drop(locations);
-            let edges =
-                blocks::shuffle(loader, rounds, &numbering, ends, |_, location| location.into()).await?;
+            let locate = |_, location: u32| {
+                let shard = numbering.shard_at(location.into());
+                (shard as u32, numbering.index_in(shard, location.into()))
+            };
+            let edges = blocks::shuffle(loader, rounds, ends, locate).await?;
             (numbering, edges)
         }
         None => {
@@ -111,16 +122,15 @@ async fn store_topology(
                 |local, ordinal| numbering.location(loader.shards.local()[local], ranks(local, ordinal));
             hand_over(numbering.clone(), requests.reply(loader, rounds, location).await?);
             store_hashed_ids(loader, &graph, string_ids.as_ref()).await?;
-            let edges = shuffle_by_rank(loader, rounds, &graph, &numbering, described_ends.take()).await?;
+            let edges = shuffle_by_rank(loader, rounds, &graph, described_ends.take()).await?;
             (numbering, edges)
         }
     };
     debug!("the edges have reached their blocks");
     drop(described_ends);
     drop((graph, string_ids));
-    if loader.nodes == 1 {
-        // No attempt can follow the loss of the only node.
-        *saved = None;
+    if !edges.are_worth_keeping(loader) {
+        *edges = Edges::new(loader);
     }
 
     let packed = blocks::store(loader, rounds, &numbering, block_edges).await?;
@@ -151,15 +161,13 @@ async fn shuffle_by_rank(
     loader: &Loader,
     rounds: &mut Rounds,
     graph: &HashedGraph<'_>,
-    numbering: &Numbering,
     described_ends: Option<EndValues<'_>>,
 ) -> Result<blocks::BlockEdges> {
     if let Some(ends) = described_ends {
-        let locate = |shard, end| numbering.location(shard, End(end).rank());
-        return blocks::shuffle(loader, rounds, numbering, ends, locate).await;
+        return blocks::shuffle(loader, rounds, ends, |shard, end| (shard, End(end).rank())).await;
     }
     let ranks = graph.end_values(&loader.workers, |_, rank| rank as u32);
-    blocks::shuffle(loader, rounds, numbering, ranks, |shard, rank| numbering.location(shard, rank)).await
+    blocks::shuffle(loader, rounds, ranks, |shard, rank| (shard, rank)).await
 }
 
 /// The barrier that ends the topology. `counts` has the rows and the self-loops that this node read.

@@ -28,6 +28,12 @@ impl Saved {
         }
     }
 
+    /// About how much memory it takes, unless an attempt is using it.
+    pub fn memory(&self) -> u64 {
+        let memory = |work: &SavedWork| work.edges.memory() + work.placement.memory();
+        self.0.try_lock().and_then(|work| work.as_ref().map(memory)).unwrap_or(0) as u64
+    }
+
     /// Moves most of it to disk, unless an attempt is using it. It blocks.
     pub fn spill(&self) {
         if let Some(mut work) = self.0.try_lock() {

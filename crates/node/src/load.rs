@@ -5,18 +5,19 @@
 //! reading them back.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use futures::channel::oneshot;
 use parking_lot::Mutex;
 use phantom_format::graph::{Piece, ShardId};
-use phantom_ingest::{Error, PropertyLoad, Sink, StoredProperties, Summary};
+use phantom_ingest::{Error, NumberedRows, PropertyLoad, Sink, StoredProperties, Summary};
 use phantom_layout::Mirroring;
 use phantom_protocol::memory::{Shares, mebibytes};
 use phantom_protocol::{Build, Event, Fault, Load, Peers, Route, Snapshot};
 use phantom_storage::Upload;
+use phantom_transport::Exchange;
 use tokio::sync::mpsc;
 use tracing::debug;
 
@@ -28,12 +29,12 @@ use crate::run::{Channel, Run};
 /// The most that each of a load's two uploads has on its way, memory permitting.
 const WIDEST_WINDOW: u64 = 64 << 20;
 
-/// Returns the layout, and on rank 0 the summary.
+/// Returns the layout, unless it is left to the jobs that await the load, and on rank 0 the summary.
 pub async fn load(
     run: &Run,
     order: Load,
     open: Arc<OpenLoad>,
-) -> Result<(LocalGraph, Option<Summary>), Fault> {
+) -> Result<(Option<LocalGraph>, Option<Summary>), Fault> {
     let (faults, mut fault) = mpsc::channel(1);
     let writer = Arc::new(ShardWriter::new(run, &order, open.clone(), faults));
     let is_first = order.peers.rank == 0;
@@ -60,19 +61,27 @@ enum Properties {
     Divided(Box<PropertyLoad>),
 }
 
+/// What has become of the layout when the topology is stored.
+enum LayoutStep {
+    Built(Arc<LocalGraph>),
+    /// There was no room for it beside the rest of the load.
+    Postponed,
+    /// Memory is short and jobs wait, so the load gives way to whichever layouts they want.
+    LeftToJobs,
+}
+
 impl Attempt<'_> {
-    async fn store_and_lay_out(self) -> Result<(LocalGraph, Summary), Fault> {
+    async fn store_and_lay_out(self) -> Result<(Option<LocalGraph>, Summary), Fault> {
         let Self { run, order, open, .. } = self;
         let Load { mirroring, peers, routes, .. } = order;
-        let for_properties = run.exchange(peers, Channel::Properties);
-        let for_records = (*mirroring == Mirroring::FullRecords).then(|| for_properties.clone());
+        let for_properties = LazyLock::new(|| run.exchange(peers, Channel::Properties));
         let load = phantom_ingest::Load {
             source: order.source.clone(),
             splits: order.splits.clone(),
             ranks: peers.ranks.to_vec(),
             backups: routes.iter().map(|route| backup_rank(peers, route)).collect(),
             saved: open.saved.clone(),
-            exchanges: [run.exchange(peers, Channel::Work), for_properties],
+            exchange: run.exchange(peers, Channel::Work),
             workers: run.node.workers.clone(),
             memory: order.memory,
             scratch: run.node.store.scratch(),
@@ -83,9 +92,9 @@ impl Attempt<'_> {
         let (room_made, has_room) = oneshot::channel();
         let (topology, properties) = futures::join!(
             self.store_topology(load, numbered, room_made),
-            self.begin_properties(properties, has_room)
+            self.begin_properties(properties, has_room, || for_properties.clone())
         );
-        let (graph, summary) = topology?;
+        let (layout, summary) = topology?;
         let stored = match properties?.expect("they begin unless the topology fails") {
             Properties::Stored(stored) => stored,
             Properties::Divided(rest) => {
@@ -99,28 +108,33 @@ impl Attempt<'_> {
         check_room(run, &summary, peers, *mirroring)?;
 
         let build = self.build(&summary);
-        let graph = match graph {
-            Some(graph) => graph.of_snapshot(build.snapshot),
-            None => {
-                let saved = open.saved.clone();
-                run.node.workers.blocking(move || saved.spill()).await;
-                run.node.workers.release_memory();
+        let mut graph = match layout {
+            LayoutStep::Built(graph) => graph.of_snapshot(build.snapshot),
+            LayoutStep::LeftToJobs => return Ok((None, summary)),
+            LayoutStep::Postponed => {
+                self.spill_saved_work().await;
                 build::fetch_and_lay_out(run, build).await?
             }
         };
-        match for_records {
-            Some(exchange) => Ok((build::add_records(run, graph, routes, exchange).await?, summary)),
-            None => Ok((graph, summary)),
+        if *mirroring == Mirroring::FullRecords {
+            graph = build::add_records(run, graph, routes, for_properties.clone()).await?;
         }
+        Ok((Some(graph), summary))
     }
 
-    /// Also returns the layout, if it can be built meanwhile. Tells `room_made` when the properties fit.
+    async fn spill_saved_work(&self) {
+        let saved = self.open.saved.clone();
+        self.run.node.workers.blocking(move || saved.spill()).await;
+        self.run.node.workers.release_memory();
+    }
+
+    /// Also builds the layout, if there is room meanwhile. Tells `room_made` when the properties fit.
     async fn store_topology(
         &self,
         load: phantom_ingest::Load,
-        numbered: oneshot::Sender<PropertyLoad>,
+        numbered: oneshot::Sender<NumberedRows>,
         room_made: oneshot::Sender<()>,
-    ) -> Result<(Option<Arc<LocalGraph>>, Summary), Fault> {
+    ) -> Result<(LayoutStep, Summary), Fault> {
         let Self { run, order, open, writer } = self;
         let property_bytes = load.memory_for_properties();
         let sink = SharedWriter(writer.clone());
@@ -130,11 +144,12 @@ impl Attempt<'_> {
         // Storing and laying out overlap only if there is room for both, because a slow disk may hold the pieces in
         // memory until the layout is built.
         let kept = std::mem::take(&mut *writer.kept.lock());
-        let has_room = order.memory.is_none() || size(&kept) + property_bytes <= spare;
+        let has_room = order.memory.is_none() || size(&kept) + property_bytes + open.saved.memory() <= spare;
+        let gives_way = !order.has_ample_memory && open.awaited.lock().is_some();
         let piece = |route: &Route, piece| kept.get(&(route.shard, piece)).cloned();
         let shard = |route| Some([piece(route, Piece::KEYS)?, piece(route, Piece::TOPOLOGY)?]);
         let shards = order.routes.iter().map(shard).collect::<Option<Vec<_>>>();
-        let shards = shards.filter(|_| has_room);
+        let shards = shards.filter(|_| has_room && !gives_way);
         let store = async {
             for ((shard, piece), bytes) in kept {
                 writer.send(shard, piece, bytes).await?;
@@ -143,12 +158,17 @@ impl Attempt<'_> {
             debug!("the topology is stored");
             Ok::<_, Fault>(())
         };
-        let report = || run.report(Event::TopologyStored((order.peers.rank == 0).then(|| summary.clone())));
+        let report = |needed| {
+            run.report(Event::TopologyStored(needed, (order.peers.rank == 0).then(|| summary.clone())))
+        };
         let Some(shards) = shards else {
+            if gives_way {
+                self.spill_saved_work().await;
+            }
             store.await?;
-            report();
             let _ = room_made.send(());
-            return Ok((None, summary));
+            report(gives_way.then(|| property_bytes + open.saved.memory()));
+            return Ok((if gives_way { LayoutStep::LeftToJobs } else { LayoutStep::Postponed }, summary));
         };
         let _ = room_made.send(());
         let builder = Run::clone(run);
@@ -157,15 +177,18 @@ impl Attempt<'_> {
         let (graph, ()) = futures::try_join!(lay_out, store)?;
         let graph = Arc::new(graph);
         *open.layout.lock() = Arc::downgrade(&graph);
-        report();
-        Ok((Some(graph), summary))
+        // Under `full-records` the layout has yet to grow.
+        let is_whole = order.mirroring != Mirroring::FullRecords;
+        report(is_whole.then(|| property_bytes + open.saved.memory() + graph.census.bytes));
+        Ok((LayoutStep::Built(graph), summary))
     }
 
     /// Stores the columns that waiting jobs name, or else all. Returns nothing if the topology fails before they begin.
     async fn begin_properties(
         &self,
-        properties: oneshot::Receiver<PropertyLoad>,
+        properties: oneshot::Receiver<NumberedRows>,
         has_room: oneshot::Receiver<()>,
+        exchange: impl FnOnce() -> Exchange,
     ) -> Result<Option<Properties>, Fault> {
         let Ok(properties) = properties.await else { return Ok(None) };
         if !self.order.has_ample_memory && has_room.await.is_err() {
@@ -173,7 +196,7 @@ impl Attempt<'_> {
         }
         let named = self.open.awaited.lock().as_ref().and_then(|awaited| awaited.columns.clone());
         let named = named.filter(|_| !self.open.has_divided_columns.load(Relaxed));
-        let (rest, first) = properties.store_first(named).await.map_err(fault_of)?;
+        let (rest, first) = properties.over(exchange()).store_first(named).await.map_err(fault_of)?;
         let Some(first) = first else {
             return Ok(Some(Properties::Stored(self.finish_properties(rest).await?)));
         };

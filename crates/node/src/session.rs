@@ -153,7 +153,7 @@ impl Session {
                 let open = self.node.open_loads.of(order.load);
                 self.start(id, |run| async move {
                     let (graph, summary) = load::load(&run, order, open).await?;
-                    Ok(Event::Loaded(cell.lock().insert(graph.into()).census, summary))
+                    Ok(Event::Loaded(graph.map(|graph| cell.lock().insert(graph.into()).census), summary))
                 });
             }
             Order::Awaited(load, awaited) => *self.node.open_loads.of(load).awaited.lock() = Some(awaited),

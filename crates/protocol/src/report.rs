@@ -74,12 +74,14 @@ pub enum Report {
 pub enum Event {
     /// How far a load has come, from 0 to 1. Only rank 0 says.
     Loading(f64),
-    /// The node's keys, ids and topologies are fsynced at all their replicas. Rank 0 adds the summary so far.
-    TopologyStored(Option<Summary>),
+    /// The node's keys, ids and topologies are fsynced at all their replicas. It says how much memory the rest of the
+    /// load needs, unless that is all that it was given. Rank 0 adds the summary so far.
+    TopologyStored(Option<u64>, Option<Summary>),
     /// So are the orders of its shards, and the columns with these numbers.
     ColumnsStored(Vec<usize>),
-    /// The node's shards are fsynced at all their replicas, and its layout is built. Rank 0 adds the summary.
-    Loaded(Census, Option<Summary>),
+    /// The node's shards are fsynced at all their replicas, and its layout is built, unless that was left to the jobs.
+    /// Rank 0 adds the summary.
+    Loaded(Option<Census>, Option<Summary>),
     /// The node's layout is built, from so many bytes that it fetched from other nodes.
     Built(Census, u64),
     /// How many of the node's vertices the filter of each lane of a pass keeps, and how many it has in all.

@@ -22,6 +22,11 @@ impl Scratch {
         Self { disk, next: Arc::default() }
     }
 
+    /// How many more bytes its disk can take, if that is known.
+    pub fn free_bytes(&self) -> Option<u64> {
+        self.disk.free_space().map(|free| free.bytes)
+    }
+
     /// Makes an empty file.
     pub fn create(&self) -> io::Result<Spill> {
         let name = format!("scratch-{}.draft", self.next.fetch_add(1, Relaxed));
@@ -39,6 +44,11 @@ pub struct Spill {
 }
 
 impl Spill {
+    /// How many bytes have been written to it.
+    pub fn size(&self) -> u64 {
+        self.size.load(Relaxed)
+    }
+
     /// Writes `bytes` and says where.
     pub fn append(&self, bytes: &[u8]) -> io::Result<Extent> {
         Extent::write(&*self.file, self.size.fetch_add(bytes.len() as u64, Relaxed), bytes)

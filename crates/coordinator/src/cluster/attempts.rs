@@ -67,7 +67,7 @@ impl Cluster {
         let load = self.loads.get_mut(&key);
         let splits = load.divide(replicas.len(), group.nodes());
         let has_ample_memory =
-            memory.is_none_or(|bytes| bytes >= sizing::ample_for_load(&load.source, nodes));
+            memory.is_none_or(|bytes| bytes >= sizing::roomy_for_load(&load.source, nodes));
         self.say_if_awaited(&key);
         let load = &self.loads[&key];
         let order = |run, peers: protocol::Peers, routes| {

@@ -35,6 +35,9 @@ impl Cluster {
                 (Work::Sum(id), Milestone::Complete) => self.commit_sum(run, id),
                 (work, Milestone::Failed(fault)) => self.on_fault(run, work, node, &fault),
                 (work, Milestone::Hindered(fault)) => self.on_hindrance(run, work, &fault),
+                (Work::Load(_), Milestone::Topology(bytes)) => {
+                    self.runs.lower_promise(run, bytes, &mut self.cx)
+                }
                 (Work::Load(key), Milestone::Complete) => self.commit_load(run, &key),
                 (Work::Layout(snapshot), Milestone::Complete) => self.finish_build(run, snapshot),
                 (Work::Pass(id), Milestone::Complete) => self.commit_stored(run, id, true),

@@ -71,8 +71,11 @@ pub enum Progress {
 pub struct LoadProgress {
     /// From 0 to 1.
     pub fraction: f64,
-    /// Of the layout that a load builds as it ends.
+    /// Of the layout that a load builds as it ends, and how many members have built their part.
     pub censuses: Censuses,
+    with_layout: usize,
+    /// The most memory that a member has said that it needs after storing its topology.
+    needed_memory: u64,
     /// How many members have stored their topology, and what rank 0 knew of the snapshot when it had.
     topologies: usize,
     early_summary: Option<Summary>,
@@ -117,6 +120,8 @@ pub struct PassProgress {
 
 /// A report that the rest of the coordinator must act on.
 pub enum Milestone {
+    /// Every member of a load has stored its topology, and needs no more than so much memory from now on.
+    Topology(u64),
     /// Every member of a load has stored its first columns.
     Columns,
     /// A pass has reached this superstep.
@@ -215,10 +220,11 @@ impl Attempt {
                 load.first_columns = columns;
                 return (load.with_columns == members).then_some(Milestone::Columns);
             }
-            (Progress::Load(load), Event::TopologyStored(summary)) => {
+            (Progress::Load(load), Event::TopologyStored(needed, summary)) => {
                 load.topologies += 1;
+                load.needed_memory = load.needed_memory.max(needed.unwrap_or(self.memory));
                 load.early_summary = load.early_summary.take().or(summary);
-                return None;
+                return (load.topologies == members).then_some(Milestone::Topology(load.needed_memory));
             }
             (Progress::Pass(_), Event::Reached(superstep)) => return Some(Milestone::Superstep(superstep)),
             (Progress::Pass(pass), Event::Checkpointed(superstep, answered, _)) => {
@@ -240,7 +246,10 @@ impl Attempt {
                 return Some(Milestone::Computed);
             }
             (Progress::Load(load), Event::Loaded(census, summary)) => {
-                load.censuses.add(census);
+                if let Some(census) = census {
+                    load.censuses.add(census);
+                    load.with_layout += 1;
+                }
                 load.summary = load.summary.take().or(summary);
             }
             (Progress::Layout(layout), Event::Built(census, fetched_bytes)) => {
@@ -264,7 +273,9 @@ impl Attempt {
     /// The layout that a complete attempt leaves on its members, if it leaves one.
     pub(super) fn built_layout(&self, now: Duration) -> Option<Layout> {
         let (snapshot, censuses) = match (&self.work, &self.progress) {
-            (Work::Load(_), Progress::Load(load)) => (self.run, load.censuses),
+            (Work::Load(_), Progress::Load(load)) if load.with_layout == self.group.nodes().len() => {
+                (self.run, load.censuses)
+            }
             (Work::Layout(snapshot), Progress::Layout(layout)) => (*snapshot, layout.censuses),
             _ => return None,
         };

@@ -194,12 +194,22 @@ impl Runs {
         Some((attempt.work.clone(), milestone))
     }
 
+    /// Takes back what an attempt was promised beyond so many `bytes`.
+    pub fn lower_promise(&mut self, run: RunId, bytes: u64, cx: &mut Context) {
+        let attempt = self.attempts.get_mut(&run).expect("the attempt is running");
+        let freed = attempt.memory.saturating_sub(bytes);
+        attempt.memory -= freed;
+        self.ledger.release(&attempt.group, freed);
+        cx.wake_scheduler();
+    }
+
     /// Takes out an attempt that is complete, and keeps the layout that it built.
     pub fn finish(&mut self, run: RunId, roster: &Roster, cx: &mut Context) -> Attempt {
         let attempt = self.remove(run, cx);
+        let built = attempt.built_layout(cx.now());
         match (&attempt.work, &attempt.progress) {
-            (_, Progress::Pass(_)) => {
-                // The members have kept their outputs in memory until now.
+            (Work::Pass(_) | Work::Load(_), _) if built.is_none() => {
+                // The members have kept a pass's outputs in memory until now, and some may have their part of a layout.
                 attempt.group.nodes().iter().for_each(|&node| roster.send(node, Order::Stop(run), cx));
             }
             (&Work::Layout(snapshot), Progress::Layout(layout)) => {
@@ -208,7 +218,7 @@ impl Runs {
             _ => {}
         }
         self.faults.remove(&attempt.work);
-        if let Some(layout) = attempt.built_layout(cx.now()) {
+        if let Some(layout) = built {
             self.ledger.promise(&layout.group, layout.memory());
             self.layouts.insert(layout.id, layout);
         }

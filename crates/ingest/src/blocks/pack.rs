@@ -19,7 +19,7 @@ use crate::numbering::Numbering;
 
 const PROGRESS: Range<f64> = 0.7..0.75;
 
-/// How many links of a block are gathered before their repeats are first merged.
+/// How many links of a block are gathered before their repeats are first merged, if memory is short.
 const FIRST_COLLAPSE: usize = 1 << 20;
 
 /// What a node has packed and stored.
@@ -114,7 +114,9 @@ impl PackBlocks<'_> {
     fn take_links(&self, local: usize, other: usize) -> Result<Vec<Link>> {
         let shard_order = self.loader.shards.local()[local].cmp(&other);
         let mut links = Vec::new();
-        let mut collapse_at = FIRST_COLLAPSE;
+        let affordable =
+            self.loader.budget.of(Portion::Topology) / self.loader.workers.threads() / size_of::<Link>() / 2;
+        let mut collapse_at = affordable.max(FIRST_COLLAPSE);
         self.edges.take(local, other, |near_ends, far_ends| {
             links.extend(near_ends.iter().zip(far_ends).map(|(&near_end, &far)| {
                 let near = near_end as u32 / 2;

@@ -5,37 +5,14 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use parking_lot::Mutex;
 use phantom_bsp::{Buckets, Result};
 
+use super::Ends;
 use crate::budget::Portion;
 use crate::key_table::KeyTable;
 use crate::loader::Loader;
 use crate::source::Table;
 
-/// A ghost is named by its hash shard, in the low bits, and by its number among the section's ghosts there.
-#[derive(Clone, Copy)]
-pub struct GhostNames {
-    shard_bits: u32,
-}
-
-impl GhostNames {
-    pub fn new(shards: usize) -> Self {
-        Self { shard_bits: shards.next_power_of_two().ilog2() }
-    }
-
-    #[inline]
-    fn name(self, shard: u32, number: u32) -> i64 {
-        i64::from(number) << self.shard_bits | i64::from(shard)
-    }
-
-    #[inline]
-    pub fn shard(self, ghost: i64) -> usize {
-        ghost as usize & ((1 << self.shard_bits) - 1)
-    }
-
-    #[inline]
-    pub fn number(self, ghost: i64) -> usize {
-        ghost as usize >> self.shard_bits
-    }
-}
+/// A section's ghosts are counted in 32 bits, with those of the batches that are in hand when it is full.
+const MOST_KEYS: usize = 1 << 31;
 
 pub struct Dictionary {
     /// By hash shard. A key's count is how many of the section's edges it has.
@@ -50,7 +27,7 @@ impl Dictionary {
     /// An empty dictionary for about so many edges.
     pub fn new(loader: &Loader, edges: usize) -> Self {
         let shards = loader.shards.count();
-        let most_keys = KeyTable::keys_within(loader.budget.of(Portion::Vertices)).max(1);
+        let most_keys = KeyTable::keys_within(loader.budget.of(Portion::Vertices)).clamp(1, MOST_KEYS);
         // Growing costs more than starting too large. Without a vertex table, though, there is nothing to go by.
         let expected = edges.min(loader.source.rows_of(Table::Vertices) as usize).min(most_keys) / shards;
         // The hash gives some shards a little more than others.
@@ -65,12 +42,13 @@ impl Dictionary {
         self.keys.load(Relaxed) >= self.most_keys
     }
 
-    /// Replaces each of `keys` by its ghost, and counts so many `edges` for each time that it occurs.
-    pub fn encode(&self, loader: &Loader, keys: &mut [i64], edges: u32) -> Result<()> {
+    /// Returns the ghost of each of `keys`, and counts so many `edges` for each time that it occurs.
+    pub fn encode(&self, loader: &Loader, keys: &[i64], edges: u32) -> Result<Ends> {
         let shards = self.tables.len();
         let hash_shards = Vec::from_iter(keys.iter().map(|&key| loader.hash_shard(key) as u32));
         let by_shard = Buckets::new(shards, &hash_shards, keys.iter().copied());
         let mut numbers = vec![0; keys.len()];
+        let mut new_keys = 0;
         let mut add = |shard: usize, table: &mut KeyTable| {
             let numbers = &mut numbers[by_shard.start(shard)..];
             let before = table.len();
@@ -78,7 +56,7 @@ impl Dictionary {
                 ghost.add(edges);
                 numbers[i] = ghost.ordinal();
             });
-            self.keys.fetch_add(table.len() - before, Relaxed);
+            new_keys += table.len() - before;
             loader.check_shard_size(table.len())
         };
 
@@ -91,15 +69,15 @@ impl Dictionary {
             }
         }
         busy.into_iter().try_for_each(|shard| add(shard, &mut self.tables[shard].lock()))?;
+        self.keys.fetch_add(new_keys, Relaxed);
 
-        let names = GhostNames::new(shards);
         let mut cursors = Vec::from_iter((0..shards).map(|shard| by_shard.start(shard)));
-        for (key, &shard) in keys.iter_mut().zip(&hash_shards) {
+        let number = |&shard: &u32| {
             let cursor = &mut cursors[shard as usize];
-            *key = names.name(shard, numbers[*cursor]);
             *cursor += 1;
-        }
-        Ok(())
+            numbers[*cursor - 1]
+        };
+        Ok(Ends { numbers: hash_shards.iter().map(number).collect(), shards: hash_shards })
     }
 
     /// By hash shard.

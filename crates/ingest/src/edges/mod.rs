@@ -16,7 +16,6 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use phantom_bsp::{Error, FrameReader, Result, SpillBuffer};
 
 use self::dictionary::Dictionary;
-pub use self::dictionary::GhostNames;
 use crate::budget::Portion;
 use crate::loader::Loader;
 use crate::reader::SplitReader;
@@ -26,14 +25,19 @@ use crate::source::Table;
 const EDGES_A_SHARD: usize = 32;
 const SMALLEST_BATCH: usize = 32 << 10;
 
+/// Edges are kept on a disk that has this many times their size free. Two copies of a shard take about as much as they do.
+const FREE_DISK_FACTOR: u64 = 2;
+
 /// How many edges are worth sorting by shard at once.
 pub fn batch_size(loader: &Loader) -> usize {
     (EDGES_A_SHARD * loader.shards.count()).max(SMALLEST_BATCH)
 }
 
 pub struct Edges {
-    /// A list for each batch of edges, and one for each section's ghosts in each hash shard.
+    /// A list for each batch of edges.
     lists: SpillBuffer,
+    /// A list for each section and hash shard. They are absent if they were given up once they had been registered.
+    ghosts: Option<SpillBuffer>,
     shards: usize,
     pub sections: Vec<Section>,
     /// The dictionary of the section that is being read.
@@ -48,6 +52,26 @@ pub struct Edges {
     unfinished_steps: AtomicUsize,
 }
 
+/// The ends of some edges: all the sources, and then all the targets.
+#[derive(Default)]
+pub struct Ends {
+    pub shards: Vec<u32>,
+    /// At first, each end's number among its section's ghosts in its hash shard. What is known of it takes that place.
+    pub numbers: Vec<u32>,
+}
+
+impl Ends {
+    /// Each edge's source and target, as a shard and a number.
+    #[inline]
+    pub fn edges(&self) -> impl ExactSizeIterator<Item = [(u32, u32); 2]> {
+        let ends = |range: Range<usize>| {
+            self.shards[range.clone()].iter().copied().zip(self.numbers[range].iter().copied())
+        };
+        let edges = self.shards.len() / 2;
+        ends(0..edges).zip(ends(edges..2 * edges)).map(<[_; 2]>::from)
+    }
+}
+
 pub struct Section {
     /// How many ghosts it has in each hash shard.
     pub ghosts: Vec<usize>,
@@ -58,6 +82,7 @@ impl Edges {
     pub fn new(loader: &Loader) -> Self {
         Self {
             lists: loader.budget.spill_buffer(Portion::Input),
+            ghosts: Some(loader.budget.spill_buffer(Portion::Ghosts)),
             shards: loader.shards.count(),
             sections: Vec::new(),
             open: None,
@@ -79,6 +104,7 @@ impl Edges {
     /// keys afresh.
     pub fn can_be_resumed_by(&self, loader: &Loader) -> bool {
         self.unfinished_steps.load(Relaxed) == 0
+            && self.ghosts.is_some()
             && self.has_shards_of(loader)
             && !loader.source.has_text_ids()
             && self.splits.is_subset(&loader.splits(Table::Edges).collect())
@@ -94,13 +120,15 @@ impl Edges {
         self.self_loops.load(Relaxed)
     }
 
-    /// The ends of one batch of edges as ghosts: all the sources, and then all the targets.
-    pub fn ends(&self, batch: usize) -> Result<Vec<i64>> {
-        let mut ends = Vec::new();
-        self.step(|| {
-            self.lists.read(Self::batch_list(batch), |frame| frame.numbers_in(&mut ends).map(drop))
-        })?;
-        if ends.is_empty() { Err(Error::malformed()) } else { Ok(ends) }
+    /// The ends of one batch of edges, as ghosts.
+    pub fn ends(&self, batch: usize) -> Result<Ends> {
+        let mut ends = Ends::default();
+        let read = |frame: &mut FrameReader| {
+            frame.numbers_onto(&mut ends.shards)?;
+            frame.numbers_onto(&mut ends.numbers).map(drop)
+        };
+        self.step(|| self.lists.read(batch as u64, read))?;
+        if ends.shards.is_empty() { Err(Error::malformed()) } else { Ok(ends) }
     }
 
     /// Visits a section's ghosts in one hash shard, some at a time. `visit` gets the number of the first, and then
@@ -112,12 +140,37 @@ impl Edges {
         mut visit: impl FnMut(usize, &[u8]) -> Result<()>,
     ) -> Result<()> {
         let visit = |frame: &mut FrameReader| visit(frame.value()?, frame.bytes()?);
-        self.step(|| self.lists.read(self.ghost_list(section, shard), visit))
+        self.step(|| self.ghosts().read(self.ghost_list(section, shard), visit))
     }
 
     /// Moves everything to disk.
     pub fn spill(&self) -> Result<()> {
-        self.step(|| self.lists.spill())
+        self.step(|| self.buffers().try_for_each(SpillBuffer::spill))
+    }
+
+    pub fn memory(&self) -> usize {
+        self.buffers().map(SpillBuffer::memory).sum()
+    }
+
+    /// Whether another attempt could use these edges, and this one has the disk to keep them beside its shards.
+    pub fn are_worth_keeping(&self, loader: &Loader) -> bool {
+        let taken: u64 = self.buffers().map(SpillBuffer::disk_bytes).sum();
+        let has_room = loader.budget.free_disk().is_none_or(|free| free >= FREE_DISK_FACTOR * taken);
+        // No attempt can follow the loss of the only node.
+        loader.nodes > 1 && self.can_be_resumed_by(loader) && has_room
+    }
+
+    /// Frees the ghosts' keys, which have been registered. No other attempt can then go on from these edges.
+    pub fn forget_ghosts(&mut self) {
+        self.ghosts = None;
+    }
+
+    fn buffers(&self) -> impl Iterator<Item = &SpillBuffer> {
+        std::iter::once(&self.lists).chain(&self.ghosts)
+    }
+
+    fn ghosts(&self) -> &SpillBuffer {
+        self.ghosts.as_ref().expect("they are kept until they have been registered")
     }
 
     fn step<T>(&self, step: impl FnOnce() -> Result<T>) -> Result<T> {
@@ -127,11 +180,7 @@ impl Edges {
         Ok(outcome)
     }
 
-    fn batch_list(batch: usize) -> u64 {
-        2 * batch as u64
-    }
-
     fn ghost_list(&self, section: usize, shard: usize) -> u64 {
-        2 * (section * self.shards + shard) as u64 + 1
+        (section * self.shards + shard) as u64
     }
 }

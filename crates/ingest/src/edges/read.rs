@@ -9,7 +9,7 @@ use phantom_bsp::{Error, Frame, FrameReader, Outbox, Result, Round, Sums};
 use phantom_io::tables::{Chunk, Ids};
 
 use super::dictionary::Dictionary;
-use super::{Edges, Section, batch_size};
+use super::{Edges, Ends, Section, batch_size};
 use crate::key_table::KeyTable;
 use crate::loader::{Loader, Rounds};
 use crate::reader;
@@ -66,7 +66,7 @@ impl Edges {
         let frames = keys.chunks(GHOSTS_A_FRAME).zip(counts.chunks(GHOSTS_A_FRAME));
         for (first, (keys, counts)) in (0usize..).step_by(GHOSTS_A_FRAME).zip(frames) {
             let lists = Frame::default().numbers(keys.iter().copied()).numbers(counts.iter().copied());
-            self.lists.put(list, &Frame::new(first).bytes(&lists))?;
+            self.ghosts().put(list, &Frame::new(first).bytes(&lists))?;
         }
         Ok(keys.len())
     }
@@ -106,19 +106,18 @@ impl ReadSection<'_> {
         self.edges.rows.fetch_add(sources.len() as u64, Relaxed);
 
         // A self-loop is dropped, but its vertex exists all the same.
-        let mut looped = remove_self_loops(&mut sources, &mut targets);
+        let looped = remove_self_loops(&mut sources, &mut targets);
         if !looped.is_empty() {
             self.edges.self_loops.fetch_add(looped.len() as u64, Relaxed);
-            self.dictionary.encode(self.loader, &mut looped, 0)?;
+            self.dictionary.encode(self.loader, &looped, 0)?;
         }
-        let mut ends = sources;
-        ends.extend(targets);
-        if !ends.is_empty() {
-            self.dictionary.encode(self.loader, &mut ends, 1)?;
+        let mut keys = sources;
+        keys.extend(targets);
+        if !keys.is_empty() {
+            let Ends { shards, numbers } = self.dictionary.encode(self.loader, &keys, 1)?;
+            let frame = Frame::default().numbers(shards.iter().copied()).numbers(numbers.iter().copied());
             let batch = self.edges.batches.fetch_add(1, Relaxed);
-            self.edges
-                .lists
-                .put(Edges::batch_list(batch), &Frame::default().numbers(ends.iter().copied()))?;
+            self.edges.lists.put(batch as u64, &frame)?;
         }
         Ok(true)
     }

@@ -4,6 +4,7 @@
 //! arc need not have a twin that runs back from its *head*.
 
 use std::cmp::Reverse;
+use std::ops::Range;
 
 use phantom_bsp::{Buckets, Error, Frame, FrameReader, Outbox, Result, SpillBuffer};
 use phantom_runtime::{Pages, prefetch};
@@ -38,11 +39,21 @@ pub struct Adjacency {
 impl Adjacency {
     /// Calls `visit` with each vertex's rank, its neighbours' values and its arcs' weights. `fetched` is the halo's.
     #[inline]
-    pub fn for_each_row(&self, fetched: &[u32], mut visit: impl FnMut(usize, &[u32], &[ArcWeight])) {
-        let vertices = self.starts.len() - 1;
+    pub fn for_each_row(&self, fetched: &[u32], visit: impl FnMut(usize, &[u32], &[ArcWeight])) {
+        self.for_rows(0..self.starts.len() - 1, fetched, visit);
+    }
+
+    /// The same, for the vertices with some `ranks`.
+    #[inline]
+    pub fn for_rows(
+        &self,
+        ranks: Range<usize>,
+        fetched: &[u32],
+        mut visit: impl FnMut(usize, &[u32], &[ArcWeight]),
+    ) {
         let mut values = Vec::new();
-        for first in (0..vertices).step_by(GATHERED_ROWS) {
-            let starts = &self.starts[first..=vertices.min(first + GATHERED_ROWS)];
+        for first in ranks.clone().step_by(GATHERED_ROWS) {
+            let starts = &self.starts[first..=ranks.end.min(first + GATHERED_ROWS)];
             let arcs = starts[0]..starts[starts.len() - 1];
             values.clear();
             values.extend(arcs.clone().map(|arc| {

@@ -8,7 +8,7 @@
 use hashbrown::HashTable;
 use phantom_bsp::{Gathered, Result, Sums};
 
-use super::level::Level;
+use super::level::{Level, VERTICES_A_TASK};
 use super::votes::{ArcWeight, Draw, Standing, Tally, ballots, chance, scramble};
 use crate::ghosts::UNCHANGED;
 use crate::loader::{Loader, Rounds};
@@ -30,8 +30,6 @@ const SETTLED: f64 = 0.15;
 const WAITING: f32 = 0.3;
 
 const WITNESSES_A_FULL_CLUSTER: u64 = 8;
-
-const IDS_A_TASK: usize = 1 << 16;
 
 /// How far a graph is coarsened.
 #[derive(Clone, Copy)]
@@ -81,11 +79,35 @@ impl Weights {
     }
 }
 
-/// What one shard's vertices ask for in a round, by rank.
-struct Requests {
-    labels: Vec<Label>,
-    /// Whether the vertex is light, and none of its neighbours is in its cluster. It is set only in the last round.
+/// Some vertices of one shard, with consecutive ranks.
+struct Run<'a> {
+    local: usize,
+    first_rank: usize,
+    labels: &'a mut [Label],
+    /// The labels that they ask for, and then those that they are given. Otherwise [`UNCHANGED`].
+    changes: &'a mut [Label],
+}
+
+impl<'a> Run<'a> {
+    /// Cuts each shard into runs. With a task for each shard, all threads would wait for the one on the slowest core.
+    fn all(labels: &'a mut [Vec<Label>], changes: &'a mut [Vec<Label>]) -> Vec<Self> {
+        let mut runs = Vec::new();
+        for (local, (labels, changes)) in labels.iter_mut().zip(changes).enumerate() {
+            let lists = labels.chunks_mut(VERTICES_A_TASK).zip(changes.chunks_mut(VERTICES_A_TASK));
+            let run = |(first_rank, (labels, changes))| Self { local, first_rank, labels, changes };
+            runs.extend((0..).step_by(VERTICES_A_TASK).zip(lists).map(run));
+        }
+        runs
+    }
+}
+
+/// What a run of vertices asks for in a round.
+struct Requests<'a> {
+    run: Run<'a>,
+    /// Whether each vertex is light, and none of its neighbours is in its cluster. It is set only in the last round.
     is_stray: Vec<bool>,
+    /// What the witnesses among them ask for, and their weights.
+    witnessed: Vec<(Label, u64)>,
     /// The weight of the arcs that lie within clusters.
     enclosed: u64,
 }
@@ -104,47 +126,43 @@ pub async fn label(
     // Any node can work out a vertex's first label. After that, only the labels that change are sent.
     let mut fetched = level.halo.ghosts.blank(loader);
     let ids = std::mem::take(&mut level.halo.ids);
-    loader.workers.map(fetched.chunks_mut(IDS_A_TASK).zip(ids.chunks(IDS_A_TASK)), |(labels, ids)| {
-        labels.iter_mut().zip(ids).for_each(|(label, &id)| *label = first_label(id, label_bits));
-    });
+    loader.workers.map(
+        fetched.chunks_mut(VERTICES_A_TASK).zip(ids.chunks(VERTICES_A_TASK)),
+        |(labels, ids)| {
+            labels.iter_mut().zip(ids).for_each(|(label, &id)| *label = first_label(id, label_bits));
+        },
+    );
     drop(ids);
     let level = &*level;
-    let mut changes: Option<Vec<Vec<Label>>> = None;
+    let mut changes = level.map_ids(loader, |_| UNCHANGED);
     let mut last_round = if depth == 0 { FINEST_ROUNDS } else { COARSER_ROUNDS } - 1;
     let mut enclosed_before = 0;
     for number in 0.. {
         let witnessed = witnesses.iter().map(|witness| (labels[witness.local][witness.rank], witness.weight));
         let witnessed = Gathered(witnessed.collect());
-        let held = match changes.take() {
-            None => rounds.reduce(witnessed).await?,
-            Some(changes) => {
-                level.halo.ghosts.fetch_changes(loader, rounds, &changes, &mut fetched, witnessed).await?
-            }
+        let held = match number {
+            0 => rounds.reduce(witnessed).await?,
+            _ => level.halo.ghosts.fetch_changes(loader, rounds, &changes, &mut fetched, witnessed).await?,
         };
+        let held = Weights::new(held);
         let round = Round {
             loader,
             level,
             limits,
-            held: Weights::new(held),
+            held,
+            witnesses: &witnesses,
             depth,
             number,
             is_last: number == last_round,
         };
-        let requests = loader.map_local(|local| round.request(local, &labels[local], &fetched));
+        let requests =
+            loader.workers.map(Run::all(&mut labels, &mut changes), |run| round.request(run, &fetched));
 
-        let witnessed = witnesses.iter().filter_map(|&Witness { local, rank, weight }| {
-            let wanted = requests[local].labels[rank];
-            (wanted != labels[local][rank]).then_some((wanted, weight))
-        });
+        let witnessed = Gathered(requests.iter().flat_map(|requests| &requests.witnessed).copied().collect());
         let enclosed = Sums(vec![requests.iter().map(|requests| requests.enclosed).sum()]);
-        let (asking, Sums(enclosed)) = rounds.reduce((Gathered(witnessed.collect()), enclosed)).await?;
+        let (asking, Sums(enclosed)) = rounds.reduce((witnessed, enclosed)).await?;
         let asking = Weights::new(asking);
-        let shards = labels.iter_mut().zip(requests).enumerate();
-        changes = Some(
-            loader
-                .workers
-                .map(shards, |(local, (labels, requests))| round.admit(local, labels, requests, &asking)),
-        );
+        loader.workers.map(requests, |requests| round.admit(requests, &asking));
 
         if round.is_last {
             break;
@@ -187,34 +205,50 @@ struct Round<'a> {
     limits: Limits,
     /// What the clusters weigh as the round begins.
     held: Weights,
+    /// In order of local shard and rank.
+    witnesses: &'a [Witness],
     depth: usize,
     number: usize,
     is_last: bool,
 }
 
 impl Round<'_> {
-    fn request(&self, local: usize, labels: &[Label], fetched: &[Label]) -> Requests {
+    fn request<'r>(&self, run: Run<'r>, fetched: &[Label]) -> Requests<'r> {
+        let Run { local, first_rank, .. } = run;
         let first = self.level.first_id(self.loader, local);
-        let mut requests =
-            Requests { labels: labels.to_vec(), is_stray: vec![false; labels.len()], enclosed: 0 };
+        let ranks = first_rank..first_rank + run.labels.len();
+        let mut is_stray = vec![false; ranks.len()];
+        let mut enclosed = 0;
         let mut tally = Tally::new();
-        self.level.arcs[local].for_each_row(fetched, |rank, candidates: &[Label], weights: &[ArcWeight]| {
-            let own = labels[rank];
-            let weight = u64::from(self.level.weights[local][rank]);
-            let winner = tally.elect(ballots(candidates, weights));
-            let own_votes = tally.votes(own);
-            requests.enclosed += own_votes;
-            if self.is_last && own_votes == 0 && 4 * weight < self.limits.cluster_weight {
-                requests.is_stray[rank] = true;
-                requests.labels[rank] = if candidates.is_empty() { NO_CLUSTER } else { winner.1 };
-            } else if winner.0 > own_votes && !self.waits(first + rank as u32) {
-                // A vertex votes for its own cluster, with the weight of a mean arc.
-                let staying = (own_votes + tally.cast() / candidates.len() as u64, own);
-                requests.labels[rank] =
-                    self.best_with_room(&tally, candidates, winner, weight).max(staying).1;
-            }
+        run.changes.copy_from_slice(run.labels);
+        self.level.arcs[local].for_rows(
+            ranks.clone(),
+            fetched,
+            |rank, candidates: &[Label], weights: &[ArcWeight]| {
+                let wanted = &mut run.changes[rank - first_rank];
+                let own = *wanted;
+                let weight = u64::from(self.level.weights[local][rank]);
+                let winner = tally.elect(ballots(candidates, weights));
+                let own_votes = tally.votes(own);
+                enclosed += own_votes;
+                if self.is_last && own_votes == 0 && 4 * weight < self.limits.cluster_weight {
+                    is_stray[rank - first_rank] = true;
+                    *wanted = if candidates.is_empty() { NO_CLUSTER } else { winner.1 };
+                } else if winner.0 > own_votes && !self.waits(first + rank as u32) {
+                    // A vertex votes for its own cluster, with the weight of a mean arc.
+                    let staying = (own_votes + tally.cast() / candidates.len() as u64, own);
+                    *wanted = self.best_with_room(&tally, candidates, winner, weight).max(staying).1;
+                }
+            },
+        );
+
+        let before =
+            |rank| self.witnesses.partition_point(|witness| (witness.local, witness.rank) < (local, rank));
+        let witnessed = self.witnesses[before(ranks.start)..before(ranks.end)].iter().filter_map(|witness| {
+            let wanted = run.changes[witness.rank - first_rank];
+            (wanted != run.labels[witness.rank - first_rank]).then_some((wanted, witness.weight))
         });
-        requests
+        Requests { witnessed: witnessed.collect(), run, is_stray, enclosed }
     }
 
     #[inline]
@@ -236,13 +270,10 @@ impl Round<'_> {
 
     /// Strays that a cluster turns away form clusters among themselves (two-hop clustering: LaSalle and others, 2015).
     /// Without that, a level with large stars or many small components would not shrink.
-    ///
-    /// Returns the labels that have changed.
-    fn admit(&self, local: usize, labels: &mut [Label], requests: Requests, asking: &Weights) -> Vec<Label> {
-        let ids = self.level.first_id(self.loader, local)..;
-        let mut changes = requests.labels;
-        for (rank, (id, label)) in ids.zip(labels).enumerate() {
-            let wanted = std::mem::replace(&mut changes[rank], UNCHANGED);
+    fn admit(&self, Requests { run, is_stray, .. }: Requests, asking: &Weights) {
+        let ids = self.level.first_id(self.loader, run.local) + run.first_rank as u32..;
+        for (((id, label), change), is_stray) in ids.zip(run.labels).zip(run.changes).zip(is_stray) {
+            let wanted = std::mem::replace(change, UNCHANGED);
             if wanted == *label {
                 continue;
             }
@@ -251,13 +282,12 @@ impl Round<'_> {
             let draw = chance(id, Draw::Joins.seed(self.depth, self.number));
             if wanted != NO_CLUSTER && draw * (asking as f32) < room as f32 {
                 *label = wanted;
-                changes[rank] = wanted;
-            } else if requests.is_stray[rank] {
+                *change = wanted;
+            } else if is_stray {
                 // This is the last round, so no neighbour will hear of it.
                 let overflows = (2 * asking).div_ceil(self.limits.cluster_weight).max(1) as u32;
                 *label = scramble(wanted, scramble(id, Draw::Overflows.seed(self.depth, 0)) % overflows);
             }
         }
-        changes
     }
 }

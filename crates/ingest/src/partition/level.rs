@@ -6,6 +6,8 @@ use super::arcs::{Adjacency, ArcInbox, Repeats};
 use super::halo::{Halo, IdSpace};
 use crate::loader::{Loader, Rounds};
 
+pub const VERTICES_A_TASK: usize = 1 << 14;
+
 /// Its lists are by local shard and rank.
 pub struct Level {
     pub space: IdSpace,

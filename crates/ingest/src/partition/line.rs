@@ -21,35 +21,32 @@ const MOST_CELLS: u64 = 1 << 15;
 /// What the heaviest part may weigh at the end, against its even share.
 const MOST_IMBALANCE: f64 = 1.04;
 
-/// A place has this many bits for its cell, and the rest for its part.
-const CELL_BITS: u32 = 18;
-
-/// The part of a [place](Line::place_at).
-#[inline]
-pub fn part_of(place: u32) -> u32 {
-    place >> CELL_BITS
-}
-
 pub struct Line {
     shards: usize,
     parts: usize,
     cells_a_shard: usize,
     /// By cell.
-    part_of_cell: Vec<u32>,
+    places: Vec<u32>,
+    /// A place has this many bits for its cell, and the rest for its part.
+    cell_bits: u32,
     total_weight: u64,
 }
 
 impl Line {
-    /// With more shards than this, places would not fit in 32 bits.
-    pub const MOST_SHARDS: usize = 1 << (32 - CELL_BITS);
+    /// With more shards than this, the weights of their cells would be too much for a barrier.
+    pub const MOST_SHARDS: usize = 1 << 14;
 
     pub fn new(shards: usize, nodes: usize, vertices: u64, total_weight: u64) -> Self {
         let cells = (vertices / VERTICES_A_CELL).min(MOST_CELLS);
         let cells_a_shard = (cells / shards as u64).max(FEWEST_CELLS_A_SHARD) as usize;
         let parts = nodes.min(shards);
-        let part_of_cell =
-            (0..shards * cells_a_shard).map(|cell| (cell / cells_a_shard * parts / shards) as u32);
-        Self { shards, parts, cells_a_shard, part_of_cell: part_of_cell.collect(), total_weight }
+        let cell_bits = (shards.div_ceil(parts) * cells_a_shard).next_power_of_two().ilog2();
+        let mut line = Self { shards, parts, cells_a_shard, places: Vec::new(), cell_bits, total_weight };
+        for part in 0..parts {
+            let cells = line.first_cell(part + 1) - line.first_cell(part);
+            line.places.extend((0..cells).map(|cell| (part << cell_bits | cell) as u32));
+        }
+        line
     }
 
     pub fn parts(&self) -> usize {
@@ -57,18 +54,23 @@ impl Line {
     }
 
     pub fn cells(&self) -> usize {
-        self.part_of_cell.len()
+        self.places.len()
     }
 
     pub fn total_weight(&self) -> u64 {
         self.total_weight
     }
 
-    /// A position's *place*: its part and its cell as one number, of which the cell is the low bits.
+    /// A position's *place*: its part, above its cell's number within that part.
     #[inline]
     pub fn place_at(&self, position: u32) -> u32 {
-        let cell = self.cell_at(position);
-        self.part_of_cell[cell as usize] << CELL_BITS | cell
+        self.places[self.cell_at(position) as usize]
+    }
+
+    /// The part of a place.
+    #[inline]
+    pub fn part_of(&self, place: u32) -> u32 {
+        place >> self.cell_bits
     }
 
     #[inline]
@@ -78,7 +80,7 @@ impl Line {
 
     /// The positions of some parts.
     pub fn stretch(&self, parts: Range<usize>) -> Range<u64> {
-        let start = |part| self.cell_start(self.first_shard(part) * self.cells_a_shard);
+        let start = |part| self.cell_start(self.first_cell(part));
         start(parts.start)..start(parts.end)
     }
 
@@ -96,9 +98,9 @@ impl Line {
     /// The position at some distance after another. What would pass the end of the part turns back from there.
     #[inline]
     pub fn advance(&self, position: u32, distance: u32) -> u32 {
-        let part = part_of(self.place_at(position)) as usize;
+        let part = self.part_of(self.place_at(position)) as usize;
         let further = u64::from(position) + u64::from(distance);
-        if further < LENGTH && part_of(self.place_at(further as u32)) as usize == part {
+        if further < LENGTH && self.part_of(self.place_at(further as u32)) as usize == part {
             return further as u32;
         }
         let stretch = self.stretch(part..part + 1);
@@ -108,13 +110,17 @@ impl Line {
     /// The position that lies as far into the cell of `place` as `position` does into its own.
     #[inline]
     pub fn moved_to(&self, place: u32, position: u32) -> u32 {
-        let cell = place % (1 << CELL_BITS);
+        let cell = self.first_cell(self.part_of(place) as usize) + place as usize % (1 << self.cell_bits);
         let offset = u64::from(position) - self.cell_start(self.cell_at(position) as usize);
-        (self.cell_start(cell as usize) + offset).min(self.cell_start(cell as usize + 1) - 1) as u32
+        (self.cell_start(cell) + offset).min(self.cell_start(cell + 1) - 1) as u32
     }
 
     fn cell_start(&self, cell: usize) -> u64 {
         (cell as u64 * LENGTH).div_ceil(self.cells() as u64)
+    }
+
+    fn first_cell(&self, part: usize) -> usize {
+        self.first_shard(part) * self.cells_a_shard
     }
 
     fn first_shard(&self, part: usize) -> usize {
@@ -149,8 +155,7 @@ impl Line {
             start + (fraction * (self.cell_start(cell + 1) - start) as f64) as u64
         };
 
-        let before_part = self
-            .even_out((0..=self.parts).map(|part| before_cell[self.first_shard(part) * self.cells_a_shard]));
+        let before_part = self.even_out((0..=self.parts).map(|part| before_cell[self.first_cell(part)]));
         let mut starts = Vec::with_capacity(self.shards);
         for (part, ends) in before_part.windows(2).enumerate() {
             let shards = self.first_shard(part + 1) - self.first_shard(part);
@@ -194,7 +199,7 @@ mod tests {
     #[test]
     fn a_position_stays_in_its_part_however_far_it_advances() {
         let line = Line::new(10, 3, 1 << 20, 1 << 24);
-        let part_at = |position| part_of(line.place_at(position));
+        let part_at = |position| line.part_of(line.place_at(position));
         for part in 0..3 {
             let stretch = line.stretch(part..part + 1);
             for position in [stretch.start as u32, (stretch.end - 1) as u32] {
@@ -202,7 +207,7 @@ mod tests {
                     assert_eq!(part_at(line.advance(position, distance)), part as u32);
                 }
                 assert!(
-                    (0..line.cells() as u32).all(|cell| line.cell_at(line.moved_to(cell, position)) == cell)
+                    line.places.iter().all(|&place| line.place_at(line.moved_to(place, position)) == place)
                 );
             }
         }

@@ -13,6 +13,7 @@ use phantom_bsp::{Buckets, Error, FrameReader, Outbox, Result};
 
 use super::sample::{End, Survey};
 use super::votes::scramble;
+use crate::edges::Ends;
 use crate::ends::{EndValues, SectionValues};
 use crate::key_table::KeyTable;
 use crate::loader::{Loader, Rounds};
@@ -84,9 +85,8 @@ pub async fn probe(
         observers.are_in(shard).then(|| Observations { notes: notes.collect(), pairs: Mutex::default() })
     };
     let observations = loader.workers.map(loader.shards.local(), blank);
-    let send = |ghosts: Vec<i64>, values: &SectionValues, outbox: &Outbox| {
-        observers.send(loader, &ghosts, values, outbox)
-    };
+    let send =
+        |ends: Ends, values: &SectionValues, outbox: &Outbox| observers.send(loader, &ends, values, outbox);
     let receive = |_, message: &mut FrameReader| {
         let observations =
             observations[loader.shards.recipient(message)?].as_ref().ok_or_else(Error::malformed)?;
@@ -127,22 +127,19 @@ impl<'a> Observers<'a> {
 
     /// Tells the observers at the ends of some edges of their neighbours. An observer is sent as its rank, above a bit
     /// that says whether to note the neighbour.
-    fn send(&self, loader: &Loader, ghosts: &[i64], values: &SectionValues, outbox: &Outbox) -> Result<()> {
-        let (sources, targets) = ghosts.split_at(ghosts.len() / 2);
-        let both_ways = sources.iter().zip(targets).chain(targets.iter().zip(sources));
-        let (tails, heads): (Vec<i64>, Vec<i64>) =
-            both_ways.filter(|&(&tail, _)| self.are_in(values.names.shard(tail))).unzip();
-        let ends = values.of(&tails).into_iter().zip(values.of(&heads));
+    fn send(&self, loader: &Loader, ends: &Ends, values: &SectionValues, outbox: &Outbox) -> Result<()> {
+        let mut observed = self.observed_edges(ends);
+        values.look_up(&mut observed);
         let mut shards = Vec::new();
         let mut seen = Vec::new();
-        for ((&tail_ghost, &head_ghost), (tail, head)) in tails.iter().zip(&heads).zip(ends) {
+        for [(tail_shard, tail), (head_shard, head)] in observed.edges() {
             let [tail, head] = [tail, head].map(End);
             let is_noted = head.degree() <= BUSIEST_NOTED * self.survey.mean_degree;
             if tail.degree() <= BUSIEST_OBSERVER * self.survey.mean_degree
                 && (is_noted || self.counts(tail.rank()))
             {
-                let neighbour = self.survey.space.first(values.names.shard(head_ghost)) + head.rank();
-                shards.push(values.names.shard(tail_ghost) as u32);
+                let neighbour = self.survey.space.first(head_shard as usize) + head.rank();
+                shards.push(tail_shard);
                 seen.push((2 * tail.rank() + u32::from(is_noted), neighbour));
             }
         }
@@ -155,6 +152,23 @@ impl<'a> Observers<'a> {
                     .numbers(seen.iter().map(|&(_, neighbour)| neighbour))
             },
         )
+    }
+
+    /// An edge from each end that is in an observers' shard to its other end.
+    fn observed_edges(&self, ends: &Ends) -> Ends {
+        let count = ends.shards.len();
+        let mut tails = vec![0; count];
+        let mut kept = 0;
+        for (end, &shard) in (0u32..).zip(&ends.shards) {
+            // Every end is written, so that the compiler needs no branch, which it could not predict.
+            tails[kept] = end;
+            kept += usize::from(self.are_in(shard as usize));
+        }
+        let tails = tails[..kept].iter().map(|&tail| tail as usize);
+        let heads =
+            tails.clone().map(|tail| if tail < count / 2 { tail + count / 2 } else { tail - count / 2 });
+        let of = |list: &[u32]| tails.clone().chain(heads.clone()).map(|end| list[end]).collect();
+        Ends { shards: of(&ends.shards), numbers: of(&ends.numbers) }
     }
 
     fn observe(&self, observations: &Observations, message: &mut FrameReader) -> Result<()> {

@@ -3,11 +3,13 @@
 //! All vertices decide at once. A part admits as large a share of those who ask as keeps it near its even weight,
 //! counting on those who are about to leave it.
 
+use std::ops::Range;
+
 use phantom_bsp::{Error, Reduce, Result, Sums};
 use serde::{Deserialize, Serialize};
 
-use super::level::Level;
-use super::line::{Line, part_of};
+use super::level::{Level, VERTICES_A_TASK};
+use super::line::Line;
 use super::votes::{ArcWeight, Draw, Tally, ballots, chance};
 use crate::ghosts::UNCHANGED;
 use crate::loader::{Loader, Rounds};
@@ -37,7 +39,7 @@ struct Move {
     place: u32,
 }
 
-/// Sums of the weights of one shard's arcs.
+/// Sums of the weights of some vertices' arcs.
 #[derive(Default)]
 struct ArcSums {
     all: u64,
@@ -73,8 +75,7 @@ pub async fn refine(
             }
         }
         let round = Round { loader, level, line, places, depth, number };
-        let (moves, sums): (Vec<_>, Vec<_>) =
-            loader.map_local(|local| round.request(local, &fetched)).into_iter().unzip();
+        let (moves, sums) = round.request_all(&fetched);
 
         let sum = |field: fn(&ArcSums) -> u64| sums.iter().map(field).sum();
         let sums = [sum(|s| s.all), sum(|s| s.within_parts), sum(|s| s.within_cells), sum(|s| s.gain)];
@@ -126,12 +127,30 @@ impl Round<'_> {
         self.depth == 0 && self.number < 2
     }
 
-    fn request(&self, local: usize, fetched: &[u32]) -> (Vec<Move>, ArcSums) {
+    /// Returns the moves by local shard, and sums that cover all arcs between them.
+    fn request_all(&self, fetched: &[u32]) -> (Vec<Vec<Move>>, Vec<ArcSums>) {
+        let runs = self.places.iter().enumerate().flat_map(|(local, places)| {
+            let run = move |first: usize| (local, first..places.len().min(first + VERTICES_A_TASK));
+            (0..places.len()).step_by(VERTICES_A_TASK).map(run)
+        });
+        let mut moves: Vec<Vec<Move>> = self.loader.for_each_local();
+        let mut sums = Vec::new();
+        for (local, of_run) in
+            self.loader.workers.map(runs, |(local, ranks)| (local, self.request(local, ranks, fetched)))
+        {
+            moves[local].extend(of_run.0);
+            sums.push(of_run.1);
+        }
+        (moves, sums)
+    }
+
+    fn request(&self, local: usize, ranks: Range<usize>, fetched: &[u32]) -> (Vec<Move>, ArcSums) {
         let first = self.level.first_id(self.loader, local);
+        let part_of = |place| self.line.part_of(place);
         let mut moves = Vec::new();
         let mut sums = ArcSums::default();
         let mut tally = Tally::new();
-        self.level.arcs[local].for_each_row(fetched, |rank, places: &[u32], weights: &[ArcWeight]| {
+        self.level.arcs[local].for_rows(ranks, fetched, |rank, places: &[u32], weights: &[ArcWeight]| {
             let own = self.places[local][rank];
             let mut all = 0;
             let mut in_part = 0;
@@ -181,7 +200,7 @@ impl Round<'_> {
         let parts = self.line.parts();
         let held = self.sum_by_part(|local, sums| {
             for (&place, &weight) in self.places[local].iter().zip(&self.level.weights[local]) {
-                sums[part_of(place) as usize] += u64::from(weight);
+                sums[self.line.part_of(place) as usize] += u64::from(weight);
             }
         });
         let entering = self.sum_by_part(|local, sums| {
@@ -224,8 +243,8 @@ impl Round<'_> {
     /// The part that it leaves, the part that it enters and the vertex's weight, for each move between two parts.
     fn crossings(&self, local: usize, moves: &[Move]) -> impl Iterator<Item = (usize, usize, u32)> {
         let crossing = move |&Move { rank, place }: &Move| {
-            let from = part_of(self.places[local][rank as usize]) as usize;
-            let to = part_of(place) as usize;
+            let from = self.line.part_of(self.places[local][rank as usize]) as usize;
+            let to = self.line.part_of(place) as usize;
             (from != to).then(|| (from, to, self.level.weights[local][rank as usize]))
         };
         moves.iter().filter_map(crossing)
@@ -234,8 +253,8 @@ impl Round<'_> {
     fn carry_out(&self, local: usize, moves: &[Move], admitted: &[f32], positions: &mut [u32]) {
         let first = self.level.first_id(self.loader, local);
         for &Move { rank, place } in moves {
-            let part = part_of(place);
-            let stays_in_part = part == part_of(self.places[local][rank as usize]);
+            let part = self.line.part_of(place);
+            let stays_in_part = part == self.line.part_of(self.places[local][rank as usize]);
             let draw = chance(first + rank, Draw::Moves.seed(self.depth, self.number));
             if stays_in_part || draw < admitted[part as usize] {
                 positions[rank as usize] = self.line.moved_to(place, positions[rank as usize]);

@@ -13,6 +13,7 @@ use super::halo::IdSpace;
 use super::level::Level;
 use super::votes::{ArcWeight, scramble};
 use crate::budget::Portion;
+use crate::edges::Ends;
 use crate::ends::{EndValues, SectionValues};
 use crate::loader::{Loader, Rounds};
 use crate::placement::HashedGraph;
@@ -130,7 +131,8 @@ pub async fn finest_level(
     mut ends: EndValues<'_>,
     arcs_a_vertex: u64,
 ) -> Result<Level> {
-    let beside_edges = loader.budget.of(Portion::Partition) - loader.budget.of(Portion::Input);
+    let beside_edges =
+        loader.budget.of(Portion::Partition) - loader.budget.of_all([Portion::Input, Portion::Ghosts]);
     if survey.memory(loader, arcs_a_vertex) > beside_edges as u64 {
         graph.edges.spill()?;
         // The large arrays below cannot use the holes that the edges have left in the heap.
@@ -138,9 +140,8 @@ pub async fn finest_level(
     }
 
     let sampler = Sampler::new(survey, arcs_a_vertex);
-    let send = |ghosts: Vec<i64>, values: &SectionValues, outbox: &Outbox| {
-        let shards = ghosts.iter().map(|&ghost| values.names.shard(ghost) as u32);
-        let ends = Vec::from_iter(shards.zip(values.of(&ghosts).into_iter().map(End)));
+    let send = |mut ends: Ends, values: &SectionValues, outbox: &Outbox| {
+        values.look_up(&mut ends);
         let (shards, arcs) = sampler.sample(&ends);
         arcs::scatter(loader, outbox, &shards, arcs)
     };
@@ -191,14 +192,14 @@ impl Sampler {
         }
     }
 
-    /// The arcs that the ends of some edges keep, and the shard of each one's tail. `ends` has each source with its
-    /// shard, and then each target. Both ends of an edge make the same draw, and so do its repeats.
-    fn sample(&self, ends: &[(u32, End)]) -> (Vec<u32>, Vec<Arc>) {
-        let (sources, targets) = ends.split_at(ends.len() / 2);
-        let mut shards = vec![0; ends.len()];
-        let mut arcs = vec![Arc::default(); ends.len()];
+    /// The arcs that the ends of some edges keep, and the shard of each one's tail. The numbers of `ends` are [`End`]s.
+    /// Both ends of an edge make the same draw, and so do its repeats.
+    fn sample(&self, ends: &Ends) -> (Vec<u32>, Vec<Arc>) {
+        let mut shards = vec![0; ends.shards.len()];
+        let mut arcs = vec![Arc::default(); ends.shards.len()];
         let mut kept = 0;
-        for (&source, &target) in sources.iter().zip(targets) {
+        for edge in ends.edges() {
+            let [source, target] = edge.map(|(shard, end)| (shard, End(end)));
             let [source_id, target_id] =
                 [source, target].map(|(shard, end)| self.space.first(shard as usize) + end.rank());
             let draw = scramble(source_id.min(target_id), source_id.max(target_id));

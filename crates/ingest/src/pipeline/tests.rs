@@ -43,23 +43,21 @@ async fn load_star(id_prefix: &str, leaves: usize, isolated: usize) -> Vec<Resul
     let source = Arc::new(Source::Files(input.plan().unwrap()));
 
     let exchanges = phantom_transport::loopback(NODES).await;
-    let others = phantom_transport::loopback(NODES).await;
-    let nodes = exchanges.into_iter().zip(others).map(|(exchange, other)| {
-        let exchanges = [exchange.clone(), other];
+    let nodes = exchanges.into_iter().map(|exchange| {
         let load = Load {
             source: source.clone(),
             splits: (exchange.rank()..source.split_count()).step_by(NODES).collect(),
             backups: vec![None; SHARDS as usize / NODES],
             saved: Saved::default(),
             ranks: (0..SHARDS).map(|shard| shard % NODES as u32).collect(),
-            exchanges: exchanges.clone(),
+            exchange: exchange.clone(),
             workers: Workers::inline(),
             memory: None,
             scratch: Scratch::new(Arc::new(MemoryDisk::default())),
         };
         let mut loader = Loader::new(load, Discard);
         loader.max_shard_vertices = MOST_VERTICES;
-        run(loader, exchanges, Saved::default(), oneshot::channel().0)
+        run(loader, exchange, Saved::default(), oneshot::channel().0)
     });
     futures::future::join_all(nodes).await
 }

@@ -17,6 +17,10 @@ use crate::vertices::Vertices;
 pub struct Backup(Mutex<BTreeMap<usize, Frame>>);
 
 impl Backup {
+    pub fn memory(&self) -> usize {
+        self.0.lock().values().map(|message| message.len()).sum()
+    }
+
     /// Replaces what was kept with `placement`.
     pub async fn save(&self, loader: &Loader, rounds: &mut Rounds, placement: &Placement) -> Result<()> {
         let send = |local: usize, outbox: &Outbox| {

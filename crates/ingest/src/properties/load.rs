@@ -1,10 +1,12 @@
 //! The part of a load that stores the properties, on an exchange of its own.
 
+use futures::FutureExt;
+use futures::channel::oneshot;
+use futures::future::Shared;
 use phantom_bsp::{Gathered, Result};
 use phantom_transport::Exchange;
 use tracing::debug;
 
-use super::Properties;
 use super::later::LaterColumns;
 use crate::loader::{Loader, Rounds};
 use crate::numbering::Numbering;
@@ -13,12 +15,19 @@ use crate::pipeline::agree;
 use crate::summary::Summary;
 use crate::vertex_ids::RowLocations;
 
-/// A load whose vertices have their numbers, and whose properties have yet to be stored. All nodes make the same calls.
+/// The rows of a load whose vertices have their numbers.
+pub struct NumberedRows {
+    pub(super) loader: Loader,
+    pub(super) numbering: Numbering,
+    pub(super) locations: RowLocations,
+    /// It is never sent, and so ends when its sender is dropped.
+    pub(super) topology_end: Shared<oneshot::Receiver<()>>,
+}
+
+/// A load whose properties have yet to be stored. All nodes make the same calls.
 pub struct PropertyLoad {
-    loader: Loader,
+    rows: NumberedRows,
     rounds: Rounds,
-    numbering: Numbering,
-    locations: RowLocations,
     /// Present if some columns have been stored already.
     later: Option<LaterColumns>,
 }
@@ -26,27 +35,31 @@ pub struct PropertyLoad {
 /// What the properties add to each shard.
 pub struct StoredProperties(Vec<(usize, Stored)>);
 
-impl PropertyLoad {
+impl NumberedRows {
     pub(crate) fn new(
         loader: &Loader,
-        exchange: Exchange,
         numbering: Numbering,
         locations: RowLocations,
+        topology_end: oneshot::Receiver<()>,
     ) -> Self {
-        let loader = loader.with_own_output();
-        let rounds = Rounds::new(exchange, loader.workers.clone(), loader.output.clone());
-        Self { loader, rounds, numbering, locations, later: None }
+        Self { loader: loader.for_properties(), numbering, locations, topology_end: topology_end.shared() }
     }
 
+    /// Prepares to store them over an exchange of their own. Open it no sooner, because a node's exchanges share its buffers.
+    pub fn over(self, exchange: Exchange) -> PropertyLoad {
+        let rounds = Rounds::new(exchange, self.loader.workers.clone(), self.loader.output.clone());
+        PropertyLoad { rows: self, rounds, later: None }
+    }
+}
+
+impl PropertyLoad {
     /// Stores the orders and the `named` columns ahead of the rest, if every node names some and that saves much
     /// waiting. Returns those that every node's sink has then been given.
     pub async fn store_first(mut self, named: Option<Vec<usize>>) -> Result<(Self, Option<Vec<usize>>)> {
-        let workers = self.loader.workers.clone();
+        let workers = self.rows.loader.workers.clone();
         let store = async move {
-            let Self { loader, rounds, numbering, locations, .. } = &mut self;
-            let outcome =
-                Properties { loader, numbering, locations }.store_first(rounds, named.as_deref()).await;
-            let (first, later) = agree(rounds, outcome).await?.unzip();
+            let outcome = self.rows.store_first(&mut self.rounds, named.as_deref()).await;
+            let (first, later) = agree(&mut self.rounds, outcome).await?.unzip();
             Ok((Self { later, ..self }, first))
         };
         workers.drive(store).await
@@ -54,24 +67,24 @@ impl PropertyLoad {
 
     /// Stores all that is left. Once it has returned `Ok` on any node, every node's sink has been given all of it.
     pub async fn finish(mut self) -> Result<StoredProperties> {
-        let workers = self.loader.workers.clone();
+        let workers = self.rows.loader.workers.clone();
         let finish = async move {
             let outcome = self.store_rest().await;
             let outcome = agree(&mut self.rounds, outcome).await;
             // The exchange's buffers are freed with it.
             drop(self.rounds);
-            self.loader.workers.release_memory();
+            self.rows.loader.workers.release_memory();
             outcome
         };
         workers.drive(finish).await
     }
 
     async fn store_rest(&mut self) -> Result<StoredProperties> {
-        let Self { loader, rounds, numbering, locations, later } = self;
-        let properties = Properties { loader, numbering, locations };
+        let Self { rows, rounds, later } = self;
+        let loader = &rows.loader;
         match later {
-            Some(later) => properties.store_later(rounds, later).await?,
-            None => properties.store_all(rounds).await?,
+            Some(later) => rows.store_later(rounds, later).await?,
+            None => rows.store_all(rounds).await?,
         }
         debug!("the rows have reached their shards");
         let own = loader.shards.local().iter().map(|&shard| (shard, loader.output.stored(shard)));

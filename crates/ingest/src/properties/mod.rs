@@ -17,26 +17,17 @@ use phantom_io::tables::Chunk;
 
 use self::first::ArrivingRows;
 use self::later::{LaterChunks, LaterColumns};
-pub use self::load::{PropertyLoad, StoredProperties};
+pub use self::load::{NumberedRows, PropertyLoad, StoredProperties};
 use crate::budget::Portion;
-use crate::loader::{Loader, Rounds};
-use crate::numbering::Numbering;
+use crate::loader::Rounds;
 use crate::reader;
 use crate::source::{Columns, Table};
-use crate::vertex_ids::RowLocations;
 
 /// The size of one stored chunk of all of a shard's columns, memory permitting. Many columns get some bytes each.
 const CHUNK_BYTES: usize = 1 << 20;
 const CHUNK_BYTES_A_COLUMN: usize = 64 << 10;
 
-/// The vertex table, and where each of its rows is to go.
-struct Properties<'a> {
-    loader: &'a Loader,
-    numbering: &'a Numbering,
-    locations: &'a RowLocations,
-}
-
-impl Properties<'_> {
+impl NumberedRows {
     /// Stores all columns of this node's shards, and their orders.
     async fn store_all(&self, rounds: &mut Rounds) -> Result<()> {
         let all = Vec::from_iter(0..self.loader.source.fields().len());
@@ -76,7 +67,7 @@ impl Properties<'_> {
 
     /// Stores the columns that [`store_first`](Self::store_first) has left.
     async fn store_later(&self, rounds: &mut Rounds, later: &LaterColumns) -> Result<()> {
-        let chunks = LaterChunks::new(self.loader, later, self.chunk_bytes());
+        let chunks = LaterChunks::new(&self.loader, later, self.chunk_bytes());
         self.shuffle(rounds, &later.columns, |local, indices, values| chunks.add(local, indices, values))
             .await?;
         chunks.finish()?;
@@ -90,7 +81,7 @@ impl Properties<'_> {
         columns: &[usize],
         most_rows: usize,
     ) -> Result<Vec<Order>> {
-        let loader = self.loader;
+        let loader = &self.loader;
         let chunk_bytes = self.chunk_bytes();
         let shards = Vec::from_iter(loader.shards.local().iter().map(|&shard| {
             let vertices = self.numbering.size(shard);
@@ -107,7 +98,7 @@ impl Properties<'_> {
     }
 
     fn chunk_bytes(&self) -> usize {
-        // The blocks' memory is free by now, unless the load has plenty. A growing column may take twice its size.
+        // A growing column may take twice its size.
         let affordable = self.loader.budget.of(Portion::Blocks) / self.loader.local_shards().max(1) / 2;
         CHUNK_BYTES.max(self.loader.source.fields().len() * CHUNK_BYTES_A_COLUMN).min(affordable)
     }
@@ -118,7 +109,7 @@ impl Properties<'_> {
         let all = Vec::from_iter(0..count);
         let splits = self.loader.splits(Table::Vertices);
         match splits
-            .flat_map(|split| reader::open(self.loader, split, Columns::With(&all)))
+            .flat_map(|split| reader::open(&self.loader, split, Columns::With(&all)))
             .next()
             .transpose()?
         {

@@ -2,12 +2,14 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use phantom_bsp::{Buckets, Error, FrameReader, Outbox, Result, Round};
 use phantom_format::columns::Column;
 use phantom_io::tables::{Chunk, Ids};
 
-use super::Properties;
+use super::NumberedRows;
+use crate::budget::Portion;
 use crate::columns::{ReadColumns, WriteColumns};
 use crate::loader::{Loader, Rounds};
 use crate::reader::{self, ChunkId, Chunks, SplitReader};
@@ -16,7 +18,10 @@ use crate::vertex_ids::RowLocations;
 
 const PROGRESS: Range<f64> = 0.75..0.98;
 
-impl Properties<'_> {
+/// A message costs about as much as a dozen rows do, so a batch has at least this many for each shard, memory permitting.
+const ROWS_A_SHARD: usize = 32;
+
+impl NumberedRows {
     /// `receive` gets a local shard, the indices of some of its vertices, and their values in each of `columns`.
     pub(super) async fn shuffle(
         &self,
@@ -25,7 +30,23 @@ impl Properties<'_> {
         receive: impl Fn(usize, &[i64], &[Column]) -> Result<()> + Sync,
     ) -> Result<()> {
         let reader = SplitReader::new(self.loader.splits(Table::Vertices));
-        rounds.run(&ShuffleRows { properties: self, columns, reader, receive }).await
+        // Some rows fill the links while the edges are shuffled. The rest wait, so that they fill them while the layout is
+        // built, and do not delay its start.
+        let share = self.loader.source.rows_of(Table::Vertices) as usize / self.loader.nodes;
+        let mut round = ShuffleRows {
+            properties: self,
+            columns,
+            reader,
+            receive,
+            read: AtomicUsize::new(0),
+            most: share / 2,
+        };
+        if self.loader.nodes > 1 {
+            rounds.run(&round).await?;
+            let _ = self.topology_end.clone().await;
+        }
+        round.most = usize::MAX;
+        rounds.run(&round).await
     }
 }
 
@@ -84,17 +105,19 @@ impl Iterator for LocatedRows<'_> {
 }
 
 struct ShuffleRows<'a, R> {
-    properties: &'a Properties<'a>,
+    properties: &'a NumberedRows,
     columns: &'a [usize],
     reader: SplitReader<LocatedRows<'a>>,
     receive: R,
+    /// How many rows have been read, and after how many the round ends.
+    read: AtomicUsize,
+    most: usize,
 }
 
-impl<R: Fn(usize, &[i64], &[Column]) -> Result<()> + Sync> Round for ShuffleRows<'_, R> {
-    type Total = ();
-
-    fn produce(&self, outbox: &Outbox) -> Result<bool> {
-        let Properties { loader, numbering, locations } = *self.properties;
+impl<R> ShuffleRows<'_, R> {
+    /// The rows of one chunk or more, unless none is left.
+    fn next_batch(&self) -> Result<Option<Rows>> {
+        let NumberedRows { loader, locations, .. } = self.properties;
         let open = |split| LocatedRows {
             loader,
             locations,
@@ -102,7 +125,38 @@ impl<R: Fn(usize, &[i64], &[Column]) -> Result<()> + Sync> Round for ShuffleRows
             located: VecDeque::new(),
             next_ids: ChunkId::first_of(split),
         };
-        let Some((_, Rows { locations, columns })) = self.reader.next(open)? else { return Ok(false) };
+        // The chunks are held twice: apart and joined, and then joined and as messages.
+        let most_bytes = loader.budget.of(Portion::Small) / loader.workers.threads() / 2;
+        let mut locations = Vec::new();
+        let mut chunks = Vec::new();
+        let mut bytes = 0;
+        while locations.len() < ROWS_A_SHARD * loader.shards.count()
+            && bytes <= most_bytes
+            && let Some((_, rows)) = self.reader.next(open)?
+        {
+            bytes += rows.columns.iter().map(Column::memory).sum::<usize>();
+            locations.extend(rows.locations);
+            chunks.push(rows.columns);
+        }
+        let join = |(place, &number): (usize, &usize)| {
+            let parts = Vec::from_iter(chunks.iter().map(|columns| columns[place].clone()));
+            Column::concat(loader.source.fields()[number].kind, &parts)
+        };
+        let columns = self.columns.iter().enumerate().map(join).collect();
+        Ok((!chunks.is_empty()).then_some(Rows { locations, columns }))
+    }
+}
+
+impl<R: Fn(usize, &[i64], &[Column]) -> Result<()> + Sync> Round for ShuffleRows<'_, R> {
+    type Total = ();
+
+    fn produce(&self, outbox: &Outbox) -> Result<bool> {
+        let NumberedRows { loader, numbering, .. } = self.properties;
+        if self.read.load(Relaxed) >= self.most {
+            return Ok(false);
+        }
+        let Some(Rows { locations, columns }) = self.next_batch()? else { return Ok(false) };
+        self.read.fetch_add(locations.len(), Relaxed);
         let shards = Vec::from_iter(locations.iter().map(|&location| numbering.shard_at(location) as u32));
         let by_shard = Buckets::new(loader.shards.count(), &shards, 0u32..);
         loader.shards.scatter(outbox, &by_shard, |frame, chosen| {
@@ -120,7 +174,7 @@ impl<R: Fn(usize, &[i64], &[Column]) -> Result<()> + Sync> Round for ShuffleRows
     }
 
     fn consume(&self, _: usize, message: &mut FrameReader) -> Result<()> {
-        let loader = self.properties.loader;
+        let loader = &self.properties.loader;
         let local = loader.shards.recipient(message)?;
         let indices = message.numbers()?;
         let values = self.columns.iter().map(|&number| {

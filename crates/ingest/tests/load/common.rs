@@ -1,6 +1,7 @@
 //! Runs a load on a cluster inside the test's process.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -8,10 +9,10 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use phantom_format::columns::Column;
 use phantom_format::graph::{Piece, ShardId, build_shards, decode_keys, link_shards, read_column};
-use phantom_ingest::{Error, Load, PropertyLoad, Saved, Sink, Source, Summary, load_topology};
+use phantom_ingest::{Error, Load, NumberedRows, Saved, Sink, Source, Summary, load_topology};
 use phantom_io::tables::Input;
 use phantom_runtime::Workers;
-use phantom_storage::{Folder, Scratch};
+use phantom_storage::{Disk, File, Folder, FreeSpace, Scratch};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Cluster {
@@ -25,10 +26,20 @@ pub struct Cluster {
     pub named: Option<&'static [usize]>,
     /// How many of the nodes have heard that little work waits.
     pub hurried: usize,
+    /// What the scratch disk says that it has free.
+    pub free_disk: u64,
 }
 
-pub const SMALL: Cluster =
-    Cluster { nodes: 3, shards: 8, threads: 2, memory: None, full_disk: None, named: None, hurried: 0 };
+pub const SMALL: Cluster = Cluster {
+    nodes: 3,
+    shards: 8,
+    threads: 2,
+    memory: None,
+    full_disk: None,
+    named: None,
+    hurried: 0,
+    free_disk: u64::MAX,
+};
 
 type Pieces = BTreeMap<(ShardId, Piece), Bytes>;
 
@@ -56,6 +67,41 @@ impl Sink for Collect {
     }
 }
 
+struct ScratchDisk {
+    folder: Folder,
+    free: u64,
+}
+
+impl Disk for ScratchDisk {
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.folder.create(name)
+    }
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.folder.open(name)
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.folder.list()
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.folder.rename(from, to)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.folder.remove(name)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.folder.sync()
+    }
+
+    fn free_space(&self) -> Option<FreeSpace> {
+        Some(FreeSpace { device: 0, bytes: self.free })
+    }
+}
+
 #[derive(Debug)]
 pub struct Snapshot {
     pub summary: Summary,
@@ -76,7 +122,10 @@ impl Cluster {
         let folder = tempfile::tempdir().unwrap();
         let pieces = Arc::<Mutex<Pieces>>::default();
         let all_have_looked = tokio::sync::Barrier::new(self.nodes);
-        let scratch = Scratch::new(Arc::new(Folder::open(folder.path()).unwrap()));
+        let scratch = Scratch::new(Arc::new(ScratchDisk {
+            folder: Folder::open(folder.path()).unwrap(),
+            free: self.free_disk,
+        }));
         let others = phantom_transport::loopback(self.nodes).await;
         let nodes =
             phantom_transport::loopback(self.nodes).await.into_iter().zip(others).map(|(exchange, other)| {
@@ -90,15 +139,15 @@ impl Cluster {
                     saved,
                     backups: vec![Some((exchange.rank() + 1) % self.nodes); self.shards as usize],
                     ranks: (0..self.shards).map(|shard| shard * self.nodes as u32 / self.shards).collect(),
-                    exchanges: [exchange, other],
+                    exchange,
                     workers: if self.threads == 0 { Workers::inline() } else { Workers::new(self.threads) },
                     memory: self.memory,
                     scratch: scratch.clone(),
                 };
                 let sink = Collect { pieces: Arc::clone(&pieces), refuses, has_little_work };
-                let (numbered, properties) = futures::channel::oneshot::channel::<PropertyLoad>();
+                let (numbered, properties) = futures::channel::oneshot::channel::<NumberedRows>();
                 let store_properties = async {
-                    let properties = properties.await.map_err(|_| Error::malformed())?;
+                    let properties = properties.await.map_err(|_| Error::malformed())?.over(other);
                     let (properties, first) = properties.store_first(self.named.map(Vec::from)).await?;
                     // No node goes on until all have looked.
                     let early =

@@ -31,6 +31,18 @@ async fn the_survivors_read_only_the_lost_nodes_edges() {
 }
 
 #[tokio::test]
+async fn edges_that_crowd_the_disk_are_not_kept_and_are_read_again() {
+    let edges = towns();
+    let (folder, source) = edge_files(&edges);
+    let crowded = |cluster| Cluster { memory: Some(2 << 20), free_disk: 1 << 16, ..cluster };
+    let [before, after] = attempts();
+    crowded(SMALL).attempt(&source, &before).await.unwrap().assert_is(&[], &edges);
+    crowded(SURVIVORS).attempt(&source, &after).await.unwrap().assert_is(&[], &edges);
+    std::fs::remove_file(folder.path().join("edges/0.csv")).unwrap();
+    assert!(crowded(SURVIVORS).attempt(&source, &after).await.is_err());
+}
+
+#[tokio::test]
 async fn a_placement_outlasts_the_loss_of_a_node() {
     let edges = towns();
     let (_folder, source) = edge_files(&edges);

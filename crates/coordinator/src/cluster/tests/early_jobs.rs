@@ -18,7 +18,7 @@ impl Rig {
     fn store_topology(&mut self, nodes: impl IntoIterator<Item = usize>) {
         let (run, orders) = self.latest_load();
         for node in nodes {
-            self.tell(node, Report::Run(run, Event::TopologyStored(self.summary(&orders[&node]))));
+            self.tell(node, Report::Run(run, Event::TopologyStored(None, self.summary(&orders[&node]))));
         }
     }
 
@@ -171,6 +171,87 @@ fn the_survivors_keep_their_splits_and_shards_and_share_those_of_a_lost_machine(
     }
     taken_over.sort_unstable();
     assert_eq!(taken_over, before[&5].splits);
+}
+
+#[test]
+fn a_load_that_has_all_the_memory_gives_way_to_its_jobs_and_leaves_the_layout_to_them() {
+    for (needed, starts_early) in [(None, false), (Some(1 << 20), true)] {
+        let mut rig = Rig::new(3, Some(256 << 20));
+        rig.loads_hang = true;
+        rig.begin(&payments()).unwrap();
+        rig.submit_to("h", vec![lone(0, "ann")], 1);
+        let (run, orders) = rig.latest_load();
+        for (&node, order) in &orders {
+            assert!(rig.running().is_empty());
+            rig.tell(node, Report::Run(run, Event::TopologyStored(needed, rig.summary(order))));
+        }
+        assert_eq!(rig.running() == [1], starts_early);
+
+        // One node has built its part of a layout, because it had not heard of the jobs.
+        rig.end_load([0]);
+        for node in [1, 2] {
+            rig.finish_load(run, &orders[&node]);
+            rig.tell(node, Report::Run(run, Event::Loaded(None, None)));
+        }
+        assert_ne!(rig.pass().1[&0].layout, run);
+        rig.finish();
+        assert_eq!(rig.job(1).state, JobState::Done);
+    }
+}
+
+#[test]
+fn a_load_goes_on_without_a_silent_machine_once_waiting_has_cost_as_much_as_starting_again() {
+    let mut rig = Rig::loading(4);
+    let (first, _) = rig.latest_load();
+    rig.wait(4);
+    rig.hush(3..4, 3);
+    assert_eq!(rig.latest_load().0, first);
+    assert_eq!(rig.hush(3..4, 2), 4);
+    let (second, orders) = rig.latest_load();
+    assert_eq!(orders.keys().copied().collect::<Vec<_>>(), [0, 1, 2]);
+
+    assert_eq!(rig.hush(3..4, 5), 3);
+    assert_eq!(rig.latest_load().0, second);
+    rig.end_load(0..3);
+    assert!(rig.cluster.view().tables.snapshots.named("h").is_ok());
+}
+
+#[test]
+fn a_machine_that_speaks_again_does_not_interrupt_the_load_that_went_on_without_it() {
+    let mut rig = Rig::loading(4);
+    rig.submit_to("h", vec![lone(0, "ann")], 1);
+    rig.store_topology(0..4);
+    rig.hush(3..4, 3);
+    let (second, orders) = rig.latest_load();
+    assert_eq!(orders.len(), 3);
+    rig.hush(0..0, 1);
+    assert_eq!(rig.latest_load().0, second);
+    rig.end_load(0..3);
+    rig.finish();
+    assert_eq!(rig.job(1).state, JobState::Done);
+}
+
+#[test]
+fn jobs_take_the_layout_of_a_load_whose_shards_do_not_divide_evenly() {
+    let mut rig = Rig::loading(8);
+    rig.kill(5);
+    rig.wait(10);
+    rig.submit_to("h", vec![lone(0, "ann")], 1);
+    let (run, orders) = rig.latest_load();
+    rig.store_topology(orders.keys().copied());
+    let layout = rig.cluster.view().runs.layouts_of(run).next().unwrap();
+    assert_eq!(layout.group.peers(0), orders[&0].peers);
+}
+
+#[test]
+fn on_one_node_a_night_of_ordinary_length_spares_a_load_the_placement() {
+    for nodes in [1, 3] {
+        let mut rig = Rig::loading(nodes);
+        let job = json!({"name": "ranks", "user": "ann", "algorithm": "pagerank", "iterations": 800});
+        rig.submit_to("h", vec![job], 1);
+        let awaited = rig.cluster.view().loads.named("h").unwrap().awaited.clone().unwrap();
+        assert_eq!(awaited.is_little_work, nodes == 1);
+    }
 }
 
 #[test]

@@ -71,7 +71,7 @@ impl Rig {
         self.store(run.ids(), 0b11, &load.routes);
         self.store(run.body(), 0b11, &load.routes);
         let census = self.realistic_census(load.peers.members.len()).unwrap_or_else(census);
-        Report::Run(run, Event::Loaded(census, self.summary(load)))
+        Report::Run(run, Event::Loaded(Some(census), self.summary(load)))
     }
 
     pub(super) fn summary(&self, load: &Load) -> Option<Summary> {
