@@ -11,7 +11,7 @@
 //!    moves it there. Otherwise vertices stay in their hash shards. Either way there is now a `numbering`.
 //! 6. `blocks`: the edges between each two shards are brought together, sorted, packed and given to both.
 //! 7. `properties`: each row of the vertex table goes to its vertex's shard, and from there straight to disk. Given room,
-//!    this runs beside the last step, so that the disks have work sooner.
+//!    this runs beside the packing, and beside the building of a layout.
 //!
 //! A row therefore crosses the network once. An edge crosses as two small numbers, and packed. Whatever grows with the
 //! edges waits in a spill buffer, so only a node's vertices must fit in its memory. What is `saved` of an attempt that

@@ -18,12 +18,12 @@ use crate::properties::NumberedRows;
 use crate::saved::{Saved, SavedWork};
 use crate::string_ids::StringIds;
 use crate::summary::{ShardSummary, Summary};
-use crate::vertex_ids::{self, RowLocations};
+use crate::vertex_ids;
 use crate::vertices::VertexTables;
 use crate::{blocks, ghosts};
 
-/// Does this node's part of a load, except for the properties: all that a layout is built from. As soon as the vertices
-/// have their numbers, it gives `numbered` the rest of the load, which may run beside this or after it.
+/// Does this node's part of a load, except for the properties: all that a layout is built from. As soon as the edges
+/// have been shuffled, it gives `numbered` the rest of the load, which may run beside this or after it.
 ///
 /// Once it has returned `Ok` on any node, every node's sink has been given its keys, ids and topologies. Unless the
 /// exchange breaks, a failure on one node ends it on all, with one error. The summary counts no properties.
@@ -47,13 +47,7 @@ async fn run(
     let mut rounds = Rounds::new(exchange, loader.workers.clone(), loader.output.clone());
     let mut saved = saved.resume(&loader).await;
     let saved = saved.as_mut().expect("it has been resumed");
-    // Its end tells the properties that the topology needs the network no more.
-    let (_is_unfinished, topology_end) = oneshot::channel();
-    // Nobody may want them any more, if the load is being stopped.
-    let hand_over = |numbering, locations| {
-        drop(numbered.send(NumberedRows::new(&loader, numbering, locations, topology_end)))
-    };
-    let outcome = store_topology(&loader, &mut rounds, saved, hand_over).await;
+    let outcome = store_topology(&loader, &mut rounds, saved, numbered).await;
     agree(&mut rounds, outcome).await
 }
 
@@ -69,7 +63,7 @@ async fn store_topology(
     loader: &Loader,
     rounds: &mut Rounds,
     saved: &mut SavedWork,
-    hand_over: impl FnOnce(Numbering, RowLocations),
+    numbered: oneshot::Sender<NumberedRows>,
 ) -> Result<Summary> {
     let SavedWork { edges, placement: backup } = saved;
     let mut string_ids =
@@ -103,10 +97,10 @@ async fn store_topology(
 
     let by_community = migrated.is_some();
     let ranks = |local: usize, ordinal: usize| graph.vertices.local[local].ranks[ordinal];
-    let (numbering, block_edges) = match migrated {
+    let (numbering, rows, block_edges) = match migrated {
         Some(Migrated { numbering, locations }) => {
             let location = |local, ordinal| locations[local][ranks(local, ordinal) as usize].into();
-            hand_over(numbering.clone(), requests.reply(loader, rounds, location).await?);
+            let rows = requests.reply(loader, rounds, location).await?;
             let ends = graph.end_values(&loader.workers, |local, rank| locations[local][rank]);
             drop(locations);
             let locate = |_, location: u32| {
@@ -114,24 +108,29 @@ async fn store_topology(
                 (shard as u32, numbering.index_in(shard, location.into()))
             };
             let edges = blocks::shuffle(loader, rounds, ends, locate).await?;
-            (numbering, edges)
+            (numbering, rows, edges)
         }
         None => {
             let numbering = Numbering::new(&graph.vertices.sizes);
             let location =
                 |local, ordinal| numbering.location(loader.shards.local()[local], ranks(local, ordinal));
-            hand_over(numbering.clone(), requests.reply(loader, rounds, location).await?);
+            let rows = requests.reply(loader, rounds, location).await?;
             store_hashed_ids(loader, &graph, string_ids.as_ref()).await?;
             let edges = shuffle_by_rank(loader, rounds, &graph, described_ends.take()).await?;
-            (numbering, edges)
+            (numbering, rows, edges)
         }
     };
+    // A node that has failed to take some edges says so here, so either all go on to the properties or none.
+    rounds.reduce(()).await?;
     debug!("the edges have reached their blocks");
     drop(described_ends);
     drop((graph, string_ids));
     if !edges.are_worth_keeping(loader) {
         *edges = Edges::new(loader);
     }
+    // The rows fill the links while the cores pack and lay out. Sent sooner, they would only hold the edges up. Nobody may
+    // want them any more, if the load is being stopped.
+    let _ = numbered.send(NumberedRows::new(loader, numbering.clone(), rows));
 
     let packed = blocks::store(loader, rounds, &numbering, block_edges).await?;
     let summary = summarise(loader, rounds, &numbering, counts, &packed).await?;

@@ -72,8 +72,6 @@ impl Requests {
         let replies = loader.budget.spill_buffer(Portion::Small);
         let receive = |_, message: &mut FrameReader| replies.put(message.value()?, message.rest());
         rounds.exchange(loader.local_shards(), (), send, receive).await?;
-        // A node that has failed to take a reply says so here, so either all go on to the properties or none.
-        rounds.reduce(()).await?;
         Ok(RowLocations { keys: self.keys, replies })
     }
 }

@@ -1,8 +1,5 @@
 //! The part of a load that stores the properties, on an exchange of its own.
 
-use futures::FutureExt;
-use futures::channel::oneshot;
-use futures::future::Shared;
 use phantom_bsp::{Gathered, Result};
 use phantom_transport::Exchange;
 use tracing::debug;
@@ -20,8 +17,6 @@ pub struct NumberedRows {
     pub(super) loader: Loader,
     pub(super) numbering: Numbering,
     pub(super) locations: RowLocations,
-    /// It is never sent, and so ends when its sender is dropped.
-    pub(super) topology_end: Shared<oneshot::Receiver<()>>,
 }
 
 /// A load whose properties have yet to be stored. All nodes make the same calls.
@@ -36,13 +31,8 @@ pub struct PropertyLoad {
 pub struct StoredProperties(Vec<(usize, Stored)>);
 
 impl NumberedRows {
-    pub(crate) fn new(
-        loader: &Loader,
-        numbering: Numbering,
-        locations: RowLocations,
-        topology_end: oneshot::Receiver<()>,
-    ) -> Self {
-        Self { loader: loader.for_properties(), numbering, locations, topology_end: topology_end.shared() }
+    pub(crate) fn new(loader: &Loader, numbering: Numbering, locations: RowLocations) -> Self {
+        Self { loader: loader.for_properties(), numbering, locations }
     }
 
     /// Prepares to store them over an exchange of their own. Open it no sooner, because a node's exchanges share its buffers.

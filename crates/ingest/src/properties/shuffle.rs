@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use phantom_bsp::{Buckets, Error, FrameReader, Outbox, Result, Round};
 use phantom_format::columns::Column;
@@ -30,23 +29,7 @@ impl NumberedRows {
         receive: impl Fn(usize, &[i64], &[Column]) -> Result<()> + Sync,
     ) -> Result<()> {
         let reader = SplitReader::new(self.loader.splits(Table::Vertices));
-        // Some rows fill the links while the edges are shuffled. The rest wait, so that they fill them while the layout is
-        // built, and do not delay its start.
-        let share = self.loader.source.rows_of(Table::Vertices) as usize / self.loader.nodes;
-        let mut round = ShuffleRows {
-            properties: self,
-            columns,
-            reader,
-            receive,
-            read: AtomicUsize::new(0),
-            most: share / 2,
-        };
-        if self.loader.nodes > 1 {
-            rounds.run(&round).await?;
-            let _ = self.topology_end.clone().await;
-        }
-        round.most = usize::MAX;
-        rounds.run(&round).await
+        rounds.run(&ShuffleRows { properties: self, columns, reader, receive }).await
     }
 }
 
@@ -109,9 +92,6 @@ struct ShuffleRows<'a, R> {
     columns: &'a [usize],
     reader: SplitReader<LocatedRows<'a>>,
     receive: R,
-    /// How many rows have been read, and after how many the round ends.
-    read: AtomicUsize,
-    most: usize,
 }
 
 impl<R> ShuffleRows<'_, R> {
@@ -152,11 +132,7 @@ impl<R: Fn(usize, &[i64], &[Column]) -> Result<()> + Sync> Round for ShuffleRows
 
     fn produce(&self, outbox: &Outbox) -> Result<bool> {
         let NumberedRows { loader, numbering, .. } = self.properties;
-        if self.read.load(Relaxed) >= self.most {
-            return Ok(false);
-        }
         let Some(Rows { locations, columns }) = self.next_batch()? else { return Ok(false) };
-        self.read.fetch_add(locations.len(), Relaxed);
         let shards = Vec::from_iter(locations.iter().map(|&location| numbering.shard_at(location) as u32));
         let by_shard = Buckets::new(loader.shards.count(), &shards, 0u32..);
         loader.shards.scatter(outbox, &by_shard, |frame, chosen| {
