@@ -5,7 +5,6 @@ use phantom_bsp::{Error, Gathered, Host, Result, Sums};
 use phantom_transport::Exchange;
 use tracing::debug;
 
-use crate::edges::Edges;
 use crate::ends::EndValues;
 use crate::load::Load;
 use crate::loader::{Loader, Rounds};
@@ -126,7 +125,7 @@ async fn store_topology(
     drop(described_ends);
     drop((graph, string_ids));
     if !edges.are_worth_keeping(loader) {
-        *edges = Edges::new(loader);
+        edges.forget(loader);
     }
     // The rows fill the links while the cores pack and lay out. Sent sooner, they would only hold the edges up. Nobody may
     // want them any more, if the load is being stopped.

@@ -30,7 +30,7 @@ mod upload;
 mod values;
 mod version;
 
-pub use disk::{Disk, Folder, FreeSpace, MemoryDisk};
+pub use disk::{Disk, File, Folder, FreeSpace, MemoryDisk};
 pub use error::{Error, Failure, Result};
 pub use extent::Extent;
 pub use id::{BlobId, Holding, Kind, Object};

@@ -68,7 +68,7 @@ impl Group {
     }
 
     /// The group as one of its members is told of it.
-    pub(super) fn peers(&self, rank: usize) -> Peers {
+    pub fn peers(&self, rank: usize) -> Peers {
         Peers { members: self.addresses.clone(), ranks: self.ranks.clone(), rank }
     }
 

@@ -165,6 +165,11 @@ impl Edges {
         self.ghosts = None;
     }
 
+    /// Frees everything, once the edges have been shuffled.
+    pub fn forget(&mut self, loader: &Loader) {
+        *self = Self { ghosts: None, ..Self::new(loader) };
+    }
+
     fn buffers(&self) -> impl Iterator<Item = &SpillBuffer> {
         std::iter::once(&self.lists).chain(&self.ghosts)
     }

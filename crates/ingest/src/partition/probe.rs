@@ -26,7 +26,7 @@ const SPARSE: f32 = 5.0;
 
 /// One in this many shards is looked at, and more if shards are small: the pairs that it compares are
 /// within shards, and there should be as many as if each had so many vertices.
-const ONE_IN: u64 = 8;
+const ONE_IN: u64 = 32;
 const VERTICES_A_SHARD: u64 = 2048;
 
 /// Degrees as multiples of the mean. Busier vertices take no notes, and much busier ones are not noted. They agree,
