@@ -38,6 +38,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Columns on Arrow, and what stayed hand-written](arrow-columns.md), and [Parquet inside the memory limit](parquet-memory.md)
 - [Loading](load.md), and [a load's memory](load-memory.md)
 - [A quicker load, and a batch that does not wait for it](load-beside-the-batch.md)
+- [The load on uneven machines, in little memory, and at the real size](load-on-uneven-machines.md)
 - [More than 2³² edges on a node](many-edges.md)
 - [Blocks and outputs on disk](stored-formats.md), and [blobs in packs](storage.md)
 

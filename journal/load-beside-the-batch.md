@@ -1,5 +1,7 @@
 # A load that keeps the machines busy, and a batch that does not wait for it
 
+*[A later entry](load-on-uneven-machines.md) has newer figures, sends the rows later, and changes what happens in little memory and on one node.*
+
 **Problem.** Once the batch was quick, the load was a third to a half of the night. At 37d3a4b it sent 1,450 MB from each of 16
 machines for a rough graph of 3e8 edges, and used a fifth of their cores. Nothing could be submitted until it ended, and a lost
 machine made it start again from its files.
