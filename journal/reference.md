@@ -46,7 +46,26 @@ messages; the rest is the second copies of outputs and checkpoints, and headers.
 Peak memory is the sum of each process's `VmHWM`. That overstates twice: the peaks need not coincide, and the
 program's text, 13 MiB that all processes share, is counted once for each. It is what the peers are charged too.
 
+## A billion edges in 32 GiB
+
+On `rough` at 1e9 edges it ran out of a machine's 32 GiB. By their sizes, the causes were these:
+
+| | before | now |
+|---|---|---|
+| seven properties of 6.25e7 vertices | a 24-byte value each and a box for each string: 14 GB | four bytes each, and every distinct value once: 1.8 GB |
+| finding an id | a map of 32-byte entries: 4.3 GB | a table of integers: 1.5 GB |
+| the in-edges | sorted at 8 bytes an edge beside both lists | sorted an eighth at a time |
+| jobs | one on each core, up to 2.8 GB each | as many as fit in 6 GiB. Searches and betweenness take a level at a time, on all cores |
+
+Our first table held only the vertices' numbers, and compared ids through them. It was the smallest, but its three dependent cache misses made reading the edges
+about ten times as slow as the table that replaced it. The edges are now also read only once, unless they name ids that the vertex table lacks.
+
+Twenty jobs of that night take 17.6 GiB and 3,700 core-seconds, of which 540 read the graph (`phantom verify --model rough --edges 1e9`, with 8 shared cores, and no
+results to compare). Huge pages for the whole heap gained under a tenth at 1e8 edges, and were left out.
+
 ## Beyond its reach
+
+For generated graphs, [a lifted graph](lifted-graph.md) supersedes what follows.
 
 At 5e9 edges the reference would need over 100 GB. `phantom verify --conditions` (72d3c15) holds only arrays by vertex, and sweeps
 the edges once. That *proves* a search (levels rise by at most one along an edge, and every vertex has a parent) and components

@@ -7,8 +7,8 @@ use std::collections::HashMap;
 use std::fs::File;
 use std::io::Write;
 use std::path::PathBuf;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -71,6 +71,7 @@ struct Verdict {
     fingerprint: String,
     right_fingerprint: String,
     largest_error: f64,
+    /// Not counting the keys, which are fetched once.
     fetched_bytes: u64,
 }
 
@@ -128,7 +129,7 @@ struct Checker<'a> {
     client: &'a Client,
     slice: Slice,
     /// The keys of the slice's shards, by their blobs' names. Every result needs them, and they are its larger part.
-    keys: Mutex<HashMap<String, Option<Bytes>>>,
+    keys: Mutex<HashMap<String, Arc<Vec<i64>>>>,
     fetched_bytes: AtomicU64,
 }
 
@@ -168,13 +169,6 @@ impl Checker<'_> {
         );
         manifest.parts =
             manifest.parts.into_iter().skip(self.slice.number).step_by(self.slice.among).collect();
-        for part in &manifest.parts {
-            self.keys
-                .lock()
-                .expect("no holder panics")
-                .entry(part.keys.unsigned_name().to_owned())
-                .or_default();
-        }
         let fetch = KeepingKeys { checker: self, nodes: blobs_of(self.client, job.id, &[]) };
         let mut tally = Tally::default();
         for_each_table(&manifest, &[], &fetch, async |table| {
@@ -189,7 +183,7 @@ impl Checker<'_> {
     }
 }
 
-/// Fetches each shard's keys only once.
+/// Counts what it fetches, and keeps each shard's keys.
 struct KeepingKeys<'a, F> {
     checker: &'a Checker<'a>,
     nodes: F,
@@ -197,15 +191,18 @@ struct KeepingKeys<'a, F> {
 
 impl<F: Fetch> Fetch for KeepingKeys<'_, F> {
     async fn fetch(&self, blob: &Blob) -> phantom_api::Result<Bytes> {
-        let keys = || self.checker.keys.lock().expect("no holder panics");
-        if let Some(Some(bytes)) = keys().get(blob.unsigned_name()) {
-            return Ok(bytes.clone());
-        }
         let bytes = self.nodes.fetch(blob).await?;
         self.checker.fetched_bytes.fetch_add(bytes.len() as u64, Relaxed);
-        if let Some(kept) = keys().get_mut(blob.unsigned_name()) {
-            *kept = Some(bytes.clone());
-        }
         Ok(bytes)
+    }
+
+    async fn keys(&self, blob: &Blob) -> phantom_api::Result<Arc<Vec<i64>>> {
+        let kept = || self.checker.keys.lock().expect("no holder panics");
+        if let Some(keys) = kept().get(blob.unsigned_name()) {
+            return Ok(keys.clone());
+        }
+        let keys = self.nodes.keys(blob).await?;
+        kept().insert(blob.unsigned_name().to_owned(), keys.clone());
+        Ok(keys)
     }
 }

@@ -160,6 +160,6 @@ class Figures:
         if tallies:
             yield "the largest relative error", f"{largest(tallies, 'largest_error'):.1e}"
             yield "the check's core-seconds", f"{total(checkers, 'seconds'):,.0f}"
-            yield "it fetched", gb(total(tallies, "fetched_bytes"))
+            yield "it fetched, beside the ids", gb(total(tallies, "fetched_bytes"))
             yield "its peak memory on a machine", gb(largest(checkers, "peak"))
             yield "it ended after the last job by", f"{self.record['checked_at'] - self.end:.0f} s"

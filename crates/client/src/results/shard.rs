@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use futures::future::try_join_all;
 use phantom_api::{Blob, ManifestPart, Result};
 use phantom_format::columns::{Column, Value};
-use phantom_format::graph::{Order, Part, ResultColumn, decode_column, decode_keys};
+use phantom_format::graph::{Order, Part, ResultColumn, decode_column};
 
 use super::source::{Fetch, damaged};
 
@@ -24,7 +24,7 @@ impl ShardRows {
         if indices.is_empty() {
             return Ok(Self { indices, keys: Vec::new(), values });
         }
-        let keys = decode_keys(&fetch.fetch(&part.keys).await?).map_err(damaged)?;
+        let keys = fetch.keys(&part.keys).await?;
         if keys.len() != rows.len() {
             return Err(damaged("a part does not match its shard"));
         }

@@ -76,11 +76,13 @@ impl Lift {
         Self { busiest_in_level: (1..levels).map(busiest).collect(), base, base_rows, levels }
     }
 
+    #[inline]
     pub(super) fn vertices(&self) -> u64 {
         self.base.vertices * sheets_below(self.levels)
     }
 
     /// The vertex of the base that a vertex is a copy of.
+    #[inline]
     pub(super) fn original_of(&self, vertex: u64) -> u64 {
         vertex % self.base.vertices
     }
@@ -199,14 +201,17 @@ fn rough_of(base: &Graph) -> &Rough {
     rough
 }
 
+#[inline]
 fn sheets_in(level: u32) -> u64 {
     1 << (BITS_A_LEVEL * level)
 }
 
+#[inline]
 fn sheets_below(level: u32) -> u64 {
     (sheets_in(level) - 1) / (sheets_in(1) - 1)
 }
 
+#[inline]
 fn level_of(sheet: u64) -> u32 {
     (sheet * (sheets_in(1) - 1) + 1).ilog2() / BITS_A_LEVEL
 }

@@ -122,11 +122,12 @@ impl Permutation {
     /// The number that goes to `image`, if that has no more bits than the shuffle.
     #[inline]
     pub fn undo(&self, image: u64) -> Option<u64> {
-        let steps = self.keys.iter().zip(self.inverses).rev();
-        let number = steps.fold(image, |image, (key, inverse)| {
-            let mixed = image ^ (image >> self.bits.div_ceil(2));
-            mixed.wrapping_mul(inverse).wrapping_sub(key >> 7) & ((1 << self.bits) - 1)
-        });
+        let mut number = image;
+        for step in (0..self.keys.len()).rev() {
+            let mixed = number ^ (number >> self.bits.div_ceil(2));
+            number = mixed.wrapping_mul(self.inverses[step]).wrapping_sub(self.keys[step] >> 7)
+                & ((1 << self.bits) - 1);
+        }
         (image >> self.bits == 0).then_some(number)
     }
 }
