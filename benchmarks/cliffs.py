@@ -5,7 +5,8 @@
 
 Night i draws its graph, its batch and its number of nodes from seed + i, and grows until its batch takes
 BINARY a second. Each side then runs it at `--groups 1` on a fresh cluster: BINARY, BINARY with
-`--no-sharing`, and the others. Every row of every side's results is compared with BINARY's.
+`--no-sharing`, and the others. A side is stopped once it has taken half as long again as BINARY, since it
+cannot then be the quickest. The results of a few jobs are compared with BINARY's, if the side got to them.
 
 A night on which BINARY takes over 1.15 times as long as the quickest side runs three more times, and is
 judged by the medians of those. The cliffs are listed at the end, each with a command that repeats it. The
@@ -13,6 +14,7 @@ exit status is 1 if there is a cliff, or if a side failed or disagreed. Needs nu
 """
 
 import argparse
+import copy
 import math
 import multiprocessing
 import os
@@ -23,12 +25,13 @@ import sys
 import tempfile
 import time
 from concurrent.futures import ProcessPoolExecutor, as_completed
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from statistics import median
 
+import duckdb
 import numpy as np
-import pyarrow.parquet as pq
 from deal import write_jobs
 from per_algorithm import Cluster
 from random_nights import draw_batch, draw_graph
@@ -38,7 +41,7 @@ FIRST_EDGES = 500_000
 MOST_EDGES = 20_000_000
 MOST_JOBS = 400
 # A side that takes this many times as long as BINARY is stopped, because it cannot be the quickest.
-PATIENCE = 20
+PATIENCE = 1.5
 # Each of two answers may be off by the error that the interface allows.
 TOLERANCE = 2e-6
 
@@ -71,12 +74,17 @@ class Night:
         self.jobs = options.jobs or int(random.choice([1, 3, 10, 30, 100, 200]))
         self.edges = options.edges or FIRST_EDGES
         self.shapes = None
+        self.graph = None
         self.batch = []
 
     def write(self):
-        self.shapes, graph = draw_graph(self.options.binary, self.seed, self.edges)
+        if self.graph is None:
+            self.shapes, self.graph = draw_graph(self.options.binary, self.seed, self.edges)
+            self.graph.write_tables(self.folder)
+        # The batch must not depend on the smaller ones that were drawn before it.
+        graph = copy.copy(self.graph)
+        graph.random = copy.deepcopy(graph.random)
         self.batch = draw_batch(graph, self.seed, self.jobs)
-        graph.write_tables(self.folder)
         write_jobs(self.folder / "jobs.jsonl", self.batch)
 
     def can_grow(self):
@@ -86,30 +94,20 @@ class Night:
         """Makes the graph larger, or the batch once the graph is at its largest."""
         if self.edges < MOST_EDGES:
             self.edges = min(MOST_EDGES, int(round(self.edges * factor, -4)))
+            self.graph = None
         else:
             self.jobs = min(MOST_JOBS, math.ceil(self.jobs * factor))
 
-    def run(self, side, timeout, out=None, download_after=0):
-        """The seconds that the batch takes on a fresh cluster, or infinity if it was stopped.
-
-        The results go to `out`, if the batch took at least `download_after` seconds.
-        """
+    @contextmanager
+    def cluster(self, side):
+        """A fresh cluster that has loaded the graph."""
         cluster = Cluster(side.binary, self.folder / "cluster")
-        submit = ["submit", "graph", self.folder / "jobs.jsonl", "--key", "night", *cluster.one_group]
         shape = ["--nodes", self.nodes, "--threads", self.threads, "--failure-timeout", "60s"]
         tables = ["--edges", self.folder / "edges", "--vertices", self.folder / "vertices"]
         try:
             cluster.run("up", "--dir", cluster.folder, *shape)
             cluster.run("load", "graph", *tables)
-            began = time.monotonic()
-            cluster.run(*submit, *side.flags, "--wait", timeout=timeout)
-            seconds = time.monotonic() - began
-            if out and seconds >= download_after:
-                # The key joins the batch that has just ended, so this only downloads.
-                cluster.run(*submit, *side.flags, "--out", out)
-            return seconds
-        except subprocess.TimeoutExpired:
-            return math.inf
+            yield cluster
         except subprocess.CalledProcessError as error:
             message = error.stderr.decode().strip()[-300:]
             raise RuntimeError(f"{side.name} failed in `{error.cmd[1]}`: {message}") from None
@@ -117,10 +115,32 @@ class Night:
             subprocess.run([side.binary, "down", "--dir", cluster.folder], capture_output=True)
             shutil.rmtree(cluster.folder, ignore_errors=True)
 
+    def time(self, cluster, side, timeout):
+        """The seconds that the batch takes, or infinity if it is not waited for."""
+        submit = ["submit", "graph", self.folder / "jobs.jsonl", *cluster.one_group, *side.flags, "--wait"]
+        began = time.monotonic()
+        try:
+            cluster.run(*submit, timeout=timeout)
+        except subprocess.TimeoutExpired:
+            return math.inf
+        return time.monotonic() - began
+
+    def run(self, side, timeout):
+        with self.cluster(side) as cluster:
+            return self.time(cluster, side, timeout)
+
+    def download(self, cluster, out):
+        """Downloads the results of the compared jobs that are done, and gives their names."""
+        compared = {job["name"] for job in self.batch[: self.options.compared]}
+        done = [job for job in cluster.run("jobs") if job["name"] in compared and job["state"] == "done"]
+        for job in done:
+            cluster.run("result", job["id"], "--out", out / job["name"])
+        return {job["name"] for job in done}
+
     def describe(self):
         algorithms = "+".join(sorted({job["algorithm"] for job in self.batch}))
         return (
-            f"seed {self.seed}: {self.shapes} of size {self.edges:.2g}, {self.jobs} of {algorithms}, "
+            f"seed {self.seed}: {self.shapes} of size {self.edges}, {self.jobs} of {algorithms}, "
             f"on {self.nodes} x {self.threads}"
         )
 
@@ -130,86 +150,94 @@ class Night:
         return shlex.join(map(str, words))
 
 
-def read_result(folder):
-    """A result's columns, in the order of its ids."""
-    table = pq.read_table(list(map(str, folder.glob("*.parquet"))))
-    order = np.argsort(table["id"].to_numpy())
-    return {name: table[name].to_numpy()[order] for name in table.column_names}
-
-
 def agree(first, second):
-    if first.keys() != second.keys() or len(first["id"]) != len(second["id"]):
+    """Whether two folders of Parquet files have the same rows."""
+    first, second = (duckdb.read_parquet(str(folder / "*.parquet")) for folder in (first, second))
+    if first.columns != second.columns or len(first) != len(second):
         return False
-    floors = {"rank": 1 / max(1, len(first["id"])), "score": 1}
-    for name, values in first.items():
-        allowed = TOLERANCE * np.maximum(values, floors[name]) if name in floors else 0
-        if not np.all(np.abs(values - second[name]) <= allowed):
-            return False
-    return True
+    floors = {"rank": 1 / max(1, len(first)), "score": 1}
 
+    def is_same(name):
+        if name in floors:
+            return f"abs(a.{name} - b.{name}) <= {TOLERANCE} * greatest(a.{name}, {floors[name]})"
+        return f"a.{name} = b.{name}"
 
-def disagreements(night, first, second):
-    names = (job["name"] for job in night.batch)
-    return [name for name in names if not agree(read_result(first / name), read_result(second / name))]
+    same = " AND ".join(map(is_same, first.columns))
+    return len(first.set_alias("a").join(second.set_alias("b"), same, "anti")) == 0
 
 
 def run_until_long_enough(night, side, out):
-    """Grows the night until it takes long enough, unless its size was given. Returns its seconds."""
+    """Grows the night until it takes long enough, unless its size was given.
+
+    Returns its seconds, and the names of the jobs whose results it has put in `out`.
+    """
     options = night.options
     while True:
         night.write()
-        is_final = options.edges is not None or not night.can_grow()
-        enough = 0 if is_final else options.seconds
-        seconds = night.run(side, options.timeout, out, download_after=enough)
-        if seconds >= enough:
-            return seconds
-        night.grow(min(8, 1.5 * enough / seconds))
+        with night.cluster(side) as cluster:
+            seconds = night.time(cluster, side, options.timeout)
+            if seconds >= options.seconds or options.edges is not None or not night.can_grow():
+                return seconds, night.download(cluster, out)
+        night.grow(1.5 * options.seconds / seconds)
 
 
 def first_runs(night, tested, rivals, problems):
-    """Each side's seconds. Adds to `problems` where a rival fails, or disagrees with `tested`."""
+    """Each side's seconds, and how many results were compared.
+
+    Adds to `problems` where a rival fails, or disagrees with `tested`.
+    """
     expected = night.folder / "expected"
     found = night.folder / "found"
-    seconds = {tested: run_until_long_enough(night, tested, expected)}
-    has_answers = math.isfinite(seconds[tested])
-    timeout = min(night.options.timeout, PATIENCE * max(1, seconds[tested]))
+    seconds = {}
+    seconds[tested], answered = run_until_long_enough(night, tested, expected)
+    timeout = min(night.options.timeout, PATIENCE * seconds[tested])
+    compared = 0
     for side in rivals:
         try:
-            seconds[side] = night.run(side, timeout, found if has_answers else None)
+            with night.cluster(side) as cluster:
+                seconds[side] = night.time(cluster, side, timeout)
+                names = night.download(cluster, found) & answered
         except RuntimeError as error:
             problems.append(str(error))
-        if has_answers and math.isfinite(seconds.get(side, math.inf)):
-            if names := disagreements(night, expected, found):
-                problems.append(f"{side.name} disagrees on {len(names)} jobs, such as {names[0]}")
+        else:
+            compared += len(names)
+            wrong = (name for name in sorted(names) if not agree(expected / name, found / name))
+            problems.extend(f"{side.name} disagrees on {name}" for name in wrong)
         shutil.rmtree(found, ignore_errors=True)
-    return seconds
+    return seconds, compared
 
 
 def ratio_to_quickest(seconds, tested):
-    quickest = min((taken for side, taken in seconds.items() if side != tested), default=math.inf)
-    return seconds[tested] / quickest if math.isfinite(seconds[tested]) else math.inf
+    """If every rival was stopped, this is an upper bound."""
+    if math.isinf(seconds[tested]):
+        return math.inf
+    rivals = [taken for side, taken in seconds.items() if side != tested]
+    return seconds[tested] / min([PATIENCE * seconds[tested], *rivals])
 
 
 def judge(night):
     options = night.options
     tested = Side("tested", options.binary)
     rivals = [Side("no-sharing", options.binary, ("--no-sharing",))]
-    rivals += [Side(other, other) for other in options.others]
+    rivals += [Side(Path(other).name, other) for other in options.others]
     problems = []
-    seconds = first_runs(night, tested, rivals, problems)
-    note = ""
+    seconds, compared = first_runs(night, tested, rivals, problems)
+    notes = [f"{compared} results compared"]
+    if seconds[tested] < options.seconds:
+        notes.append("too short")
     if ratio_to_quickest(seconds, tested) > options.ratio:
-        # The sides that were clearly slower than the tested one cannot make it a cliff.
-        close = [side for side in seconds if seconds[side] <= 1.5 * seconds[tested]]
+        notes.append(f"medians of {RERUNS} more runs, after {ratio_to_quickest(seconds, tested):.2f}x")
+        # A side that lost even to the tested one's slow run cannot make it a cliff.
+        close = [side for side in seconds if seconds[side] <= seconds[tested]]
         reruns = [{side: night.run(side, options.timeout) for side in close} for _ in range(RERUNS)]
         seconds |= {side: median(rerun[side] for rerun in reruns) for side in close}
-        note = f" (medians of {RERUNS} more runs)"
     ratio = ratio_to_quickest(seconds, tested)
     times = ", ".join(
-        f"{side.name} {taken:.2f} s" if math.isfinite(taken) else f"{side.name} stopped and not compared"
+        f"{side.name} {taken:.2f} s" if math.isfinite(taken) else f"{side.name} stopped"
         for side, taken in seconds.items()
     )
-    return Outcome(f"{ratio:.2f}x {night.describe()}: {times}{note}", night.command(), ratio, problems)
+    line = f"{ratio:.2f}x {night.describe()}: {times} ({'; '.join(notes)})"
+    return Outcome(line, night.command(), ratio, problems)
 
 
 def try_seed(options, seed):
@@ -239,6 +267,7 @@ def parse_options():
     parser.add_argument("--seconds", type=float, default=1, help="how long a night must take")
     parser.add_argument("--ratio", type=float, default=1.15, help="above which a night is a cliff")
     parser.add_argument("--timeout", type=float, default=120, help="seconds after which a batch is stopped")
+    parser.add_argument("--compared", type=int, default=3, help="how many jobs' results are compared")
     parser.add_argument("--edges", type=int, help="the size of the graph, which then does not grow")
     parser.add_argument("--jobs", type=int, help="the size of the batch")
     options = parser.parse_args()

@@ -13,6 +13,7 @@ import argparse
 import json
 import subprocess
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import duckdb
@@ -23,6 +24,7 @@ import pyarrow.parquet as pq
 NIGHTS = ("jobs.jsonl", "jobs-distinct.jsonl")
 SAMPLED_EDGES = 1 << 16
 ROWS_A_GROUP = 1 << 18
+FILES_A_TABLE = 8
 
 
 class DealtGraph:
@@ -42,8 +44,15 @@ class DealtGraph:
             self.nights = {name: read_jobs(Path(scratch, name)) for name in NIGHTS}
         # The generator writes its busiest vertices first.
         degrees = np.bincount(src, minlength=len(ids)) + np.bincount(dst, minlength=len(ids))
-        busiest_first = np.lexsort((self.random.random(len(ids)), -degrees))
-        self.vertices = properties.take(np.argsort(busiest_first)).add_column(0, "id", pa.array(ids))
+        busiest_first = np.argsort(self.random.random(len(ids)) - degrees)
+        rows = np.empty_like(busiest_first)
+        rows[busiest_first] = np.arange(len(ids))
+        with ThreadPoolExecutor() as pool:
+            columns = pool.map(lambda column: column.take(rows), properties.columns)
+            self.vertices = pa.table([ids, *columns], ["id", *properties.column_names])
+        numbered = self.vertices.append_column("position", pa.array(np.arange(len(ids))))
+        # DuckDB gives each batch to one thread.
+        self.numbered = duckdb.from_arrow(pa.Table.from_batches(numbered.to_batches(ROWS_A_GROUP)))
         self.passing_by_filter = {}
 
     def passing(self, job):
@@ -51,8 +60,9 @@ class DealtGraph:
         where = job.get("where", "true")
         if where not in self.passing_by_filter:
             # DuckDB may return the rows in any order, and does for a long IN list.
-            passing = duckdb.from_arrow(self.vertices).filter(where).select("id")
-            self.passing_by_filter[where] = np.isin(self.ids, passing.fetchnumpy()["id"])
+            positions = self.numbered.filter(where).select("position").fetchnumpy()["position"]
+            self.passing_by_filter[where] = np.zeros(len(self.ids), bool)
+            self.passing_by_filter[where][positions] = True
         return self.passing_by_filter[where]
 
     def any_sources(self, job, count):
@@ -75,10 +85,16 @@ class DealtGraph:
         return np.unique(self.ids[self.random.choice(candidates, count)]).tolist()
 
     def write_tables(self, folder):
-        edges = pa.table({"src": self.ids[self.src], "dst": self.ids[self.dst]})
-        for name, table in (("edges", edges), ("vertices", self.vertices)):
-            (folder / name).mkdir(parents=True, exist_ok=True)
-            pq.write_table(table, folder / name / "dealt.parquet", row_group_size=ROWS_A_GROUP)
+        def write_files(number):
+            src, dst = (np.array_split(ends, FILES_A_TABLE)[number] for ends in (self.src, self.dst))
+            edges = pa.table({"src": self.ids[src], "dst": self.ids[dst]})
+            rows = -(-len(self.ids) // FILES_A_TABLE)
+            for name, table in (("edges", edges), ("vertices", self.vertices.slice(number * rows, rows))):
+                (folder / name).mkdir(parents=True, exist_ok=True)
+                pq.write_table(table, folder / name / f"dealt-{number}.parquet", row_group_size=ROWS_A_GROUP)
+
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(write_files, range(FILES_A_TABLE)))
 
 
 def read_jobs(file):
