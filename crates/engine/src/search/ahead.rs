@@ -24,6 +24,9 @@ const LONGEST_RUN: usize = 1 << 21;
 /// It also stops once it has so many offers to send, which bounds their memory.
 const MOST_OFFERS: usize = WORTH_A_BARRIER / ROW;
 
+/// A level that is so many times the last is judged by what the next will weigh.
+const STEEP: usize = 4;
+
 /// The offers that leave by each side, or that have left another node by it. A value counts from the lane's nearest.
 pub(super) type Offers = [Vec<Letter<u32>>; 2];
 
@@ -49,9 +52,10 @@ pub(super) fn run(layout: &Layout, lane: &Lane, room: &Room) -> (Front, Offers) 
     let masters = 0..layout.numbering.masters();
     let frontier = lane.frontier.iter(masters.clone()).map(|master| (distances.get(master), master as u32));
     // A frontier that is too large to list, as it may be after a resume, counts as one heavy level.
-    if lane.frontier.count_up_to(masters, heavy_weight(layout) + 1) > heavy_weight(layout) {
+    let most = heavy_weight(layout, 1);
+    if lane.frontier.count_up_to(masters, most + 1) > most {
         let nearest = frontier.map(|(distance, _)| distance).min().unwrap_or(NOWHERE);
-        return (Front { nearest, heavy: nearest, horizon: lane.horizon }, Offers::default());
+        return (Front { nearest, heavy: nearest, horizon: lane.horizon, breadth: 0 }, Offers::default());
     }
     let mut waiting: Vec<_> = frontier.collect();
     waiting.sort_unstable_by_key(|&waiting| Reverse(waiting));
@@ -73,6 +77,7 @@ pub(super) fn run(layout: &Layout, lane: &Lane, room: &Room) -> (Front, Offers) 
     let mut next = Vec::new();
     let mut distance = 0;
     let mut spent = 0;
+    let mut last_weight = usize::MAX;
     // One whose distance has fallen while it waited has been in an earlier level of this run.
     let is_current = |&(distance, master): &(u32, u32)| distances.get(master as usize) == distance;
     loop {
@@ -81,19 +86,23 @@ pub(super) fn run(layout: &Layout, lane: &Lane, room: &Room) -> (Front, Offers) 
             distance = nearest;
         }
         let offers = run.offers[0].len() + run.offers[1].len();
-        if distance - lane.nearest >= lane.horizon || spent > LONGEST_RUN || offers > MOST_OFFERS {
+        let is_too_far = distance - lane.nearest >= lane.horizon || distance >= lane.heavy;
+        if is_too_far || spent > LONGEST_RUN || offers > MOST_OFFERS {
             front.nearest = distance;
             break;
         }
         let joining = waiting.partition_point(|&(later, _)| later > distance);
         level.extend(waiting.drain(joining..).rev().filter(is_current).map(|(_, master)| master));
         let weight = run.weigh(&level);
-        if weight > heavy_weight(layout) {
+        // A search that widens steeply has few levels left to run, and would have most of them corrected.
+        let growth = if weight / STEEP >= last_weight { STEEP } else { 1 };
+        if weight > heavy_weight(layout, growth) {
             front.nearest = distance;
             front.heavy = distance;
             break;
         }
         spent += weight;
+        last_weight = weight;
         distance += lane.hop;
         run.go_on(&level, distance, &mut stream, &mut next);
         level.clear();

@@ -25,12 +25,12 @@ pub(super) const ROW: usize = 8;
 /// A level of this weight takes about as long as a barrier.
 pub(super) const WORTH_A_BARRIER: usize = 1 << 16;
 
-/// The weight above which a level is heavy on a node. It is enough to pay for a scan of the lane's sets, and either to
-/// pay for a barrier or to be a large part of what the node has.
-pub(super) fn heavy_weight(layout: &Layout) -> usize {
+/// The weight above which a level is heavy on a node. It is enough to pay for a scan of the lane's sets. After one more
+/// level's `growth`, it is enough either to pay for a barrier or to be a large part of what the node has.
+pub(super) fn heavy_weight(layout: &Layout, growth: usize) -> usize {
     let masters = layout.numbering.masters();
     let all = layout.sides[0].neighbours.len() + layout.sides[0].terminal_count() + ROW * masters;
-    WORTH_A_BARRIER.min(all / 16).max(masters / 64)
+    (WORTH_A_BARRIER.min(all / 16) / growth).max(masters / 64)
 }
 
 /// The bits of the narrowest mask for so many lanes. One lane needs none, since its frontier will do.

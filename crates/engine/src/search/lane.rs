@@ -41,6 +41,10 @@ pub(super) struct Lane {
     pub nearest: u32,
     /// How many levels beyond the nearest it may run ahead.
     pub horizon: u32,
+    /// The nearest level that is known to be heavy. Whatever it found beyond that would be undone.
+    pub heavy: u32,
+    /// How many vertices its last level had on all nodes, or 0 if it has run ahead since.
+    breadth: u32,
     pub way: Way,
     charge: Charge,
 }
@@ -103,6 +107,8 @@ impl Lane {
                 frontier: engine.containers.track(frontier),
                 nearest: 0,
                 horizon: if context.layout.numbering.nodes() == 1 { u32::MAX } else { FIRST_HORIZON },
+                heavy: NOWHERE,
+                breadth: 0,
                 way: Way::Ahead,
                 charge: graph.meter.charge(PROXY_SETS),
             }
@@ -130,10 +136,15 @@ impl Lane {
     pub fn agree(&mut self, front: Front) {
         self.nearest = front.nearest;
         self.horizon = front.horizon;
+        self.heavy = if self.way == Way::Ahead { self.heavy.min(front.heavy) } else { front.heavy };
+        // A search that is still widening would run ahead only to find a heavy level. It would lose a superstep, and so
+        // miss the pulls of the lanes that began with it.
+        let is_widening = front.breadth.saturating_sub(self.breadth) > self.breadth / 4;
+        self.breadth = front.breadth;
         self.way = match self.way {
-            _ if front.heavy != front.nearest => Way::Ahead,
-            Way::Ahead => Way::Turning,
-            _ => Way::ByLevel,
+            Way::Ahead if self.heavy <= self.nearest => Way::Turning,
+            Way::Turning | Way::ByLevel if self.heavy <= self.nearest || is_widening => Way::ByLevel,
+            _ => Way::Ahead,
         };
     }
 

@@ -16,23 +16,23 @@ use crate::vertex::Context;
 
 /// Makes a lane's frontier a whole level, and says what follows it.
 ///
-/// The next level is taken to be heavy if this one is, and also if the search has only just widened. A lane that ran
-/// ahead only to find a heavy level would lose a superstep, and so miss the pulls of the lanes that began with it.
+/// The next level is taken to be heavy if this one is.
 pub(super) fn prepare(layout: &Layout, lane: &Lane) -> Front {
     if lane.way == Way::Turning && lane.hop > 0 {
         lane.roll_back(layout);
     }
     let next = lane.nearest + lane.hop;
     let nothing = Front { horizon: lane.horizon, ..Front::NOTHING };
-    if next == lane.last || !lane.frontier.any(0..layout.numbering.masters()) {
+    let breadth = lane.frontier.count(0..layout.numbering.masters()) as u32;
+    if next == lane.last || breadth == 0 {
         return nothing;
     }
     let sides = lane.direction.flows().iter().map(|flow| &layout.sides[flow.side]);
     let lists = sides.flat_map(|side| [&side.neighbours, &side.terminals_of]);
     let tables = lists.map(|lists| Table { lists, pieces: &[], first_row: 0, first_entry: 0 });
     let weight: usize = tables.map(|table| table.sample(|master| lane.frontier.word(master)).weight()).sum();
-    let is_heavy = lane.way == Way::Turning || weight > heavy_weight(layout);
-    Front { nearest: next, heavy: if is_heavy { next } else { NOWHERE }, ..nothing }
+    let is_heavy = weight > heavy_weight(layout, 1);
+    Front { nearest: next, heavy: if is_heavy { next } else { NOWHERE }, breadth, ..nothing }
 }
 
 /// What both halves of a level work with.

@@ -91,19 +91,22 @@ struct Front {
     heavy: u32,
     /// The most levels that it should run ahead next time.
     horizon: u32,
+    /// How many vertices its level has, if it went by a level.
+    breadth: u32,
 }
 
 /// No vertex has this distance.
 const NOWHERE: u32 = u32::MAX;
 
 impl Merge for Front {
-    const NOTHING: Self = Self { nearest: NOWHERE, heavy: NOWHERE, horizon: u32::MAX };
+    const NOTHING: Self = Self { nearest: NOWHERE, heavy: NOWHERE, horizon: u32::MAX, breadth: 0 };
 
     fn merge(self, other: Self) -> Self {
         Self {
             nearest: self.nearest.min(other.nearest),
             heavy: self.heavy.min(other.heavy),
             horizon: self.horizon.min(other.horizon),
+            breadth: self.breadth.saturating_add(other.breadth),
         }
     }
 }

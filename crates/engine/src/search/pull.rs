@@ -1,22 +1,29 @@
 //! A bottom-up step for many lanes in one reading of the edges.
 //!
-//! A row is read a group of entries at a time, and left once every lane that wants it has found a sender. Whether it has
-//! is too random for a branch, and the loads of many rows must overlap. So rows are read in rounds, each of which keeps
-//! those that need another.
+//! Rows are taken a block at a time, in whichever of two ways would have been cheaper for the block before.
+//!
+//! - In *rounds*, a row is read a group of entries at a time, and left once every lane that wants it has found a sender.
+//!   Whether it has is too random for a branch, and the loads of many rows must overlap. So each round keeps the rows
+//!   that need another.
+//! - With many lanes, most rows have one for which no entry sends. Then it is quicker to *sweep* the whole block.
 
 use phantom_format::groups::GROUP;
-use phantom_layout::{Cursor, Entry, Layout, Piece};
+use phantom_layout::{Cursor, Entry, Layout, Piece, Sweep};
 
 use super::hop::Table;
 use super::lane::Lane;
 use crate::bits::{clip, ones, transpose};
+use crate::cells::AHEAD;
 
-/// The words of rows that go through the rounds together, which are one cache line of each lane's sets.
+/// The words of rows in a block, which are one cache line of each lane's sets.
 const WORDS: usize = 8;
 const ROWS: usize = WORDS * 64;
 
 /// The rows whose masks are being loaded while an earlier one's are used.
 const ROWS_AHEAD: usize = 16;
+
+/// A sweep reads so many entries in the time that a round takes for one group.
+const SWEPT_FOR_A_GROUP: usize = 12;
 
 /// For each proxy, a bit for each lane in whose frontier it is.
 pub(super) trait Masks: Copy {
@@ -56,9 +63,7 @@ impl Pull<'_> {
         let mut wanted = [[0; 64]; WORDS];
         // By word and proxy, the lanes that want it and have found no sender yet.
         let mut missing = [[0; 64]; WORDS];
-        let mut rows = Vec::with_capacity(ROWS);
-        let mut readings = vec![Reading { entries: lists.row(self.piece.rows.start), proxy: 0 }; ROWS];
-        let mut groups = 0;
+        let mut reader = Reader::new(self.table, masks, spreading);
         for start in (proxies.start / ROWS * ROWS..proxies.end).step_by(ROWS) {
             let words = || (start..proxies.end).step_by(64).take(WORDS).enumerate();
             let mut unions = [0; WORDS];
@@ -69,31 +74,22 @@ impl Pull<'_> {
                     unions[word] |= wanted[word][lane];
                 }
             }
-            rows.clear();
             for (word, first) in words() {
                 unions[word] &= clip(first, &proxies);
-                if unions[word] != 0 {
+                if unions[word] == 0 {
+                    missing[word] = [0; 64];
+                } else {
                     missing[word] = wanted[word];
                     by_proxy(&mut missing[word], self.lanes.len());
-                    rows.extend(ones(first, unions[word]).map(|proxy| proxy as u32));
                 }
             }
-
-            let mut len = 0;
-            let row = |&proxy: &u32| proxy as usize - first_row;
-            lists.for_rows(
-                &rows,
-                row,
-                |positions| self.piece.clip(positions),
-                |i, entries| {
-                    readings[len] = Reading { entries, proxy: rows[i] };
-                    len += usize::from(!entries.is_empty());
-                },
-            );
-            while len > 0 {
-                groups += len;
-                len = read_round(&mut readings[..len], bytemuck::cast_mut(&mut missing), masks, spreading);
+            if unions == [0; WORDS] {
+                continue;
             }
+
+            let rows = start.max(proxies.start) - first_row..(start + ROWS).min(proxies.end) - first_row;
+            let block = Piece { entries: self.piece.clip(lists.span(rows.clone())), rows, ..*self.piece };
+            reader.read(&block, start, unions, bytemuck::cast_mut(&mut missing));
 
             for (word, first) in words().filter(|&(word, _)| unions[word] != 0) {
                 by_lane(&mut missing[word], self.lanes.len());
@@ -101,8 +97,137 @@ impl Pull<'_> {
                     .for_each(|lane| found(lane, first, wanted[word][lane] & !missing[word][lane]));
             }
         }
-        groups * GROUP
+        reader.work
     }
+}
+
+/// Reads blocks of rows, and strikes out each row's lanes that have a sender in it.
+struct Reader<'a, M> {
+    table: &'a Table<'a>,
+    masks: M,
+    /// The lanes in which a proxy that has found a sender becomes one.
+    spreading: u64,
+    /// How many groups a wanted row of the last block took in rounds, or would have.
+    groups_a_row: f32,
+    /// About how many entries it has read.
+    work: usize,
+    proxies: Vec<u32>,
+    readings: Vec<Reading<'a>>,
+    chunk: Option<Box<Chunk>>,
+}
+
+/// What a sweep holds of its entries at a time.
+struct Chunk {
+    entries: [Entry; Sweep::CHUNK + AHEAD],
+    ends: [(u32, u32); Sweep::CHUNK + 1],
+    /// For each entry, all ones unless it is the first of its row.
+    continues: [i8; Sweep::CHUNK + 1],
+    /// For each entry, the lanes that have a sender in its row up to there.
+    senders: [u64; Sweep::CHUNK],
+}
+
+impl<'a, M: Masks> Reader<'a, M> {
+    fn new(table: &'a Table<'a>, masks: M, spreading: u64) -> Self {
+        let proxies = Vec::with_capacity(ROWS);
+        let readings = Vec::with_capacity(ROWS);
+        Self { table, masks, spreading, groups_a_row: 1.0, work: 0, proxies, readings, chunk: None }
+    }
+
+    /// `wanted` has a bit for each proxy from `start` on that has any lane in `missing`.
+    fn read(&mut self, block: &Piece, start: usize, wanted: [u64; WORDS], missing: &mut [u64; ROWS]) {
+        let rows = wanted.iter().map(|word| word.count_ones()).sum::<u32>() as usize;
+        // Finding a row takes about as long as reading a group of it.
+        let affordable =
+            ((block.entries.len() + 2 * block.rows.len()) / SWEPT_FOR_A_GROUP).saturating_sub(rows);
+        let mut groups = None;
+        if rows as f32 * self.groups_a_row <= affordable as f32 {
+            self.proxies.clear();
+            for (first, word) in (start..).step_by(64).zip(wanted) {
+                self.proxies.extend(ones(first, word).map(|proxy| proxy as u32));
+            }
+            groups = self.read_in_rounds(block, missing, affordable);
+        }
+        let groups = groups.unwrap_or_else(|| rows + self.sweep(block, missing) / GROUP);
+        self.groups_a_row = groups as f32 / rows as f32;
+    }
+
+    /// Says how many groups it has read, unless it gives up because the rounds have cost more than so many.
+    fn read_in_rounds(&mut self, block: &Piece, missing: &mut [u64; ROWS], most: usize) -> Option<usize> {
+        let Table { lists, first_row, .. } = *self.table;
+        let Self { proxies, readings, .. } = self;
+        readings.resize(ROWS, Reading { entries: lists.row(block.rows.start), proxy: 0 });
+        let mut len = 0;
+        let row = |&proxy: &u32| proxy as usize - first_row;
+        let clip = |positions| block.clip(positions);
+        lists.for_rows(proxies, row, clip, |i, entries| {
+            readings[len] = Reading { entries, proxy: proxies[i] };
+            len += usize::from(!entries.is_empty());
+        });
+        let mut groups = 0;
+        let mut rounds = 0;
+        // Even a round for one hub has to fill and drain its pipeline.
+        while len > 0 && groups + rounds <= most {
+            groups += len;
+            rounds += 1;
+            len = read_round(&mut readings[..len], missing, self.masks, self.spreading);
+        }
+        self.work += groups * GROUP;
+        (len == 0).then_some(groups)
+    }
+
+    /// Reads every entry of a block. Says how many were in rows that rounds would have read to their end too.
+    #[inline(never)]
+    fn sweep(&mut self, block: &Piece, missing: &mut [u64; ROWS]) -> usize {
+        let Self { table, masks, spreading, .. } = *self;
+        let new = || Chunk {
+            entries: [Entry::default(); _],
+            ends: [(0, 0); _],
+            continues: [-1; _],
+            senders: [0; _],
+        };
+        let chunk = &mut **self.chunk.get_or_insert_with(|| Box::new(new()));
+        let mut sweep = table.lists.sweep(block);
+        let mut in_vain = 0;
+        while let Some((positions, rows)) = sweep.next_chunk(&mut chunk.entries, &mut chunk.ends) {
+            let ends = &chunk.ends[..rows];
+            ends.iter().for_each(|&(_, end)| chunk.continues[end as usize] = 0);
+            let mut senders = 0;
+            for i in 0..positions.len().min(Sweep::CHUNK) {
+                masks.prefetch(chunk.entries[i + AHEAD].number());
+                senders = senders & chunk.continues[i] as u64 | masks.load(chunk.entries[i].number());
+                chunk.senders[i] = senders;
+            }
+            let mut start = 0;
+            for &(row, end) in ends {
+                chunk.continues[end as usize] = -1;
+                let proxy = table.first_row + row as usize;
+                let is_missing =
+                    strike_out(proxy, chunk.senders[end as usize - 1], missing, masks, spreading);
+                in_vain += usize::from(is_missing) * (end - start) as usize;
+                start = end;
+            }
+        }
+        self.work += block.entries.len();
+        in_vain
+    }
+}
+
+/// Notes that some lanes have a sender in a proxy's row. Says whether any that wants it is still without.
+#[inline(always)]
+fn strike_out(
+    proxy: usize,
+    senders: u64,
+    missing: &mut [u64; ROWS],
+    masks: impl Masks,
+    spreading: u64,
+) -> bool {
+    let missing = &mut missing[proxy % ROWS];
+    // Other threads read this mask's cache line, so it is written only if it changes.
+    if let found @ 1.. = senders & *missing & spreading {
+        masks.store(proxy, masks.load(proxy) | found);
+    }
+    *missing &= !senders;
+    *missing != 0
 }
 
 /// Reads a group of each row. Moves those that need another to the front, and says how many they are.
@@ -115,21 +240,18 @@ fn read_round(
 ) -> usize {
     let mut groups = [[Entry::default(); GROUP]; ROWS_AHEAD];
     let mut kept = 0;
-    for next in 0..readings.len() + ROWS_AHEAD {
-        let group = &mut groups[next % ROWS_AHEAD];
-        if let Some(due) = next.checked_sub(ROWS_AHEAD) {
+    let ahead = ROWS_AHEAD.min(readings.len());
+    for next in 0..readings.len() + ahead {
+        if let Some(due) = next.checked_sub(ahead) {
             let reading = readings[due];
-            let proxy = reading.proxy as usize;
+            let group = &groups[due % ROWS_AHEAD];
             let senders = group.iter().fold(0, |senders, entry| senders | masks.load(entry.number()));
-            // Other threads read this mask's cache line, so it is written only if it changes.
-            if let found @ 1.. = senders & missing[proxy % ROWS] & spreading {
-                masks.store(proxy, masks.load(proxy) | found);
-            }
-            missing[proxy % ROWS] &= !senders;
+            let is_missing = strike_out(reading.proxy as usize, senders, missing, masks, spreading);
             readings[kept] = reading;
-            kept += usize::from((missing[proxy % ROWS] != 0) & !reading.entries.is_empty());
+            kept += usize::from(is_missing & !reading.entries.is_empty());
         }
         if let Some(reading) = readings.get_mut(next) {
+            let group = &mut groups[next % ROWS_AHEAD];
             *group = reading.entries.next_group();
             group.iter().for_each(|entry| masks.prefetch(entry.number()));
         }
