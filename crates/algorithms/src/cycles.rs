@@ -5,12 +5,10 @@
 //! pruned landmark labelling (Akiba, Iwata and Yoshida, SIGMOD 2013). Hubs go first, after which searches are small and
 //! most vertices are on no cycle that is left. Many landmarks are searched from at once, with a bit for each.
 
-use std::num::NonZeroU8;
-
 use bytemuck::{Pod, Zeroable};
 use phantom_engine::{
-    Address, Aggregator, Direction, Extent, Field, Graph, Levels, Max, Merge, Output, Result, Searches, Sum,
-    Vertex, VertexSet, Vertices,
+    Address, Aggregator, Direction, Field, Graph, Mailbox, Max, Merge, Output, Result, Sum, Vertex,
+    VertexSet, Vertices,
 };
 use serde::Deserialize;
 
@@ -18,10 +16,10 @@ use crate::algorithm::{Algorithm, Sources};
 use crate::edge_column::EdgeColumn;
 
 /// How many landmarks are searched from at once.
-const LANES: usize = Searches::LANES;
+const BITS: usize = u128::BITS as usize;
 
 /// About how many landmarks are chosen at a time. Choosing visits every edge that is left.
-const CHOSEN: u64 = 4096;
+const CHOSEN: u64 = 32 * BITS as u64;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -50,12 +48,7 @@ impl Algorithm for Cycles {
             // Where many vertices are open, removing a hub helps them even if its own length is known.
             let is_many = open_count > CHOSEN.max(graph.count(remaining).await? / 4);
             let landmarks = choose(graph, remaining, if is_many { remaining } else { &open }, round).await?;
-            loop {
-                labelling.search_from_some(graph, &landmarks).await?;
-                if graph.count(&landmarks).await? == 0 {
-                    break;
-                }
-            }
+            while labelling.search_from_some(graph, &landmarks).await? {}
             graph.vertex_map(&open, |v| {
                 if !is_open(v) {
                     open.remove(v);
@@ -78,7 +71,7 @@ impl Algorithm for Cycles {
     }
 
     fn sweeps(&self, sources: usize) -> f64 {
-        let searches = if sources == 0 { 50 } else { sources.div_ceil(LANES) };
+        let searches = if sources == 0 { 50 } else { sources.div_ceil(BITS) };
         6.0 + 2.0 * (self.max_length - 2) as f64 * searches as f64
     }
 }
@@ -123,18 +116,21 @@ fn hash(v: Vertex, salt: u64) -> u64 {
 }
 
 /// The bit that stands for a vertex when it is a landmark.
-fn lane_of(v: Vertex) -> usize {
-    hash(v, 0) as usize % LANES
+fn bit_of(v: Vertex) -> usize {
+    hash(v, 0) as usize % BITS
 }
 
+/// Its searches are millions and mostly tiny. So they are bits of one message, and not the engine's searches, each of
+/// which has sets the size of the graph.
 struct Labelling {
     max_length: u8,
     /// The vertices that may be on a cycle that no search has passed through.
     remaining: VertexSet,
     /// The shortest cycle through each vertex so far, or one more than `max_length`.
     length: Field<u8>,
-    shortest: Aggregator<Shortest>,
-    first: Aggregator<FirstInEachLane>,
+    distances: Field<Distances>,
+    mailbox: Mailbox<Landmarks>,
+    first: Aggregator<FirstForEachBit>,
 }
 
 impl Labelling {
@@ -149,85 +145,130 @@ impl Labelling {
             length.set(v, if has_an_edge_both_ways { 2 } else { max_length + 1 });
         });
         drop((successors, predecessors, neighbours));
-        let first = graph.aggregator(FirstInEachLane::NOTHING);
-        Ok(Self { max_length, remaining, length, shortest: graph.aggregator(Shortest::NOTHING), first })
+        let first = graph.aggregator(FirstForEachBit::NOTHING);
+        Ok(Self { max_length, remaining, length, distances: graph.field(), mailbox: graph.mailbox(), first })
     }
 
-    /// Takes one landmark for each bit, searches from those and back, and removes them.
-    async fn search_from_some(&self, graph: &mut Graph, waiting: &VertexSet) -> Result<()> {
-        let Self { remaining, length, first, shortest, .. } = self;
-        graph.aggregate(first, waiting, FirstInEachLane::of).await?;
-        let landmarks = graph.filter(waiting, |v| first.get(v).0[lane_of(v)] == v.address());
-        let forwards = self.search(graph, &landmarks, [&**remaining; LANES], Direction::Out).await?;
-        let reached = std::array::from_fn(|lane| forwards[lane].members());
-        let backwards = self.search(graph, &landmarks, reached, Direction::In).await?;
+    /// Takes one landmark for each bit, searches from those and back, and removes them. Says whether there were any.
+    async fn search_from_some(&self, graph: &mut Graph, waiting: &VertexSet) -> Result<bool> {
+        let Self { remaining, distances, mailbox, first, .. } = self;
+        graph.aggregate(first, waiting, FirstForEachBit::of).await?;
+        let landmarks = graph.filter(waiting, |v| first.get(v).0[bit_of(v)] == v.address());
+        let reached = graph.set();
 
-        let on_a_walk = graph.set();
-        backwards.iter().for_each(|back| graph.vertex_map(back.members(), |v| on_a_walk.insert(v)));
-        let close_walks = |v: Vertex| {
-            let walks = std::array::from_fn(|lane| match backwards[lane].members().contains(v) {
-                // A landmark is no way at all from itself.
-                true => NonZeroU8::new((forwards[lane].get(v) + backwards[lane].get(v)) as u8)
-                    .map_or(u8::MAX, u8::from),
-                false => u8::MAX,
+        // A landmark has not reached itself at first, so its distance from itself will be the length of its cycle.
+        graph.vertex_map(&landmarks, |v| mailbox.send(v, Landmarks(1 << bit_of(v))));
+        for depth in 1..=self.max_length {
+            let is_last = depth == self.max_length;
+            if !graph.edge_map(Direction::Out, mailbox, if is_last { &landmarks } else { remaining }).await? {
+                if depth == 1 {
+                    return Ok(false);
+                }
+                break;
+            }
+            graph.for_each_received(mailbox, |v, Landmarks(come)| {
+                let mut known = distances.get(v);
+                let new = known.insert(come, depth);
+                distances.set(v, known);
+                reached.insert(v);
+                mailbox.send(v, Landmarks(new).only_if(!is_last));
             });
-            length.update(v, |length| walks.into_iter().fold(length, u8::min));
-            Shortest(walks)
+        }
+
+        // The search back stays among the vertices that the same landmark has reached.
+        let close = |v: Vertex, come: u128, depth: u8| {
+            let mut known = distances.get(v);
+            let new = known.remove(come);
+            if new != 0 {
+                distances.set(v, known);
+                self.length.update(v, |length| length.min(known.nearest(new) + depth));
+                mailbox.send(v, Landmarks(new).only_if(depth + 1 < self.max_length));
+            }
         };
-        graph.aggregate(shortest, &on_a_walk, close_walks).await?;
+        graph.vertex_map(&landmarks, |v| close(v, 1 << bit_of(v), 0));
+        let mut depth = 0;
+        while graph.edge_map(Direction::In, mailbox, &reached).await? {
+            depth += 1;
+            graph.for_each_received(mailbox, |v, Landmarks(come)| close(v, come, depth));
+        }
+
+        graph.vertex_map(&reached, |v| distances.set(v, Distances::zeroed()));
         graph.vertex_map(&landmarks, |v| {
-            length.update(v, |length| length.min(shortest.get(v).0[lane_of(v)]));
             waiting.remove(v);
             remaining.remove(v);
         });
-        Ok(())
-    }
-
-    /// Searches from each landmark, within its lane's set, as far as any other vertex of a short cycle can be.
-    async fn search(
-        &self,
-        graph: &mut Graph,
-        landmarks: &Vertices,
-        within: [&Vertices; LANES],
-        direction: Direction,
-    ) -> Result<Vec<Levels>> {
-        let sources = [(); LANES].map(|()| graph.set());
-        graph.vertex_map(landmarks, |v| sources[lane_of(v)].insert(v));
-        let starts = within.into_iter().cloned().zip(sources);
-        graph.search_each(starts, direction, Extent::Hops(u64::from(self.max_length) - 1)).await
+        Ok(true)
     }
 }
 
-/// For each lane, the length of the shortest closed walk through its landmark.
+/// A set of landmarks, as their bits.
 #[derive(Clone, Copy, PartialEq, Pod, Zeroable)]
 #[repr(transparent)]
-struct Shortest([u8; LANES]);
+struct Landmarks(u128);
 
-impl Merge for Shortest {
-    const NOTHING: Self = Self([u8::MAX; LANES]);
+impl Merge for Landmarks {
+    const NOTHING: Self = Self(0);
 
     fn merge(self, other: Self) -> Self {
-        Self(std::array::from_fn(|lane| self.0[lane].min(other.0[lane])))
+        Self(self.0 | other.0)
+    }
+}
+
+/// A vertex's distance from each landmark that has reached it, in four bits.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Distances {
+    landmarks: u128,
+    /// `digits[d]` has the landmarks whose distance has its binary digit `d` set.
+    digits: [u128; 4],
+}
+
+impl Distances {
+    /// Gives a distance to those of some landmarks that have none, and returns them.
+    fn insert(&mut self, landmarks: u128, distance: u8) -> u128 {
+        let new = landmarks & !self.landmarks;
+        self.landmarks |= new;
+        (0..4).filter(|digit| distance >> digit & 1 == 1).for_each(|digit| self.digits[digit] |= new);
+        new
+    }
+
+    /// Takes some landmarks out, and returns those that were in. Their distances can still be read.
+    fn remove(&mut self, landmarks: u128) -> u128 {
+        let found = landmarks & self.landmarks;
+        self.landmarks &= !found;
+        found
+    }
+
+    /// The least of some landmarks' distances, found from its highest digit down.
+    fn nearest(&self, mut landmarks: u128) -> u8 {
+        let mut distance = 0;
+        for digit in (0..4).rev() {
+            match landmarks & !self.digits[digit] {
+                0 => distance |= 1 << digit,
+                nearer => landmarks = nearer,
+            }
+        }
+        distance
     }
 }
 
 /// For each bit, the smallest address of a vertex that it stands for.
 #[derive(Clone, Copy, PartialEq, Pod, Zeroable)]
 #[repr(transparent)]
-struct FirstInEachLane([Address; LANES]);
+struct FirstForEachBit([Address; BITS]);
 
-impl FirstInEachLane {
+impl FirstForEachBit {
     fn of(v: Vertex) -> Self {
         let mut first = Self::NOTHING;
-        first.0[lane_of(v)] = v.address();
+        first.0[bit_of(v)] = v.address();
         first
     }
 }
 
-impl Merge for FirstInEachLane {
-    const NOTHING: Self = Self([Address(u64::MAX); LANES]);
+impl Merge for FirstForEachBit {
+    const NOTHING: Self = Self([Address(u64::MAX); BITS]);
 
     fn merge(self, other: Self) -> Self {
-        Self(std::array::from_fn(|lane| self.0[lane].min(other.0[lane])))
+        Self(std::array::from_fn(|bit| self.0[bit].min(other.0[bit])))
     }
 }

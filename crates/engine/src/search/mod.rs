@@ -210,26 +210,13 @@ impl Graph {
         direction: Direction,
         extent: Extent,
     ) -> Result<Levels> {
-        let start = (self.vertices(), self.copy(sources));
-        Ok(self.search_each([start], direction, extent).await?.remove(0))
-    }
-
-    /// Makes up to [`Searches::LANES`] searches at once, each within a set of vertices and from some of those.
-    pub async fn search_each(
-        &mut self,
-        starts: impl IntoIterator<Item = (Vertices, VertexSet)>,
-        direction: Direction,
-        extent: Extent,
-    ) -> Result<Vec<Levels>> {
-        // All are for the one job that has been entered, so `job` only keeps them in order.
-        let start = |(job, (within, sources))| Start { job, within, sources, direction, extent };
-        let mut searches = Searches::new(self, starts.into_iter().enumerate().map(start).collect());
-        let mut ended = Vec::new();
-        while !searches.is_empty() {
-            let searched = searches.advance_all(&mut self.engine).await?;
-            ended.extend(searched.into_iter().map(|searched| (searched.job, searched.levels)));
+        let sources = self.copy(sources);
+        let start = Start { job: 0, within: self.vertices(), sources, direction, extent };
+        let mut searches = Searches::new(self, vec![start]);
+        loop {
+            if let Some(searched) = searches.advance_all(&mut self.engine).await?.pop() {
+                return Ok(searched.levels);
+            }
         }
-        ended.sort_unstable_by_key(|&(position, _)| position);
-        Ok(ended.into_iter().map(|(_, levels)| levels).collect())
     }
 }
