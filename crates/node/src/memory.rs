@@ -1,7 +1,7 @@
 //! Keeps a node's runs within its memory limit.
 //!
 //! The coordinator plans so that all runs fit, by their estimates. Two things make that plan hold. A run starts only
-//! once the memory of earlier runs is back with the operating system, and one that takes more than was planned is
+//! once the memory of earlier runs is back with the operating system, but for a few MiB, and one that takes more than was planned is
 //! stopped at the limit by [`phantom_runtime::memory`], after the caches have been emptied.
 
 use std::sync::Arc;
@@ -42,7 +42,7 @@ pub async fn run_within_budget<T: Send + 'static>(
     // The coordinator counts freed memory as free, but a pass's large arrays cannot reuse it from the heap.
     let driver = async move {
         let _computing = computing;
-        workers.release_memory();
+        workers.release_memory_if_much();
         let _afterwards = ReleaseOnDrop(workers);
         work.await
     };
@@ -57,6 +57,6 @@ struct ReleaseOnDrop(Workers);
 
 impl Drop for ReleaseOnDrop {
     fn drop(&mut self) {
-        self.0.release_memory();
+        self.0.release_memory_if_much();
     }
 }

@@ -195,6 +195,13 @@ impl Workers {
         }
     }
 
+    /// As [`release_memory`](Self::release_memory), for a caller that may have freed little.
+    pub fn release_memory_if_much(&self) {
+        if !self.is_simulated() {
+            memory::trim_if_worthwhile();
+        }
+    }
+
     /// Runs a call that blocks on a disk.
     pub async fn blocking<T: Send + 'static>(&self, call: impl FnOnce() -> T + Send + 'static) -> T {
         if self.is_simulated() {

@@ -51,6 +51,28 @@ fn fill_heap(workers: &Workers, bytes: usize) {
     black_box(workers.map(0..bytes / chunk, |_| vec![1u8; chunk]));
 }
 
+#[cfg(target_env = "gnu")]
+#[test]
+fn the_heap_is_trimmed_between_passes_only_once_much_of_it_is_free() {
+    let _turn = take_turn();
+    let workers = Workers::new(1);
+    let given_back_after_freeing = |chunks: usize| {
+        // The chunks that stay keep the others from the top of the heap, which is given back without asking.
+        let (freed, kept): (Vec<_>, Vec<_>) =
+            (0..chunks).map(|_| (vec![1u8; 128 << 10], vec![1u8; 64 << 10])).unzip();
+        workers.release_memory();
+        workers.release_memory_if_much();
+        drop(black_box(freed));
+        let before = memory::usage().resident;
+        workers.release_memory_if_much();
+        let after = memory::usage().resident;
+        drop(black_box(kept));
+        before.saturating_sub(after) as usize
+    };
+    assert!(given_back_after_freeing(128) > 12 * MIB);
+    assert!(given_back_after_freeing(16) < MIB);
+}
+
 #[test]
 fn the_count_follows_the_heap_and_pages_across_threads_that_end() {
     let _turn = take_turn();

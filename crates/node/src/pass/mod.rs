@@ -52,7 +52,7 @@ pub async fn run(
     gauges::report_selections(run, &graph, &inputs);
 
     // Reading the inputs leaves free memory on the heap, which the large arrays of the pass could not reuse.
-    run.node.workers.release_memory();
+    run.node.workers.release_memory_if_much();
 
     let (keeper, mut faults) = NodeKeeper::start(run, &graph, &order, lookups, routes, requests);
     let keeper = Arc::new(keeper);

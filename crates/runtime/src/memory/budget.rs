@@ -8,7 +8,7 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -27,6 +27,8 @@ const ROOM_FOR_CODE: u64 = 20 * MIB;
 const CODE_GUARD: u64 = 8 * MIB;
 /// It is shed no more often than this, because what is in use must be mapped again each time.
 const CODE_GUARD_INTERVAL: Duration = Duration::from_millis(50);
+/// A pass may leave so much free on the heap for the next.
+const WORTH_TRIMMING: i64 = 4 << 20;
 
 static BUDGET: OnceLock<Budget> = OnceLock::new();
 
@@ -124,6 +126,20 @@ pub fn on_pressure(shed: impl Fn() + Send + 'static) {
 /// Says whether `bytes` more fit under the limit, after shedding the caches if that is what it takes.
 pub fn check(bytes: usize) -> Result<(), OutOfMemory> {
     reserve(bytes).map(drop)
+}
+
+/// Gives the heap's free pages back, unless it has gathered few since that was last done here. Trimming visits every free
+/// chunk and interrupts every thread for each, which can take longer than a small pass.
+pub(crate) fn trim_if_worthwhile() {
+    static AFTER_LAST_TRIM: AtomicI64 = AtomicI64::new(0);
+    let uncounted = || {
+        let resident = Resident::read(BUDGET.get()?.statm.as_ref()?)?;
+        Some((resident.total - resident.files) as i64 - count::allocated() as i64)
+    };
+    if uncounted().is_none_or(|bytes| (bytes - AFTER_LAST_TRIM.load(Relaxed)).abs() >= WORTH_TRIMMING) {
+        heap::trim();
+        AFTER_LAST_TRIM.store(uncounted().unwrap_or(0), Relaxed);
+    }
 }
 
 /// Makes what room it can for an allocation that cannot be refused. The allocator calls it with any lock held, so it

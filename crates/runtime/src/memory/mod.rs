@@ -20,6 +20,7 @@ mod pages;
 pub(crate) mod stop;
 
 pub use allocator::CountingAllocator;
+pub(crate) use budget::trim_if_worthwhile;
 pub use budget::{OutOfMemory, Usage, check, on_pressure, set_limit, usage};
 pub use count::{allocated, allocations_of_this_thread};
 pub(crate) use heap::trim;
