@@ -78,6 +78,15 @@ async fn the_rows_of_a_vertex_with_no_neighbour_left_are_not_read() {
 }
 
 #[tokio::test]
+async fn a_k_above_most_degrees_does_not_have_every_vertex_tell_its_neighbours() {
+    let edges: Vec<_> = ring(50_000).chain(cliques(12)).collect();
+    for shape in [ONE_NODE, USUAL] {
+        let report = cost(&Rig::new(&edges, shape), [k_core(5)]).await;
+        assert!(report.work < 50_000 / 8, "{report:?}");
+    }
+}
+
+#[tokio::test]
 async fn a_job_is_answered_while_another_is_still_being_peeled() {
     let rig = Rig::new(&path(1000), USUAL);
     let jobs = pass([k_core(1), filtered(k_core(3), 10, 0), filtered(numbers(), 5, 0), numbers()]);

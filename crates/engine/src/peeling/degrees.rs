@@ -13,13 +13,13 @@ use phantom_transport::{Broken, Exchange};
 
 use super::Subgraph;
 use super::counts::{Hubs, flags_to_bits, spread};
-use super::lane::Lane;
+use super::lane::{Lane, ROW_WORK};
 use crate::bits::{BLOCK, ones};
 use crate::cells::Cells;
 use crate::channel::Traffic;
 use crate::direction::Direction;
 use crate::engine::Engine;
-use crate::merge::Or;
+use crate::merge::{Or, Sum};
 use crate::vertex::Context;
 use crate::walk::SlotRun;
 use crate::wire::Batch;
@@ -38,6 +38,24 @@ const ROWS: usize = 512;
 
 /// The entries that are unpacked together.
 const CHUNK: usize = 4096;
+
+/// Whether the vertices with fewer than k neighbours have most of the snapshot's rows and entries. It is then quicker to
+/// count the others' degrees without them, than to have each tell its neighbours that it leaves.
+pub(super) async fn most_would_leave(engine: &mut Engine, k: u32) -> Result<bool, Broken> {
+    // The stride of the sample is odd, because rows are in order of degree within windows whose size is a power of two.
+    const STRIDE: usize = 61;
+    if k <= 1 {
+        return Ok(false);
+    }
+    let context = &engine.context;
+    let mut work = [Sum(0u64); 2];
+    for master in (0..context.masters()).step_by(STRIDE).filter(|&master| context.vertices.contains(master)) {
+        let degree = context.layout.degrees.undirected_of(master);
+        work[usize::from(degree < k)].0 += ROW_WORK as u64 + u64::from(degree);
+    }
+    let total = engine.channel.reduce(&work).await?;
+    Ok(total[1].0 > total[0].0)
+}
 
 /// Fills a lane with all vertices, whose degrees the layout knows.
 pub(super) fn fill_with_all(context: &Context, lane: &Lane) {

@@ -194,10 +194,16 @@ impl Peeling {
             return Ok(());
         }
         lanes.clone().for_each(|(lane, _)| lane.clear());
-        let is_whole = |(_, it): &(&Lane, &Subgraph)| Arc::ptr_eq(&it.vertices.bits, &context.vertices);
-        let (whole, filtered): (Vec<_>, Vec<_>) = lanes.partition(is_whole);
-        whole.iter().for_each(|(lane, _)| degrees::fill_with_all(&context, lane));
-        for together in filtered.chunks(degrees::TOGETHER) {
+        let mut counted = Vec::new();
+        for (lane, subgraph) in lanes {
+            let is_whole = Arc::ptr_eq(&subgraph.vertices.bits, &context.vertices);
+            if is_whole && !degrees::most_would_leave(engine, subgraph.least_k).await? {
+                degrees::fill_with_all(&context, lane);
+            } else {
+                counted.push((lane, subgraph));
+            }
+        }
+        for together in counted.chunks(degrees::TOGETHER) {
             degrees::fill(engine, &self.hubs, together).await?;
         }
         Ok(())
