@@ -218,3 +218,34 @@ async fn the_supersteps_of_components_do_not_multiply_with_their_jobs() {
         assert!(alone < 70 && together < 2 * alone, "{alone} and {together}");
     }
 }
+
+#[tokio::test]
+async fn short_rows_that_some_search_reads_to_their_end_are_swept_and_not_read_by_whole_groups() {
+    const VERTICES: i64 = 100_000;
+    let near = (0..12 * VERTICES).map(|i| (i / 12, (i / 12 + i * i % 499) % VERTICES));
+    let far = (0..VERTICES).map(|v| (v, v * v * 7919 % 99_991));
+    let edges: Vec<_> = near.chain(far).collect();
+    let pass = pass((0..16).map(|i| json!({"algorithm": "bfs", "sources": [i * 6007], "max_depth": 5})));
+    let work = Rig::placed(&edges, SHAPES[0]).check(&pass, Cadence::Adaptive, None).await.0.work;
+    assert!(work < edges.len() as u64 * 3 / 2, "{work}");
+}
+
+#[tokio::test]
+async fn no_node_runs_ahead_beyond_a_level_that_another_has_found_heavy() {
+    // A shard has 1,000 vertices. The first has a path to a hub, and a way into some thin layers in the second.
+    let broom = path(5).into_iter().chain((5..900).map(|leaf| (4, leaf)));
+    let thin = layers(12, 19).into_iter().map(|(a, b)| (1000 + a, 1000 + b));
+    let edges: Vec<_> = broom.chain(thin).chain([(999, 1000)]).chain((0..12_000).map(|v| (v, v))).collect();
+    let rig = Rig::placed(&edges, USUAL);
+    let work = async |sources: &[i64]| {
+        let pass = pass([json!({"algorithm": "bfs", "sources": sources})]);
+        rig.check(&pass, Cadence::Adaptive, None).await.0.work
+    };
+    let to_the_hub = work(&[0]).await;
+    let through_the_layers = work(&[999]).await;
+    let together = work(&[0, 999]).await;
+    assert!(
+        together < to_the_hub + through_the_layers * 5 / 4,
+        "{together}, {to_the_hub}, {through_the_layers}"
+    );
+}

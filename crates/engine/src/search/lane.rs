@@ -4,7 +4,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use phantom_layout::Layout;
-use phantom_runtime::prefetch;
 
 use super::{Extent, Front, NOWHERE, Searched, Start};
 use crate::bits::{BLOCK, Bits};
@@ -166,12 +165,6 @@ impl Lane {
     pub fn wanted(&self, layout: &Layout, first: usize) -> u64 {
         let reached = if first < layout.numbering.masters() { self.reached().word(first) } else { 0 };
         self.open.word(first) & !reached
-    }
-
-    /// Starts loading what [`wanted`](Self::wanted) reads. A pull reads too many sets for the processor to foresee it.
-    #[inline]
-    pub fn prefetch_wanted(&self, first: usize) {
-        [self.reached(), &self.open].into_iter().for_each(|set| prefetch(set.as_words(), first / 64));
     }
 
     /// Lets the present level reach some of the 64 masters from `first` on, whatever other threads do.

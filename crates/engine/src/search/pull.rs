@@ -68,7 +68,6 @@ impl Pull<'_> {
             let words = || (start..proxies.end).step_by(64).take(WORDS).enumerate();
             let mut unions = [0; WORDS];
             for lane in ones(0, self.active) {
-                self.lanes[lane].prefetch_wanted(start + ROWS);
                 for (word, first) in words() {
                     wanted[word][lane] = self.lanes[lane].wanted(self.layout, first);
                     unions[word] |= wanted[word][lane];
