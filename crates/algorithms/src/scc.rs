@@ -1,8 +1,9 @@
 //! Strongly connected components, each named by its smallest id.
 //!
-//! This is Multistep (Slota, Rajamanickam and Madduri, IPDPS 2014). Trimming removes the vertices that lie on no path
-//! between cycles. A forward and a backward search from a hub take the giant component, at one bit a message. Rounds
-//! of colouring (Orzan, 2004) take the rest. Every phase needs a superstep for each hop, so long chains are slow.
+//! This is Multistep (Slota, Rajamanickam and Madduri, IPDPS 2014). A forward and a backward search from a pivot take
+//! the giant component, at one bit a message. Trimming removes the vertices that lie on no path between cycles, and comes
+//! second because it then has far fewer edges to count. Rounds of colouring (Orzan, 2004) take the rest. Those two need
+//! a superstep for each hop, so long chains are slow.
 
 use phantom_engine::{
     Address, Direction, Extent, Field, Graph, Key, Max, Min, Output, Result, Sum, Vertex, VertexSet,
@@ -23,22 +24,23 @@ impl Algorithm for StrongComponents {
     async fn run(&self, graph: &mut Graph) -> Result<Output> {
         let vertices = graph.vertices();
         let remaining = graph.copy(&vertices);
-        trim(graph, &remaining).await?;
-        graph.restrict(&remaining);
-        let giant = take_giant(graph, &remaining).await?;
-        let least_in_giant = graph.reduce(&giant, |v| Min(v.key())).await?;
-
-        // A vertex that no round puts in a larger component is one by itself.
+        // A vertex that nothing puts in a larger component is one by itself.
         let least = graph.field();
-        graph.vertex_map(&vertices, |v| {
-            least.set(v, if giant.contains(v) { least_in_giant } else { Min(v.key()) });
-        });
-        loop {
+        graph.vertex_map(&vertices, |v| least.set(v, Min(v.key())));
+        let taken = take_giant(graph, &remaining, &least).await?;
+        graph.restrict(&remaining);
+        trim(graph, &remaining).await?;
+        // The first pivot may have been on no cycle at all.
+        if graph.count(&remaining).await? >= taken {
+            take_giant(graph, &remaining, &least).await?;
             trim(graph, &remaining).await?;
+        }
+        loop {
             take_by_colouring(graph, &remaining, &least).await?;
             if graph.count(&remaining).await? == 0 {
                 return Ok(graph.output(&vertices, |v| Key(least.get(v).0)));
             }
+            trim(graph, &remaining).await?;
         }
     }
 }
@@ -65,14 +67,26 @@ async fn trim(graph: &mut Graph, remaining: &VertexSet) -> Result<()> {
     Ok(())
 }
 
-/// Removes and returns the component of a hub: the vertices that it reaches, and that reach it.
-async fn take_giant(graph: &mut Graph, remaining: &VertexSet) -> Result<VertexSet> {
-    let hub = graph.hubs(std::slice::from_ref(remaining)).await?.remove(0);
-    let forwards = graph.search(&hub, Direction::Out, Extent::Reach).await?;
-    let backwards = graph.search(&hub, Direction::In, Extent::Reach).await?;
-    let giant = graph.filter(forwards.members(), |v| backwards.members().contains(v));
-    graph.vertex_map(&giant, |v| remaining.remove(v));
-    Ok(giant)
+/// Removes and names the component of the vertex with the most paths through it: those that it reaches, and that reach
+/// it. Says how large that is.
+async fn take_giant(graph: &mut Graph, remaining: &VertexSet, least: &Field<Min<i64>>) -> Result<u64> {
+    let rank = |v: Vertex| {
+        let degree = v.degree_in_snapshot();
+        // The snapshot does not count the edges that come from a vertex's successors.
+        let paths = u64::from(degree.out) * (u64::from(degree.undirected - degree.out) + 1);
+        Min([!paths, v.address().0])
+    };
+    let Min([_, address]) = graph.reduce(remaining, rank).await?;
+    let pivot = graph.set();
+    graph.at(Address(address), |v| pivot.insert(v));
+    let searches = graph.search_each_way(&pivot, &[Direction::Out, Direction::In], Extent::Reach).await?;
+    let giant = graph.filter(searches[0].members(), |v| searches[1].members().contains(v));
+    let name = graph.reduce(&giant, |v| Min(v.key())).await?;
+    graph.vertex_map(&giant, |v| {
+        remaining.remove(v);
+        least.set(v, name);
+    });
+    graph.count(&giant).await
 }
 
 /// Gives each vertex the smallest colour that reaches it. Then removes and names the component of each *root*, a

@@ -21,6 +21,17 @@ async fn a_chain_of_strong_components_takes_few_rounds_and_resumes_in_any() {
 }
 
 #[tokio::test]
+async fn a_giant_strong_component_is_taken_without_counting_its_edges_even_beside_a_hub_on_no_cycle() {
+    let giant = skewed(5000, 100_000);
+    let sink = (0..5000).map(|v| (v, -1));
+    let rig = Rig::new(&Vec::from_iter(giant.into_iter().chain(sink)), USUAL);
+    let bytes = async |job: Value| rig.check(&pass([job]), Cadence::Adaptive, None).await.0.bytes_sent;
+    let counting = bytes(json!({"algorithm": "degree", "where": "bucket < 10"})).await;
+    let components = bytes(json!({"algorithm": "scc"})).await;
+    assert!(components < counting, "{components} against {counting}");
+}
+
+#[tokio::test]
 async fn cycles_of_every_length_are_found_and_longer_ones_are_not() {
     // Rings of 2 to 12 vertices, beside and through a sparse graph in which few edges go both ways.
     let ring = |n: i64| {

@@ -210,13 +210,31 @@ impl Graph {
         direction: Direction,
         extent: Extent,
     ) -> Result<Levels> {
-        let sources = self.copy(sources);
-        let start = Start { job: 0, within: self.vertices(), sources, direction, extent };
-        let mut searches = Searches::new(self, vec![start]);
-        loop {
-            if let Some(searched) = searches.advance_all(&mut self.engine).await?.pop() {
-                return Ok(searched.levels);
-            }
+        Ok(self.search_each_way(sources, &[direction], extent).await?.remove(0))
+    }
+
+    /// Makes a search from the same sources in each of some directions. They share their barriers.
+    pub async fn search_each_way(
+        &mut self,
+        sources: &Vertices,
+        directions: &[Direction],
+        extent: Extent,
+    ) -> Result<Vec<Levels>> {
+        // All are for the job that has been entered, so `job` only keeps them in order.
+        let start = |(job, &direction)| Start {
+            job,
+            within: self.vertices(),
+            sources: self.copy(sources),
+            direction,
+            extent,
+        };
+        let starts = directions.iter().enumerate().map(start).collect();
+        let mut searches = Searches::new(self, starts);
+        let mut ended = Vec::new();
+        while !searches.is_empty() {
+            ended.extend(searches.advance_all(&mut self.engine).await?);
         }
+        ended.sort_unstable_by_key(|searched| searched.job);
+        Ok(ended.into_iter().map(|searched| searched.levels).collect())
     }
 }
