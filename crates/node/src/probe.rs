@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use phantom_protocol::{Fault, Report, Silence};
+use phantom_protocol::{Fault, Report};
 use phantom_transport::{Address, Ping};
 
 use crate::context::Context;
@@ -15,7 +15,8 @@ pub fn investigate(node: &Arc<Context>, reports: &ReportQueue, fault: &Fault) {
     }
 }
 
+/// A probe is as patient as any call. One that gave up sooner would put out a node that is slow, and not cut off.
 pub async fn probe(node: Arc<Context>, reports: ReportQueue, peer: Address) {
-    let answer = Silence(node.network.silence_timeout() / 2).bear(node.client.call(&peer, &Ping)).await;
-    reports.send(Report::Probed(peer, matches!(answer, Some(Ok(())))));
+    let answer = node.client.call(&peer, &Ping).await;
+    reports.send(Report::Probed(peer, answer.is_ok()));
 }

@@ -37,6 +37,8 @@ pub struct Workers {
     drivers: Option<Arc<Drivers>>,
     /// One for each blocking call that may be under way, if those are limited.
     blocking_turns: Option<Arc<Semaphore>>,
+    /// One more, for [`without_queueing`](Self::without_queueing).
+    reserved_turn: Option<Arc<Semaphore>>,
 }
 
 impl Workers {
@@ -44,13 +46,18 @@ impl Workers {
     pub fn new(threads: usize) -> Self {
         let threads = threads.max(1);
         let pool = (threads > 1).then(|| Arc::new(Pool::new(threads - 1)));
-        Self { threads, pool, drivers: Some(Drivers::new(threads + SPARE_THREADS)), blocking_turns: None }
+        Self { threads, pool, drivers: Some(Drivers::new(threads + SPARE_THREADS)), ..Self::inline() }
     }
 
     /// The workers of a node, which also limit their [blocking](Self::blocking) calls. They belong on a runtime from
     /// [`node_runtime`](Self::node_runtime).
     pub fn of_node(threads: usize) -> Self {
-        Self { blocking_turns: Some(Arc::new(Semaphore::new(threads + SPARE_THREADS))), ..Self::new(threads) }
+        let turns = |count| Some(Arc::new(Semaphore::new(count)));
+        Self {
+            blocking_turns: turns(threads + SPARE_THREADS - 1),
+            reserved_turn: turns(1),
+            ..Self::new(threads)
+        }
     }
 
     /// The runtime of a node with so many compute threads. One thread serves its sockets. Tokio looks up hosts' names
@@ -63,12 +70,18 @@ impl Workers {
 
     /// Workers that start no thread at all: everything runs on the caller's Tokio runtime.
     pub fn inline() -> Self {
-        Self { threads: 1, pool: None, drivers: None, blocking_turns: None }
+        Self { threads: 1, pool: None, drivers: None, blocking_turns: None, reserved_turn: None }
     }
 
     /// The same workers, except that forks use only the first so many threads.
     pub fn at_most(&self, threads: usize) -> Self {
         Self { threads: threads.clamp(1, self.threads), ..self.clone() }
+    }
+
+    /// The same workers, except that their blocking calls wait only for each other. They are for timing the disk, which
+    /// must not be blamed for the queue in front of it.
+    pub fn without_queueing(&self) -> Self {
+        Self { blocking_turns: self.reserved_turn.clone(), ..self.clone() }
     }
 
     pub(crate) fn is_simulated(&self) -> bool {

@@ -29,6 +29,9 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The most bytes in a request's line and headers, and so in a connection's read buffer.
 const MAX_HEAD_BYTES: usize = 16 << 10;
 
+/// For how long a client is taken to wait for its connection to be accepted.
+const CLIENT_PATIENCE: Duration = Duration::from_secs(8);
+
 /// How long a client that has been refused may go on sending.
 const LINGER: Duration = Duration::from_secs(5);
 
@@ -43,7 +46,7 @@ pub async fn serve(
     routes: Router,
     max_strangers: usize,
 ) {
-    let strangers = ConnectionLimit::for_strangers(max_strangers);
+    let strangers = ConnectionLimit::for_strangers(max_strangers, CLIENT_PATIENCE);
     let users = ConnectionLimit::new(2 * max_strangers);
     loop {
         let (socket, peer) = match listener.accept().await {

@@ -254,7 +254,8 @@ impl PackStore {
         self.add(pack, SortedTable::new(entries)).inspect_err(|_| drop(self.disk.remove(&pack.file())))
     }
 
-    /// Enters a pack into the index, in place of any earlier copies of its blobs.
+    /// Enters a pack into the index, in place of any earlier copies of its blobs. A live copy in a higher pack, which was
+    /// sealed at the same time, stays instead, because a restart would believe that one.
     fn add(&self, pack: PackId, table: SortedTable) -> io::Result<()> {
         let _adding = self.adding.lock();
         let mut overlapping = BTreeSet::new();
@@ -262,16 +263,23 @@ impl PackStore {
             let (id, _) = shard[0];
             overlapping.extend(self.index.lock().packs_of_shard(id.object, id.shard));
         }
-        let mut earlier = Vec::new();
+        let mut others = Vec::new();
         for other in overlapping {
-            earlier.extend(self.table(other)?.map(|table| (other, table)));
+            others.extend(self.table(other)?.map(|table| (other, table)));
         }
         let table = Arc::new(table);
         self.tables.lock().insert(pack, table.clone());
         let mut index = self.index.lock();
         index.add(pack, &table);
-        for (other, other_table) in earlier {
-            index.kill(other, &other_table, |id| table.position(id).is_some());
+        for (other, other_table) in others {
+            if other < pack {
+                index.kill(other, &other_table, |id| table.position(id).is_some());
+            } else {
+                let entries = other_table.entries.iter().enumerate();
+                let live = entries.filter(|&(position, _)| index.is_live(other, position));
+                let live = BTreeSet::from_iter(live.map(|(_, &(id, _))| id));
+                index.kill(pack, &table, |id| live.contains(&id));
+            }
         }
         Ok(())
     }
@@ -289,5 +297,28 @@ fn is_in_use(group: &Arc<Group>) -> bool {
 impl Group {
     fn fail(&self, error: io::Error) -> Error {
         self.failure.lock().insert(error.into()).clone()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Kind, MemoryDisk};
+
+    #[test]
+    fn of_two_packs_that_are_sealed_at_once_the_higher_keeps_a_blob_that_both_have() {
+        let store = PackStore::open(Arc::new(MemoryDisk::default())).unwrap();
+        let blob = Object { kind: Kind::Output, run: 1, number: 0 }.blob(0, 0);
+        let [lower, higher] = [(); 2].map(|()| {
+            let mut draft = store.new_draft().unwrap();
+            draft.append(blob, b"twice").unwrap();
+            let pack = draft.id();
+            (pack, draft.seal(pack).unwrap())
+        });
+        let live = [(lower.0, vec![]), (higher.0, vec![blob])];
+        for (pack, entries) in [higher, lower] {
+            store.add(pack, SortedTable::new(entries)).unwrap();
+        }
+        live.into_iter().for_each(|(pack, blobs)| assert_eq!(store.live_blobs(pack).unwrap(), blobs));
     }
 }

@@ -7,7 +7,7 @@
 //! A thousand honest peers may dial in the same instant, and they must not evict each other in the middle of
 //! their handshakes. So a connection is safe for a grace period, during which newcomers wait in the kernel's
 //! backlog. An attacker could use that wait to delay everyone, so the period halves with each eviction and
-//! doubles with each connection that authenticates.
+//! doubles with each connection that authenticates. It starts well below the time for which a caller waits.
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv6Addr};
@@ -18,8 +18,9 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
-/// The grace period while nobody is being evicted. It outlasts a handshake on a starved machine.
-const LONGEST_GRACE: Duration = Duration::from_secs(2);
+/// While nobody is being evicted, the grace period is one part in this many of a caller's patience. That outlasts a
+/// handshake on a starved machine, and leaves the caller who waits behind a flood time for its own.
+const GRACES_IN_PATIENCE: u32 = 4;
 
 /// The grace period under attack. It outlasts a handshake within a data centre.
 const SHORTEST_GRACE: Duration = Duration::from_millis(20);
@@ -41,7 +42,8 @@ struct State<P> {
     /// How many evicted connections are still open.
     closing: usize,
     next_ticket: u64,
-    grace: Option<Duration>,
+    grace: Duration,
+    longest_grace: Duration,
 }
 
 struct Holder {
@@ -68,9 +70,10 @@ pub struct Place<P: Ord> {
 }
 
 impl ConnectionLimit<Option<IpAddr>> {
-    /// A limit for connections that have not authenticated yet. Their parties come from [`party_at`].
-    pub fn for_strangers(capacity: usize) -> Self {
-        Self::with_grace(capacity, Some(LONGEST_GRACE))
+    /// A limit for connections that have not authenticated yet. Their parties come from [`party_at`]. An honest
+    /// caller gives up if it hears nothing for as long as its `patience`.
+    pub fn for_strangers(capacity: usize, patience: Duration) -> Self {
+        Self::with_grace(capacity, patience / GRACES_IN_PATIENCE)
     }
 }
 
@@ -85,12 +88,19 @@ pub fn party_at(address: IpAddr) -> IpAddr {
 impl<P: Ord + Clone> ConnectionLimit<P> {
     /// A limit with no grace period, for connections that have authenticated.
     pub fn new(capacity: usize) -> Self {
-        Self::with_grace(capacity, None)
+        Self::with_grace(capacity, Duration::ZERO)
     }
 
-    fn with_grace(capacity: usize, grace: Option<Duration>) -> Self {
+    fn with_grace(capacity: usize, grace: Duration) -> Self {
         assert!(capacity > 0, "a limit leaves room for one connection");
-        let state = State { parties: BTreeMap::new(), holding: 0, closing: 0, next_ticket: 0, grace };
+        let state = State {
+            parties: BTreeMap::new(),
+            holding: 0,
+            closing: 0,
+            next_ticket: 0,
+            grace,
+            longest_grace: grace,
+        };
         Self(Arc::new(Shared { capacity, state: Mutex::new(state), place_freed: Notify::new() }))
     }
 
@@ -153,13 +163,13 @@ impl<P: Ord + Clone> State<P> {
         });
         let (_, ticket, party, since) =
             oldest_of_each.max_by_key(|&(held, ticket, ..)| (held, std::cmp::Reverse(ticket)))?;
-        let evictable_at = since + self.grace.unwrap_or_default();
+        let evictable_at = since + self.grace;
         if Instant::now() < evictable_at {
             return Some(evictable_at);
         }
         self.remove(&party.clone(), ticket)?.eviction.0.notify_one();
         self.closing += 1;
-        self.grace = self.grace.map(|grace| (grace / 2).max(SHORTEST_GRACE));
+        self.grace = (self.grace / 2).max(SHORTEST_GRACE).min(self.longest_grace);
         None
     }
 }
@@ -168,7 +178,7 @@ impl<P: Ord + Clone> Place<P> {
     /// Gives the place up because its connection has authenticated, which lengthens the grace period.
     pub fn authenticated(self) {
         let mut state = self.limit.state.lock();
-        state.grace = state.grace.map(|grace| (grace * 2).min(LONGEST_GRACE));
+        state.grace = (state.grace * 2).min(state.longest_grace);
     }
 
     /// Makes this its party's youngest connection, so that idle ones are evicted before it.
@@ -213,11 +223,12 @@ mod tests {
         })
     }
 
+    const PATIENCE: Duration = Duration::from_secs(8);
     const NEVER: Duration = Duration::from_secs(1_000_000);
 
     #[tokio::test(start_paused = true)]
     async fn a_burst_of_slow_honest_peers_evicts_nobody() {
-        let limit = Strangers::for_strangers(8);
+        let limit = Strangers::for_strangers(8, PATIENCE);
         let mut peers = Vec::new();
         for _ in 0..1000 {
             peers.push(dial(&limit, 1, Duration::from_secs(1)).await);
@@ -229,7 +240,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_flood_evicts_only_its_own_connections_and_is_drained_quickly() {
-        let limit = Strangers::for_strangers(32);
+        let limit = Strangers::for_strangers(32, PATIENCE);
         let honest = dial(&limit, 1, Duration::from_secs(60)).await;
         let began = Instant::now();
         let mut flood = Vec::new();

@@ -19,6 +19,7 @@ use ring::rand::{SecureRandom, SystemRandom};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::frame::invalid;
+use crate::silence::{SilenceTimeout, await_reply};
 use crate::sockets::Connection;
 
 /// A greeting is these bytes and then the version of the wire protocol. Every version must keep that form.
@@ -36,13 +37,17 @@ impl Secret {
         Self(hmac::Key::new(hmac::HMAC_SHA256, bytes.as_ref()))
     }
 
-    pub(crate) async fn call(&self, connection: &mut Connection) -> io::Result<()> {
+    pub(crate) async fn call(
+        &self,
+        connection: &mut Connection,
+        timeout: Option<&SilenceTimeout>,
+    ) -> io::Result<()> {
         let ours = greet(connection).await?;
-        let (version, theirs) = read_greeting(connection).await?;
+        let (version, theirs) = await_reply(timeout, read_greeting(connection)).await?;
         check_version(version)?;
         let nonces = [ours, theirs];
         self.prove(connection, "caller", nonces).await?;
-        self.check(connection, "listener", nonces).await
+        await_reply(timeout, self.check(connection, "listener", nonces)).await
     }
 
     pub(crate) async fn answer(&self, connection: &mut Connection) -> io::Result<()> {

@@ -12,7 +12,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::time::timeout;
 
 use crate::pipes::Pipes;
-use crate::silence::SilenceTimeout;
+use crate::silence::{SilenceTimeout, await_reply};
 use crate::sockets::{Connection, Port, Sockets, Tcp};
 use crate::{Address, Epoch, Receiver, Secret, Sender, Tls, Traffic, frame, session};
 
@@ -120,26 +120,24 @@ impl Network {
 
     /// Opens a connection, as its caller.
     pub(crate) async fn call(&self, address: &Address, purpose: &Purpose) -> io::Result<Connection> {
+        // A link has no timeout of its own, because each channel that waits for it has a failure detector.
+        let timeout = (!matches!(purpose, Purpose::Mesh { .. })).then_some(&self.silence_timeout);
         // Boxed so that a connection's long-lived task does not keep the room that a handshake needs.
         let open = Box::pin(async {
-            let mut connection = self.traffic.count(self.sockets.connect(address).await?);
+            // Each round trip has the whole timeout, or a peer that is slow would fail sooner than one that is silent.
+            let mut connection =
+                self.traffic.count(await_reply(timeout, self.sockets.connect(address)).await?);
             if let Some(tls) = &self.tls {
-                connection = tls.call(connection).await?;
+                connection = await_reply(timeout, tls.call(connection)).await?;
             }
             if let Some(secret) = &self.secret {
-                secret.call(&mut connection).await?;
+                secret.call(&mut connection, timeout).await?;
             }
             frame::write(&mut connection.writer, &frame::encode(purpose)?).await?;
             connection.writer.flush().await?;
             Ok(connection)
         });
-        match purpose {
-            // A link has no timeout of its own, because each channel that waits for it has a failure detector.
-            Purpose::Mesh { .. } => open.await,
-            _ => {
-                tokio::select! { biased; open = open => open, error = self.silence_timeout.elapse() => Err(error) }
-            }
-        }
+        open.await
     }
 
     /// Authenticates a connection that was accepted, and learns its purpose.

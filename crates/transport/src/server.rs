@@ -88,7 +88,8 @@ impl Server {
     /// Serves until dropped, which closes the port and every connection that came through it.
     pub async fn serve(self, listener: Listener) {
         let server = Arc::new(self);
-        let strangers = ConnectionLimit::for_strangers(listener.network.max_strangers);
+        let patience = listener.network.silence_timeout.base;
+        let strangers = ConnectionLimit::for_strangers(listener.network.max_strangers, patience);
         let mut connections = JoinSet::new();
         loop {
             match listener.port.accept().await {
@@ -179,5 +180,80 @@ impl Server {
             rpc::send(&mut writer, answer, &bulk).await?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use tokio::time::Instant;
+
+    use super::*;
+    use crate::pipes::Pipes;
+    use crate::sockets::{BACKLOG, Sockets};
+    use crate::{Address, Client, Secret};
+
+    const TIMEOUT: Duration = Duration::from_secs(3);
+
+    /// Sockets that a stranger can use too, and on which everything that a caller reads is late.
+    #[derive(Clone, Default)]
+    struct Shared {
+        pipes: Arc<Pipes>,
+        delay: Duration,
+    }
+
+    impl Sockets for Shared {
+        fn connect<'a>(&'a self, address: &'a Address) -> BoxFuture<'a, io::Result<Connection>> {
+            Box::pin(async {
+                let Connection { mut reader, writer, .. } = self.pipes.connect(address).await?;
+                let (late, mut feed) = tokio::io::duplex(1 << 16);
+                let delay = self.delay;
+                tokio::spawn(async move {
+                    while let Ok(bytes @ [_, ..]) = reader.fill_buf().await {
+                        let len = bytes.len();
+                        sleep(delay).await;
+                        tokio::io::AsyncWriteExt::write_all(&mut feed, bytes).await.unwrap();
+                        reader.consume(len);
+                    }
+                });
+                Ok(Connection::new((late, writer)))
+            })
+        }
+
+        fn bind<'a>(
+            &'a self,
+            address: &'a Address,
+        ) -> BoxFuture<'a, io::Result<(Box<dyn crate::Port>, u16)>> {
+            self.pipes.bind(address)
+        }
+    }
+
+    async fn serve(sockets: &Shared) -> (Client, Address) {
+        let network = Network::over(sockets.clone(), Secret::new("secret"));
+        let network = network.with_silence_timeout(TIMEOUT).with_max_strangers(64);
+        let listener = network.listen(&Address::new("host", 0)).await.unwrap();
+        let address = Address::new("host", listener.port());
+        tokio::spawn(Server::new().serve(listener));
+        (Client::new(network), address)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_member_is_answered_in_time_behind_a_full_backlog_of_idle_strangers() {
+        let sockets = Shared::default();
+        let (client, address) = serve(&sockets).await;
+        let strangers = join_all((0..BACKLOG).map(|_| sockets.pipes.connect(&address)));
+        let member = async {
+            sleep(Duration::from_millis(1)).await;
+            client.call(&address, &Ping).await
+        };
+        tokio::join!(strangers, member).1.unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_handshake_may_outlast_the_timeout_if_the_peer_is_never_silent_for_so_long() {
+        let (client, address) = serve(&Shared { delay: TIMEOUT * 2 / 3, ..Shared::default() }).await;
+        let began = Instant::now();
+        client.call(&address, &Ping).await.unwrap();
+        assert!(began.elapsed() >= 2 * TIMEOUT);
     }
 }

@@ -50,6 +50,15 @@ impl SilenceTimeout {
     }
 }
 
+/// Waits for one reply of a peer, or fails when the timeout has passed, if there is one.
+pub(crate) async fn await_reply<T>(
+    timeout: Option<&SilenceTimeout>,
+    reply: impl Future<Output = io::Result<T>>,
+) -> io::Result<T> {
+    let Some(timeout) = timeout else { return reply.await };
+    tokio::select! { biased; reply = reply => reply, error = timeout.elapse() => Err(error) }
+}
+
 /// A reader that fails once not a single byte has come for `timeout`.
 pub(crate) struct TimeoutReader<'a, R> {
     reader: &'a mut R,

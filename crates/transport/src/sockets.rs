@@ -15,7 +15,7 @@ use crate::Address;
 const READ_AHEAD: usize = 2048;
 
 /// A thousand nodes may all dial one process in the same instant.
-const BACKLOG: u32 = 4096;
+pub(crate) const BACKLOG: u32 = 4096;
 
 pub(crate) type Reader = BufReader<Box<dyn AsyncRead + Send + Unpin>>;
 pub(crate) type Writer = Box<dyn AsyncWrite + Send + Unpin>;

@@ -29,6 +29,7 @@ pub async fn measure(disk: &Arc<MeteredDisk>, workers: &Workers, enough: f64) ->
     if let Some(call) = disk.oldest_call().filter(|call| call.at.elapsed() >= STUCK) {
         return Some(Speed { at_least: 0.0, at_most: most_since(disk, call) });
     }
+    let workers = &workers.without_queueing();
     // One for the start of each step, of which all but the last are complete.
     let mut marks = vec![disk.mark()];
     let write = async {
@@ -82,4 +83,36 @@ fn most_since(disk: &MeteredDisk, mark: Mark) -> f64 {
 
 fn rate_since(mark: Mark, bytes: u64) -> f64 {
     bytes as f64 / mark.at.elapsed().as_secs_f64().max(1e-6)
+}
+
+#[cfg(test)]
+mod tests {
+    use phantom_storage::MemoryDisk;
+    use tokio::time::{Instant, sleep};
+
+    use super::*;
+
+    #[test]
+    fn a_disk_is_measured_while_other_calls_hold_every_thread_that_they_may() {
+        Workers::node_runtime(1).enable_all().build().unwrap().block_on(async {
+            let workers = Workers::of_node(1);
+            // Each call lasts until its sender is dropped.
+            let hold_a_thread = |_| {
+                let (sender, receiver) = std::sync::mpsc::channel::<()>();
+                let workers = workers.clone();
+                tokio::spawn(async move { workers.blocking(move || receiver.recv()).await });
+                sender
+            };
+            let _senders = Vec::from_iter((0..20).map(hold_a_thread));
+            tokio::task::yield_now().await;
+
+            let disk = Arc::new(MeteredDisk::new(Arc::new(MemoryDisk::default())));
+            let began = Instant::now();
+            while disk.totals().synced == 0 {
+                assert!(began.elapsed() < Duration::from_secs(60), "the measurement never reaches the disk");
+                measure(&disk, &workers, 0.0).await;
+                sleep(Duration::from_millis(1)).await;
+            }
+        });
+    }
 }
