@@ -32,6 +32,8 @@ pub struct Cost {
     pub inbox_bits: u64,
     /// For each edge that leaves a master.
     pub edge_bits: u64,
+    /// The same, if the node has any message slot.
+    pub cut_edge_bits: u64,
     /// For each end of each edge.
     pub edge_end_bytes: u64,
     /// For each master with more neighbours than a byte can count.
@@ -61,6 +63,7 @@ impl Cost {
         remembered_bits: 0,
         inbox_bits: 0,
         edge_bits: 0,
+        cut_edge_bits: 0,
         edge_end_bytes: 0,
         hub_bytes: 0,
         node_bytes: 0,
@@ -95,6 +98,7 @@ impl Cost {
             + census.mirrors * self.proxy_bits
             + census.slots * self.slot_bits
             + census.edges * self.edge_bits
+            + census.edges * self.cut_edge_bits * u64::from(census.slots > 0)
             + arriving;
         bits / 8 + self.bytes_of_tables(census)
     }
@@ -119,6 +123,7 @@ impl Cost {
             remembered_bits: both(self.remembered_bits, other.remembered_bits),
             inbox_bits: both(self.inbox_bits, other.inbox_bits),
             edge_bits: both(self.edge_bits, other.edge_bits),
+            cut_edge_bits: both(self.cut_edge_bits, other.cut_edge_bits),
             unsaved_bits: both(self.unsaved_bits, other.unsaved_bits),
             edge_end_bytes: both(self.edge_end_bytes, other.edge_end_bytes),
             hub_bytes: both(self.hub_bytes, other.hub_bytes),

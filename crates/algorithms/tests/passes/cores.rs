@@ -6,7 +6,7 @@ use phantom_algorithms::{Cadence, PassReport};
 use phantom_format::jobs::Job;
 use serde_json::{Value, json};
 
-use crate::rig::{PLENTY, Rig, Shape, Withdrawal};
+use crate::rig::{MORE_THAN_ASKED, PLENTY, Rig, Shape, Withdrawal};
 use crate::{SHAPES, USUAL, pass, path, skewed};
 
 const ONE_NODE: Shape = SHAPES[0];
@@ -116,6 +116,25 @@ async fn spare_memory_buys_fewer_barriers_and_none_is_needed() {
         supersteps.push(cost(&rig, [numbers()]).await.supersteps);
     }
     assert!(supersteps[1] * 3 < supersteps[0] && supersteps[2] < supersteps[1], "{supersteps:?}");
+}
+
+#[tokio::test]
+async fn what_is_left_is_finished_on_one_node_if_it_has_the_memory() {
+    // The path takes hundreds of supersteps unless it is gathered. The rest has twins, hubs and many cores.
+    let edges: Vec<_> = path(1000).into_iter().map(|(a, b)| (a + 5000, b + 5000)).collect();
+    let edges = [edges, skewed(700, 9000), cliques(30), ring(20_000).collect()].concat();
+    let sparse = [path(1000), (2000..30_000).step_by(2).map(|v| (v, v + 1)).collect()].concat();
+    for shape in &SHAPES[1..] {
+        let roomy = Shape { spare_bytes: MORE_THAN_ASKED, ..*shape };
+        let jobs =
+            [numbers(), filtered(numbers(), 9, 0), filtered(k_core(12), 9, 0), filtered(numbers(), 4, 0)];
+        let report = cost(&Rig::new(&edges, roomy), jobs).await;
+        assert!(report.supersteps < 100, "{} supersteps on {shape:?}", report.supersteps);
+    }
+    let supersteps = async |spare_bytes| {
+        cost(&Rig::new(&sparse, Shape { spare_bytes, width: 2, ..USUAL }), [numbers()]).await.supersteps
+    };
+    assert!(supersteps(PLENTY).await < 30 && supersteps(1000).await > 200);
 }
 
 #[tokio::test]

@@ -3,11 +3,14 @@
 //! Each subgraph has a [`lane`], with a bit and a degree ([`counts`]) for each vertex. The first [`degrees`] of all lanes
 //! are counted together. After that a lane reads the rows of each vertex once, when it is removed, to [`tell`] its
 //! neighbours. A [`cascade`] runs on within a node, so lanes share only the [`traffic`] and the barrier of each superstep.
+//! Once little of a subgraph is left, one node may [`gather`] it, and finish it in the [`plain`] way.
 
 mod cascade;
 mod counts;
 mod degrees;
+mod gather;
 mod lane;
+mod plain;
 mod tell;
 mod traffic;
 
@@ -19,8 +22,10 @@ use parking_lot::Mutex;
 
 use self::cascade::Turns;
 use self::counts::{Counts, Hubs};
+pub use self::gather::Remainder;
+use self::gather::STEPS_BETWEEN_TRIES;
 use self::lane::Lane;
-use self::traffic::{Removals, Routes};
+use self::traffic::{Routes, removals};
 use crate::channel::WORTH_FORKING;
 use crate::checkpoint::Persist;
 use crate::error::Result;
@@ -44,6 +49,14 @@ pub struct Peeling {
     excess_work: u64,
     /// What a barrier took when it was last timed.
     barrier_millis: u64,
+    /// What a lane takes, and the memory for lanes and gathering together, on the fullest node.
+    lane_bytes: u64,
+    spare_bytes: u64,
+    /// How long this node has waited at barriers, less what gathering has taken. Each counts for a millisecond at least.
+    millis_waited: u64,
+    supersteps: u64,
+    /// After how many of those it next tries to gather.
+    next_try: u64,
 }
 
 /// What a lane starts with.
@@ -114,6 +127,9 @@ const WORK_A_MILLISECOND: u64 = 1 << 18;
 /// The lanes for copies that a peeling on several nodes is sure of. It has more if memory is spare.
 const SURE_COPIES: usize = 16;
 
+/// What it asks for in order to gather, for each edge of a node. That holds about as many edges again.
+const GATHERING: Cost = Cost { cut_edge_bits: 8 * 12, ..Cost::NOTHING };
+
 /// Counts the lanes for copies among a pass's state, although checkpoints leave them out.
 #[derive(Default)]
 struct CopiesSize(AtomicUsize);
@@ -145,7 +161,7 @@ impl Peeling {
             Cost { vertex_bits: 2, unsaved_bits: 2, slot_bits: 2 * u64::from(u32::BITS), ..Cost::NOTHING };
         Needs {
             state: common + Lane::COST * subgraphs + Self::cost_of_copies(copies.min(SURE_COPIES)),
-            optional: Self::cost_of_copies(copies.saturating_sub(SURE_COPIES)),
+            optional: Self::cost_of_copies(copies.saturating_sub(SURE_COPIES)) + GATHERING * copies.min(1),
             scratch_bytes: size_of::<u32>(),
             ..Needs::default()
         }
@@ -162,7 +178,9 @@ impl Peeling {
         assert!(subgraphs + copies <= Self::MOST_LANES, "a peeling has few lanes");
         let bytes = |cost: Cost| cost.on(&graph.budget.census, graph.engine.copies);
         let room = bytes(Self::cost_of_copies(copies.min(SURE_COPIES))) + graph.spare_bytes();
-        let width = subgraphs + (room / bytes(Lane::COST).max(1)).min(copies as u64) as usize;
+        let lane_bytes = bytes(Lane::COST);
+        let width = subgraphs + (room / lane_bytes.max(1)).min(copies as u64) as usize;
+        let spare_bytes = room + subgraphs as u64 * lane_bytes;
 
         let context = &graph.engine.context;
         let containers = &graph.engine.containers;
@@ -171,8 +189,24 @@ impl Peeling {
         lanes.iter().flatten().for_each(|lane| lane.include_in(containers));
         lanes.resize_with(Self::MOST_LANES, || None);
         let copies = containers.track(CopiesSize::default());
+        let is_spare = graph.spare_bytes() > 0 && context.layout.numbering.nodes() > 1;
+        let next_try = if is_spare { STEPS_BETWEEN_TRIES } else { u64::MAX };
         let routes = Routes::new(&context.layout);
-        Self { lanes, width, copies, hubs, routes, pass: context.pass, excess_work: 0, barrier_millis: 0 }
+        Self {
+            lanes,
+            width,
+            copies,
+            hubs,
+            routes,
+            pass: context.pass,
+            excess_work: 0,
+            barrier_millis: 0,
+            lane_bytes,
+            spare_bytes,
+            millis_waited: 0,
+            supersteps: 0,
+            next_try,
+        }
     }
 
     /// How many lanes there is memory for. It may be different when the pass resumes.
@@ -278,9 +312,11 @@ impl Peeling {
         progress[HAS_TIME_TO_SPARE] = Min(u8::from(self.excess_work == 0 && layout.numbering.nodes() > 1));
         progress[BARRIER_MILLIS] = Min(engine.channel.last_wait.as_millis().try_into().unwrap_or(u8::MAX));
         let tally = engine.tally(progress);
-        let traffic = Removals::new(layout, &self.routes, &self.lanes, sections);
+        let traffic = removals(layout, &self.lanes, sections);
         let total = engine.channel.exchange(&traffic, &[tally]).await?;
         let progress = engine.end(total[0]);
+        self.supersteps += 1;
+        self.millis_waited += (engine.channel.last_wait.as_millis() as u64).max(1);
         self.barrier_millis = progress[BARRIER_MILLIS].0.into();
         Ok(progress)
     }

@@ -6,15 +6,17 @@
 
 use std::hint::select_unpredictable;
 
+use parking_lot::Mutex;
 use phantom_format::groups::{self, GROUP, Group, WINDOW};
 use phantom_layout::Layout;
 use phantom_runtime::varint;
-use phantom_transport::Exchange;
+use phantom_transport::{Broken, Exchange};
 
 use super::lane::{Lane, Notes};
 use super::tell::Teller;
-use crate::channel::Traffic;
+use crate::channel::{Channel, Traffic};
 use crate::direction::Direction;
+use crate::merge::Or;
 use crate::sparse_push::sort;
 use crate::walk::SlotRun;
 
@@ -55,68 +57,75 @@ impl Routes {
         }
         sections
     }
-
-    /// Takes in the first of some sections.
-    fn hear(
-        &self,
-        traffic: &Removals,
-        from: usize,
-        bytes: &mut &[u8],
-        tallies: &mut Tallies,
-        alone: bool,
-    ) -> Option<()> {
-        let layout = traffic.layout;
-        let lane = traffic.lanes.get(usize::from(*bytes.split_off_first()?))?.as_ref()?;
-        let marks = SlotRun::read(layout, from, bytes)?;
-        let run = self.0.get(self.0.partition_point(|run| run.marks.end <= marks.start))?;
-        let set = if run.starts_at_mirrors() { 0 } else { 1 + run.side };
-        let first_mark = Lane::slot_ranges(layout)[set].0;
-        tallies.read((marks.start - first_mark) as u32, bytes)?;
-        let Tallies { slots: numbers, repeats } = tallies;
-
-        // Unless the far end is a mirror, it is one vertex, which has gone and need not be told of anything. Another
-        // thread may undo this in a word that both change, which costs only a needless note.
-        if !run.ends_at_mirrors() {
-            numbers.iter().for_each(|&number| lane.open[set].remove(number as usize));
-        }
-        let mut teller = Teller::new(lane, layout, !alone);
-        if run.starts_at_mirrors() {
-            teller.tell_members(run.side, numbers, Direction::Both.flows()[1 - run.side].skip_mutual);
-        } else {
-            let terminals = &layout.sides[run.side].terminals;
-            numbers.iter_mut().for_each(|number| *number = terminals.get(*number as usize).number() as u32);
-            teller.tell_masters(numbers, repeats);
-        }
-        Some(())
-    }
 }
 
-/// The traffic of one superstep.
-pub(super) struct Removals<'a> {
-    layout: &'a Layout,
-    routes: &'a Routes,
-    lanes: &'a [Option<Lane>],
+/// Takes in the first of some sections.
+fn hear(
+    layout: &Layout,
+    lanes: &[Option<Lane>],
+    from: usize,
+    bytes: &mut &[u8],
+    tallies: &mut Tallies,
+    alone: bool,
+) -> Option<()> {
+    let lane = lanes.get(usize::from(*bytes.split_off_first()?))?.as_ref()?;
+    let run = SlotRun::read(layout, from, bytes)?;
+    let set = if run.starts_at_mirrors() { 0 } else { 1 + run.side };
+    let first_mark = Lane::slot_ranges(layout)[set].0;
+    tallies.read((run.marks.start - first_mark) as u32, bytes)?;
+    let Tallies { slots: numbers, repeats } = tallies;
+
+    // Unless the far end is a mirror, it is one vertex, which has gone and need not be told of anything. Another
+    // thread may undo this in a word that both change, which costs only a needless note.
+    if !run.ends_at_mirrors() {
+        numbers.iter().for_each(|&number| lane.open[set].remove(number as usize));
+    }
+    let mut teller = Teller::new(lane, layout, !alone);
+    if run.starts_at_mirrors() {
+        teller.tell_members(run.side, numbers, Direction::Both.flows()[1 - run.side].skip_mutual);
+    } else {
+        let terminals = &layout.sides[run.side].terminals;
+        numbers.iter_mut().for_each(|number| *number = terminals.get(*number as usize).number() as u32);
+        teller.tell_masters(numbers, repeats);
+    }
+    Some(())
+}
+
+/// The traffic of one superstep of peeling.
+pub(super) fn removals(layout: &Layout, lanes: &[Option<Lane>], mut sections: Vec<Section>) -> impl Traffic {
+    // Peers take turns, starting after this node, so that none hears from everyone at once.
+    sections.sort_by_key(|&(peer, _)| (peer < layout.numbering.rank(), peer));
+    let mut batches: Vec<Section> = Vec::new();
+    for (peer, bytes) in sections {
+        match batches.last_mut() {
+            Some((to, batch)) if *to == peer && batch.len() < MOST => batch.extend(bytes),
+            _ => batches.push((peer, bytes)),
+        }
+    }
+    let consume = move |from, batch: &[u8], Scratch { padded, tallies }: &mut Scratch, alone| {
+        padded.clear();
+        padded.extend_from_slice(batch);
+        padded.extend([0; WINDOW]);
+        let mut bytes = &padded[..];
+        while bytes.len() > WINDOW {
+            hear(layout, lanes, from, &mut bytes, tallies, alone).expect("a batch is as it was written");
+        }
+    };
+    Prepared { batches, consume }
+}
+
+/// Takes a superstep in which batches go to any node, this one included. Gives those that have come, with their senders.
+pub(super) async fn deliver(
+    channel: &mut Channel,
+    rank: usize,
     batches: Vec<Section>,
-}
-
-impl<'a> Removals<'a> {
-    pub fn new(
-        layout: &'a Layout,
-        routes: &'a Routes,
-        lanes: &'a [Option<Lane>],
-        mut sections: Vec<Section>,
-    ) -> Self {
-        // Peers take turns, starting after this node, so that none hears from everyone at once.
-        sections.sort_by_key(|&(peer, _)| (peer < layout.numbering.rank(), peer));
-        let mut batches: Vec<Section> = Vec::new();
-        for (peer, bytes) in sections {
-            match batches.last_mut() {
-                Some((to, batch)) if *to == peer && batch.len() < MOST => batch.extend(bytes),
-                _ => batches.push((peer, bytes)),
-            }
-        }
-        Self { layout, routes, lanes, batches }
-    }
+) -> Result<Vec<Section>, Broken> {
+    let (own, batches): (Vec<_>, _) = batches.into_iter().partition(|&(peer, _)| peer == rank);
+    let arrived = Mutex::new(own);
+    let consume = |from, batch: &[u8], _: &mut Scratch, _| arrived.lock().push((from, batch.to_vec()));
+    channel.exchange::<Or<u8>>(&Prepared { batches, consume }, &[]).await?;
+    channel.end_superstep();
+    Ok(arrived.into_inner())
 }
 
 /// The notes of one section, slot by slot.
@@ -187,12 +196,18 @@ impl Tallies {
 
 /// What a thread reuses from batch to batch.
 #[derive(Default)]
-pub(super) struct Scratch {
+struct Scratch {
     padded: Vec<u8>,
     tallies: Tallies,
 }
 
-impl Traffic for Removals<'_> {
+/// Batches that were made beforehand, and what to do with those that come.
+struct Prepared<F> {
+    batches: Vec<Section>,
+    consume: F,
+}
+
+impl<F: Fn(usize, &[u8], &mut Scratch, bool) + Sync> Traffic for Prepared<F> {
     type Scratch = Scratch;
 
     fn tasks(&self) -> usize {
@@ -210,13 +225,7 @@ impl Traffic for Removals<'_> {
         exchange.send(*peer, out);
     }
 
-    fn consume(&self, from: usize, batch: &[u8], Scratch { padded, tallies }: &mut Scratch, alone: bool) {
-        padded.clear();
-        padded.extend_from_slice(batch);
-        padded.extend([0; WINDOW]);
-        let mut bytes = &padded[..];
-        while bytes.len() > WINDOW {
-            self.routes.hear(self, from, &mut bytes, tallies, alone).expect("a batch is as it was written");
-        }
+    fn consume(&self, from: usize, batch: &[u8], scratch: &mut Scratch, alone: bool) {
+        (self.consume)(from, batch, scratch, alone);
     }
 }

@@ -64,13 +64,16 @@ impl SlotRun {
         }
     }
 
-    /// The marks at which the slots that a peer has named end here.
-    pub fn read(layout: &Layout, peer: usize, bytes: &mut &[u8]) -> Option<Range<usize>> {
+    /// The slots that a peer has named, as they are seen from here.
+    pub fn read(layout: &Layout, peer: usize, bytes: &mut &[u8]) -> Option<Self> {
         let mut number = || varint::read_u32(bytes).map(|number| number as usize);
         let side_and_kind = number().filter(|&both| both < 6)?;
-        let all = marks(layout, 1 - side_and_kind / 3, peer, [1, 0, 2][side_and_kind % 3]);
+        let side = 1 - side_and_kind / 3;
+        let kind = [1, 0, 2][side_and_kind % 3];
+        let all = marks(layout, side, peer, kind);
         let first = all.start + number()?;
-        Some(first..first + number()?).filter(|marks| marks.end <= all.end)
+        let marks = first..first + number()?;
+        (marks.end <= all.end).then_some(Self { side, peer, kind, marks })
     }
 }
 
@@ -167,7 +170,7 @@ struct Telling<'a, L> {
 
 impl<L: SharedLanes> Telling<'_, L> {
     fn hear(&self, from: usize, mut bytes: &[u8]) -> Option<()> {
-        let marks = SlotRun::read(self.layout, from, &mut bytes)?;
+        let marks = SlotRun::read(self.layout, from, &mut bytes)?.marks;
         for slots in self.lanes[marks].chunks(GROUP) {
             for (near, far) in slots.iter().zip(groups::unpack(bytes.first_chunk()?, self.width)) {
                 near.set(near.get() & far);

@@ -147,7 +147,7 @@ impl Step<'_> {
         alone: bool,
     ) -> Option<()> {
         let layout = &*self.context.layout;
-        let marks = SlotRun::read(layout, from, bytes)?;
+        let marks = SlotRun::read(layout, from, bytes)?.marks;
         self.make_room(marks.clone(), WORDS, scratch);
         let differences = scratch.differences.as_chunks_mut::<WORDS>().0;
         scratch.codec.read(Run { differences, lanes: &scratch.lanes, words_a_lane: WORDS / W }, bytes)?;
