@@ -18,7 +18,7 @@ use phantom_protocol::{Event, Fault, Order, Report, Term};
 use phantom_runtime::Workers;
 use phantom_runtime::memory::allocations_of_this_thread;
 use phantom_transport::Sender;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep, timeout_at};
 use tracing::{info, warn};
 
@@ -42,8 +42,8 @@ pub struct Leadership {
     leader: Leader,
     started: Instant,
     deferred: mpsc::UnboundedSender<Deferred>,
-    /// Touched when a job or a load ends.
-    news: watch::Sender<()>,
+    /// Tells when a job or a load ends. A `watch` would wake its waiters in a random order, which no seed could replay.
+    news: Notify,
 }
 
 struct State {
@@ -93,7 +93,7 @@ impl Leadership {
         let state =
             Mutex::new(State { cluster, outboxes: BTreeMap::new(), sessions_opened: 0, heaviest_event: 0 });
         let (deferred, pending) = mpsc::unbounded_channel();
-        let leadership = Arc::new(Self { state, leader, started, deferred, news: watch::Sender::default() });
+        let leadership = Arc::new(Self { state, leader, started, deferred, news: Notify::new() });
         leadership.act(|_| {});
         Ok((leadership.clone(), leadership.serve(pending)))
     }
@@ -112,7 +112,7 @@ impl Leadership {
             let _ = self.deferred.send((self.leader.write(changes).boxed(), after_commit));
         }
         if ended {
-            self.news.send_replace(());
+            self.news.notify_waiters();
         }
         state.note_work(allocations_of_this_thread() - allocations_before);
         outcome
@@ -147,10 +147,12 @@ impl Leadership {
 
     /// As [`Self::wait`], for what no view shows.
     pub async fn wait_for(&self, patience: Duration, is_over: impl Fn(&Cluster) -> bool) {
-        let mut news = self.news.subscribe();
         let over = async {
-            while !self.act(|cluster| is_over(cluster)) {
-                tokio::select! { biased; _ = news.changed() => {}, _ = self.leader.deposed() => return }
+            // This is created before the state is read, so that no news is missed in between.
+            while let news = self.news.notified()
+                && !self.act(|cluster| is_over(cluster))
+            {
+                tokio::select! { biased; () = news => {}, _ = self.leader.deposed() => return }
             }
         };
         let _ = timeout_at(Instant::now() + patience, over).await;

@@ -5,26 +5,33 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use phantom_protocol::{Event, Fault, RouteVersion};
 use phantom_transport::Address;
-use tokio::sync::watch;
+use tokio::sync::Notify;
 
 use crate::run::{Routes, Run};
 
-/// The session's end, through which it passes on new routes.
-pub type RouteUpdates = watch::Sender<(RouteVersion, Routes)>;
-
-/// The pass's end.
+/// The session [replaces](Self::replace) them, and the pass's tasks follow. Clones share them.
 #[derive(Clone)]
-pub struct LatestRoutes {
-    latest: watch::Receiver<(RouteVersion, Routes)>,
+pub struct LatestRoutes(Arc<Shared>);
+
+struct Shared {
+    latest: Mutex<(RouteVersion, Routes)>,
+    /// A `watch` would wake its waiters in a random order, which no seed of the simulation could replay.
+    replacement: Notify,
     members: Arc<[Address]>,
 }
 
 impl LatestRoutes {
-    pub fn new(routes: Routes, members: Arc<[Address]>) -> (Self, RouteUpdates) {
-        let (updates, latest) = watch::channel((RouteVersion::default(), routes));
-        (Self { latest, members }, updates)
+    pub fn new(routes: Routes, members: Arc<[Address]>) -> Self {
+        let latest = Mutex::new((RouteVersion::default(), routes));
+        Self(Arc::new(Shared { latest, replacement: Notify::new(), members }))
+    }
+
+    pub fn replace(&self, version: RouteVersion, routes: Routes) {
+        *self.0.latest.lock() = (version, routes);
+        self.0.replacement.notify_waiters();
     }
 
     /// Does `work` with the latest routes, and begins it again whenever they change before it has ended. If a node
@@ -38,14 +45,14 @@ impl LatestRoutes {
         F: Future<Output = Result<T, Fault>>,
     {
         loop {
-            let (version, routes) = self.latest.borrow().clone();
+            let (version, routes) = self.0.latest.lock().clone();
             let outcome = tokio::select! {
                 biased;
                 () = self.replaced(version) => continue,
                 outcome = work(routes) => outcome,
             };
             match outcome {
-                Err(fault) if fault.culprit().is_some_and(|node| !self.members.contains(node)) => {
+                Err(fault) if fault.culprit().is_some_and(|node| !self.0.members.contains(node)) => {
                     run.report_fault(&fault, Event::Hindered(fault.clone(), version));
                     self.replaced(version).await;
                 }
@@ -55,14 +62,42 @@ impl LatestRoutes {
     }
 
     pub fn version(&self) -> RouteVersion {
-        self.latest.borrow().0
+        self.0.latest.lock().0
     }
 
     /// Returns once `version` is no longer the latest.
     pub async fn replaced(&self, version: RouteVersion) {
-        if self.latest.clone().wait_for(|(latest, _)| *latest != version).await.is_err() {
-            // The run has been stopped, and this future is about to be dropped.
-            std::future::pending().await
+        // This is created before the version is read, so that no replacement is missed in between.
+        while let replacement = self.0.replacement.notified()
+            && self.version() == version
+        {
+            replacement.await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::task::{JoinSet, yield_now};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn tasks_that_wait_for_new_routes_wake_in_the_same_order_every_time() {
+        let order = async || {
+            let routes = LatestRoutes::new(Routes::default(), Arc::default());
+            let mut waiters = JoinSet::new();
+            for waiter in 0..20 {
+                let routes = routes.clone();
+                waiters.spawn(async move {
+                    routes.replaced(RouteVersion::default()).await;
+                    waiter
+                });
+            }
+            yield_now().await;
+            routes.replace(RouteVersion(1), Routes::default());
+            waiters.join_all().await
+        };
+        assert_eq!(order().await, order().await);
     }
 }

@@ -24,7 +24,7 @@ use crate::local_graph::LocalGraph;
 use crate::pass::Requests;
 use crate::probe::{self, probe};
 use crate::reports::ReportQueue;
-use crate::routes::{LatestRoutes, RouteUpdates};
+use crate::routes::LatestRoutes;
 use crate::run::Run;
 use crate::running::RunHandle;
 use crate::{export, load, memory, pass, sum, upkeep};
@@ -102,7 +102,7 @@ type GraphCell = Arc<Mutex<Option<Arc<LocalGraph>>>>;
 
 /// How later orders reach a pass.
 struct PassControls {
-    routes: RouteUpdates,
+    routes: LatestRoutes,
     requests: watch::Sender<Requests>,
 }
 
@@ -185,18 +185,17 @@ impl Session {
             Order::Pass(id, order) => {
                 let graph = self.graphs.get(&order.layout).and_then(|cell| cell.lock().clone());
                 let graph = graph.expect("a pass is ordered only on a layout that was reported built");
-                let (routes, updates) =
-                    LatestRoutes::new(order.routes.clone().into(), graph.peers.members.clone());
+                let routes = LatestRoutes::new(order.routes.clone().into(), graph.peers.members.clone());
                 let (requests, latest) =
                     watch::channel(Requests { withdrawn: order.withdrawn, checkpoints: 0 });
-                self.passes.insert(id, PassControls { routes: updates, requests });
+                self.passes.insert(id, PassControls { routes: routes.clone(), requests });
                 self.start(id, |run| async move { pass::run(&run, graph, order, routes, latest).await });
             }
             Order::Sum(id, order) => self.start(id, |run| async move { sum::run(&run, order).await }),
             Order::Export(id, order) => self.start(id, |run| async move { export::run(&run, order).await }),
             Order::Reroute(id, version, routes) => {
                 if let Some(pass) = self.passes.get(&id) {
-                    pass.routes.send_replace((version, routes.into()));
+                    pass.routes.replace(version, routes.into());
                 }
             }
             Order::Withdraw(id, lanes) => self.ask_pass(id, |requests| requests.withdrawn = lanes),

@@ -200,6 +200,11 @@ impl Workers {
         result.await.expect("a driver does not panic")
     }
 
+    /// The memory of the process. A simulated one has none, since that of the real one differs from run to run.
+    pub fn memory_usage(&self) -> memory::Usage {
+        if self.is_simulated() { memory::Usage::default() } else { memory::usage() }
+    }
+
     /// Gives the heap's free pages back to the operating system. Call it when much has just been freed:
     /// [`Pages`](crate::Pages) and other large arrays cannot reuse them, so the two would add up.
     pub fn release_memory(&self) {

@@ -74,7 +74,7 @@ impl<'a> Monitor<'a> {
     pub fn take_vitals(&mut self) -> Vitals {
         let earlier = std::mem::replace(&mut self.last, Counters::read(self.node));
         Vitals {
-            memory: phantom_runtime::memory::usage(),
+            memory: self.node.workers.memory_usage(),
             free_space: *self.node.free_space.lock(),
             cores: self.node.workers.usable_cores(),
             was_stalled: self.stalls.take_finding(),
