@@ -21,7 +21,7 @@ use crate::graph::Graph;
 use crate::merge::{Merge, Sum};
 use crate::walk::SlotRun;
 
-/// The memory that a home takes for each end of an edge, and for each vertex. Other nodes take less for their parts.
+/// The memory that a home takes for each end of an edge, and for each vertex. Other nodes take half for their parts.
 const ENTRY_BYTES: u64 = 6;
 const VERTEX_BYTES: u64 = 24;
 
@@ -110,7 +110,7 @@ impl Peeling {
             let lane = self.lane(remainder.lane);
             let bytes_of = |master| VERTEX_BYTES + ENTRY_BYTES * u64::from(lane.degrees.get(master));
             let bytes = lane.remaining().iter(0..context.masters()).map(bytes_of).sum();
-            Estimate { bytes, largest_part: bytes, least_millis_waited: self.millis_waited }
+            Estimate { bytes, largest_part: bytes / 2, least_millis_waited: self.millis_waited }
         });
         let mut loads = vec![0; context.layout.numbering.nodes()];
         let mut estimates = graph.engine.channel.reduce(&here).await?.into_iter();

@@ -127,8 +127,8 @@ const WORK_A_MILLISECOND: u64 = 1 << 18;
 /// The lanes for copies that a peeling on several nodes is sure of. It has more if memory is spare.
 const SURE_COPIES: usize = 16;
 
-/// What it asks for in order to gather, for each edge of a node. That holds about as many edges again.
-const GATHERING: Cost = Cost { cut_edge_bits: 8 * 12, ..Cost::NOTHING };
+/// What it asks for in order to gather, for each edge of a node. That holds about twice as many edges.
+const GATHERING: Cost = Cost { cut_edge_bits: 8 * 24, ..Cost::NOTHING };
 
 /// Counts the lanes for copies among a pass's state, although checkpoints leave them out.
 #[derive(Default)]
