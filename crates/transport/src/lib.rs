@@ -32,7 +32,7 @@ pub use connection_limit::{ConnectionLimit, Eviction, Place, party_at};
 pub use handshake::Secret;
 pub use mesh::{
     Broken, Epoch, Exchange, ExchangeStats, MAX_BATCH, Merge, Mesh, MeshConfig, Received, Routing, loopback,
-    loopback_with, loopback_with_servers,
+    loopback_with,
 };
 pub use network::{Listener, Network};
 pub use rpc::{CallError, Client, Ping, Request};

@@ -54,8 +54,8 @@ async fn a_flood_is_delivered_within_the_buffer_limit() {
                 assert!(stats.peak_buffer_bytes <= most as u64, "{routing:?}: {stats:?}");
             }
         };
-        let threads: Vec<_> =
-            loopback_with(7, config).await.into_iter().map(member).map(thread::spawn).collect();
+        let (exchanges, _servers) = loopback_with(7, config).await;
+        let threads: Vec<_> = exchanges.into_iter().map(member).map(thread::spawn).collect();
         let join = move || threads.into_iter().for_each(|thread| thread.join().unwrap());
         tokio::task::spawn_blocking(join).await.unwrap();
     }

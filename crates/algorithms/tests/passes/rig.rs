@@ -16,7 +16,7 @@ use phantom_format::jobs::{Id, Job};
 use phantom_layout::{Assignment, Census, Layout, Mirroring};
 use phantom_reference::{Cell, Graph, Value, solve};
 use phantom_runtime::Workers;
-use phantom_transport::{MeshConfig, Routing, loopback_with_servers};
+use phantom_transport::{MeshConfig, Routing, loopback_with};
 use tokio::sync::mpsc;
 
 const SHARDS: u32 = 12;
@@ -184,7 +184,7 @@ impl Rig {
         saved: &Arc<Mutex<Saved>>,
     ) -> Vec<Outcome> {
         let config = MeshConfig { routing: self.shape.routing, ..MeshConfig::default() };
-        let (exchanges, _servers) = loopback_with_servers(self.nodes.len(), config).await;
+        let (exchanges, _servers) = loopback_with(self.nodes.len(), config).await;
         let budget = self.budget(jobs);
         let runs = self.nodes.iter().zip(exchanges).map(|(node, exchange)| {
             let recorder = Arc::new(Recorder {

@@ -130,21 +130,13 @@ impl Mesh {
 
 /// All ends of one exchange, served by the current runtime. For tests. They are joined by real sockets, or under Miri by pipes.
 pub async fn loopback(nodes: usize) -> Vec<Exchange> {
-    loopback_with(nodes, MeshConfig::default()).await
-}
-
-/// As [`loopback`], with other settings.
-pub async fn loopback_with(nodes: usize, config: MeshConfig) -> Vec<Exchange> {
-    let (exchanges, mut servers) = loopback_with_servers(nodes, config).await;
+    let (exchanges, mut servers) = loopback_with(nodes, MeshConfig::default()).await;
     servers.detach_all();
     exchanges
 }
 
-/// As [`loopback_with`], but dropping the servers closes their sockets, so that a test can make thousands in turn.
-pub async fn loopback_with_servers(
-    nodes: usize,
-    config: MeshConfig,
-) -> (Vec<Exchange>, tokio::task::JoinSet<()>) {
+/// As [`loopback`], with other settings. Dropping the servers closes their sockets, so a test can make thousands in turn.
+pub async fn loopback_with(nodes: usize, config: MeshConfig) -> (Vec<Exchange>, tokio::task::JoinSet<()>) {
     let mut servers = tokio::task::JoinSet::new();
     let network = if cfg!(miri) { Network::in_process() } else { Network::tcp(Secret::new("loopback")) };
     let mut meshes = Vec::new();
