@@ -7,10 +7,6 @@ use crate::cells::Cells;
 use crate::merge::Merge;
 use crate::vertex::Context;
 
-/// A push merges into mirrors' inboxes only updates smaller than this. Wider ones would take more memory than
-/// the edges do.
-pub(crate) const TOO_WIDE_TO_MERGE: usize = 64;
-
 /// An outbox and an inbox for every proxy. Those of mirrors cost nothing until a superstep uses them.
 pub(crate) struct Buffers<U: Merge> {
     /// By proxy: what a master sends, or a read copy of what a remote vertex sends.
@@ -29,18 +25,14 @@ pub(crate) struct Buffers<U: Merge> {
 }
 
 impl<U: Merge> Buffers<U> {
-    /// Whether merging mirrors hold updates of this type.
-    pub const MERGED_IN_PLACE: bool = size_of::<U>() < TOO_WIDE_TO_MERGE;
-
     pub fn new(context: &Context) -> Self {
         let proxies = context.layout.proxies();
         let masters = context.masters();
-        let terminals = context.layout.sides.iter().map(|side| side.terminal_count()).sum::<usize>();
         Self {
             outbox: Cells::unzeroed(proxies, masters, &context.workers, &context.pool),
             sending: Bits::with_workers(proxies, &context.workers),
             inbox: Cells::unzeroed(proxies, masters, &context.workers, &context.pool),
-            reached: Bits::with_workers(proxies + terminals, &context.workers),
+            reached: Bits::with_workers(context.layout.marks(), &context.workers),
             mirrors_copying: Default::default(),
             mirrors_merging: Default::default(),
             masters,

@@ -2,6 +2,7 @@
 
 use std::ops::{Add, Mul};
 
+use bytemuck::{Pod, Zeroable};
 use phantom_format::pass::Copies;
 use phantom_layout::Census;
 
@@ -14,7 +15,8 @@ const UNPACKED_ROW: u64 = 8;
 pub(crate) const WAITING_OUTPUTS: u64 = 16;
 
 /// The memory of some containers, on any graph.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C)]
 pub struct Cost {
     /// For each master.
     pub vertex_bits: u64,
@@ -114,21 +116,11 @@ impl Cost {
     }
 
     pub(crate) fn combine(self, other: Self, both: impl Fn(u64, u64) -> u64) -> Self {
-        Self {
-            vertex_bits: both(self.vertex_bits, other.vertex_bits),
-            cut_vertex_bits: both(self.cut_vertex_bits, other.cut_vertex_bits),
-            mirror_bits: both(self.mirror_bits, other.mirror_bits),
-            proxy_bits: both(self.proxy_bits, other.proxy_bits),
-            slot_bits: both(self.slot_bits, other.slot_bits),
-            remembered_bits: both(self.remembered_bits, other.remembered_bits),
-            inbox_bits: both(self.inbox_bits, other.inbox_bits),
-            edge_bits: both(self.edge_bits, other.edge_bits),
-            cut_edge_bits: both(self.cut_edge_bits, other.cut_edge_bits),
-            unsaved_bits: both(self.unsaved_bits, other.unsaved_bits),
-            edge_end_bytes: both(self.edge_end_bytes, other.edge_end_bytes),
-            hub_bytes: both(self.hub_bytes, other.hub_bytes),
-            node_bytes: both(self.node_bytes, other.node_bytes),
-        }
+        let mut combined = self;
+        let counts: &mut [u64] = bytemuck::cast_slice_mut(std::slice::from_mut(&mut combined));
+        let others: &[u64] = bytemuck::cast_slice(std::slice::from_ref(&other));
+        counts.iter_mut().zip(others).for_each(|(count, &other)| *count = both(*count, other));
+        combined
     }
 }
 

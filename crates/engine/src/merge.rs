@@ -14,25 +14,8 @@ pub trait Merge: Pod + PartialEq + Send + Sync {
     /// This value if the condition holds, and else [`NOTHING`](Self::NOTHING). Unlike an `if`, it takes no branch.
     #[inline(always)]
     fn only_if(self, condition: bool) -> Self {
-        match [self, Self::NOTHING].map(bytemuck::try_cast::<Self, u64>) {
-            [Ok(value), Ok(nothing)] => bytemuck::cast(nothing ^ (nothing ^ value) & mask_of(condition)),
-            _ => std::hint::select_unpredictable(condition, self, Self::NOTHING),
-        }
+        std::hint::select_unpredictable(condition, self, Self::NOTHING)
     }
-}
-
-/// All ones if the condition holds, and else zero. The compiler is kept from seeing that, because it turns any choice
-/// between two floats into a branch.
-#[inline(always)]
-pub(crate) fn mask_of(condition: bool) -> u64 {
-    #[allow(unused_mut, reason = "only some processors need the disguise")]
-    let mut mask = u64::from(condition).wrapping_neg();
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: it is no instruction at all.
-    unsafe {
-        std::arch::asm!("/* {0} */", inout(reg) mask, options(pure, nomem, nostack, preserves_flags));
-    }
-    mask
 }
 
 /// Merged by adding.
@@ -94,7 +77,6 @@ merge!(Min<u64>, u64::MAX, Ord::min);
 merge!(Min<i64>, i64::MAX, Ord::min);
 merge!(Min<Address>, Address(u64::MAX), Ord::min);
 merge!(Min<[u64; 2]>, [u64::MAX; 2], Ord::min);
-merge!(Min<[u64; 3]>, [u64::MAX; 3], Ord::min);
 merge!(Max<u32>, 0, Ord::max);
 merge!(Max<u64>, 0, Ord::max);
 merge!(Max<i64>, i64::MIN, Ord::max);

@@ -4,14 +4,13 @@ use std::ops::Range;
 
 use phantom_layout::{Layout, PeerSlots, Piece, Side};
 
+use crate::wire::SLOTS_A_BATCH;
+
 /// Rows and entries in one piece: enough to bury the cost of handing it out, and few enough to balance.
-const WEIGHT: usize = 1 << 16;
+pub(crate) const WEIGHT: usize = 1 << 16;
 
 /// The most masters in one piece. A search leaves most rows at their first entry, so its time goes by rows.
 const ROWS: usize = 1 << 15;
-
-/// Terminals in one piece.
-const TERMINALS: usize = 1 << 14;
 
 /// The pieces of each of a side's lists, for both sides.
 pub(crate) struct Plan {
@@ -22,8 +21,6 @@ pub(crate) struct Plan {
     pub spans: [Vec<Span>; 2],
     /// The [mark](Layout::marks) of each side's first terminal.
     pub first_terminal: [usize; 2],
-    /// The number of marks.
-    pub marks: usize,
 }
 
 /// Some of a side's message slots to one peer: a run of mirrors, then a run of terminals.
@@ -41,7 +38,6 @@ impl Plan {
         let weight = |side: &Side| (side.neighbours.len() / threads / 12).clamp(WEIGHT, 8 * WEIGHT);
         Self {
             first_terminal: layout.first_terminal_marks(),
-            marks: layout.marks(),
             neighbours: sides.map(|side| {
                 let blocks = (0..masters).step_by(ROWS).map(|first| first..masters.min(first + ROWS));
                 blocks.flat_map(|rows| side.neighbours.pieces(rows, weight(side))).collect()
@@ -63,9 +59,9 @@ fn spans(side: &Side, rank: usize) -> Vec<Span> {
         let mut last = mirrors.pop();
         let mut of_peer: Vec<_> =
             mirrors.into_iter().map(|mirrors| Span { peer, mirrors, terminals: 0..0 }).collect();
-        for start in terminals.clone().step_by(TERMINALS) {
+        for start in terminals.clone().step_by(SLOTS_A_BATCH) {
             let mirrors = last.take().unwrap_or_else(|| side.members.piece(0..0));
-            of_peer.push(Span { peer, mirrors, terminals: start..terminals.end.min(start + TERMINALS) });
+            of_peer.push(Span { peer, mirrors, terminals: start..terminals.end.min(start + SLOTS_A_BATCH) });
         }
         of_peer.extend(last.map(|mirrors| Span { peer, mirrors, terminals: 0..0 }));
         spans.extend(of_peer.into_iter().enumerate());

@@ -8,7 +8,8 @@ use phantom_layout::Layout;
 use phantom_runtime::Workers;
 use phantom_transport::{Broken, Exchange};
 
-const BATCH_BYTES: usize = 64 << 10;
+use crate::wire::BATCH_BYTES;
+
 const RECORDS_A_TASK: usize = 64;
 
 /// The records of the vertices that a node mirrors, held for as long as its layout is.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use phantom_transport::Broken;
 
 use super::remote::RemoteHalf;
-use super::step::{Listener, Superstep};
+use super::step::Superstep;
 use crate::bits::Bits;
 use crate::buffers::Buffers;
 use crate::confinement::{Confinement, Subgraph};
@@ -28,10 +28,11 @@ impl Engine {
             return Ok(());
         }
         let heard = self.slots_into(&subgraph.vertices).await?;
-        let slots = self.plan.marks - self.context.masters();
+        let marks = self.context.layout.marks();
+        let slots = marks - self.context.masters();
         self.confinement = Confinement {
             subgraph: Arc::downgrade(&subgraph.vertices),
-            slots: (heard.count(0..self.plan.marks) < slots - slots / 8).then_some(heard),
+            slots: (heard.count(0..marks) < slots - slots / 8).then_some(heard),
         };
         Ok(())
     }
@@ -40,14 +41,10 @@ impl Engine {
     async fn slots_into(&mut self, set: &Bits) -> Result<Bits, Broken> {
         let buffers = Buffers::<()>::new(&self.context);
         self.copy_members(set, &[&buffers.sending]);
-        let heard = Bits::new(self.plan.marks);
-        let listener: &Listener<()> = &|marks, _| {
-            let mut heard = heard.appender();
-            marks.iter().for_each(|&mark| heard.insert(mark));
-        };
+        let heard = Bits::new(self.context.layout.marks());
         let no_targets = Bits::new(0);
         let (mut step, channel) = Superstep::new(self, &buffers, &no_targets, EVERY_EDGE);
-        step.listener = Some(listener);
+        step.heard = Some(&heard);
         channel.exchange::<Or<u8>>(&RemoteHalf::prepare(&step), &[]).await?;
         Ok(heard)
     }

@@ -14,12 +14,13 @@ use phantom_transport::Exchange;
 
 use super::push::{PUSH_COST, Senders, weigh};
 use super::rows::Rows;
-use super::step::{Flow, Listener, Superstep};
-use crate::buffers::Buffers;
+use super::step::{Flow, Superstep};
+use crate::bits::Bits;
 use crate::cells::AHEAD;
 use crate::channel::{Traffic, WORTH_FORKING};
 use crate::merge::Merge;
 use crate::plan::{Span, Stretch};
+use crate::post::Letter;
 use crate::scatter::Scatter;
 use crate::wire::Batch;
 
@@ -179,26 +180,20 @@ impl<U: Merge> Traffic for RemoteHalf<'_, U> {
 
     fn consume(&self, from: usize, bytes: &[u8], Scratch { batch, .. }: &mut Scratch<U>, alone: bool) {
         batch.decode(bytes);
-        match self.step.listener {
-            Some(listener) => self.report(from, batch, listener),
+        match self.step.heard {
+            Some(heard) => self.note_slots(from, batch, heard),
             None => self.absorb(from, batch, alone),
         }
     }
 }
 
 impl<U: Merge> RemoteHalf<'_, U> {
-    /// Shows a batch to the listener, and to no vertex.
-    fn report(&self, from: usize, batch: &Batch<U>, listener: &Listener<U>) {
-        let flow = self.step.flows[batch.tag];
-        let (_, side) = self.step.sides(flow);
-        for stretch in Stretch::split(&batch.slots, &side.peers[from]) {
-            let first_mark = match stretch.mirrors {
-                true => side.mirror_proxies().start,
-                false => self.step.plan.first_terminal[1 - flow.side],
-            };
-            let slots = batch.slots[stretch.positions.clone()].iter();
-            let marks: Vec<usize> = slots.map(|&slot| first_mark + stretch.end(slot)).collect();
-            listener(&marks, &batch.values[stretch.positions]);
+    /// Adds the marks of a batch's slots to a set, and shows its values to no vertex.
+    fn note_slots(&self, from: usize, batch: &Batch<U>, heard: &Bits) {
+        let side = 1 - self.step.flows[batch.tag].side;
+        let mut heard = heard.appender();
+        for &slot in &batch.slots {
+            heard.insert(Letter { peer: from as u32, slot, value: () }.mark(self.step.layout, side));
         }
     }
 
@@ -248,7 +243,7 @@ impl<U: Merge> RemoteHalf<'_, U> {
 impl<U: Merge> Superstep<'_, U> {
     /// Whether a push merges into the mirrors' inboxes. If not, it marks them, and each pulls from its members.
     fn merges_in_place(&self) -> bool {
-        self.copies == Copies::Stored && Buffers::<U>::MERGED_IN_PLACE
+        self.copies == Copies::Stored
     }
 
     /// Pushes from the senders to their merging mirrors, and marks every slot that has a value.

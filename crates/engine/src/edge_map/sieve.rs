@@ -9,7 +9,7 @@ use crate::bits::Bits;
 pub(super) const CHUNK: usize = Sweep::CHUNK;
 
 /// Remembers which entries the last sifting kept.
-pub(super) struct Sieve {
+pub(crate) struct Sieve {
     /// For each group, a bit for each entry.
     kept: [u8; CHUNK / GROUP + 1],
     /// How many were kept before each group.
@@ -22,6 +22,7 @@ impl Sieve {
     }
 
     /// Moves to the front those entries that are in `set`, leaving out any with a twin if `skip_mutual`.
+    #[inline(never)]
     pub fn sift(&mut self, entries: &mut [Entry], set: &Bits, skip_mutual: bool) {
         let (groups, []) = entries.as_chunks::<GROUP>() else { panic!("entries are sifted in whole groups") };
         // All the tests come first: a read cannot start until the places of earlier writes are known.
@@ -45,7 +46,7 @@ impl Sieve {
 }
 
 #[cfg(any(test, not(all(target_feature = "avx2", target_feature = "bmi2"))))]
-pub(crate) mod plain {
+mod plain {
     use super::*;
 
     pub fn test(set: &Bits, skip_mutual: bool) -> impl Fn(&[Entry; GROUP]) -> u8 {
@@ -63,11 +64,11 @@ pub(crate) mod plain {
 }
 
 #[cfg(not(all(target_feature = "avx2", target_feature = "bmi2")))]
-pub(crate) use plain as group;
+use plain as group;
 
 /// The same as [`plain`], in vector instructions.
 #[cfg(all(target_feature = "avx2", target_feature = "bmi2"))]
-pub(crate) mod group {
+mod group {
     use std::arch::x86_64::*;
 
     use bytemuck::cast;
@@ -114,17 +115,17 @@ mod tests {
     use super::*;
 
     proptest! {
-            #[test]
-            fn processors_with_and_without_vector_instructions_keep_the_same_entries(
-                members in prop::collection::vec(0..192usize, 0..200), raw in prop::array::uniform8(0..384u32), skip_mutual: bool,
-            ) {
-                let set = Bits::new(192);
-    let entries = bytemuck::cast(raw);
-                members.iter().for_each(|&member| _ = set.insert(member));
-                let kept = plain::test(&set, skip_mutual)(&entries);
-                prop_assert_eq!(group::test(&set, skip_mutual)(&entries), kept);
-                let count = kept.count_ones() as usize;
-                prop_assert_eq!(&group::keep(entries, kept)[..count], &plain::keep(entries, kept)[..count]);
-            }
+        #[test]
+        fn processors_with_and_without_vector_instructions_keep_the_same_entries(
+            members in prop::collection::vec(0..192usize, 0..200), raw in prop::array::uniform8(0..384u32), skip_mutual: bool,
+        ) {
+            let set = Bits::new(192);
+            let entries = bytemuck::cast(raw);
+            members.iter().for_each(|&member| _ = set.insert(member));
+            let kept = plain::test(&set, skip_mutual)(&entries);
+            prop_assert_eq!(group::test(&set, skip_mutual)(&entries), kept);
+            let count = kept.count_ones() as usize;
+            prop_assert_eq!(&group::keep(entries, kept)[..count], &plain::keep(entries, kept)[..count]);
         }
+    }
 }

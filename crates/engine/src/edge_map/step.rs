@@ -14,9 +14,6 @@ use crate::merge::Merge;
 use crate::plan::Plan;
 use crate::scatter::Stripes;
 
-/// Is told the marks of the message slots on which values arrived, and those values.
-pub(super) type Listener<'a, U> = dyn Fn(&[usize], &[U]) + Sync + 'a;
-
 /// What both halves of a superstep work with. No vertex is lent while it lives.
 pub(super) struct Superstep<'a, U: Merge> {
     pub layout: &'a Layout,
@@ -30,8 +27,8 @@ pub(super) struct Superstep<'a, U: Merge> {
     /// Whether every master sends.
     pub everyone: bool,
     pub confinement: &'a Confinement,
-    /// Who gets what arrives, in place of the vertices.
-    pub listener: Option<&'a Listener<'a, U>>,
+    /// Gets the marks of the message slots on which anything arrives. The vertices then get nothing.
+    pub heard: Option<&'a Bits>,
 }
 
 impl<'a, U: Merge> Superstep<'a, U> {
@@ -54,7 +51,7 @@ impl<'a, U: Merge> Superstep<'a, U> {
             flows,
             everyone: buffers.sending.count(0..layout.numbering.masters()) == layout.numbering.vertices(),
             confinement: &engine.confinement,
-            listener: None,
+            heard: None,
         };
         (step, &mut engine.channel)
     }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use bytemuck::Pod;
 
 use super::answers::Answers;
-use crate::buffers::TOO_WIDE_TO_MERGE;
 use crate::confinement::Subgraph;
 use crate::engine::Engine;
 use crate::footprint::{Cost, Needs};
@@ -132,11 +131,10 @@ impl Cost {
     /// What a [`Mailbox`] takes.
     pub fn of_mailbox<M: Merge>() -> Self {
         let bytes = size_of::<M>();
-        let boxes_of_a_mirror = if bytes < TOO_WIDE_TO_MERGE { 2 } else { 1 };
         // Each proxy has a bit among the senders, and each master and slot of both sides one among the reached.
         Self {
             vertex_bits: 2 * 8 * bytes as u64 + 2,
-            mirror_bits: boxes_of_a_mirror * 8 * bytes as u64,
+            mirror_bits: 2 * 8 * bytes as u64,
             slot_bits: 4,
             node_bytes: 2 * size_of::<u64>() as u64,
             ..Self::default()

@@ -22,12 +22,7 @@ impl Graph {
         set: &Vertices,
         message: impl Fn(Vertex) -> M + Sync,
     ) {
-        self.engine.sweep(&set.bits, &|run| {
-            for (first, members) in run.words(&set.bits) {
-                #[expect(clippy::redundant_closure, reason = "a reference to the closure is not inlined")]
-                mailbox.send_word(&run, first, members, |v| message(v));
-            }
-        });
+        self.vertex_map(set, |v| mailbox.send(v, message(v)));
     }
 
     /// A new set, of those members of another that pass a test.

@@ -13,13 +13,14 @@ use phantom_layout::{Entry, Layout};
 use phantom_runtime::varint;
 
 use super::lane::Lane;
-use super::plain::{BATCH, PackedEdges, core_numbers};
+use super::plain::{PackedEdges, core_numbers};
 use super::traffic::deliver;
 use super::{Peeling, Shells};
 use crate::error::Result;
 use crate::graph::Graph;
 use crate::merge::{Merge, Sum};
 use crate::walk::SlotRun;
+use crate::wire::SLOTS_A_BATCH;
 
 /// The memory that a home takes for each end of an edge, and for each vertex. Other nodes take half for their parts.
 const ENTRY_BYTES: u64 = 6;
@@ -159,7 +160,7 @@ impl Peeling {
         let speaks = |run: &SlotRun| run.ends_at_mirrors() || !run.starts_at_mirrors() && run.side == 1;
         let runs = [0, 1].into_iter().flat_map(|side| SlotRun::all(layout, side)).filter(speaks);
         let names =
-            workers.map(runs.flat_map(|run| run.split(BATCH / 4)), |run| introduce(layout, &parts, &run));
+            workers.map(runs.flat_map(|run| run.split(SLOTS_A_BATCH)), |run| introduce(layout, &parts, &run));
         let names = deliver(channel, rank, names.into_iter().flatten().collect()).await?;
 
         let mut edges = workers.map(names, |(peer, names)| {
@@ -169,7 +170,7 @@ impl Peeling {
         let pieces = parts
             .iter()
             .zip(0..)
-            .flat_map(|(part, tag)| part.masters.chunks(BATCH / 4).map(move |it| (part, tag, it)));
+            .flat_map(|(part, tag)| part.masters.chunks(SLOTS_A_BATCH).map(move |it| (part, tag, it)));
         edges.extend(
             workers.map(pieces, |(part, tag, masters)| (part.home, part.local_edges(layout, tag, masters))),
         );
@@ -304,7 +305,7 @@ impl<'a> Part<'a> {
         let mut batches = Vec::new();
         for (rank, names) in self.firsts.windows(2).enumerate() {
             let of_rank = &cores[names[0] as usize..names[1] as usize];
-            for (cores, position) in of_rank.chunks(BATCH / 4).zip((0..).step_by(BATCH / 4)) {
+            for (cores, position) in of_rank.chunks(SLOTS_A_BATCH).zip((0..).step_by(SLOTS_A_BATCH)) {
                 let mut batch = vec![tag];
                 [position].iter().chain(cores).for_each(|&number| varint::put(&mut batch, number.into()));
                 batches.push((rank, batch));

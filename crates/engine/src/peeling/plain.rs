@@ -2,8 +2,7 @@
 
 use phantom_runtime::varint;
 
-/// About the most bytes in a batch.
-pub(super) const BATCH: usize = 1 << 15;
+use crate::wire::BATCH_BYTES;
 
 /// Some edges of a subgraph, each given once, in batches that start with the subgraph's tag.
 ///
@@ -22,13 +21,13 @@ impl PackedEdges {
     pub fn add(&mut self, vertex: u32, neighbours: impl Iterator<Item = u32>) {
         let mut neighbours = neighbours.peekable();
         while neighbours.peek().is_some() {
-            if self.batches.last().is_none_or(|batch| batch.len() >= BATCH) {
+            if self.batches.last().is_none_or(|batch| batch.len() >= BATCH_BYTES) {
                 self.batches.push(vec![self.tag]);
             }
             let batch = self.batches.last_mut().expect("there is one");
             varint::put(batch, vertex.into());
             let mut previous = 0;
-            while batch.len() < BATCH
+            while batch.len() < BATCH_BYTES
                 && let Some(neighbour) = neighbours.next()
             {
                 varint::put(batch, u64::from(neighbour - previous) + 1);

@@ -9,11 +9,9 @@ use phantom_runtime::prefetch;
 use super::lane::{Lane, Notes, ROW_WORK};
 use crate::bits::Bits;
 use crate::direction::Direction;
-use crate::edge_map::sieve::group;
+use crate::edge_map::sieve::Sieve;
 use crate::scatter::{Sink, Staging};
-
-/// The entries that are sifted together.
-const CHUNK: usize = 1024;
+use crate::stream::CHUNK;
 
 /// One thread's way of telling, in one lane. All that it was given has arrived by the time it is dropped.
 pub(super) struct Teller<'a> {
@@ -22,7 +20,7 @@ pub(super) struct Teller<'a> {
     /// Absent if no other thread is at work on the lane.
     staging: Option<Staging<'a, Degrees<'a>>>,
     notes: Notes,
-    entries: [Entry; CHUNK + GROUP],
+    reader: Reader,
 }
 
 impl<'a> Teller<'a> {
@@ -32,40 +30,50 @@ impl<'a> Teller<'a> {
             layout,
             staging: is_shared.then(|| Staging::to(Degrees(lane), Some(&lane.stripes))),
             notes: lane.notes.lock().pop().unwrap_or_default(),
-            entries: [Entry::default(); _],
+            reader: Reader { entries: [Entry::default(); _], sieve: Sieve::new() },
         }
     }
 
     /// Tells all neighbours of some masters. Says how much work that was, and how many notes it has made.
     pub fn tell_neighbours(&mut self, masters: &[u32]) -> (usize, usize) {
-        let Self { lane, layout, staging, notes, entries } = self;
+        let Self { lane, layout, staging, notes, reader } = self;
         let count = |notes: &Notes| notes.iter().map(Vec::len).sum::<usize>();
         let earlier_notes = count(notes);
         let first_mirror = layout.numbering.masters();
         let mut work = masters.len() * ROW_WORK;
         for flow in Direction::Both.flows() {
             let side = &layout.sides[flow.side];
-            let rows = Rows { rows: masters, first: 0, skip_mutual: flow.skip_mutual };
-            work += rows.sift(&side.neighbours, lane.remaining(), entries, |mut kept| {
-                if side.members.rows() > 0 {
-                    kept = set_mirrors_aside(kept, first_mirror, &mut notes[0]);
-                }
-                lower(lane, staging, kept, |master| (master.number(), 1));
-            });
-            work += rows.sift(&side.terminals_of, &lane.open[1 + flow.side], entries, |kept| {
-                notes[1 + flow.side].extend(kept.iter().map(|terminal| terminal.number() as u32));
-            });
+            work += reader.sift(
+                &side.neighbours,
+                (masters, 0),
+                lane.remaining(),
+                flow.skip_mutual,
+                |mut kept| {
+                    if side.members.rows() > 0 {
+                        kept = set_mirrors_aside(kept, first_mirror, &mut notes[0]);
+                    }
+                    lower(lane, staging, kept, |master| (master.number(), 1));
+                },
+            );
+            work += reader.sift(
+                &side.terminals_of,
+                (masters, 0),
+                &lane.open[1 + flow.side],
+                flow.skip_mutual,
+                |kept| {
+                    notes[1 + flow.side].extend(kept.iter().map(|terminal| terminal.number() as u32));
+                },
+            );
         }
         (work, count(notes) - earlier_notes)
     }
 
     /// Tells the members of some of a side's mirrors.
     pub fn tell_members(&mut self, side: usize, mirrors: &[u32], skip_mutual: bool) {
-        let Self { lane, layout, staging, entries, .. } = self;
+        let Self { lane, layout, staging, reader, .. } = self;
         let side = &layout.sides[side];
         let first = side.mirror_proxies().start;
-        let rows = Rows { rows: mirrors, first, skip_mutual };
-        rows.sift(&side.members, lane.remaining(), entries, |kept| {
+        reader.sift(&side.members, (mirrors, first), lane.remaining(), skip_mutual, |kept| {
             lower(lane, staging, kept, |master| (master.number(), 1));
         });
     }
@@ -87,35 +95,36 @@ impl Drop for Teller<'_> {
     }
 }
 
-/// Some scattered rows.
-struct Rows<'a> {
-    rows: &'a [u32],
-    /// What their numbers exceed those in their lists by.
-    first: usize,
-    skip_mutual: bool,
+/// Reads scattered rows, and picks out their entries that are in a set.
+struct Reader {
+    entries: [Entry; CHUNK + GROUP],
+    sieve: Sieve,
 }
 
-impl Rows<'_> {
-    /// Calls `visit` with those of their entries that are in a set, many at a time. Says how many entries it has read.
+impl Reader {
+    /// Calls `visit` with the members of `set` in some rows, many at a time. Says how many entries it has read. The
+    /// numbers of the rows exceed those in their lists by `first`.
     #[inline]
     fn sift(
-        &self,
+        &mut self,
         lists: &Lists,
+        (rows, first): (&[u32], usize),
         set: &Bits,
-        entries: &mut [Entry; CHUNK + GROUP],
+        skip_mutual: bool,
         mut visit: impl FnMut(&mut [Entry]),
     ) -> usize {
         if lists.len() == 0 {
             return 0;
         }
+        let Self { entries, sieve } = self;
         let mut read = 0;
         let mut flush = |entries: &mut [Entry; CHUNK + GROUP], len: usize| {
             read += len;
-            let kept = keep_members(entries, len, set, self.skip_mutual);
-            visit(&mut entries[..kept]);
+            sieve.sift(&mut entries[..len.next_multiple_of(GROUP)], set, skip_mutual);
+            visit(&mut entries[..sieve.among(len)]);
         };
         let mut len = 0;
-        lists.for_whole_rows(self.rows, self.first, |_, mut row: Cursor| {
+        lists.for_whole_rows(rows, first, |_, mut row: Cursor| {
             while !row.is_empty() {
                 len += row.unpack(&mut entries[len..]);
                 if len == CHUNK {
@@ -126,24 +135,6 @@ impl Rows<'_> {
         flush(entries, len);
         read
     }
-}
-
-/// Moves to the front those of the first `len` entries that are in a set, and says how many they are.
-#[inline(never)]
-fn keep_members(entries: &mut [Entry; CHUNK + GROUP], len: usize, set: &Bits, skip_mutual: bool) -> usize {
-    // All the tests come first: a read cannot start until the places of earlier writes are known.
-    let mut verdicts = [0; CHUNK / GROUP + 1];
-    let test = group::test(set, skip_mutual);
-    let groups = len.div_ceil(GROUP);
-    entries.as_chunks().0[..groups].iter().zip(&mut verdicts).for_each(|(group, kept)| *kept = test(group));
-    verdicts[len / GROUP] &= (1 << (len % GROUP)) - 1;
-    let mut kept = 0;
-    for (i, &verdict) in verdicts[..groups].iter().enumerate() {
-        let group = group::keep(entries.as_chunks().0[i], verdict);
-        entries[kept..][..GROUP].copy_from_slice(&group);
-        kept += verdict.count_ones() as usize;
-    }
-    kept
 }
 
 /// Moves the mirrors among some entries to a list of notes, and gives the masters.

@@ -19,9 +19,7 @@ use crate::direction::Direction;
 use crate::merge::Or;
 use crate::sparse_push::sort;
 use crate::walk::SlotRun;
-
-/// The most notes in a section, and about the most bytes in a batch.
-const MOST: usize = 1 << 14;
+use crate::wire::{BATCH_BYTES, SLOTS_A_BATCH};
 
 /// A section, with the peer that it is for.
 pub(super) type Section = (usize, Vec<u8>);
@@ -46,7 +44,7 @@ impl Routes {
             let mark = |&number: &u32| first_mark + number as usize;
             while let Some(first) = rest.first() {
                 let run = &self.0[self.0.partition_point(|run| run.marks.end <= mark(first))];
-                let len = rest.partition_point(|number| mark(number) < run.marks.end).min(MOST);
+                let len = rest.partition_point(|number| mark(number) < run.marks.end).min(SLOTS_A_BATCH);
                 let mut bytes = Vec::with_capacity(2 * len + 2 * WINDOW);
                 bytes.push(lane as u8);
                 run.part(mark(first)..mark(&rest[len - 1]) + 1).write(layout, &mut bytes);
@@ -98,7 +96,7 @@ pub(super) fn removals(layout: &Layout, lanes: &[Option<Lane>], mut sections: Ve
     let mut batches: Vec<Section> = Vec::new();
     for (peer, bytes) in sections {
         match batches.last_mut() {
-            Some((to, batch)) if *to == peer && batch.len() < MOST => batch.extend(bytes),
+            Some((to, batch)) if *to == peer && batch.len() < BATCH_BYTES / 3 => batch.extend(bytes),
             _ => batches.push((peer, bytes)),
         }
     }
@@ -174,7 +172,7 @@ impl Tallies {
 
     /// Reads what was written of notes that start at a slot. A window of padding must follow them.
     fn read(&mut self, first_slot: u32, bytes: &mut &[u8]) -> Option<()> {
-        let len = varint::read_u32(bytes).filter(|&len| len as usize <= MOST)? as usize;
+        let len = varint::read_u32(bytes).filter(|&len| len as usize <= SLOTS_A_BATCH)? as usize;
         self.slots.clear();
         self.repeats.clear();
         let mut slots = [first_slot; GROUP];

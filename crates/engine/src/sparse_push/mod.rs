@@ -1,21 +1,18 @@
 //! A superstep in which vertices send messages that cannot be merged, and act on each as it arrives.
 //!
 //! Messages travel as they are, and only equal ones on one message slot become one, with a count. Mirrors store
-//! nothing. The [`senders`] are listed first. Then [`traffic`] [`walk`]s their rows, [`sort`](mod@sort)s their messages by
-//! slot and sends them, and hands those that arrive to the [`receivers`]. A lone node takes a shorter way ([`local`]).
+//! nothing. The [`senders`] are listed first. Then [`traffic`] reads their rows, [`sort`](mod@sort)s their messages by
+//! slot and sends them, and hands those that arrive to the [`receivers`].
 
-mod local;
 mod protocol;
 mod receivers;
 mod senders;
 mod sort;
 mod traffic;
-mod walk;
 
-use self::local::deliver_locally;
 pub use self::protocol::{Edges, Protocol};
 use self::receivers::Receivers;
-use self::senders::{Sender, WEIGHT, tasks};
+use self::senders::{Sender, tasks};
 pub(crate) use self::sort::sort;
 use self::traffic::PushTraffic;
 use crate::bits::Bits;
@@ -52,15 +49,12 @@ impl<P: Protocol> SparsePush<'_, P> {
         let Self { protocol, table, targets, .. } = *self;
         let context = engine.context.clone();
         let receivers = Receivers { context: &context, rows: &table.0, protocol };
-        let mut senders = engine.fold(self.senders, Vec::new, |senders, v| {
+        let senders = engine.fold(self.senders, Vec::new, |senders, v| {
             let mut state = table.get(v);
             senders.push(Sender::new(v, protocol.send(&mut state, table.row(v))));
             table.set(v, state);
         });
         let has_sent = senders.iter().any(|list| !list.is_empty());
-        if context.layout.numbering.nodes() == 1 {
-            deliver_locally(&std::mem::take(&mut senders), targets, &receivers, &engine.stripes);
-        }
 
         let tally = engine.tally(Or(has_sent.into()));
         let traffic = PushTraffic {
@@ -70,7 +64,7 @@ impl<P: Protocol> SparsePush<'_, P> {
             confinement: &engine.confinement,
             targets,
             receivers: &receivers,
-            tasks: senders.iter().flat_map(|list| tasks(list, WEIGHT)).collect(),
+            tasks: senders.iter().flat_map(|list| tasks(list)).collect(),
         };
         let total = engine.channel.exchange(&traffic, &[tally]).await?;
         Ok(engine.end(total[0]))

@@ -4,10 +4,8 @@ use std::ops::Range;
 
 use phantom_layout::Lists;
 
+use crate::plan::WEIGHT;
 use crate::vertex::Vertex;
-
-/// Entries in one task. More would let more equal messages meet, but sorting them would not stay in a core's own cache.
-pub(super) const WEIGHT: usize = 1 << 16;
 
 #[derive(Clone, Copy)]
 pub(super) struct Sender<M> {
@@ -28,18 +26,11 @@ impl<M> Sender<M> {
         };
         Self { master: master as u32, weight: weight.try_into().unwrap_or(u32::MAX), message }
     }
-
-    /// Its time, counted in entries. Finding a row takes as long as reading a few dozen.
-    pub fn cost(&self) -> usize {
-        self.weight as usize + 32
-    }
 }
 
 /// Some senders, or one of several equal parts of a hub's rows.
 pub(super) struct Task<'a, M> {
     pub senders: &'a [Sender<M>],
-    /// Where they are in the list that was cut.
-    pub first: usize,
     pub part: usize,
     pub parts: usize,
     pub weight: usize,
@@ -54,22 +45,23 @@ impl<M> Task<'_, M> {
     }
 }
 
-/// Cuts senders into tasks of at most `most` entries.
-pub(super) fn tasks<M>(senders: &[Sender<M>], most: usize) -> Vec<Task<'_, M>> {
+/// Cuts senders into tasks of at most [`WEIGHT`] entries. More would let more equal messages meet, but sorting them would
+/// not stay in a core's own cache.
+pub(super) fn tasks<M>(senders: &[Sender<M>]) -> Vec<Task<'_, M>> {
     let mut tasks = Vec::new();
     let mut first = 0;
     while let Some(sender) = senders.get(first) {
         let mut weight = sender.weight as usize;
         let mut end = first + 1;
         while let Some(next) = senders.get(end)
-            && weight + next.weight as usize <= most
+            && weight + next.weight as usize <= WEIGHT
         {
             weight += next.weight as usize;
             end += 1;
         }
         let senders = &senders[first..end];
-        let parts = weight.div_ceil(most);
-        tasks.extend((0..parts).map(|part| Task { senders, first, part, parts, weight: weight / parts }));
+        let parts = weight.div_ceil(WEIGHT);
+        tasks.extend((0..parts).map(|part| Task { senders, part, parts, weight: weight / parts }));
         first = end;
     }
     tasks

@@ -8,12 +8,10 @@ use bytemuck::{Pod, Zeroable};
 use phantom_layout::{Cursor, Entry, Layout, Lists, Side};
 use phantom_transport::Exchange;
 
-use super::local::stage;
 use super::protocol::Protocol;
 use super::receivers::{Receivers, Repeated};
 use super::senders::{Sender, Task};
 use super::sort::{Note, sort};
-use super::walk::Walk;
 use crate::bits::Bits;
 use crate::cells::AHEAD;
 use crate::channel::{Traffic, WORTH_FORKING};
@@ -100,15 +98,17 @@ impl<P: Protocol> PushTraffic<'_, P> {
         };
 
         let mut for_mirrors = 0;
-        let mut walk = Walk::new(|block| {
-            let local = block.below(masters);
-            stage(block, local & block.within(self.targets, flow.skip_mutual), staging);
-            for (mirror, message) in block.pick(block.all & !local) {
-                for_mirrors = note(0, side.mirror_proxies().start, mirror, message);
+        let is_target = self.targets.test();
+        for_rows(task, rows, &side.neighbours, |proxies, message| {
+            for proxy in proxies {
+                if proxy.number() < masters {
+                    let counts = is_target(proxy.number()) & !(flow.skip_mutual & proxy.mutual());
+                    staging.add(counts, proxy.number(), message as usize);
+                } else {
+                    for_mirrors = note(0, side.mirror_proxies().start, proxy, message);
+                }
             }
         });
-        for_rows(task, rows, &side.neighbours, |row, message| walk.add(row, message));
-        walk.flush();
 
         let mut in_all = for_mirrors;
         let first_terminal = self.plan.first_terminal[flow.side];
@@ -216,13 +216,16 @@ impl<P: Protocol> Traffic for PushTraffic<'_, P> {
             let first = stretch.positions.start;
             let slots = &batch.slots[stretch.positions.clone()];
             if stretch.mirrors {
-                let mut walk = Walk::new(|block| {
-                    stage(block, block.within(self.targets, flow.skip_mutual), &mut staging)
-                });
-                let members = &side.members;
-                let mirror = |&slot: &u32| stretch.end(slot);
-                members.for_rows(slots, mirror, identity, |i, row| walk.add(row, (first + i) as u32));
-                walk.flush();
+                let counts =
+                    |member: Entry| is_target(member.number()) & !(flow.skip_mutual & member.mutual());
+                side.members.for_rows(
+                    slots,
+                    |&slot| stretch.end(slot),
+                    identity,
+                    |i, members| {
+                        members.for_each(|member| staging.add(counts(member), member.number(), first + i));
+                    },
+                );
                 continue;
             }
             for (i, &slot) in slots.iter().enumerate() {

@@ -55,20 +55,6 @@ impl<M: Merge> Mailbox<M> {
         unsafe { boxes.share().get_unchecked(v.place_in(self.0.pass)) }
     }
 
-    /// Has some masters of one word of a run send the message that each is given.
-    #[inline(always)]
-    pub(crate) fn send_word(
-        &self,
-        run: &Run,
-        first: usize,
-        members: u64,
-        mut message: impl FnMut(Vertex) -> M,
-    ) {
-        let buffers = self.buffers(run.pass());
-        run.vertices(first, members).for_each(|v| self.cell(&buffers.outbox, v).set(message(v)));
-        buffers.sending.insert_word(first, members);
-    }
-
     /// Each word of a run that has receivers: the number of its first master, and those whose inbox holds more than the
     /// message that changes nothing.
     #[inline(always)]

@@ -14,6 +14,7 @@ use phantom_transport::{Broken, Exchange};
 use crate::channel::{Traffic, WORTH_FORKING};
 use crate::engine::Engine;
 use crate::merge::Or;
+use crate::wire::SLOTS_A_BATCH;
 
 /// Consecutive message slots of one kind, from this node to a peer.
 #[derive(Clone)]
@@ -126,7 +127,6 @@ impl Engine {
         lanes: &[impl SharedLanes],
         width: usize,
     ) -> Result<(), Broken> {
-        const SLOTS_A_BATCH: usize = 1 << 14;
         let layout = &*self.context.layout;
         let runs = [0, 1].into_iter().flat_map(|side| SlotRun::all(layout, side));
         let runs: Vec<SlotRun> = runs.flat_map(|run| run.split(SLOTS_A_BATCH)).collect();

@@ -15,6 +15,12 @@ use phantom_transport::{Exchange, MAX_BATCH};
 use self::squeeze::Squeeze;
 use crate::bits::ones;
 
+/// About the most bytes in a batch. They fit in a core's own cache while they are written and read.
+pub(crate) const BATCH_BYTES: usize = 48 << 10;
+
+/// So many slots fill about one batch if each takes a few bytes.
+pub(crate) const SLOTS_A_BATCH: usize = BATCH_BYTES / 3;
+
 /// Work messages for one peer.
 pub(crate) struct Batch<T: Pod> {
     /// Tells the receiver what the slots are.
@@ -41,8 +47,8 @@ const NO_ZERO_WORDS: u8 = 4;
 const NO_ZERO_BYTES: u8 = 8;
 
 impl<T: Pod> Batch<T> {
-    /// The most slots in a batch. Their values fit in a core's own cache while they are written and read.
-    pub const MOST: usize = (48 << 10) / (size_of::<T>() + 2);
+    /// The most slots in a batch.
+    pub const MOST: usize = BATCH_BYTES / (size_of::<T>() + 2);
 
     pub fn clear(&mut self, tag: usize) {
         self.tag = tag;
