@@ -158,9 +158,12 @@ async fn bands_that_a_checkpoint_leaves_out_are_peeled_again_on_any_layout_and_a
     let cores = [k_core(9), k_core(40), k_core(280), numbers()];
     let jobs = pass(cores.into_iter().chain([filtered(k_core(5), 5, 0), filtered(numbers(), 8, 0)]));
     let rigs = SHAPES.map(|shape| Rig::new(&edges, shape));
-    let (_, saved) = rigs[1].check(&jobs, Cadence::Every(1), None).await;
-    assert!(saved.len() > 20, "{} checkpoints", saved.len());
-    for (checkpoint, rig) in saved.values().zip(rigs.iter().cycle()) {
+    // With spare memory the pass has more bands, and then gathers them.
+    let (_, gathered) = rigs[1].check(&jobs, Cadence::Every(1), None).await;
+    let tight = Rig::new(&edges, Shape { spare_bytes: 0, ..SHAPES[1] });
+    let (_, saved) = tight.check(&jobs, Cadence::Every(1), None).await;
+    assert!(saved.len() > 20 && gathered.len() > 10, "{} and {} checkpoints", saved.len(), gathered.len());
+    for (checkpoint, rig) in saved.values().chain(gathered.values()).zip(rigs.iter().cycle()) {
         let (_, later) = rig.check(&jobs, Cadence::Every(1), Some(checkpoint)).await;
         for checkpoint in later.values().step_by(3).take(2) {
             rigs[2].check(&jobs, Cadence::Adaptive, Some(checkpoint)).await;

@@ -178,10 +178,10 @@ async fn every_checkpoint_resumes_to_the_right_answer_on_another_layout() {
     for pass in passes() {
         let (whole, saved) = before.check(&pass, Cadence::Every(1), None).await;
         if pass[0].algorithm == "cc" {
-            // The few supersteps that join pieces across nodes have no checkpoint between them.
-            let points: Vec<u64> =
-                [0].into_iter().chain(saved.keys().copied()).chain([whole.supersteps]).collect();
-            assert!(points.windows(2).all(|pair| pair[1] - pair[0] <= 20), "{points:?}");
+            // Joining pieces across nodes changes nothing that a checkpoint holds, so the last is made just before it.
+            let last = saved.len() as u64;
+            assert!(saved.keys().copied().eq(1..=last), "{:?}", saved.keys());
+            assert!(last > 0 && whole.supersteps - last <= 20, "{last} of {}", whole.supersteps);
         } else {
             assert_eq!(saved.len() as u64, whole.supersteps.saturating_sub(1));
         }
