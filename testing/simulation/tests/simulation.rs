@@ -103,14 +103,22 @@ fn the_power_may_fail_at_every_step_of_a_groups_commits_on_other_nodes() {
     assert!(matches!(resumed[..], [(1..), (1..), 0, (1..)]), "{resumed:?}");
 }
 
+/// Crashes a node, or else the leader, at every step until a run ends before its step. A few runs go side by side.
+fn at_every_step(node: Option<usize>, run: impl Fn(Crash) -> anyhow::Result<Option<Tally>> + Sync) -> Tally {
+    const TOGETHER: u64 = 8;
+    let run = |step| {
+        let crash = node.map_or(Crash::Leader(step), |node| Crash::Node(node, step));
+        run(crash).unwrap_or_else(|error| panic!("{crash:?}: {error:#}"))
+    };
+    let run_some = |first: u64| (first..first + TOGETHER).into_par_iter().map(run).collect::<Vec<_>>();
+    let tallies = (0..).step_by(TOGETHER as usize).flat_map(run_some);
+    tallies.map_while(|tally| tally).fold(Tally::default(), Tally::merge)
+}
+
 /// Crashes each node in turn, and then the leader. Returns for each how often the job resumed from a checkpoint.
 fn crash_at_every_step(groups: Option<NonZeroU32>) -> Vec<u64> {
     let resumptions = [Some(0), Some(1), Some(2), None].into_par_iter().map(|node| {
-        let crashes = (0..).map(|step| node.map_or(Crash::Leader(step), |node| Crash::Node(node, step)));
-        let run = |crash| {
-            crash_during_commits(crash, groups).unwrap_or_else(|error| panic!("{crash:?}: {error:#}"))
-        };
-        let tally = crashes.map_while(run).fold(Tally::default(), Tally::merge);
+        let tally = at_every_step(node, |crash| crash_during_commits(crash, groups));
         println!("{node:?}:\n{tally}");
         tally.get("resumed from a checkpoint: pagerank")
     });
@@ -129,11 +137,7 @@ fn every_promise_holds_for_jobs_that_use_each_others_results() {
 /// A search is too short for a storm to be sure of interrupting one, so the power fails at each step in turn.
 #[test]
 fn a_search_from_another_jobs_result_resumes_from_its_checkpoints() {
-    let run = |step| {
-        crash_during_dependent_search(Crash::Node(0, step))
-            .unwrap_or_else(|error| panic!("step {step}: {error:#}"))
-    };
-    let tally = (0..).map_while(run).fold(Tally::default(), Tally::merge);
+    let tally = at_every_step(Some(0), crash_during_dependent_search);
     assert!(tally.get("resumed from a checkpoint: bfs") > 0, "{tally}");
 }
 
@@ -155,10 +159,7 @@ fn every_promise_holds_while_jobs_are_split_and_passes_are_moved() {
 #[test]
 fn the_power_may_fail_at_every_step_of_committing_pieces_and_their_sums() {
     [Some(0), None].into_par_iter().for_each(|node| {
-        let crashes = (0..).map(|step| node.map_or(Crash::Leader(step), |node| Crash::Node(node, step)));
-        let run =
-            |crash| crash_during_split_jobs(crash).unwrap_or_else(|error| panic!("{crash:?}: {error:#}"));
-        let tally = crashes.map_while(run).fold(Tally::default(), Tally::merge);
+        let tally = at_every_step(node, crash_during_split_jobs);
         assert!(tally.get("answers checked that were added up from pieces") > 0, "{tally}");
     });
 }
