@@ -22,7 +22,7 @@ processor time of the others for some phases, and the rest waited for them:
 
 1. **The heap was trimmed after every task.** A task's temporary arrays came to over 2 MiB, so glibc gave them back, which interrupts every other
    thread, and the next task faulted them in again. The ends of edges are now two lists of 32-bit numbers that are rewritten in place, and an arena may keep
-   a 256th of `--memory`, up to 16 MiB. The slow machines' sampling fell to 2.4 to 3.0 core-seconds. The smaller lists gave most of that.
+   a 256th of `--memory`, up to 4 MiB. (With 16, which we measured, a night's peak on 4 nodes rose from 1.62 to 1.73 GiB, and with 4 to 1.63.) The slow machines' sampling fell to 2.4 to 3.0 core-seconds. The smaller lists gave most of that.
 2. **A layout's counters were read before they were written.** Each page was first the shared page of zeros, and then copied, with the same interrupts.
    That took 0.7 s of all cores. They are now made resident first.
 3. **Memory beyond a core's own cache is slow there.** A lookup in the dictionary takes 43 ns, against 10. We guessed that threads were taking lines from each other,
@@ -41,7 +41,7 @@ The rows are a third of the bytes, or half on Chung-Lu, and packing and laying o
 | beside the shuffle of the edges, as before | 2 | 6.2 | 3.6 | 2.8 |
 | **when the edges are shuffled** | 2 | 6.2 | 4.1, of which 0.8 is one slow disk | 2.2 |
 | beside the shuffle | 3 | 6.1 | 5.0, 4.8 | 3.7 |
-| half beside it, and half when the blocks are packed (PACED) | 3 | 6.6, 6.1 | 4.8, 4.1 | 2.8, 2.6 |
+| half beside it, and half when the blocks are packed (b85eba2) | 3 | 6.6, 6.1 | 4.8, 4.1 | 2.8, 2.6 |
 
 The totals cannot tell them apart. But a batch waits for the layout and not for the last row, and the second order starts the layout soonest and has the least code.
 

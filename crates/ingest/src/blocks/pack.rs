@@ -90,7 +90,7 @@ async fn store_topologies(
     // Joining copies the blocks. Doing a quarter of the shards at a time keeps most blocks from being held twice.
     let at_once = loader.local_shards().div_ceil(4).max(loader.workers.threads()).min(affordable);
     for some in Vec::from_iter(0..loader.local_shards()).chunks(at_once) {
-        loader.workers.release_memory();
+        loader.workers.release_memory_if_much();
         loader.workers.map(some, join_blocks).into_iter().collect::<Result<()>>()?;
         loader.output.flush().await?;
     }

@@ -34,7 +34,7 @@ impl Level {
             loader.map_local(|local| Ok(inbox.take(local, weights[local].len())?.prune(repeats, most_arcs)));
         let mut arcs: Vec<Adjacency> = arcs.into_iter().collect::<Result<_>>()?;
         drop(inbox);
-        loader.workers.release_memory();
+        loader.workers.release_memory_if_much();
         let heads = arcs.iter_mut().map(|adjacency| &mut adjacency.heads[..]).collect();
         let vertices = Sums(vec![weights.iter().map(|shard| shard.len() as u64).sum()]);
         let (halo, Sums(vertices)) = Halo::register(loader, rounds, space, heads, vertices).await?;

@@ -63,7 +63,7 @@ impl PropertyLoad {
             let outcome = agree(&mut self.rounds, outcome).await;
             // The exchange's buffers are freed with it.
             drop(self.rounds);
-            self.rows.loader.workers.release_memory();
+            self.rows.loader.workers.release_memory_if_much();
             outcome
         };
         workers.drive(finish).await

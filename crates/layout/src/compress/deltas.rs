@@ -209,7 +209,7 @@ fn write_in_steps(tasks: Vec<Writing>, mut lists: Vec<Numbers>, step: usize, wor
         workers.map(freeing.into_iter().chain(writing), |task| match task {
             Task::Free(finished) => {
                 drop(finished);
-                workers.release_memory();
+                workers.release_memory_if_much();
             }
             Task::Write(writing) => {
                 let first_list = writing.share.first_list - freed;

@@ -27,8 +27,9 @@ const ROOM_FOR_CODE: u64 = 20 * MIB;
 const CODE_GUARD: u64 = 8 * MIB;
 /// It is shed no more often than this, because what is in use must be mapped again each time.
 const CODE_GUARD_INTERVAL: Duration = Duration::from_millis(50);
-/// A pass may leave so much free on the heap for the next.
+/// So much may be left free on the heap for the next piece of work, or one part in so many of what is allocated.
 const WORTH_TRIMMING: i64 = 4 << 20;
+const WORTH_TRIMMING_ONE_IN: i64 = 16;
 
 static BUDGET: OnceLock<Budget> = OnceLock::new();
 
@@ -136,7 +137,8 @@ pub(crate) fn trim_if_worthwhile() {
         let resident = Resident::read(BUDGET.get()?.statm.as_ref()?)?;
         Some((resident.total - resident.files) as i64 - count::allocated() as i64)
     };
-    if uncounted().is_none_or(|bytes| (bytes - AFTER_LAST_TRIM.load(Relaxed)).abs() >= WORTH_TRIMMING) {
+    let much = WORTH_TRIMMING.max(count::allocated() as i64 / WORTH_TRIMMING_ONE_IN);
+    if uncounted().is_none_or(|bytes| (bytes - AFTER_LAST_TRIM.load(Relaxed)).abs() >= much) {
         heap::trim();
         AFTER_LAST_TRIM.store(uncounted().unwrap_or(0), Relaxed);
     }

@@ -15,7 +15,7 @@ pub fn tune_heap(threads: usize, limit: u64) {
     #[cfg(target_env = "gnu")]
     for (setting, value) in [
         (libc::M_MMAP_THRESHOLD, 2 << 20),
-        (libc::M_TRIM_THRESHOLD, (limit / 256).clamp(2 << 20, 16 << 20) as i32),
+        (libc::M_TRIM_THRESHOLD, (limit / 256).clamp(2 << 20, 4 << 20) as i32),
         (libc::M_ARENA_MAX, threads as i32 + 3),
     ] {
         // SAFETY: the call takes no pointer, and changes only the allocator's policy.
