@@ -58,7 +58,7 @@ On `rough` at 1e9 edges it ran out of a machine's 32 GiB. By their sizes, the ca
 | jobs | one on each core, up to 2.8 GB each | as many as fit in 6 GiB. Searches and betweenness take a level at a time, on all cores |
 
 Our first table held only the vertices' numbers, and compared ids through them. It was the smallest, but its three dependent cache misses made reading the edges
-about ten times as slow as the table that replaced it. The edges are now also read only once, unless they name ids that the vertex table lacks.
+about six times as slow as the table that replaced it. The edges are now also read only once, unless they name ids that the vertex table lacks.
 
 Twenty jobs of that night take 17.6 GiB and 3,700 core-seconds, of which 540 read the graph (`phantom verify --model rough --edges 1e9`, with 8 shared cores, and no
 results to compare). Huge pages for the whole heap gained under a tenth at 1e8 edges, and were left out.
