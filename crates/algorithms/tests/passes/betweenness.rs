@@ -137,6 +137,14 @@ async fn a_search_may_be_deeper_than_a_round_has_levels() {
 }
 
 #[tokio::test]
+async fn a_tail_that_needs_all_its_room_takes_it_from_the_record() {
+    // The wide layers fill the record, and the narrow ones beyond them have too many paths for the levels.
+    let narrow = layers(6, 500).into_iter().map(|(from, to)| (from + 400, to + 400));
+    let rig = Rig::new(&Vec::from_iter(layers(100, 4).into_iter().chain(narrow)), SHAPES[5]);
+    cost(&rig, [from(0..2)]).await;
+}
+
+#[tokio::test]
 async fn roundings_do_not_add_up_with_depth() {
     // Nearly every edge crosses between nodes, and every level has inexact numbers to pass back.
     let rig = Rig::new(&layers(5, 330), Shape { spare_bytes: PLENTY, ..SHAPES[5] });

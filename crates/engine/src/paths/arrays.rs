@@ -112,18 +112,6 @@ impl Masks {
         });
     }
 
-    /// The masters that have any of some lanes, in ascending order, each with those.
-    pub fn members(&self, lanes: Lanes, workers: &Workers) -> Vec<Member> {
-        let parts = workers.map((0..self.masters).step_by(LIGHT_WORK), |first| {
-            let masters = first..self.masters.min(first + LIGHT_WORK);
-            let mut kept = Vec::new();
-            keep_busy(masters.map(|master| Member::new(master, self.get(master) & lanes)), &mut kept);
-            kept.shrink_to_fit();
-            kept
-        });
-        parts.concat()
-    }
-
     #[inline]
     pub fn get(&self, master: usize) -> Lanes {
         self.all()[master].load(Relaxed)

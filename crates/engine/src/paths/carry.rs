@@ -9,10 +9,10 @@ use phantom_layout::{Layout, Side};
 use phantom_runtime::Workers;
 
 use super::arrays::{Lanes, Link, Masks, Member};
-use super::numbers::{Numbers, with_rows};
+use super::numbers::Numbers;
 use super::record::Record;
 use super::scan::{Chunk, Scan};
-use super::sums::{Scatter, pull};
+use super::sums::{Pull, Push};
 use super::workspace::{Arrays, Held, Scratch};
 use crate::channel::WORTH_FORKING;
 use crate::plan::Plan;
@@ -20,9 +20,8 @@ use crate::plan::Plan;
 /// Finding a row costs about as much as reading this many entries.
 pub(super) const ROW_WEIGHT: usize = 4;
 
-/// An entry that is read from the senders' side costs about this many from the targets', since more of those are links,
-/// and each writes a row where it would have read one.
-const PUSHING: usize = 3;
+/// Pushing costs about so many times as much for an entry as pulling, since it writes rows where that reads them.
+const PUSHING: usize = 2;
 
 /// The senders or the targets of a level.
 #[derive(Clone, Copy)]
@@ -72,38 +71,25 @@ impl Carry<'_> {
             }
             scan.finish()
         };
-        let push = |task: usize, Scratch { chunk, held, .. }: &mut Scratch| {
-            let mut scatter = self.scatter(&arrays.numbers, held, tasks == 1);
-            let work = scan(task, chunk, &mut |links| scatter.add(links));
-            scatter.finish();
-            work
-        };
         let hubs = Mutex::new(());
-        let pull = |task: usize, scratch: &mut Scratch| {
-            let is_shared = parts.is_none() && pieces[task].partial;
-            let mut any_reached = arrays.any_reached.appender();
-            scan(task, &mut scratch.chunk, &mut |links| {
-                let lock = is_shared.then_some(&hubs);
-                with_rows!(arrays.numbers, |rows| pull(
-                    rows,
-                    links,
-                    arrays,
-                    is_forward,
-                    lock,
-                    &mut any_reached
-                ));
-            })
+        let add = |task: usize, Scratch { chunk, held, .. }: &mut Scratch| {
+            if pushes {
+                let mut push = self.push(&arrays.numbers, held, tasks == 1);
+                let work = scan(task, chunk, &mut |links| push.add(links));
+                push.finish();
+                return work;
+            }
+            let lock = (parts.is_none() && pieces[task].partial).then_some(&hubs);
+            scan(task, chunk, &mut |links| Pull { arrays, is_forward, lock }.add(links))
         };
-        self.workers.for_each(tasks, |task| {
-            arrays.with_scratch(|scratch| if pushes { push(task, scratch) } else { pull(task, scratch) });
-        });
+        self.workers.for_each(tasks, |task| arrays.with_scratch(|scratch| add(task, scratch)));
     }
 
     /// A way to add some numbers to the targets'. `is_alone` promises that no other thread is doing so.
-    pub fn scatter<'b>(&'b self, from: &'b Numbers, held: &'b mut Vec<Held>, is_alone: bool) -> Scatter<'b> {
+    pub fn push<'b>(&'b self, from: &'b Numbers, held: &'b mut Vec<Held>, is_alone: bool) -> Push<'b> {
         let Self { arrays, is_forward, .. } = *self;
         let stripes = if is_alone { &arrays.stripes[..1] } else { &arrays.stripes };
-        Scatter { arrays, from, is_forward, stripes, held }
+        Push { arrays, from, is_forward, stripes, held }
     }
 }
 

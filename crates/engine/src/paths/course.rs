@@ -19,14 +19,12 @@ pub(super) const WIDEST_TAIL: usize = 1 << 15;
 /// A round goes level by level no further than this, which bounds what it keeps for each level.
 const DEEPEST: usize = 1 << 16;
 
-/// A growing lane whose next frontier is expected to have one in this many edges is about to take in much of the graph.
-const SWELLING: u64 = 256;
-
 /// No frontier is expected to grow more than so many times in one level.
 const STEEPEST: u64 = 64;
 
-/// A level with one in this many edges is worth a second barrier, at which its targets ask for what they want.
-const WORTH_ASKING: u64 = 128;
+/// A level with one in this many edges is *heavy*. It is worth a second barrier, at which its targets ask for what they
+/// want.
+const HEAVY: u64 = 128;
 
 /// About the supersteps of a tail that crosses few nodes. Searches that have come so far are taken to have as far to go.
 const TAIL_SUPERSTEPS: usize = 16;
@@ -56,6 +54,12 @@ pub(super) struct Survey {
     /// Of the [later heavy level](Course::later_heavy_level).
     pub lacks_record: u8,
     pub lacks_room: u8,
+}
+
+impl Survey {
+    pub fn is_heavy(&self) -> bool {
+        self.weight * HEAVY >= self.whole
+    }
 }
 
 impl Merge for Survey {
@@ -171,16 +175,17 @@ impl Course {
             return;
         }
         let Survey { weight, senders, whole, .. } = *survey;
-        let is_heavy = weight * WORTH_ASKING >= whole;
+        let is_heavy = survey.is_heavy();
         self.steps.push(Step { lanes, weight, senders, is_heavy, is_local: false });
-        // While most vertices are unseen, most of what is sent is wanted. A frontier that has begun to shrink goes on so.
-        let shrinking = (weight as f64 / last.map_or(1, |last| last.weight.max(1)) as f64).min(1.0);
-        let next_weight = survey.unseen.min((weight as f64 * shrinking) as u64);
-        self.asks = next_weight * WORTH_ASKING >= whole && weight * 16 > survey.unseen;
+        // Asking costs what the unseen vertices weigh, and while those are most, most of what is sent is wanted anyway.
+        let growth = (weight as f64 / last.map_or(1, |last| last.weight.max(1)) as f64).min(8.0);
+        let next_weight = (weight as f64 * growth) as u64;
+        self.asks = next_weight.min(survey.unseen) * HEAVY >= whole && 2 * next_weight > survey.unseen;
         for lane in ones(lanes) {
             let weight = survey.lane_weights[lane];
             let growth = (weight / self.lane_weights[lane].max(1)).min(STEEPEST);
-            self.swollen |= Lanes::from(growth >= 2 && weight * growth * SWELLING >= whole) << lane;
+            // Two lanes like it would make the next level heavy, so it is about to take in much of the graph.
+            self.swollen |= Lanes::from(growth >= 2 && 2 * weight * growth * HEAVY >= whole) << lane;
             self.lane_weights[lane] = weight;
         }
 

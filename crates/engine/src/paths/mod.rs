@@ -7,11 +7,12 @@
 //!
 //! - `round` takes the steps, and `course` decides which. `levels`, `arrays` and `numbers` are what a node keeps
 //!   meanwhile, and `persist` saves that. Its threads share a `workspace`.
-//! - `carry` does one level: a `scan` finds its edges, and `sums` adds along them. Its `remote` half sends numbers down
+//! - `carry` does one level: a `scan` finds its edges, and `sums` adds along them. Its `remote` half sends `letters` down
 //!   the message `slots`, in one of the `formats`, where the error bound is proved. The backward pass sends only down
 //!   those in the forward pass's `record`.
 //! - `settle` applies the equation to a level whose sums are complete.
-//! - `tail` finishes a deep, thin search with far fewer barriers than it has levels, and `tails` runs its supersteps.
+//! - `tail` finishes a deep, thin search with far fewer barriers than it has levels. It keeps `visits` in place of
+//!   levels, and `tails` runs its supersteps.
 
 mod arrays;
 mod carry;
@@ -30,6 +31,7 @@ mod slots;
 mod sums;
 mod tail;
 mod tails;
+mod visits;
 mod workspace;
 
 use std::sync::Arc;
@@ -44,7 +46,7 @@ use self::levels::Levels;
 use self::persist::Resting;
 use self::record::Record;
 use self::round::Rounds;
-use self::tail::TAIL_BYTES;
+use self::visits::{TAIL_BYTES, Visits};
 use self::workspace::Arrays;
 use crate::bits::Bits;
 use crate::cells::Words;
@@ -113,7 +115,7 @@ impl ShortestPaths {
             totals: vec![None; sources.len()],
             arrays: Arrays::new(context.masters(), width, &context.workers),
             levels: Levels::new(context.masters(), width),
-            record: Record::new(spare.saturating_add(context.masters() * TAIL_BYTES)),
+            record: Record::new(spare.saturating_add(Visits::largest(context.masters()))),
             tails: None,
             tails_at_once: width,
             restored: None,

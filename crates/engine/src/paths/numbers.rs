@@ -15,9 +15,6 @@ use crate::lanes::ones;
 /// The most lanes in a cache line. The widest rows have two lines, and all others one.
 const LINE: usize = 8;
 
-/// How many rows are being loaded while one is used.
-pub(super) const AHEAD: usize = 64;
-
 /// Faulting in a small page, first to read it and then to write it, takes as long as clearing this much in huge ones.
 const BYTES_CLEARED_IN_A_FAULT: usize = 32 << 10;
 
@@ -229,4 +226,22 @@ fn store(cells: &[AtomicU64], line: Line) {
         };
     }
     cells.iter().zip(line).for_each(|(cell, number)| cell.store(number.to_bits(), Relaxed));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn numbers_stay_sparse_until_many_rows_will_be_touched_and_then_keep_those_of_the_members() {
+        let mut numbers = Numbers::new(10_000, 16);
+        let kept = [&[Member::new(7, 0b1001)][..], &[Member::new(9_999, 1 << 15)]];
+        let places = [(7, 0), (7, 3), (9_999, 15)];
+        places.iter().for_each(|&(row, lane)| numbers.set(row, lane, 1.0 + lane as f64));
+        for (touches, is_sparse) in [(10, true), (1000, false)] {
+            numbers.prepare_for(touches, kept, &Workers::inline());
+            assert_eq!(numbers.is_sparse, is_sparse);
+            assert_eq!(places.map(|(row, lane)| numbers.get(row, lane)), [1.0, 4.0, 16.0]);
+        }
+    }
 }

@@ -21,7 +21,7 @@ use super::letters::{Envelope, Letters};
 use super::numbers::{Rows, with_rows};
 use super::scan::{Chunk, Scan};
 use super::slots::{Request, Stretch, slot_of};
-use super::sums::{Scatter, gather};
+use super::sums::{Push, gather};
 use super::workspace::Scratch;
 use crate::channel::{Traffic, WORTH_FORKING};
 
@@ -116,7 +116,7 @@ impl<'a> Crossing<'a> {
     }
 
     /// Adds the numbers of a batch to the targets behind its slots.
-    fn absorb(&self, request: Request, chunk: &mut Chunk, mut scatter: Scatter) -> usize {
+    fn absorb(&self, request: Request, chunk: &mut Chunk, mut push: Push) -> usize {
         let Request { peer, slots } = request;
         let Carry { layout, targets, lanes, record, .. } = *self.carry;
         let mut taken = record.map(|_| vec![0; slots.len()]);
@@ -124,12 +124,12 @@ impl<'a> Crossing<'a> {
             if let Some(taken) = &mut taken {
                 links.iter().for_each(|link| taken[link.row as usize] |= link.lanes);
             }
-            scatter.add(links);
+            push.add(links);
         };
         let mut scan = Scan::new(chunk, targets.masks, lanes, &mut take);
         scan.slots(layout, targets.side, peer, &slots, |position| position as u32);
         let work = scan.finish();
-        scatter.finish();
+        push.finish();
         if let Some((record, taken)) = record.zip(taken) {
             let mut used = Vec::new();
             keep_busy(slots.iter().zip(taken).map(|(&slot, lanes)| Member { lanes, ..slot }), &mut used);
@@ -244,7 +244,7 @@ impl Traffic for Crossing<'_> {
         self.carry.arrays.with_scratch(|Scratch { chunk, held, letters }| {
             let request = Request { peer, slots: letters.read(bytes).expect("a batch is as it was written") };
             if self.format.is_some() {
-                return self.absorb(request, chunk, self.carry.scatter(&letters.numbers, held, is_alone));
+                return self.absorb(request, chunk, self.carry.push(&letters.numbers, held, is_alone));
             }
             self.requests.lock().push(request);
             0

@@ -159,7 +159,7 @@ impl Rounds {
         self.arrays.numbers.prepare_for(survey.weight as usize, self.levels.all(), &context.workers);
         // Weighing the unseen vertices would take longer than a thin level does.
         survey.unseen = survey.whole;
-        if survey.weight * 256 >= survey.whole {
+        if survey.is_heavy() {
             let unseen =
                 sample(context.masters()).filter(|&(master, _)| self.arrays.targets.get(master) & lanes != 0);
             let weights =
@@ -173,11 +173,8 @@ impl Rounds {
             side: OUT,
             weight: survey.weight as usize,
         };
-        // The few that are left can find their message slots sooner than the slots can find them.
-        let are_few = survey.unseen * 16 < survey.whole;
-        let unseen = are_few.then(|| self.arrays.targets.members(lanes, &context.workers));
         let weight = survey.unseen as usize;
-        let targets = Party { masks: &self.arrays.targets, members: unseen.as_deref(), side: IN, weight };
+        let targets = Party { masks: &self.arrays.targets, members: None, side: IN, weight };
         let carry =
             Carry { record: Some(&self.record), ..self.carry(&context, &plan, lanes, senders, targets) };
         carry.add_locally();

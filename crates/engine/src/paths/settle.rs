@@ -17,6 +17,9 @@ use super::workspace::Arrays;
 use crate::channel::WORTH_FORKING;
 use crate::lanes::ones;
 
+/// The members that are worth a thread. Each has several numbers.
+const PART: usize = WORTH_FORKING / 4;
+
 /// Some lanes of the level below the top one, while their sums are being made.
 pub(super) struct Unsettled {
     lanes: Lanes,
@@ -27,7 +30,7 @@ pub(super) struct Unsettled {
 impl Unsettled {
     /// Makes the level's members the targets, with sums of zero.
     pub fn new(levels: &mut Levels, lanes: Lanes, arrays: &Arrays, workers: &Workers) -> Self {
-        let sizes = workers.map(levels.below_top().chunks(WORTH_FORKING), |members| {
+        let sizes = workers.map(levels.below_top().chunks(PART), |members| {
             members.iter().for_each(|member| arrays.targets.set(member.number(), member.lanes));
             members.iter().map(|member| (member.lanes & lanes).count_ones() as usize).sum()
         });
@@ -73,7 +76,7 @@ impl Unsettled {
         let (level, mut free) = levels.below_top_with_room(self.sizes.iter().sum(), workers);
         let counts =
             self.sizes.iter().map(move |&size| free.split_off_mut(..size).expect("they were counted"));
-        level.chunks(WORTH_FORKING).zip(counts)
+        level.chunks(PART).zip(counts)
     }
 
     /// Replaces each number of some members by what `update` makes of its master, its lane, itself and its count.

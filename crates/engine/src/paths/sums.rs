@@ -1,8 +1,8 @@
 //! Adding numbers along links, in two ways.
 //!
-//! If a link's row is its target, the row [gathers](gather) from its masters, and its sum is made in registers. If the
-//! row is the sender, it [scatters](Scatter) to masters that other threads are adding to as well. Those are dealt to
-//! *stripes*, each with a lock. A thread sorts its links by stripe, and adds a stripe's together.
+//! If a link's row is its target, the row [pulls](Pull) from its masters, and its sum is made in registers. If the row is
+//! the sender, it [pushes](Push) to masters that other threads are adding to as well. Those are dealt to *stripes*, each
+//! with a lock. A thread sorts its links by stripe, and adds a stripe's together.
 
 use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 
@@ -10,9 +10,9 @@ use parking_lot::Mutex;
 use phantom_runtime::prefetch_to_write;
 
 use super::arrays::{Lanes, Link, Member};
-use super::numbers::{AHEAD, Numbers, Rows, with_rows};
+use super::numbers::{Numbers, Rows, with_rows};
 use super::workspace::{Arrays, HELD, Held, Stripe};
-use crate::bits::Appender;
+use crate::cells::AHEAD;
 
 /// Masters go to the stripes in runs of this many, so that no cache line of theirs is in two.
 const RUN: usize = 512;
@@ -87,34 +87,41 @@ impl<'a, const W: usize> Targets<'a, W> {
     }
 }
 
-/// Adds the numbers of each link's master to its row, which is a master too. Threads that share a row bring a lock.
-#[inline(never)]
-pub(super) fn pull<const W: usize>(
-    rows: Rows<W>,
-    links: &[Link],
-    arrays: &Arrays,
-    is_forward: bool,
-    lock: Option<&Mutex<()>>,
-    any_reached: &mut Appender,
-) {
-    let targets = Targets::new(arrays, is_forward);
-    gather(
-        rows,
-        links,
-        #[inline(always)]
-        |link| rows.prefetch(link.row as usize),
-        #[inline(always)]
-        |target, sums| {
-            let _lock = lock.map(Mutex::lock);
-            if targets.add(target, sums) {
-                any_reached.insert(target.number());
-            }
-        },
-    );
+/// One thread's way to add the numbers of links' masters to their rows, which are masters too.
+pub(super) struct Pull<'a> {
+    pub arrays: &'a Arrays,
+    pub is_forward: bool,
+    /// Present if other threads have the same row.
+    pub lock: Option<&'a Mutex<()>>,
+}
+
+impl Pull<'_> {
+    pub fn add(&self, links: &[Link]) {
+        with_rows!(self.arrays.numbers, |rows| self.pull(rows, links));
+    }
+
+    #[inline(never)]
+    fn pull<const W: usize>(&self, rows: Rows<W>, links: &[Link]) {
+        let targets = Targets::new(self.arrays, self.is_forward);
+        let mut any_reached = self.arrays.any_reached.appender();
+        gather(
+            rows,
+            links,
+            #[inline(always)]
+            |link| rows.prefetch(link.row as usize),
+            #[inline(always)]
+            |target, sums| {
+                let _lock = self.lock.map(Mutex::lock);
+                if targets.add(target, sums) {
+                    any_reached.insert(target.number());
+                }
+            },
+        );
+    }
 }
 
 /// One thread's way to add the numbers of links' rows to their masters. It must be [finished](Self::finish).
-pub(super) struct Scatter<'a> {
+pub(super) struct Push<'a> {
     pub arrays: &'a Arrays,
     /// The senders' numbers, in rows as wide as the targets'.
     pub from: &'a Numbers,
@@ -124,7 +131,7 @@ pub(super) struct Scatter<'a> {
     pub held: &'a mut Vec<Held>,
 }
 
-impl Scatter<'_> {
+impl Push<'_> {
     pub fn add(&mut self, links: &[Link]) {
         let stripes = self.stripes.len();
         if stripes == 1 {

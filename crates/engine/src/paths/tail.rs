@@ -9,22 +9,23 @@
 //! Each vertex here has an exponent of its own, so a tail also serves where counts of paths outgrow an `f64`.
 
 use std::collections::VecDeque;
+use std::convert::identity;
+use std::mem::take;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytemuck::{Pod, Zeroable};
-use phantom_layout::Layout;
+use phantom_layout::{Cursor, Layout, Lists};
 
 use super::Dependency;
 use super::arrays::{Lanes, Member};
 use super::course::{IN, OUT, WIDEST_TAIL};
+use super::visits::{FRONTIER, Visit, Visits};
 use super::workspace::Arrays;
+use crate::cells::AHEAD;
 use crate::post::{Letter, down_slots};
 
 /// A search stops for a barrier after this many vertices, which bounds the work that a shorter way can undo.
 const BETWEEN_BARRIERS: usize = 1 << 18;
-
-/// What a tail may take for each master: a visit, a place in the queue, and a flag.
-pub(super) const TAIL_BYTES: usize = size_of::<Visit>() + 8 + 1;
 
 /// A count is scaled down once it is 2^256.
 const SCALE: i32 = 256;
@@ -57,19 +58,6 @@ pub(super) struct Tails {
     pub searches: Vec<Search>,
 }
 
-/// A vertex of a tail. Its σ is `paths` × 2^`exponent`, and what was passed back to it is `sum` / 2^`exponent`.
-#[derive(Clone, Copy)]
-pub(super) struct Visit {
-    pub master: u32,
-    /// From the frontier.
-    pub distance: u32,
-    /// How many neighbours it has yet to hear from.
-    awaited: u32,
-    pub exponent: i32,
-    pub paths: f64,
-    pub sum: f64,
-}
-
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 pub(super) struct Message {
@@ -79,30 +67,33 @@ pub(super) struct Message {
     number: f64,
 }
 
-/// This node's part of one tail. A vertex's number in the lane holds the position of its visit.
-#[derive(Default)]
+/// This node's part of one tail.
 pub(super) struct Search {
     pub lane: usize,
-    /// The frontier comes first, in ascending order. It keeps its numbers.
-    pub visits: Vec<Visit>,
-    frontier: usize,
-    /// For each visit, whether it has taken paths from another node.
-    owes_receipts: Vec<bool>,
-    /// The visits that have yet to send, each after its distance.
+    pub visits: Visits,
+    /// The positions of the visits that have yet to send, each after its distance.
     pub queue: VecDeque<(u32, u32)>,
     /// What the last superstep brought from other nodes.
     pub arrived: Vec<Letter<Message>>,
 }
 
+/// A visit that is sending.
+#[derive(Clone, Copy)]
+struct Sender {
+    position: u32,
+    master: u32,
+    message: Message,
+}
+
 impl Search {
     pub fn new(lane: usize, frontier: &[Member], arrays: &Arrays) -> Self {
-        let visit = |member: &Member| {
-            let paths = arrays.numbers.get(member.number(), lane);
-            Visit { master: member.number, distance: 0, awaited: 0, exponent: 0, paths, sum: 0.0 }
-        };
-        let visits =
-            Vec::from_iter(frontier.iter().filter(|member| member.lanes >> lane & 1 == 1).map(visit));
-        let mut search = Self { lane, frontier: visits.len(), visits, ..Self::default() };
+        let mut visits = Visits::new(arrays.targets.all().len());
+        for member in frontier.iter().filter(|member| member.lanes >> lane & 1 == 1) {
+            let position = visits.insert(member.number(), &arrays.targets, lane);
+            visits[position].distance = FRONTIER;
+            visits[position].paths = arrays.numbers.get(member.number(), lane);
+        }
+        let mut search = Self { lane, visits, queue: VecDeque::new(), arrived: Vec::new() };
         search.begin(Stage::Distances);
         search
     }
@@ -113,38 +104,35 @@ impl Search {
 
     /// Queues the vertices that wait for nothing.
     pub fn begin(&mut self, stage: Stage) {
-        self.owes_receipts.resize(self.visits.len(), false);
-        let is_ready = |&position: &usize| match stage {
-            Stage::Distances | Stage::Paths => position < self.frontier,
-            Stage::Receipts => self.owes_receipts[position],
-            Stage::Dependencies => position >= self.frontier && self.visits[position].awaited == 0,
+        let is_ready = |visit: &Visit| match stage {
+            Stage::Distances | Stage::Paths => visit.distance == FRONTIER,
+            Stage::Receipts => visit.owes_receipts,
+            Stage::Dependencies => visit.is_reached() && visit.distance > FRONTIER && visit.awaited == 0,
         };
-        let ready = (0..self.visits.len()).filter(is_ready);
-        self.queue.extend(ready.map(|position| (self.visits[position].distance, position as u32)));
+        let ready = self.visits.iter().zip(0..).filter(|(visit, _)| is_ready(visit));
+        self.queue.extend(ready.map(|(visit, position)| (visit.distance, position)));
     }
 
     /// Takes the messages that have come from other nodes.
     pub fn read_letters(&mut self, stage: Stage, layout: &Layout, arrays: &Arrays) {
         let side = 1 - stage.side();
-        for letter in std::mem::take(&mut self.arrived) {
+        for letter in take(&mut self.arrived) {
             layout.for_each_master(side, letter.mark(layout, side), |master| {
-                if let Some(taker) = self.receive(stage, master, letter.value, arrays)
-                    && stage == Stage::Paths
-                {
-                    self.owes_receipts[taker] = true;
+                if let Some(taker) = self.receive(stage, master, letter.value, arrays) {
+                    self.visits[taker].owes_receipts |= stage == Stage::Paths;
                 }
             });
         }
     }
 
-    /// Lets the queue send, the nearest vertices first. Gives the letters for other nodes, and says whether the tail has
-    /// turned out too wide.
+    /// Lets the queue send, the nearest vertices first, while it takes no more than so many bytes. Gives the letters for
+    /// other nodes, and says whether the tail has turned out too wide.
     pub fn run(
         &mut self,
         stage: Stage,
         layout: &Layout,
         arrays: &Arrays,
-        most_visits: usize,
+        room: usize,
         equation: &impl Fn(f64, f64) -> Dependency,
     ) -> (Vec<Letter<Message>>, bool) {
         let side = &layout.sides[stage.side()];
@@ -152,36 +140,40 @@ impl Search {
         let first_terminal = layout.first_terminal_marks()[stage.side()];
         // Each message after the mark of its slot.
         let mut outgoing = Vec::new();
-        let mut earlier = std::mem::take(&mut self.queue);
+        let mut earlier = take(&mut self.queue);
         if stage == Stage::Distances {
             earlier.make_contiguous().sort_unstable();
         }
+        let mut senders = Vec::new();
+        let mut edges = Vec::new();
         let mut sent = 0;
         let mut is_wide = false;
-        while sent < BETWEEN_BARRIERS && outgoing.len() < WIDEST_TAIL && self.visits.len() <= most_visits {
-            let is_earlier_next =
-                self.queue.is_empty() || earlier.front().is_some_and(|it| *it < self.queue[0]);
-            let next = if is_earlier_next { earlier.pop_front() } else { self.queue.pop_front() };
-            let Some((distance, position)) = next else { break };
-            let visit = &mut self.visits[position as usize];
-            if visit.distance != distance {
-                continue;
+        while sent < BETWEEN_BARRIERS && outgoing.len() < WIDEST_TAIL && self.visits.size() <= room {
+            self.take_senders(stage, &mut earlier, &mut senders, equation);
+            if senders.is_empty() {
+                break;
             }
-            let master = visit.master as usize;
-            let message = visit.send(stage, equation);
-            let mut takers = 0;
-            for proxy in side.neighbours.row(master).map(|entry| entry.number()) {
-                if proxy >= first_mirror {
-                    outgoing.push((proxy, message));
-                } else if stage != Stage::Receipts {
-                    takers += u32::from(self.receive(stage, proxy, message, arrays).is_some());
+            for_rows(&side.neighbours, &senders, |sender, entries| {
+                for proxy in entries.map(|entry| entry.number()) {
+                    if proxy >= first_mirror {
+                        outgoing.push((proxy, senders[sender].message));
+                    } else if stage != Stage::Receipts {
+                        self.visits.prefetch(proxy);
+                        edges.push((sender, proxy));
+                    }
+                    if edges.len() == AHEAD {
+                        self.deliver(stage, &senders, &mut edges, arrays);
+                    }
                 }
+            });
+            if side.terminal_count() > 0 {
+                for_rows(&side.terminals_of, &senders, |sender, entries| {
+                    outgoing
+                        .extend(entries.map(|it| (first_terminal + it.number(), senders[sender].message)));
+                });
             }
-            if stage == Stage::Paths {
-                self.visits[position as usize].awaited = takers;
-            }
-            outgoing.extend(side.terminals_of.row(master).map(|it| (first_terminal + it.number(), message)));
-            sent += 1;
+            self.deliver(stage, &senders, &mut edges, arrays);
+            sent += senders.len();
             is_wide |= stage == Stage::Distances && self.queue.len() + outgoing.len() >= WIDEST_TAIL;
         }
         arrays.work.fetch_add(sent, Relaxed);
@@ -190,44 +182,73 @@ impl Search {
         (down_slots(layout, stage.side(), outgoing), is_wide)
     }
 
-    /// Gives the position of the master's visit, if the message is meant for it.
+    /// Takes the next few visits from two queues. They send together, so that their waits for memory overlap.
     #[inline]
+    fn take_senders(
+        &mut self,
+        stage: Stage,
+        earlier: &mut VecDeque<(u32, u32)>,
+        senders: &mut Vec<Sender>,
+        equation: &impl Fn(f64, f64) -> Dependency,
+    ) {
+        senders.clear();
+        let mut farthest = u32::MAX;
+        while senders.len() < AHEAD {
+            let is_earlier_next =
+                self.queue.is_empty() || earlier.front().is_some_and(|it| *it < self.queue[0]);
+            let queue = if is_earlier_next { &mut *earlier } else { &mut self.queue };
+            let Some((distance, position)) = queue.pop_front_if(|next| next.0 <= farthest) else { return };
+            let master = self.visits.master_at(position as usize) as u32;
+            let visit = &mut self.visits[position as usize];
+            if visit.distance == distance {
+                senders.push(Sender { position, master, message: visit.send(stage, equation) });
+                // These may yet find a shorter way to any that is farther.
+                farthest = if stage == Stage::Distances { distance } else { u32::MAX };
+            }
+        }
+    }
+
+    /// Passes the senders' messages along some edges within this node, and forgets those.
+    fn deliver(
+        &mut self,
+        stage: Stage,
+        senders: &[Sender],
+        edges: &mut Vec<(usize, usize)>,
+        arrays: &Arrays,
+    ) {
+        for (sender, master) in edges.drain(..) {
+            let Sender { position, message, .. } = senders[sender];
+            if self.receive(stage, master, message, arrays).is_some() && stage == Stage::Paths {
+                self.visits[position as usize].awaited += 1;
+            }
+        }
+    }
+
+    /// Gives the position of the master's visit, if the message is meant for it.
+    #[inline(always)]
     fn receive(&mut self, stage: Stage, master: usize, message: Message, arrays: &Arrays) -> Option<usize> {
-        let numbers = &arrays.numbers;
-        let is_unseen = arrays.targets.get(master) >> self.lane & 1 == 1;
-        let position = match message.distance {
-            0 => {
-                self.visits[..self.frontier].binary_search_by_key(&(master as u32), |visit| visit.master).ok()
-            }
-            // What an earlier round left in the number names no visit of this master.
-            _ if is_unseen => Some(numbers.get(master, self.lane) as usize).filter(|&position| {
-                self.visits.get(position).is_some_and(|visit| visit.master as usize == master)
-            }),
-            _ => return None,
-        };
-        let position = match position {
-            Some(position) => position,
-            None if stage == Stage::Distances => {
-                numbers.set(master, self.lane, self.visits.len() as f64);
-                let master = master as u32;
-                self.visits.push(Visit {
-                    master,
-                    distance: u32::MAX,
-                    awaited: 0,
-                    exponent: 0,
-                    paths: 0.0,
-                    sum: 0.0,
-                });
-                self.visits.len() - 1
-            }
-            None => return None,
-        };
+        let position = self.visits.position_of(master).or_else(|| {
+            let is_new = stage == Stage::Distances && self.is_in(arrays.targets.get(master));
+            is_new.then(|| self.visits.insert(master, &arrays.targets, self.lane))
+        })?;
         // Nothing in a tail is before the frontier, so that never passes anything back.
-        if self.visits[position].receive(stage, message) && message.distance > 0 {
+        if self.visits[position].receive(stage, message) && message.distance > FRONTIER {
             self.queue.push_back((message.distance, position as u32));
         }
         (self.visits[position].distance == message.distance).then_some(position)
     }
+}
+
+/// Calls `visit` with the position and the row of each sender. Along a chain there is no wait to overlap.
+#[inline]
+fn for_rows(lists: &Lists, senders: &[Sender], mut visit: impl FnMut(usize, Cursor)) {
+    if senders.len() <= 4 {
+        return senders
+            .iter()
+            .enumerate()
+            .for_each(|(i, sender)| visit(i, lists.row(sender.master as usize)));
+    }
+    lists.for_rows(senders, |sender| sender.master as usize, identity, visit);
 }
 
 impl Visit {

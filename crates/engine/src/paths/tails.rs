@@ -5,10 +5,10 @@ use phantom_runtime::Workers;
 use super::Dependency;
 use super::arrays::Lanes;
 use super::course::{Phase, Survey};
-use super::record::Record;
 use super::round::Rounds;
 use super::settle::add;
-use super::tail::{Search, Stage, TAIL_BYTES, Tails, two_to};
+use super::tail::{Search, Stage, Tails, two_to};
+use super::visits::FRONTIER;
 use crate::channel::WORTH_FORKING;
 use crate::engine::{Engine, Tally};
 use crate::error::Result;
@@ -31,21 +31,19 @@ impl Rounds {
             self.tails.take().unwrap_or_else(|| self.start_tails(lanes, &context.workers));
         searches.retain(|search| search.is_in(lanes));
         // The record takes the room that tails leave, and gives it up when they need it.
-        let count = searches.len().max(1);
-        let visits_beside = |record: &Record| record.room_left() / TAIL_BYTES / count;
-        if searches.iter().any(|search| search.visits.len() > visits_beside(&self.record)) {
+        if searches.iter().any(|search| search.visits.size() * searches.len() > self.record.room_left()) {
             self.record.restart(self.course.steps.len());
         }
-        let most_visits = visits_beside(&self.record);
+        let room = self.record.room_left() / searches.len().max(1);
         let is_last_of_room = self.record.is_empty();
         let run = |search: &mut Search| {
             search.read_letters(stage, layout, &self.arrays);
-            let (letters, is_wide) = search.run(stage, layout, &self.arrays, most_visits, equation);
+            let (letters, is_wide) = search.run(stage, layout, &self.arrays, room, equation);
             let is_busy = !search.queue.is_empty() || (stage != Stage::Receipts && !letters.is_empty());
             let survey = Survey {
                 busy: Lanes::from(is_busy) << search.lane,
                 too_wide: Lanes::from(is_wide && !must) << search.lane,
-                lacks_room: (is_last_of_room && search.visits.len() > most_visits).into(),
+                lacks_room: (is_last_of_room && search.visits.size() > room).into(),
                 ..Survey::NOTHING
             };
             (letters, survey)
@@ -107,13 +105,14 @@ impl Rounds {
         equation: &(impl Fn(f64, f64) -> Dependency + Sync),
     ) {
         let totals = self.totals_of(search.lane);
-        workers.map(search.visits.chunks(WORTH_FORKING), |visits| {
-            for visit in visits {
+        workers.map(search.visits.chunks(WORTH_FORKING).enumerate(), |(part, visits)| {
+            for (visit, position) in visits.iter().zip(part * WORTH_FORKING..).filter(|it| it.0.is_reached())
+            {
+                let master = search.visits.master_at(position);
                 let Dependency { own, passed_back } = equation(visit.paths, visit.sum);
-                add(&totals[visit.master as usize], own);
-                if visit.distance == 0 {
-                    let passed_back = passed_back * two_to(-visit.exponent);
-                    self.arrays.numbers.set(visit.master as usize, search.lane, passed_back);
+                add(&totals[master], own);
+                if visit.distance == FRONTIER {
+                    self.arrays.numbers.set(master, search.lane, passed_back * two_to(-visit.exponent));
                 }
             }
         });
