@@ -118,7 +118,7 @@ class Machine:
                 watcher.join()
 
     def watch(self, node, is_over):
-        """Samples the clock, the node's time and peak memory, and the machine's busy and stolen time."""
+        """Samples the clock, the node's time and peak memory, and the machine's busy time, stolen time and bytes sent."""
         samples = []
         tick = os.sysconf("SC_CLK_TCK")
         while not is_over.wait(SAMPLE_SECONDS) and node.poll() is None:
@@ -131,7 +131,8 @@ class Machine:
                 int, Path("/proc/stat").read_text().split()[1:9]
             )
             busy = user + nice + system + hard + soft
-            samples.append([time.time(), sum(map(int, own)) / tick, peak, busy / tick, stolen / tick])
+            own = sum(map(int, own))
+            samples.append([time.time(), own / tick, peak, busy / tick, stolen / tick, bytes_sent()])
         usage = {"number": self.number, "cores": len(os.sched_getaffinity(0)), "samples": samples}
         (self.args.out / f"usage-{self.number:03}.json").write_text(json.dumps(usage))
 
@@ -159,3 +160,9 @@ class Machine:
             if time.time() > deadline:
                 raise SystemExit("the other machines are not running the same nights")
             time.sleep(0.2)
+
+
+def bytes_sent():
+    """What the machine's busiest interface has sent. A tunnel's bytes also pass through the one beneath it."""
+    interfaces = [line.replace(":", " ").split() for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
+    return max((int(counts[9]) for counts in interfaces if counts[0] != "lo"), default=0)
