@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use phantom_engine::replicate_records;
 use phantom_format::columns::{Column, Value};
 use phantom_format::graph::{Malformed, Topology, decode_keys, read_column};
@@ -16,7 +17,7 @@ use tracing::debug;
 
 use crate::local_graph::LocalGraph;
 use crate::run::{Channel, Run};
-use crate::topology::{self, StoredShard};
+use crate::topology::{self, Arrival, SharedBlocks};
 
 /// Builds a layout from a stored snapshot.
 pub async fn build(run: &Run, order: Build) -> Result<LocalGraph, Fault> {
@@ -46,9 +47,10 @@ pub async fn fetch_and_lay_out(run: &Run, order: Build) -> Result<LocalGraph, Fa
 async fn lay_out_arrivals(
     run: Run,
     order: Arc<Build>,
-    mut arrivals: UnboundedReceiver<StoredShard>,
+    mut arrivals: UnboundedReceiver<Arrival>,
 ) -> Result<LocalGraph, Fault> {
     let mut builder = start(&order)?;
+    let mut shared = SharedBlocks::among(&order.routes);
     let mut missing = order.routes.len();
     while missing > 0 {
         // Whatever has arrived is added together. So the further this falls behind, the more threads it can use.
@@ -58,16 +60,19 @@ async fn lay_out_arrivals(
             return std::future::pending().await;
         }
         missing -= shards.len();
-        add(&run, &mut builder, shards)?;
+        builder.add(shared.decode(shards, &run.node.workers)?, &run.node.workers);
     }
     debug!("the shards of a layout have arrived");
     finish(&run, &order, builder)
 }
 
-/// Derives the layout from all the shards that this node owns. Blocks until it is built.
-pub fn lay_out(run: &Run, order: &Build, shards: Vec<StoredShard>) -> Result<LocalGraph, Fault> {
+/// Derives the layout from the stored keys and topology of each shard that this node owns. Blocks until it is built.
+pub fn lay_out(run: &Run, order: &Build, shards: Vec<[Bytes; 2]>) -> Result<LocalGraph, Fault> {
+    let workers = &run.node.workers;
     let mut builder = start(order)?;
-    add(run, &mut builder, shards)?;
+    let shards =
+        workers.map(shards, |[keys, topology]| Ok((decode_keys(&keys)?, Topology::decode(topology)?)));
+    builder.add(shards.into_iter().collect::<Result<_, Malformed>>()?, workers);
     finish(run, order, builder)
 }
 
@@ -75,14 +80,6 @@ fn start(Build { snapshot, peers, .. }: &Build) -> Result<Builder, Fault> {
     let sizes = snapshot.shards.iter().map(|&ShardSize(vertices, _)| vertices).collect();
     let assignment = Assignment { ranks: peers.ranks.to_vec(), sizes, nodes: peers.members.len() };
     Builder::new(&assignment, peers.rank, snapshot.mirroring).map_err(no_room)
-}
-
-fn add(run: &Run, builder: &mut Builder, shards: Vec<StoredShard>) -> Result<(), Malformed> {
-    let workers = &run.node.workers;
-    let shards =
-        workers.map(shards, |[keys, topology]| Ok((decode_keys(&keys)?, Topology::decode(topology)?)));
-    builder.add(shards.into_iter().collect::<Result<_, Malformed>>()?, workers);
-    Ok(())
 }
 
 fn finish(run: &Run, order: &Build, builder: Builder) -> Result<LocalGraph, Fault> {

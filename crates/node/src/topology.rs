@@ -11,8 +11,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use phantom_format::graph::{Malformed, Piece, ShardId, block_ranges, omit_blocks, restore_blocks};
+use phantom_format::graph::{Malformed, Piece, ShardId, Topology, block_ranges, decode_keys, omit_blocks};
 use phantom_protocol::{Fault, Route, ShardSize, Snapshot};
+use phantom_runtime::Workers;
 use phantom_storage::BlobId;
 use phantom_transport::{Request, Server};
 use serde::{Deserialize, Serialize};
@@ -28,9 +29,6 @@ const PATIENCE_A_VERTEX: Duration = Duration::from_micros(4);
 
 /// How many excerpts a node cuts at once. Each holds its whole shard in memory meanwhile.
 const CUT_AT_ONCE: usize = 4;
-
-/// A shard's stored keys and topology.
-pub type StoredShard = [Bytes; 2];
 
 /// Asks for a stored topology without its blocks with these shards, which are in ascending order. The bulk of the
 /// response is that excerpt.
@@ -75,12 +73,19 @@ enum Fetched {
     Excerpt(Bytes),
 }
 
-/// Passes each routed shard to `deliver` as soon as it is whole, and returns how many bytes came from other nodes.
+/// A shard as it arrived.
+pub struct Arrival {
+    shard: ShardId,
+    keys: Bytes,
+    topology: Fetched,
+}
+
+/// Passes each routed shard to `deliver` after those whose blocks it lacks, and returns how many bytes came from other nodes.
 pub async fn fetch(
     run: &Run,
     snapshot: &Snapshot,
     routes: &[Route],
-    deliver: impl Fn(StoredShard),
+    deliver: impl Fn(Arrival),
 ) -> Result<u64, Fault> {
     let routes: Vec<_> =
         run.fetch_order(routes.len()).into_iter().map(|position| &routes[position]).collect();
@@ -92,7 +97,6 @@ pub async fn fetch(
         Ok::<_, Fault>((turn, futures::try_join!(keys, topology)?))
     };
     let mut arrivals = pin!(stream::iter(0..routes.len()).map(fetch_one).buffer_unordered(FETCHED_AT_ONCE));
-    let mut shared = SharedBlocks::among(routes);
     let mut early = BTreeMap::new();
     let mut next_turn = 0;
     let mut fetched_bytes = 0;
@@ -103,7 +107,7 @@ pub async fn fetch(
         }
         early.insert(turn, (keys, topology));
         while let Some((keys, topology)) = early.remove(&next_turn) {
-            deliver([keys, shared.complete(ShardId(routes[next_turn].shard), topology)?]);
+            deliver(Arrival { shard: ShardId(routes[next_turn].shard), keys, topology });
             next_turn += 1;
         }
     }
@@ -149,26 +153,45 @@ async fn fetch_topology(
     }
 }
 
-/// For each shard that has yet to be completed, its blocks with those that have been.
-struct SharedBlocks(BTreeMap<ShardId, BTreeMap<ShardId, Vec<u8>>>);
+/// For each shard that has yet to arrive, its blocks with those that have.
+pub struct SharedBlocks(BTreeMap<ShardId, BTreeMap<ShardId, Bytes>>);
 
 impl SharedBlocks {
-    fn among(routes: &[&Route]) -> Self {
+    pub fn among(routes: &[Route]) -> Self {
         Self(routes.iter().map(|route| (ShardId(route.shard), BTreeMap::new())).collect())
     }
 
-    /// Makes the next shard whole, and keeps copies of the blocks that it shares with later ones.
-    fn complete(&mut self, shard: ShardId, topology: Fetched) -> Result<Bytes, Malformed> {
-        let mut omitted = self.0.remove(&shard).expect("a shard is routed once");
-        let stored = match topology {
-            Fetched::Whole(stored) => stored,
-            Fetched::Excerpt(excerpt) => restore_blocks(&excerpt, |other| omitted.remove(&other))?.into(),
-        };
-        for (other, range) in block_ranges(&stored)? {
-            if let Some(blocks) = self.0.get_mut(&other) {
-                blocks.insert(shard, stored[range].to_vec());
+    /// Decodes the next shards, and keeps the blocks that they share with later ones.
+    pub fn decode(
+        &mut self,
+        arrivals: Vec<Arrival>,
+        workers: &Workers,
+    ) -> Result<Vec<(Vec<i64>, Topology)>, Malformed> {
+        let mut to_copy = Vec::new();
+        let mut shards = Vec::new();
+        for Arrival { shard, keys, topology } in arrivals {
+            let known = self.0.remove(&shard).expect("a shard is routed once");
+            let (bytes, omitted) = match topology {
+                Fetched::Whole(bytes) => (bytes, BTreeMap::new()),
+                Fetched::Excerpt(bytes) => (bytes, known),
+            };
+            for (other, range) in block_ranges(&bytes, |other| omitted.contains_key(&other))? {
+                if let Some(blocks) = self.0.get_mut(&other) {
+                    blocks.insert(shard, bytes.slice(range));
+                }
             }
+            to_copy.push(shard);
+            shards.push((keys, bytes, omitted));
         }
-        Ok(stored)
+        // A slice would keep its whole shard in memory until the last one has arrived.
+        workers.map(self.0.values_mut(), |blocks| {
+            for shard in &to_copy {
+                blocks.entry(*shard).and_modify(|block| *block = Bytes::copy_from_slice(block));
+            }
+        });
+        let decoded = workers.map(shards, |(keys, bytes, mut omitted)| {
+            Ok((decode_keys(&keys)?, Topology::decode_excerpt(bytes, |other| omitted.remove(&other))?))
+        });
+        decoded.into_iter().collect()
     }
 }

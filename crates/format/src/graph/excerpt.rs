@@ -13,7 +13,7 @@ use crate::graph::topology::Header;
 pub fn omit_blocks(stored: &[u8], is_omitted: impl Fn(ShardId) -> bool) -> Result<Vec<u8>, Malformed> {
     let header = Header::read(stored)?;
     let mut excerpt = stored[..header.size].to_vec();
-    for (other, range) in block_ranges(stored)? {
+    for (other, range) in block_ranges(stored, |_| false)? {
         if !is_omitted(other) {
             excerpt.extend_from_slice(&stored[range]);
         }
@@ -21,36 +21,16 @@ pub fn omit_blocks(stored: &[u8], is_omitted: impl Fn(ShardId) -> bool) -> Resul
     Ok(excerpt)
 }
 
-/// The inverse of [`omit_blocks`]. `omitted` gives the block with a shard if it was left out, and otherwise nothing.
-pub fn restore_blocks<B: AsRef<[u8]>>(
+/// Where an excerpt has each block that is not omitted. A stored topology is an excerpt with none omitted.
+pub fn block_ranges(
     excerpt: &[u8],
-    mut omitted: impl FnMut(ShardId) -> Option<B>,
-) -> Result<Vec<u8>, Malformed> {
+    is_omitted: impl Fn(ShardId) -> bool,
+) -> Result<Vec<(ShardId, Range<usize>)>, Malformed> {
     let header = Header::read(excerpt)?;
-    let blocks: Vec<_> = (0..header.lengths.len() as u32).map(|other| omitted(ShardId(other))).collect();
-    let omitted_bytes: usize = blocks.iter().flatten().map(|block| block.as_ref().len()).sum();
-    let mut stored = Vec::with_capacity(excerpt.len() + omitted_bytes);
-    let (head, mut rest) = excerpt.split_at(header.size);
-    stored.extend_from_slice(head);
-    for (block, length) in blocks.iter().zip(header.lengths) {
-        let block = match block {
-            Some(block) => block.as_ref(),
-            None => rest.split_off(..length).unwrap_or_default(),
-        };
-        ensure(block.len() == length, "a block has another length than its shard says")?;
-        stored.extend_from_slice(block);
-    }
-    ensure(rest.is_empty(), "an excerpt has more blocks than it should")?;
-    Ok(stored)
-}
-
-/// Where a stored topology has its block with each shard.
-pub fn block_ranges(stored: &[u8]) -> Result<Vec<(ShardId, Range<usize>)>, Malformed> {
-    let header = Header::read(stored)?;
     let mut ranges = Vec::new();
     let mut start = header.size;
-    for (other, length) in (0..).map(ShardId).zip(header.lengths) {
-        ensure(length <= stored.len() - start, "a block ends after its shard")?;
+    for (other, length) in (0..).map(ShardId).zip(header.lengths).filter(|&(other, _)| !is_omitted(other)) {
+        ensure(length <= excerpt.len() - start, "a block ends after its shard")?;
         ranges.push((other, start..start + length));
         start += length;
     }
@@ -59,28 +39,45 @@ pub fn block_ranges(stored: &[u8]) -> Result<Vec<(ShardId, Range<usize>)>, Malfo
 
 #[cfg(test)]
 mod tests {
-    use super::*;
-    use crate::graph::Topology;
+    use bytes::Bytes;
 
-    const BLOCKS: [&[u8]; 4] = [b"first", b"", b"third", b"the fourth"];
+    use super::*;
+    use crate::graph::{Link, Topology, Way, pack_block};
+
+    /// The block with each of four shards, which has as many links as that shard's number.
+    fn blocks() -> Vec<Bytes> {
+        let block = |links| Vec::from_iter((0..links).map(|row| Link::new(row, 5, Way::Both)));
+        (0..4).map(|links| pack_block(&block(links)).into()).collect()
+    }
 
     fn is_odd(shard: ShardId) -> bool {
         shard.0 % 2 == 1
     }
 
+    fn links(topology: &Topology) -> Vec<(u32, u32, u32)> {
+        let mut links = Vec::new();
+        (0..4).for_each(|other| {
+            topology.links(ShardId(other), |here, there, _| links.push((other, here, there)))
+        });
+        links
+    }
+
     #[test]
-    fn omitted_blocks_take_no_room_and_are_put_back_where_they_were() {
-        let stored = Topology::encode(ShardId(2), 7, &BLOCKS);
+    fn omitted_blocks_take_no_room_and_are_read_as_if_they_were_in_place() {
+        let blocks = blocks();
+        let stored = Topology::encode(ShardId(2), 7, &blocks);
         let excerpt = omit_blocks(&stored, is_odd).unwrap();
-        assert_eq!(excerpt.len(), stored.len() - BLOCKS[3].len());
-        let restored = restore_blocks(&excerpt, |shard| is_odd(shard).then_some(BLOCKS[shard.index()]));
-        assert_eq!(restored.unwrap(), stored);
+        assert_eq!(excerpt.len(), stored.len() - blocks[1].len() - blocks[3].len());
+        let omitted = |shard| is_odd(shard).then(|| blocks[shard.index()].clone());
+        let restored = Topology::decode_excerpt(excerpt.into(), omitted).unwrap();
+        assert_eq!(links(&restored), links(&Topology::decode(stored.into()).unwrap()));
     }
 
     #[test]
     fn a_block_that_is_missing_or_of_another_length_is_refused() {
-        let excerpt = omit_blocks(&Topology::encode(ShardId(2), 7, &BLOCKS), is_odd).unwrap();
-        assert!(restore_blocks(&excerpt, |_| None::<&[u8]>).is_err());
-        assert!(restore_blocks(&excerpt, |shard| is_odd(shard).then_some(b"another")).is_err());
+        let blocks = blocks();
+        let excerpt = Bytes::from(omit_blocks(&Topology::encode(ShardId(2), 7, &blocks), is_odd).unwrap());
+        assert!(Topology::decode_excerpt(excerpt.clone(), |_| None).is_err());
+        assert!(Topology::decode_excerpt(excerpt, |shard| is_odd(shard).then(|| blocks[0].clone())).is_err());
     }
 }

@@ -29,7 +29,7 @@ pub use block::{Link, Way, pack_block};
 pub use build::{build_shards, link_shards};
 pub use codec::Malformed;
 pub use cursor::{LinkBatch, visit_block};
-pub use excerpt::{block_ranges, omit_blocks, restore_blocks};
+pub use excerpt::{block_ranges, omit_blocks};
 pub use keys::{decode_keys, encode_keys};
 pub use part::{Part, PartColumn, ResultColumn, Values};
 pub use piece::{Order, Piece, decode_column, read_column};

@@ -84,6 +84,14 @@ impl Topology {
 
     /// Checks a stored shard, and keeps its bytes.
     pub fn decode(bytes: Bytes) -> Result<Self, Malformed> {
+        Self::decode_excerpt(bytes, |_| None)
+    }
+
+    /// The same for an [excerpt](crate::graph::omit_blocks). `omitted` gives the block with a shard if it was left out.
+    pub fn decode_excerpt(
+        bytes: Bytes,
+        mut omitted: impl FnMut(ShardId) -> Option<Bytes>,
+    ) -> Result<Self, Malformed> {
         let Header { shard, vertices, lengths, size } = Header::read(&bytes)?;
         let mut reader = Reader::new(&bytes[size..]);
         let mut segments = Vec::new();
@@ -93,7 +101,12 @@ impl Topology {
             let bound = |side: usize| if side == shard.index() { vertices } else { MAX_SHARD_VERTICES };
             let rows = bound(other.min(shard.index()));
             let columns = bound(other.max(shard.index()));
-            for segment in Segment::split(&bytes.slice_ref(reader.take(length)?), rows, columns)? {
+            let block = match omitted(ShardId(other as u32)) {
+                Some(block) => block,
+                None => bytes.slice_ref(reader.take(length)?),
+            };
+            ensure(block.len() == length, "a block has another length than its shard says")?;
+            for segment in Segment::split(&block, rows, columns)? {
                 segments.push(if other < shard.index() { segment.transposed() } else { segment });
             }
             offsets.push(segments.len());
@@ -117,7 +130,7 @@ impl Topology {
         self.vertices
     }
 
-    /// The stored form.
+    /// What it was decoded from.
     pub fn bytes(&self) -> &Bytes {
         &self.bytes
     }
