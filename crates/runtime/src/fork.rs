@@ -41,7 +41,6 @@ struct Board {
 
 struct Posting {
     fork: Arc<Fork>,
-    rank: u64,
     helpers: usize,
     most_helpers: usize,
     /// Only helpers with lower numbers may join.
@@ -87,10 +86,6 @@ struct Loan<'a>(&'a Pool, &'a Arc<Fork>);
 impl Drop for Loan<'_> {
     fn drop(&mut self) {
         self.0.board.lock().close(self.1);
-        let t = std::time::Instant::now();
-        while self.1.work.is_locked() && t.elapsed().as_micros() < crate::knobs::k('p', 0) as u128 {
-            std::thread::yield_now()
-        }
         *self.1.work.write() = None;
     }
 }
@@ -114,7 +109,7 @@ impl Pool {
     }
 
     /// Runs `work` here, and on up to `helpers` at once of the pool's first `reach` threads.
-    pub fn run(&self, rank: u64, helpers: usize, reach: usize, work: &(dyn Fn(&Turn) + Sync)) {
+    pub fn run(&self, helpers: usize, reach: usize, work: &(dyn Fn(&Turn) + Sync)) {
         // SAFETY: helpers use the reference only under the read lock, and the loan takes it back under the write lock
         // before this function returns or unwinds.
         let lent = unsafe { std::mem::transmute::<&(dyn Fn(&Turn) + Sync), Work>(work) };
@@ -130,7 +125,6 @@ impl Pool {
         let reach = if reach < self.helpers { reach } else { usize::MAX };
         board.open.push(Posting {
             fork: fork.clone(),
-            rank,
             helpers: 0,
             most_helpers: helpers,
             reach,
@@ -158,7 +152,7 @@ impl Board {
     fn neediest(&self, number: usize) -> Option<usize> {
         let wants = |posting: &Posting| posting.helpers < posting.most_helpers && number < posting.reach;
         let wanting = self.open.iter().enumerate().filter(|(_, posting)| wants(posting));
-        wanting.min_by_key(|(_, posting)| (posting.rank, posting.helpers)).map(|(index, _)| index)
+        wanting.min_by_key(|(_, posting)| posting.helpers).map(|(index, _)| index)
     }
 
     fn mark_forks_with_too_many(&self) {
@@ -166,9 +160,9 @@ impl Board {
         let fewest = self
             .neediest(usize::MAX - 1)
             .filter(|_| self.sleepers.is_empty())
-            .map(|index| (self.open[index].rank, self.open[index].helpers + 1));
+            .map(|index| self.open[index].helpers);
         for posting in &self.open {
-            let has_too_many = fewest.is_some_and(|fewest| (posting.rank, posting.helpers) > fewest);
+            let has_too_many = fewest.is_some_and(|fewest| posting.helpers > fewest + 1);
             posting.fork.has_too_many.store(has_too_many, Relaxed);
         }
     }

@@ -9,7 +9,6 @@ mod checksum;
 mod contain;
 mod drivers;
 mod fork;
-pub mod knobs;
 pub mod memory;
 mod prefetch;
 pub mod private;

@@ -9,7 +9,6 @@ use parking_lot::MutexGuard;
 #[derive(Default)]
 pub struct Sleepers(Vec<(usize, Thread)>);
 
-static WAKES: std::sync::atomic::AtomicUsize = std::sync::atomic::AtomicUsize::new(0);
 impl Sleepers {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
@@ -23,7 +22,6 @@ impl Sleepers {
     /// The same, among those whose number is below `limit`.
     pub fn take_below(&mut self, limit: usize) -> Option<Thread> {
         let place = self.0.iter().rposition(|&(number, _)| number < limit)?;
-        WAKES.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
         Some(self.0.remove(place).1)
     }
 
@@ -38,20 +36,7 @@ impl Sleepers {
         let since = Instant::now();
         sleepers(pool).0.push((number, me.clone()));
         loop {
-            let spins = since.elapsed() < Duration::from_micros(crate::knobs::k('p', 0) as u64);
-            if spins {
-                MutexGuard::unlocked(pool, || {
-                    let seen = WAKES.load(std::sync::atomic::Ordering::Relaxed);
-                    let t = Instant::now();
-                    while seen == WAKES.load(std::sync::atomic::Ordering::Relaxed)
-                        && t.elapsed() < Duration::from_micros(50)
-                    {
-                        thread::yield_now()
-                    }
-                });
-            } else {
-                MutexGuard::unlocked(pool, || patience.map_or_else(thread::park, thread::park_timeout));
-            }
+            MutexGuard::unlocked(pool, || patience.map_or_else(thread::park, thread::park_timeout));
             let threads = &mut sleepers(pool).0;
             let Some(place) = threads.iter().position(|(_, thread)| thread.id() == me.id()) else {
                 return true;

@@ -31,8 +31,6 @@ const SPARE_THREADS: usize = 3;
 #[derive(Clone)]
 pub struct Workers {
     threads: usize,
-    /// KNOB
-    pub rank: u64,
     /// The threads that help a caller, which works too. Absent when there is one thread.
     pool: Option<Arc<Pool>>,
     /// Absent in a simulation.
@@ -72,7 +70,7 @@ impl Workers {
 
     /// Workers that start no thread at all: everything runs on the caller's Tokio runtime.
     pub fn inline() -> Self {
-        Self { rank: 0, threads: 1, pool: None, drivers: None, blocking_turns: None, reserved_turn: None }
+        Self { threads: 1, pool: None, drivers: None, blocking_turns: None, reserved_turn: None }
     }
 
     /// The same workers, except that forks use only the first so many threads.
@@ -107,9 +105,7 @@ impl Workers {
     pub fn fork_in_turns(&self, copies: usize, work: impl Fn(&Turn) + Sync) {
         stop::safe_point();
         match (&self.pool, copies.min(self.threads)) {
-            (Some(pool), copies @ 2..) => {
-                pool.run(self.rank, copies - 1, crate::knobs::k('h', self.threads - 1), &work)
-            }
+            (Some(pool), copies @ 2..) => pool.run(copies - 1, self.threads - 1, &work),
             _ => work(&Turn::default()),
         }
     }

@@ -84,11 +84,8 @@ impl<'a> Dispatcher<'a> {
     /// Forms a pass for the job whose turn it is, or else for others of its batch: for a much longer pass, which must not
     /// start late, or for one that fits in the memory that is too little for the job.
     pub fn form(&self, job: &Queued, priority: Priority) -> Result<Decision, Verdict> {
-        match self.place(job.id) {
-            Err(Verdict::Wait(Obstacle::Width(_))) | Ok(_) => {}
-            Err(verdict) => return Err(verdict),
-        }
-        let form = |job: &Queued, priority| match self.place(job.id)? {
+        let place = self.place(job.id)?;
+        let form = |job: &Queued, priority| match place {
             Place::Ring(layout) => {
                 let shape = Shape::of(self.view, self.snapshot, layout.group.nodes());
                 let Outlook { share: seconds, ref offers, .. } = *self.outlook();
@@ -141,7 +138,6 @@ impl<'a> Dispatcher<'a> {
         let is_busy = slots::busy_users(self.view).contains(&job.job.user);
         let is_willing = |(offer, layout): &(Offer, &Layout)| {
             let has_slot = slots::has_slot_on(self.view, layout.group.nodes(), is_busy);
-            let has_slot = has_slot && (offer.is_idle || phantom_runtime::knobs::k('o', 0) == 0);
             priority == Priority::Overdue || (has_slot && !self.has_its_share(*offer, layout, job))
         };
         let takers =
@@ -195,15 +191,6 @@ impl<'a> Dispatcher<'a> {
         match (layouts::form_groups(view, snapshot, plan.groups(), plan.starts_together()), ring) {
             // Running work leaves no room to form a group, and may go on for ever.
             (Err(Verdict::Wait(Obstacle::Snapshot(_))), Some(ring)) => Ok(Place::Ring(ring)),
-            (Err(Verdict::Wait(Obstacle::Building)), _) if phantom_runtime::knobs::k('R', 0) > 0 => {
-                let algorithm = view.tables.jobs[job].line.parse().unwrap().algorithm;
-                let level = ["kcore", "cc", "bfs", "betweenness"].iter().position(|it| *it == algorithm);
-                if level.is_some_and(|level| level < phantom_runtime::knobs::k('R', 0)) {
-                    layouts::whole(view, snapshot).map(Place::Ring)
-                } else {
-                    Err(Obstacle::Width(vec![job]).into())
-                }
-            }
             (outcome, _) => outcome.map(|()| Place::Groups),
         }
     }

@@ -31,14 +31,9 @@ pub fn divide(divider: Divider, drafts: &[Draft], measured: &Measurements, may_k
     // Under `full-records` a layout holds properties, and those are never copied to groups.
     let holds_records = view.tables.snapshots[snapshot].shape.mirroring == Mirroring::FullRecords;
     // On one host groups would take more memory, and share the same cores.
-    let cannot_gain = phantom_runtime::knobs::k('G', 0) == 0
-        && constraints.required.is_none()
-        && view.members.roster().share_a_host(ring);
+    let cannot_gain = constraints.required.is_none() && view.members.roster().share_a_host(ring);
     if constraints.required == Some(1) || holds_records || cannot_gain {
         return Division::new();
-    }
-    if let count @ 2.. = phantom_runtime::knobs::k('G', 0) {
-        return divider.split(ring, count);
     }
     let mut scales = Scales { divider, drafts, measured, by_size: BTreeMap::new() };
     let mut kept = if may_keep { divider.completions() } else { Vec::new() };
@@ -166,7 +161,6 @@ impl Scales<'_> {
             let time = |effort| self.measured.time(draft.algorithm(), effort, shape);
             let width = (draft.effort.width.min(draft.effort.lanes) as f64 * fitting) as usize;
             let effort = draft.effort.at_width(width);
-            debug!(nodes = nodes.len(), algorithm = draft.algorithm(), ?effort, time = ?time(effort), ?shape, form = self.measured.seconds_to_form(shape), "DRAFT");
             weight.seconds += time(effort).among(fitting.clamp(1.0, SLOTS_WHEN_IDLE as f64));
             weight.longest = weight.longest.max(time(effort.of_one_turn()).alone());
         }

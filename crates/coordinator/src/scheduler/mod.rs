@@ -96,7 +96,6 @@ enum Next {
 
 impl Scheduler {
     pub fn enqueue(&mut self, record: &JobRecord, batch: &BatchRecord, job: Job, demand: Demand) {
-        phantom_runtime::knobs::set(&job.name);
         let is_new = job.share.is_whole() && record.moves == 0;
         self.queue.push(record, batch, job, demand);
         self.plans.note_arrival(record.snapshot, is_new);

@@ -106,11 +106,8 @@ impl Outlook {
 /// For how long the snapshot's passes that are computing on these nodes will keep them busy.
 fn running_seconds(view: View, snapshot: RunId, plan: &Plan, nodes: &[NodeId]) -> f64 {
     let passes = view.computing_passes();
-    let passes = passes.filter(|(pass, attempt)| {
-        pass.record.snapshot == snapshot
-            && attempt.group.overlaps(nodes)
-            && attempt.group.nodes().len() <= nodes.len()
-    });
+    let passes =
+        passes.filter(|(pass, attempt)| pass.record.snapshot == snapshot && attempt.group.overlaps(nodes));
     let left = passes.map(|(pass, attempt)| {
         let shape = Shape::of(view, snapshot, attempt.group.nodes());
         drafts::seconds_left(pass, attempt, shape, &plan.measured)

@@ -91,11 +91,6 @@ pub fn form(
 ) -> Result<Decision, Verdict> {
     let room = Room::beside(view, layout);
     let alone = room.grant(&[&first.job]);
-    let share = if layout.group.spans_ring() && phantom_runtime::knobs::k('G', 0) > 0 {
-        Share { seconds: 100.0, ..share }
-    } else {
-        share
-    };
     check_fit(view, first, layout, alone)?;
     // A job that is alone in the queue, or overdue, may be just as urgent as an express.
     let is_one_of_many = priority == Priority::Normal && queue.len_on(first.snapshot) > 1;

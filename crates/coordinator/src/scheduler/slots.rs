@@ -80,8 +80,8 @@ pub fn has_slot_on(view: View, nodes: &[NodeId], is_busy: bool) -> bool {
         }
         counts.into_values().max().unwrap_or(0)
     };
-    computing < phantom_runtime::knobs::k('m', SLOTS)
-        || (computing < phantom_runtime::knobs::k('n', SLOTS_WHEN_IDLE) && busy(view, nodes) < BUSY)
+    computing < SLOTS
+        || (computing < SLOTS_WHEN_IDLE && busy(view, nodes) < BUSY)
         || (!is_busy && short < SLOTS && (computing < MOST_PASSES || most_on_a_node() < MOST_PASSES))
 }
 

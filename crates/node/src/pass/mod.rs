@@ -37,7 +37,6 @@ pub async fn run(
     routes: LatestRoutes,
     requests: watch::Receiver<Requests>,
 ) -> Result<Event, Fault> {
-    phantom_runtime::knobs::set(&order.jobs[0].name);
     // Opened first: a member whose inputs are slow to read must not look absent to the others.
     let exchange = run.exchange(&graph.peers, Channel::Work);
     let lookups = match order.resume {
@@ -60,25 +59,7 @@ pub async fn run(
     let pass = phantom_engine::Pass {
         layout: graph.layout.clone(),
         exchange,
-        workers: {
-            let mut workers = run.node.workers.clone();
-            let a = &order.jobs[0].algorithm[..2];
-            workers.rank = match phantom_runtime::knobs::k('r', 0) {
-                1 => u64::from(a != "kc"),
-                2 => {
-                    if a == "kc" {
-                        0
-                    } else if a == "pa" {
-                        run.id.0
-                    } else {
-                        run.id.0 + 1000
-                    }
-                }
-                3 => run.id.0,
-                _ => 0,
-            };
-            workers
-        },
+        workers: run.node.workers.clone(),
         copies: order.copies,
         budget: Budget { width: order.width, bytes: order.memory, census: order.census },
         cadence: order.checkpoint_every.map_or(Cadence::Adaptive, Cadence::Every),

@@ -85,9 +85,7 @@ impl Inflow {
     /// Notes that bytes have been consumed, and returns the credit to send, if one is due.
     pub fn consume(&mut self, bytes: usize) -> Option<u64> {
         self.consumed_bytes += bytes as u64;
-        if self.consumed_bytes - self.credited_bytes
-            < (phantom_runtime::knobs::k('c', CREDIT_STEP >> 10) << 10) as u64
-        {
+        if self.consumed_bytes - self.credited_bytes < CREDIT_STEP as u64 {
             return None;
         }
         self.credited_bytes = self.consumed_bytes;

@@ -16,7 +16,7 @@ use tokio::io::AsyncWrite;
 use tokio::sync::Notify;
 
 use super::pool::{Buffer, Pool, TRAILER_ROOM};
-use super::wire::{Frame, Kind};
+use super::wire::Frame;
 use crate::Address;
 use crate::frame::{self, PREFIX_BYTES, Prefix};
 use crate::sockets::{Connection, Reader, Writer};
@@ -78,7 +78,9 @@ impl Link {
         while std::mem::take(&mut queue.needs_flush) {
             let frames = std::mem::take(&mut queue.frames);
             drop(queue);
-            frames.into_iter().for_each(|frame| writer.enqueue(frame));
+            writer
+                .frames
+                .extend(frames.into_iter().map(Frame::encode).map(|body| (frame::prefix(&body), body)));
             // Tokio makes a task yield after 128 operations, which would needlessly leave the write to the link's task.
             let write = std::future::poll_fn(|_| writer.write(&mut Context::from_waker(&waker)));
             if let Some(Err(error)) = tokio::task::unconstrained(write).now_or_never() {
@@ -150,47 +152,26 @@ async fn read_frame(reader: &mut Reader, pool: &Arc<Pool>) -> io::Result<Frame> 
 /// The writing half of the socket, and the encoded frames that it has not taken yet, each with its prefix.
 struct FrameWriter {
     writer: Writer,
-    frames: VecDeque<Encoded>,
+    frames: VecDeque<([u8; PREFIX_BYTES], Buffer)>,
     /// How many bytes of the first frame have been written.
     written: usize,
 }
 
-struct Encoded {
-    prefix: [u8; PREFIX_BYTES],
-    body: Buffer,
-    /// The channel within which it must keep its place. A credit is a running total, and may pass anything.
-    channel: Option<u64>,
-    /// Frames leave in the order of this.
-    finish: u64,
-}
-
 impl FrameWriter {
-    /// Puts a frame in its place by self-clocked fair queueing (Golestani, 1994). Channels that have frames waiting
-    /// get equal bytes, so a barrier passes another channel's bulk.
-    fn enqueue(&mut self, frame: Frame) {
-        let channel = (!matches!(frame.header.kind, Kind::Credit(_))).then_some(frame.header.channel);
-        let body = frame.encode();
-        let is_fair = phantom_runtime::knobs::k('f', 0) == 1;
-        let previous = self.frames.iter().rfind(|other| !is_fair || other.channel == channel);
-        let finish = previous.or(self.frames.front()).map_or(0, |other| other.finish) + body.len() as u64;
-        let place = self.frames.partition_point(|other| other.finish <= finish);
-        self.frames.insert(place, Encoded { prefix: frame::prefix(&body), body, channel, finish });
-    }
-
     /// Writes until no frame is left or the socket is full.
     fn write(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         while !self.frames.is_empty() {
             let frames = self.frames.iter().take(FRAMES_PER_WRITE);
             let mut slices: Vec<_> =
-                frames.flat_map(|frame| [IoSlice::new(&frame.prefix), IoSlice::new(&frame.body)]).collect();
+                frames.flat_map(|(prefix, body)| [IoSlice::new(prefix), IoSlice::new(body)]).collect();
             let mut slices = &mut slices[..];
             IoSlice::advance_slices(&mut slices, self.written);
             match ready!(Pin::new(&mut self.writer).poll_write_vectored(context, slices))? {
                 0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
                 bytes => self.written += bytes,
             }
-            while let Some(Encoded { body, .. }) =
-                self.frames.pop_front_if(|frame| PREFIX_BYTES + frame.body.len() <= self.written)
+            while let Some((_, body)) =
+                self.frames.pop_front_if(|(_, body)| PREFIX_BYTES + body.len() <= self.written)
             {
                 self.written -= PREFIX_BYTES + body.len();
             }

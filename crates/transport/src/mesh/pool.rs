@@ -61,7 +61,7 @@ impl Pool {
     /// Half of the limit goes to receiving, a quarter to the backlog and a quarter to bundling. Every node
     /// has the same limit and about the same exchanges, so a sender can size the receiver's window itself.
     pub fn shares(&self, neighbours: usize) -> Shares {
-        let share = phantom_runtime::knobs::k('b', self.limit >> 20).max(1) * (1 << 20) / self.exchanges();
+        let share = self.limit / self.exchanges();
         let per_neighbour = share / neighbours.max(1);
         Shares {
             window: (per_neighbour / 2).max(2 * CREDIT_STEP),
@@ -132,8 +132,8 @@ impl Pool {
         let class = (bytes.capacity().saturating_sub(TRAILER_ROOM) / SMALLEST_CLASS).checked_ilog2();
         let Some(class) = class.and_then(|class| self.spare.get(class as usize)) else { return };
         let wanted = self.exchanges.load(Relaxed) > 0
-            && self.spare_bytes.load(Relaxed) < (phantom_runtime::knobs::k('b', self.limit >> 20) << 20) / 2
-            && self.held.load(Relaxed) < (phantom_runtime::knobs::k('b', self.limit >> 20) << 20);
+            && self.spare_bytes.load(Relaxed) < self.limit / 2
+            && self.held.load(Relaxed) < self.limit;
         if wanted {
             self.spare_bytes.fetch_add(bytes.capacity(), Relaxed);
             self.held.fetch_add(bytes.capacity(), Relaxed);

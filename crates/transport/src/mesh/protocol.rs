@@ -85,7 +85,7 @@ impl Protocol {
     pub fn bytes_worth_waking_for(&self) -> usize {
         let Superstep { inbox, inbox_bytes, handed_out, reduction, .. } = &self.current;
         let has_all = self.expected(Leg::ToDestination) == Some(handed_out + inbox.len());
-        let owes_credit = *inbox_bytes >= phantom_runtime::knobs::k('c', CREDIT_STEP >> 10) << 10;
+        let owes_credit = *inbox_bytes >= CREDIT_STEP;
         if has_all || owes_credit || !reduction.has_arrived() { *inbox_bytes } else { 0 }
     }
 
@@ -117,7 +117,7 @@ impl Protocol {
     fn shares(&self) -> Shares {
         let shares = self.hops.pool.shares(self.router.neighbours());
         let widest = self.router.widest_window_among(self.hops.pool.exchanges());
-        Shares { window: shares.window.min(phantom_runtime::knobs::k('w', widest >> 10) << 10), ..shares }
+        Shares { window: shares.window.min(widest), ..shares }
     }
 
     /// How many batches must come to this member on a leg. It is known once the barrier has been released.
