@@ -138,7 +138,7 @@ impl Cluster {
                 pass.jobs().count(),
                 demands,
                 grant.is_express,
-                checkpoint.is_some(),
+                checkpoint,
             )),
         };
         let census = layout.censuses.most;

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 
 use phantom_api::{BatchId, BatchReport, Cost, ErrorKind, JobId, JobReport, Result, Superstep};
 use phantom_protocol::Step;
+use phantom_storage::Object;
 
 use super::results;
 use crate::activity::Activity;
@@ -25,7 +26,7 @@ pub fn of_job(view: View, id: JobId) -> Result<JobReport> {
     let first_start = reports.iter().map(|report| report.started_at).min().unwrap_or(report.started_at);
     let cost = Cost {
         seconds: report.cost.seconds + (report.started_at - first_start) as f64 / 1e3,
-        supersteps: reports.iter().map(|report| report.cost.supersteps).sum(),
+        supersteps: supersteps_of(reports.iter().copied()),
         bytes_sent: reports.iter().map(|report| report.cost.bytes_sent).sum(),
         ..report.cost.clone()
     };
@@ -74,7 +75,7 @@ pub fn of_batch(view: View, activity: &Activity, id: BatchId) -> Result<BatchRep
         groups,
         cost: Cost {
             seconds: ended_at.saturating_sub(batch.submitted_at) as f64 / 1e3,
-            supersteps: costs().map(|cost| cost.supersteps).sum(),
+            supersteps: supersteps_of(passes.values().copied()),
             bytes_sent: passes.values().map(|pass| pass.cost.bytes_sent + pass.group.forming_bytes).sum(),
             mirrors: in_all_groups(|cost| cost.mirrors),
             phantoms: in_all_groups(|cost| cost.phantoms),
@@ -131,7 +132,26 @@ pub fn of_attempt(
         ended_at: view.cx.timestamp(),
         timeline: report.timeline.iter().map(superstep).collect(),
         group,
+        resumed_from: progress.resumed_from,
     }
+}
+
+/// The supersteps of some attempts. Those before a checkpoint count once, however many of the attempts report them.
+fn supersteps_of<'a>(reports: impl IntoIterator<Item = &'a ReportRecord>) -> u64 {
+    let by_run: BTreeMap<_, _> = reports.into_iter().map(|report| (report.run.0, report)).collect();
+    // By the attempt that saved a checkpoint, how many of its supersteps have been counted.
+    let mut counted: BTreeMap<_, _> =
+        by_run.iter().map(|(&run, report)| (run, report.cost.supersteps)).collect();
+    let mut total = 0;
+    for report in by_run.values() {
+        total += report.cost.supersteps;
+        if let Some(Object { run, number, .. }) = report.resumed_from {
+            let counted = counted.entry(run).or_default();
+            total -= number.min(*counted).min(report.cost.supersteps);
+            *counted = number.max(*counted);
+        }
+    }
+    total
 }
 
 /// The most bytes that were held at any moment, given when each amount was held. A batch may have thousands of passes

@@ -10,6 +10,7 @@ use std::time::Duration;
 use phantom_api::JobId;
 use phantom_ingest::Summary;
 use phantom_protocol::{Event, ExportFile, Fault, PassReport, RouteVersion, RunId};
+use phantom_storage::Object;
 
 use super::group::Group;
 use super::layout::{Censuses, Layout};
@@ -96,8 +97,8 @@ pub struct LayoutProgress {
 pub struct PassProgress {
     /// Of the lanes that were open when it began.
     pub demands: BTreeMap<usize, Demand>,
-    /// Whether it began at a checkpoint.
-    pub is_resumed: bool,
+    /// The checkpoint at which it began.
+    pub resumed_from: Option<Object>,
     /// The seconds that it has computed for, each divided among the passes on its layout at the time.
     pub served: f64,
     /// The share of the time for which the first member's cores have lately been busy, with whatever work.
@@ -291,11 +292,11 @@ impl PassProgress {
         jobs: usize,
         demands: BTreeMap<usize, Demand>,
         is_express: bool,
-        is_resumed: bool,
+        resumed_from: Option<Object>,
     ) -> Self {
         Self {
             demands,
-            is_resumed,
+            resumed_from,
             served: 0.0,
             busy: 1.0,
             jobs,

@@ -132,7 +132,7 @@ impl Scheduler {
             (&Work::Layout(snapshot), _) if !attempt.group.spans_ring() => {
                 self.plans.measurements(snapshot).note_build(shape(snapshot), seconds);
             }
-            (_, Some((id, progress))) if !progress.is_express && !progress.is_resumed => {
+            (_, Some((id, progress))) if !progress.is_express && progress.resumed_from.is_none() => {
                 let record = &view.passes[id].record;
                 let measured = self.plans.measurements(record.snapshot);
                 measured.note_pass(&record.lanes[0].algorithm, shape(record.snapshot), progress, seconds);

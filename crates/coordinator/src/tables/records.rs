@@ -351,6 +351,9 @@ pub struct ReportRecord {
     pub timeline: Vec<Superstep>,
     #[serde(default)]
     pub group: GroupReport,
+    /// The checkpoint at which it began. Its cost counts the supersteps before that too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub resumed_from: Option<Object>,
 }
 
 /// Which of its snapshot's groups a pass ran in.

@@ -103,3 +103,15 @@ fn a_new_leader_leaves_a_lane_that_was_taken_back_in_the_pass_that_has_its_lates
     rig.hand_over();
     assert_eq!([1, 2, 3].map(|id| rig.job(id).resumed_from), [vec![5], vec![5, 9], vec![5]]);
 }
+
+#[test]
+fn the_supersteps_before_a_checkpoint_that_two_passes_share_are_counted_once() {
+    let mut rig = three_lanes();
+    take_back_after_checkpoint(&mut rig);
+    for supersteps in [12, 8] {
+        rig.report.supersteps = supersteps;
+        rig.finish();
+    }
+    assert_eq!(rig.cluster.batch_report(api::BatchId(1)).unwrap().cost.supersteps, 12 + 3);
+    assert_eq!(rig.cluster.job_report(JobId(2)).unwrap().cost.supersteps, 8);
+}
