@@ -80,7 +80,8 @@ impl Deltas {
     pub fn concatenate(lists: Vec<Numbers>, workers: &Workers) -> Self {
         let len = lists.iter().map(Numbers::len).sum::<usize>();
         let shares = Share::<FRAME>::deal(&lists);
-        let mut headers = Pages::zeroed(len.div_ceil(FRAME) + 1);
+        let frames = len.div_ceil(FRAME) + 1;
+        let mut headers = Pages::resident(frames, frames, workers);
 
         // A first reading finds each frame's widths, and with them how many bytes each share needs.
         let tasks = shares.iter().zip(divide(&mut headers, shares.iter().map(Share::frames)));
@@ -94,16 +95,8 @@ impl Deltas {
         }
         anchors.push(earlier);
 
-        let size = measures.iter().map(|measure| measure.size).sum::<usize>();
-        let mut bytes = Pages::zeroed(size + WINDOW);
-        let mut start = 0;
-        let places = divide(&mut headers, shares.iter().map(Share::frames))
-            .zip(divide(&mut bytes, measures.iter().map(|measure| measure.size)));
-        let tasks = shares.iter().zip(places).map(|(share, (headers, bytes))| {
-            start += bytes.len();
-            Writing { share, start: start - bytes.len(), headers, bytes }
-        });
-        write_in_steps(tasks.collect(), lists, (size / STEPS).max(LEAST_STEP), workers);
+        let sizes = Vec::from_iter(measures.iter().map(|measure| measure.size));
+        let bytes = write_in_steps(&shares, &sizes, lists, &mut headers, workers);
         Self { headers, bytes, anchors, len }
     }
 
@@ -192,20 +185,36 @@ impl Writing<'_> {
     }
 }
 
-/// Writes about `step` bytes at a time. Beside each step, one thread gives back the lists that the last one finished.
-fn write_in_steps(tasks: Vec<Writing>, mut lists: Vec<Numbers>, step: usize, workers: &Workers) {
+/// Writes shares of the given sizes, a step at a time. Beside each step, one thread gives back the lists that the last one
+/// finished.
+fn write_in_steps(
+    shares: &[Share<FRAME>],
+    sizes: &[usize],
+    mut lists: Vec<Numbers>,
+    headers: &mut [Header],
+    workers: &Workers,
+) -> Pages<u8> {
     enum Task<'a> {
         Free(Vec<Numbers>),
         Write(Writing<'a>),
     }
-    let mut tasks = tasks.into_iter().peekable();
+    let size = sizes.iter().sum::<usize>();
+    let mut bytes = Pages::zeroed(size + WINDOW);
+    let shares_a_step = shares.len().div_ceil((size / LEAST_STEP).clamp(1, STEPS)).max(1);
+    let mut headers = divide(headers, shares.iter().map(Share::frames));
+    let mut start = 0;
     let mut freed = 0;
-    while let Some(first) = tasks.peek() {
-        let end = first.start + step;
-        let finished = Vec::from_iter(lists.drain(..first.share.first_list - freed));
+    for (shares, sizes) in shares.chunks(shares_a_step).zip(sizes.chunks(shares_a_step)) {
+        // Many shares lie in one huge page, and each thread that found it absent would clear one of its own.
+        bytes.reach(start + sizes.iter().sum::<usize>(), workers);
+        let finished = Vec::from_iter(lists.drain(..shares[0].first_list - freed));
         freed += finished.len();
         let freeing = (!finished.is_empty()).then_some(Task::Free(finished));
-        let writing = std::iter::from_fn(|| tasks.next_if(|task| task.start < end)).map(Task::Write);
+        let places = divide(&mut bytes[start..], sizes.iter().copied()).zip(&mut headers);
+        let writing = shares.iter().zip(places).map(|(share, (bytes, headers))| {
+            start += bytes.len();
+            Task::Write(Writing { share, start: start - bytes.len(), headers, bytes })
+        });
         workers.map(freeing.into_iter().chain(writing), |task| match task {
             Task::Free(finished) => {
                 drop(finished);
@@ -217,6 +226,7 @@ fn write_in_steps(tasks: Vec<Writing>, mut lists: Vec<Numbers>, step: usize, wor
             }
         });
     }
+    bytes
 }
 
 /// Cuts `items` into consecutive parts of the given sizes.
