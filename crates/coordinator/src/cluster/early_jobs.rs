@@ -122,11 +122,7 @@ impl Cluster {
             self.dependants.remove(id);
         }
         self.runs.abandon(&Work::Layout(snapshot), self.members.roster(), &mut self.cx);
-        self.runs.drop_layouts_where(
-            |layout| layout.snapshot == snapshot,
-            self.members.roster(),
-            &mut self.cx,
-        );
+        self.runs.forget_snapshot(snapshot, self.members.roster(), &mut self.cx);
         self.replication.remove_preview(snapshot);
         self.tables.snapshots.remove_preview(snapshot);
     }
@@ -169,10 +165,10 @@ impl Cluster {
 
     /// Lets the jobs that awaited a load go on, now that `snapshot` has been committed.
     pub(super) fn release_early_jobs(&mut self, load: Load, snapshot: RunId) {
-        let has_others = self.runs.layouts_of(snapshot).any(|layout| layout.id.0 != snapshot)
-            || self.runs.attempt_at(&Work::Layout(snapshot)).is_some();
-        if has_others {
-            // The jobs have layouts already. One over the whole ring shares its memory with the load's.
+        let others = self.runs.layouts_of(snapshot).filter(|layout| layout.id.0 != snapshot);
+        let builds = self.runs.builds_of(snapshot).map(|attempt| &attempt.group);
+        if others.map(|layout| &layout.group).chain(builds).any(|group| group.spans_ring()) {
+            // That layout shares its memory with the load's. Beside groups the load's stays, for expresses while they form.
             self.runs.drop_layouts_where(
                 |layout| layout.id.0 == snapshot,
                 self.members.roster(),

@@ -269,7 +269,7 @@ impl Cluster {
     /// Only a snapshot that is lost may still have jobs.
     pub(super) fn remove_snapshot(&mut self, id: RunId) {
         self.fail_build(id, &self.view().describe_loss(id));
-        self.runs.drop_layouts_where(|layout| layout.snapshot == id, self.members.roster(), &mut self.cx);
+        self.runs.forget_snapshot(id, self.members.roster(), &mut self.cx);
         self.replication.discard(id.body(), self.members.roster(), &mut self.cx);
         self.tables.snapshots.mark_removed(id, &mut self.cx);
         self.release_ids(id);

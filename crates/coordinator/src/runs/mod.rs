@@ -22,6 +22,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use phantom_layout::Census;
 use phantom_protocol::{Answers, Event, Fault, LaneSet, Order, Peers, Route, RouteVersion, RunId};
 
 pub use self::attempt::{Attempt, LayoutProgress, LoadProgress, Milestone, PassProgress, Progress, Work};
@@ -60,6 +61,8 @@ pub struct Runs {
     faults: BTreeMap<Work, u32>,
     /// By snapshot, what forming groups has sent and no report has counted yet.
     forming_bytes: BTreeMap<RunId, u64>,
+    /// By snapshot, the members and the summed census of its latest layout on several nodes, even if that is gone.
+    cuts: BTreeMap<RunId, (usize, Census)>,
     /// Runs with higher numbers have begun since the latest stall.
     stalled_since: Option<RunId>,
     /// Until when the time that has passed is counted in what passes have been served.
@@ -219,10 +222,25 @@ impl Runs {
         }
         self.faults.remove(&attempt.work);
         if let Some(layout) = built {
+            if let members @ 2.. = layout.group.nodes().len() {
+                self.cuts.insert(layout.snapshot, (members, layout.censuses.total));
+            }
             self.ledger.promise(&layout.group, layout.memory());
             self.layouts.insert(layout.id, layout);
         }
         attempt
+    }
+
+    /// How many members a snapshot's latest layout on several nodes had, and what they held in all.
+    pub fn latest_cut(&self, snapshot: RunId) -> Option<(usize, Census)> {
+        self.cuts.get(&snapshot).copied()
+    }
+
+    /// Drops the layouts of a snapshot that is gone, and what is known of them.
+    pub fn forget_snapshot(&mut self, snapshot: RunId, roster: &Roster, cx: &mut Context) {
+        self.drop_layouts_where(|layout| layout.snapshot == snapshot, roster, cx);
+        self.forming_bytes.remove(&snapshot);
+        self.cuts.remove(&snapshot);
     }
 
     /// What forming a snapshot's groups has sent since this was last asked.

@@ -142,9 +142,11 @@ impl<'a> Dispatcher<'a> {
         };
         let takers =
             outlook.offers.iter().filter(|offer| offer.is_idle && offer.backlog < outlook.share).count();
+        // Towards the end, groups that have nothing to do are better used than left to wait for the busy ones.
+        let seconds = outlook.share.min(outlook.queued / takers as f64);
         let outcomes = self.offers().filter(is_willing).map(|(offer, layout)| {
             let Offer { shape, backlog, .. } = offer;
-            let share = Share { shape, seconds: outlook.share, backlog, has_peers: true, takers };
+            let share = Share { shape, seconds, backlog, has_peers: true, takers };
             self.form_on(layout, job, priority, share)
         });
         first_to_accept(outcomes.chain([Err(Obstacle::Width(vec![job.id]).into())]))
@@ -158,8 +160,14 @@ impl<'a> Dispatcher<'a> {
         // A batch is dealt for its own end, and that must not keep another batch from its turn.
         let serves_its_batch =
             beside.flat_map(|(pass, _)| pass.jobs()).any(|other| view.tables.jobs[other].batch == job.batch);
-        let least = self.outlook().offers[0].backlog;
-        serves_its_batch && least <= PATIENCE_FOR_A_GROUP && offer.backlog > least.max(self.outlook().share)
+        let Outlook { offers, share, queued_turns, .. } = self.outlook();
+        let least = offers[0].backlog;
+        // On one host passes have no waits to fill. So the last ones go to whichever group is really free first.
+        let takes_one_at_a_time =
+            *queued_turns < 2 * offers.len() && view.members.roster().share_a_host(layout.group.nodes());
+        serves_its_batch
+            && least <= PATIENCE_FOR_A_GROUP
+            && (takes_one_at_a_time || offer.backlog > least.max(*share))
     }
 
     fn form_on(

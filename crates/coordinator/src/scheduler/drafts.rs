@@ -24,22 +24,25 @@ pub struct Draft<'a> {
     /// That of the first lane, unless this is an interrupted pass.
     pub first: Option<&'a Queued>,
     pub effort: Effort,
+    /// The width of its checkpoint, if it is an interrupted pass that has one. It can only resume whole, and at that width.
+    pub saved_width: Option<usize>,
 }
 
 impl<'a> Draft<'a> {
     /// There must be a job, and the longest must come first.
-    pub fn of(jobs: &[&'a Queued], measured: &Measurements) -> Self {
+    fn of(jobs: &[&'a Queued], measured: &Measurements) -> Self {
         Self {
             lanes: jobs.iter().map(|queued| &queued.job).collect(),
             first: Some(jobs[0]),
             effort: measured.effort(jobs.iter().map(|queued| queued.demand)),
+            saved_width: None,
         }
     }
 
-    pub fn of_interrupted(view: View, pass: &'a Pass, measured: &Measurements) -> Self {
+    fn of_interrupted(view: View, pass: &'a Pass, measured: &Measurements) -> Self {
         let lanes: Vec<_> = pass.record.open_lanes().map(|(_, job)| job).collect();
         let effort = measured.effort(lanes.iter().map(|job| Demand::new(job, view.algorithms)));
-        Self { lanes, first: None, effort }
+        Self { lanes, first: None, effort, saved_width: pass.record.checkpoint.and(pass.record.width) }
     }
 
     pub fn algorithm(&self) -> &'a str {

@@ -9,6 +9,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use phantom_algorithms::Copies;
+use phantom_format::jobs::Job;
 use phantom_layout::Mirroring;
 use tracing::debug;
 
@@ -16,13 +17,14 @@ use super::divisions::{Divider, Division};
 use super::drafts::{self, Draft};
 use super::measurements::{Measurements, Shape};
 use super::slots::SLOTS_WHEN_IDLE;
+use crate::effort::Effort;
 use crate::ids::NodeId;
 use crate::runs::memory;
 use crate::sizing;
 
 /// Each group takes the memory of another graph, and suffers more from a pass that is longer than expected. So more
 /// of them must end this much sooner.
-const WORTH_FORMING: f64 = 1.25;
+const WORTH_FORMING: f64 = 1.15;
 
 /// Chooses a division for this work, or none. With `may_keep`, the groups that stand may be part of it.
 pub fn divide(divider: Divider, drafts: &[Draft], measured: &Measurements, may_keep: bool) -> Division {
@@ -65,6 +67,8 @@ struct Weight {
     seconds: f64,
     /// Of the longest turn.
     longest: f64,
+    /// Whether every interrupted pass fits at the width of its checkpoint.
+    resumes_all: bool,
 }
 
 /// Weighs divisions.
@@ -96,19 +100,21 @@ impl Scales<'_> {
         fewest.map(|(_, division)| division)
     }
 
-    /// In how many seconds the work would have ended, unless one of the groups could not run every job.
+    /// In how many seconds the work would have ended, unless a group could not run every job, or none could resume every pass.
     fn bound(&mut self, division: &Division) -> Option<f64> {
         // The share of the work that all groups do in a second, and the share that they miss by starting late.
         let mut pace = 0.0;
         let mut missed = 0.0;
         let mut longest: f64 = 0.0;
+        let mut resumes_all = false;
         for nodes in division {
             let weight = self.weight(nodes)?;
+            resumes_all |= weight.resumes_all;
             pace += 1.0 / weight.seconds;
             missed += self.delay(nodes, weight) / weight.seconds;
             longest = longest.max(weight.longest);
         }
-        Some((1.0 + missed) / pace + longest * (1.0 - 1.0 / division.len() as f64))
+        resumes_all.then(|| (1.0 + missed) / pace + longest * (1.0 - 1.0 / division.len() as f64))
     }
 
     /// For how long a group is taken up by forming, and by the passes that run on its nodes already.
@@ -144,8 +150,9 @@ impl Scales<'_> {
         let estimate = sizing::layout(&view.tables.snapshots[snapshot].graph, nodes.len());
         let census = shape.census;
         let room = budget.saturating_sub(estimate.census.bytes).max(1);
-        let narrow = |draft: &Draft| view.algorithms.footprint(&draft.lanes[..1], &census, Copies::Stored, 1);
-        let narrowed = self.drafts.iter().map(|draft| narrow(draft).total());
+        let need =
+            |lanes: &[&Job], copies, width| view.algorithms.footprint(lanes, &census, copies, width).total();
+        let narrowed = self.drafts.iter().map(|draft| need(&draft.lanes[..1], Copies::Stored, 1));
         let largest_job = narrowed.max().unwrap_or(0);
         let fits = largest_job <= room && estimate.build_peak <= budget && estimate.check().is_ok();
         let is_whole = nodes.len() == view.members.ring().nodes().len();
@@ -153,17 +160,28 @@ impl Scales<'_> {
             return None;
         }
 
-        let mut weight = Weight { shape, seconds: f64::EPSILON, longest: 0.0 };
-        for draft in self.drafts {
+        let can_resume = |draft: &Draft| {
+            draft.saved_width.is_none_or(|width| need(&draft.lanes, Copies::Streamed, width) <= room)
+        };
+        let resumes_all = is_whole || self.drafts.iter().all(can_resume);
+        let weigh = |draft: &Draft| {
             // Short of memory, a pass runs narrower, and fewer passes can hide each other's barriers.
             let fitting =
                 room as f64 / view.algorithms.memory(&draft.lanes, &census, Copies::Stored).max(1) as f64;
-            let time = |effort| self.measured.time(draft.algorithm(), effort, shape);
             let width = (draft.effort.width.min(draft.effort.lanes) as f64 * fitting) as usize;
             let effort = draft.effort.at_width(width);
-            weight.seconds += time(effort).among(fitting.clamp(1.0, SLOTS_WHEN_IDLE as f64));
-            weight.longest = weight.longest.max(time(effort.of_one_turn()).alone());
-        }
-        Some(weight)
+            let time = self.measured.time(draft.algorithm(), effort, shape);
+            (effort, time.among(fitting.clamp(1.0, SLOTS_WHEN_IDLE as f64)))
+        };
+        let weighed = Vec::from_iter(self.drafts.iter().map(weigh));
+        let all = weighed.iter().map(|&(_, seconds)| seconds).sum::<f64>() + f64::EPSILON;
+        let groups = (view.members.ring().nodes().len() / nodes.len()) as f64;
+        let longest_turn = |(draft, (effort, seconds)): (&Draft, (Effort, f64))| {
+            // A turn is cut for as many of the groups as its pass's share of the work can occupy.
+            let lanes = (effort.lanes as f64 / (groups * seconds / all)).ceil() as usize;
+            self.measured.time(draft.algorithm(), effort.at_width(lanes).of_one_turn(), shape).alone()
+        };
+        let longest = self.drafts.iter().zip(weighed).map(longest_turn).fold(0.0, f64::max);
+        Some(Weight { shape, seconds: all, longest, resumes_all })
     }
 }

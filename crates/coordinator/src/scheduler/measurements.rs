@@ -12,7 +12,7 @@ use phantom_protocol::RunId;
 
 use crate::effort::{Demand, Effort, FilterId};
 use crate::ids::NodeId;
-use crate::runs::{Layout, PassProgress};
+use crate::runs::PassProgress;
 use crate::sizing;
 use crate::view::View;
 
@@ -24,10 +24,12 @@ const KEPT_BY_A_FILTER: f64 = 0.5;
 /// A turn takes a superstep for each sweep, and about this many more in which its frontier is thin.
 const THIN_SUPERSTEPS: f64 = 50.0;
 
+/// A message slot keeps the cores as busy as so many edges do.
+const EDGES_A_SLOT: f64 = 6.0;
 /// What forming any group takes, so that a moment's work is never divided.
 const LEAST_SECONDS_TO_FORM: f64 = 1.0;
-/// The stored topology of an edge, which a new group must fetch.
-const FETCHED_BYTES_AN_EDGE: f64 = 3.0;
+/// The stored topology of an edge, which the members that hold its ends must each fetch.
+const STORED_BYTES_AN_EDGE: f64 = 2.25;
 /// One connection does not fill a link, so a member with fewer peers than this cannot use all of its own.
 const CONNECTIONS_TO_FILL_A_LINK: f64 = 3.0;
 /// The most filters that are remembered for one snapshot.
@@ -60,7 +62,8 @@ impl Shape {
     }
 
     fn edges_a_thread(self) -> f64 {
-        (self.census.edges + self.census.vertices).max(1) as f64 / self.threads
+        ((self.census.edges + self.census.vertices).max(1) as f64 + EDGES_A_SLOT * self.slots())
+            / self.threads
     }
 
     fn slots(self) -> f64 {
@@ -82,14 +85,11 @@ fn slots(census: Census) -> f64 {
     (census.mirrors + census.phantoms) as f64
 }
 
-/// Counts alone do not show how well the vertices are placed, so the layout that is nearest in size corrects the prediction.
+/// Counts alone do not show how well the vertices are placed, so the latest layout corrects the prediction.
 fn predict_census(view: View, snapshot: RunId, nodes: usize) -> Census {
     let graph = &view.tables.snapshots[snapshot].graph;
-    let size = |layout: &Layout| layout.group.nodes().len();
-    let cut = view.runs.layouts_of(snapshot).filter(|layout| size(layout) > 1);
-    let correction = cut.min_by_key(|layout| size(layout).abs_diff(nodes)).map_or(1.0, |layout| {
-        let predicted = slots(sizing::layout(graph, size(layout)).census) * size(layout) as f64;
-        slots(layout.censuses.total) / predicted.max(1.0)
+    let correction = view.runs.latest_cut(snapshot).map_or(1.0, |(members, total)| {
+        slots(total) / (slots(sizing::layout(graph, members).census) * members as f64).max(1.0)
     });
     let census = sizing::layout(graph, nodes).census;
     let corrected = |count: u64| (count as f64 * correction) as u64;
@@ -105,17 +105,13 @@ fn predict_census(view: View, snapshot: RunId, nodes: usize) -> Census {
 /// The seconds that a pass takes in some group.
 #[derive(Clone, Copy, Debug)]
 pub struct Time {
-    /// On the cores or on the links, whichever it needs for longer. No other pass can have that meanwhile.
+    /// On the cores and the links. Members wait for each other at both, so other passes gain little from either meanwhile.
     exclusive: f64,
-    /// On the other of the two and at barriers, when other passes can go on.
+    /// At barriers, when other passes can go on.
     shared: f64,
 }
 
 impl Time {
-    fn new(walking: f64, sending: f64, waiting: f64) -> Self {
-        Self { exclusive: walking.max(sending), shared: walking.min(sending) + waiting }
-    }
-
     /// If it has the group to itself.
     pub fn alone(self) -> f64 {
         self.among(1.0)
@@ -194,7 +190,7 @@ impl Measurements {
         let supersteps = assumed_supersteps(effort) * rates.supersteps.or(1.0);
         let slowdown = self.slowdown.or(1.0);
         let waiting = supersteps * self.barrier(shape);
-        Time::new(slowdown * walking, slowdown * shape.seconds_to_send(bytes), slowdown * waiting)
+        Time { exclusive: slowdown * (walking + shape.seconds_to_send(bytes)), shared: slowdown * waiting }
     }
 
     /// Whether a pass of this algorithm has been measured.
@@ -224,7 +220,8 @@ fn assumed_supersteps(effort: Effort) -> f64 {
 }
 
 fn fetching(shape: Shape) -> f64 {
-    LEAST_SECONDS_TO_FORM + shape.census.edges as f64 * FETCHED_BYTES_AN_EDGE / shape.bytes_a_second
+    let holders = 2.0 - 1.0 / shape.nodes as f64;
+    LEAST_SECONDS_TO_FORM + holders * shape.census.edges as f64 * STORED_BYTES_AN_EDGE / shape.bytes_a_second
 }
 
 /// Observations.
@@ -261,7 +258,10 @@ impl Measurements {
         let supersteps = report.supersteps as f64;
         self.barrier_seconds.add(supersteps * quick_barrier(report), supersteps * shape.doublings());
 
-        let time = Time::new(walking, shape.seconds_to_send(bytes), supersteps * self.barrier(shape));
+        let time = Time {
+            exclusive: walking + shape.seconds_to_send(bytes),
+            shared: supersteps * self.barrier(shape),
+        };
         self.slowdown.add(progress.served, time.among((seconds / progress.served).max(1.0)));
     }
 }

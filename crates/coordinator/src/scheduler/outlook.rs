@@ -38,6 +38,9 @@ pub struct Outlook {
     pub offers: Vec<Offer>,
     /// In how many seconds all the work would end, if every group took its fair share.
     pub share: f64,
+    /// The seconds that the queued work would take one group, and in how many turns.
+    pub queued: f64,
+    pub queued_turns: usize,
     /// Those that are untried first, and then the longest.
     pub waiting: Vec<Waiting>,
     /// In how many seconds the first of the groups that are being formed is expected to be ready.
@@ -99,7 +102,8 @@ impl Outlook {
         let last_started = drafts.iter().map(|draft| offers[0].backlog.min(share) + one_turn(draft));
         let last_running = offers.iter().filter(|offer| offer.layout.is_some()).map(|offer| offer.backlog);
         let seconds_left = last_started.chain(last_running).fold(share, f64::max);
-        Self { offers, share, waiting, next_formed_in, seconds_left }
+        let queued_turns = drafts.iter().map(|draft| draft.effort.turns()).sum();
+        Self { offers, share, queued, queued_turns, waiting, next_formed_in, seconds_left }
     }
 }
 

@@ -55,6 +55,8 @@ pub struct Plan {
 struct Basis {
     ring: Vec<NodeId>,
     is_hedging: bool,
+    /// Whether a load is about to leave the snapshot's first layout, which shows how much its passes will send.
+    awaits_layout: bool,
     constraints: Constraints,
 }
 
@@ -112,7 +114,12 @@ impl Plans {
             .map_or(plan.basis.constraints.required, |it| it.required_groups());
         let constraints = Constraints { required, too_small: plan.too_small };
         let ring = view.members.ring().nodes().to_vec();
-        let basis = Basis { ring, is_hedging: !view.members.bypassed().is_empty(), constraints };
+        let awaits_layout = required.is_none()
+            && view.loads.previewed_as(snapshot).is_some()
+            && view.runs.layouts_of(snapshot).next().is_none()
+            && !plan.has_groups();
+        let basis =
+            Basis { ring, is_hedging: !view.members.bypassed().is_empty(), awaits_layout, constraints };
         let has_changed = basis != plan.basis || plan.arrived_jobs as f64 > GROWTH * plan.planned_jobs as f64;
         let is_due = has_changed || now >= plan.made_at + LIFETIME;
         if basis.ring.is_empty() || !(is_due || plan.must_repack) {
@@ -139,8 +146,12 @@ impl Plans {
 
         let divider = Divider { view, snapshot, constraints };
         let is_repair = plan.has_groups() && constraints.required == plan.basis.constraints.required;
-        let division =
-            grouping::divide(divider, &drafts, &plan.measured, is_repair || constraints.required.is_none());
+        let may_keep = is_repair || constraints.required.is_none();
+        let division = if awaits_layout {
+            Division::new()
+        } else {
+            grouping::divide(divider, &drafts, &plan.measured, may_keep)
+        };
         // The last of a queue always looks best on fewer groups, though those that stand are busy with the rest of it.
         let is_working = plan.has_groups() && plan.division.iter().all(|nodes| divider.is_standing(nodes));
         let is_undisturbed =

@@ -56,7 +56,9 @@ mod tests {
 
     fn links(topology: &Topology) -> Vec<(u32, u32, u32)> {
         let mut links = Vec::new();
-        (0..4).for_each(|other| topology.links(ShardId(other), |here, there, _| links.push((other, here, there))));
+        (0..4).for_each(|other| {
+            topology.links(ShardId(other), |here, there, _| links.push((other, here, there)))
+        });
         links
     }
 

@@ -314,3 +314,23 @@ fn a_stream_of_short_searches_does_not_starve_a_job_that_needs_all_the_memory() 
     }
     assert_ne!(rig.job(2).state, JobState::Queued);
 }
+
+#[test]
+fn the_last_passes_wait_for_a_machine_that_is_free_but_a_larger_group_takes_several_to_fill_its_waits() {
+    let started = |nodes| {
+        let mut rig = Rig::with_large_snapshot(nodes, None);
+        let length = |team| if team == 0 { 40 } else { 1 };
+        let job = |team| json!({"name": format!("t{team}"), "algorithm": "tally", "team": team, "length": length(team)});
+        rig.submit_to("large", (0..7).map(job).collect(), 4);
+        rig.passes.len()
+    };
+    assert_eq!([4, 8].map(started), [4, 7]);
+}
+
+#[test]
+fn the_last_turn_is_cut_for_every_idle_group_although_the_others_have_far_longer_passes() {
+    let mut rig = Rig::with_large_snapshot(8, None);
+    rig.submit_to("large", (0..4).map(|number| equal(number, 500)).collect(), 8);
+    rig.submit_to("large", pageranks(16), 8);
+    assert_eq!(rig.busy_groups().len(), 8);
+}

@@ -53,7 +53,7 @@ fn a_shorter_batch_forms_fewer_groups_and_one_job_none() {
         rig.group_sizes().len()
     };
     assert_eq!(groups(1), 0);
-    assert!(1 < groups(150) && 2 * groups(150) < groups(500), "{} and {}", groups(150), groups(500));
+    assert!(1 < groups(60) && 2 * groups(60) < groups(500), "{} and {}", groups(60), groups(500));
 }
 
 #[test]
@@ -106,7 +106,7 @@ fn groups_are_formed_for_the_bytes_or_the_barriers_that_passes_turn_out_to_cost(
     let groups = |bytes, barrier_micros| {
         let mut rig = Rig::with_large_snapshot(8, None);
         rig.measure(bytes, barrier_micros);
-        rig.submit_to("large", pageranks(400), 0);
+        rig.submit_to("large", pageranks(200), 0);
         rig.group_sizes().len()
     };
     assert_eq!(groups(1000, 10), 0);
@@ -118,7 +118,7 @@ fn groups_are_formed_for_the_bytes_or_the_barriers_that_passes_turn_out_to_cost(
 fn a_night_that_turns_out_to_send_more_than_expected_is_divided_while_it_runs() {
     let mut rig = Rig::with_large_snapshot(8, None);
     rig.measure(1000, 10);
-    rig.submit_to("large", pageranks(400), 0);
+    rig.submit_to("large", pageranks(300), 0);
     rig.wait(60);
     assert!(rig.group_sizes().is_empty());
     rig.report.bytes_sent = 100_000_000_000;
@@ -179,4 +179,19 @@ fn more_groups_are_not_formed_once_forming_has_been_seen_to_take_long() {
         rig.group_sizes().len()
     };
     assert_eq!([5, 100].map(groups), [8, 2]);
+}
+
+#[test]
+fn no_groups_are_formed_that_are_all_too_small_for_an_interrupted_passs_checkpoint() {
+    for memory in [12, 16, 24] {
+        let mut rig = Rig::with_large_snapshot(4, Some(memory * GIB));
+        rig.submit_to("large", vec![json!({"name": "wide", "algorithm": "betweenness", "samples": 16})], 0);
+        rig.checkpoint(5, 0..4);
+        rig.held_builds = Some(Vec::new());
+        rig.kill(3);
+        rig.submit_to("large", pageranks(400), 0);
+        rig.wait(2);
+        rig.release_builds(0..3);
+        assert_eq!(rig.job(1).resumed_from, [5], "with {memory} GiB");
+    }
 }

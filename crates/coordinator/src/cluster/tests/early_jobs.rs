@@ -284,3 +284,28 @@ fn under_a_new_leader_jobs_wait_for_the_same_input_and_run_on_no_other() {
         assert_eq!(rig.job(1).state, state);
     }
 }
+
+/// A night on a large snapshot that has just stored its topology, and whose cut takes this share of the usual slots.
+fn night_during_load(share_of_slots: f64, groups: u32) -> Rig {
+    let mut rig = Rig::loading(16);
+    rig.edges = 300_000_000;
+    rig.share_of_slots = share_of_slots;
+    rig.submit_to("h", super::groups::pageranks(48), groups);
+    rig.held_builds = (groups > 0).then(Vec::new);
+    rig.store_topology(0..16);
+    rig
+}
+
+#[test]
+fn a_batch_that_starts_during_its_load_forms_groups_only_if_the_loads_layout_has_a_large_cut() {
+    let groups = |share_of_slots| night_during_load(share_of_slots, 0).busy_groups().len();
+    assert_eq!([0.1, 2.0].map(groups), [1, 16]);
+}
+
+#[test]
+fn a_short_search_starts_at_once_while_groups_that_began_to_form_during_the_load_are_not_ready() {
+    let mut rig = night_during_load(1.0, 4);
+    rig.end_load(0..16);
+    rig.submit_to("h", vec![json!({"name": "now", "algorithm": "bfs", "sources": [1], "max_depth": 2})], 0);
+    assert_eq!(rig.running(), [49]);
+}

@@ -103,7 +103,7 @@ fn a_pass_that_is_far_longer_than_expected_gives_half_its_jobs_to_idle_cores() {
 #[test]
 fn an_idle_group_takes_over_a_long_pass_from_a_group_that_has_several_and_leaves_a_short_one() {
     for (sweeps, moves) in [(1000.0, 1), (1.0, 0)] {
-        let mut rig = Rig::with_large_snapshot(2, None);
+        let mut rig = Rig::with_large_snapshot(4, None);
         let mut jobs: Vec<_> = (0..4).map(|number| alone(number, sweeps)).collect();
         jobs.iter_mut().skip(1).step_by(2).for_each(|job| job["algorithm"] = "turns".into());
         rig.submit_to("large", jobs, 2);

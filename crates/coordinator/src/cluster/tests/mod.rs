@@ -114,6 +114,8 @@ struct Rig {
     census: Census,
     /// How many edges they say that the snapshots have which they load from now on.
     edges: u64,
+    /// Their layouts of those have this share of the message slots that the counts suggest.
+    share_of_slots: f64,
     /// What they say of the passes that they finish from now on.
     report: PassReport,
     loads_hang: bool,
@@ -159,6 +161,7 @@ impl Rig {
             tasks: Vec::new(),
             census: census(),
             edges: 0,
+            share_of_slots: 1.0,
             report: PassReport::default(),
             loads_hang: false,
             held_builds: None,

@@ -83,8 +83,10 @@ impl Rig {
 
     /// What each of so many nodes would hold of a snapshot that has edges.
     pub(super) fn realistic_census(&self, nodes: usize) -> Option<Census> {
-        let estimate = phantom_layout::estimate(self.edges / 20, self.edges, nodes, Mirroring::Partial);
-        (self.edges > 0).then_some(estimate.census)
+        let census = phantom_layout::estimate(self.edges / 20, self.edges, nodes, Mirroring::Partial).census;
+        let [mirrors, phantoms] =
+            [census.mirrors, census.phantoms].map(|count| (count as f64 * self.share_of_slots) as u64);
+        (self.edges > 0).then_some(Census { mirrors, phantoms, ..census })
     }
 
     pub(super) fn store(&mut self, object: Object, pieces: u32, routes: &[Route]) {
