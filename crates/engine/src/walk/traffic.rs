@@ -51,6 +51,8 @@ pub(super) struct Scratch {
     blocks: blocks::Scratch,
     codec: Codec,
     differences: Vec<u32>,
+    /// The positions of those of a section's slots that carry any lane. The other lists have an item for each of them.
+    live: Vec<u32>,
     lanes: Vec<u16>,
     masters: Vec<u32>,
 }
@@ -101,7 +103,11 @@ impl Step<'_> {
     ) {
         let layout = &*self.context.layout;
         let marks = section.slots.marks.clone();
-        self.make_room(marks.clone(), WORDS, scratch);
+        self.find_live_slots(marks.clone(), WORDS, scratch);
+        // The first step also empties the slots that carry nothing.
+        if scratch.live.is_empty() && self.has_bases {
+            return;
+        }
         let differences = scratch.differences.as_chunks_mut::<WORDS>().0;
         let less =
             |a: [u32; WORDS], b: [u32; WORDS]| std::array::from_fn(|word| a[word].wrapping_sub(b[word]));
@@ -113,7 +119,9 @@ impl Step<'_> {
             let Some(sums) = block.sums(self.route.merging(layout), Some(values), &mut scratch.blocks) else {
                 return;
             };
-            for ((mark, sum), difference) in marks.zip(sums).zip(differences.iter_mut()) {
+            for (&slot, difference) in scratch.live.iter().zip(differences.iter_mut()) {
+                let mark = marks.start + slot as usize;
+                let sum = &sums[slot as usize];
                 *difference = bytemuck::cast(sum.map(|sum| C::of(sum * C::SCALE)));
                 if self.amounts.remembers {
                     let base = rows[self.amounts.row_of_slot(mark)].replace(*difference);
@@ -123,7 +131,7 @@ impl Step<'_> {
         } else {
             let now = &rows[self.amounts.rows_of(self.half)];
             let before = &rows[self.amounts.rows_of(self.half.other())];
-            let masters = self.masters_at(self.route.side, marks, &mut scratch.masters);
+            let masters = self.masters_at(self.route.side, marks, &scratch.live, &mut scratch.masters);
             for (i, (&master, difference)) in masters.iter().zip(differences.iter_mut()).enumerate() {
                 let later = masters[(i + AHEAD / 2).min(masters.len() - 1)] as usize;
                 prefetch(now, later);
@@ -148,7 +156,7 @@ impl Step<'_> {
     ) -> Option<()> {
         let layout = &*self.context.layout;
         let marks = SlotRun::read(layout, from, bytes)?.marks;
-        self.make_room(marks.clone(), WORDS, scratch);
+        self.find_live_slots(marks.clone(), WORDS, scratch);
         let differences = scratch.differences.as_chunks_mut::<WORDS>().0;
         scratch.codec.read(Run { differences, lanes: &scratch.lanes, words_a_lane: WORDS / W }, bytes)?;
 
@@ -156,8 +164,12 @@ impl Step<'_> {
             let first = self.amounts.row_of_slot(self.route.index_of(layout, marks.start));
             // SAFETY: a slot gets one value in a step, and that is read only after the barrier.
             let rows = unsafe { &self.amounts.rows::<[u32; WORDS]>()[first..][..marks.len()] };
-            for (row, difference) in rows.iter().zip(differences) {
-                let base = if self.has_bases { row.get() } else { [0; WORDS] };
+            if !self.has_bases {
+                rows.iter().for_each(|row| row.set([0; WORDS]));
+            }
+            for (&slot, difference) in scratch.live.iter().zip(differences) {
+                let row = &rows[slot as usize];
+                let base = row.get();
                 row.set(std::array::from_fn(|word| base[word].wrapping_add(difference[word])));
             }
             return Some(());
@@ -172,39 +184,54 @@ impl Step<'_> {
         let entering = 1 - self.route.side;
         if marks.start < layout.proxies() {
             let side = &layout.sides[entering];
-            let copies: Vec<usize> = marks.map(|mark| mark - side.mirror_proxies().start).collect();
             side.members.for_rows(
-                &copies,
-                |&copy| copy,
+                &scratch.live,
+                |&slot| marks.start + slot as usize - side.mirror_proxies().start,
                 identity,
                 |position, members| {
                     members.for_each(|member| add(position, member.number()));
                 },
             );
         } else {
-            let masters = self.masters_at(entering, marks, &mut scratch.masters);
+            let masters = self.masters_at(entering, marks, &scratch.live, &mut scratch.masters);
             masters.iter().enumerate().for_each(|(position, &master)| add(position, master as usize));
         }
         Some(())
     }
 
-    /// Notes which lanes some slots carry, and makes room for their differences.
-    fn make_room(&self, marks: Range<usize>, words: usize, scratch: &mut Scratch) {
-        let slots = marks.len().next_multiple_of(GROUP);
-        scratch.lanes.clear();
-        scratch.lanes.extend(self.lanes[marks].iter().map(|lanes| lanes.load(Relaxed) & self.open));
-        scratch.lanes.resize(slots, 0);
-        scratch.differences.resize(slots * words, 0);
+    /// Notes which of some slots carry which lanes, and makes room for their differences.
+    fn find_live_slots(&self, marks: Range<usize>, words: usize, scratch: &mut Scratch) {
+        scratch.live.resize(marks.len(), 0);
+        scratch.lanes.resize(marks.len(), 0);
+        let mut len = 0;
+        // Which slots are live is too random for a branch, so each is written and only those are counted.
+        for (slot, lanes) in (0..).zip(&self.lanes[marks]) {
+            let lanes = lanes.load(Relaxed) & self.open;
+            scratch.live[len] = slot;
+            scratch.lanes[len] = lanes;
+            len += usize::from(lanes != 0);
+        }
+        scratch.live.truncate(len);
+        scratch.lanes.truncate(len);
+        scratch.lanes.resize(len.next_multiple_of(GROUP), 0);
+        scratch.differences.resize(scratch.lanes.len() * words, 0);
     }
 
-    /// The masters at some of a side's terminals.
-    fn masters_at<'m>(&self, side: usize, marks: Range<usize>, masters: &'m mut Vec<u32>) -> &'m [u32] {
+    /// The masters at the live ones among some of a side's terminals.
+    fn masters_at<'m>(
+        &self,
+        side: usize,
+        marks: Range<usize>,
+        live: &[u32],
+        masters: &'m mut Vec<u32>,
+    ) -> &'m [u32] {
         let layout = &self.context.layout;
         let first = layout.first_terminal_marks()[side];
         masters.clear();
         let terminals = marks.start - first..marks.end - first;
         layout.sides[side].terminals.for_each(terminals, |_, master| masters.push(master.number() as u32));
-        masters
+        live.iter().enumerate().for_each(|(i, &slot)| masters[i] = masters[slot as usize]);
+        &masters[..live.len()]
     }
 }
 
