@@ -70,6 +70,7 @@ macro_rules! merge {
 
 merge!(Sum<u32>, 0, std::ops::Add::add);
 merge!(Sum<u64>, 0, std::ops::Add::add);
+merge!(Sum<i64>, 0, std::ops::Add::add);
 merge!(Sum<f64>, 0.0, std::ops::Add::add);
 merge!(Min<u8>, u8::MAX, Ord::min);
 merge!(Min<u32>, u32::MAX, Ord::min);

@@ -83,6 +83,9 @@ async fn a_k_above_most_degrees_does_not_have_every_vertex_tell_its_neighbours()
     for shape in [ONE_NODE, USUAL] {
         let report = cost(&Rig::new(&edges, shape), [k_core(5)]).await;
         assert!(report.work < 50_000 / 8, "{report:?}");
+        // Here they have enough neighbours in the snapshot, and not in the job's graph.
+        let report = cost(&Rig::new(&edges, shape), [filtered(k_core(4), 6, 0)]).await;
+        assert!(report.work < 50_000 / 8, "{report:?}");
     }
 }
 

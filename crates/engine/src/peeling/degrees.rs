@@ -39,22 +39,40 @@ const ROWS: usize = 512;
 /// The entries that are unpacked together.
 const CHUNK: usize = 4096;
 
-/// Whether the vertices with fewer than k neighbours have most of the snapshot's rows and entries. It is then quicker to
-/// count the others' degrees without them, than to have each tell its neighbours that it leaves.
-pub(super) async fn most_would_leave(engine: &mut Engine, k: u32) -> Result<bool, Broken> {
+/// What a lane is filled from. Either way, those that are known to have fewer neighbours than its least k are left out.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Candidates {
+    Subgraph,
+    /// The vertices that it was last filled with.
+    Remaining,
+}
+
+/// Those of some lanes, just filled, that will lose most of their rows and entries at once. It is quicker to count the
+/// degrees of the rest again, than to have each vertex tell its neighbours that it leaves.
+pub(super) async fn worth_recounting<'a>(
+    engine: &mut Engine,
+    lanes: Vec<(&'a Lane, &'a Subgraph)>,
+) -> Result<Vec<(&'a Lane, &'a Subgraph)>, Broken> {
     // The stride of the sample is odd, because rows are in order of degree within windows whose size is a power of two.
     const STRIDE: usize = 61;
-    if k <= 1 {
-        return Ok(false);
-    }
-    let context = &engine.context;
-    let mut work = [Sum(0u64); 2];
-    for master in (0..context.masters()).step_by(STRIDE).filter(|&master| context.vertices.contains(master)) {
-        let degree = context.layout.degrees.undirected_of(master);
-        work[usize::from(degree < k)].0 += ROW_WORK as u64 + u64::from(degree);
-    }
-    let total = engine.channel.reduce(&work).await?;
-    Ok(total[1].0 > total[0].0)
+    let context = engine.context.clone();
+    // A count visits every mark, however few remain.
+    let overhead = (4 * context.layout.marks() / lanes.len()) as i64;
+    let gains = context.workers.map(&lanes, |(lane, subgraph)| {
+        let sample =
+            (0..context.masters()).step_by(STRIDE).filter(|&master| lane.remaining().contains(master));
+        let gain = |master| {
+            let work = (ROW_WORK + context.layout.degrees.undirected_of(master) as usize) as i64;
+            match lane.degrees.get(master) {
+                0 => 0,
+                degree if degree < subgraph.least_k => work,
+                _ => -work,
+            }
+        };
+        Sum(STRIDE as i64 * sample.map(gain).sum::<i64>() - overhead)
+    });
+    let gains = engine.channel.reduce(&gains).await?;
+    Ok(lanes.into_iter().zip(gains).filter(|&(_, Sum(gain))| gain > 0).map(|(lane, _)| lane).collect())
 }
 
 /// Fills a lane with all vertices, whose degrees the layout knows.
@@ -77,6 +95,7 @@ pub(super) async fn fill(
     engine: &mut Engine,
     hubs: &Hubs,
     lanes: &[(&Lane, &Subgraph)],
+    candidates: Candidates,
 ) -> Result<(), Broken> {
     let context = engine.context.clone();
     let layout = &*context.layout;
@@ -86,10 +105,11 @@ pub(super) async fn fill(
     let masks = unsafe { &*(std::ptr::from_ref(masks.share()) as *const [AtomicU32]) };
     context.workers.for_each(masters.div_ceil(BLOCK), |block| {
         for first in (block * BLOCK..masters.min((block + 1) * BLOCK)).step_by(64) {
-            choose_vertices(layout, lanes, first, masks);
+            choose_vertices(layout, lanes, candidates, first, masks);
         }
     });
     let lanes: Vec<&Lane> = lanes.iter().map(|&(lane, _)| lane).collect();
+    lanes.iter().for_each(|lane| lane.close_all_slots(layout));
     engine.find_lanes_of_slots(masks, lanes.len()).await?;
     open_slots(&context, &lanes, masks);
 
@@ -113,14 +133,25 @@ pub(super) async fn fill(
 }
 
 /// Puts those of 64 masters in each lane that are in its subgraph, and makes their masks.
-fn choose_vertices(layout: &Layout, lanes: &[(&Lane, &Subgraph)], first: usize, masks: &[AtomicU32]) {
+fn choose_vertices(
+    layout: &Layout,
+    lanes: &[(&Lane, &Subgraph)],
+    candidates: Candidates,
+    first: usize,
+    masks: &[AtomicU32],
+) {
     let mut degrees = [0; 64];
     degrees.iter_mut().zip(layout.degrees.undirected_in(first..first + 64)).for_each(|(to, from)| *to = from);
     let mut of_word = [0u32; 64];
     for (position, (lane, subgraph)) in lanes.iter().enumerate() {
-        let has_enough = flags_to_bits(degrees.map(|degree| u8::from(degree >= subgraph.least_k)));
-        let members = subgraph.vertices.bits.word(first) & has_enough;
-        lane.remaining().insert_word(first, members);
+        if candidates == Candidates::Subgraph {
+            let has_enough = flags_to_bits(degrees.map(|degree| u8::from(degree >= subgraph.least_k)));
+            lane.remaining().insert_word(first, subgraph.vertices.bits.word(first) & has_enough);
+        } else {
+            let below = lane.degrees.below(subgraph.least_k, first, lane.remaining().word(first));
+            lane.remaining().remove_word_and_note(first, below);
+        }
+        let members = lane.remaining().word(first);
         let flags: [u8; 64] = bytemuck::cast(members.to_le_bytes().map(spread));
         of_word.iter_mut().zip(flags).for_each(|(mask, flag)| *mask |= u32::from(flag) << position);
     }

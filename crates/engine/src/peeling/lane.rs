@@ -104,6 +104,13 @@ impl Lane {
         }
     }
 
+    pub fn close_all_slots(&self, layout: &Layout) {
+        self.open
+            .iter()
+            .zip(Self::slot_ranges(layout))
+            .for_each(|(set, (_, numbers))| set.clear_from(numbers.start));
+    }
+
     /// Becomes a copy of another lane.
     pub fn copy_from(&self, other: &Self, context: &Context) {
         const TOGETHER: usize = 64 * BLOCK;

@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 
 use self::cascade::Turns;
 use self::counts::{Counts, Hubs};
+use self::degrees::Candidates;
 pub use self::gather::Remainder;
 use self::gather::STEPS_BETWEEN_TRIES;
 use self::lane::Lane;
@@ -228,17 +229,19 @@ impl Peeling {
             return Ok(());
         }
         lanes.clone().for_each(|(lane, _)| lane.clear());
-        let mut counted = Vec::new();
-        for (lane, subgraph) in lanes {
-            let is_whole = Arc::ptr_eq(&subgraph.vertices.bits, &context.vertices);
-            if is_whole && !degrees::most_would_leave(engine, subgraph.least_k).await? {
-                degrees::fill_with_all(&context, lane);
-            } else {
-                counted.push((lane, subgraph));
-            }
+        let is_whole = |(_, it): &(&Lane, &Subgraph)| Arc::ptr_eq(&it.vertices.bits, &context.vertices);
+        let (whole, filtered): (Vec<_>, Vec<_>) = lanes.clone().partition(is_whole);
+        whole.iter().for_each(|(lane, _)| degrees::fill_with_all(&context, lane));
+        for together in filtered.chunks(degrees::TOGETHER) {
+            degrees::fill(engine, &self.hubs, together, Candidates::Subgraph).await?;
         }
-        for together in counted.chunks(degrees::TOGETHER) {
-            degrees::fill(engine, &self.hubs, together).await?;
+
+        let mut shrinking = Vec::from_iter(lanes.filter(|(_, subgraph)| subgraph.least_k > 1));
+        while !shrinking.is_empty() {
+            shrinking = degrees::worth_recounting(engine, shrinking).await?;
+            for together in shrinking.chunks(degrees::TOGETHER) {
+                degrees::fill(engine, &self.hubs, together, Candidates::Remaining).await?;
+            }
         }
         Ok(())
     }
