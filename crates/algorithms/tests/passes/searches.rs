@@ -249,3 +249,19 @@ async fn no_node_runs_ahead_beyond_a_level_that_another_has_found_heavy() {
         "{together}, {to_the_hub}, {through_the_layers}"
     );
 }
+
+#[tokio::test]
+async fn a_heavy_level_of_a_deep_search_does_not_read_all_the_distances_so_far() {
+    // Two graphs have eight hubs in a row, each with a way through 3,000 leaves to the next. One has them at its far end.
+    const LENGTH: i64 = 20_000;
+    let work = async |first_hub: i64| {
+        let leaves = (0..8 * 3000).map(|leaf| (first_hub + leaf / 3000, LENGTH + leaf));
+        let fans = leaves.flat_map(|(hub, leaf)| [(hub, leaf), (leaf, hub + 1)]);
+        let chain = path(LENGTH).into_iter().filter(|(v, _)| !(first_hub..first_hub + 8).contains(v));
+        let rig = Rig::new(&Vec::from_iter(chain.chain(fans)), SHAPES[0]);
+        rig.check(&pass([bfs(0, "out")]), Cadence::Adaptive, None).await.0.work
+    };
+    let near = work(1).await;
+    let far = work(LENGTH - 10).await;
+    assert!(far < near + near / 50, "{far} against {near}");
+}

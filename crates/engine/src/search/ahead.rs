@@ -8,6 +8,7 @@
 //! which widens while few distances are corrected and narrows when many are.
 
 use std::cmp::Reverse;
+use std::sync::atomic::Ordering::Relaxed;
 
 use phantom_layout::Layout;
 
@@ -94,8 +95,8 @@ pub(super) fn run(layout: &Layout, lane: &Lane, room: &Room) -> (Front, Offers) 
         let joining = waiting.partition_point(|&(later, _)| later > distance);
         level.extend(waiting.drain(joining..).rev().filter(is_current).map(|(_, master)| master));
         let weight = run.weigh(&level);
-        // A search that widens steeply has few levels left to run, and would have most of them corrected.
-        let growth = if weight / STEEP >= last_weight { STEEP } else { 1 };
+        // A search that widens steeply across nodes has few levels left to run, and would have most of them corrected.
+        let growth = if weight / STEEP >= last_weight && offers > 0 { STEEP } else { 1 };
         if weight > heavy_weight(layout, growth) {
             front.nearest = distance;
             front.heavy = distance;
@@ -104,6 +105,7 @@ pub(super) fn run(layout: &Layout, lane: &Lane, room: &Room) -> (Front, Offers) 
         spent += weight;
         last_weight = weight;
         distance += lane.hop;
+        lane.furthest.fetch_max(distance, Relaxed);
         run.go_on(&level, distance, &mut stream, &mut next);
         level.clear();
         std::mem::swap(&mut level, &mut next);
@@ -198,6 +200,8 @@ impl Run<'_> {
 
 /// Takes in the offers of other nodes.
 pub(super) fn accept(layout: &Layout, lane: &Lane, offers: &Offers) {
+    let furthest = offers.iter().flatten().map(|offer| lane.nearest + offer.value).max();
+    lane.furthest.fetch_max(furthest.unwrap_or(0), Relaxed);
     for (side, offers) in offers.iter().enumerate() {
         for offer in offers {
             let distance = lane.nearest + offer.value;

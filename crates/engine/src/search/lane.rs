@@ -2,9 +2,11 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use phantom_layout::Layout;
 
+use super::hop::Room;
 use super::{Extent, Front, NOWHERE, Searched, Start};
 use crate::bits::{BLOCK, Bits};
 use crate::direction::Direction;
@@ -42,6 +44,8 @@ pub(super) struct Lane {
     pub horizon: u32,
     /// The nearest level that is known to be heavy. Whatever it found beyond that would be undone.
     pub heavy: u32,
+    /// This node has neither given nor offered a larger distance since the lane last turned to levels.
+    pub furthest: AtomicU32,
     /// How many vertices its last level had on all nodes, or 0 if it has run ahead since.
     breadth: u32,
     pub way: Way,
@@ -107,6 +111,7 @@ impl Lane {
                 nearest: 0,
                 horizon: if context.layout.numbering.nodes() == 1 { u32::MAX } else { FIRST_HORIZON },
                 heavy: NOWHERE,
+                furthest: AtomicU32::new(if is_replaying { NOWHERE } else { 0 }),
                 breadth: 0,
                 way: Way::Ahead,
                 charge: graph.meter.charge(PROXY_SETS),
@@ -148,15 +153,24 @@ impl Lane {
     }
 
     /// Forgets every distance beyond the nearest level, and makes all of that level the frontier.
-    pub fn roll_back(&self, layout: &Layout) {
+    pub fn roll_back(&self, layout: &Layout, room: &Room) {
+        let masters = 0..layout.numbering.masters();
+        if self.furthest.swap(0, Relaxed) <= self.nearest {
+            // The frontier is that level already, so the many planes of a deep search need not be read.
+            return self
+                .reached()
+                .words(masters)
+                .for_each(|(first, reached)| self.open.remove_word(first, reached));
+        }
         self.frontier.clear_from(0);
-        for (first, reached) in self.reached().words(0..layout.numbering.masters()) {
+        for (first, reached) in self.reached().words(masters.clone()) {
             let (beyond, nearest) = self.levels.planes.clear_above(first, self.nearest);
             self.reached().remove_word(first, beyond);
             self.open.remove_word(first, reached);
             self.open.insert_word(first, beyond);
             self.frontier.insert_word(first, reached & nearest);
         }
+        room.count(masters.len() / 64 * self.levels.planes.count());
         open_mirrors(layout, &self.open);
     }
 

@@ -17,9 +17,9 @@ use crate::vertex::Context;
 /// Makes a lane's frontier a whole level, and says what follows it.
 ///
 /// The next level is taken to be heavy if this one is.
-pub(super) fn prepare(layout: &Layout, lane: &Lane) -> Front {
+pub(super) fn prepare(layout: &Layout, lane: &Lane, room: &Room) -> Front {
     if lane.way == Way::Turning && lane.hop > 0 {
-        lane.roll_back(layout);
+        lane.roll_back(layout, room);
     }
     let next = lane.nearest + lane.hop;
     let nothing = Front { horizon: lane.horizon, ..Front::NOTHING };

@@ -173,7 +173,7 @@ impl Searches {
         self.lanes.iter_mut().enumerate().for_each(|(number, lane)| lane.number = number);
         let prepared = context.workers.map(&self.lanes, |lane| match lane.way {
             Way::Ahead => ahead::run(layout, lane, &self.room),
-            Way::Turning | Way::ByLevel => (level::prepare(layout, lane), Default::default()),
+            Way::Turning | Way::ByLevel => (level::prepare(layout, lane, &self.room), Default::default()),
         });
         let (fronts, offers): (Vec<Front>, Vec<_>) = prepared.into_iter().unzip();
         let tallies: Vec<_> = fronts.into_iter().map(|front| engine.tally(front)).collect();

@@ -52,6 +52,11 @@ impl Planes {
         self.planes.iter().map_while(OnceLock::get)
     }
 
+    /// How many there are.
+    pub fn count(&self) -> usize {
+        self.made().count()
+    }
+
     /// A plane. Those below it are made too, so that the planes have no gap.
     #[inline]
     fn plane(&self, bit: usize) -> &Bits {
@@ -129,7 +134,7 @@ impl Persist for Planes {
     }
 
     fn save(&self, shard: Shard, out: &mut Vec<u8>) {
-        out.push(self.made().count() as u8);
+        out.push(self.count() as u8);
         self.made().for_each(|plane| plane.save(shard, out));
     }
 
