@@ -39,6 +39,12 @@ pub struct ShardResult {
     pub columns: Vec<ResultColumn>,
 }
 
+/// A column that may still have to be decoded.
+enum Read {
+    Decoded(Arc<Column>),
+    Stored(Piece, Bytes),
+}
+
 impl ShardResult {
     /// The row of the vertex at `index`, if it has one.
     #[inline]
@@ -128,11 +134,15 @@ impl ShardColumns<'_> {
         chunks: &[Vec<u32>],
         chunk: usize,
     ) -> Result<Arc<Column>, Fault> {
+        self.decode(self.read_property(field, chunks, chunk).await?)
+    }
+
+    async fn read_property(&self, field: usize, chunks: &[Vec<u32>], chunk: usize) -> Result<Read, Fault> {
         let fields = &self.snapshot.fields;
         if chunk + 1 == chunks.len() {
-            return Ok(Column::nulls(fields[field].kind, chunks[chunk].len()).into());
+            return Ok(Read::Decoded(Column::nulls(fields[field].kind, chunks[chunk].len()).into()));
         }
-        self.column(Piece::chunk(chunk, field, fields.len())).await
+        self.read(Piece::chunk(chunk, field, fields.len())).await
     }
 
     /// Some properties of the vertices in some chunks, chunk by chunk. They are read together and decoded in parallel,
@@ -143,27 +153,10 @@ impl ShardColumns<'_> {
         chunks: &[Vec<u32>],
         wanted: Range<usize>,
     ) -> Result<Vec<Arc<Column>>, Fault> {
-        enum Read {
-            Decoded(Arc<Column>),
-            Stored(Piece, Bytes),
-        }
-        let read = |(chunk, field): (usize, usize)| async move {
-            if chunk + 1 == chunks.len() {
-                return self.property(field, chunks, chunk).await.map(Read::Decoded);
-            }
-            let piece = Piece::chunk(chunk, field, self.snapshot.fields.len());
-            match self.cached(Key::Column(self.route.shard, piece)) {
-                Some(column) => Ok(Read::Decoded(column)),
-                None => Ok(Read::Stored(piece, self.piece(piece).await?)),
-            }
-        };
+        let read = |(chunk, field)| self.read_property(field, chunks, chunk);
         let pieces = Vec::from_iter(wanted.flat_map(|chunk| fields.iter().map(move |&field| (chunk, field))));
         let pieces: Vec<Read> = stream::iter(pieces).map(read).buffered(READ_AT_ONCE).try_collect().await?;
-        let decode = |read| match read {
-            Read::Decoded(column) => Ok(column),
-            Read::Stored(piece, bytes) => self.decode(piece, &bytes),
-        };
-        self.node.workers.map(pieces, decode).into_iter().collect()
+        self.node.workers.map(pieces, |read| self.decode(read)).into_iter().collect()
     }
 
     /// One property of the vertices at `indices`. Only the chunks that hold one of them are read.
@@ -205,14 +198,21 @@ impl ShardColumns<'_> {
 
     /// A stored column, or a chunk of one.
     async fn column(&self, piece: Piece) -> Result<Arc<Column>, Fault> {
+        self.decode(self.read(piece).await?)
+    }
+
+    async fn read(&self, piece: Piece) -> Result<Read, Fault> {
         match self.cached(Key::Column(self.route.shard, piece)) {
-            Some(column) => Ok(column),
-            None => self.decode(piece, &self.piece(piece).await?),
+            Some(column) => Ok(Read::Decoded(column)),
+            None => Ok(Read::Stored(piece, self.piece(piece).await?)),
         }
     }
 
-    fn decode(&self, piece: Piece, stored: &Bytes) -> Result<Arc<Column>, Fault> {
-        let column = decode_column(stored)?;
+    fn decode(&self, read: Read) -> Result<Arc<Column>, Fault> {
+        let (piece, column) = match read {
+            Read::Decoded(column) => return Ok(column),
+            Read::Stored(piece, stored) => (piece, decode_column(&stored)?),
+        };
         let bytes = column.memory();
         Ok(self.keep(Key::Column(self.route.shard, piece), column, bytes))
     }
