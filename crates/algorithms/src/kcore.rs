@@ -53,7 +53,8 @@ impl SharedAlgorithm for Cores {
         let needs_of = |families: &[Family]| {
             let needs = Peeling::needs(families.len(), lanes_for_bands(families, width));
             let numbered = families.iter().filter(|family| family.numbered != 0).count();
-            Needs { state: needs.state + Shells::COST * numbered, row_bytes: 2, ..needs }
+            let optional = needs.optional + Peeling::GATHERING * numbered.min(1);
+            Needs { state: needs.state + Shells::COST * numbered, optional, row_bytes: 2, ..needs }
         };
         let families = families(jobs.iter().map(|it| &it.job), is_alike);
         families.chunks(width).map(needs_of).fold(Needs::default(), Needs::max)

@@ -135,7 +135,7 @@ async fn what_is_left_is_finished_on_one_node_if_it_has_the_memory() {
         assert!(report.supersteps < 100, "{} supersteps on {shape:?}", report.supersteps);
     }
     let supersteps = async |spare_bytes| {
-        cost(&Rig::new(&sparse, Shape { spare_bytes, width: 2, ..USUAL }), [numbers()]).await.supersteps
+        cost(&Rig::new(&sparse, Shape { spare_bytes, width: 1, ..USUAL }), [numbers()]).await.supersteps
     };
     assert!(supersteps(PLENTY).await < 30 && supersteps(1000).await > 200);
 }

@@ -128,9 +128,6 @@ const WORK_A_MILLISECOND: u64 = 1 << 18;
 /// The lanes for copies that a peeling on several nodes is sure of. It has more if memory is spare.
 const SURE_COPIES: usize = 16;
 
-/// What it asks for in order to gather, for each edge of a node. That holds about twice as many edges.
-const GATHERING: Cost = Cost { cut_edge_bits: 8 * 24, ..Cost::NOTHING };
-
 /// Counts the lanes for copies among a pass's state, although checkpoints leave them out.
 #[derive(Default)]
 struct CopiesSize(AtomicUsize);
@@ -154,6 +151,9 @@ impl Peeling {
     /// The core that a lane has reached when no vertex remains.
     pub const EMPTY_CORE: u32 = u32::MAX;
 
+    /// What is worth having spare in order to [`gather`](Self::gather). It holds about twice as many edges as a node has.
+    pub const GATHERING: Cost = Cost { cut_edge_bits: 8 * 24, ..Cost::NOTHING };
+
     /// What one takes that has so many subgraphs, and at most so many lanes for copies.
     pub fn needs(subgraphs: usize, copies: usize) -> Needs {
         // All lanes have the hubs in common, and the masks by which degrees are counted. Later the notes take the place
@@ -162,7 +162,7 @@ impl Peeling {
             Cost { vertex_bits: 2, unsaved_bits: 2, slot_bits: 2 * u64::from(u32::BITS), ..Cost::NOTHING };
         Needs {
             state: common + Lane::COST * subgraphs + Self::cost_of_copies(copies.min(SURE_COPIES)),
-            optional: Self::cost_of_copies(copies.saturating_sub(SURE_COPIES)) + GATHERING * copies.min(1),
+            optional: Self::cost_of_copies(copies.saturating_sub(SURE_COPIES)),
             scratch_bytes: size_of::<u32>(),
             ..Needs::default()
         }

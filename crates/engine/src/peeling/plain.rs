@@ -92,3 +92,20 @@ pub(super) fn core_numbers(vertices: usize, batches: Vec<Vec<u8>>) -> Vec<u32> {
     }
     degrees
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_row_of_a_hub_may_span_several_batches() {
+        // Two hubs share all the other vertices but the last, which only one of them has.
+        let last = 3 * BATCH_BYTES as u32;
+        let mut edges = PackedEdges::new(7);
+        edges.add(0, 2..last);
+        edges.add(1, 2..=last);
+        assert!(edges.batches.iter().all(|batch| batch[0] == 7 && batch.len() < BATCH_BYTES + 16));
+        let cores = core_numbers(last as usize + 1, edges.batches);
+        assert_eq!(cores, [vec![2; last as usize], vec![1]].concat());
+    }
+}
