@@ -141,6 +141,21 @@ async fn what_is_left_is_finished_on_one_node_if_it_has_the_memory() {
 }
 
 #[tokio::test]
+async fn a_lane_that_is_gathered_in_mid_leap_leaves_the_numbers_below_it_to_their_bands() {
+    // A number that is too low would make a resumed pass leave its vertex out.
+    let edges = skewed(800, 100_000);
+    let jobs = pass([numbers()]);
+    let after = Rig::new(&edges, ONE_NODE);
+    for spare_bytes in [100_000, 120_000, 150_000] {
+        let rig = Rig::new(&edges, Shape { spare_bytes, ..USUAL });
+        let (_, saved) = rig.check(&jobs, Cadence::Every(1), None).await;
+        for checkpoint in saved.values().skip(16) {
+            after.check(&jobs, Cadence::Adaptive, Some(checkpoint)).await;
+        }
+    }
+}
+
+#[tokio::test]
 async fn sixty_four_filters_are_counted_and_peeled_together() {
     let edges = skewed(3000, 100_000);
     let job = |i: usize| match i % 8 {
