@@ -50,15 +50,14 @@ impl<U: Merge> Superstep<'_, U> {
                 members.for_each(|master| scatter.add(counts(master), master.number(), copy));
             });
         } else {
-            let all = self.everyone && sending.count(copies.clone()) == copies.len();
             let pieces = &self.plan.neighbours[1 - flow.side];
             let hubs = Mutex::new(());
-            self.workers.for_each(pieces.len(), |i| self.pull_masters(&pieces[i], flow, all, &hubs));
+            self.workers.for_each(pieces.len(), |i| self.pull_masters(&pieces[i], flow, &hubs));
         }
     }
 
     /// Pulls into the targets of one piece. A hub's row spans several pieces, which take turns by locking `hubs`.
-    fn pull_masters(&self, piece: &Piece, flow: Flow, all: bool, hubs: &Mutex<()>) {
+    fn pull_masters(&self, piece: &Piece, flow: Flow, hubs: &Mutex<()>) {
         let neighbours = &self.sides(flow).1.neighbours;
         let reached = &self.buffers.reached;
         // Sweeping every row is cheaper than picking rows out, as long as few are thrown away.
@@ -77,7 +76,6 @@ impl<U: Merge> Superstep<'_, U> {
             piece,
             rows,
             flow,
-            all,
             #[inline(always)]
             |master, total| {
                 if !wanted(master) {

@@ -18,7 +18,7 @@ use crate::cells::AHEAD;
 use crate::merge::Merge;
 
 impl<U: Merge> Superstep<'_, U> {
-    /// Calls `emit`, in order, with each row in which any proxy is sending. `all` promises that every proxy is.
+    /// Calls `emit`, in order, with each row in which any proxy is sending.
     #[inline]
     pub(super) fn pull(
         &self,
@@ -26,10 +26,9 @@ impl<U: Merge> Superstep<'_, U> {
         piece: &Piece,
         rows: Rows,
         flow: Flow,
-        all: bool,
         emit: impl FnMut(usize, U),
     ) {
-        let filter = (!all || flow.skip_mutual).then_some((&self.buffers.sending, flow.skip_mutual));
+        let filter = (&self.buffers.sending, flow.skip_mutual);
         // SAFETY: a list holds only proxies that nothing writes during this half of the superstep.
         let mut chunk = Chunk::new(unsafe { self.buffers.outbox.share() }, filter, emit);
         match rows {
@@ -43,8 +42,8 @@ impl<U: Merge> Superstep<'_, U> {
 /// Entries that are waiting to be read, and the rows that they belong to.
 struct Chunk<'a, U: Merge, F> {
     outbox: &'a [Cell<U>],
-    /// The proxies that count, and whether edges with a twin do not. Absent if all do.
-    filter: Option<(&'a Bits, bool)>,
+    /// The proxies that count, and whether edges with a twin do not.
+    filter: (&'a Bits, bool),
     sieve: Sieve,
     emit: F,
     entries: [Entry; CHUNK + AHEAD],
@@ -58,7 +57,7 @@ struct Chunk<'a, U: Merge, F> {
 
 impl<'a, U: Merge, F: FnMut(usize, U)> Chunk<'a, U, F> {
     #[inline]
-    fn new(outbox: &'a [Cell<U>], filter: Option<(&'a Bits, bool)>, emit: F) -> Self {
+    fn new(outbox: &'a [Cell<U>], filter: (&'a Bits, bool), emit: F) -> Self {
         let sieve = Sieve::new();
         let entries = [Entry::default(); _];
         Self { outbox, filter, sieve, emit, entries, len: 0, ends: [(0, 0); _], rows: 0, open: None }
@@ -86,26 +85,17 @@ impl<'a, U: Merge, F: FnMut(usize, U)> Chunk<'a, U, F> {
         }
     }
 
-    /// Drops the entries that do not count, and says whether there may have been any.
-    #[inline]
-    fn sift(&mut self) -> bool {
-        let Some((set, skip_mutual)) = self.filter else { return false };
-        self.sieve.sift(&mut self.entries[..self.len.next_multiple_of(GROUP)], set, skip_mutual);
-        true
-    }
-
+    /// Drops the entries that do not count, and the rows that then have none, and reads the rest.
     fn read_rows(&mut self) {
-        if self.rows > 0 && self.sift() {
-            let mut rows = 0;
-            let mut last = 0;
-            for i in 0..self.rows {
-                let row = self.ends[i].0;
-                let kept = self.sieve.among(self.ends[i].1 as usize);
-                self.ends[rows] = (row, kept as u32);
-                rows += usize::from(kept > last);
-                last = kept;
-            }
-            self.rows = rows;
+        let (set, skip_mutual) = self.filter;
+        self.sieve.sift(&mut self.entries[..self.len.next_multiple_of(GROUP)], set, skip_mutual);
+        let mut last = 0;
+        for i in 0..std::mem::take(&mut self.rows) {
+            let (row, end) = self.ends[i];
+            let kept = self.sieve.among(end as usize);
+            self.ends[self.rows] = (row, kept as u32);
+            self.rows += usize::from(kept > last);
+            last = kept;
         }
         self.read();
     }

@@ -99,7 +99,7 @@ impl<'a, U: Merge> RemoteHalf<'a, U> {
         if !marked || !step.merges_in_place() {
             let rows = if *marked { Some(reached) } else { step.confinement.slots.as_ref() }
                 .map_or(Rows::Every, |marks| Rows::In(marks, first));
-            step.pull(&side.members, piece, rows, *flow, step.everyone, send);
+            step.pull(&side.members, piece, rows, *flow, send);
         } else if piece.entries.start == side.members.span(piece.rows.clone()).start {
             // A hub's row is several pieces but has one inbox, which goes with the first of them.
             // SAFETY: the push has ended, and arrivals write only masters' inboxes.

@@ -6,7 +6,7 @@ use phantom_layout::{Entry, Sweep};
 use crate::bits::Bits;
 
 /// The most entries in one sifting.
-pub(super) const CHUNK: usize = Sweep::CHUNK;
+pub(crate) const CHUNK: usize = Sweep::CHUNK;
 
 /// Remembers which entries the last sifting kept.
 pub(crate) struct Sieve {

@@ -24,8 +24,6 @@ pub(super) struct Superstep<'a, U: Merge> {
     pub buffers: &'a Buffers<U>,
     pub targets: &'a Bits,
     pub flows: &'static [Flow],
-    /// Whether every master sends.
-    pub everyone: bool,
     pub confinement: &'a Confinement,
     /// Gets the marks of the message slots on which anything arrives. The vertices then get nothing.
     pub heard: Option<&'a Bits>,
@@ -49,7 +47,6 @@ impl<'a, U: Merge> Superstep<'a, U> {
             buffers,
             targets,
             flows,
-            everyone: buffers.sending.count(0..layout.numbering.masters()) == layout.numbering.vertices(),
             confinement: &engine.confinement,
             heard: None,
         };

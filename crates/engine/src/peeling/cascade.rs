@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 
 use super::Peeling;
 use super::counts::Counts;
-use super::lane::{Lane, ROW_WORK};
+use super::lane::{Lane, ROW_WORK, TOGETHER};
 use super::tell::Teller;
 use crate::bits::BLOCK;
 use crate::channel::WORTH_FORKING;
@@ -175,7 +175,6 @@ impl Cascade<'_> {
 
     /// Calls `visit` with all masters, in ranges of whole blocks.
     fn scan(&self, visit: impl Fn(Range<usize>) + Sync) {
-        const TOGETHER: usize = 32 * BLOCK;
         let context = self.turns.context;
         let masters = context.masters();
         let next = AtomicUsize::new(0);

@@ -18,6 +18,7 @@ use crate::bits::{BLOCK, ones};
 use crate::cells::Cells;
 use crate::channel::Traffic;
 use crate::direction::Direction;
+use crate::edge_map::sieve::CHUNK;
 use crate::engine::Engine;
 use crate::merge::{Or, Sum};
 use crate::vertex::Context;
@@ -35,9 +36,6 @@ const AHEAD: usize = 96;
 
 /// The rows that a thread counts at a time. They are few because hubs come together.
 const ROWS: usize = 512;
-
-/// The entries that are unpacked together.
-const CHUNK: usize = 4096;
 
 /// What a lane is filled from. Either way, those that are known to have fewer neighbours than its least k are left out.
 #[derive(Clone, Copy, PartialEq)]

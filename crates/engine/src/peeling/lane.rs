@@ -19,6 +19,9 @@ use crate::vertex::Context;
 /// Finding a vertex's rows takes about as long as reading so many of their entries.
 pub(super) const ROW_WORK: usize = 32;
 
+/// The masters whose degrees a thread scans or copies at a time.
+pub(super) const TOGETHER: usize = 32 * BLOCK;
+
 /// A list of vertices holds at most one master in this many. To find more, it is quicker to scan the degrees.
 const LISTED: usize = 128;
 
@@ -113,7 +116,6 @@ impl Lane {
 
     /// Becomes a copy of another lane.
     pub fn copy_from(&self, other: &Self, context: &Context) {
-        const TOGETHER: usize = 64 * BLOCK;
         let sets = self.open.iter().zip(&other.open).chain([(&self.leaving, &other.leaving)]);
         context.workers.for_each(context.layout.marks().div_ceil(TOGETHER), |part| {
             let start = part * TOGETHER;

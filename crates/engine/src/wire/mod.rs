@@ -12,7 +12,6 @@ use bytemuck::{Pod, Zeroable};
 use phantom_runtime::varint;
 use phantom_transport::{Exchange, MAX_BATCH};
 
-use self::squeeze::Squeeze;
 use crate::bits::ones;
 
 /// About the most bytes in a batch. They fit in a core's own cache while they are written and read.
@@ -29,13 +28,11 @@ pub(crate) struct Batch<T: Pod> {
     pub slots: Vec<u32>,
     /// One for each slot.
     pub values: Vec<T>,
-    /// The values between their two squeezes.
-    squeezed: Vec<u8>,
 }
 
 impl<T: Pod> Default for Batch<T> {
     fn default() -> Self {
-        Self { tag: 0, slots: Vec::new(), values: Vec::new(), squeezed: Vec::new() }
+        Self { tag: 0, slots: Vec::new(), values: Vec::new() }
     }
 }
 
@@ -43,8 +40,7 @@ const CONSECUTIVE: u8 = 0;
 const BITMAP: u8 = 1;
 const GAPS: u8 = 2;
 const SLOT_FORM: u8 = 3;
-const NO_ZERO_WORDS: u8 = 4;
-const NO_ZERO_BYTES: u8 = 8;
+const SQUEEZED: u8 = 4;
 
 impl<T: Pod> Batch<T> {
     /// The most slots in a batch.
@@ -92,15 +88,9 @@ impl<T: Pod> Batch<T> {
             false if extent / 8 < count => BITMAP,
             _ => GAPS,
         };
-        let mut values = as_bytes(&self.values);
-        let words = size_of::<T>() >= 4 && Squeeze::<4>::pays(values);
-        if words {
-            self.squeezed.clear();
-            Squeeze::<4>::put(values, &mut self.squeezed);
-            values = &self.squeezed;
-        }
-        let bytes = Squeeze::<1>::pays(values);
-        out.push(slots | (u8::from(words) * NO_ZERO_WORDS) | (u8::from(bytes) * NO_ZERO_BYTES));
+        let values = as_bytes(&self.values);
+        let is_squeezed = squeeze::pays(values);
+        out.push(slots | (u8::from(is_squeezed) * SQUEEZED));
         [self.tag, count, first as usize].into_iter().for_each(|number| varint::put(out, number as u64));
         if slots == BITMAP {
             varint::put(out, extent as u64);
@@ -108,10 +98,7 @@ impl<T: Pod> Batch<T> {
         } else if slots == GAPS {
             self.slots.windows(2).for_each(|pair| varint::put(out, (pair[1] - pair[0]).into()));
         }
-        if words && bytes {
-            varint::put(out, values.len() as u64);
-        }
-        if bytes { Squeeze::<1>::put(values, out) } else { out.extend_from_slice(values) }
+        if is_squeezed { squeeze::put(values, out) } else { out.extend_from_slice(values) }
     }
 
     pub fn decode(&mut self, bytes: &[u8]) {
@@ -127,14 +114,8 @@ impl<T: Pod> Batch<T> {
         let values = if size_of::<T>() == 0 { &mut [] } else { bytemuck::cast_slice_mut(&mut self.values) };
         match form & !SLOT_FORM {
             0 => (rest.len() == values.len()).then(|| values.copy_from_slice(rest)),
-            NO_ZERO_WORDS => Squeeze::<4>::read(rest, values),
-            NO_ZERO_BYTES => Squeeze::<1>::read(rest, values),
-            _ => {
-                let size = varint::read_u32(&mut rest).filter(|&size| size as usize <= 2 * values.len())?;
-                self.squeezed.resize(size as usize, 0);
-                Squeeze::<1>::read(rest, &mut self.squeezed)?;
-                Squeeze::<4>::read(&self.squeezed, values)
-            }
+            SQUEEZED => squeeze::read(rest, values),
+            _ => None,
         }
     }
 

@@ -1,71 +1,67 @@
-//! Leaving out the zeros: idle lanes, and the high bytes of small numbers.
+//! Leaving out the zero bytes: idle lanes, and the high bytes of small numbers.
 //!
-//! Bytes are squeezed in groups of eight words. A group becomes one byte that says which words are not zero, and
-//! those words. All the groups' masks come first, so that no group's place depends on reading the one before.
+//! A group of eight bytes becomes a mask that says which are not zero, and those bytes. All the groups' masks come
+//! first, so that no group's place depends on reading the one before.
 
-/// Squeezes words of `W` bytes, which is 1 or 4.
-pub(super) struct Squeeze<const W: usize>;
+type Group = [u8; 8];
 
-impl<const W: usize> Squeeze<W> {
-    const GROUP: usize = 8 * W;
+/// Whether a sample of the bytes would shrink by an eighth.
+pub(super) fn pays(bytes: &[u8]) -> bool {
+    let sample = bytes.chunks(32).step_by(bytes.len() / 512 + 1).flatten();
+    let (seen, zeros) =
+        sample.fold((0, 0), |(seen, zeros), &byte| (seen + 1, zeros + usize::from(byte == 0)));
+    zeros * 4 > seen
+}
 
-    /// Whether a sample of the bytes would shrink by an eighth.
-    pub fn pays(bytes: &[u8]) -> bool {
-        let words = bytes.as_chunks::<W>().0;
-        let sample = words.chunks(32).step_by(words.len() / 512 + 1).flatten();
-        let (seen, zeros) =
-            sample.fold((0, 0), |(seen, zeros), word| (seen + 1, zeros + usize::from(*word == [0; W])));
-        zeros * W * 8 > seen * (W + 1)
+/// Appends the squeezed form.
+pub(super) fn put(bytes: &[u8], out: &mut Vec<u8>) {
+    let (groups, tail) = bytes.as_chunks();
+    let start = out.len();
+    out.resize(start + groups.len() + size_of_val(groups), 0);
+    let (masks, kept) = out[start..].split_at_mut(groups.len());
+    let mut end = 0;
+    for (mask, &group) in masks.iter_mut().zip(groups) {
+        let packed;
+        (*mask, packed) = group::pack(group);
+        kept[end..][..packed.len()].copy_from_slice(&packed);
+        end += mask.count_ones() as usize;
     }
+    out.truncate(start + groups.len() + end);
+    out.extend_from_slice(tail);
+}
 
-    /// Appends the squeezed form.
-    pub fn put(bytes: &[u8], out: &mut Vec<u8>) {
-        let (groups, tail) = bytes.split_at(bytes.len() / Self::GROUP * Self::GROUP);
-        let start = out.len();
-        out.resize(start + groups.len() / Self::GROUP + groups.len(), 0);
-        let (masks, kept) = out[start..].split_at_mut(groups.len() / Self::GROUP);
-        let mut end = 0;
-        for (mask, group) in masks.iter_mut().zip(groups.chunks_exact(Self::GROUP)) {
-            *mask = group::pack::<W>(group, &mut kept[end..][..Self::GROUP]);
-            end += mask.count_ones() as usize * W;
-        }
-        out.truncate(start + groups.len() / Self::GROUP + end);
-        out.extend_from_slice(tail);
+/// Fills `bytes` from their squeezed form, if that is what it is.
+pub(super) fn read(squeezed: &[u8], bytes: &mut [u8]) -> Option<()> {
+    let (groups, tail) = bytes.as_chunks_mut();
+    let (masks, mut kept) = squeezed.split_at_checked(groups.len())?;
+    for (&mask, group) in masks.iter().zip(groups) {
+        *group = match kept.first_chunk() {
+            Some(&packed) => group::unpack(mask, packed),
+            None => plain::unpack(mask, kept),
+        };
+        kept = kept.get(mask.count_ones() as usize..)?;
     }
-
-    /// Fills `bytes` from their squeezed form, if that is what it is.
-    pub fn read(squeezed: &[u8], bytes: &mut [u8]) -> Option<()> {
-        let (groups, tail) = bytes.split_at_mut(bytes.len() / Self::GROUP * Self::GROUP);
-        let (masks, mut kept) = squeezed.split_at_checked(groups.len() / Self::GROUP)?;
-        for (&mask, group) in masks.iter().zip(groups.chunks_exact_mut(Self::GROUP)) {
-            match kept.get(..Self::GROUP) {
-                Some(words) => group::unpack::<W>(mask, words, group),
-                None => plain::unpack::<W>(mask, kept, group),
-            }
-            kept = kept.get(mask.count_ones() as usize * W..)?;
-        }
-        (tail.len() == kept.len()).then(|| tail.copy_from_slice(kept))
-    }
+    (tail.len() == kept.len()).then(|| tail.copy_from_slice(kept))
 }
 
 mod plain {
+    use super::Group;
+
     #[cfg(any(test, not(all(target_feature = "avx2", target_feature = "bmi2"))))]
-    pub fn pack<const W: usize>(group: &[u8], kept: &mut [u8]) -> u8 {
-        let mut mask = 0;
-        let mut end = 0;
-        for (bit, word) in group.as_chunks::<W>().0.iter().enumerate() {
-            kept[end..][..W].copy_from_slice(word);
-            end += usize::from(*word != [0; W]) * W;
-            mask |= u8::from(*word != [0; W]) << bit;
+    pub fn pack(group: Group) -> (u8, Group) {
+        let mut mask = 0u8;
+        let mut packed = Group::default();
+        for (bit, byte) in group.into_iter().enumerate() {
+            packed[mask.count_ones() as usize] = byte;
+            mask |= u8::from(byte != 0) << bit;
         }
-        mask
+        (mask, packed)
     }
 
-    pub fn unpack<const W: usize>(mask: u8, kept: &[u8], group: &mut [u8]) {
-        group.fill(0);
-        for (bit, word) in crate::bits::ones(0, mask.into()).zip(kept.as_chunks::<W>().0) {
-            group[bit * W..][..W].copy_from_slice(word);
-        }
+    pub fn unpack(mask: u8, packed: impl AsRef<[u8]>) -> Group {
+        let mut group = Group::default();
+        crate::bits::ones(0, mask.into()).zip(packed.as_ref()).for_each(|(bit, &byte)| group[bit] = byte);
+        group
     }
 }
 
@@ -77,53 +73,30 @@ use plain as group;
 mod group {
     use std::arch::x86_64::*;
 
-    use bytemuck::{bytes_of, pod_read_unaligned};
-
-    const LOW_BITS: u64 = 0x0101_0101_0101_0101;
-    const PLACES: u64 = 0x0706_0504_0302_0100;
+    use super::Group;
 
     #[inline]
-    pub fn pack<const W: usize>(group: &[u8], kept: &mut [u8]) -> u8 {
+    pub fn pack(group: Group) -> (u8, Group) {
+        let word = u64::from_le_bytes(group);
         // SAFETY: this module is compiled only for processors with these instructions. None touches memory.
         unsafe {
-            if W == 1 {
-                let word: u64 = pod_read_unaligned(group);
-                let mask =
-                    !_mm_movemask_epi8(_mm_cmpeq_epi8(_mm_cvtsi64_si128(word as i64), _mm_setzero_si128()))
-                        as u8;
-                kept.copy_from_slice(&_pext_u64(word, spread(mask)).to_le_bytes());
-                return mask;
-            }
-            let words = pod_read_unaligned(group);
-            let mask =
-                !_mm256_movemask_ps(_mm256_castsi256_ps(_mm256_cmpeq_epi32(words, _mm256_setzero_si256())))
-                    as u8;
-            let places = _mm256_cvtepu8_epi32(_mm_cvtsi64_si128(_pext_u64(PLACES, spread(mask)) as i64));
-            kept.copy_from_slice(bytes_of(&_mm256_permutevar8x32_epi32(words, places)));
-            mask
+            let zeros = _mm_cmpeq_epi8(_mm_cvtsi64_si128(word as i64), _mm_setzero_si128());
+            let mask = !_mm_movemask_epi8(zeros) as u8;
+            (mask, _pext_u64(word, spread(mask)).to_le_bytes())
         }
     }
 
     #[inline]
-    pub fn unpack<const W: usize>(mask: u8, kept: &[u8], group: &mut [u8]) {
+    pub fn unpack(mask: u8, packed: Group) -> Group {
         // SAFETY: as in `pack`.
-        unsafe {
-            if W == 1 {
-                return group
-                    .copy_from_slice(&_pdep_u64(pod_read_unaligned(kept), spread(mask)).to_le_bytes());
-            }
-            let places = _mm256_cvtepu8_epi32(_mm_cvtsi64_si128(_pdep_u64(PLACES, spread(mask)) as i64));
-            let present = _mm256_cvtepi8_epi32(_mm_cvtsi64_si128(spread(mask) as i64));
-            let words = _mm256_permutevar8x32_epi32(pod_read_unaligned(kept), places);
-            group.copy_from_slice(bytes_of(&_mm256_and_si256(words, present)));
-        }
+        unsafe { _pdep_u64(u64::from_le_bytes(packed), spread(mask)) }.to_le_bytes()
     }
 
     /// Each bit of the mask as a whole byte.
     #[inline]
     fn spread(mask: u8) -> u64 {
         // SAFETY: as in `pack`.
-        unsafe { _pdep_u64(mask.into(), LOW_BITS) * 0xff }
+        unsafe { _pdep_u64(mask.into(), 0x0101_0101_0101_0101) * 0xff }
     }
 }
 
@@ -131,26 +104,14 @@ mod group {
 mod tests {
     use super::*;
 
-    fn both_versions_agree<const W: usize>() {
-        for mask in 0..=255u8 {
-            let group: Vec<u8> = (0..8 * W).map(|i| (mask >> (i / W) & 1) * (i as u8 + 1)).collect();
-            let mut fast = vec![9; 8 * W];
-            let mut slow = vec![9; 8 * W];
-            let mut back = vec![9; 8 * W];
-            assert_eq!(
-                (group::pack::<W>(&group, &mut fast), plain::pack::<W>(&group, &mut slow)),
-                (mask, mask)
-            );
-            group::unpack::<W>(mask, &slow, &mut back);
-            assert_eq!(back, group);
-            plain::unpack::<W>(mask, &fast, &mut back);
-            assert_eq!(back, group);
-        }
-    }
-
     #[test]
     fn processors_with_and_without_vector_instructions_read_each_other() {
-        both_versions_agree::<1>();
-        both_versions_agree::<4>();
+        for mask in 0..=255u8 {
+            let group: Group = std::array::from_fn(|i| (mask >> i & 1) * (i as u8 + 1));
+            let (fast_mask, fast) = group::pack(group);
+            let (slow_mask, slow) = plain::pack(group);
+            assert_eq!((fast_mask, slow_mask), (mask, mask));
+            assert_eq!((group::unpack(mask, slow), plain::unpack(mask, fast)), (group, group));
+        }
     }
 }
