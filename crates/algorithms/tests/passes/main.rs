@@ -157,16 +157,27 @@ async fn a_graph_of_fragments_gets_the_same_answers_on_every_layout() {
     every_pass_is_right(&[(0, 1)]).await;
 }
 
-#[tokio::test]
-async fn a_hub_too_large_for_one_thread_is_split_without_changing_answers() {
+async fn a_hub_too_large_for_one_thread_is_right_on(shape: Shape) {
     let spokes = (2..300_000).flat_map(|v| [(0, v), (v, v % 7 / 6)]);
-    let edges: Vec<_> = spokes.chain(skewed(300_000, 300_000)).collect();
-    for shape in [SHAPES[0], SHAPES[1], shape(2, 2, Mirroring::Full, Copies::Streamed)] {
-        let rig = Rig::new(&edges, shape);
-        for pass in passes().iter().filter(|pass| pass.len() <= 3) {
-            rig.check(pass, Cadence::Adaptive, None).await;
-        }
+    let rig = Rig::new(&Vec::from_iter(spokes.chain(skewed(300_000, 300_000))), shape);
+    for pass in passes().iter().filter(|pass| pass.len() <= 3) {
+        rig.check(pass, Cadence::Adaptive, None).await;
     }
+}
+
+#[tokio::test]
+async fn a_hub_is_split_among_threads_without_changing_answers_on_one_node() {
+    a_hub_too_large_for_one_thread_is_right_on(SHAPES[0]).await;
+}
+
+#[tokio::test]
+async fn a_hub_is_split_among_threads_without_changing_answers_on_two_nodes() {
+    a_hub_too_large_for_one_thread_is_right_on(SHAPES[1]).await;
+}
+
+#[tokio::test]
+async fn a_hub_is_split_among_threads_without_changing_answers_when_its_mirrors_stream() {
+    a_hub_too_large_for_one_thread_is_right_on(shape(2, 2, Mirroring::Full, Copies::Streamed)).await;
 }
 
 #[tokio::test]
