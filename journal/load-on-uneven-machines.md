@@ -5,8 +5,26 @@ a flat profile and blamed the links. Under a tight `--memory` jobs waited for al
 
 Unless it says otherwise, a figure is from 8 virtual machines of 8 cores, at 1.5e8 edges with 128 bytes of padding, which gives each machine
 what it has at 3e8 on 16. The command is `benchmarks/machines.py run … BUILD:MODEL:1.5e8:jobs=0` with `PHANTOM_LOG=debug`, whose lines end the
-phases. There were four sets of machines, and one build's load varied by a fifth within a minute, so we compared phases and core-seconds where we could.
+phases. There were four such sets of machines, and one build's load varied by a fifth within a minute, so we compared phases and core-seconds where we could.
 `benchmarks/load.py` prints the same phases on one host.
+
+## Where it stands
+
+The load alone at 3e8 edges on 16 machines, a fifth set, in alternating runs. **The aim was 0.6, and it is still missed.** The machines were noisy: up to a
+quarter of some machines' time was stolen, and one slow disk added 2 s to a run.
+
+| | 37d3a4b, s | 4f6a16c, s | medians | before | MB that a machine sends | summed peak, GiB |
+|---|---|---|---|---|---|---|
+| rough | 12.8, 14.3 | 8.8, 11.5, 8.8 | 0.65 | 0.66 | 1,435 → 1,075 | 7.0 → 9.8 |
+| payments | 13.0, 17.2 | 7.7, 10.9, 9.3 | 0.62 | 0.75 | 1,345 → 960 | 6.9 → 9.1 |
+| Chung-Lu | 6.9 | 4.8, 4.9, 5.6 | 0.71 | 0.84 | 660 → 670 | 4.4 → 8.7 |
+
+37d3a4b's other run on Chung-Lu took 10.9 s, and is left out because it began while the input was still being written. On 8 machines, payments took 0.63 of its time and Chung-Lu 0.65.
+The peak is about 1 GiB more than at 0e244e4 on rough and Chung-Lu, probably because rows now travel while the layout is built. A night's peak is about three times the load's.
+
+What is left is mostly bytes. The slowest machine's link carries about 200 MB/s, so rough's 1,075 MB are 5 s of the 8.8. The rows are 310 MB, and cannot start
+until their vertices are placed, as long as a row is stored with its vertex. Registering the ghosts is 150 MB, and could overlap the reading.
+By our estimate, sorting keys, arcs and edges before they are sent would save a tenth of the bytes. We built neither.
 
 ## The slowest machine sets the pace, and it was in the kernel
 
@@ -24,10 +42,11 @@ processor time of the others for some phases, and the rest waited for them:
    thread, and the next task faulted them in again. The ends of edges are now two lists of 32-bit numbers that are rewritten in place, and an arena may keep
    a 256th of `--memory`, up to 4 MiB. (With 16, which we measured, a night's peak on 4 nodes rose from 1.62 to 1.73 GiB, and with 4 to 1.63.) The slow machines' sampling fell to 2.4 to 3.0 core-seconds. The smaller lists gave most of that.
 2. **A layout's counters were read before they were written.** Each page was first the shared page of zeros, and then copied, with the same interrupts.
-   That took 0.7 s of all cores. They are now made resident first.
+   That took 0.7 s of all cores. They are now made resident first. Later the layout's two dozen calls of `malloc_trim` took 0.6 s in the same way, because the rows
+   kept touching what was given back. The heap is now trimmed there only when a sixteenth of it is free. We did not measure that change by itself.
 3. **Memory beyond a core's own cache is slow there.** A lookup in the dictionary takes 43 ns, against 10. We guessed that threads were taking lines from each other,
    and prefetching for a write and giving each table its own lines gained a quarter on Chung-Lu, but little on payments. We then guessed that it was the TLB, which batches four times as large would spare.
-   They made it worse, 3.0 to 4.6 core-seconds against 2.2 to 3.5. **This is not mended,** and costs 0.3 s.
+   They made it worse, 3.0 to 4.6 core-seconds against 2.2 to 3.5. Smaller batches changed nothing on our own host. **This is not mended,** and costs 0.3 s.
 
 Every node also registered its ghosts with the same shard of a peer first, so that peer's threads queued for one lock. Staggered, the phase
 took 0.17 to 0.29 s on Chung-Lu, where it had taken 0.31 to 0.37 on another set.
@@ -99,6 +118,9 @@ a machine that was only paused costs at most about twice its pause. A long load 
 
 The first run of that showed why the batch after a loss had been slow. When the shards do not divide evenly, the scheduler chose another assignment than the load's,
 and built the layout a second time, in 1.55 s. A large cluster has such a number of shards even when it is healthy. It now keeps the load's.
+
+`rough:3e8:memory=2GiB:groups=4` on the fifth set took 10.0 + 18.3 s, and with `lose=load@4` it took 14.6 + 20.5 s (one run each, not verified). That is 1.24 times the
+healthy night, where the aim allows 1.25 times and 8 s besides. The placement had just been saved. On 8 machines, with the search lost, payments took 11.7 + 13.7 s.
 
 ## A second reading, with 6e10 edges in mind
 
