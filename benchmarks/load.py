@@ -3,8 +3,8 @@
 
     benchmarks/load.py DATA... --binary PATH [--binary PATH] [--nodes 1] [--threads 8] [--memory SIZE]
 
-Each DATA has the folders edges/ and vertices/. A phase ends with a line of the first node's log. Its bytes are
-all that crossed the loopback interface meanwhile, so run this in a network namespace of its own:
+Each DATA has the folders edges/ and vertices/. A phase ends with a line of the first node's log.
+Its bytes are all that crossed the loopback interface meanwhile, so give this a network namespace:
 
     unshare --net sh -c 'ip link set lo up && benchmarks/load.py ...'
 """
