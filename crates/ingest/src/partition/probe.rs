@@ -26,7 +26,7 @@ const SPARSE: f32 = 5.0;
 
 /// One in this many shards is looked at, and more if shards are small: the pairs that it compares are
 /// within shards, and there should be as many as if each had so many vertices.
-const ONE_IN: u64 = 32;
+const ONE_IN: u64 = 16;
 const VERTICES_A_SHARD: u64 = 2048;
 
 /// Degrees as multiples of the mean. Busier vertices take no notes, and much busier ones are not noted. They agree,
@@ -34,9 +34,10 @@ const VERTICES_A_SHARD: u64 = 2048;
 const BUSIEST_OBSERVER: f32 = 2.0;
 const BUSIEST_NOTED: f32 = 4.0;
 
-/// How many times more often than by chance vertices must agree on both, and by how many more besides.
+/// How many times more often than by chance vertices must agree on both, and by how many more besides. A graph with
+/// weak locality shows only a dozen such pairs, and to overlook it costs far more than to search in vain.
 const FACTOR: u64 = 3;
-const MARGIN: u64 = 8;
+const MARGIN: u64 = 4;
 
 /// A note is a neighbour's priority above its id, and the least is kept.
 const NO_NOTE: u64 = u64::MAX;
