@@ -22,7 +22,8 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [State in proportion to the work: stages, compact copies and widths](state-in-proportion.md)
 - [The kernels, once communities were together](after-placement.md)
 - [Thirty-two bits on the wire, with a proof](narrow-numbers.md)
-- [Peeling many filters at once](peeling.md): k-cores and core numbers
+- [Peeling many filters at once](peeling.md): k-cores and core numbers, and [finishing the highest cores on one node](gathering-cores.md)
+- [What the engine could do without](smaller-engine.md)
 - [Components and core numbers in few supersteps](components-and-cores.md), and [core numbers again](core-numbers.md)
 - [Degrees, parents, a tolerance, triangles and cycles](more-algorithms.md), as a test of the API
 - [One search on one large node](lone-search.md)
@@ -67,6 +68,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Auditing attacks, power losses and tight memory](audit-attacks.md)
 - [Auditing groups, slow machines and chained jobs](audit-groups.md)
 - [Auditing shared passes, pieces, and batches that do not wait for their load](audit-shared-passes.md)
+- [A node that looked cut off, and a seed that did not replay](false-cuts.md)
 
 **Users**
 - [Seeing where a night went](timeline.md): `busy` and the timeline

@@ -34,7 +34,7 @@ None of these gave a wrong answer. Each mend has a test that was seen to fail wi
 Two breaches were the audit's own. It submitted an early batch again after removing its snapshot, and it asked for `full-records` of 4 KB rows
 in 64 MiB. Both were refused as documented.
 
-**Not mended.** In one run at 9e86024 a node of one thread did not answer its peers in time, twice, and sat out as `down` for 3.1 and 0.9 s.
+**Not mended then;** [the cause](false-cuts.md) was found later. In one run at 9e86024 a node of one thread did not answer its peers in time, twice, and sat out as `down` for 3.1 and 0.9 s.
 Once it was running for a tenth of the time, on a host with 1,157 runnable threads. Once a stranger held idle connections to its machine while it
 evaluated filters of 1 MB. We suspected that members' new connections then queue behind the stranger's. But it happened a third time with no
 stranger, under endless jobs on 18 nodes, where sound machines were also called slow eight times. The overloaded host may be the whole cause, and we have not
