@@ -84,7 +84,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 
 **Measuring**
 - [The synthetic graphs and the two nights](night.md)
-- [A rough graph, and random nights that look for cliffs](rough-night.md)
+- [A rough graph, and random nights that look for cliffs](rough-night.md), and [hunting for those cliffs](cliffs.md)
 - [A reference that can be believed](reference.md)
 - [Checking every answer at the real size](lifted-graph.md), and [rehearsing that size](real-size.md)
 - [The baseline](baseline.md)

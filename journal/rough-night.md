@@ -51,6 +51,8 @@ show a time that can be had.
 
 ## What the random nights found in the new engine
 
+*[A later hunt](cliffs.md) made the benchmark cheaper, and mended seed 5400.*
+
 At `6b2dfaa`, 32 nights ran on a quiet machine. Four failed through a fault of the benchmark. **Two of the other 28 were cliffs, and
 neither is mended,** so the aim that no night takes over 1.15 times the quickest side's time is missed.
 

@@ -7,6 +7,8 @@ one, so the road graph's searches still took 1,739 supersteps. The plain program
 All times here are the nodes' core-seconds for a night's searches, at `--groups 1`. The host had 32 cores and a load average of 30 to 240
 from other work, so a single figure is good to about 15%, and wall times mean nothing. Supersteps, bytes and counts of work do not depend on it.
 
+*[A later entry](cliffs.md) adds sweeps to the pull, changes when a lane turns to levels, and tries `cycles` on this search.*
+
 ## The design
 
 Each job is a *lane* with bit sets of its own, so it has its own filter, direction and depth, and costs nothing once it has ended.
