@@ -56,12 +56,14 @@ the row of hubs, and chains whose placement is spoilt by merchants that the filt
 | 20 PageRanks whose filters keep very few, 8 × 1 | Each step packed every message slot, even one that carries no lane | Only live slots are packed | 1.11 → 0.51 | **0.20** |
 | 24 `degree` jobs, 1 × 8 | A pass trimmed the heap three times, and 35% of its time was the kernel interrupting threads for that | It trims only if much is free | 1.15 → 0.55 | 0.37, in more wall time |
 | 24 `scc` jobs, 4 × 2 | They no longer share supersteps, and each began by counting all its edges twice | The giant component is taken first, with both searches at once | 2.55 → 1.81 | **1.45** |
-| seed 7000, size 2e7, 15 jobs | The load's probe, on a smaller sample, saw 7 agreeing pairs where it wanted 8. The graph was not placed, and the night sent 65 times the bytes | Twice the sample, and half the margin | see below | |
+| seed 7000, size 2e7, 15 jobs | The load's probe, on a smaller sample, saw 7 agreeing pairs where it wanted 8. The graph was not placed, and the night sent 65 times the bytes | Twice the sample, and half the margin | 20.6 → 6.6 | 12.1 |
 
 - The first mend of k-cores (`048d91f`) looked only at jobs without a filter, and missed those whose filter removes the neighbours. Recounting more eagerly gained nothing on the standard nights, and
   cost 14% on payments when a remaining row was priced at a tenth of a leaving one.
 - Packing only live slots also took about 12% off the PageRanks of chung-lu on 4 × 2, in three turns between builds that also differed in how they trim.
 - The payments graph at 5e7 edges had passed the same probe with only 14 pairs. Chance gives 0.01 there.
+
+Seeds 9005 and 9150, which had been at 1.15, gave 0.92 and 0.86 at `2f5f665`, by the medians of three. Seed 9155's time is its betweenness jobs'.
 
 **Not mended.**
 

@@ -78,3 +78,15 @@ async fn jobs_that_one_node_is_told_to_drop_change_no_other_answer_or_checkpoint
         }
     }
 }
+
+#[tokio::test]
+async fn a_step_of_pagerank_packs_only_the_message_slots_that_its_filters_keep() {
+    let rig = Rig::new(&skewed(5000, 30_000), USUAL);
+    let work = async |filter: &str| {
+        let pass = pass([json!({"algorithm": "pagerank", "where": filter})]);
+        rig.check(&pass, Cadence::Adaptive, None).await.0.work
+    };
+    let narrow = work("bucket < 1").await;
+    let whole = work("bucket < 10").await;
+    assert!(narrow * 5 < whole, "{narrow} against {whole}");
+}

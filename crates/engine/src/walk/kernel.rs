@@ -163,6 +163,7 @@ impl Kernel {
     ) -> Result<M> {
         let step = self.step(&engine.context, &engine.stripes, amounts, format, amounts.half(), open);
         let total = engine.channel.exchange(&step, &[value]).await?;
+        engine.channel.report.work += step.packed.into_inner();
         self.has_stepped = true;
         Ok(total[0])
     }
@@ -187,6 +188,7 @@ impl Kernel {
             lanes: &self.lanes,
             open,
             has_bases,
+            packed: 0.into(),
         }
     }
 

@@ -8,7 +8,7 @@
 use std::cell::Cell;
 use std::convert::identity;
 use std::ops::Range;
-use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU16, AtomicU64, Ordering::Relaxed};
 
 use phantom_format::groups::GROUP;
 use phantom_runtime::prefetch;
@@ -43,6 +43,8 @@ pub(super) struct Step<'a> {
     pub open: u16,
     /// Whether every slot remembers the last step's value, and the other half has the masters'.
     pub has_bases: bool,
+    /// How many slots it has packed.
+    pub packed: AtomicU64,
 }
 
 /// What a thread reuses from batch to batch.
@@ -142,6 +144,7 @@ impl Step<'_> {
                 }
             }
         }
+        self.packed.fetch_add(scratch.live.len() as u64, Relaxed);
         section.slots.write(layout, out);
         scratch.codec.write(Run { differences, lanes: &scratch.lanes, words_a_lane: WORDS / W }, out);
     }
