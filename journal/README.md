@@ -11,7 +11,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 **The engine**
 - [One program a pass](one-program-a-pass.md), which took the place of tasks in lockstep
 - [PageRank as a walk of sixteen lanes, and differences on the wire](pagerank-walk.md)
-- [Betweenness: sixteen sources a round, along shortest paths only](shortest-paths.md)
+- [Betweenness: sixteen sources a round, along shortest paths only](shortest-paths.md), [a cheaper level](gathering-paths.md), and [what it keeps](room-for-paths.md)
 - [Passes in scarce memory](scarce-memory.md): turns, and when a thin pass may start
 - [Programs for one job](one-job-programs.md): what the engine supplies, and what that cost
 - [The superstep's inner loops, and sharing them](superstep-kernels.md)

@@ -94,7 +94,7 @@ most are in one of 16 lanes. Release 0.1 sums whole rows in one reading.
 - The betweenness jobs of seed 5507 took 2.5 to 2.9 core-seconds against about 2.0, with 31% in `add_terms`. Their pass ends the night. The
   whole night takes no more core-seconds than in release 0.1.
 
-The remedy would be a dense step that sums whole rows, for levels in which most entries match. It has not been built.
+The remedy would be a dense step that sums whole rows, for levels in which most entries match. It has not been built, and [seed 5305 was mended without it](gathering-paths.md).
 
 ### What was tried
 
@@ -111,5 +111,5 @@ None of these was kept, or committed. The figures for seed 5400 are medians of t
 
 [On real machines](../docs/scaling.md#random-nights) the worst night was seed 9181: one betweenness job of ten sources on chains of 2e7 edges, which took
 1.03 s against 0.26. Its filter leaves the sources almost nothing to reach, and it ends in five supersteps. A profile puts 97% of its processor time in the kernel's clearing of fresh
-pages, because a pass makes all its rows of numbers resident before its first level. The nodes peaked at 3.3 GiB. It is not mended. The thing to try is to make
-the rows resident only when a level first turns out heavy.
+pages, because a pass makes all its rows of numbers resident before its first level. The nodes peaked at 3.3 GiB. It has since been
+[mended](room-for-paths.md#a-search-that-reaches-little).

@@ -1,5 +1,7 @@
 # Betweenness: sixteen sources a round, along shortest paths only
 
+*Superseded in part.* The design stands, but its figures, its inner loops and its use of memory have changed: see [a cheaper level](gathering-paths.md) and [what it keeps](room-for-paths.md).
+
 ## The problem
 
 At `37d3a4b` betweenness was most of a rough night, and the pass that every cluster waited for. The 20 jobs of
