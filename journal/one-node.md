@@ -77,3 +77,17 @@ and waking and parking threads 9%.
 - Unmapping sets interrupts every thread, and is a tenth of the drivers' time. A pool that outlives a stage would save that and the page faults.
 - Lone core numbers take 65 to 90 PageRank iterations of time on 32 threads, and about 26 of processor time. Their supersteps are too short to share out well.
 - Lone searches became slower. We suspect the compressed rows, of which a bottom-up step wants only the first entry, and have not shown it.
+
+## Which pass ends the night
+
+On one node of 32 threads the longest pass started first, and that was PageRank. It keeps nine cores in ten busy by itself. Betweenness does not, and it
+then ran last and alone. We tried two other orders, at 1e8 edges on a quiet host. Each cell is one unverified run: the batch's seconds, and how busy the cores were.
+
+| | rough | payments | Chung-Lu | rough on 4 × 8 |
+|---|---|---|---|---|
+| the longest first | 10.4, 66% | 6.6, 70% | 6.1, 75% | 11.3, 69%, in 3.3 GiB |
+| **PageRank after the untried algorithms** | 8.2, 80% | 6.2, 72% | 5.9, 76% | 11.2, 71%, in 4.2 GiB |
+| PageRank only when its turn comes | 8.1, 79% | 6.2, 74% | 6.2, 72% | 11.4, 69%, in 3.3 GiB |
+
+A lone node now takes the second. On payments and Chung-Lu it did not change the order, because their betweenness is predicted to take under half a second, so those
+columns show only the noise. Several nodes gained nothing, since their PageRank waits at barriers too.

@@ -41,6 +41,9 @@ pub trait SharedAlgorithm: DeserializeOwned + Send + Sync + 'static {
     /// The most lanes that are worth running at once. It is a power of two.
     const LANES: usize;
 
+    /// Whether every superstep reads all the edges, so that its passes keep a node's cores busy without any other.
+    const IS_DENSE: bool = false;
+
     /// As in [`Algorithm`].
     fn columns(&self) -> &'static [&'static str];
 

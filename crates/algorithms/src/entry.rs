@@ -14,6 +14,7 @@ pub struct Entry {
     /// What jobs call it.
     pub name: &'static str,
     pub lanes: usize,
+    pub is_dense: bool,
     /// Gives the output's columns.
     pub check: fn(&Job) -> Result<&'static [&'static str], String>,
     pub sweeps: fn(&Job) -> f64,
@@ -30,6 +31,7 @@ impl Entry {
         Self {
             name,
             lanes: A::LANES,
+            is_dense: A::IS_DENSE,
             check: |job| {
                 contain(|| check::<A>(job)).map_err(|panic| format!("the algorithm panicked: {panic}"))?
             },

@@ -43,6 +43,11 @@ impl Registry {
         self.checked_all(&[job]).map_or(1, |entry| entry.lanes)
     }
 
+    /// Whether a job's algorithm is [dense](crate::SharedAlgorithm::IS_DENSE).
+    pub fn is_dense(self, job: &Job) -> bool {
+        self.checked_all(&[job]).is_ok_and(|entry| entry.is_dense)
+    }
+
     /// The parts of a pass's memory on a node, if at most `width` of its lanes run at once.
     pub fn footprint(self, pass: &[&Job], census: &Census, copies: Copies, width: usize) -> Footprint {
         let Ok(entry) = self.checked_all(pass) else { return Footprint::default() };

@@ -58,6 +58,7 @@ fn equation(walk: &Walk, jobs: &[PageRank]) -> impl Fn(Arrival) -> f64 + Copy + 
 impl SharedAlgorithm for PageRank {
     const SOURCES: Sources = Sources::Optional;
     const LANES: usize = Walk::MOST_LANES;
+    const IS_DENSE: bool = true;
 
     fn columns(&self) -> &'static [&'static str] {
         &["rank"]

@@ -91,7 +91,10 @@ impl Outlook {
         };
         let with_seconds = |draft: &Draft| {
             let seconds = draft.time(measured, shape).alone();
-            let is_untried = seconds >= LEAST_SECONDS && !is_tried(draft.algorithm());
+            // On a lone node a dense pass is the one that can best run last, with nothing beside it.
+            let may_end_the_night =
+                view.members.ring().nodes().len() == 1 && view.algorithms.is_dense(draft.lanes[0]);
+            let is_untried = seconds >= LEAST_SECONDS && !is_tried(draft.algorithm()) && !may_end_the_night;
             Some(Waiting { is_untried, seconds, first: draft.first?.piece() })
         };
         let mut waiting: Vec<_> = drafts.iter().filter_map(with_seconds).collect();

@@ -118,6 +118,17 @@ fn an_algorithm_that_has_not_been_tried_starts_early_however_short_it_seems() {
 }
 
 #[test]
+fn a_lone_node_starts_a_pass_of_unknown_length_before_a_longer_one_that_is_dense() {
+    for (nodes, first) in [(1, "search"), (2, "ranks")] {
+        let mut rig = Rig::with_large_snapshot(nodes, None);
+        let ranks = json!({"name": "ranks", "algorithm": "pagerank", "iterations": 1000});
+        let search = json!({"name": "search", "algorithm": "betweenness", "samples": 16});
+        rig.submit_to("large", vec![ranks, search], 1);
+        assert_eq!(rig.lanes()[0], [first]);
+    }
+}
+
+#[test]
 fn a_smaller_pass_of_the_batch_takes_the_memory_that_is_too_little_for_the_next_job() {
     let job = phantom_format::jobs::parse_job(&equal(0, 1)).unwrap();
     let need = config().algorithms.memory(&[&job], &census(), Default::default());
