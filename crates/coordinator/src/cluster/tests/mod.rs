@@ -144,7 +144,8 @@ impl Rig {
     fn new(nodes: usize, memory: Option<u64>) -> Self {
         let catalogue = Contents::new();
         let now = Duration::ZERO;
-        let cluster = Cluster::restore(config(), Term(1), &catalogue, now).unwrap();
+        let config = Config { copies: nodes.min(config().copies), ..config() };
+        let cluster = Cluster::restore(config, Term(1), &catalogue, now).unwrap();
         let sessions = vec![SessionId(0); nodes];
         let disks = vec![Disk::new(); nodes];
         let stamps = vec![None; nodes];
