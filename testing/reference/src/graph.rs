@@ -6,11 +6,9 @@ use phantom_format::jobs::Id;
 use rayon::prelude::*;
 
 use crate::numbering::Numbering;
+pub(crate) use crate::numbering::Vertex;
 use crate::property::Property;
 use crate::value::Value;
-
-/// A vertex's place in the order of ids, so the smallest vertex has the smallest id.
-pub(crate) type Vertex = usize;
 
 /// A simple directed graph and its vertices' properties, at eight bytes an edge.
 pub struct Graph {

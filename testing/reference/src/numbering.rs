@@ -8,7 +8,8 @@ use foldhash::quality::RandomState;
 use phantom_format::jobs::Id;
 use rayon::prelude::*;
 
-use crate::graph::Vertex;
+/// A vertex's place in the order of ids, so the smallest vertex has the smallest id.
+pub(crate) type Vertex = usize;
 
 /// The vertex of a slot that is empty.
 const NOBODY: u32 = u32::MAX;

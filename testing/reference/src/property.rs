@@ -2,7 +2,7 @@
 
 use foldhash::HashMap;
 
-use crate::graph::Vertex;
+use crate::numbering::Vertex;
 use crate::value::Value;
 
 /// One value for each vertex.

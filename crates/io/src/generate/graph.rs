@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use crate::generate::chains::Chains;
-use crate::generate::lift::Lift;
+use crate::generate::lift::Sheets;
 use crate::generate::payments::Payments;
 use crate::generate::random::{Permutation, PowerLaw, Random, Stream};
 use crate::generate::rough::Rough;
@@ -30,7 +30,7 @@ pub enum Shape {
     Spatial(Spatial),
     Chains(Chains),
     Rough(Rough),
-    Lifted(Box<Lift>),
+    Lifted(Sheets),
 }
 
 impl Graph {
@@ -60,8 +60,8 @@ impl Graph {
             Model::Chains => (wanted, 63, Shape::Chains(Chains::new(wanted))),
             Model::Rough => (wanted, 63, Shape::Rough(Rough::new(spec.seed, wanted))),
             Model::Lifted => {
-                let lift = Lift::new(spec, wanted);
-                (lift.vertices(), 63, Shape::Lifted(Box::new(lift)))
+                let sheets = Sheets::new(spec.seed, wanted, spec.edges, FEWEST_VERTICES);
+                (sheets.vertices(), 63, Shape::Lifted(sheets))
             }
         };
         Self { spec: spec.clone(), vertices, shape, ids: Permutation::new(spec.seed, id_bits) }
@@ -89,7 +89,7 @@ impl Graph {
             Shape::Spatial(spatial) => spatial.edge(random),
             Shape::Chains(chains) => chains.edge(random),
             Shape::Rough(rough) => rough.edge(row, random),
-            Shape::Lifted(lift) => lift.edge(row),
+            Shape::Lifted(sheets) => sheets.edge(row),
         }
     }
 

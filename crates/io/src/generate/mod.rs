@@ -8,7 +8,7 @@
 //!
 //! `graph` maps a row's number to its edge, with the larger models in `payments`, `spatial`, `chains`, `rough`
 //! and `lift`, and `properties` does the same for a vertex. `night` writes the jobs, and `files` writes everything to a
-//! folder. All draw from `random`.
+//! folder. All draw from `random`. `quotient` has the small graph that a lifted one's answers follow from.
 
 mod chains;
 mod files;
@@ -17,6 +17,7 @@ mod lift;
 mod night;
 mod payments;
 mod properties;
+mod quotient;
 mod random;
 mod rough;
 mod spatial;
@@ -31,8 +32,8 @@ use serde::{Deserialize, Serialize};
 use crate::tables::{CHUNK_BYTES, CHUNK_ROWS, Chunk, Chunks, Error, IdKind, Ids, Plan};
 
 use graph::Graph;
-pub use lift::{Lift, Place};
 pub use night::Night;
+pub use quotient::{Lift, Place};
 
 /// How edges are drawn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

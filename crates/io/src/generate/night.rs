@@ -21,6 +21,7 @@ use crate::generate::graph::{Graph, Shape};
 use crate::generate::properties::{self, COUNTRIES};
 use crate::generate::random::{Random, Stream};
 use crate::generate::rough::Rough;
+use crate::generate::{Model, Spec};
 
 /// Which of the two nights.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,7 +71,8 @@ const WITHOUT_HUBS: [(&str, u64); 2] = [("kind <> 'merchant'", 3), ("kind = 'per
 
 pub fn jobs(graph: &Graph, night: Night) -> Vec<Job> {
     let random = &mut Random::new(graph.spec.seed, Stream::Night, 0);
-    let mut writer = JobWriter::new(graph, night);
+    let base = base_of(graph);
+    let mut writer = JobWriter::new(base.as_ref().unwrap_or(graph), night, base.is_none());
     let mut jobs: Vec<Job> = Vec::new();
     let mix = if writer.rough.is_some() { ROUGH_MIX } else { MIX };
     for (algorithm, count) in mix {
@@ -100,6 +102,18 @@ pub fn jobs(graph: &Graph, night: Night) -> Vec<Job> {
     jobs
 }
 
+/// The base of a lifted graph. Its vertices have the ids of the first sheet.
+fn base_of(graph: &Graph) -> Option<Graph> {
+    let Shape::Lifted(sheets) = &graph.shape else { return None };
+    let edges = sheets.base_rows.max(1);
+    Some(Graph::new(&Spec {
+        model: Model::Rough,
+        edges,
+        vertices: Some(sheets.base_vertices),
+        ..graph.spec.clone()
+    }))
+}
+
 /// Writes jobs that suit one graph, which it knows by a sample of its edges.
 struct JobWriter<'a> {
     graph: &'a Graph,
@@ -114,12 +128,8 @@ struct JobWriter<'a> {
 }
 
 impl<'a> JobWriter<'a> {
-    fn new(graph: &'a Graph, night: Night) -> Self {
+    fn new(graph: &'a Graph, night: Night, may_sample: bool) -> Self {
         let mut random = Random::new(graph.spec.seed, Stream::Night, 1);
-        let (graph, may_sample) = match &graph.shape {
-            Shape::Lifted(lift) => (&lift.base, false),
-            _ => (graph, true),
-        };
         let rough = match &graph.shape {
             Shape::Rough(rough) => Some(rough),
             _ => None,

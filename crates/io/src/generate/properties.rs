@@ -67,11 +67,15 @@ pub fn columns(graph: &Graph, vertices: impl Iterator<Item = u64>) -> Vec<Column
 
 fn row(graph: &Graph, vertex: u64) -> [Value<'static>; FIELDS.len()] {
     let seed = graph.spec.seed;
-    let (vertex, payments) = match &graph.shape {
-        Shape::Lifted(lift) => return row(&lift.base, lift.original_of(vertex)),
-        Shape::Payments(payments) => (vertex, Some(payments)),
-        Shape::Rough(rough) if rough.is_in_core(vertex) => (vertex, Some(&rough.core)),
-        Shape::Rough(rough) => (rough.takes_properties_from(vertex), None),
+    let (vertex, vertices, rough) = match &graph.shape {
+        Shape::Lifted(sheets) => (sheets.original_of(vertex), sheets.base_vertices, Some(&sheets.base)),
+        Shape::Rough(rough) => (vertex, graph.vertices, Some(rough)),
+        _ => (vertex, graph.vertices, None),
+    };
+    let (vertex, payments) = match (&graph.shape, rough) {
+        (Shape::Payments(payments), _) => (vertex, Some(payments)),
+        (_, Some(rough)) if rough.is_in_core(vertex) => (vertex, Some(&rough.core)),
+        (_, Some(rough)) => (rough.takes_properties_from(vertex), None),
         _ => (vertex, None),
     };
     let region = payments.map(|payments| payments.region(vertex));
@@ -82,7 +86,7 @@ fn row(graph: &Graph, vertex: u64) -> [Value<'static>; FIELDS.len()] {
         Some(region) if random.percent(93) => Random::new(seed, Stream::Region, region).weighted(&COUNTRIES),
         _ => random.weighted(&COUNTRIES),
     };
-    let kind = match vertex / (graph.vertices / MERCHANT_ONE_IN) {
+    let kind = match vertex / (vertices / MERCHANT_ONE_IN) {
         0 => "merchant",
         1 => "business",
         _ => "personal",
