@@ -1,3 +1,72 @@
 # Rehearsing the real size
 
-Phantom is meant for 3e9 vertices and 6e10 edges, and had never run above 5e9 edges. This entry has what rehearsals of that night broke.
+Phantom is meant for 3e9 vertices and 6e10 edges, and had never run above 5e9 edges. One attempt at that size costs most of what we can spend, so we rehearsed it three ways.
+**The real size has still not been run.**
+
+Each rehearsal is one run of `benchmarks/machines.py large`, on a [lifted graph](lifted-graph.md) with 20 edges a vertex, on virtual machines of 8 cores, 32 GiB and 24 GB of free disk.
+All had TLS, three members of etcd, `--slow-after 60` and `--lose-after 120`. A lost machine's processes are stopped, and never go on. The check ran beside the nodes.
+
+| | the real density | the real number of nodes | a tenth |
+|---|---|---|---|
+| flags | `--edges 1.9e9 --pad-bytes 32 --memory 25GiB` | `--edges 2e9 --pad-bytes 32 --nodes 128 --threads 1 --memory 860MiB` | `--edges 6e9 --pad-bytes 256 --memory 25GiB` |
+| machines, build | 5, soon after ab5fcef | 16, 84e8534 | 16, abce60c |
+| the load | 117 s | 51 s | 278 s |
+| the night | given up at 400 s, with 142 jobs done | given up at 340 s, with 131 | **all 200 in 625 s** |
+| results that were checked | 140, all right | 132, all right | **200, all right** |
+
+## The tenth
+
+299,999,700 vertices and 5,653,337,625 edges. The machine was slowed as the load ended, and the other lost 52 s later.
+
+| | |
+|---|---|
+| jobs an hour, load included | 1,153 |
+| the nodes' core-seconds | 30,100, which is 151 a job and 5,300 for 1e9 edges |
+| busy, counting the cores of the two faulty machines | 38%, where the aim is 50%. With the tunnels and the check, 52% |
+| peak memory | 293 GB summed, and 24.8 on the largest node. One layout is 36.5 GB |
+| sent | 1,040 GB, of which 562 by the load's end. Passes that ended sent 359 |
+| disk | 115 GB a copy of the snapshot. The fullest machine had 1.7 GB left, just before the load ended |
+| checkpoints | none was due, so the 66 jobs that were interrupted began again |
+| faults | the slow machine was found after 3 s, and the lost one after 8. New layouts took 13 and 18 s. Two copies of everything after 130 s |
+| waits after the load | half of the jobs had none, and the longest was 273 s |
+| `estimate` | a layout of 43 GB, 18% too high. A node's load of 7.2 GB, against 9 before the first pass |
+| the expected finish | 388 s at first, which was before the faults, and 501 s halfway |
+| the check | 2.5e10 rows, with a largest relative error of 1.3e-7. It took 6,000 core-seconds, a fifth of the night's, and 3.9 GB on a machine, and ended 4 s after the last job |
+
+## What broke
+
+| seen | cause | |
+|---|---|---|
+| Nearly every pass stopped for up to 17 s at its first superstep | It [saved a checkpoint](checkpoints-by-replay.md) before its state had been measured | mended |
+| After a loss, no pass ran for 60 s | The ring was divided into groups too small for the passes, and then joined again | mended in the scheduler. It did not recur |
+| PageRanks ran one or two at a time | A pass was cut to the jobs that fit at its full width | mended in the scheduler. In the tenth they still ran four at a time beside a long pass |
+| (by reading) A client would fetch every large blob twice | It asked the second holder after 0.5 s, however much had come | mended |
+| A slowed machine with eight nodes held up the night for 200 s | Nodes of one thread have one core each either way, so only their links were found slow, one node at a time | open. The real night has one node a machine |
+| No pass started in the load's last 98 s | One pass had a single superstep, and yet ended only with the load. We suspect that passes keep their memory until their jobs can be committed | open |
+| Storing 256 bytes of padding took 150 s, and about 7 GB of scratch files on a machine | Not profiled | open |
+| A fault undoes every pass that is running, up to 100 s of work here | The first checkpoint of a state of gigabytes is due after twenty minutes | as [intended](checkpoints-by-replay.md) |
+
+We also read the code for numbers that outgrow 32 bits. Placement names the vertices of the whole graph in a `u32`, and no run had used the top bit. So we stretched those ids over 3e9 and
+multiplied the weights by 1,600, in a build that was not kept. On 3.75e7 edges and 8 nodes it left 1,199,822 message slots, against 1,196,298. We found no overflow.
+A node's read of a blob from another is still hedged after 1 s whatever its size, which may double a large one's traffic.
+
+We had feared the hubs. Eight of them have 2.5% of all edges' ends, and one node of 128 has 0.8%. But on 128 nodes at 2e8 edges, the largest node's peak memory was 1.11 times the median, and its disk 1.4 times.
+
+## What the real night will take
+
+This is a projection. It is for 128 such machines with one node each, which is 1.25 times the tenth's edges on a machine.
+
+**The number of nodes matters more than the size.** A PageRank's bytes follow the message slots, of which there are 0.034 an edge on 8 nodes and 0.155 on 128. On 128 nodes the night's
+PageRanks sent 154 bytes an edge, and kept the links full at 355 MB/s. So times come from the second rehearsal, multiplied by the 3.75 times as many edges on a machine.
+
+| | |
+|---|---|
+| memory | A layout of 2.7 GB a node. `estimate` asks for 15.4 GiB a node, or 20.2 on 96 machines. Give 24 GiB, which leaves the check 5 GB |
+| disk | 5.5 GB a machine for two copies of the graph, and 6 for 128 bytes of padding. The tenth's 14.4 GB was too close. Results add 6.3 GB, so some will be removed |
+| the load | 190 s, and the padding beside the first passes |
+| the batch | 190 s for PageRank and 180 for betweenness. The rest was not seen to end on healthy machines; we guess 150 s |
+| two faults | about 150 s |
+| the nodes' processor time | 85 core-hours, and the check 8 to 17 |
+| **machines held** | about 14 minutes, and 2 to start them: **about 280 core-hours**. The tenth's time alone, scaled, gives 260 |
+
+So the cores would be about a third busy, and the aim of 50% is likely to be missed on these links. Half the size on 64 machines would cost about half.
