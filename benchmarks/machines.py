@@ -66,6 +66,9 @@ def arguments():
         command.add_argument(
             "--data", type=Path, required=True, help="for inputs and answers, the same path everywhere"
         )
+        command.add_argument(
+            "--answers", type=Path, help="for answers, if the inputs fill the disk of --data"
+        )
         command.add_argument("--out", type=Path, required=True, help="for figures and logs")
 
     large.add_arguments(
@@ -99,7 +102,7 @@ def verify(args):
     """Checks the answers that this machine has kept against the reference, and then deletes them."""
     for path in sorted(args.out.glob("night-*.json")):
         record = json.loads(path.read_text())
-        answers = args.data / path.stem
+        answers = (args.answers or args.data) / path.stem
         if not (answers / "sample.jsonl").exists():
             continue
         graph = args.data / record["graph"]

@@ -38,7 +38,7 @@ All had TLS, three members of etcd, `--slow-after 60` and `--lose-after 120`. A 
 | seen | cause | |
 |---|---|---|
 | Nearly every pass stopped for up to 17 s at its first superstep | It [saved a checkpoint](checkpoints-by-replay.md) before its state had been measured | mended |
-| After a loss, no pass ran for 60 s | The ring was divided into groups too small for the passes, and then joined again | mended in the scheduler. It did not recur |
+| After a loss, no pass ran for 60 s | The ring was divided into groups too small for the passes, and then joined again | mended in the scheduler |
 | PageRanks ran one or two at a time | A pass was cut to the jobs that fit at its full width | mended in the scheduler. In the tenth they still ran four at a time beside a long pass |
 | (by reading) A client would fetch every large blob twice | It asked the second holder after 0.5 s, however much had come | mended |
 | A slowed machine with eight nodes held up the night for 200 s | Nodes of one thread have one core each either way, so only their links were found slow, one node at a time | open. The real night has one node a machine |
@@ -64,7 +64,7 @@ PageRanks sent 154 bytes an edge, and kept the links full at 355 MB/s. So times 
 | memory | A layout of 2.7 GB a node. `estimate` asks for 15.4 GiB a node, or 20.2 on 96 machines. Give 24 GiB, which leaves the check 5 GB |
 | disk | 5.5 GB a machine for two copies of the graph, and 6 for 128 bytes of padding. The tenth's 14.4 GB was too close. Results add 6.3 GB, so some will be removed |
 | the load | 190 s, and the padding beside the first passes |
-| the batch | 190 s for PageRank and 180 for betweenness. The rest was not seen to end on healthy machines; we guess 150 s |
+| the batch | 190 s for PageRank, and 110 for the first pass of betweenness. The rest did not end on healthy machines, and we guess 220 s |
 | two faults | about 150 s |
 | the nodes' processor time | 85 core-hours, and the check 8 to 17 |
 | **machines held** | about 14 minutes, and 2 to start them: **about 280 core-hours**. The tenth's time alone, scaled, gives 260 |

@@ -63,8 +63,9 @@ class Machine:
                 record |= self.client.load(graph)
             else:
                 record |= self.client.run_night(self.night, graph, self.args.scratch)
+                answers = (self.args.answers or self.args.data) / name
                 self.client.download_sample(
-                    self.args.scratch / "jobs.jsonl", self.args.sample, self.number, self.args.data / name
+                    self.args.scratch / "jobs.jsonl", self.args.sample, self.number, answers
                 )
         except (RuntimeError, subprocess.TimeoutExpired) as error:
             record["error"] = str(error)
@@ -118,7 +119,7 @@ class Machine:
                 watcher.join()
 
     def watch(self, node, is_over):
-        """Samples the clock, the node's time and peak memory, and the machine's busy time, stolen time and bytes sent."""
+        """Samples the clock, the node's time and peak memory, and the machine's times and bytes sent."""
         samples = []
         tick = os.sysconf("SC_CLK_TCK")
         while not is_over.wait(SAMPLE_SECONDS) and node.poll() is None:
@@ -163,6 +164,8 @@ class Machine:
 
 
 def bytes_sent():
-    """What the machine's busiest interface has sent. A tunnel's bytes also pass through the one beneath it."""
-    interfaces = [line.replace(":", " ").split() for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
+    """What the machine's busiest interface has sent. A tunnel's bytes also count on the one beneath it."""
+    interfaces = [
+        line.replace(":", " ").split() for line in Path("/proc/net/dev").read_text().splitlines()[2:]
+    ]
     return max((int(counts[9]) for counts in interfaces if counts[0] != "lo"), default=0)
