@@ -6,7 +6,6 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use phantom_layout::Layout;
 
-use super::hop::Room;
 use super::{Extent, Front, NOWHERE, Searched, Start};
 use crate::bits::{BLOCK, Bits};
 use crate::direction::Direction;
@@ -152,15 +151,14 @@ impl Lane {
         };
     }
 
-    /// Forgets every distance beyond the nearest level, and makes all of that level the frontier.
-    pub fn roll_back(&self, layout: &Layout, room: &Room) {
+    /// Forgets every distance beyond the nearest level, and makes all of that level the frontier. Says how many words of
+    /// distances it has read.
+    pub fn roll_back(&self, layout: &Layout) -> usize {
         let masters = 0..layout.numbering.masters();
         if self.furthest.swap(0, Relaxed) <= self.nearest {
             // The frontier is that level already, so the many planes of a deep search need not be read.
-            return self
-                .reached()
-                .words(masters)
-                .for_each(|(first, reached)| self.open.remove_word(first, reached));
+            self.reached().words(masters).for_each(|(first, reached)| self.open.remove_word(first, reached));
+            return 0;
         }
         self.frontier.clear_from(0);
         for (first, reached) in self.reached().words(masters.clone()) {
@@ -170,8 +168,8 @@ impl Lane {
             self.open.insert_word(first, beyond);
             self.frontier.insert_word(first, reached & nearest);
         }
-        room.count(masters.len() / 64 * self.levels.planes.count());
         open_mirrors(layout, &self.open);
+        masters.len() / 64 * self.levels.planes.count()
     }
 
     /// Those of the 64 proxies from `first` on that the present level could still reach.

@@ -19,7 +19,7 @@ use crate::vertex::Context;
 /// The next level is taken to be heavy if this one is.
 pub(super) fn prepare(layout: &Layout, lane: &Lane, room: &Room) -> Front {
     if lane.way == Way::Turning && lane.hop > 0 {
-        lane.roll_back(layout, room);
+        room.count(lane.roll_back(layout));
     }
     let next = lane.nearest + lane.hop;
     let nothing = Front { horizon: lane.horizon, ..Front::NOTHING };
