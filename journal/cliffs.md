@@ -63,11 +63,13 @@ the row of hubs, and chains whose placement is spoilt by merchants that the filt
 - Packing only live slots also took about 12% off the PageRanks of chung-lu on 4 × 2, in three turns between builds that also differed in how they trim.
 - The payments graph at 5e7 edges had passed the same probe with only 14 pairs. Chance gives 0.01 there.
 
-Seeds 9005 and 9150, which had been at 1.15, gave 0.92 and 0.86 at `2f5f665`, by the medians of three. Seed 9155's time is its betweenness jobs'.
+Seeds 9005 and 9150, which had been at 1.15, gave 0.92 and 0.86 at `2f5f665`, by the medians of three. At `abce60c`, in one run each, seed 5400 gave 1.12, and seed 9155,
+whose time was its betweenness jobs', gave 0.75.
 
 **Not mended.**
 
-- A walk still reads every edge once to count degrees and once to copy rows, however little its filters keep.
+- A walk still reads every edge once to count degrees and once to copy rows, however little its filters keep. One of under six steps makes no copy, and so reads them all in each step:
+  one PageRank of five iterations on a narrow filter took 0.27 s against 0.12 at `37d3a4b`. Reading only the members' rows should mend both.
 - On 4 × 2, 24 `degree` jobs with different filters take 0.16 s against 0.06 at `37d3a4b`, which counted 16 at once. `communities` and `triangles` lost nothing by running alone.
 - A batch that is one pass of 20 searches, on eight nodes of one thread, took 1.25 to 1.4 times as long as on the older builds, for 1.1 to 1.2 times the core-seconds. They run three passes, which fill each other's waits.
   Such batches took under a second at this size.
