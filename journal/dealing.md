@@ -1,6 +1,7 @@
 # Dealing work by what the night measures
 
 This supersedes the forecast of [groups](groups.md), and the rule for wide passes in [scheduling](scheduling.md).
+Its model and its verdict on groups are superseded in part by [what holds a batch on real machines](batch-on-machines.md).
 [The rules as they are now](../docs/groups.md#how-work-is-dealt) are in the documents.
 
 ## The problem
