@@ -4,10 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use phantom_layout::Census;
-use phantom_protocol::RunId;
+use phantom_protocol::{Order, RunId};
 
+use super::Runs;
 use super::group::Group;
+use crate::context::Context;
 use crate::ids::LayoutId;
+use crate::membership::{Membership, Roster};
 
 pub struct Layout {
     pub id: LayoutId,
@@ -39,5 +42,51 @@ impl Censuses {
     pub(super) fn add(&mut self, census: Census) {
         self.total = self.total.combine(census, |a, b| a + b);
         self.most = self.most.combine(census, u64::max);
+    }
+}
+
+/// What is kept of layouts, and dropping them.
+impl Runs {
+    /// How many members a snapshot's latest layout on several nodes had, and what they held in all.
+    pub fn latest_cut(&self, snapshot: RunId) -> Option<(usize, Census)> {
+        self.cuts.get(&snapshot).copied()
+    }
+
+    /// What forming a snapshot's groups has sent since this was last asked.
+    pub fn take_forming_bytes(&mut self, snapshot: RunId) -> u64 {
+        self.forming_bytes.remove(&snapshot).unwrap_or(0)
+    }
+
+    /// Drops the layouts of a snapshot that is gone, and what is known of them.
+    pub fn forget_snapshot(&mut self, snapshot: RunId, roster: &Roster, cx: &mut Context) {
+        self.drop_layouts_where(|layout| layout.snapshot == snapshot, roster, cx);
+        self.forming_bytes.remove(&snapshot);
+        self.cuts.remove(&snapshot);
+    }
+
+    /// Drops the layouts, stalled or not, for which `is_doomed` holds, and stops the passes that run on them.
+    pub fn drop_layouts_where(
+        &mut self,
+        is_doomed: impl Fn(&Layout) -> bool,
+        roster: &Roster,
+        cx: &mut Context,
+    ) {
+        let doomed: Vec<_> = self.layouts.extract_if(.., |_, layout| is_doomed(layout)).collect();
+        for (id, layout) in doomed {
+            self.stop_where(|attempt| attempt.layout() == Some(id), roster, cx);
+            layout.group.nodes().iter().for_each(|&node| roster.send(node, Order::Stop(id.0), cx));
+            self.ledger.release(&layout.group, layout.memory());
+            cx.wake_scheduler();
+        }
+    }
+
+    /// Drops the layouts that have lost a member from the ring, except those that are stalled because of it.
+    pub fn drop_broken_layouts(&mut self, members: &Membership, cx: &mut Context) {
+        let is_whole = |group: &Group| group.nodes().iter().all(|&node| members.ring().contains(node));
+        self.drop_layouts_where(
+            |layout| !layout.is_stalled && !is_whole(&layout.group),
+            members.roster(),
+            cx,
+        );
     }
 }
