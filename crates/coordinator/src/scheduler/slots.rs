@@ -25,9 +25,6 @@ pub const USUAL_OVERLAP: f64 = 4.0;
 pub const SLOTS_WHEN_IDLE: usize = 6;
 /// Cores are idle if they work for less than this share of the time.
 const BUSY: f64 = 0.8;
-/// Several machines wait for the slowest, and are never that busy. Beyond the usual overlap a further pass only lengthens
-/// the others' supersteps there, unless the cores work for less than this.
-const BUSY_AMID_BARRIERS: f64 = 0.4;
 /// A pass that has run for this long no longer takes a slot from users who have nothing running.
 const LONG: Duration = Duration::from_secs(3);
 /// A pass that has run for this long may never end.
@@ -83,10 +80,8 @@ pub fn has_slot_on(view: View, nodes: &[NodeId], is_busy: bool) -> bool {
         }
         counts.into_values().max().unwrap_or(0)
     };
-    let is_crowded = computing as f64 >= USUAL_OVERLAP && !view.members.roster().share_a_host(nodes);
-    let enough = if is_crowded { BUSY_AMID_BARRIERS } else { BUSY };
     computing < SLOTS
-        || (computing < SLOTS_WHEN_IDLE && busy(view, nodes) < enough)
+        || (computing < SLOTS_WHEN_IDLE && busy(view, nodes) < BUSY)
         || (!is_busy && short < SLOTS && (computing < MOST_PASSES || most_on_a_node() < MOST_PASSES))
 }
 

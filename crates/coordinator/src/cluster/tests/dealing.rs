@@ -70,8 +70,6 @@ fn passes_are_added_one_at_a_time_while_the_cores_are_idle_and_up_to_a_limit() {
     assert_eq!(rig.passes.len(), 3);
     rig.stay_busy(0.3);
     assert_eq!(rig.passes.len(), 4);
-    (0..20).for_each(|_| rig.stay_busy(0.55));
-    assert_eq!(rig.passes.len(), 4);
     (0..20).for_each(|_| rig.stay_busy(0.3));
     assert_eq!(rig.passes.len(), 6);
 }
