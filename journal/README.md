@@ -58,7 +58,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [The coordinator as parts that own their state](parts-of-the-coordinator.md)
 - [Groups: moving the graph instead of the messages](groups.md)
 - [Dealing work by what the night measures](dealing.md), in place of the forecast
-- [What holds a batch on real machines](batch-on-machines.md): five designs that gained nothing, and when single machines win
+- [What holds a batch on real machines](batch-on-machines.md): six designs that gained nothing, and when single machines win
 - [Building a layout fast enough to do it every night](building-layouts.md)
 - [A compressed layout](compressed-layout.md)
 - [Slow or dead, and what a lost machine costs](slow-or-dead.md)

@@ -1,6 +1,6 @@
 # What holds a batch on real machines
 
-This supersedes the model of [dealing](dealing.md), its limit of six passes, and its verdict that groups no longer pay.
+This supersedes the model of [dealing](dealing.md), and its verdict that groups no longer pay.
 
 ## The problem
 
@@ -17,7 +17,7 @@ A *window* is the time from the stored topology to the last job's end, so it inc
 - No machine's cores were over 67% busy for a whole batch, its tunnels included.
 - **The time follows the worst machine.** The hosts take up to a third of some machine's time, and which one changes within seconds. The same batch on one
   snapshot took 7.1 s when the worst lost 11 to 15%, and 8.0 to 9.1 s when it lost 23 to 26%.
-- One group needs about two and a half times the processor time of one machine: 590 core-seconds against 230 on payments, and 890 against 355 on Chung-Lu.
+- One group needs about two and a half times the processor time of one machine: 590 core-seconds against 230 on payments, and 890 against 355 on Chung-Lu, though the first of each includes the end of the load.
   The profile is flat. The largest function has 12%, and waking threads 6 to 8%.
 - Passes hardly hide each other. On Chung-Lu, PageRank alone took 7.5 s, the k-cores 3.4 and betweenness 3.3, and the whole batch 12.7.
 
@@ -45,9 +45,12 @@ the slowness that matters wanders, and a new layout takes over a second.
 ## Fewer passes at once
 
 In that last series, at most four passes took 6.8, 6.8 and 7.8 s, and at most three 7.8, 9.4 and 8.0. On rough, four took 10.6 and 9.4 s, and six 11.1 and 9.2.
-Six were always reached, since several machines are never 80% busy. A fifth and a sixth now start only below 40%, which leaves them to batches that are nearly all barriers.
+Six are always reached, since several machines are never 80% busy. So we let a fifth and a sixth start only below 40% (f5fb5f6). On 16 machines that was a draw, and we removed it:
 
-SLOTS_TABLE
+| | windows, s | peak, GiB | with the rule: windows | peak |
+|---|---|---|---|---|
+| payments | 11.9, 10.8 | 24.7, 22.9 | 12.4, 9.9 | 23.1, 22.8 |
+| rough | 14.5 | 28.2 | 14.9 | 26.2 |
 
 ## Single machines, where the cut is large
 
@@ -87,11 +90,25 @@ So the model is still too hopeful of one group, and of groups of two to eight, w
 
 ### Forming
 
-Forming a group of one is about 25 core-seconds of sorting and 0.7 GB of fetching, beside the end of the load. The median machine took 6.1 s, and takes 4.3 to 5.6 in later runs.
+Forming a group of one is about 25 core-seconds of sorting and 0.7 GB of fetching, beside the end of the load. The median machine took 5.9 and 6.8 s in earlier builds, and takes 4.3 to 6.6.
 The machines differ by as much, so that is no proof of a gain. Two things were removed. Each fetched shard was copied together again on the one thread that also reads its
 sockets. And threads first touched the lists' huge pages together, so that each cleared a page of its own. On a busy host, four groups at 1e8 edges went from 29.9 core-seconds to 28.3.
 
 **Wrong guess:** clearing pages was half of the last 1.3 s, and we expected that part to go. On real machines it still takes as long.
+
+## Scarce memory, a slow link and short searches
+
+One run each on the last 16 machines, with the rule of four passes and all the other changes of the day.
+
+| | load + batch, s | peak, GiB | slowest 2-hop search, s |
+|---|---|---|---|
+| payments, `memory=640MiB` | 7.9 + 11.3 | 7.8 | |
+| Chung-Lu, `memory=640MiB` | 5.6 + 18.3 | 8.2 | |
+| `rough:3e8:memory=2GiB:groups=4:searches=1` | 7.0 + 15.0 | 22.7 | 0.42 of 49 |
+| the same, with one link at 200 Mbit/s | 10.0 + 17.4 | 20.8 | 0.22 of 55 |
+
+The slow link costs 1.245 times, which is too close to the aim of 1.25 to call. Nothing was changed for it: finding it takes 2.2 s, and the rest is the work of 16 machines on 15.
+A search used to wait for groups that had begun to form during the load, because the load's layout was dropped when the load ended. It now stays.
 
 ## Two defects
 
@@ -100,8 +117,10 @@ sockets. And threads first touched the lists' huge pages together, so that each 
 
 ## What is left
 
-FINAL_LEFT
+- **[Gathering the highest cores](gathering-cores.md) seems to lengthen these nights.** With it the k-cores ended 1.9 to 3.0 s after every other pass on payments, in four nights, and 1.4 and 1.5 s
+  after on rough. Without it, on other machines, they ended 0.8 s after on payments, twice, and 2 s or more before on rough. Their supersteps hardly fell. A likely cause is that waits behind other passes
+  count as the cost of barriers, and so pay for gathering as much as memory allows.
 - With the load at 6 to 12 s, and a window that cannot fall much below 11, eight times one machine is out of reach at this size. Nights of minutes were not measured.
 - A node whose disk is found slow leaves the ring, and all passes of its group start again, although they need only store elsewhere. That cost one of our nights 7 s.
 - A second attempt at a slow group's pass, groups of unequal size and a quicker barrier beyond 16 machines were not built.
-- **The scheduler is again no smaller.** These changes add 50 lines and two constants.
+- **The scheduler is again no smaller.** These changes add 44 lines and a constant.

@@ -69,7 +69,7 @@ against 165 and 141 on Chung-Lu, and 96 and 115 against 99 and 105 on payments.
 
 ## What is left
 
-- **It was not measured on real machines.** Barriers cost more there, so both leaps and gathering should begin sooner than here.
+- **On real machines it seems to cost time:** see [what holds a batch there](batch-on-machines.md#what-is-left).
 - **Core-seconds hardly fell.** They are spent in the low cores, on notes and on reading rows, and several nodes still take over twice what one does.
 - On this host the first leap of a large filter comes after about 100 supersteps, because the first heavy ones are paid off at a millisecond a barrier.
 - A home peels on one thread, and the pass waits for it. That is at most about 8 s, at the limit of 4 GiB.
