@@ -7,7 +7,7 @@ use tracing::warn;
 use super::{Cluster, SETTLING};
 use crate::ids::{LoadKey, NodeId, PassId};
 use crate::membership::Suspect;
-use crate::runs::Work;
+use crate::runs::{Group, Work};
 use crate::tables::records::End;
 
 impl Cluster {
@@ -35,6 +35,10 @@ impl Cluster {
             (_, Fault::OutOfMemory(_) | Fault::NoRoom(_)) if self.lacks_slow_nodes(&group) => {
                 self.retry_with_slow_nodes(run);
             }
+            (Work::Load(_), Fault::OutOfMemory(_) | Fault::NoRoom(_)) if self.may_outgrow(&group) => {
+                warn!(%run, %fault, "a load does not fit without a machine that may be back, and is tried again");
+                self.runs.stop(run, self.members.roster(), &mut self.cx);
+            }
             _ if self.runs.count_fault(run, fault) => self.give_up(work, fault),
             (_, Fault::OutOfMemory(reason)) => {
                 warn!(%run, reason, "a run reached the memory limit beside other work, and will be tried again");
@@ -42,6 +46,11 @@ impl Cluster {
             }
             _ => self.recover_from(fault, node, &group),
         }
+    }
+
+    /// Whether the ring has grown since a group was chosen from it, or will if a silent machine speaks.
+    fn may_outgrow(&self, group: &Group) -> bool {
+        group.ring_size() < self.members.ring().nodes().len() || !self.members.bypassed().is_empty()
     }
 
     /// A node outside a pass's group has failed to store for it, or to answer it.

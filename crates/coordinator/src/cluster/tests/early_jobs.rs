@@ -232,6 +232,45 @@ fn a_machine_that_speaks_again_does_not_interrupt_the_load_that_went_on_without_
 }
 
 #[test]
+fn a_short_pause_does_not_fail_a_load_that_needs_the_memory_of_every_machine() {
+    let refuse = |rig: &mut Rig| {
+        let fault = Fault::NoRoom("the graph needs more".into());
+        rig.tell(0, Report::Run(rig.latest_load().0, Event::Failed(fault)));
+    };
+    let refused_while_silent = || {
+        let mut rig = Rig::loading(4);
+        rig.submit_to("h", vec![lone(0, "ann")], 1);
+        rig.hush(3..4, 3);
+        assert_eq!(rig.latest_load().1.len(), 3);
+        refuse(&mut rig);
+        rig
+    };
+    let mut rig = refused_while_silent();
+    rig.hush(0..0, 1);
+    refuse(&mut rig);
+    assert_eq!(rig.latest_load().1.len(), 4);
+    rig.end_load(0..4);
+    rig.finish();
+    assert_eq!(rig.job(1).state, JobState::Done);
+
+    let mut rig = refused_while_silent();
+    assert_eq!(rig.hush(3..4, 7), 3);
+    refuse(&mut rig);
+    assert_eq!(rig.job(1).state, JobState::Failed);
+}
+
+#[test]
+fn machines_that_pause_in_turn_cannot_keep_a_load_from_ending() {
+    let mut rig = Rig::loading(4);
+    let (first, _) = rig.latest_load();
+    for machine in (0..4).cycle().take(40) {
+        rig.hush(machine..machine + 1, 2);
+        rig.hush(0..0, 1);
+    }
+    assert_eq!(rig.loads.range(first..).count(), 2);
+}
+
+#[test]
 fn jobs_take_the_layout_of_a_load_whose_shards_do_not_divide_evenly() {
     let mut rig = Rig::loading(8);
     rig.kill(5);
