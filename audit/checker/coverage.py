@@ -53,6 +53,12 @@ def coverage(history: History) -> dict:
         **_early_batches(history),
         "jobs": Counter(job["state"] for job in last),
         "jobs resumed from a checkpoint": resumed,
+        "of those, under a fault aimed at their kernel": Counter(
+            strike["algorithm"]
+            for strike in history.all("kernel struck")
+            for restarts in strike["restarts"]
+            if any(restarts)
+        ),
         "jobs done that used others": sum(job["state"] == "done" and bool(job.get("uses")) for job in last),
         "jobs added up from pieces": sum(job["state"] == "done" and job.get("pieces", 1) > 1 for job in last),
         "of those, resumed from a checkpoint": sum(

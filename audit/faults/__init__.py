@@ -4,7 +4,7 @@ A new fault is a function in one of these modules, and a line here. A seed's fau
 families in this order, so a new line changes what the seeds of its family do.
 """
 
-from . import changes, disks, groups, hostile, links, loads, memory, power, processes, slow, stranger
+from . import changes, disks, groups, hostile, kernels, links, loads, memory, power, processes, slow, stranger
 from .fault import Fault, Scope, Trait
 
 ALONE = Trait.ALONE | Trait.MAY_STALL
@@ -61,6 +61,14 @@ FAMILIES = {
     ],
     "loads_and_power": [
         Fault(loads.lose_all_power_after_load, Trait.NEEDS_WHOLE_CLUSTER | ALONE, Scope.EVERY_MACHINE),
+    ],
+    "young_loads": [
+        Fault(loads.stutter_during_load, Trait.NEEDS_WHOLE_CLUSTER | ALONE),
+        Fault(loads.stutter_in_turn_during_load, Trait.NEEDS_WHOLE_CLUSTER | ALONE, Scope.EVERY_MACHINE),
+    ],
+    "kernels": [
+        Fault(kernels.kill_under_core_numbers, Trait.NEEDS_WHOLE_CLUSTER),
+        Fault(kernels.kill_under_turns, Trait.NEEDS_WHOLE_CLUSTER),
     ],
     "slow": [
         Fault(slow.slow_processor, Trait.NEEDS_WHOLE_CLUSTER),

@@ -1,5 +1,6 @@
 """Faults aimed at a load that a batch awaits: at any moment of it, or once a job has started."""
 
+import itertools
 import math
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -8,6 +9,8 @@ from random import Random
 
 from ..early import EarlyBatch
 from ..testbed import network
+from ..testbed.cluster import FAILURE_TIMEOUT
+from ..testbed.machine import Machine
 from . import disks, links, processes
 from .fault import Target
 from .power import look_for_survivors, powered_off
@@ -37,6 +40,32 @@ def wipe_during_load(target: Target):
 
 def kill_leader_during_load(target: Target):
     return _during_load(target, processes.kill_coordinator)
+
+
+def stutter_during_load(target: Target):
+    return _stutter(target, [target.machine])
+
+
+def stutter_in_turn_during_load(target: Target):
+    return _stutter(target, target.cluster.machines)
+
+
+@contextmanager
+def _stutter(target: Target, machines: list[Machine]):
+    """Pauses nodes again and again, too briefly to be evicted, from a load's start until a job is done."""
+    random = target.random
+    # The leader works around a silent machine only if no heartbeat has been overdue for so long.
+    time.sleep(8 * FAILURE_TIMEOUT)
+    with _early_batch(target, random.choice(["padded", "large"])) as (early, _):
+        early.await_progress(0)
+        start = time.time()
+        for machine in itertools.cycle(machines):
+            with processes.paused(machine.nodes):
+                time.sleep(random.uniform(0.3, 0.7) * FAILURE_TIMEOUT)
+            if early.has_news.wait(random.uniform(0.3, 1)):
+                break
+        target.workload.record.write("load struck", start=start, key=early.batch.key)
+        yield
 
 
 @contextmanager
