@@ -64,7 +64,7 @@ impl Network {
     }
 
     /// A network of pipes within this process. It calls neither the kernel nor code in C, so Miri can run it.
-    pub(crate) fn in_process() -> Self {
+    pub fn in_process() -> Self {
         Self {
             sockets: Arc::new(Pipes::default()),
             secret: None,

@@ -3,21 +3,27 @@
 //! The padding competes with whatever else the node is sending, so the speed is taken from the bytes on all of its
 //! connections. Several partners are used at once, so that one which is slow or busy does not limit the result.
 
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
 use phantom_protocol::Speed;
-use phantom_transport::{Address, CallError, Request, Server};
+use phantom_runtime::Workers;
+use phantom_transport::{Address, CallError, Client, Network, Request, Server};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::context::Context;
 
 /// A direction is measured until this time has passed, or until this much padding has.
 const LONGEST: Duration = Duration::from_millis(200);
 const MOST_BYTES: u64 = 16 << 20;
+/// That time begins when a call's worth of bytes has passed, or after this long. A measurement that is cut short closes its
+/// connections, and the next one's handshakes take the partners' processors, not the link.
+const LONGEST_HANDSHAKE: Duration = Duration::from_millis(400);
+const HANDSHAKE_POLL: Duration = Duration::from_millis(2);
 /// Each partner's calls double in size, so that a link which is plainly fast enough is left in peace early.
 const FIRST_CALL: usize = 128 << 10;
 const LARGEST_CALL: usize = 512 << 10;
@@ -45,8 +51,9 @@ pub fn serve(server: Server) -> Server {
 
 /// The speed of the slower direction, unless no partner can be reached.
 pub async fn measure(node: &Context, partners: &[Address], enough: f64) -> Option<Speed> {
-    let inward = Transfer::new(node, Direction::In).measure(partners, enough).await?;
-    let outward = Transfer::new(node, Direction::Out).measure(partners, enough).await?;
+    let transfer = |direction| Transfer::new(&node.network, &node.padding_client, direction);
+    let inward = transfer(Direction::In).measure(partners, enough, &node.workers).await?;
+    let outward = transfer(Direction::Out).measure(partners, enough, &node.workers).await?;
     Some(Speed {
         at_least: inward.at_least.min(outward.at_least),
         at_most: inward.at_most.min(outward.at_most),
@@ -60,17 +67,18 @@ enum Direction {
 }
 
 impl Direction {
-    fn total(self, node: &Context) -> u64 {
+    fn total(self, network: &Network) -> u64 {
         match self {
-            Self::In => node.network.traffic().received(),
-            Self::Out => node.network.traffic().sent(),
+            Self::In => network.traffic().received(),
+            Self::Out => network.traffic().sent(),
         }
     }
 }
 
 /// The measurement of one direction.
 struct Transfer<'a> {
-    node: &'a Context,
+    network: &'a Network,
+    client: &'a Client,
     direction: Direction,
     started_at: Instant,
     total_at_start: u64,
@@ -82,31 +90,47 @@ struct Transfer<'a> {
 }
 
 impl<'a> Transfer<'a> {
-    fn new(node: &'a Context, direction: Direction) -> Self {
+    fn new(network: &'a Network, client: &'a Client, direction: Direction) -> Self {
         Self {
-            node,
+            network,
+            client,
             direction,
             started_at: Instant::now(),
-            total_at_start: direction.total(node),
+            total_at_start: direction.total(network),
             delivered: AtomicU64::new(0),
             unconfirmed: AtomicU64::new(0),
             is_over: AtomicBool::new(false),
         }
     }
 
-    async fn measure(&self, partners: &[Address], enough: f64) -> Option<Speed> {
-        let runnable_before = self.node.workers.runnable_time();
+    async fn measure(&self, partners: &[Address], enough: f64, workers: &Workers) -> Option<Speed> {
         let streams = partners.iter().cycle().take(CALLS_AT_ONCE).map(|partner| self.stream(partner, enough));
-        let mut best: f64 = 0.0;
-        if let Ok(outcomes) = timeout(LONGEST, join_all(streams)).await {
-            best = outcomes.into_iter().flatten().reduce(f64::max)?;
-        }
-        let elapsed = self.started_at.elapsed();
-        let at_least = best.max(self.rate_over(elapsed));
+        let mut streams = pin!(join_all(streams));
+        let mut flowing_since = self.started_at;
+        let mut runnable_before = workers.runnable_time();
+        let outcomes = tokio::select! {
+            biased;
+            outcomes = &mut streams => Some(outcomes),
+            _ = timeout(LONGEST_HANDSHAKE, self.flow()) => {
+                flowing_since = Instant::now();
+                runnable_before = workers.runnable_time();
+                timeout(LONGEST, streams).await.ok()
+            }
+        };
+        let best = outcomes.map_or(Some(0.0), |outcomes| outcomes.into_iter().flatten().reduce(f64::max))?;
+        let at_least = best.max(self.rate_over(self.started_at.elapsed()));
         // While this thread was busy or kept from running, the link may have been idle for want of it.
-        let runnable = self.node.workers.runnable_time().zip(runnable_before);
+        let runnable = workers.runnable_time().zip(runnable_before);
         let runnable = runnable.map_or(Duration::ZERO, |(after, before)| after.saturating_sub(before));
-        Some(Speed { at_least, at_most: at_least.max(self.rate_over(elapsed.saturating_sub(runnable))) })
+        let at_most = at_least.max(self.rate_over(flowing_since.elapsed().saturating_sub(runnable)));
+        Some(Speed { at_least, at_most })
+    }
+
+    /// Returns once more than handshakes has passed.
+    async fn flow(&self) {
+        while self.carried() < FIRST_CALL as u64 {
+            sleep(HANDSHAKE_POLL).await;
+        }
     }
 
     /// Calls one partner until the measurement is over, and returns the speed as of its last call. That leaves out the
@@ -126,7 +150,7 @@ impl<'a> Transfer<'a> {
     }
 
     async fn call(&self, partner: &Address, bytes: usize) -> Result<(), CallError> {
-        let client = &self.node.padding_client;
+        let client = self.client;
         match self.direction {
             Direction::In => client.call(partner, &Padding(bytes)).await,
             Direction::Out => {
@@ -138,10 +162,34 @@ impl<'a> Transfer<'a> {
         }
     }
 
+    fn carried(&self) -> u64 {
+        let total = self.direction.total(self.network) - self.total_at_start;
+        total.saturating_sub(self.unconfirmed.load(Relaxed) / 2).max(self.delivered.load(Relaxed))
+    }
+
     fn rate_over(&self, time: Duration) -> f64 {
-        let total = self.direction.total(self.node) - self.total_at_start;
-        let bytes =
-            total.saturating_sub(self.unconfirmed.load(Relaxed) / 2).max(self.delivered.load(Relaxed));
-        bytes as f64 / time.as_secs_f64().max(1e-6)
+        self.carried() as f64 / time.as_secs_f64().max(1e-6)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_link_is_not_blamed_for_a_partner_that_is_late_with_its_handshake() {
+        for direction in [Direction::In, Direction::Out] {
+            let network = Network::in_process();
+            let listener = network.listen(&Address::new("host", 0)).await.unwrap();
+            let partner = Address::new("host", listener.port());
+            tokio::spawn(async {
+                sleep(LONGEST * 3 / 2).await;
+                serve(Server::new()).serve(listener).await;
+            });
+            let client = Client::new(network.clone());
+            let transfer = Transfer::new(&network, &client, direction);
+            let speed = transfer.measure(&[partner], f64::INFINITY, &Workers::inline()).await.unwrap();
+            assert!(speed.at_most > 50e6, "{speed:?}");
+        }
     }
 }
