@@ -86,6 +86,12 @@ impl<'a> Dispatcher<'a> {
     pub fn form(&self, job: &Queued, priority: Priority) -> Result<Decision, Verdict> {
         let place = self.place(job.id)?;
         let form = |job: &Queued, priority| match place {
+            Place::Ring(_)
+                if priority == Priority::Normal
+                    && !slots::has_slot_beside_groups(self.view, &job.job.user) =>
+            {
+                Err(Obstacle::Width(vec![job.id]).into())
+            }
             Place::Ring(layout) => {
                 let shape = Shape::of(self.view, self.snapshot, layout.group.nodes());
                 let Outlook { share: seconds, ref offers, .. } = *self.outlook();

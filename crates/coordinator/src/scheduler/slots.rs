@@ -66,7 +66,19 @@ pub fn has_slot(view: View, is_busy: bool) -> bool {
 
 /// Whether one may start on these nodes.
 pub fn has_slot_on(view: View, nodes: &[NodeId], is_busy: bool) -> bool {
-    let passes = view.computing_passes().filter(|(_, attempt)| attempt.group.overlaps(nodes));
+    has_slot_among(view, nodes, is_busy, |attempt| attempt.group.overlaps(nodes))
+}
+
+/// Whether a pass over the whole ring may take a slot that [`has_slot`] has found. That may be a group's, of which such a
+/// pass takes only a part. So these passes are also counted by themselves, or each node of the ring could bring three more.
+pub fn has_slot_beside_groups(view: View, user: &User) -> bool {
+    let spans_ring = |attempt: &Attempt| attempt.group.spans_ring();
+    view.runs.layouts().all(|layout| layout.group.spans_ring())
+        || has_slot_among(view, view.members.ring().nodes(), busy_users(view).contains(user), spans_ring)
+}
+
+fn has_slot_among(view: View, nodes: &[NodeId], is_busy: bool, counts: impl Fn(&Attempt) -> bool) -> bool {
+    let passes = view.computing_passes().filter(|(_, attempt)| counts(attempt));
     // A pass that is spread over more nodes than these takes only a part of a slot here.
     let part =
         |(_, attempt): (&Pass, &Attempt)| (nodes.len() as f64 / attempt.group.nodes().len() as f64).min(1.0);

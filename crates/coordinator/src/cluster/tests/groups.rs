@@ -319,3 +319,11 @@ fn a_batchs_report_does_not_count_the_groups_that_a_later_batch_has_formed() {
     rig.finish();
     assert_eq!(rig.cluster.tables.jobs.report(run).unwrap().group.among, 2);
 }
+
+#[test]
+fn the_free_slots_of_one_snapshots_groups_start_no_passes_on_anothers_ring() {
+    let mut rig = Rig::with_large_snapshot(8, None);
+    rig.submit_to("large", vec![lone(0, "bob")], 8);
+    rig.submit_to("g", (0..30).map(|number| lone(number, "ann")).collect(), 1);
+    assert_eq!(rig.passes.values().filter(|members| members.len() == 8).count(), 3);
+}
