@@ -14,7 +14,8 @@ const MOST_WORDING: u64 = 64 << 20;
 fn wording(job: &Job) -> u64 {
     let source = |id: &Id| 160 + if let Id::Text(text) = id { 3 * text.len() } else { 0 };
     let sources: usize = job.sources.iter().flatten().map(source).sum();
-    (sources + job.filters().map(str::len).sum::<usize>()) as u64
+    // A filter is kept in the pass's order and in its input, and is copied once more while it is evaluated.
+    (sources + 3 * job.filters().map(str::len).sum::<usize>()) as u64
 }
 
 /// What the inputs of some jobs take on a node, apart from the engine's sets of their subgraphs.

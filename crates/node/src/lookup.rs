@@ -10,6 +10,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use phantom_format::columns::Bitmap;
 use phantom_protocol::{Directory, Fault, Route, Snapshot};
+use phantom_runtime::memory;
 use phantom_transport::{Address, Request, Server};
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +22,8 @@ use crate::holders::{self, ask_holders};
 /// One shard's chunks keep only a few threads busy, so several shards are read at once. To save memory, they are at most
 /// one in this many.
 const SHARDS_FOR_ONE_AT_ONCE: usize = 4;
+/// Preparing a filter takes up to this much for each byte of its text, since two of those can be a member of a list.
+const PREPARING_BYTES_A_LETTER: usize = 8;
 
 /// What a pass needs to know of every shard that it computes on.
 #[derive(Clone, Serialize, Deserialize)]
@@ -112,8 +115,9 @@ impl Question {
         if routes.is_empty() {
             return Ok(Vec::new());
         }
-        let filters =
-            Arc::new(Filters::prepare(self.filters.clone(), &self.snapshot, self.directory.clone())?);
+        let prepare = || Filters::prepare(self.filters.clone(), &self.snapshot, self.directory.clone());
+        let text: usize = self.filters.iter().map(|filter| filter.text.len()).sum();
+        let filters = Arc::new(memory::with_room(PREPARING_BYTES_A_LETTER * text, prepare)?);
         let answer = |route: Route| {
             let question = self.clone();
             let context = node.clone();

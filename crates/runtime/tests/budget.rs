@@ -105,6 +105,15 @@ fn an_array_that_cannot_fit_is_refused_before_it_is_touched() {
 }
 
 #[test]
+fn room_that_is_set_aside_for_some_work_is_not_given_out_again() {
+    let _turn = take_turn();
+    let twice =
+        |bytes| within_budget(async move |_| memory::with_room(bytes, || memory::with_room(bytes, || ())));
+    assert_eq!(twice(LIMIT / 4), Ok(()));
+    assert!(twice(LIMIT / 2).is_err());
+}
+
+#[test]
 fn an_array_larger_than_the_limit_is_allowed_until_too_much_of_it_is_touched() {
     let _turn = take_turn();
     let touch = |bytes: usize| {

@@ -26,3 +26,4 @@ pub use count::{allocated, allocations_of_this_thread};
 pub(crate) use heap::trim;
 pub use heap::tune_heap;
 pub use pages::Pages;
+pub use stop::with_room;

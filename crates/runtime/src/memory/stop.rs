@@ -45,6 +45,13 @@ pub fn safe_point() {
     reserve(0);
 }
 
+/// Runs `work`, which passes no safe point and allocates up to `bytes`, or stops this thread's work if those do not fit.
+/// Unlike a [check](super::check), it keeps the room from other threads meanwhile.
+pub fn with_room<T>(bytes: usize, work: impl FnOnce() -> T) -> T {
+    let _room = reserve(bytes);
+    work()
+}
+
 /// Reserves room for `bytes`, or stops this thread's work. Work that cannot be stopped goes on without room.
 #[inline]
 pub(super) fn reserve(bytes: usize) -> Option<Reservation> {
