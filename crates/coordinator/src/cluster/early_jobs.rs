@@ -138,7 +138,18 @@ impl Cluster {
         else {
             return Some(event);
         };
+        let has_finished = matches!(event, Event::Finished(..));
         preview.held_reports.push((run, node, event));
+        if has_finished {
+            let finishes =
+                preview.held_reports.iter().filter(|it| it.0 == run && matches!(it.2, Event::Finished(..)));
+            if BTreeSet::from_iter(finishes.map(|&(_, node, _)| node)).len() == attempt.group.nodes().len() {
+                // Its answers wait on the disks, so other passes can have its memory.
+                let bytes = attempt.memory_when_stored();
+                self.runs.lower_promise(run, bytes, &mut self.cx);
+            }
+            return None;
+        }
 
         // Only the latest whole checkpoint will count, and the others must not fill the disks meanwhile.
         let superstep_of = |(of, _, event): &(RunId, NodeId, Event)| match event {

@@ -173,6 +173,12 @@ impl Attempt {
         self.pass().map(|(_, progress)| progress.layout)
     }
 
+    /// What a pass holds once it has stored all its answers: its jobs' subgraphs, and room to read an answer back.
+    pub fn memory_when_stored(&self) -> u64 {
+        let Some((_, pass)) = self.pass() else { return self.memory };
+        pass.censuses.most.vertices * (pass.demands.len().div_ceil(4) + size_of::<u64>()) as u64
+    }
+
     pub fn is_computing(&self) -> bool {
         self.pass().is_some_and(|(_, progress)| progress.is_computing)
     }

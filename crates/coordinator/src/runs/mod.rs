@@ -212,7 +212,7 @@ impl Runs {
         let built = attempt.built_layout(cx.now());
         match (&attempt.work, &attempt.progress) {
             (Work::Pass(_) | Work::Load(_), _) if built.is_none() => {
-                // The members have kept a pass's outputs in memory until now, and some may have their part of a layout.
+                // The members have been ready to store a pass's outputs again until now, and some may have their part of a layout.
                 attempt.group.nodes().iter().for_each(|&node| roster.send(node, Order::Stop(run), cx));
             }
             (&Work::Layout(snapshot), Progress::Layout(layout)) => {

@@ -1,15 +1,19 @@
 //! Stores each job's answer as soon as it ends, while the pass goes on.
 //!
 //! All the answers that are waiting go in one upload and one report, so those that end together cost each disk one
-//! fsync and the leader one write. An answer is kept until its lane is withdrawn, which is how the leader says that it
-//! is committed: until then new routes may call for it to be stored again. The engine bounds how much is kept, by
-//! waiting for answers to be released.
+//! fsync and the leader one write. The engine bounds how much is in memory, by waiting for answers to be stored.
+//!
+//! An answer is remembered until its lane is withdrawn, which is how the leader says that it is committed. That can be
+//! long, if its snapshot is still being loaded. Until then new routes may call for it to be stored again, and it is read
+//! back from where it went.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::TryFutureExt;
+use futures::future::try_join_all;
 use phantom_format::jobs::Id;
 use phantom_protocol::{Answer, Answers, Event, Fault, PassReport, RouteVersion};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -18,7 +22,7 @@ use super::Requests;
 use crate::inputs::InputReader;
 use crate::local_graph::LocalGraph;
 use crate::routes::LatestRoutes;
-use crate::run::Run;
+use crate::run::{Routes, Run};
 
 /// What the engine tells the writer.
 pub enum News {
@@ -27,7 +31,7 @@ pub enum News {
     Answer {
         lane: usize,
         answer: Result<phantom_engine::Answer, String>,
-        /// Is dropped with the answer.
+        /// Is dropped once the answer is stored.
         held: oneshot::Sender<()>,
     },
     /// No more will come, and this is what the pass has cost in all.
@@ -48,11 +52,17 @@ pub struct Writer {
 
 struct Kept {
     answer: Result<Answer, String>,
-    /// One for each shard, or none if the job has failed.
-    parts: Vec<Bytes>,
-    /// The routes by which it was last stored.
-    stored_by: Option<RouteVersion>,
-    _held: oneshot::Sender<()>,
+    parts: Parts,
+}
+
+/// An answer's part of each shard. A job that has failed has none.
+enum Parts {
+    InMemory {
+        parts: Vec<Bytes>,
+        /// Absent if they were read back.
+        _held: Option<oneshot::Sender<()>>,
+    },
+    Stored(RouteVersion, Routes),
 }
 
 impl Writer {
@@ -80,7 +90,8 @@ impl Writer {
             let version = self.routes.version();
             let owes_finish = self.has_finished && finish_reported_by != Some(version);
             if owes_finish || self.unstored(version).next().is_some() {
-                let (answers, version) = self.store(version).await?;
+                self.read_one_back(version).await?;
+                let (answers, version) = self.store().await?;
                 let cost = self.cost.clone();
                 if self.has_finished && self.unstored(version).next().is_none() {
                     finish_reported_by = Some(version);
@@ -113,7 +124,7 @@ impl Writer {
                     }
                     Err(reason) => (Err(reason), Vec::new()),
                 };
-                self.kept.insert(lane, Kept { answer, parts, stored_by: None, _held: held });
+                self.kept.insert(lane, Kept { answer, parts: Parts::InMemory { parts, _held: Some(held) } });
             }
         }
         Ok(())
@@ -122,21 +133,49 @@ impl Writer {
     /// The lanes that have not been stored by these routes.
     fn unstored(&self, version: RouteVersion) -> impl Iterator<Item = (usize, &Kept)> {
         let kept = self.kept.iter().map(|(&lane, kept)| (lane, kept));
-        kept.filter(move |(_, kept)| kept.stored_by != Some(version))
+        kept.filter(move |(_, kept)| !matches!(kept.parts, Parts::Stored(by, _) if by == version))
     }
 
-    /// Stores the lanes that these routes lack. Returns their answers, and the routes that were used in the end.
-    async fn store(&mut self, version: RouteVersion) -> Result<(Answers, RouteVersion), Fault> {
-        let answers: Answers =
-            self.unstored(version).map(|(lane, kept)| (lane, kept.answer.clone())).collect();
-        let answered = self.unstored(version).filter(|(_, kept)| kept.answer.is_ok());
-        let outputs: Vec<_> =
-            answered.map(|(lane, kept)| (self.run.id.output(lane), kept.parts.clone())).collect();
-        let ((), version) = self.routes.attempt(&self.run, |routes| self.run.store(&outputs, routes)).await?;
-        for (lane, _) in &answers {
-            self.kept.entry(*lane).and_modify(|kept| kept.stored_by = Some(version));
+    /// Brings one answer that was stored by earlier routes back into memory.
+    async fn read_one_back(&mut self, version: RouteVersion) -> Result<(), Fault> {
+        let stale = self.unstored(version).find_map(|(lane, kept)| match &kept.parts {
+            Parts::Stored(_, routes) => Some((lane, kept.answer.is_ok(), routes.clone())),
+            Parts::InMemory { .. } => None,
+        });
+        let Some((lane, has_parts, routes)) = stale else { return Ok(()) };
+        let output = self.run.id.output(lane);
+        let reads = routes.iter().filter(|_| has_parts);
+        let reads =
+            reads.map(|route| self.run.node.replicas.fetch(output.blob(route.shard, 0), &route.replicas));
+        let parts = try_join_all(reads).await;
+        if self.requests.borrow().withdrawn.contains(lane) {
+            // Its job may have been removed meanwhile, with these parts.
+            self.kept.remove(&lane);
+        } else {
+            self.kept.get_mut(&lane).expect("it was found").parts =
+                Parts::InMemory { parts: parts?, _held: None };
         }
-        Ok((answers, version))
+        Ok(())
+    }
+
+    /// Stores the answers that are in memory, and lets their parts go. Returns them, and the routes that were used in the end.
+    async fn store(&mut self) -> Result<(Answers, RouteVersion), Fault> {
+        let mut lanes = Vec::new();
+        let mut outputs = Vec::new();
+        for (&lane, kept) in &self.kept {
+            if let Parts::InMemory { parts, .. } = &kept.parts {
+                lanes.push(lane);
+                outputs.extend(kept.answer.is_ok().then(|| (self.run.id.output(lane), parts.clone())));
+            }
+        }
+        let store = |routes: Routes| self.run.store(&outputs, routes.clone()).map_ok(|()| routes);
+        let (routes, version) = self.routes.attempt(&self.run, store).await?;
+        let let_go = |lane| {
+            let kept = self.kept.get_mut(&lane).expect("it was in memory");
+            kept.parts = Parts::Stored(version, routes.clone());
+            (lane, kept.answer.clone())
+        };
+        Ok((lanes.into_iter().map(let_go).collect(), version))
     }
 
     /// The user's ids of those of these keys that are on this node.

@@ -62,6 +62,25 @@ fn a_job_starts_on_the_topology_and_is_done_only_when_every_node_has_ended_the_l
 }
 
 #[test]
+fn a_pass_that_has_stored_its_answers_leaves_its_memory_to_the_next_while_the_load_goes_on() {
+    let rank =
+        |number: usize| json!({"name": format!("r{number}"), "algorithm": "pagerank", "sources": [number]});
+    let search = json!({"name": "search", "algorithm": "betweenness", "samples": 16});
+    let mut rig = Rig::new(3, Some(512 << 20));
+    rig.loads_hang = true;
+    rig.begin(&payments()).unwrap();
+    rig.submit_to("h", (0..16).map(rank).chain([search]).collect(), 1);
+    let (run, orders) = rig.latest_load();
+    for (&node, order) in &orders {
+        rig.tell(node, Report::Run(run, Event::TopologyStored(Some(1 << 20), rig.summary(order))));
+    }
+    let before = rig.running().len();
+    assert!((1..17).contains(&before));
+    rig.finish();
+    assert_eq!(rig.running().len(), 17);
+}
+
+#[test]
 fn a_job_whose_column_is_not_stored_waits_and_holds_up_no_other() {
     let mut rig = Rig::loading(3);
     rig.submit_to("h", vec![filtered("risk > 0.5"), lone(0, "ann")], 1);
