@@ -36,3 +36,14 @@ finding links gained a barrier and no time.
   took 9.4 and 8.4 core-seconds against 9.0 and 8.3. Neither was kept.
 - **Stopping the search sooner** saves sweeps that find little, and leaves more to the forest. On payments, 4, 5, 6, 8 and 16 supersteps gave 4.4, 4.5, 3.9, 4.1 and 3.7
   core-seconds. Rough was alike, and took more memory and bytes with fewer. The bound stays at 16.
+
+## A wrong answer
+
+A [random night](cliffs.md) (seed 31500) found one to three wrong labels among 47,000, in seven runs of eight. It had been there since this design was built, through
+every test, two audits and about 30,000 fuzzed jobs.
+
+A piece is named to other nodes by its root, and may be joined to another just afterwards. We knew that, and looked up the root of any name that arrived. But pointer jumping can hand
+such a name back to its own node as a piece's *parent*, and a walk along the parents did not look it up. It took the stale name for the top of a tree, and kept that piece's old key.
+
+It takes a component that the search does not reach, that crosses between nodes many times, and whose vertices share mirrors. Our graphs had a giant component, chains and tiny islands,
+and nothing in between. A sparse band of 100,000 vertices shows it at once, and is now a test. The comparison that caught it covered only three jobs a night, so that was luck.

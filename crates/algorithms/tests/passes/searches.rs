@@ -265,3 +265,19 @@ async fn a_heavy_level_of_a_deep_search_does_not_read_all_the_distances_so_far()
     let far = work(LENGTH - 10).await;
     assert!(far < near + near / 50, "{far} against {near}");
 }
+
+#[tokio::test]
+async fn components_that_no_search_reaches_are_named_however_often_they_cross_between_nodes() {
+    // The search takes the star. Beside it lies a band so sparse that it falls into long components of every size.
+    let star = (1..100).map(|leaf| (-100, -leaf));
+    let mut state = 3u64;
+    let mut below = |bound: i64| {
+        state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
+        (state >> 33) as i64 % bound
+    };
+    let band = (0..200_000).map(|edge| (edge / 2, edge / 2 + 1 + below(30)));
+    let edges = Vec::from_iter(band.chain(star));
+    for shape in &SHAPES[1..4] {
+        Rig::new(&edges, *shape).check(&components(8), Cadence::Adaptive, None).await;
+    }
+}

@@ -116,13 +116,13 @@ impl<'a> Trees<'a> {
 
     /// A piece's furthest ancestor that this node knows of: a root here, or a piece elsewhere.
     fn top(&self, mut piece: Piece) -> Piece {
-        if piece.rank() == self.rank {
-            piece = Piece::new(self.rank, self.pieces.root(piece.root()));
-        }
-        while piece.rank() == self.rank
-            && let Some(position) = self.positions[piece.root() as usize].checked_sub(1)
-        {
-            piece = self.hooked[position as usize].1;
+        while piece.rank() == self.rank {
+            // A name that has come from another node, as a parent's may have, need not be a root's any more.
+            let root = self.pieces.root(piece.root());
+            match self.positions[root as usize].checked_sub(1) {
+                Some(position) => piece = self.hooked[position as usize].1,
+                None => return Piece::new(self.rank, root),
+            }
         }
         piece
     }
