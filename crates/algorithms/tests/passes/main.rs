@@ -96,7 +96,9 @@ fn passes() -> Vec<Vec<Job>> {
         passes.push(lanes(count, &rank));
     }
     // Jobs that share lanes, and lanes that outlast the others by enough to move to narrower state, the first twice over.
-    for (count, shortest, more) in [(20, 4, [3, 5, 9, 1]), (6, 32, [9, 0, 5, 1]), (3, 32, [9, 0, 5, 1])] {
+    for (count, shortest, more) in
+        [(38, 4, [3, 5, 9, 1]), (20, 4, [9, 0, 5, 1]), (6, 32, [9, 0, 5, 1]), (3, 32, [9, 0, 5, 1])]
+    {
         let iterations = |i: usize| shortest + more.get(i).unwrap_or(&0);
         let damping = |i: usize| [0.5, 0.0, 0.95, 0.85, 0.2][i % 5];
         let sources = |i: usize| if i % 3 == 2 { json!([0, i]) } else { Value::Null };
