@@ -188,3 +188,11 @@ async fn bands_that_a_checkpoint_leaves_out_are_peeled_again_on_any_layout_and_a
         }
     }
 }
+
+#[tokio::test]
+async fn the_leaves_of_hubs_on_other_nodes_go_in_a_few_supersteps() {
+    let leaves = (100..400_000).flat_map(|leaf| (0..4).map(move |hub| (hub, leaf)));
+    let rig = Rig::new(&Vec::from_iter(leaves), Shape { spare_bytes: 0, ..SHAPES[1] });
+    let report = cost(&rig, [numbers()]).await;
+    assert!(report.supersteps < 30, "{} supersteps", report.supersteps);
+}

@@ -30,7 +30,8 @@ pub(super) struct Turns<'a> {
     context: &'a Context,
     /// For each lane.
     most_work: u64,
-    /// For all lanes together: one for each slot of a side.
+    /// For all lanes together: one for each slot of a side, and one for every two masters, since the members of a mirror
+    /// each make their own.
     most_notes: usize,
     work: AtomicU64,
     notes: AtomicUsize,
@@ -45,7 +46,7 @@ impl<'a> Turns<'a> {
         Self {
             context,
             most_work: (whole_graph / SHARE_OF_A_SUPERSTEP).max(LEAST_WORK) as u64,
-            most_notes: (layout.marks() - context.masters()) / 2,
+            most_notes: layout.marks() / 2,
             work: AtomicU64::new(0),
             notes: AtomicUsize::new(0),
             unfinished: AtomicUsize::new(lanes),

@@ -163,6 +163,7 @@ impl Peeling {
         Needs {
             state: common + Lane::COST * subgraphs + Self::cost_of_copies(copies.min(SURE_COPIES)),
             optional: Self::cost_of_copies(copies.saturating_sub(SURE_COPIES)),
+            // The masks of a count of degrees, and later the masters' share of the notes.
             scratch_bytes: size_of::<u32>(),
             ..Needs::default()
         }
