@@ -22,7 +22,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [State in proportion to the work: stages, compact copies and widths](state-in-proportion.md)
 - [The kernels, once communities were together](after-placement.md)
 - [Thirty-two bits on the wire, with a proof](narrow-numbers.md)
-- [Peeling many filters at once](peeling.md): k-cores and core numbers, and [finishing the highest cores on one node](gathering-cores.md)
+- [Peeling many filters at once](peeling.md): k-cores and core numbers, and [finishing the highest cores on one node](gathering-cores.md), which was removed
 - [What the engine could do without](smaller-engine.md)
 - [Components and core numbers in few supersteps](components-and-cores.md), and [core numbers again](core-numbers.md)
 - [Degrees, parents, a tolerance, triangles and cycles](more-algorithms.md), as a test of the API

@@ -119,7 +119,7 @@ A search used to wait for groups that had begun to form during the load, because
 
 - **[Gathering the highest cores](gathering-cores.md) seems to lengthen these nights.** With it the k-cores ended 1.9 to 3.0 s after every other pass on payments, in four nights, and 1.4 and 1.5 s
   after on rough. Without it, on other machines, they ended 0.8 s after on payments, twice, and 2 s or more before on rough. Their supersteps hardly fell. A likely cause is that waits behind other passes
-  count as the cost of barriers, and so pay for gathering as much as memory allows.
+  count as the cost of barriers, and so pay for gathering as much as memory allows. Alternating runs confirmed it, and gathering is removed.
 - With the load at 6 to 12 s, and a window that cannot fall much below 11, eight times one machine is out of reach at this size. Nights of minutes were not measured.
 - A node whose disk is found slow leaves the ring, and all passes of its group start again, although they need only store elsewhere. That cost one of our nights 7 s.
 - A second attempt at a slow group's pass, groups of unequal size and a quicker barrier beyond 16 machines were not built.

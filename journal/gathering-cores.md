@@ -1,6 +1,6 @@
 # Finishing the highest cores on one node
 
-This adds to [peeling](peeling.md).
+**This was built and then removed, because it made nights on real machines longer.** It is in b83ae13, and [the last section](#why-it-was-removed) has the runs. [Peeling](peeling.md) stands as it was.
 
 **Problem.** Core numbers took 400 to 830 supersteps on 16 real machines, and that pass ended most nights. Each core takes about five barriers, and
 there are hundreds of cores. Leaps share those barriers among 64 lanes, and nine filters use the lanes up.
@@ -73,3 +73,17 @@ against 165 and 141 on Chung-Lu, and 96 and 115 against 99 and 105 on payments.
 - **Core-seconds hardly fell.** They are spent in the low cores, on notes and on reading rows, and several nodes still take over twice what one does.
 - On this host the first leap of a large filter comes after about 100 supersteps, because the first heavy ones are paid off at a millisecond a barrier.
 - A home peels on one thread, and the pass waits for it. That is at most about 8 s, at the limit of 4 GiB.
+
+## Why it was removed
+
+On one host it saved a third of the supersteps, and we had hoped for more where barriers are dear. So we ran three settings of one build in turn on 16 machines, at 3e8 edges
+(`benchmarks/machines.py`, not verified). The second counts each barrier as 2 ms at most, so that waits behind other passes do not pay for a large gathering.
+
+| the batch, s | payments | rough |
+|---|---|---|
+| gathering, as above | 12.3, 11.9, 9.3 | 15.6, 16.2 |
+| gathering less | 8.8, 10.1, 9.1 | 12.9, 11.1 |
+| **none** | 8.9, 9.3, 7.9 | 11.7, 10.5 |
+
+A thin superstep costs its pass a barrier, and the night almost nothing, since other passes use the cores meanwhile. A gathering sends a subgraph down one link and peels it on one thread, and
+the pass then ends after all the others. We had priced it against the pass's own waits, and not against the night. Supersteps were the wrong thing to count.

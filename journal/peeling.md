@@ -1,7 +1,7 @@
 # Peeling many filters at once
 
 This supersedes [core numbers again](core-numbers.md), and what [components and core numbers](components-and-cores.md) says of cores.
-The highest cores are now [finished on one node](gathering-cores.md).
+[Finishing the highest cores on one node](gathering-cores.md) was tried later, and removed.
 
 **Problem.** At 37d3a4b a night's 26 `kcore` jobs took ten passes and about seven times the processor time of a plain
 program that peels one filter a thread. Core numbers were an h-index iteration with a histogram for each vertex: a byte for

@@ -6,7 +6,7 @@ the four kernels `paths`, `search`, `forest` and `walk` a second time, and found
 | lines of `engine` and `algorithms`, counted as before | 481b9b3 | 450548c |
 |---|---|---|
 | the one-job API, the common code and the algorithms | 9,420 | 9,211 |
-| `peeling`, which has gained [gathering](gathering-cores.md) | 1,671 | 2,191 |
+| `peeling`, with [gathering](gathering-cores.md), which has since been removed | 1,671 | 2,191 |
 | the other four kernels | 7,492 | 8,117 |
 | in all, against 12,618 at 37d3a4b | 18,583 | 19,519 |
 

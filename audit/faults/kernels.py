@@ -7,14 +7,14 @@ from ..client import STUCK_SECONDS, error_kind
 from .fault import Target
 from .processes import killed
 
-FIRST_GATHERING = 16
+LATE_IN_THE_PEELING = 16
 """The superstep after which core numbers first try to finish on one node."""
 
 
 def kill_under_core_numbers(target: Target):
-    """Strikes about when the highest cores are gathered."""
+    """Strikes when only the highest cores are left."""
     jobs = [{"algorithm": "kcore", "where": f"risk >= {target.random.random() / 2}"} for _ in range(6)]
-    return _kill_under(target, jobs, superstep=FIRST_GATHERING + target.random.randint(-2, 6))
+    return _kill_under(target, jobs, superstep=LATE_IN_THE_PEELING + target.random.randint(-2, 6))
 
 
 def kill_under_turns(target: Target):

@@ -7,10 +7,9 @@
 //! On several nodes each k takes a few barriers, and there may be thousands. But any subgraph that contains the k-core
 //! can be peeled to it. So while the nodes have time to spare, a lane *leaps* over a band of values of k, and leaves a
 //! copy of itself to go through them one by one. That removes the band's vertices twice, and shares the barriers.
-//! The highest cores are small, and the engine finishes them on one node if it has the memory.
 
 use bytemuck::{Pod, Zeroable};
-use phantom_engine::{Graph, Needs, Peel, Peeling, Remainder, Result, Shells, Subgraph, ones};
+use phantom_engine::{Graph, Needs, Peel, Peeling, Result, Shells, Subgraph, ones};
 use serde::Deserialize;
 
 use crate::algorithm::{Planned, SharedAlgorithm};
@@ -53,8 +52,7 @@ impl SharedAlgorithm for Cores {
         let needs_of = |families: &[Family]| {
             let needs = Peeling::needs(families.len(), lanes_for_bands(families, width));
             let numbered = families.iter().filter(|family| family.numbered != 0).count();
-            let optional = needs.optional + Peeling::GATHERING * numbered.min(1);
-            Needs { state: needs.state + Shells::COST * numbered, optional, row_bytes: 2, ..needs }
+            Needs { state: needs.state + Shells::COST * numbered, row_bytes: 2, ..needs }
         };
         let families = families(jobs.iter().map(|it| &it.job), is_alike);
         families.chunks(width).map(needs_of).fold(Needs::default(), Needs::max)
@@ -93,15 +91,6 @@ async fn peel(graph: &mut Graph, jobs: &[Cores], families: &[Family]) -> Result<
         let peeled = peeling.peel(graph, &peels).await?;
         for (peel, core) in peels.iter().zip(peeled.cores) {
             lanes[peel.lane].core = core.unwrap_or(lanes[peel.lane].core);
-        }
-        if peeling.may_gather() && !peeled.has_lost_copies {
-            let remainders = remainders(graph, &*lanes, families, &shells);
-            for lane in peeling.gather(graph, &remainders).await? {
-                let gathered = lanes[lane];
-                let is_covered =
-                    |it: &&mut Lane| it.family == gathered.family && it.next_band() >= gathered.next_band();
-                lanes.iter_mut().filter(is_covered).for_each(|it| it.core = Peeling::EMPTY_CORE);
-            }
         }
 
         for (own, &family) in families.iter().enumerate() {
@@ -145,30 +134,6 @@ async fn peel(graph: &mut Graph, jobs: &[Cores], families: &[Family]) -> Result<
         graph.next_round(&lanes)?;
     }
     Ok(())
-}
-
-/// For each family that wants only core numbers now, its busy lanes from the lowest band up.
-fn remainders<'a>(
-    graph: &Graph,
-    lanes: &[Lane],
-    families: &[Family],
-    shells: &'a [Option<Shells>],
-) -> Vec<Vec<Remainder<'a>>> {
-    let of_family = |own: usize| {
-        let open = families[own].open(graph);
-        let shells = shells[own].as_ref().filter(|_| open.numbered != 0 && open.with_k == 0)?;
-        let busy = lanes.iter().enumerate().filter(|(_, lane)| lane.is_of(own) && lane.is_busy());
-        let remainder = |(lane, it): (usize, &Lane)| Remainder {
-            lane,
-            core: it.core,
-            first_core: it.next_band(),
-            shells,
-        };
-        let mut remainders = Vec::from_iter(busy.map(remainder));
-        remainders.sort_by_key(|remainder| remainder.first_core);
-        Some(remainders)
-    };
-    (0..families.len()).filter_map(of_family).collect()
 }
 
 /// Stops all of a family's lanes but its own.

@@ -34,8 +34,6 @@ pub struct Cost {
     pub inbox_bits: u64,
     /// For each edge that leaves a master.
     pub edge_bits: u64,
-    /// The same, if the node has any message slot.
-    pub cut_edge_bits: u64,
     /// For each end of each edge.
     pub edge_end_bytes: u64,
     /// For each master with more neighbours than a byte can count.
@@ -65,7 +63,6 @@ impl Cost {
         remembered_bits: 0,
         inbox_bits: 0,
         edge_bits: 0,
-        cut_edge_bits: 0,
         edge_end_bytes: 0,
         hub_bytes: 0,
         node_bytes: 0,
@@ -100,7 +97,6 @@ impl Cost {
             + census.mirrors * self.proxy_bits
             + census.slots * self.slot_bits
             + census.edges * self.edge_bits
-            + census.edges * self.cut_edge_bits * u64::from(census.slots > 0)
             + arriving;
         bits / 8 + self.bytes_of_tables(census)
     }

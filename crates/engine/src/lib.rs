@@ -104,7 +104,7 @@ pub use lanes::{LaneMask, ones};
 pub use merge::{Max, Merge, Min, Or, Sum};
 pub use pass::{Answer, Budget, Cadence, Keeper, Pass};
 pub use paths::{Dependency, ShortestPaths, Totals};
-pub use peeling::{Peel, Peeled, Peeling, Remainder, Shells, Subgraph};
+pub use peeling::{Peel, Peeled, Peeling, Shells, Subgraph};
 pub use phantom_format::pass::{Copies, PassReport, Step};
 pub use phantom_layout::{Address, Degree};
 pub use phantom_transport::Broken;

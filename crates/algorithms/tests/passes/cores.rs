@@ -6,7 +6,7 @@ use phantom_algorithms::{Cadence, PassReport};
 use phantom_format::jobs::Job;
 use serde_json::{Value, json};
 
-use crate::rig::{MORE_THAN_ASKED, PLENTY, Rig, Shape, Withdrawal};
+use crate::rig::{PLENTY, Rig, Shape, Withdrawal};
 use crate::{SHAPES, USUAL, pass, path, skewed};
 
 const ONE_NODE: Shape = SHAPES[0];
@@ -122,40 +122,6 @@ async fn spare_memory_buys_fewer_barriers_and_none_is_needed() {
 }
 
 #[tokio::test]
-async fn what_is_left_is_finished_on_one_node_if_it_has_the_memory() {
-    // The path takes hundreds of supersteps unless it is gathered. The rest has twins, hubs and many cores.
-    let edges: Vec<_> = path(1000).into_iter().map(|(a, b)| (a + 5000, b + 5000)).collect();
-    let edges = [edges, skewed(700, 9000), cliques(30), ring(20_000).collect()].concat();
-    let sparse = [path(1000), (2000..30_000).step_by(2).map(|v| (v, v + 1)).collect()].concat();
-    for shape in &SHAPES[1..] {
-        let roomy = Shape { spare_bytes: MORE_THAN_ASKED, ..*shape };
-        let jobs =
-            [numbers(), filtered(numbers(), 9, 0), filtered(k_core(12), 9, 0), filtered(numbers(), 4, 0)];
-        let report = cost(&Rig::new(&edges, roomy), jobs).await;
-        assert!(report.supersteps < 100, "{} supersteps on {shape:?}", report.supersteps);
-    }
-    let supersteps = async |spare_bytes| {
-        cost(&Rig::new(&sparse, Shape { spare_bytes, width: 1, ..USUAL }), [numbers()]).await.supersteps
-    };
-    assert!(supersteps(PLENTY).await < 30 && supersteps(1000).await > 200);
-}
-
-#[tokio::test]
-async fn a_lane_that_is_gathered_in_mid_leap_leaves_the_numbers_below_it_to_their_bands() {
-    // A number that is too low would make a resumed pass leave its vertex out.
-    let edges = skewed(800, 100_000);
-    let jobs = pass([numbers()]);
-    let after = Rig::new(&edges, ONE_NODE);
-    for spare_bytes in [100_000, 120_000, 150_000] {
-        let rig = Rig::new(&edges, Shape { spare_bytes, ..USUAL });
-        let (_, saved) = rig.check(&jobs, Cadence::Every(1), None).await;
-        for checkpoint in saved.values().skip(16) {
-            after.check(&jobs, Cadence::Adaptive, Some(checkpoint)).await;
-        }
-    }
-}
-
-#[tokio::test]
 async fn sixty_four_filters_are_counted_and_peeled_together() {
     let edges = skewed(3000, 100_000);
     let job = |i: usize| match i % 8 {
@@ -176,12 +142,9 @@ async fn bands_that_a_checkpoint_leaves_out_are_peeled_again_on_any_layout_and_a
     let cores = [k_core(9), k_core(40), k_core(280), numbers()];
     let jobs = pass(cores.into_iter().chain([filtered(k_core(5), 5, 0), filtered(numbers(), 8, 0)]));
     let rigs = SHAPES.map(|shape| Rig::new(&edges, shape));
-    // With spare memory the pass has more bands, and then gathers them.
-    let (_, gathered) = rigs[1].check(&jobs, Cadence::Every(1), None).await;
-    let tight = Rig::new(&edges, Shape { spare_bytes: 0, ..SHAPES[1] });
-    let (_, saved) = tight.check(&jobs, Cadence::Every(1), None).await;
-    assert!(saved.len() > 20 && gathered.len() > 10, "{} and {} checkpoints", saved.len(), gathered.len());
-    for (checkpoint, rig) in saved.values().chain(gathered.values()).zip(rigs.iter().cycle()) {
+    let (_, saved) = rigs[1].check(&jobs, Cadence::Every(1), None).await;
+    assert!(saved.len() > 20, "{} checkpoints", saved.len());
+    for (checkpoint, rig) in saved.values().zip(rigs.iter().cycle()) {
         let (_, later) = rig.check(&jobs, Cadence::Every(1), Some(checkpoint)).await;
         for checkpoint in later.values().step_by(3).take(2) {
             rigs[2].check(&jobs, Cadence::Adaptive, Some(checkpoint)).await;

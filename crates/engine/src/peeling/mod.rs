@@ -3,14 +3,11 @@
 //! Each subgraph has a [`lane`], with a bit and a degree ([`counts`]) for each vertex. The first [`degrees`] of all lanes
 //! are counted together. After that a lane reads the rows of each vertex once, when it is removed, to [`tell`] its
 //! neighbours. A [`cascade`] runs on within a node, so lanes share only the [`traffic`] and the barrier of each superstep.
-//! Once little of a subgraph is left, one node may [`gather`] it, and finish it in the [`plain`] way.
 
 mod cascade;
 mod counts;
 mod degrees;
-mod gather;
 mod lane;
-mod plain;
 mod tell;
 mod traffic;
 
@@ -23,10 +20,8 @@ use parking_lot::Mutex;
 use self::cascade::Turns;
 use self::counts::{Counts, Hubs};
 use self::degrees::Candidates;
-pub use self::gather::Remainder;
-use self::gather::STEPS_BETWEEN_TRIES;
 use self::lane::Lane;
-use self::traffic::{Routes, removals};
+use self::traffic::{Removals, Routes};
 use crate::channel::WORTH_FORKING;
 use crate::checkpoint::Persist;
 use crate::error::Result;
@@ -50,14 +45,6 @@ pub struct Peeling {
     excess_work: u64,
     /// What a barrier took when it was last timed.
     barrier_millis: u64,
-    /// What a lane takes, and the memory for lanes and gathering together, on the fullest node.
-    lane_bytes: u64,
-    spare_bytes: u64,
-    /// How long this node has waited at barriers, less what gathering has taken. Each counts for a millisecond at least.
-    millis_waited: u64,
-    supersteps: u64,
-    /// After how many of those it next tries to gather.
-    next_try: u64,
 }
 
 /// What a lane starts with.
@@ -151,9 +138,6 @@ impl Peeling {
     /// The core that a lane has reached when no vertex remains.
     pub const EMPTY_CORE: u32 = u32::MAX;
 
-    /// What is worth having spare in order to [`gather`](Self::gather). It holds about twice as many edges as a node has.
-    pub const GATHERING: Cost = Cost { cut_edge_bits: 8 * 24, ..Cost::NOTHING };
-
     /// What one takes that has so many subgraphs, and at most so many lanes for copies.
     pub fn needs(subgraphs: usize, copies: usize) -> Needs {
         // All lanes have the hubs in common, and the masks by which degrees are counted. Later the notes take the place
@@ -180,9 +164,7 @@ impl Peeling {
         assert!(subgraphs + copies <= Self::MOST_LANES, "a peeling has few lanes");
         let bytes = |cost: Cost| cost.on(&graph.budget.census, graph.engine.copies);
         let room = bytes(Self::cost_of_copies(copies.min(SURE_COPIES))) + graph.spare_bytes();
-        let lane_bytes = bytes(Lane::COST);
-        let width = subgraphs + (room / lane_bytes.max(1)).min(copies as u64) as usize;
-        let spare_bytes = room + subgraphs as u64 * lane_bytes;
+        let width = subgraphs + (room / bytes(Lane::COST).max(1)).min(copies as u64) as usize;
 
         let context = &graph.engine.context;
         let containers = &graph.engine.containers;
@@ -191,24 +173,8 @@ impl Peeling {
         lanes.iter().flatten().for_each(|lane| lane.include_in(containers));
         lanes.resize_with(Self::MOST_LANES, || None);
         let copies = containers.track(CopiesSize::default());
-        let is_spare = graph.spare_bytes() > 0 && context.layout.numbering.nodes() > 1;
-        let next_try = if is_spare { STEPS_BETWEEN_TRIES } else { u64::MAX };
         let routes = Routes::new(&context.layout);
-        Self {
-            lanes,
-            width,
-            copies,
-            hubs,
-            routes,
-            pass: context.pass,
-            excess_work: 0,
-            barrier_millis: 0,
-            lane_bytes,
-            spare_bytes,
-            millis_waited: 0,
-            supersteps: 0,
-            next_try,
-        }
+        Self { lanes, width, copies, hubs, routes, pass: context.pass, excess_work: 0, barrier_millis: 0 }
     }
 
     /// How many lanes there is memory for. It may be different when the pass resumes.
@@ -316,11 +282,9 @@ impl Peeling {
         progress[HAS_TIME_TO_SPARE] = Min(u8::from(self.excess_work == 0 && layout.numbering.nodes() > 1));
         progress[BARRIER_MILLIS] = Min(engine.channel.last_wait.as_millis().try_into().unwrap_or(u8::MAX));
         let tally = engine.tally(progress);
-        let traffic = removals(layout, &self.lanes, sections);
+        let traffic = Removals::new(layout, &self.lanes, sections);
         let total = engine.channel.exchange(&traffic, &[tally]).await?;
         let progress = engine.end(total[0]);
-        self.supersteps += 1;
-        self.millis_waited += (engine.channel.last_wait.as_millis() as u64).max(1);
         self.barrier_millis = progress[BARRIER_MILLIS].0.into();
         Ok(progress)
     }

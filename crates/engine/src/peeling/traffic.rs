@@ -6,17 +6,15 @@
 
 use std::hint::select_unpredictable;
 
-use parking_lot::Mutex;
 use phantom_format::groups::{self, GROUP, Group, WINDOW};
 use phantom_layout::Layout;
 use phantom_runtime::varint;
-use phantom_transport::{Broken, Exchange};
+use phantom_transport::Exchange;
 
 use super::lane::{Lane, Notes};
 use super::tell::Teller;
-use crate::channel::{Channel, Traffic};
+use crate::channel::Traffic;
 use crate::direction::Direction;
-use crate::merge::Or;
 use crate::sparse_push::sort;
 use crate::walk::SlotRun;
 use crate::wire::{BATCH_BYTES, SLOTS_A_BATCH};
@@ -90,40 +88,25 @@ fn hear(
 }
 
 /// The traffic of one superstep of peeling.
-pub(super) fn removals(layout: &Layout, lanes: &[Option<Lane>], mut sections: Vec<Section>) -> impl Traffic {
-    // Peers take turns, starting after this node, so that none hears from everyone at once.
-    sections.sort_by_key(|&(peer, _)| (peer < layout.numbering.rank(), peer));
-    let mut batches: Vec<Section> = Vec::new();
-    for (peer, bytes) in sections {
-        match batches.last_mut() {
-            Some((to, batch)) if *to == peer && batch.len() < BATCH_BYTES / 3 => batch.extend(bytes),
-            _ => batches.push((peer, bytes)),
-        }
-    }
-    let consume = move |from, batch: &[u8], Scratch { padded, tallies }: &mut Scratch, alone| {
-        padded.clear();
-        padded.extend_from_slice(batch);
-        padded.extend([0; WINDOW]);
-        let mut bytes = &padded[..];
-        while bytes.len() > WINDOW {
-            hear(layout, lanes, from, &mut bytes, tallies, alone).expect("a batch is as it was written");
-        }
-    };
-    Prepared { batches, consume }
+pub(super) struct Removals<'a> {
+    layout: &'a Layout,
+    lanes: &'a [Option<Lane>],
+    batches: Vec<Section>,
 }
 
-/// Takes a superstep in which batches go to any node, this one included. Gives those that have come, with their senders.
-pub(super) async fn deliver(
-    channel: &mut Channel,
-    rank: usize,
-    batches: Vec<Section>,
-) -> Result<Vec<Section>, Broken> {
-    let (own, batches): (Vec<_>, _) = batches.into_iter().partition(|&(peer, _)| peer == rank);
-    let arrived = Mutex::new(own);
-    let consume = |from, batch: &[u8], _: &mut Scratch, _| arrived.lock().push((from, batch.to_vec()));
-    channel.exchange::<Or<u8>>(&Prepared { batches, consume }, &[]).await?;
-    channel.end_superstep();
-    Ok(arrived.into_inner())
+impl<'a> Removals<'a> {
+    pub fn new(layout: &'a Layout, lanes: &'a [Option<Lane>], mut sections: Vec<Section>) -> Self {
+        // Peers take turns, starting after this node, so that none hears from everyone at once.
+        sections.sort_by_key(|&(peer, _)| (peer < layout.numbering.rank(), peer));
+        let mut batches: Vec<Section> = Vec::new();
+        for (peer, bytes) in sections {
+            match batches.last_mut() {
+                Some((to, batch)) if *to == peer && batch.len() < BATCH_BYTES / 3 => batch.extend(bytes),
+                _ => batches.push((peer, bytes)),
+            }
+        }
+        Self { layout, lanes, batches }
+    }
 }
 
 /// The notes of one section, slot by slot.
@@ -194,18 +177,12 @@ impl Tallies {
 
 /// What a thread reuses from batch to batch.
 #[derive(Default)]
-struct Scratch {
+pub(super) struct Scratch {
     padded: Vec<u8>,
     tallies: Tallies,
 }
 
-/// Batches that were made beforehand, and what to do with those that come.
-struct Prepared<F> {
-    batches: Vec<Section>,
-    consume: F,
-}
-
-impl<F: Fn(usize, &[u8], &mut Scratch, bool) + Sync> Traffic for Prepared<F> {
+impl Traffic for Removals<'_> {
     type Scratch = Scratch;
 
     fn tasks(&self) -> usize {
@@ -223,7 +200,14 @@ impl<F: Fn(usize, &[u8], &mut Scratch, bool) + Sync> Traffic for Prepared<F> {
         exchange.send(*peer, out);
     }
 
-    fn consume(&self, from: usize, batch: &[u8], scratch: &mut Scratch, alone: bool) {
-        (self.consume)(from, batch, scratch, alone);
+    fn consume(&self, from: usize, batch: &[u8], Scratch { padded, tallies }: &mut Scratch, alone: bool) {
+        padded.clear();
+        padded.extend_from_slice(batch);
+        padded.extend([0; WINDOW]);
+        let mut bytes = &padded[..];
+        while bytes.len() > WINDOW {
+            hear(self.layout, self.lanes, from, &mut bytes, tallies, alone)
+                .expect("a batch is as it was written");
+        }
     }
 }
