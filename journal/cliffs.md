@@ -103,3 +103,21 @@ The night's searches and components on chung-lu at 5e7 edges and 4 × 2, as mult
 | prefetching the lanes' sets | 1.01 | 1.03 | removed |
 
 Plain stores into the inbox, when one thread is alone, gained under a tenth on one night and were not kept.
+
+## Two hundred fresh nights
+
+`benchmarks/cliffs.py d867db2 37d3a4b 32c87b2` then ran on 25 quiet machines of 8 cores, with seeds between 30000 and 32471. Of 238 nights, 208 took a second or more, and
+29 could not be made so long. One failed because `up` lost a race for a port. One more was still running when we stopped. The median night took at most 0.67 of the quickest other side's time,
+and **three took over 1.15 times as long,** by the medians of three more runs:
+
+| seed, with `--edges 20000000` | | ratio | cause |
+|---|---|---|---|
+| 32107, `--jobs 20` | stars, on 2 × 4 | 1.97 | Each leaf made its own note for the mirror of its hub, and a superstep had room for only as many notes as there are slots. So peeling took 387 supersteps |
+| 32170, `--jobs 2` | betweenness on chains, on 4 × 2 | 1.86, of its own `--no-sharing` | Half of its time is in tails, which save barriers at a price in processor time. We did not find why jobs that run apart pay less. It equals 37d3a4b |
+| 32206, `--jobs 5` | betweenness on a small world, on 8 × 1 | 1.17 | Not profiled |
+
+The first is mended (ee1e9df): a superstep also has room for a note for every two masters, in memory that was reserved already. That night now takes 7.0 core-seconds against 10.0 at 37d3a4b. It was
+timed again only on a busy host, where it took 1.65 s against 1.07, so it may still be a cliff. The other two are not mended.
+
+One of the 1,692 results that were compared was [a wrong answer](forests.md#a-wrong-answer). After that mend we ran 564 smaller nights of the same families on one to seven nodes, with and without sharing and
+a limit on memory, and checked every answer against the reference. All were right.

@@ -63,3 +63,12 @@ The price is about 110 commits where there were 6. A build that commits by passe
   stopped the clock, and with it the cancellation. A driver that is polled 64 times at one instant now waits 64 ms.
 - The audit's first rule called a job held once its pass had run ten times as far as the job needed. That was dropped before it ran: a
   frozen replica delays a commit for seconds, which on a small graph is thousands of supersteps. The rule is now the audit's usual five minutes.
+
+## Answers that wait for a load
+
+A node used to keep an answer in memory until the leader had committed it, in case new routes called for it again. Nothing is committed while its snapshot is
+[still loading](load-beside-the-batch.md). So an early pass stopped once 16 bytes a vertex of answers were waiting, and one that had ended kept all its memory.
+We saw it only in [a rehearsal at 6e9 edges](real-size.md), where no pass started in the load's last 98 s. With little padding the load ends too soon for it to show.
+
+A node now lets an answer go once it is stored twice, and reads it back from those copies if the routes change. The leader takes back the memory of a pass whose members have all finished.
+The other way was to do this only during a load, and to fail the pass on new routes. That would have been a second path, which few tests take. The time that this saves has not been measured.
