@@ -8,7 +8,7 @@ from .fault import Target
 from .processes import killed
 
 LATE_IN_THE_PEELING = 16
-"""The superstep after which core numbers first try to finish on one node."""
+"""About the superstep by which the lower cores are gone."""
 
 
 def kill_under_core_numbers(target: Target):
