@@ -40,3 +40,11 @@ passes, and then betweenness at half its width.
 
 We took the last, which is the rule of conservative backfilling. Searches still run one at a time beside a long PageRank, which costs little: on these graphs a
 search takes about as much processor time alone as in a pass of 64. Another batch's job is not held back by this rule.
+
+## Two faults that the fuzzer showed
+
+In one round with `--memory 48MiB`, a machine was wiped, and six betweenness jobs then started again from nothing although they had a checkpoint. Their pass had filled its layout. We take it that
+the rebuilt layout's fullest node had a little more of the graph, so that the pass no longer fitted and was split. The round depends on timing, and we did not reproduce it. Footprints are upper bounds, so a pass
+with a checkpoint and no better place is now tried with all the room if it lacks at most a fifth. If it really does not fit, the node stops it, and it is split as before.
+
+The same log had four jobs taking turns at a width of one. The first had a single source, so every width was the same to it, and we had taken the narrowest. It is now the widest at which more jobs fit.

@@ -157,13 +157,12 @@ impl<'a> Lanes<'a> {
         let (mut fitting, grant) = room.longest_start(&lanes, alone);
         pass.grant = grant;
         if fitting < lanes.len() {
-            // Those that fit may use only a part of the width. At that part, the rest can take turns with them.
+            // Those that fit may use only a part of the width. At a smaller one, more can take turns with them.
             let narrower = WIDTHS.into_iter().filter(|&width| width < grant.width);
             let grants = narrower.map(|width| room.grant_with(&lanes[..fitting], grant.copies, width));
-            if let Some(narrowest) = grants.take_while(|narrower| narrower.bytes == grant.bytes).last()
-                && let (count, grant) = room.longest_start(&lanes, narrowest)
-                && count > fitting
-            {
+            let as_good = grants.take_while(|narrower| narrower.bytes == grant.bytes);
+            let mut starts = as_good.map(|narrower| room.longest_start(&lanes, narrower));
+            if let Some((count, grant)) = starts.find(|&(count, _)| count > fitting) {
                 pass.grant = grant;
                 fitting = count;
             }

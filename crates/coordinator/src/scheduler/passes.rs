@@ -18,6 +18,9 @@ use crate::work::Pass;
 /// To start beside others, a pass runs with this many times fewer lanes at most.
 const NARROWING: usize = 2;
 
+/// Footprints are upper bounds, so a pass that needs so many times the room is worth a try before anything is given up.
+const LEEWAY: f64 = 1.25;
+
 /// Which free slots a new pass may take.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Priority {
@@ -45,7 +48,14 @@ pub fn resume(view: View, pass: &Pass, layout: &Layout) -> Result<Decision, Verd
     let record = &pass.record;
     let room = Room::beside(view, layout);
     let lanes: Vec<_> = record.lanes.iter().collect();
-    let grant = grant_to_resume(&room, pass);
+    let mut grant = grant_to_resume(&room, pass);
+    let has_no_better_place =
+        layout.group.spans_ring() && !layouts::is_outgrown(view, layout) && !view.members.expects_nodes();
+    if record.checkpoint.is_some() && has_no_better_place && grant.bytes as f64 <= room.bytes as f64 * LEEWAY
+    {
+        // A pass may have filled its layout, and after a fault the fullest node often has a little more of the graph.
+        grant.bytes = grant.bytes.min(room.bytes);
+    }
     let fits = grant.bytes <= room.bytes;
     if !fits && record.checkpoint.is_some() && !layout.group.spans_ring() {
         return Ok(enlarge(layout));
@@ -192,7 +202,6 @@ pub fn form_express(view: View, job: &Queued, layout: &Layout) -> Option<Decisio
 /// Whether a pass that is too large for the ring comes near enough to fitting for the shunned nodes to be worth a try.
 /// A job that is far too large must not bring them back for everyone.
 fn may_fit_with_slow_nodes(view: View, layout: &Layout, grant: Grant) -> bool {
-    const LEEWAY: f64 = 1.25;
     let roster = view.members.roster();
     let nodes = layout.group.nodes();
     let share = nodes.len() as f64 / (nodes.len() + roster.shunned().count()) as f64;

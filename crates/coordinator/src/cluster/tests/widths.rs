@@ -74,3 +74,22 @@ fn jobs_that_do_not_fit_side_by_side_take_turns_in_one_pass_as_wide_as_fits() {
     rig.submit_to("g", (0..12).map(rank).collect(), 1);
     assert_eq!((rig.running().len(), width(&rig)), (12, 4));
 }
+
+#[test]
+fn a_small_first_job_does_not_narrow_the_turns_of_those_that_join_it() {
+    let job = |name: &str, user: &str, samples: u64, filter: &str| json!({"name": name, "user": user, "algorithm": "betweenness", "samples": samples, "where": filter});
+    let mut rig = Rig::new(2, Some(limit_at(16) - (1 << 20)));
+    rig.submit_to("g", vec![job("small", "ann", 1, "id > 1"), job("large", "bob", 12, "id > 1")], 1);
+    assert_eq!((rig.running().len(), width(&rig)), (2, 8));
+}
+
+#[test]
+fn a_pass_keeps_its_checkpoint_if_it_misses_the_room_of_a_new_layout_by_little() {
+    let mut rig = Rig::new(3, Some(limit_at(8)));
+    rig.submit(vec![betweenness()]);
+    rig.checkpoint(5, 0..3);
+    rig.census.vertices += rig.census.vertices / 10;
+    rig.kill(2);
+    rig.wait(600);
+    assert_eq!((rig.job(1).resumed_from, width(&rig)), (vec![5], 8));
+}
