@@ -51,8 +51,10 @@ pub fn resume(view: View, pass: &Pass, layout: &Layout) -> Result<Decision, Verd
     let mut grant = grant_to_resume(&room, pass);
     let has_no_better_place =
         layout.group.spans_ring() && !layouts::is_outgrown(view, layout) && !view.members.expects_nodes();
-    if record.checkpoint.is_some() && has_no_better_place && grant.bytes as f64 <= room.bytes as f64 * LEEWAY
-    {
+    // A job that overran a second time would fail, although it may fit at a smaller width.
+    let may_try =
+        record.checkpoint.is_some() && !pass.jobs().any(|job| view.members.crashes().is_isolated(job));
+    if may_try && has_no_better_place && grant.bytes as f64 <= room.bytes as f64 * LEEWAY {
         // A pass may have filled its layout, and after a fault the fullest node often has a little more of the graph.
         grant.bytes = grant.bytes.min(room.bytes);
     }

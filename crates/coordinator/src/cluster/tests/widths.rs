@@ -93,3 +93,18 @@ fn a_pass_keeps_its_checkpoint_if_it_misses_the_room_of_a_new_layout_by_little()
     rig.wait(600);
     assert_eq!((rig.job(1).resumed_from, width(&rig)), (vec![5], 8));
 }
+
+#[test]
+fn a_lone_job_that_is_tried_in_too_little_room_and_overruns_it_starts_again_narrower() {
+    let mut rig = Rig::new(3, Some(limit_at(8)));
+    rig.submit(vec![betweenness()]);
+    rig.checkpoint(5, 0..3);
+    rig.census.vertices += rig.census.vertices / 10;
+    rig.kill(2);
+    rig.wait(600);
+    rig.fail(0, Fault::OutOfMemory("too much".into()));
+    rig.wait(1);
+    assert_eq!(width(&rig), 4);
+    rig.finish();
+    assert_eq!(rig.job(1).state, JobState::Done);
+}
