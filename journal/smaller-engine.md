@@ -50,3 +50,8 @@ We did not write one constant as a multiple of another only to lower the count. 
 | how long one lane may hold up the others | `SHARE_OF_A_SUPERSTEP`, `LEAST_WORK`, `OWN_NOTES`, `BARRIERS_BETWEEN_YIELDS` | They are promises, and not speeds |
 | how often to save | `SHORTEST_INTERVAL`, `FIRST_INTERVAL_RATE`, `INTERVAL_PER_STALL`, `INTERVAL_PER_WRITE` | They are the policy for checkpoints |
 | what memory is reserved | `HISTORY_BYTES`, `WAVES`, `WAITING_OUTPUTS`, `WIDEST_ROW`, `REHEARSED_BARRIERS`, `MOST_WORDING`, `PICKED`, `ENTRY_BYTES`, `VERTEX_BYTES`, `GATHERING` | Each bounds something that would otherwise grow |
+
+## Where it ends
+
+At 7e28879, without gathering, `engine` and `algorithms` have 19,760 lines and 177 numeric constants, counting their unit tests. By the same count 481b9b3 had 19,287 and 181, and 37d3a4b had 13,255 and 114.
+So the engine has 1.49 times the lines and 1.55 times the constants, where the aims were 1 and 0.5.
