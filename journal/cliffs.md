@@ -113,8 +113,8 @@ and **three took over 1.15 times as long,** by the medians of three more runs:
 | seed, with `--edges 20000000` | | ratio | cause |
 |---|---|---|---|
 | 32107, `--jobs 20` | stars, on 2 × 4 | 1.97 | Each leaf made its own note for the mirror of its hub, and a superstep had room for only as many notes as there are slots. So peeling took 387 supersteps |
-| 32170, `--jobs 2` | betweenness on chains, on 4 × 2 | 1.86, of its own `--no-sharing` | Half of its time is in tails, which save barriers at a price in processor time. We did not find why jobs that run apart pay less. It equals 37d3a4b |
-| 32206, `--jobs 5` | betweenness on a small world, on 8 × 1 | 1.17 | Not profiled |
+| 32170, `--jobs 2` | betweenness on chains, on 4 × 2 | 1.86, of its own `--no-sharing` | Half of its time is in tails, which save barriers at a price in processor time. Run apart, both jobs go mostly by levels. The rule for tails counts only barriers. It equals 37d3a4b |
+| 32206, `--jobs 5` | betweenness on a small world, on 8 × 1 | 1.17 | It takes the processor time of 32c87b2, which runs two passes that fill each other's waits. Ours is one pass, on nodes of one thread |
 
 The first is mended (ee1e9df): a superstep also has room for a note for every two masters, in memory that was reserved already. That night now takes 7.0 core-seconds against 10.0 at 37d3a4b. It was
 timed again only on a busy host, where it took 1.65 s against 1.07, so it may still be a cliff. The other two are not mended.

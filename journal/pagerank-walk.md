@@ -78,3 +78,9 @@ A later profile of the whole night found three stalls, none of them in the gathe
 The 40 PageRank jobs at 5e7 edges on 1 × 8, twice each and in turn, on a busy host: payments went from 25.6 and 22.9 core-seconds to 23.0 and 19.6, and Chung-Lu from
 20.3 and 20.1 to 20.1 and 18.0. On a quiet host, one run each, the whole batch at 1e8 edges on 1 × 32 went from 8.9 s to 8.3 on Chung-Lu, 6.4 to 5.6 on
 geometric, 7.7 to 7.0 on payments and 11.9 to 11.6 on rough.
+
+## Why `partial` stays above 0.65 of `full` on the rough graph
+
+On 16 nodes at 5e7 edges, `partial` sends 0.53 of `full`'s bytes for betweenness and 0.70 for the searches, components and cores. But PageRank is three quarters of the night's bytes, and sends 0.76: 2,717 MB against 3,576.
+Every slot sends in every step, so that is the ratio of their message slots, 4.33 million to 5.87. Placement has already taken out most of what mirrors would have merged. Differences shrink both alike, and
+[a cover nearer the minimum](mirror-rule.md#a-better-cover-dropped) saved only 2 to 3%.

@@ -109,7 +109,7 @@ None of these was kept, or committed. The figures for seed 5400 are medians of t
 
 ### A search that reaches almost nothing
 
-[On real machines](../docs/scaling.md#random-nights) the worst night was seed 9181: one betweenness job of ten sources on chains of 2e7 edges, which took
+Of 72 nights on real machines, at 0e244e4, the worst was seed 9181: one betweenness job of ten sources on chains of 2e7 edges, which took
 1.03 s against 0.26. Its filter leaves the sources almost nothing to reach, and it ends in five supersteps. A profile puts 97% of its processor time in the kernel's clearing of fresh
 pages, because a pass makes all its rows of numbers resident before its first level. The nodes peaked at 3.3 GiB. It has since been
 [mended](room-for-paths.md#a-search-that-reaches-little).
