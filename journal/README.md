@@ -70,6 +70,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Auditing groups, slow machines and chained jobs](audit-groups.md)
 - [Auditing shared passes, pieces, and batches that do not wait for their load](audit-shared-passes.md)
 - [A node that looked cut off, and a seed that did not replay](false-cuts.md)
+- [Auditing loads that go on without a silent machine](audit-young-loads.md)
 
 **Users**
 - [Seeing where a night went](timeline.md): `busy` and the timeline

@@ -2,7 +2,7 @@
 
 The engine, the scheduler, the barrier and the load were largely rewritten after 37d3a4b. An independent audit listed the promises
 afresh, read the new ways to a commit, checked every change to an existing fault test, and ran real processes under faults.
-[fault-tolerance.md](../docs/fault-tolerance.md#the-audit-of-4f8aab0) has the commands and the counts. The host was overloaded throughout.
+[The last section](#the-audit-of-4f8aab0) has the commands and the counts. The host was overloaded throughout.
 
 ## What the audit lacked
 
@@ -56,3 +56,57 @@ shown that either. The audit's probes time out after 1.5 s, and the default's af
 
 With only the memory that a coordinator grants, 40 jobs of components took 104 supersteps where one took 50. The test that
 holds this below twice as many still grants more, and now says so.
+
+## The audit of `4f8aab0`
+
+An independent audit ran ten clusters of the release build, with TLS and etcd: five at `9e86024`, two at `79d1a24`, and three at `4f8aab0`,
+after the last mend. They shared a 32-core virtual machine with each other and with other work, at up to 1,245 runnable threads. They met
+227 faults, 121 of them on the leader's machine, of all the kinds that the audit has.
+
+**No answer was wrong, nothing acknowledged was lost, nothing was stuck, no process panicked, and no node passed its `--memory`.**
+Eight runs kept all 29 rules, the three at `4f8aab0` among them. Two broke two each, as told below. Earlier runs and the simulation had found
+[five defects](#what-it-found), which are mended.
+
+```sh
+python3 -m audit run --out DIR --string-ids --large-edges 1000000 --habits groups,chains,exports,sums,companions,early --seed SEED FLAGS
+```
+
+| commit | seed | `FLAGS` | faults | jobs done | a node's peak, MiB | verdict |
+|---|---|---|---|---|---|---|
+| `9e86024` | 5 | `--faults 16 --kinds hostile,groups,slow,loads --memory-mib 128` | 16 | 4,099 | 115 | kept |
+| | 201 | `--faults 40 --kinds machines,power,groups_and_power --restless --memory-mib 96` | 37 | 5,603 | 85 | kept |
+| | 202 | `--faults 35 --kinds loads,loads_and_power --habits early,chains,sums,groups --restless --memory-mib 8192` | 35 | 8,811 | 111 | kept |
+| | 203 | `--faults 22 --kinds memory,kill_under_groups,groups_and_power,kill_machine,crash_silently,wipe,drain_node,kill_during_load,wipe_during_load --memory-mib 80` | 20 | 5,653 | 77 | kept |
+| | 204 | `--faults 16 --kinds stranger,hostile,slow --restless --memory-mib 128 --routing direct` | 16 | 2,779 | 97 | **a node sat out, twice** |
+| `79d1a24` | 205 | `--faults 24 --kinds machines,power,groups,groups_and_power --restless --memory-mib 128 --nodes 3,3,3,3,3,3` | 22 | 3,663 | 84 | **a node sat out, and sound machines were called slow** |
+| | 206 | `--faults 30 --kinds machines,power,loads --memory-mib 8192 --routing direct` | 28 | 5,026 | 103 | kept |
+| `4f8aab0` | 204 | as above | 16 | 2,474 | 98 | kept |
+| | 207 | `--faults 22 --kinds machines,power,kill_under_groups --restless --memory-mib 96` | 21 | 3,139 | 77 | kept |
+| | 208 | `--faults 16 --kinds loads,loads_and_power --habits early,sums,chains --restless --memory-mib 8192` | 16 | 3,844 | 88 | kept |
+
+| what was checked | in all | at `4f8aab0` |
+|---|---|---|
+| jobs done | 45,091 | 9,457 |
+| of those, added up from pieces | 2,240 | 650 |
+| moved or taken back | 11,098 | 3,876 |
+| ended in a shared pass beside an endless job | 436 | 54 |
+| jobs that resumed from a checkpoint | 5,100 | 1,604 |
+| downloads, and exports, equal to the reference | 87,203, and 472 | 18,336, and 76 |
+| loads, and batches that were submitted during theirs | 1,036, and 373 | 225, and 86 |
+| faults that were aimed at such a load and struck it, and those after a job had started | 41, and 17 | 12, and 5 |
+| searches of the nodes for two copies | 15,198 | 2,740 |
+| parts found twice after a power loss, before any repair | 1,852 | 256 |
+
+**Neither breach was mended in these runs.** They cost only time.
+
+- **A node sat out as `down`, three times,** because its peers' calls and probes had timed out: once while it was slowed to a tenth, and twice
+  under attacks, which must evict nobody. A probe gave up sooner than any other call, which [has since been reproduced and mended](false-cuts.md).
+- **Sound machines were called slow eight times,** for their disks or links, in the one run with 18 nodes. On that host they may well have been.
+  One cause has been mended since: a disk's measurement waited behind the node's other calls.
+
+The simulation ran 2,500 seeds at `9e86024`, with `--restless`, `--loading` or `--groups`, and **one failed**: seed 30064, which `4f8aab0` mends and `cargo test` runs.
+At `4f8aab0` it passed 1,300 more from seed 40000: 250 each with no flag and with those three, and 100 each with `--sparse`, `--structure` and `--uses`. In all they had 19,960 faults, and 92,946 answers were checked.
+Another 500 with `--uses`, from seed 20000, passed there too.
+
+**Not tried:** real machines, a quiet host, graphs of over 1e6 edges, and the planted bugs. The last three runs left out the families `memory` and `groups_and_power`,
+and met 44 of the 58 kinds. Under a tight `--memory` hardly any job starts before its load ends, so that was tested mostly with 8 GiB.
