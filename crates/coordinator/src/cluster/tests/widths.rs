@@ -19,6 +19,18 @@ fn width(rig: &Rig) -> usize {
     rig.pass().1[&0].width
 }
 
+/// A job that just fits at width 8 takes a checkpoint, and then a node is lost. The new layout leaves
+/// each of the other nodes `more` vertices than it had.
+fn after_a_lost_node(more: u64) -> Rig {
+    let mut rig = Rig::new(3, Some(limit_at(8)));
+    rig.submit(vec![betweenness()]);
+    rig.checkpoint(5, 0..3);
+    rig.census.vertices += more;
+    rig.kill(2);
+    rig.wait(600);
+    rig
+}
+
 #[test]
 fn a_job_runs_narrower_as_memory_shrinks_and_is_refused_only_below_one_source_at_a_time() {
     for expected in [8, 4, 1] {
@@ -44,12 +56,7 @@ fn a_pass_resumes_at_the_width_of_its_checkpoint_although_it_could_now_be_wider(
 
 #[test]
 fn a_pass_whose_width_no_longer_fits_starts_again_narrower_instead_of_failing() {
-    let mut rig = Rig::new(3, Some(limit_at(8)));
-    rig.submit(vec![betweenness()]);
-    rig.checkpoint(5, 0..3);
-    rig.census.vertices += rig.census.vertices / 2;
-    rig.kill(2);
-    rig.wait(600);
+    let rig = after_a_lost_node(census().vertices / 2);
     assert_eq!((rig.running(), width(&rig)), (vec![1], 4));
 }
 
@@ -85,23 +92,13 @@ fn a_small_first_job_does_not_narrow_the_turns_of_those_that_join_it() {
 
 #[test]
 fn a_pass_keeps_its_checkpoint_if_it_misses_the_room_of_a_new_layout_by_little() {
-    let mut rig = Rig::new(3, Some(limit_at(8)));
-    rig.submit(vec![betweenness()]);
-    rig.checkpoint(5, 0..3);
-    rig.census.vertices += rig.census.vertices / 10;
-    rig.kill(2);
-    rig.wait(600);
+    let rig = after_a_lost_node(census().vertices / 10);
     assert_eq!((rig.job(1).resumed_from, width(&rig)), (vec![5], 8));
 }
 
 #[test]
 fn a_lone_job_that_is_tried_in_too_little_room_and_overruns_it_starts_again_narrower() {
-    let mut rig = Rig::new(3, Some(limit_at(8)));
-    rig.submit(vec![betweenness()]);
-    rig.checkpoint(5, 0..3);
-    rig.census.vertices += rig.census.vertices / 10;
-    rig.kill(2);
-    rig.wait(600);
+    let mut rig = after_a_lost_node(census().vertices / 10);
     rig.fail(0, Fault::OutOfMemory("too much".into()));
     rig.wait(1);
     assert_eq!(width(&rig), 4);
