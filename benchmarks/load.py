@@ -21,28 +21,21 @@ import time
 from datetime import datetime
 from pathlib import Path
 
+from comparison.meter import loopback_bytes
+from placement import core_seconds, peak_mib
+
 SAMPLE_SECONDS = 0.01
 PHASE = re.compile(r"(\S+)Z DEBUG phantom_(?:ingest|node::load)\S*: (.*)")
 
 
 def sample(processes):
     """The time, the nodes' core-seconds, and the bytes that have crossed the loopback interface."""
-    ticks = sum(int(field) for process in processes for field in stat(process)[11:13])
-    loopback = next(line for line in Path("/proc/net/dev").read_text().splitlines() if "lo:" in line)
-    return time.time(), ticks / os.sysconf("SC_CLK_TCK"), int(loopback.split()[1])
-
-
-def stat(process):
-    return (process / "stat").read_text().rpartition(")")[2].split()
-
-
-def peak_mib(process):
-    return int((process / "status").read_text().partition("VmHWM:")[2].split()[0]) / 1024
+    return time.time(), sum(map(core_seconds, processes)), loopback_bytes()
 
 
 def print_row(name, before, after):
-    seconds, core_seconds, sent = (end - start for start, end in zip(before, after, strict=True))
-    print(f"{seconds:6.2f} s {core_seconds:6.1f} core-s {sent / 1e6:6.0f} MB  {name}", flush=True)
+    seconds, used, sent = (end - start for start, end in zip(before, after, strict=True))
+    print(f"{seconds:6.2f} s {used:6.1f} core-s {sent / 1e6:6.0f} MB  {name}", flush=True)
 
 
 def print_phases(log, samples):
