@@ -1,6 +1,7 @@
 //! The memory limit, in a process that has nothing else to do. The limit is the process's, so the tests take turns.
 
 use std::hint::black_box;
+use std::sync::mpsc::Sender;
 use std::sync::{Arc, Once};
 
 use parking_lot::{Mutex, MutexGuard};
@@ -28,11 +29,20 @@ fn within_budget<F>(work: impl FnOnce(Workers) -> F) -> Result<(), OutOfMemory>
 where
     F: Future<Output = ()> + Send + 'static,
 {
+    within_budget_until_dropped(|workers, _| work(workers))
+}
+
+/// As [`within_budget`], for work that starts more drivers. Each must hold a clone of the sender, since a driver that
+/// is stopped frees its memory only after the error has been returned.
+fn within_budget_until_dropped<F>(work: impl FnOnce(Workers, Sender<()>) -> F) -> Result<(), OutOfMemory>
+where
+    F: Future<Output = ()> + Send + 'static,
+{
     let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
     let workers = Workers::new(4);
     let before = memory::allocated();
     let (running, ended) = std::sync::mpsc::channel::<()>();
-    let work = work(workers.clone());
+    let work = work(workers.clone(), running.clone());
     let outcome = runtime.block_on(workers.drive_within_budget(async move {
         let _running = running;
         work.await;
@@ -128,6 +138,18 @@ fn an_array_larger_than_the_limit_is_allowed_until_too_much_of_it_is_touched() {
 }
 
 #[test]
+fn work_that_touches_a_huge_page_between_safe_points_is_stopped_in_time() {
+    let _turn = take_turn();
+    for _ in 0..20 {
+        let outcome = within_budget(async |_| {
+            let mut pages = Pages::<u8>::zeroed(4 * LIMIT);
+            Workers::inline().map(pages.chunks_mut(2 * MIB), |page| page[0] = 1);
+        });
+        assert!(outcome.is_err());
+    }
+}
+
+#[test]
 fn caches_are_shed_before_work_is_stopped_and_no_sooner() {
     let _turn = take_turn();
     let cache = Arc::new(Mutex::new(vec![1u8; LIMIT / 2]));
@@ -158,8 +180,12 @@ fn a_helper_that_is_stopped_stops_its_caller() {
 #[test]
 fn a_driver_that_is_stopped_stops_the_one_that_started_it() {
     let _turn = take_turn();
-    let outcome = within_budget(async |workers| {
-        workers.drive(async { drop(Pages::<u8>::resident(LIMIT, LIMIT, &Workers::inline())) }).await;
+    let outcome = within_budget_until_dropped(async |workers, running| {
+        let inner = async move {
+            let _running = running;
+            Pages::<u8>::resident(LIMIT, LIMIT, &Workers::inline());
+        };
+        workers.drive(inner).await;
     });
     assert!(outcome.is_err());
 }

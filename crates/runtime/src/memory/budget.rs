@@ -18,8 +18,11 @@ use super::{code, count, heap};
 const MIB: u64 = 1 << 20;
 /// The least growth after which the kernel is asked again.
 const LEAST_STRIDE: u64 = 128 << 10;
-/// How often the kernel is asked while touching memory that is already allocated could pass the limit.
-const WATCH_INTERVAL: Duration = Duration::from_millis(1);
+/// While touching memory that is already allocated could pass the limit, the kernel is asked at least this often.
+const LONGEST_WATCH_INTERVAL: Duration = Duration::from_millis(1);
+/// No process makes more bytes resident in a nanosecond than this. So the room that was last seen lasts for a known
+/// time, and the kernel is asked sooner as that room shrinks.
+const FASTEST_TOUCHING: u64 = 256;
 /// Code that was shed comes back when it is used, with no allocation to warn of it, and stopping work runs a great
 /// deal of it. So this much is kept for code even while less is resident.
 const ROOM_FOR_CODE: u64 = 20 * MIB;
@@ -46,7 +49,10 @@ struct Budget {
     next_look: AtomicU64,
     /// Whether more is allocated than would fit if all of it were touched.
     is_overcommitted: AtomicBool,
-    last_look: Mutex<Instant>,
+    /// If so, the nanoseconds after `began` at which the kernel is next asked.
+    next_watch: AtomicU64,
+    began: Instant,
+    looking: Mutex<()>,
     code_shed_at: Mutex<Instant>,
     shedders: Mutex<Vec<Box<dyn Fn() + Send>>>,
 }
@@ -109,7 +115,9 @@ pub fn set_limit(limit: u64) {
         reserved: AtomicU64::new(0),
         next_look: AtomicU64::new(0),
         is_overcommitted: AtomicBool::new(false),
-        last_look: Mutex::new(Instant::now()),
+        next_watch: AtomicU64::new(0),
+        began: Instant::now(),
+        looking: Mutex::new(()),
         code_shed_at: Mutex::new(Instant::now()),
         shedders: Mutex::default(),
     };
@@ -165,7 +173,7 @@ pub(super) fn reserve(bytes: usize) -> Result<Reservation, OutOfMemory> {
         budget.reserved.fetch_add(reservation.0, Relaxed);
     }
     if budget.is_time_to_look(reservation.0) {
-        budget.make_room()?;
+        budget.make_room(reservation.0)?;
     }
     Ok(reservation)
 }
@@ -188,14 +196,24 @@ impl Budget {
     #[inline]
     fn is_time_to_look(&self, wanted: u64) -> bool {
         count::growth() + wanted >= self.next_look.load(Relaxed)
-            || (self.is_overcommitted.load(Relaxed)
-                && self.last_look.try_lock().is_some_and(|last| last.elapsed() >= WATCH_INTERVAL))
+            || (self.is_overcommitted.load(Relaxed) && self.now() >= self.next_watch.load(Relaxed))
     }
 
-    /// One thread looks at a time, so that the caches are shed once.
+    fn now(&self) -> u64 {
+        self.began.elapsed().as_nanos() as u64
+    }
+
+    /// One thread looks at a time, so that the caches are shed once. The others wait for it, because they would
+    /// otherwise go on touching memory for as long as it is off its processor.
     #[cold]
-    fn make_room(&self) -> Result<(), OutOfMemory> {
-        let mut last_look = self.last_look.lock();
+    fn make_room(&self, wanted: u64) -> Result<(), OutOfMemory> {
+        let _looking = self.looking.lock();
+        if !self.is_time_to_look(wanted) {
+            return Ok(());
+        }
+        // Both are read before the kernel's figure, so that a delay in between only brings the next look nearer.
+        let looked_at = self.now();
+        let growth = count::growth();
         let ceiling = self.ceiling();
         let mut needed = self.needed();
         if needed > ceiling {
@@ -208,7 +226,6 @@ impl Budget {
             code::shed();
             needed = self.needed();
         }
-        *last_look = Instant::now();
         if needed > ceiling {
             self.next_look.store(0, Relaxed);
             return Err(OutOfMemory { needed, limit: self.limit });
@@ -218,8 +235,11 @@ impl Budget {
         }
         let if_all_touched = needed.max(count::allocated() + self.overhead);
         let room = ceiling.saturating_sub(if_all_touched);
+        let watch_interval =
+            ((ceiling - needed) / FASTEST_TOUCHING).min(LONGEST_WATCH_INTERVAL.as_nanos() as u64);
+        self.next_watch.store(looked_at + watch_interval, Relaxed);
         self.is_overcommitted.store(room == 0, Relaxed);
-        self.next_look.store(count::growth() + (room / 4).max(LEAST_STRIDE), Relaxed);
+        self.next_look.store(growth + (room / 4).max(LEAST_STRIDE), Relaxed);
         Ok(())
     }
 
