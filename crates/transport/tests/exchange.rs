@@ -60,3 +60,22 @@ async fn a_flood_is_delivered_within_the_buffer_limit() {
         tokio::task::spawn_blocking(join).await.unwrap();
     }
 }
+
+/// Nothing is written here, because the links are dialled by tasks of this thread, which never yields.
+#[tokio::test]
+async fn bundles_that_wait_for_a_socket_count_against_the_backlog() {
+    let config = MeshConfig { buffer_limit: 2 << 20, routing: Routing::Direct, ..MeshConfig::default() };
+    let (exchanges, _servers) = loopback_with(7, config).await;
+    let sender = &exchanges[0];
+    let len = 64 << 10;
+    for to in (1..7).cycle().take_while(|_| sender.has_room()) {
+        let mut batch = sender.buffer(len);
+        batch.resize(len, 0);
+        sender.send(to, batch);
+    }
+    let held = sender.stats().peak_buffer_bytes as usize;
+    assert!(held <= config.buffer_limit / 4 + len, "{held}");
+    while !sender.has_room() {
+        sender.changed().await;
+    }
+}

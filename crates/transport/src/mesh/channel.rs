@@ -20,6 +20,7 @@ use super::liveness::{CHECKS_PER_TIMEOUT, Liveness};
 use super::pool::Pool;
 use super::protocol::Protocol;
 use super::route::Router;
+use super::unwritten::Unwritten;
 use super::wire::{Frame, Header, Kind};
 use super::{Broken, ExchangeStats};
 use crate::Address;
@@ -54,6 +55,7 @@ pub(super) struct Channel {
     /// Wakes [`Self::watch`], to return.
     ended: Notify,
     dial: Dial,
+    unwritten: Arc<Unwritten>,
     state: Mutex<State>,
 }
 
@@ -79,8 +81,10 @@ impl Channel {
         pool: Arc<Pool>,
         dial: Dial,
     ) -> Arc<Self> {
+        let protocol = Protocol::new(id, rank, Router::new(&members, config, id), pool.clone());
+        let unwritten = protocol.unwritten().clone();
         let state = Mutex::new(State {
-            protocol: Protocol::new(id, rank, Router::new(&members, config, id), pool.clone()),
+            protocol,
             links: BTreeMap::new(),
             liveness: Liveness::default(),
             bytes_sent: 0,
@@ -88,7 +92,17 @@ impl Channel {
             abandoned: false,
             wants_room: false,
         });
-        Arc::new(Self { pool, id, members, rank, changed: Notify::new(), ended: Notify::new(), dial, state })
+        Arc::new(Self {
+            pool,
+            id,
+            members,
+            rank,
+            changed: Notify::new(),
+            ended: Notify::new(),
+            dial,
+            unwritten,
+            state,
+        })
     }
 
     /// Runs a step of the protocol and sends what it produced.
@@ -133,9 +147,12 @@ impl Channel {
     /// Moves the protocol's frames to their links, and returns those links. A broken channel drops its frames.
     fn queue_frames(&self, state: &mut State) -> Vec<Arc<Link>> {
         let mut links: Vec<Arc<Link>> = Vec::new();
-        for (to, frame) in state.protocol.take_frames().filter(|_| state.broken.is_none()) {
+        for (to, mut frame) in state.protocol.take_frames().filter(|_| state.broken.is_none()) {
             let link = state.links.entry(to).or_insert_with(|| self.link_to(to));
             state.bytes_sent += frame.size() as u64;
+            if let Kind::Bundle(leg) = frame.header.kind {
+                frame.payload.unwritten = Some(self.unwritten.count(leg, frame.payload.capacity()));
+            }
             link.push(frame);
             if !links.last().is_some_and(|last| Arc::ptr_eq(last, link)) {
                 links.push(link.clone());
@@ -237,7 +254,15 @@ impl Channel {
         Tombstone { header: Header { number, kind: Kind::Broke, ..left }, reason: reason.clone() }
     }
 
-    /// Runs the channel's [failure detector](super::liveness) until the channel ends.
+    /// Resumes sending and forwarding whenever the links have written what held them back.
+    async fn follow_writes(&self) -> ! {
+        loop {
+            self.unwritten.shrunk().await;
+            self.step(Protocol::bundles_written);
+        }
+    }
+
+    /// Runs the channel's [failure detector](super::liveness), and follows its links' writes, until the channel ends.
     pub async fn watch(&self, timeout: &SilenceTimeout) -> Tombstone {
         let mut superstep_at_last_check = 0;
         loop {
@@ -246,6 +271,7 @@ impl Channel {
                 biased;
                 () = self.ended.notified() => return self.tombstone(),
                 () = tokio::time::sleep(timeout / CHECKS_PER_TIMEOUT) => {}
+                never = self.follow_writes() => never,
             }
             let superstep = self.step(|protocol| protocol.superstep());
             if superstep != superstep_at_last_check {

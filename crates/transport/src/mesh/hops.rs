@@ -8,6 +8,7 @@ use std::sync::Arc;
 use super::flow::{Inflow, Outflow, Sealed};
 use super::pool::{Buffer, Pool, Shares};
 use super::route::{Hop, LEGS, Leg};
+use super::unwritten::Unwritten;
 use super::wire::{Frame, Header, Kind};
 
 pub(super) struct Hops {
@@ -18,7 +19,9 @@ pub(super) struct Hops {
     outflows: BTreeMap<Hop, Outflow>,
     pub inflows: BTreeMap<Hop, Inflow>,
     /// By leg: the memory of bundles that wait for credit.
-    pub backlog: [usize; LEGS],
+    backlog: [usize; LEGS],
+    /// The bundles that have had their credit, and wait for a socket.
+    pub unwritten: Arc<Unwritten>,
     /// By leg: the neighbours that may have an open bundle.
     unsealed: [Vec<usize>; LEGS],
     /// Frames that are ready to leave, each with the rank of its neighbour.
@@ -37,6 +40,7 @@ impl Hops {
             outflows: BTreeMap::new(),
             inflows: BTreeMap::new(),
             backlog: [0; LEGS],
+            unwritten: Arc::default(),
             unsealed: Default::default(),
             outbox: Vec::new(),
             to_self: VecDeque::new(),
@@ -45,6 +49,12 @@ impl Hops {
 
     pub fn has_unsent_from_earlier_supersteps(&self) -> bool {
         self.outflows.values().any(|flow| flow.has_unsent_before(self.superstep))
+    }
+
+    /// Whether the bundles that have yet to leave, on one leg or else on all, are within the backlog's share.
+    pub fn has_room(&self, leg: Option<Leg>, shares: Shares) -> bool {
+        let waiting = leg.map_or_else(|| self.backlog.iter().sum(), |leg| self.backlog[leg as usize]);
+        self.unwritten.is_below(leg, shares.backlog.saturating_sub(waiting))
     }
 
     /// Sends a large bundle as it is, after whatever was open on its hop. A small one is copied into the open one.

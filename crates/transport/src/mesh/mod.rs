@@ -7,8 +7,8 @@
 //! ```
 //!
 //! Start with `exchange`, which is what a pass sees, and then `protocol`, which follows one superstep. The protocol
-//! is made of `route` (which hops a batch takes), `hops` and `flow` (bundles and credits), and `barrier` and `tree`.
-//! `wire` has the bytes of a frame, and `pool` the buffers that hold them.
+//! is made of `route` (which hops a batch takes), `hops`, `flow` and `unwritten` (bundles and credits), and `barrier`
+//! and `tree`. `wire` has the bytes of a frame, and `pool` the buffers that hold them.
 
 mod barrier;
 mod channel;
@@ -23,6 +23,7 @@ mod pool;
 mod protocol;
 mod route;
 mod tree;
+mod unwritten;
 mod wire;
 
 use std::collections::BTreeMap;

@@ -10,6 +10,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 
+use super::unwritten::Counted;
+
 /// Credit is returned in steps of at least this, so sparse supersteps cause next to none. Every window is
 /// larger, so a sender that has filled its window is always owed a step.
 pub(super) const CREDIT_STEP: usize = 16 << 10;
@@ -40,7 +42,7 @@ pub(super) struct Pool {
 pub(super) struct Shares {
     /// Sent to one neighbour and not yet consumed there.
     pub window: usize,
-    /// Waiting for credit, to all neighbours together.
+    /// Waiting for credit or for the socket, to all neighbours together.
     pub backlog: usize,
     /// Small batches that are gathered for one neighbour before they leave.
     pub bundle: usize,
@@ -118,8 +120,21 @@ impl Pool {
 
     fn count(self: &Arc<Self>, bytes: Vec<u8>) -> Buffer {
         let counted = bytes.capacity();
+        self.free_spares_for(counted);
         self.peak.fetch_max(self.held.fetch_add(counted, Relaxed) + counted, Relaxed);
-        Buffer { bytes, counted, pool: self.clone() }
+        Buffer { bytes, counted, pool: self.clone(), unwritten: None }
+    }
+
+    /// Frees spare buffers until `bytes` more fit under the limit. Flow control bounds only those that are in use.
+    fn free_spares_for(&self, bytes: usize) {
+        let is_over = || self.held.load(Relaxed) + bytes > self.limit && self.spare_bytes.load(Relaxed) > 0;
+        for class in &self.spare {
+            while is_over()
+                && let Some(spare) = class.lock().pop()
+            {
+                self.forget_spare(&spare);
+            }
+        }
     }
 
     fn forget_spare(&self, bytes: &Vec<u8>) {
@@ -148,6 +163,8 @@ pub(super) struct Buffer {
     bytes: Vec<u8>,
     counted: usize,
     pool: Arc<Pool>,
+    /// Present while it is a bundle on its way to a socket.
+    pub unwritten: Option<Counted>,
 }
 
 impl Buffer {

@@ -31,6 +31,7 @@ use super::hops::Hops;
 use super::pool::{Buffer, CREDIT_STEP, Pool, Shares};
 use super::route::{Hop, Leg, Router};
 use super::tree::Tree;
+use super::unwritten::Unwritten;
 use super::wire::{self, BatchSpan, Frame, Header, Kind};
 use super::{MAX_BATCH, Merge};
 
@@ -72,10 +73,14 @@ impl Protocol {
         &self.tree
     }
 
-    /// Whether the consumer may produce more, which it may until too much is waiting for credit.
+    /// Whether the consumer may produce more, which it may until too much is waiting to leave.
     pub fn has_room(&self) -> bool {
-        let backlog = self.hops.backlog.iter().sum::<usize>();
-        backlog == 0 || backlog < self.shares().backlog
+        self.hops.has_room(None, self.shares())
+    }
+
+    /// The count of the bundles that have been [taken](Self::take_frames) and not yet written, which their taker keeps.
+    pub fn unwritten(&self) -> &Arc<Unwritten> {
+        &self.hops.unwritten
     }
 
     /// The bytes in the inbox if they are worth waking the consumer for, and otherwise 0.
@@ -259,6 +264,12 @@ impl Protocol {
         Ok(())
     }
 
+    /// Goes on forwarding, now that fewer bundles are [unwritten](Self::unwritten).
+    pub fn bundles_written(&mut self) {
+        self.forward();
+        self.handle_own_frames();
+    }
+
     fn handle_own_frames(&mut self) {
         while let Some(frame) = self.hops.to_self.pop_front() {
             // This fails only if a neighbour made up counts. The member then starves, which its channel notices.
@@ -328,7 +339,8 @@ impl Protocol {
     fn forward(&mut self) {
         let shares = self.shares();
         for (leg, next_leg) in FORWARDED_LEGS {
-            while self.hops.backlog[next_leg as usize] < shares.backlog
+            while !self.current.transit[leg as usize].is_empty()
+                && self.hops.has_room(Some(next_leg), shares)
                 && let Some(transit) = self.current.transit[leg as usize].pop_front()
             {
                 self.current.forwarded[leg as usize] += transit.batches.len();
