@@ -25,7 +25,7 @@ pub struct Args {
     /// Hold only the subgraph of the `where` that all the jobs share, for a graph too large to hold whole
     #[arg(long)]
     subgraph: bool,
-    /// Hold no edges, and test conditions in one sweep: a proof for bfs and cc, and a sampled check for kcore
+    /// Prove bfs and cc in one sweep that holds no edges, and kcore if its subgraph has up to 20 million
     #[arg(long, conflicts_with = "subgraph")]
     conditions: bool,
     #[command(flatten)]

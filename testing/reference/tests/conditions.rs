@@ -70,6 +70,15 @@ fn only_the_right_answer_meets_the_conditions() {
             assert!(refuses(&|rows| _ = rows.remove(row)), "{job:?} without row {row}");
             assert!(refuses(&|rows| rows[row].1 = rows[rows.len() - 1 - row].1), "{job:?} at row {row}");
         }
+        if job.algorithm == "kcore" {
+            assert!(refuses(&|rows| rows.clear()), "{job:?} with no rows");
+        }
+        if job == &cores {
+            for most in [0, 1] {
+                let cap = |rows: &mut Rows| rows.iter_mut().for_each(|row| row.1 = row.1.min(most));
+                assert!(refuses(&cap), "no core above {most}");
+            }
+        }
         if job.algorithm == "cc" {
             assert!(refuses(&|rows| rows.iter_mut().for_each(|row| row.1 = right[0].0)), "all in one");
         }

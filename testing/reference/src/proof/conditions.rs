@@ -1,8 +1,11 @@
 //! The conditions that a right answer satisfies, along each edge and at each vertex.
 //!
-//! For searches and components, only the right answer satisfies them. For core numbers, a result that is too small
-//! throughout could satisfy them too, and in a large graph only a sample of the vertices is tested.
+//! For searches and components, only the right answer satisfies them. Core numbers have no such conditions, since a
+//! result that is too small throughout is as consistent as the right one. So their subgraph is kept and peeled, or
+//! refused if it is too large.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -16,8 +19,8 @@ pub const OUTSIDE: u32 = u32::MAX;
 /// The value of a slot whose vertex is in the subgraph, but has no row in the result.
 pub const NO_ROW: u32 = u32::MAX - 1;
 
-/// About how many edges a sample of vertices may have.
-const SAMPLED_EDGES: u64 = 20_000_000;
+/// The most edges that are kept for one job's cores.
+const MOST_KEPT_EDGES: usize = 20_000_000;
 
 /// One end of an edge: its vertex's slot, and the result's value for it.
 type End = (usize, u32);
@@ -33,13 +36,12 @@ pub enum Conditions {
     },
     /// An edge's ends have one label, and each vertex is joined to its label, which is no larger than it.
     Components { parents: Vec<AtomicU32> },
-    /// A vertex of core number c has at least c neighbours in the c-core, and at most c in the next core.
-    /// One slot in `one_in` is tested, and `neighbours` collects the edges of those.
-    Cores { k: Option<u64>, one_in: usize, neighbours: Mutex<Vec<(u32, u32)>> },
+    /// Peeling the subgraph, whose `edges` are collected, gives the same cores.
+    Cores { k: Option<u64>, edges: Mutex<Vec<(u32, u32)>> },
 }
 
 impl Conditions {
-    pub fn new(job: &Job, slots: &Slots, edges: u64) -> Result<Self> {
+    pub fn new(job: &Job, slots: &Slots) -> Result<Self> {
         let number = |name| job.params.get(name).and_then(|value| value.as_u64());
         let direction = job.params.get("direction").and_then(|value| value.as_str()).unwrap_or("out");
         let find =
@@ -56,10 +58,7 @@ impl Conditions {
                 has_parent: (0..slots.len()).map(|_| false.into()).collect(),
             },
             "cc" => Self::Components { parents: (0..slots.len() as u32).map(Into::into).collect() },
-            "kcore" => {
-                let one_in = (edges / SAMPLED_EDGES) as usize + 1;
-                Self::Cores { k: number("k"), one_in, neighbours: Mutex::default() }
-            }
+            "kcore" => Self::Cores { k: number("k"), edges: Mutex::default() },
             other => bail!("one sweep cannot check {other}"),
         })
     }
@@ -91,12 +90,12 @@ impl Conditions {
             }
             Self::Components { .. } if u.1 != v.1 => return Err("its ends are in different components"),
             Self::Components { parents } => join(parents, u.0, v.0),
-            Self::Cores { one_in, neighbours, .. } => {
-                for (vertex, other) in
-                    [(u.0, v.0), (v.0, u.0)].into_iter().filter(|pair| pair.0 % one_in == 0)
-                {
-                    neighbours.lock().push((vertex as u32, other as u32));
+            Self::Cores { edges, .. } => {
+                let mut edges = edges.lock();
+                if edges.len() == MOST_KEPT_EDGES {
+                    return Err("one sweep cannot check the cores of so many edges; use --subgraph");
                 }
+                edges.push((u.0 as u32, v.0 as u32));
             }
         }
         Ok(())
@@ -125,27 +124,42 @@ impl Conditions {
                     "is not joined to its label",
                 )
             }
-            Self::Cores { k, one_in, neighbours } => {
-                let mut pairs = neighbours.into_inner();
-                pairs.sort_unstable();
-                pairs.dedup();
-                let count = |v: usize, least: u32| {
-                    let first = pairs.partition_point(|pair| (pair.0 as usize) < v);
-                    let own = pairs[first..].iter().take_while(|pair| pair.0 as usize == v);
-                    own.filter(|pair| (least..NO_ROW).contains(&values[pair.1 as usize])).count() as u64
+            Self::Cores { k, edges } => {
+                let cores = core_numbers(edges.into_inner(), values.len());
+                let has_right_core = |v: usize, core: u32| match k {
+                    Some(k) => (core != NO_ROW) == (u64::from(cores[v]) >= k),
+                    None => core == cores[v],
                 };
-                all(&|_, core| k.is_some() || core != NO_ROW, "has no row")?;
-                let has_right_core = |v, core: u32| match k {
-                    Some(k) => (core != NO_ROW) == (count(v, 0) >= k),
-                    None => count(v, core) >= core.into() && count(v, core + 1) <= core.into(),
-                };
-                all(
-                    &|v, core| v % one_in != 0 || has_right_core(v, core),
-                    "is in the wrong core for its neighbours",
-                )
+                all(&has_right_core, "is in the wrong core")
             }
         }
     }
+}
+
+/// Each slot's core number, found by removing a vertex of the least degree until none is left.
+fn core_numbers(mut edges: Vec<(u32, u32)>, slots: usize) -> Vec<u32> {
+    let reversed: Vec<_> = edges.iter().map(|&(u, v)| (v, u)).collect();
+    edges.extend(reversed);
+    edges.sort_unstable();
+    edges.dedup();
+    let mut degrees = vec![0; slots];
+    edges.iter().for_each(|&(u, _)| degrees[u as usize] += 1);
+    let linked = (0..slots as u32).filter(|&v| degrees[v as usize] > 0);
+    let mut queue: BinaryHeap<_> = linked.map(|v| Reverse((degrees[v as usize], v))).collect();
+    while let Some(Reverse((degree, v))) = queue.pop() {
+        if degree > degrees[v as usize] {
+            continue;
+        }
+        // No degree falls below this one from now on, so it is the vertex's core number.
+        let first = edges.partition_point(|&(u, _)| u < v);
+        for &(_, other) in edges[first..].iter().take_while(|&&(u, _)| u == v) {
+            if degrees[other as usize] > degree {
+                degrees[other as usize] -= 1;
+                queue.push(Reverse((degrees[other as usize], other)));
+            }
+        }
+    }
+    degrees
 }
 
 /// Finds a root in a union-find that threads share. A parent is always in a lower slot, so no race can make a cycle.

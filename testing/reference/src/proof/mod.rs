@@ -1,7 +1,7 @@
 //! Checking results without holding the edges, for graphs beyond the reference's reach.
 //!
 //! A result is read into an array, and one sweep over the edges tests [conditions](conditions) on it. The memory
-//! is ten bytes a vertex, and four to eight more for each job.
+//! is ten bytes a vertex, and four to eight more for each job. A job for cores also keeps its subgraph's edges.
 
 mod conditions;
 mod slots;
@@ -67,7 +67,7 @@ fn sweep<S: Sync>(
     })?;
 
     let claim = |(job, values): (&Job, Vec<AtomicU32>)| {
-        let conditions = Conditions::new(job, &slots, plan.edge_rows)?;
+        let conditions = Conditions::new(job, &slots)?;
         let mut values: Vec<u32> = values.into_iter().map(AtomicU32::into_inner).collect();
         read_result(&folder.join(&job.name), &conditions, &slots, &mut values)?;
         Ok(Claim { values, conditions, violation: OnceLock::new() })
