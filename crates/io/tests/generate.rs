@@ -221,3 +221,27 @@ fn the_files_hold_the_same_graph_even_over_an_older_one() {
     assert!(spec.write(folder.path(), |_, _| {}).is_err());
     assert!(std::fs::exists(path("edges/mine.csv")).unwrap() && std::fs::exists(path("vertices")).unwrap());
 }
+
+#[test]
+fn a_batch_file_that_the_user_wrote_or_changed_is_never_replaced() {
+    let older = Spec::new(Model::Payments, 5000);
+    let newer = Spec { seed: 1, ..Spec::new(Model::Payments, 6000) };
+    for name in ["jobs.jsonl", "jobs-distinct.jsonl"] {
+        for began_as_generated in [false, true] {
+            let folder = tempfile::tempdir().unwrap();
+            let path = folder.path().join(name);
+            if began_as_generated {
+                older.write(folder.path(), |_, _| {}).unwrap();
+            }
+            let own =
+                std::fs::read_to_string(&path).unwrap_or_default() + r#"{"name": "a", "algorithm": "cc"}"#;
+            std::fs::write(&path, &own).unwrap();
+            let edges = || std::fs::read(folder.path().join("edges/generated-000.parquet")).ok();
+            let edges_before = edges();
+            assert!(newer.write(folder.path(), |_, _| {}).is_err());
+            assert!(newer.write_nights(folder.path()).is_err());
+            assert_eq!(std::fs::read_to_string(&path).unwrap(), own);
+            assert!(edges() == edges_before);
+        }
+    }
+}

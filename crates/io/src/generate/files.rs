@@ -7,7 +7,8 @@ use std::{fs, io};
 use phantom_format::columns::{Field, Kind};
 use rayon::prelude::*;
 
-use crate::generate::{Night, Spec, Split};
+use crate::generate::night_files::NightFiles;
+use crate::generate::{Spec, Split};
 use crate::tables::{Chunk, Error, ParquetWriter};
 
 /// A file holds at least this many splits, so that its row groups are of a usual size.
@@ -19,6 +20,7 @@ impl Spec {
     /// `progress` hears how many of how many pieces are done.
     pub fn write(&self, folder: &Path, progress: impl Fn(u64, u64) + Sync) -> Result<(), Error> {
         let plan = self.plan()?;
+        let nights = NightFiles::prepare(self, folder)?;
         let edge_fields = ["src", "dst"].map(|name| Field::new(name, Kind::Int));
         let vertex_fields = [&[Field::new("id", Kind::Int)], &plan.fields[..]].concat();
         let tables = [("vertices", &vertex_fields[..], &plan.vertices), ("edges", &edge_fields, &plan.edges)];
@@ -46,17 +48,12 @@ impl Spec {
             fs::rename(draft(table), folder.join(table))
                 .map_err(|error| Error::at(folder.display(), error))?;
         }
-        self.write_nights(folder)
+        nights.write()
     }
 
     /// Writes only the two nights into `folder`, for a graph that is generated inside a cluster.
     pub fn write_nights(&self, folder: &Path) -> Result<(), Error> {
-        [Night::Standard, Night::Distinct].into_iter().try_for_each(|night| {
-            let text = phantom_format::jobs::format_batch(&self.night(night)?);
-            let path = folder.join(night.file_name());
-            let written = fs::create_dir_all(folder).and_then(|()| fs::write(&path, text));
-            written.map_err(|error| Error::at(path.display(), error))
-        })
+        NightFiles::prepare(self, folder)?.write()
     }
 }
 

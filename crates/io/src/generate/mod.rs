@@ -15,6 +15,7 @@ mod files;
 mod graph;
 mod lift;
 mod night;
+mod night_files;
 mod payments;
 mod properties;
 mod quotient;
