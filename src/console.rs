@@ -1,7 +1,8 @@
 //! What commands print. Answers go to stdout, as text or as one JSON value; all else goes to stderr.
 
-use std::io::{Write, stderr, stdout};
+use std::io::{self, Write, stderr, stdout};
 use std::process::ExitCode;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -16,19 +17,35 @@ const WIDEST_COLUMN: usize = 200;
 pub struct Console {
     json: bool,
     answered: AtomicBool,
+    /// Why the answer could not be written.
+    unwritten: OnceLock<io::Error>,
 }
 
 impl Console {
     pub fn new(json: bool) -> Self {
-        Self { json, answered: AtomicBool::new(false) }
+        Self { json, answered: AtomicBool::new(false), unwritten: OnceLock::new() }
     }
 
     /// Prints the command's answer. Call it once.
     pub fn answer(&self, value: &impl Serialize, text: impl AsRef<str>) {
         assert!(!self.answered.swap(true, Relaxed), "a command answers once");
         let json = self.json.then(|| serde_json::to_string_pretty(value).expect("answers are plain JSON"));
-        // A reader such as `head` may have gone, which is no failure of the command.
-        let _ = writeln!(stdout(), "{}", json.as_deref().unwrap_or(text.as_ref().trim_end()));
+        let answer = json.as_deref().unwrap_or(text.as_ref().trim_end());
+        match writeln!(stdout(), "{answer}").and_then(|()| stdout().flush()) {
+            // A reader such as `head` may have gone, which is no failure of the command.
+            Err(error) if error.kind() != io::ErrorKind::BrokenPipe => _ = self.unwritten.set(error),
+            _ => {}
+        }
+    }
+
+    /// Ends a command that did its work, which is a success only if its answer was written.
+    pub fn succeed(&self) -> ExitCode {
+        let Some(error) = self.unwritten.get() else { return ExitCode::SUCCESS };
+        self.note(format!(
+            "error: the command took effect, but its answer could not be written to stdout: {error}; \
+             send it somewhere else"
+        ));
+        ExitCode::FAILURE
     }
 
     /// Prints progress or a warning.

@@ -104,10 +104,26 @@ fn as_json((value, kind): (Value, Kind)) -> serde_json::Value {
         (Value::Int(days), Kind::Date) => json!(format_date(days)),
         (Value::Int(micros), Kind::Timestamp) => json!(format_timestamp(micros)),
         (Value::Int(number), _) => json!(number),
+        // JSON has no such numbers, and null would say that the value is missing.
+        (Value::Float(number), _) if number.is_nan() => json!("NaN"),
+        (Value::Float(f64::INFINITY), _) => json!("Infinity"),
+        (Value::Float(f64::NEG_INFINITY), _) => json!("-Infinity"),
         (Value::Float(number), _) => json!(number),
         (Value::String(bytes), Kind::Bytes) => {
             bytes.iter().map(|byte| format!("{byte:02x}")).collect::<String>().into()
         }
         (Value::String(text), _) => json!(String::from_utf8_lossy(text)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_number_that_is_not_finite_is_not_printed_as_missing() {
+        let numbers = [f64::NAN, f64::INFINITY, f64::NEG_INFINITY, 0.5];
+        let printed = numbers.map(|number| as_json((Value::Float(number), Kind::Float)));
+        assert_eq!(json!(printed), json!(["NaN", "Infinity", "-Infinity", 0.5]));
     }
 }

@@ -28,6 +28,23 @@ fn demo_verifies_its_own_answers() -> Result<()> {
 }
 
 #[test]
+fn a_command_whose_answer_cannot_be_written_fails_unless_its_reader_has_left() -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    let run = |stdout: Stdio| {
+        let words = ["generate", "--model", "rmat", "--edges", "1000", "--jobs-only", "--out"];
+        std::process::Command::new(BINARY).args(words).arg(folder.path()).stdout(stdout).output()
+    };
+    let to_full_disk = run(fs::File::create("/dev/full")?.into())?;
+    assert!(!to_full_disk.status.success());
+    assert!(String::from_utf8(to_full_disk.stderr)?.contains("No space left"));
+
+    let (reader, writer) = std::io::pipe()?;
+    drop(reader);
+    assert!(run(writer.into())?.status.success());
+    Ok(())
+}
+
+#[test]
 fn status_lists_a_live_process_and_a_folder_for_each_node() -> Result<()> {
     let fixture = Fixture::start("--nodes 5 --machines 2 --threads 1")?;
     let status: Status = Command::new(BINARY, "status").path("--cluster", fixture.cluster.dir()).json()?;
