@@ -30,6 +30,9 @@ use tokio::net::TcpListener;
 
 use crate::credentials::{self, AUTHORITY, CERTIFICATE, KEY, SECRET};
 
+/// How the error begins of a process that found its port taken.
+pub const CANNOT_LISTEN: &str = "cannot listen on port";
+
 const FAILURE_TIMEOUT: Duration = Duration::from_secs(8);
 /// What a node or a coordinator may keep in its `--dir`.
 const OWN_ENTRIES: [&str; 6] =
@@ -131,7 +134,7 @@ impl CommonFlags {
         }
 
         let busy =
-            |port, flag| format!("cannot listen on port {port} of {}; choose another with {flag}", self.bind);
+            |port, flag| format!("{CANNOT_LISTEN} {port} of {}; choose another with {flag}", self.bind);
         let peers = network.listen(&Address::new(&self.bind.to_string(), port)).await;
         let peers = peers.with_context(|| busy(port, "--port"))?;
         let clients = TcpListener::bind((self.bind, http_port))

@@ -16,23 +16,31 @@ use tokio::time::timeout;
 use super::{Cluster, Plan, Shape, limits};
 use crate::console::Console;
 use crate::credentials;
-use crate::daemon::pid_file;
+use crate::daemon::{CANNOT_LISTEN, pid_file};
 use crate::files;
 
 /// How long to wait without any further process becoming ready.
 const START_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// How often the same ports are tried again when a coordinator could not listen on one.
+const MOST_LOST_RACES: u32 = 3;
 
 impl Cluster {
     /// Creates the cluster if it is new, starts whichever of its processes are not running, and returns when
     /// all are ready. On failure it stops those that it started.
     pub async fn start(dir: &Path, shape: Shape, console: &Console) -> Result<Self> {
         let mut cluster = Self::prepare(dir, shape, console)?;
+        let mut lost_races = 0;
         while let Err(error) = cluster.launch(console).await {
-            // Another program may take a port between its being chosen and the coordinator's listening on it.
+            // Another program may take a port between its being chosen and the coordinator's listening on it, and may
+            // have let it go again by now.
             let tried = cluster.plan.coordinators.clone();
             cluster.choose_and_save_ports()?;
             if cluster.plan.coordinators == tried {
-                return Err(error);
+                lost_races += 1;
+                if lost_races > MOST_LOST_RACES || !error.to_string().contains(CANNOT_LISTEN) {
+                    return Err(error);
+                }
             }
         }
         Ok(cluster)
