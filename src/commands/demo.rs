@@ -85,6 +85,7 @@ impl Args {
             .submit(&Submission {
                 key,
                 graph,
+                loaded_by: None,
                 jobs,
                 checkpoint_every: None,
                 no_sharing: false,

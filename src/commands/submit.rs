@@ -30,6 +30,9 @@ pub struct Args {
     /// A JSON Lines file, one job a line
     #[arg(value_name = "JOBS.jsonl")]
     file: PathBuf,
+    /// The user who loaded the snapshot, if that was neither you nor the operator
+    #[arg(long, value_name = "USER")]
+    loaded_by: Option<String>,
     /// Return when every job has ended, and succeed only if all are done
     #[arg(long)]
     wait: bool,
@@ -66,8 +69,9 @@ impl Args {
         }
         let key = self.key.unwrap_or_else(fresh_key);
         let jobs = file.jobs();
-        let Self { graph, checkpoint_every, no_sharing, groups, .. } = self;
-        let submission = Submission { key, graph, jobs, checkpoint_every, no_sharing, groups, user: None };
+        let Self { graph, loaded_by, checkpoint_every, no_sharing, groups, .. } = self;
+        let submission =
+            Submission { key, graph, loaded_by, jobs, checkpoint_every, no_sharing, groups, user: None };
         let mut batch = submit(client, &submission, self.await_load.unwrap_or_default()).await?;
         let waits = self.wait || self.out.is_some();
         if waits {

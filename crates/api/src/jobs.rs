@@ -48,6 +48,10 @@ pub struct Submission {
     pub key: String,
     /// The snapshot's name.
     pub graph: String,
+    /// The user who loaded that snapshot. Any user may take any name, so without this the batch is refused unless
+    /// the operator or the submitter loaded it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub loaded_by: Option<String>,
     /// The lines of a batch file: objects, each with a `name` of its own.
     #[schema(value_type = Vec<Object>)]
     pub jobs: Vec<serde_json::Value>,

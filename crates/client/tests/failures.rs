@@ -101,6 +101,7 @@ async fn a_submission_whose_answer_was_lost_goes_unchanged_to_the_next_leader() 
         groups: None,
         key: "k".into(),
         graph: "g".into(),
+        loaded_by: None,
         jobs: vec![],
         checkpoint_every: None,
         no_sharing: false,

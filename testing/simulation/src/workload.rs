@@ -135,6 +135,7 @@ impl Workload {
             user: None,
             key: self.key(),
             graph: GRAPH.into(),
+            loaded_by: None,
             jobs: lines,
             checkpoint_every,
             no_sharing: !sharing,

@@ -37,6 +37,8 @@ pub type Verdict = Result<Job, String>;
 pub struct CheckedBatch {
     pub key: String,
     pub graph: String,
+    /// The user whose snapshot it asks for, if it names one.
+    pub loaded_by: Option<String>,
     /// Who submits it, unless the operator does.
     pub user: Option<String>,
     pub checkpoint_every: Option<u64>,
@@ -61,7 +63,7 @@ pub fn check_batch(
     earlier: &EarlierJobs,
     algorithms: Registry,
 ) -> Result<CheckedBatch> {
-    let Submission { key, graph, jobs, checkpoint_every, no_sharing, groups, user } = submission;
+    let Submission { key, graph, loaded_by, jobs, checkpoint_every, no_sharing, groups, user } = submission;
     let invalid = |reason: String| ErrorKind::Invalid.because(shorten(reason));
     check_names(&jobs).map_err(invalid)?;
     // Each tree of values is freed as soon as it has become text.
@@ -94,6 +96,7 @@ pub fn check_batch(
         key,
         user,
         graph,
+        loaded_by,
         checkpoint_every,
         no_sharing,
         groups,

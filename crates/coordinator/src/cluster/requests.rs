@@ -23,6 +23,7 @@ impl Cluster {
         if let Some(batch) = jobs::repeated_batch(self.view(), &checked)? {
             return Ok(batch);
         }
+        snapshots::check_loader(self.view(), &checked)?;
         let CheckedBatch {
             key,
             graph,

@@ -4,6 +4,7 @@ use phantom_api::{self as api, ErrorKind, Graph, LoadRequest, LoadStatus, Result
 use phantom_ingest::Source;
 use phantom_layout::Mirroring;
 
+use crate::admission::CheckedBatch;
 use crate::ids::LoadKey;
 use crate::runs::{Progress, memory};
 use crate::scheduler::Scheduler;
@@ -76,6 +77,28 @@ pub fn check_name_is_free(view: View, name: &str, user: Option<&str>) -> Result<
     } else {
         Ok(())
     }
+}
+
+/// Refuses a batch for a snapshot, or a load, that is not of the user whom its submitter expects. All users share the
+/// names, so anyone could otherwise take tomorrow's, and have the night answered from a graph of their choosing.
+pub fn check_loader(view: View, batch: &CheckedBatch) -> Result<()> {
+    let name = &batch.graph;
+    let loader = match view.loads.named(name) {
+        Some(load) => &load.user,
+        None => &view.tables.snapshots.named(name)?.graph.user,
+    };
+    let reason = match (loader, &batch.loaded_by) {
+        (Some(loader), None) if batch.user.as_ref() != Some(loader) => format!(
+            "snapshot {name} was loaded by the user {loader}, not by you or the operator; if you mean theirs, say \
+             `--loaded-by {loader}`, and otherwise load yours under another name or have theirs removed"
+        ),
+        (_, Some(expected)) if loader.as_ref() != Some(expected) => {
+            let loader = loader.as_deref().unwrap_or("the operator");
+            format!("snapshot {name} was loaded by {loader}, who is not the user that `--loaded-by` names")
+        }
+        _ => return Ok(()),
+    };
+    Err(ErrorKind::Conflict.because(reason))
 }
 
 /// Refuses a generated graph that could never fit. It costs its user nothing, and would fill the disks long before

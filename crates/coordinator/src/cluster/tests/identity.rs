@@ -50,6 +50,32 @@ fn a_job_is_rerun_only_on_the_data_that_it_was_submitted_to() {
 }
 
 #[test]
+fn a_batch_runs_on_another_users_snapshot_only_if_it_names_that_user() {
+    for is_still_loading in [false, true] {
+        let mut rig = Rig::new(2, None);
+        rig.loads_hang = is_still_loading;
+        rig.begin(&load_request("k", "night", 1000, Some("eve"))).unwrap();
+        let mut submit = |graph: &str, user: Option<&str>, loaded_by: Option<&str>| {
+            let submission = Submission {
+                graph: graph.into(),
+                user: user.map(String::from),
+                loaded_by: loaded_by.map(String::from),
+                ..rig.submission(vec![lone(0, "eve")])
+            };
+            rig.act(|cluster| cluster.submit(submission)).map(drop).map_err(|error| error.kind)
+        };
+        for user in [None, Some("ann")] {
+            assert_eq!(submit("night", user, None), Err(Conflict));
+            assert_eq!(submit("night", user, Some("bob")), Err(Conflict));
+            assert_eq!(submit("night", user, Some("eve")), Ok(()));
+            assert_eq!(submit("g", user, None), Ok(()));
+            assert_eq!(submit("g", user, Some("eve")), Err(Conflict));
+        }
+        assert_eq!(submit("night", Some("eve"), None), Ok(()));
+    }
+}
+
+#[test]
 fn a_batchs_key_does_not_follow_the_name_to_another_snapshot() {
     let mut rig = Rig::new(2, None);
     let submission = rig.submission(vec![lone(0, "a")]);

@@ -280,6 +280,7 @@ impl Rig {
         Submission {
             key,
             graph: "g".into(),
+            loaded_by: None,
             jobs,
             checkpoint_every: None,
             no_sharing: false,
