@@ -5,7 +5,8 @@ import json
 import os
 import shutil
 import subprocess
-from collections.abc import Mapping
+import weakref
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from importlib import metadata
 from typing import Any
@@ -32,6 +33,15 @@ def binary() -> str:
             "cannot find the phantom binary; run `pip install .` in a clone, or set PHANTOM_BIN"
         )
     return os.path.abspath(found)
+
+
+def at_exit(stop: Callable[..., None], *arguments: object) -> Callable[[], object]:
+    """Returns a function that calls `stop` once. If nobody has called it when Python exits, that does.
+
+    Dropping the object that started a cluster must not stop it: other objects and programs may be using it.
+    """
+    # A class lives for as long as its module.
+    return weakref.finalize(Command, stop, *arguments)
 
 
 def flags(**options: object) -> list[str]:

@@ -3,11 +3,11 @@
 from __future__ import annotations
 
 import contextlib
+import dataclasses
 import os
 import shutil
 import tempfile
 import warnings
-import weakref
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any, Literal, TypeVar
@@ -15,7 +15,7 @@ from typing import Any, Literal, TypeVar
 import pyarrow.parquet as pq
 
 from . import _tables
-from ._command import Command, StrPath
+from ._command import Command, StrPath, at_exit
 from .errors import InvalidInput, NotFound
 from .graph import Graph, _submit
 from .jobs import Batch, Job, JobStatus
@@ -83,6 +83,7 @@ class Cluster:
         jobs: StrPath | Iterable[Mapping[str, Any]],
         *,
         await_load: int = 0,
+        loaded_by: str | None = None,
         checkpoint_every: int | None = None,
         sharing: bool = True,
         groups: int | None = None,
@@ -90,20 +91,26 @@ class Cluster:
         """As `Graph.submit`, to a snapshot that may still be loading.
 
         If there is none of that name, it waits `await_load` seconds for a load to begin.
+        `loaded_by` is as for `graph`.
         """
         flags = {"checkpoint_every": checkpoint_every, "no_sharing": not sharing, "groups": groups}
-        return _submit(self._command, graph, jobs, {**flags, "await_load": f"{await_load}s"})
+        return _submit(
+            self._command, graph, jobs, {**flags, "await_load": f"{await_load}s", "loaded_by": loaded_by}
+        )
 
     def graphs(self) -> dict[str, Graph]:
         """Every snapshot, by name."""
         return {graph["name"]: Graph._from_json(self._command, graph) for graph in self._command("graphs")}
 
-    def graph(self, name: str) -> Graph:
-        """A snapshot that was loaded earlier, by anyone."""
+    def graph(self, name: str, *, loaded_by: str | None = None) -> Graph:
+        """A snapshot that was loaded earlier.
+
+        Its jobs are refused unless you or the operator loaded it, or `loaded_by` names the user who did.
+        """
         graphs = self.graphs()
         if name not in graphs:
             raise NotFound(f"there is no snapshot {name!r}; there are: {', '.join(graphs) or 'none'}")
-        return graphs[name]
+        return dataclasses.replace(graphs[name], _loaded_by=loaded_by)
 
     def jobs(self) -> list[Job]:
         """Every job that the token may see, oldest first."""
@@ -175,8 +182,7 @@ class LocalCluster(Cluster):
         super().__init__(_aimed_at(dir, token=None, ca=None), staging=dir)
         self.dir = dir
         """Its folder, which the command line takes as `--cluster`."""
-        # Tied to the command, which graphs and jobs share, so that holding one of them keeps the cluster up.
-        self._stop = weakref.finalize(self._command, _stop_local, dir, temporary, os.getpid())
+        self._stop = at_exit(_stop_local, dir, temporary, os.getpid())
 
     def close(self) -> None:
         self._stop()

@@ -34,6 +34,7 @@ class Graph:
     columns: Mapping[str, str]
     """Each vertex property's kind, by name."""
     _command: Command = field(repr=False, compare=False)
+    _loaded_by: str | None = field(default=None, repr=False, compare=False)
 
     @classmethod
     def _from_json(cls, command: Command, graph: Mapping[str, Any]) -> Graph:
@@ -169,7 +170,7 @@ class Graph:
         `groups` is how many groups of nodes each hold the graph. By default the scheduler chooses.
         """
         flags = {"checkpoint_every": checkpoint_every, "no_sharing": not sharing, "groups": groups}
-        return _submit(self._command, self.name, jobs, flags)
+        return _submit(self._command, self.name, jobs, {**flags, "loaded_by": self._loaded_by})
 
     def remove(self) -> None:
         """Removes the snapshot. Results computed on it stay readable."""

@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import dataclasses
 import math
+import numbers
 import tempfile
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
@@ -14,7 +15,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from ._command import Command, StrPath
-from .errors import JobCancelled, JobFailed, NotFound, PhantomError, Unavailable
+from .errors import InvalidInput, JobCancelled, JobFailed, NotFound, PhantomError, Unavailable
 
 if TYPE_CHECKING:
     import pandas
@@ -129,10 +130,13 @@ class Job:
         `_SUCCESS` is written last, and an earlier download in `out` is removed even if this job fails.
         """
         if ids is not None:
-            ids = [ids] if isinstance(ids, str) else list(ids)
+            ids = _ids(ids)
             if not ids and top is None:
                 # Without any flag, the command would fetch every row.
                 top = 0
+        if isinstance(top, bool) or isinstance(path_to, bool):
+            # It would be taken for a switch, and False would fetch every row.
+            raise InvalidInput("`top` is a number and `path_to` an id, and neither is a boolean")
         options = {"out": out, "top": top, "id": ids, "path_to": path_to, "with": _names(with_columns)}
         try:
             self.wait()
@@ -170,6 +174,20 @@ class Job:
     ) -> pandas.DataFrame:
         """As `to_arrow`, as a pandas frame. Integers other than `id` are `Int64`, exact beside NULLs."""
         return self.to_arrow(top=top, ids=ids, path_to=path_to, with_columns=with_columns).to_pandas()
+
+
+def _ids(given: Iterable[Any]) -> list[Id]:
+    """Ids as plain values. A missing one, such as a source's `parent`, is no vertex's and is left out."""
+    ids: list[Id] = []
+    for value in [given] if isinstance(given, str | bytes) else given:
+        if hasattr(value, "as_py"):
+            value = value.as_py()
+        if value is None or type(value).__name__ == "NAType":
+            continue
+        if isinstance(value, bool) or not isinstance(value, str | numbers.Integral):
+            raise InvalidInput(f"an id is an integer or a string, and {value!r} is a {type(value).__name__}")
+        ids.append(value if isinstance(value, str) else int(value))
+    return ids
 
 
 class Batch(Mapping[str, Job]):

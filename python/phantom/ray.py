@@ -14,7 +14,6 @@ import sys
 import tempfile
 import threading
 import time
-import weakref
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
@@ -22,7 +21,7 @@ from typing import Any
 import ray
 from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
-from ._command import Command, StrPath, binary, flags
+from ._command import Command, StrPath, at_exit, binary, flags
 from .cluster import Cluster, _aimed_at
 from .errors import Refused, Unavailable
 
@@ -39,7 +38,7 @@ class RayCluster(Cluster):
         self.url = url
         """With the `token` and `ca.pem` in `credentials`, what the command line needs to reach it."""
         self.credentials = credentials
-        self._stop = weakref.finalize(self._command, _stop, hosts, credentials)
+        self._stop = at_exit(_stop, hosts, credentials)
 
     def close(self) -> None:
         self._stop()

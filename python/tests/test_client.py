@@ -1,5 +1,6 @@
 """The client loads what analysts have, gives NetworkX's answers, and fails with typed errors."""
 
+import gc
 import json
 import os
 import subprocess
@@ -106,6 +107,17 @@ def test_the_leading_rows_come_with_their_properties(known):
     assert list(top["risk"]) == [whole.nodes[vertex]["risk"] for vertex in top["id"]]
 
 
+def test_an_id_that_is_missing_matches_no_row(cluster, name):
+    search = cluster.load(name, EDGES).bfs(1, paths=True)
+    parents = search.to_arrow()["parent"]
+    for ids in [parents, parents.to_pylist(), search.to_pandas()["parent"]]:
+        assert sorted(search.to_arrow(ids=ids)["id"].to_pylist()) == [1, 2]
+    assert search.to_arrow(ids=[None]).num_rows == 0
+    for mistake in [{"ids": [False]}, {"ids": [1.0]}, {"top": False}, {"path_to": False}]:
+        with pytest.raises(phantom.InvalidInput):
+            search.to_arrow(**mistake)
+
+
 def test_a_job_shows_progress_and_can_be_cancelled(cluster, known):
     job = known[1].pagerank(iterations=10**9)
     with pytest.raises(TimeoutError):
@@ -174,6 +186,36 @@ def test_a_cluster_with_a_folder_keeps_its_results(tmp_path):
         job = cluster.load("kept", EDGES).bfs(1).wait()
     with phantom.local(nodes=2, dir=tmp_path / "cluster") as cluster:
         assert answer(cluster.job(job.id)) == {1: 0, 2: 1, 3: 2}
+
+
+def test_a_cluster_goes_on_when_the_object_that_started_it_is_dropped(tmp_path):
+    for _ in range(2):
+        cluster = phantom.local(nodes=2, threads=1, dir=tmp_path / "cluster")
+        gc.collect()
+    with cluster:
+        assert answer(cluster.load("kept", EDGES).bfs(1)) == {1: 0, 2: 1, 3: 2}
+
+
+def test_a_temporary_cluster_keeps_its_results_for_a_connection():
+    script = """
+import gc, phantom
+cluster = phantom.local(2, threads=1)
+cluster.load("g", {"src": [1], "dst": [2]}).cc().wait()
+cluster = phantom.connect(cluster.dir)
+gc.collect()
+assert cluster.jobs()[0].to_arrow().num_rows == 2
+"""
+    subprocess.run([sys.executable, "-c", script], check=True)
+
+
+def test_another_users_snapshot_is_used_only_on_purpose(cluster, name):
+    phantom_ = [binary(), "--json", "--cluster", cluster.dir]
+    token = json.loads(subprocess.check_output([*phantom_, "token", "issue", "eve"]))["token"]
+    load = [*phantom_, "load", name, "--model", "rmat", "--edges", "100"]
+    subprocess.run(load, env={**os.environ, "PHANTOM_TOKEN": token}, check=True)
+    with pytest.raises(phantom.PhantomError, match="loaded by the user eve"):
+        cluster.graph(name).cc()
+    assert cluster.graph(name, loaded_by="eve").cc().to_arrow().num_rows > 0
 
 
 def test_a_forgotten_cluster_stops_when_python_exits():
