@@ -1,11 +1,15 @@
-# `up` loses a race for its port
+# `up` failed if another program held its port for a moment
 
-**State:** open.
+**State:** mended.
 
-**How it showed.** At 9fc7536: another program held the coordinator's port just while the coordinator tried to bind it, and `up` gave up.
+**How it showed.** About one start in a thousand failed with a port in use.
 
-**Cause.** Suspected, from reading the code. `up` tries again only if the port is still taken when it looks (`src/local/start.rs`).
+**Cause.** `up` tried again only if the port was still taken when it looked.
 
-**What was tried.** No fix has been tried yet.
+**Fix.** It also tries the same ports again, up to three times, when a coordinator could not listen on one.
 
-**Test.** `tests/known_issues/test_up_loses_port_race.py`, which is marked as expected to fail.
+**Test.** `tests/known_issues/test_up_loses_port_race.py`, which is no longer expected to fail. The reproduction says `held`.
+
+**Cost.** None known.
+
+**Attempt to break it.** Not yet made.

@@ -1,0 +1,17 @@
+# `generate` overwrote the user's `jobs.jsonl`
+
+**State:** mended.
+
+**How it showed.** A batch that the user had written under that name was replaced without a word.
+
+**Cause.** Only the tables were checked for files that were not generated.
+
+**Fix.** A hidden file, `.generated`, lists the length and checksum of the batch files that were written. One that matches neither
+it nor the new text is refused, before anything in the folder is changed.
+
+**Test.** `a_batch_file_that_the_user_wrote_or_changed_is_never_replaced` in `crates/io/tests/generate.rs`, which fails without
+the fix. The reproduction says `held`.
+
+**Cost.** A batch file that an earlier build generated with other settings must be removed by hand.
+
+**Attempt to break it.** Not yet made.

@@ -1,0 +1,20 @@
+# A user could have the night answered from their own graph
+
+**State:** mended.
+
+**How it showed.** A user loaded a small graph under tomorrow's name. The operator's load was refused in the background, and the
+batch ran on the user's graph with exit status 0.
+
+**Cause.** All users share the names of snapshots, and a batch said only the name.
+
+**Fix.** A batch runs on a snapshot, or awaits a load, only if the operator or its own submitter loaded it, or if it names the
+user who did with `--loaded-by`. The check is made where the batch is accepted, so it holds for the API and for Python too.
+
+**Test.** `a_batch_runs_on_another_users_snapshot_only_if_it_names_that_user` in
+`crates/coordinator/src/cluster/tests/identity.rs`, and `test_another_users_snapshot_is_used_only_on_purpose` in
+`python/tests/test_client.py`, which fails on 9fc7536. The reproduction says `held`.
+
+**Cost.** A script that submits to another user's snapshot needs the flag. A user who takes a name still makes the operator's load
+and batch fail, loudly, until the operator removes that snapshot.
+
+**Attempt to break it.** Not yet made.
