@@ -97,7 +97,7 @@ fn five(night: &[Job]) -> Result<Vec<Job>> {
     let job = |algorithm: &str| Job {
         name: algorithm.to_owned(),
         algorithm: algorithm.to_owned(),
-        sources: matches!(algorithm, "bfs" | "betweenness").then(|| vec![source.clone()]),
+        sources: matches!(algorithm, "bfs" | "betweenness").then(|| vec![source.clone()].into()),
         ..Job::default()
     };
     Ok(["bfs", "cc", "kcore", "pagerank", "betweenness"].map(job).into())

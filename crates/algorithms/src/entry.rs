@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use phantom_engine::{Needs, Program};
-use phantom_format::jobs::Job;
+use phantom_format::jobs::{Job, SourceList};
 use phantom_runtime::contain;
 
 use crate::algorithm::{Planned, SharedAlgorithm, Sources};
@@ -78,7 +78,7 @@ fn can_share<A: SharedAlgorithm>(jobs: &[&Job]) -> bool {
 /// pass's lanes.
 fn planned_sources(job: &Job) -> usize {
     const PICKED: usize = 64;
-    if job.sources_where.is_some() { PICKED } else { job.sources.as_ref().map_or(0, Vec::len) }
+    if job.sources_where.is_some() { PICKED } else { job.sources.as_ref().map_or(0, SourceList::len) }
 }
 
 fn check<A: SharedAlgorithm>(job: &Job) -> Result<&'static [&'static str], String> {
@@ -87,7 +87,7 @@ fn check<A: SharedAlgorithm>(job: &Job) -> Result<&'static [&'static str], Strin
     if !job.share.is_whole() && algorithm.summed_sources(planned_sources(job)).is_none() {
         return Err(format!("a job of {name} cannot be split"));
     }
-    match (A::SOURCES, job.sources.as_deref()) {
+    match (A::SOURCES, job.sources.as_ref().map(SourceList::len)) {
         (Sources::Never, Some(_)) => return Err(format!("unknown field `sources`: {name} takes none")),
         (Sources::Never, None) if job.has_sources() => {
             return Err(format!("unknown field `sources_where`: {name} takes no sources"));
@@ -95,7 +95,7 @@ fn check<A: SharedAlgorithm>(job: &Job) -> Result<&'static [&'static str], Strin
         (Sources::Required, None) if !job.has_sources() => {
             return Err(format!("{name} needs `sources`, a list of vertex ids, or `sources_where`"));
         }
-        (_, Some([])) => return Err("`sources` is empty: name at least one vertex".into()),
+        (_, Some(0)) => return Err("`sources` is empty: name at least one vertex".into()),
         _ => algorithm.check(job.has_sources())?,
     }
     Ok(algorithm.columns())

@@ -2,7 +2,7 @@
 //! the jobs and the width.
 
 use phantom_engine::{Copies, Footprint, MOST_JOBS};
-use phantom_format::jobs::{Id, Job};
+use phantom_format::jobs::Job;
 use phantom_layout::Census;
 
 use crate::registry::Registry;
@@ -12,8 +12,7 @@ const MOST_WORDING: u64 = 64 << 20;
 
 /// About what a job's filter and sources take on every node, in all the forms that a pass keeps of them.
 fn wording(job: &Job) -> u64 {
-    let source = |id: &Id| 160 + if let Id::Text(text) = id { 3 * text.len() } else { 0 };
-    let sources: usize = job.sources.iter().flatten().map(source).sum();
+    let sources = job.sources.as_ref().map_or(0, |list| 160 * list.len() + 3 * list.text_bytes());
     // A filter is kept in the pass's order and in its input, and is copied once more while it is evaluated.
     (sources + 3 * job.filters().map(str::len).sum::<usize>()) as u64
 }

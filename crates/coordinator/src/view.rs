@@ -12,6 +12,10 @@ use crate::runs::{Attempt, Runs, Work};
 use crate::tables::{MOST_PIECES, Tables};
 use crate::work::{Load, Loads, Pass, Passes};
 
+/// Each piece of a job carries the job's whole text, in its orders and in its pass's record. A long job has so few pieces
+/// that they carry this much in all.
+const MOST_BYTES_IN_PIECES: usize = 16 << 20;
+
 #[derive(Clone, Copy)]
 pub struct View<'a> {
     pub algorithms: Registry,
@@ -59,8 +63,10 @@ impl<'a> View<'a> {
 
     /// Into how many pieces a queued share of a job may be split. It is 1 if the job's answer is no sum over its sources.
     pub fn most_ways_to_split(self, id: JobId, job: &Job) -> u32 {
-        let pieces = self.tables.jobs[id].split.as_ref().map_or(1, |split| split.pieces().len());
-        let room = (MOST_PIECES + 1).saturating_sub(pieces) as u64;
+        let record = &self.tables.jobs[id];
+        let pieces = record.split.as_ref().map_or(1, |split| split.pieces().len());
+        let most = MOST_PIECES.min(MOST_BYTES_IN_PIECES / record.line.json().len());
+        let room = (most + 1).saturating_sub(pieces) as u64;
         let numberable = u64::from(u32::MAX / job.share.count);
         self.algorithms.summed_sources(job).unwrap_or(1).min(room).min(numberable).max(1) as u32
     }

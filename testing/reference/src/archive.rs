@@ -31,7 +31,7 @@ impl<'g> Archive<'g> {
     pub fn solve(&self, job: &Job) -> Result<Answer<'g>> {
         let (subgraph, job) = Subgraph::of(self.graph, job, &Used::default())?;
         let mut hash = self.graph_hash.clone();
-        (&subgraph.selected, &job.algorithm, &job.sources, &job.params).hash(&mut hash);
+        (&subgraph.selected, &job.algorithm, job.sources.as_deref(), &job.params).hash(&mut hash);
         let file = self.folder.join(format!("{:016x}", hash.finish()));
 
         // A file that is torn, or still being written, does not decode.

@@ -34,7 +34,7 @@ impl<'g> Subgraph<'g> {
             if sources.is_empty() {
                 subgraph.selected.fill(false);
             }
-            job.sources = Some(sources);
+            job.sources = Some(sources.into());
         }
         Ok((subgraph, job))
     }

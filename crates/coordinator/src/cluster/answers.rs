@@ -188,12 +188,11 @@ impl Cluster {
 
     /// Queues a job that has left a lane without its answer.
     fn requeue(&mut self, id: JobId, lane: &Job) {
-        // Unless they are bound to results, the jobs of a lane differ only in these two fields, and nothing has to be
-        // parsed again.
+        // Unless they are bound to results, the jobs of a lane differ only in these two fields.
         let JobRecord { line, uses, .. } = &self.tables.jobs[id];
         let job = match uses.is_empty() && lane.uses.is_empty() {
             true => Ok(Job { name: line.name.clone(), user: line.user.clone(), ..lane.clone() }),
-            false => line.parse(),
+            false => self.parsed.job(&self.tables.jobs[id]),
         };
         self.enqueue(id, job);
     }

@@ -108,7 +108,7 @@ impl Cluster {
         let jobs = self.early_jobs(load);
         self.loads.get_mut(key).preview = Some(Preview { snapshot, held_reports: Vec::new() });
         self.move_batches_of(&jobs, snapshot, true);
-        jobs.into_iter().for_each(|id| self.enqueue(id, self.tables.jobs[id].line.parse()));
+        jobs.into_iter().for_each(|id| self.enqueue_again(id));
     }
 
     fn drop_preview(&mut self, key: &LoadKey) {
@@ -194,7 +194,7 @@ impl Cluster {
                 .held_reports
                 .into_iter()
                 .for_each(|(run, node, event)| self.on_run_event(run, node, event)),
-            None => jobs.into_iter().for_each(|id| self.enqueue(id, self.tables.jobs[id].line.parse())),
+            None => jobs.into_iter().for_each(|id| self.enqueue_again(id)),
         }
     }
 

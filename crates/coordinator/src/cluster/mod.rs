@@ -44,7 +44,7 @@ use phantom_protocol::{ClusterId, Order, RunId, Term};
 use self::restless::Restless;
 use crate::Config;
 use crate::activity::Activity;
-use crate::admission::{read_job, rehearse};
+use crate::admission::rehearse;
 use crate::context::{Context, Effects};
 use crate::membership::{Coordinators, Membership};
 use crate::replication::Replication;
@@ -53,7 +53,7 @@ use crate::scheduler::{Round, Scheduler};
 use crate::tables::Tables;
 use crate::tables::records::{End, JobRecord, PassRecord};
 use crate::view::View;
-use crate::work::{Dependants, Exports, Loads, Passes};
+use crate::work::{Dependants, Exports, Loads, Parsed, Passes};
 
 /// How often to look again at what only time can change.
 const REVIEW: Duration = Duration::from_secs(1);
@@ -74,6 +74,7 @@ pub struct Cluster {
     replication: Replication,
     loads: Loads,
     passes: Passes,
+    parsed: Parsed,
     dependants: Dependants,
     exports: Exports,
     runs: Runs,
@@ -115,6 +116,7 @@ impl Cluster {
             replication: Replication::default(),
             loads: Loads::default(),
             passes: Passes::default(),
+            parsed: Parsed::default(),
             dependants: Dependants::default(),
             exports: Exports::default(),
             runs: Runs::default(),
@@ -281,6 +283,9 @@ impl Cluster {
     /// Puts each share of a job that has yet to be computed back in its stored pass, or else in the queue. Another build
     /// may have accepted it, so it is rehearsed again.
     fn reopen_work(&mut self, stored_passes: Vec<PassRecord>) {
+        for job in self.tables.jobs.open().filter(|job| job.line.lists_sources()) {
+            self.parsed.keep(job.id, &job.line.parse());
+        }
         let pieces = |job: &JobRecord| job.unfinished_shares().into_iter().zip(std::iter::repeat(job.id));
         let mut unplaced: BTreeSet<_> =
             self.tables.jobs.open().filter(|job| !job.awaits_load).flat_map(pieces).collect();
@@ -316,7 +321,8 @@ impl Cluster {
             }
         }
         for id in BTreeSet::from_iter(unplaced.into_iter().map(|(_, id)| id)) {
-            self.enqueue(id, read_job(&self.tables.jobs[id].line, self.algorithms));
+            let job = self.parsed.job(&self.tables.jobs[id]);
+            self.enqueue(id, job.and_then(|job| rehearse(&job, self.algorithms).map(|()| job)));
         }
         let orphans = self
             .tables

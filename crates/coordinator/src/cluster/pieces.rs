@@ -48,7 +48,7 @@ impl Cluster {
             outputs_used_by(self.view(), &mut Survey::default(), &self.tables.jobs[id]).unwrap_or_default();
         self.tables.jobs.split(id, share, ways, used, &mut self.cx);
         info!(job = %id, %share, ways, "a job is split");
-        self.enqueue(id, self.tables.jobs[id].line.parse());
+        self.enqueue_again(id);
     }
 
     /// Makes a job whole again, if it is split. It must be in no pass.
@@ -102,7 +102,7 @@ impl Cluster {
         self.runs.abandon(&Work::Sum(id), self.members.roster(), &mut self.cx);
         self.tables.jobs.forget_pieces(id, lost, &self.tables.set_aside, &mut self.cx);
         lost.iter().for_each(|&term| self.release_output(term));
-        self.enqueue(id, self.tables.jobs[id].line.parse());
+        self.enqueue_again(id);
     }
 
     pub(super) fn commit_sum(&mut self, run: RunId, id: JobId) {

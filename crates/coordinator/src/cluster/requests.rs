@@ -79,6 +79,7 @@ impl Cluster {
             let uses = uses.iter().map(|planned| planned.in_batch_from(ids.start)).collect();
             let record = JobRecord { awaits_load, ..JobRecord::new(id, batch, snapshot, line, uses) };
             self.tables.jobs.insert(record, &mut self.cx);
+            self.parsed.keep(id, &verdict);
             if !awaits_load || preview.is_some() || verdict.is_err() {
                 self.enqueue(id, verdict);
             }
@@ -109,6 +110,7 @@ impl Cluster {
         }
         let batch = self.delete_job(id);
         self.tables.jobs.insert(JobRecord::new(id, batch, snapshot.id, line, uses), &mut self.cx);
+        self.parsed.keep(id, &verdict);
         self.enqueue(id, verdict);
         Ok(())
     }
@@ -160,6 +162,11 @@ impl Cluster {
         }
     }
 
+    /// As [`Self::enqueue`], for a job that was checked earlier.
+    pub(super) fn enqueue_again(&mut self, id: JobId) {
+        self.enqueue(id, self.parsed.job(&self.tables.jobs[id]));
+    }
+
     /// Queues a job that has nothing to wait for but its turn.
     pub(super) fn hand_to_scheduler(&mut self, id: JobId, job: Job) {
         self.queue_pieces(id, &job);
@@ -190,6 +197,7 @@ impl Cluster {
         let end = if let End::Failed(reason) = end { End::Failed(shorten(reason)) } else { end };
         self.tables.jobs.end(id, end, &mut self.cx);
         self.members.crashes_mut().forget_job(id);
+        self.parsed.forget(id);
         self.dependants.remove(id);
         self.dependants.wake(self.tables.jobs.dependants(id));
     }

@@ -60,7 +60,8 @@ impl<'a> Dispatcher<'a> {
         };
         if let Some(layout) = destination.filter(is_allowed) {
             layouts::check_storage(self.view, self.snapshot)?;
-            if let Ok(decision) = passes::resume(self.view, pass, layout) {
+            // Any other decision would leave the pass its destination, and so could be made again for ever.
+            if let Ok(decision @ Decision::ResumePass(..)) = passes::resume(self.view, pass, layout) {
                 return Ok(decision);
             }
         }

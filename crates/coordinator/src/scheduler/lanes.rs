@@ -2,7 +2,7 @@
 
 use phantom_algorithms::{Copies, MOST_JOBS, Registry};
 use phantom_api::JobId;
-use phantom_format::jobs::{Id, Job};
+use phantom_format::jobs::{Job, SourceList};
 use phantom_layout::{Census, Mirroring};
 
 use super::decision::{Grant, NewPass};
@@ -215,8 +215,7 @@ impl<'a> Lanes<'a> {
 
 /// About what a job's filters and sources add to an order.
 fn bytes_in_an_order(job: &Job) -> usize {
-    let source = |id: &Id| if let Id::Text(text) = id { text.len() } else { size_of::<i64>() };
-    job.filters().map(str::len).chain(job.sources.iter().flatten().map(source)).sum()
+    job.filters().map(str::len).chain(job.sources.as_ref().map(SourceList::bytes)).sum()
 }
 
 /// Whether two jobs ask the same, whatever their names and users.

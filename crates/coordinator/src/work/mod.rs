@@ -7,9 +7,11 @@
 mod dependants;
 mod exports;
 mod loads;
+mod parsed;
 mod passes;
 
 pub use self::dependants::Dependants;
 pub use self::exports::{Export, Exports};
 pub use self::loads::{Load, Loads, Preview};
+pub use self::parsed::Parsed;
 pub use self::passes::{Pass, Passes};

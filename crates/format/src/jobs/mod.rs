@@ -4,6 +4,7 @@
 
 mod batch;
 mod share;
+mod sources;
 mod uses;
 
 use std::collections::BTreeMap;
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 pub use batch::{BatchError, Line, check_name, format_batch, parse_batch, parse_job};
 pub use share::Share;
+pub use sources::SourceList;
 pub use uses::{MAX_USES, Target, UsedResult};
 
 /// A vertex as its user names it.
@@ -49,7 +51,7 @@ pub struct Job {
     pub filter: Option<String>,
     /// The vertices that the algorithm starts from, if it takes any.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub sources: Option<Vec<Id>>,
+    pub sources: Option<SourceList>,
     /// Instead of `sources`: a SQL boolean that picks them from the job's graph.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sources_where: Option<String>,

@@ -26,6 +26,7 @@ mod runs;
 mod set_aside;
 mod silence;
 mod slow;
+mod sources;
 mod tally;
 mod turns;
 mod uses;

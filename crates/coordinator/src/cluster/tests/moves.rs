@@ -115,3 +115,23 @@ fn the_supersteps_before_a_checkpoint_that_two_passes_share_are_counted_once() {
     assert_eq!(rig.cluster.batch_report(api::BatchId(1)).unwrap().cost.supersteps, 12 + 3);
     assert_eq!(rig.cluster.job_report(JobId(2)).unwrap().cost.supersteps, 8);
 }
+
+#[test]
+fn a_pass_that_does_not_fit_at_its_destination_goes_on_elsewhere() {
+    let mut rig = Rig::new(4, Some(4 << 30));
+    rig.held_builds = Some(Vec::new());
+    rig.submit_to("g", vec![lone(0, "a")], 2);
+    // The group of the last two nodes turns out to have room for nothing.
+    for (node, mut report) in rig.held_builds.take().unwrap() {
+        if let (2.., Report::Run(_, Event::Built(census, _))) = (node, &mut report) {
+            census.vertices = 1 << 30;
+        }
+        rig.tell(node, report);
+    }
+    rig.finish();
+    rig.submit(vec![lone(1, "a")]);
+    let cramped = rig.cluster.runs.layouts().find(|it| it.censuses.most.vertices == 1 << 30).unwrap().id;
+    rig.checkpoint(5, rig.pass().1.into_keys());
+    rig.decide(Decision::MovePass(pass_and_layout(&rig).0, cramped));
+    assert_eq!((rig.running(), rig.job(2).resumed_from), (vec![2], vec![5]));
+}
