@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use phantom_engine::{Address, Found, JobGraph, MOST_JOBS, Pass, PassReport, Runner, Selection, Stop};
+use phantom_engine::{
+    Address, Found, JobGraph, JobsDigest, MOST_JOBS, Pass, PassReport, Runner, Selection, Stop,
+};
 use phantom_format::columns::Bitmap;
 use phantom_format::jobs::Job;
 
@@ -41,7 +43,7 @@ impl Registry {
         };
         pass.budget.width = pass.budget.width.min(entry.lanes);
         let reserved = self.footprint(&jobs, &pass.budget.census, pass.copies, pass.budget.width).total();
-        let mut runner = Runner::join(pass).await?;
+        let mut runner = Runner::join(pass, digest(&jobs)).await?;
 
         let failures = agree_on_failures(&mut runner, &inputs).await?;
         let selections = select(&mut runner, &inputs);
@@ -63,6 +65,21 @@ impl Registry {
         }
         runner.run(&(entry.program)(&jobs), graphs, reserved).await
     }
+}
+
+/// What a checkpoint knows its jobs by.
+fn digest(jobs: &[&Job]) -> JobsDigest {
+    let mut hasher = blake3::Hasher::new();
+    for job in jobs {
+        // Every field is named, so that a new one cannot be left out by mistake.
+        let Job { name: _, user: _, uses: _, algorithm, filter, sources, sources_where, used, share, params } =
+            job;
+        let question = (algorithm, filter, sources, sources_where, used, share, params);
+        serde_json::to_writer(&mut hasher, &question).expect("a job is JSON");
+    }
+    let mut digest = JobsDigest::default();
+    hasher.finalize_xof().fill(&mut digest);
+    digest
 }
 
 /// For each job whose filter has failed on any node, the reason as far as this node knows it.

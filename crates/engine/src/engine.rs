@@ -114,7 +114,9 @@ impl Engine {
     /// Begins a superstep, before which the pass may save or resume. Gives its old value if it is only replayed.
     pub async fn begin<M: Merge>(&mut self) -> Result<Option<M>> {
         let report = &mut self.channel.report;
-        let has_saved = self.checkpoints.boundary(report.supersteps, &self.context, &self.containers).await?;
+        let boundary =
+            self.checkpoints.boundary(report.supersteps, self.closed_jobs, &self.context, &self.containers);
+        let has_saved = boundary.await?;
         report.checkpoints += u64::from(has_saved);
         let Some(recalled) = self.checkpoints.recall(&[Tally::<M>::NOTHING]).await? else { return Ok(None) };
         report.supersteps += 1;

@@ -12,6 +12,8 @@ use tokio::sync::mpsc;
 
 /// What one node needs to take part in a pass.
 pub struct Pass {
+    /// The number of the snapshot, which its checkpoints carry.
+    pub snapshot: u64,
     /// Its share of the snapshot.
     pub layout: Arc<Layout>,
     /// Its connection to the other nodes in this pass.
@@ -33,7 +35,7 @@ pub struct Pass {
 /// What a pass was granted. Every node must be given the same.
 #[derive(Clone, Copy, Debug)]
 pub struct Budget {
-    /// The most lanes that may run at once. A pass that resumes must be given the width that it had.
+    /// The most lanes that may run at once. A checkpoint is refused at any width but the one that it was made at.
     pub width: usize,
     /// The memory of the pass on each node. What its [`Footprint`](crate::Footprint) leaves of it may buy speed.
     pub bytes: u64,

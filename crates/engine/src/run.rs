@@ -9,7 +9,7 @@ use phantom_format::jobs::Share;
 use phantom_format::pass::PassReport;
 use phantom_layout::Address;
 
-use crate::checkpoint::Checkpoints;
+use crate::checkpoint::{Checkpoints, Identity, JobsDigest};
 use crate::confinement::Subgraph;
 use crate::engine::Engine;
 use crate::error::{Error, Result, Stop};
@@ -58,10 +58,11 @@ pub struct Runner {
 }
 
 impl Runner {
-    /// Joins a pass.
-    pub async fn join(pass: Pass) -> Result<Self, Stop> {
+    /// Joins a pass of some jobs. If it resumes, its checkpoint must be of the same jobs, snapshot and width.
+    pub async fn join(pass: Pass, jobs: JobsDigest) -> Result<Self, Stop> {
         let driver = Driver::new(pass.exchange, pass.workers.clone());
-        let checkpoints = Checkpoints::new(pass.keeper.clone(), pass.cadence);
+        let identity = Identity { snapshot: pass.snapshot, width: pass.budget.width as u64, jobs };
+        let checkpoints = Checkpoints::new(pass.keeper.clone(), identity, pass.cadence);
         let context = Context::new(pass.layout, pass.workers);
         let mut engine = Engine::new(context, Some(driver), checkpoints, pass.copies);
         if pass.resumes {

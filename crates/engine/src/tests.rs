@@ -64,6 +64,7 @@ async fn ring(cadence: Cadence, saved: &Arc<Saved>) -> Result<Runner, Stop> {
     let workers = Workers::inline();
     let layout = Layout::build(&assignment, 0, shards, Mirroring::Partial, &workers).unwrap();
     let pass = Pass {
+        snapshot: 1,
         budget: Budget { width: 1, bytes: 0, census: layout.census() },
         layout: Arc::new(layout),
         exchange: phantom_transport::loopback(1).await.remove(0),
@@ -73,7 +74,7 @@ async fn ring(cadence: Cadence, saved: &Arc<Saved>) -> Result<Runner, Stop> {
         resumes: saved.resume.is_some(),
         keeper: saved.clone(),
     };
-    Runner::join(pass).await
+    Runner::join(pass, JobsDigest::default()).await
 }
 
 fn whole_graph(runner: &mut Runner) -> Vec<JobGraph> {

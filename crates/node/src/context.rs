@@ -1,7 +1,7 @@
 //! A node's settings, and the parts of it that outlive a session.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -71,6 +71,7 @@ pub struct Context {
     pub latest_stamp: AtomicU64,
     /// Held while a stamp is written down.
     pub stamping: tokio::sync::Mutex<()>,
+    pub has_refused_a_checkpoint: AtomicBool,
     /// How the last process crashed, until a leader has been told.
     pub unreported_crash: Mutex<Option<String>>,
 }
@@ -104,6 +105,7 @@ impl Context {
             summing: tokio::sync::Mutex::default(),
             latest_stamp: AtomicU64::default(),
             stamping: tokio::sync::Mutex::default(),
+            has_refused_a_checkpoint: AtomicBool::default(),
             unreported_crash: Mutex::new(config.last_crash.clone()),
             padding_client: Client::new(network.clone()),
             free_space: Mutex::default(),

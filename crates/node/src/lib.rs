@@ -51,6 +51,7 @@ mod topology;
 mod upkeep;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -112,6 +113,11 @@ impl Node {
     pub fn lists(&self, id: BlobId) -> bool {
         let pieces = self.0.store.pieces(id.object, id.shard).now_or_never();
         pieces.expect("the disk is simulated").is_ok_and(|pieces| pieces.contains(&id.piece))
+    }
+
+    /// Whether it was ever told to resume a pass from a checkpoint of another build, or of another pass.
+    pub fn has_refused_a_checkpoint(&self) -> bool {
+        self.0.has_refused_a_checkpoint.load(Relaxed)
     }
 }
 

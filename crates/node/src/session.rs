@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -270,6 +271,7 @@ impl Session {
                 Err(fault) => fault,
             };
             warn!(run = %id, %fault, "gave up");
+            node.has_refused_a_checkpoint.fetch_or(matches!(fault, Fault::RefusedCheckpoint(_)), Relaxed);
             reports.send(Report::Run(id, Event::Failed(fault.clone())));
             probe::investigate(&node, &reports, &fault);
         });

@@ -6,7 +6,7 @@
 //! - The `world` holds every process, each a `host`, and advances their clocks in turn.
 //! - A `client` carries out a `workload`, while an adversary injects `faults`.
 //! - The `oracle` checks what the client is told against the reference implementation and against the disks.
-//! - `scenario`, `loading`, `slowness` and `starvation` put these together into runs, and each run returns a `tally` of what happened.
+//! - `scenario`, `cramped`, `loading`, `slowness` and `starvation` put these together into runs, and each run returns a `tally` of what happened.
 //!
 //! All randomness comes from the seed, so a change in the order of random draws changes what every seed does.
 //!
@@ -16,6 +16,7 @@
 //! ```
 
 mod client;
+mod cramped;
 mod faults;
 mod host;
 mod loading;
@@ -29,6 +30,7 @@ mod tally;
 mod workload;
 mod world;
 
+pub use cramped::cramped_storm;
 pub use loading::crash_during_load;
 pub use scenario::{
     Crash, crash_during_commits, crash_during_dependent_search, crash_during_split_jobs, dependent_storm,

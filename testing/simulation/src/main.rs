@@ -4,8 +4,8 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use phantom_simulation::{
-    Tally, crash_during_load, dependent_storm, grouped_storm, restless_storm, sparse_storm, storm,
-    structure_storm,
+    Tally, cramped_storm, crash_during_load, dependent_storm, grouped_storm, restless_storm, sparse_storm,
+    storm, structure_storm,
 };
 use rayon::prelude::*;
 
@@ -36,17 +36,22 @@ struct Args {
     /// As --groups, under leaders that split jobs and move passes at random.
     #[arg(long)]
     restless: bool,
+    /// Gives the nodes little memory, and unequal amounts, so that passes run at different widths.
+    #[arg(long)]
+    cramped: bool,
     /// Submits a batch while its snapshot loads, and cuts the power of one host before the load has ended.
     #[arg(long)]
     loading: bool,
 }
 
 fn main() -> ExitCode {
-    let Args { seeds, from, replay, sparse, groups, structure, uses, restless, loading } = Args::parse();
+    let Args { seeds, from, replay, sparse, groups, structure, uses, restless, cramped, loading } =
+        Args::parse();
     let storm = match (sparse, groups) {
         _ if structure => structure_storm,
         _ if uses => dependent_storm,
         _ if restless => restless_storm,
+        _ if cramped => cramped_storm,
         _ if loading => crash_during_load,
         (true, _) => sparse_storm,
         (_, true) => grouped_storm,

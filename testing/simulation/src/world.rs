@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use phantom_api::Process;
 use phantom_catalogue::Catalogue;
@@ -49,6 +49,8 @@ pub struct World {
     pub backend: Arc<Mutex<Backend>>,
     /// By node.
     pub disks: Vec<MemoryDisk>,
+    /// The memory limit of each node.
+    limits: Vec<Option<u64>>,
     /// By host, unless it is down.
     pub processes: Vec<Option<Running>>,
     pub random: SmallRng,
@@ -67,12 +69,17 @@ pub enum Role {
 }
 
 impl World {
-    pub fn new(shape: Shape, mut random: SmallRng) -> Self {
+    pub fn new(shape: Shape, random: SmallRng) -> Self {
+        Self::with_limits(shape, vec![None; shape.nodes], random)
+    }
+
+    pub fn with_limits(shape: Shape, limits: Vec<Option<u64>>, mut random: SmallRng) -> Self {
         let mut world = Self {
             shape,
             network: Network::new(shape.network_model, SmallRng::from_rng(&mut random)),
             backend: Arc::default(),
             disks: (0..shape.nodes).map(|_| MemoryDisk::default()).collect(),
+            limits,
             processes: (0..shape.nodes + shape.coordinators).map(|_| None).collect(),
             random,
             tally: Tally::default(),
@@ -103,7 +110,8 @@ impl World {
         self.hosts().filter(|&other| self.machine_of(other) == self.machine_of(host)).collect()
     }
 
-    /// Advances the world to the next packet, or by a bounded time. Fails if a process panicked or gave up.
+    /// Advances the world to the next packet, or by a bounded time. Fails if a process panicked or gave up, or if a
+    /// node has refused a checkpoint: all have the same build, so a leader must have resumed a pass as it never was.
     pub fn step(&mut self) -> Result<()> {
         let due = self.network.lock().deliver();
         let step = due.map_or(LONGEST_STEP, |due| due.saturating_sub(self.now()));
@@ -112,6 +120,9 @@ impl World {
             let _span = info_span!("", at = ?self.now(), host).entered();
             let Some(process) = &mut self.processes[host] else { continue };
             process.host.run_for(step).with_context(|| format!("host {host}"))?;
+            if let Role::Node(node) = &process.role {
+                ensure!(!node.has_refused_a_checkpoint(), "host {host} has refused a checkpoint");
+            }
             if process.main.is_finished() {
                 process.host.runtime.block_on(&mut process.main)??;
                 self.kill(host);
@@ -177,7 +188,7 @@ impl World {
             process: self.describe(id),
             address: Endpoint::address(id),
             coordinators: self.coordinators().map(Endpoint::address).collect(),
-            memory: None,
+            memory: self.limits[id],
             routing: self.shape.routing,
             most_peers: usize::MAX,
             failure_timeout: FAILURE_TIMEOUT,

@@ -3,9 +3,9 @@
 use std::num::NonZeroU32;
 
 use phantom_simulation::{
-    Ailment, Crash, Tally, crash_during_commits, crash_during_dependent_search, crash_during_load,
-    crash_during_split_jobs, dependent_storm, grouped_storm, restless_storm, setbacks_when_starved,
-    slow_nodes_during, sparse_storm, storm, structure_storm,
+    Ailment, Crash, Tally, cramped_storm, crash_during_commits, crash_during_dependent_search,
+    crash_during_load, crash_during_split_jobs, dependent_storm, grouped_storm, restless_storm,
+    setbacks_when_starved, slow_nodes_during, sparse_storm, storm, structure_storm,
 };
 use rayon::prelude::*;
 
@@ -75,6 +75,15 @@ fn every_promise_holds_for_the_jobs_that_the_standard_night_does_not_have() {
         |seed| structure_storm(seed).unwrap_or_else(|error| panic!("seed {seed}, --structure: {error:#}"));
     let tally = (0..300).into_par_iter().map(run).reduce(Tally::default, Tally::merge);
     for algorithm in ["scc", "triangles", "cycles", "pagerank", "bfs"] {
+        assert!(tally.get(&format!("resumed from a checkpoint: {algorithm}")) > 0, "{tally}");
+    }
+}
+
+#[test]
+fn every_promise_holds_in_groups_of_unequal_room_and_no_checkpoint_is_refused() {
+    let run = |seed| cramped_storm(seed).unwrap_or_else(|error| panic!("seed {seed}, --cramped: {error:#}"));
+    let tally = (0..100).into_par_iter().map(run).reduce(Tally::default, Tally::merge);
+    for algorithm in ["bfs", "cc", "kcore", "pagerank", "betweenness"] {
         assert!(tally.get(&format!("resumed from a checkpoint: {algorithm}")) > 0, "{tally}");
     }
 }

@@ -4,6 +4,7 @@ mod betweenness;
 mod cores;
 mod deep;
 mod miri;
+mod resuming;
 mod rig;
 mod searches;
 mod sharing;

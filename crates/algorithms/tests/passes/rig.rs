@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, join_all};
+use futures::future::{BoxFuture, try_join_all};
 use parking_lot::Mutex;
 use phantom_algorithms::{
-    Answer, Budget, Cadence, Copies, Footprint, Input, Keeper, Pass, PassReport, Registry,
+    Answer, Budget, Cadence, Copies, Footprint, Input, Keeper, Pass, PassReport, Registry, Stop,
 };
 use phantom_format::columns::Bitmap;
 use phantom_format::graph::{Part, Topology, build_shards, link_shards};
@@ -131,6 +131,7 @@ struct Node {
 pub struct Rig {
     pub shape: Shape,
     pub withdrawal: Withdrawal,
+    pub snapshot: u64,
     reference: Graph,
     keys: Vec<Vec<i64>>,
     nodes: Vec<Node>,
@@ -165,6 +166,7 @@ impl Rig {
         Self {
             shape,
             withdrawal: Withdrawal::default(),
+            snapshot: 1,
             reference,
             nodes: (0..shape.nodes).map(node).collect(),
             keys,
@@ -183,6 +185,17 @@ impl Rig {
         resume: Option<&Checkpoint>,
         saved: &Arc<Mutex<Saved>>,
     ) -> Vec<Outcome> {
+        self.try_run(jobs, cadence, resume, saved).await.expect("the pass is not stopped")
+    }
+
+    /// As [`run`](Self::run), for a pass that every node may stop.
+    pub async fn try_run(
+        &self,
+        jobs: &[Job],
+        cadence: Cadence,
+        resume: Option<&Checkpoint>,
+        saved: &Arc<Mutex<Saved>>,
+    ) -> Result<Vec<Outcome>, Stop> {
         let config = MeshConfig { routing: self.shape.routing, ..MeshConfig::default() };
         let (exchanges, _servers) = loopback_with(self.nodes.len(), config).await;
         let budget = self.budget(jobs);
@@ -200,6 +213,7 @@ impl Rig {
                 answers: Mutex::default(),
             });
             let pass = Pass {
+                snapshot: self.snapshot,
                 layout: node.layout.clone(),
                 exchange,
                 workers: node.workers.clone(),
@@ -211,11 +225,11 @@ impl Rig {
             };
             let inputs = jobs.iter().map(|job| self.input(node, job)).collect();
             node.workers.drive(async move {
-                let report = Registry::standard().run(pass, inputs).await.expect("the pass is not stopped");
-                Outcome { answers: std::mem::take(&mut recorder.answers.lock()), report }
+                let report = Registry::standard().run(pass, inputs).await?;
+                Ok(Outcome { answers: std::mem::take(&mut recorder.answers.lock()), report })
             })
         });
-        join_all(runs).await
+        try_join_all(runs).await
     }
 
     /// Runs the jobs as one pass. Checks each answer or failure against the reference, and each node's state against

@@ -8,7 +8,6 @@ use phantom_api::JobId;
 use phantom_format::jobs::Job;
 use phantom_format::pass::{PassReport, Step};
 use phantom_protocol::RunId;
-use phantom_storage::Object;
 use tracing::{info, warn};
 
 use super::Cluster;
@@ -17,6 +16,7 @@ use crate::membership::Suspect;
 use crate::queries::reports;
 use crate::runs::{Layout, Work};
 use crate::tables::records::{End, GroupReport, JobRecord, PassRecord};
+use crate::work::Checkpoint;
 
 impl Cluster {
     /// Commits all that every member of an attempt has stored. The pass ends if the attempt is complete, or if it has
@@ -143,8 +143,9 @@ impl Cluster {
             return;
         }
         let attempt = self.runs.get(run).expect("it is running");
-        let checkpoint = run.checkpoint(superstep);
-        self.replication.add(checkpoint, record.snapshot, &attempt.replicas);
+        let (_, progress) = attempt.pass().expect("it is an attempt at a pass");
+        let checkpoint = Checkpoint { object: run.checkpoint(superstep), width: progress.width };
+        self.replication.add(checkpoint.object, record.snapshot, &attempt.replicas);
         self.members.note_commit(attempt.group.nodes());
         self.runs.forgive_faults(&Work::Pass(id));
         self.replace_checkpoint(id, Some(checkpoint));
@@ -159,7 +160,7 @@ impl Cluster {
 
     /// Commits a pass's checkpoint, or with `None` gives it up. The one that it had is deleted, unless lanes that
     /// were taken back share it.
-    pub(super) fn replace_checkpoint(&mut self, id: PassId, checkpoint: Option<Object>) {
+    pub(super) fn replace_checkpoint(&mut self, id: PassId, checkpoint: Option<Checkpoint>) {
         if let Some(earlier) = self.passes.replace_checkpoint(id, checkpoint, &mut self.cx)
             && self.passes.iter().all(|pass| pass.record.checkpoint != Some(earlier))
         {

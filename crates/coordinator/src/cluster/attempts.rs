@@ -118,7 +118,6 @@ impl Cluster {
         if self.lacks_used_output(&self.passes[id].record) {
             return self.split_pass(id);
         }
-        self.passes.note_width(id, grant.width);
         self.passes.set_destination(id, None);
         let pass = &self.passes[id];
         let directory = self.directory_for(&pass.record);
@@ -137,6 +136,7 @@ impl Cluster {
                 self.scheduler.planned_groups(snapshot),
                 pass.jobs().count(),
                 demands,
+                grant.width,
                 grant.is_express,
                 checkpoint,
             )),
@@ -169,11 +169,13 @@ impl Cluster {
 
     /// Gives new routes to the passes that wait for them. One that cannot have any is stopped, and waits like any other.
     pub(super) fn reroute_passes(&mut self) {
-        let waiting =
-            self.runs.awaiting_routes().filter_map(|attempt| Some((attempt.run, attempt.pass()?.0)));
-        for (run, id) in waiting.collect::<Vec<_>>() {
+        let waiting = self.runs.awaiting_routes().filter_map(|attempt| {
+            let (id, progress) = attempt.pass()?;
+            Some((attempt.run, id, progress.resumed_from))
+        });
+        for (run, id, checkpoint) in waiting.collect::<Vec<_>>() {
             let record = &self.passes[id].record;
-            let PassRecord { snapshot, checkpoint, .. } = *record;
+            let snapshot = record.snapshot;
             // New routes do not replace a directory.
             let cannot_read = self.lacks_used_output(record) || !self.directory_for(record).is_empty();
             if self.members.too_few_machines().is_some()

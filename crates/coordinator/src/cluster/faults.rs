@@ -28,7 +28,11 @@ impl Cluster {
                 self.recover_from(fault, node, &group)
             }
             (&Work::Pass(id), Fault::RefusedCheckpoint(_)) => {
-                self.replace_checkpoint(id, None);
+                // Another attempt may have committed a checkpoint of its own since this one began.
+                let refused = attempt.pass().and_then(|(_, progress)| progress.resumed_from);
+                if refused == self.passes[id].record.checkpoint {
+                    self.replace_checkpoint(id, None);
+                }
                 self.recover_from(fault, node, &group);
             }
             (&Work::Pass(id), Fault::OutOfMemory(reason)) => self.narrow_pass(run, id, reason),

@@ -97,6 +97,8 @@ pub struct LayoutProgress {
 pub struct PassProgress {
     /// Of the lanes that were open when it began.
     pub demands: BTreeMap<usize, Demand>,
+    /// The most lanes that it runs at once.
+    pub width: usize,
     /// The checkpoint at which it began.
     pub resumed_from: Option<Object>,
     /// The seconds that it has computed for, each divided among the passes on its layout at the time.
@@ -297,11 +299,13 @@ impl PassProgress {
         planned_groups: usize,
         jobs: usize,
         demands: BTreeMap<usize, Demand>,
+        width: usize,
         is_express: bool,
         resumed_from: Option<Object>,
     ) -> Self {
         Self {
             demands,
+            width,
             resumed_from,
             served: 0.0,
             busy: 1.0,

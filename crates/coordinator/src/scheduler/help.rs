@@ -135,9 +135,8 @@ impl<'a> Straggler<'a> {
         let shape = Shape::of(self.view, layout.snapshot, nodes);
         let fits = || {
             let lanes: Vec<_> = self.pass.record.lanes.iter().collect();
-            let width = self.pass.record.width.unwrap_or(1);
             let free = self.view.runs.ledger().free(nodes, self.view.members.roster());
-            Room::beside(self.view, layout).grant_at(&lanes, width).bytes <= free
+            Room::beside(self.view, layout).grant_at(&lanes, self.progress.width).bytes <= free
         };
         (self.is_quicker_on(nodes, shape, 0.0) && fits())
             .then_some(Decision::MovePass(self.pass.record.id, layout.id))

@@ -297,7 +297,7 @@ pub struct PassRecord {
     /// closed.
     #[serde(rename = "riders")]
     pub jobs_by_lane: Vec<Vec<JobId>>,
-    /// The most tasks that its latest attempt ran at once. Its checkpoint resumes only at that width.
+    /// The width of the attempt that made its checkpoint, which resumes at no other.
     #[serde(default)]
     pub width: Option<usize>,
     pub checkpoint: Option<Object>,
@@ -310,6 +310,9 @@ pub struct PassRecord {
 pub struct CheckpointRecord {
     pub pass: PassId,
     pub checkpoint: Object,
+    /// The width of the attempt that made it. Builds that did not write this kept one width for the pass.
+    #[serde(default)]
+    pub width: Option<usize>,
     /// The lanes that were closed when it was committed. A pass that resumes from it may never answer them.
     #[serde(default)]
     pub closed: LaneSet,
@@ -328,6 +331,7 @@ impl PassRecord {
     /// Takes a later checkpoint in place of its own.
     pub fn advance_to(&mut self, latest: &CheckpointRecord) {
         self.checkpoint = Some(latest.checkpoint);
+        self.width = latest.width.or(self.width);
         let lanes = self.jobs_by_lane.iter_mut().enumerate();
         lanes.filter(|&(lane, _)| latest.closed.contains(lane)).for_each(|(_, jobs)| jobs.clear());
     }

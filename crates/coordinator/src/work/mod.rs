@@ -14,4 +14,4 @@ pub use self::dependants::Dependants;
 pub use self::exports::{Export, Exports};
 pub use self::loads::{Load, Loads, Preview};
 pub use self::parsed::Parsed;
-pub use self::passes::{Pass, Passes};
+pub use self::passes::{Checkpoint, Pass, Passes};

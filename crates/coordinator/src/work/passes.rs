@@ -38,6 +38,13 @@ impl Pass {
     }
 }
 
+/// What one attempt at a pass has saved. Two attempts may be under way at different widths, so the width goes with it.
+#[derive(Clone, Copy)]
+pub struct Checkpoint {
+    pub object: Object,
+    pub width: usize,
+}
+
 #[derive(Default)]
 pub struct Passes {
     open: BTreeMap<PassId, Pass>,
@@ -97,26 +104,23 @@ impl Passes {
     pub fn replace_checkpoint(
         &mut self,
         id: PassId,
-        checkpoint: Option<Object>,
+        checkpoint: Option<Checkpoint>,
         cx: &mut Context,
     ) -> Option<Object> {
         let Pass { record, saved_at, .. } = self.pass_mut(id);
         *saved_at = cx.now();
-        let earlier = std::mem::replace(&mut record.checkpoint, checkpoint);
+        let earlier = std::mem::replace(&mut record.checkpoint, checkpoint.map(|it| it.object));
+        record.width = checkpoint.map(|it| it.width);
         match (earlier, checkpoint) {
             (None, Some(_)) => cx.write(record.put()),
-            (Some(_), Some(checkpoint)) => {
-                cx.write(CheckpointRecord { pass: id, checkpoint, closed: record.closed_lanes() }.put());
+            (Some(_), Some(Checkpoint { object, width })) => {
+                let closed = record.closed_lanes();
+                cx.write(CheckpointRecord { pass: id, checkpoint: object, width: Some(width), closed }.put());
             }
             (Some(_), None) => record.deletions().into_iter().for_each(|change| cx.write(change)),
             (None, None) => {}
         }
         earlier
-    }
-
-    /// This needs no write: the width changes only while the pass has no checkpoint, and is stored with its first.
-    pub fn note_width(&mut self, id: PassId, width: usize) {
-        self.pass_mut(id).record.width = Some(width);
     }
 
     pub fn set_destination(&mut self, id: PassId, destination: Option<LayoutId>) {

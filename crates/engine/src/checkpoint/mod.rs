@@ -3,10 +3,11 @@
 //! A program is ordinary code, so its program counter cannot be saved. But its control flow depends only on what
 //! barriers return. A checkpoint is therefore that [`history`], and the containers that the program holds
 //! ([`persist`]), in [`parts`]. To resume, the engine runs the program from the top with all per-vertex work skipped and
-//! the barriers answered from the history, and refills the containers when the history runs out. A checkpoint that
-//! does not fit the program at any of these points is refused.
+//! the barriers answered from the history, and refills the containers when the history runs out. A checkpoint is
+//! refused if its [`label`] is that of another pass, or if it does not fit the program at any of these points.
 
 mod history;
+mod label;
 mod parts;
 mod persist;
 
@@ -20,6 +21,9 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use self::history::{Cursor, History};
+pub(crate) use self::label::Identity;
+pub use self::label::JobsDigest;
+use self::label::Label;
 pub(crate) use self::parts::WAVES;
 #[cfg(test)]
 pub(crate) use self::persist::refill;
@@ -54,6 +58,7 @@ const INTERVAL_PER_WRITE: u32 = 20;
 pub(crate) struct Checkpoints {
     /// Absent in a rehearsal.
     keeper: Option<Arc<dyn Keeper>>,
+    identity: Identity,
     cadence: Cadence,
     history: History,
     mode: Mode,
@@ -86,14 +91,15 @@ enum Mode {
 }
 
 impl Checkpoints {
-    pub fn new(keeper: Arc<dyn Keeper>, cadence: Cadence) -> Self {
-        Self { keeper: Some(keeper), cadence, mode: Mode::Live, ..Self::rehearsal() }
+    pub fn new(keeper: Arc<dyn Keeper>, identity: Identity, cadence: Cadence) -> Self {
+        Self { keeper: Some(keeper), identity, cadence, mode: Mode::Live, ..Self::rehearsal() }
     }
 
     /// Starts a replay up to the checkpoint that the keeper has.
     pub async fn resume(&mut self, context: &Context, channel: &mut Channel) -> Result<(), Stop> {
         let keeper = self.keeper.as_deref().expect("a rehearsal does not resume");
-        self.history = History::from_bytes(parts::share_history(keeper, context, channel).await?);
+        let history = parts::share_history(self.identity, keeper, context, channel).await?;
+        self.history = History::from_bytes(history);
         self.mode = Mode::Replaying(Cursor::default());
         Ok(())
     }
@@ -101,6 +107,7 @@ impl Checkpoints {
     pub fn rehearsal() -> Self {
         Self {
             keeper: None,
+            identity: Identity::default(),
             cadence: Cadence::Adaptive,
             history: History::default(),
             mode: Mode::Rehearsing,
@@ -217,14 +224,16 @@ impl Checkpoints {
     pub async fn boundary(
         &mut self,
         superstep: u64,
+        closed_jobs: u64,
         context: &Context,
         containers: &Containers,
     ) -> Result<bool, Stop> {
         let Some(keeper) = &self.keeper else { return Ok(false) };
+        let label = Label { identity: self.identity, superstep, closed_jobs };
         if let Mode::Replaying(cursor) = &self.mode
             && self.history.ends_at(cursor)
         {
-            parts::restore(superstep, &**keeper, context, containers).await.ok_or(Stop::ForeignCheckpoint)?;
+            parts::restore(label, &**keeper, context, containers).await.ok_or(Stop::ForeignCheckpoint)?;
             self.mode = Mode::Live;
             self.last_superstep = superstep;
         }
@@ -240,7 +249,7 @@ impl Checkpoints {
         let began = Instant::now();
         let (out, parts) = mpsc::channel(parts::wave_size(context));
         let write = keeper.checkpoint(superstep, parts);
-        parts::save(superstep, self.history.bytes(), context, containers, out).await;
+        parts::save(label, self.history.bytes(), context, containers, out).await;
         self.saved_at = began;
         self.saved_bytes = self.state_bytes;
         self.due_at = Some(Instant::now() + SHORTEST_INTERVAL.max(began.elapsed() * INTERVAL_PER_STALL));

@@ -1,6 +1,6 @@
 //! The stored form of a checkpoint: one part for each shard, so that any later layout can restore it.
 //!
-//! A part holds the number of the superstep, the pass's history if its shard is the snapshot's first, and then each
+//! A part holds its [`Label`], the pass's history if its shard is the snapshot's first, and then each
 //! container's section. Parts are made and read a few at a time, so a checkpoint needs little memory beside the state.
 
 use std::ops::Range;
@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use tokio::sync::mpsc;
 
+use super::label::{Identity, Label};
 use super::persist::{Containers, read_section, refill, write_section};
 use crate::channel::Channel;
 use crate::error::Stop;
@@ -33,7 +34,7 @@ fn waves(context: &Context) -> impl Iterator<Item = Range<usize>> {
 
 /// Encodes each of the node's shards, for as long as they are wanted. No vertex of the pass may be lent.
 pub(super) async fn save(
-    superstep: u64,
+    label: Label,
     history: &[u8],
     context: &Context,
     containers: &Containers,
@@ -41,7 +42,7 @@ pub(super) async fn save(
 ) {
     let containers = containers.live();
     let save_shard = |shard: Shard| {
-        let mut part = Vec::from(superstep.to_ne_bytes());
+        let mut part = Vec::from(bytemuck::bytes_of(&label));
         let mut plain = Vec::new();
         write_section(&mut part, if holds_history(context, shard.position) { history } else { &[] });
         for container in &containers {
@@ -61,9 +62,9 @@ pub(super) async fn save(
     }
 }
 
-/// Refills the containers, unless the parts are not what they would have saved at this superstep.
+/// Refills the containers, unless the parts are not what they would have saved under this label.
 pub(super) async fn restore(
-    superstep: u64,
+    label: Label,
     keeper: &dyn Keeper,
     context: &Context,
     containers: &Containers,
@@ -73,7 +74,7 @@ pub(super) async fn restore(
         let parts = join_all(wave.clone().map(|position| keeper.saved_part(position))).await;
         let restore_shard = |shard: Shard| {
             let mut part = &parts[shard.position - wave.start][..];
-            take::<u64>(&mut part).filter(|&saved_at| saved_at == superstep)?;
+            take::<Label>(&mut part).filter(|&saved| saved == label)?;
             read_section(&mut part)?;
             for container in &containers {
                 refill(&**container, shard, &read_section(&mut part)?)?;
@@ -86,13 +87,18 @@ pub(super) async fn restore(
     Some(())
 }
 
-/// Has the node with the history tell it to all others.
+/// Has the node with the history tell it to all others, unless it is that of another pass. No program is led through
+/// barriers that were not its own.
 pub(super) async fn share_history(
+    identity: Identity,
     keeper: &dyn Keeper,
     context: &Context,
     channel: &mut Channel,
 ) -> Result<Vec<u8>, Stop> {
-    let read = |part: &Bytes| read_section(&mut part.get(size_of::<u64>()..)?);
+    let read = |mut part: &[u8]| {
+        take::<Label>(&mut part).filter(|saved| saved.identity == identity)?;
+        read_section(&mut part)
+    };
     let here = match holds_history(context, 0) {
         true => read(&keeper.saved_part(0).await),
         false => Some(Vec::new()),

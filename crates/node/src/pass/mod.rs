@@ -57,6 +57,7 @@ pub async fn run(
     let (keeper, mut faults) = NodeKeeper::start(run, &graph, &order, lookups, routes, requests);
     let keeper = Arc::new(keeper);
     let pass = phantom_engine::Pass {
+        snapshot: graph.snapshot.id.0,
         layout: graph.layout.clone(),
         exchange,
         workers: run.node.workers.clone(),
@@ -93,6 +94,6 @@ async fn look_up(
 fn fault_of(stop: Stop) -> Fault {
     match stop {
         Stop::Broken(broken) => broken.into(),
-        Stop::ForeignCheckpoint => Fault::RefusedCheckpoint("it does not match its program".into()),
+        Stop::ForeignCheckpoint => Fault::RefusedCheckpoint("it is not of these jobs at this width".into()),
     }
 }

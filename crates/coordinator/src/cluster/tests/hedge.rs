@@ -87,3 +87,66 @@ fn a_machine_that_was_worked_around_has_as_long_to_reconnect_as_any_other() {
     rig.wait(5);
     assert!(!rig.cluster.members.is_in_flux());
 }
+
+/// A job runs at width 16 on four nodes. While the last is silent, the others have room to run it only at width 8.
+fn stalled_beside_a_narrower_attempt() -> Rig {
+    let line = json!({"name": "b", "algorithm": "betweenness", "samples": 16});
+    let job = phantom_format::jobs::parse_job(&line).unwrap();
+    let fuller = Census { vertices: 16 * census().vertices, ..census() };
+    let too_much = config().algorithms.footprint(&[&job], &fuller, Default::default(), 16).total();
+    let mut rig = Rig::new(4, Some(phantom_protocol::memory::Shares::limit_for(too_much)));
+    rig.submit(vec![line]);
+    rig.census = fuller;
+    rig.hush(3..4, 2);
+    assert_eq!(Vec::from_iter(rig.passes.values().map(|orders| orders[&0].width)), [16, 8]);
+    rig.census = census();
+    rig
+}
+
+/// The superstep from which the oldest pass has resumed, and its width.
+fn resumption(rig: &Rig) -> (Option<u64>, usize) {
+    let order = &rig.pass().1[&0];
+    (order.resume.map(|checkpoint| checkpoint.number), order.width)
+}
+
+#[test]
+fn a_checkpoint_resumes_at_the_width_of_the_attempt_that_made_it_and_not_at_that_of_the_latest() {
+    let mut rig = stalled_beside_a_narrower_attempt();
+    rig.hush(0..0, 1);
+    rig.checkpoint(5, 0..4);
+    rig.kill(2);
+    rig.wait(1);
+    assert_eq!(resumption(&rig), (Some(5), 16));
+}
+
+#[test]
+fn the_next_leader_knows_the_width_of_whichever_attempt_made_the_latest_checkpoint() {
+    for (superstep, expected) in [(3, (Some(5), 8)), (7, (Some(7), 16))] {
+        let mut rig = stalled_beside_a_narrower_attempt();
+        let (first, orders) = rig.passes.pop_first().unwrap();
+        rig.checkpoint(5, 0..3);
+        rig.passes.insert(first, orders);
+        rig.hush(0..0, 1);
+        rig.checkpoint(superstep, 0..4);
+        rig.hand_over();
+        rig.wait(1);
+        assert_eq!(resumption(&rig), expected);
+    }
+}
+
+#[test]
+fn an_attempt_that_refuses_its_checkpoint_does_not_cost_the_pass_a_later_one() {
+    let mut rig = Rig::new(4, None);
+    rig.submit(vec![lone(0, "a")]);
+    rig.checkpoint(5, 0..4);
+    rig.hand_over();
+    rig.wait(1);
+    rig.hush(3..4, 2);
+    let (first, orders) = rig.passes.pop_first().unwrap();
+    rig.checkpoint(9, 0..3);
+    rig.passes.insert(first, orders);
+    rig.hush(0..0, 1);
+    rig.fail(3, Fault::RefusedCheckpoint("it was written by another build".into()));
+    rig.wait(1);
+    assert_eq!(resumption(&rig).0, Some(9));
+}
