@@ -26,8 +26,9 @@ def test_busy_nodes_stay_within_their_limit_when_machines_are_added():
 
     before = peak()
     require(before <= LIMIT, f"a node had held {before} MiB already")
-    # On a gigabit a blob takes some time to leave.
-    run("tc", "qdisc", "add", "dev", "lo", "root", "tbf", "rate", "1gbit", "burst", "4mb", "latency", "50ms")
+    # On a slow link a blob takes some time to leave, so the reads overlap even if the machines join in turn.
+    slow_link = ["tbf", "rate", "400mbit", "burst", "4mb", "latency", "50ms"]
+    run("tc", "qdisc", "add", "dev", "lo", "root", *slow_link)
     cluster.run("up", "--dir", cluster.folder, "--nodes", 16)
-    wait_for(lambda: peak() > LIMIT, 30)
+    wait_for(lambda: peak() > LIMIT, 45)
     assert peak() <= LIMIT, f"a node's peak rose from {before} MiB to {peak()}, of {LIMIT}"

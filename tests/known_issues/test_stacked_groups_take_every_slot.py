@@ -3,6 +3,7 @@
 import itertools
 import os
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -29,9 +30,11 @@ def test_a_job_starts_beside_one_users_passes_in_many_groups():
 
     def submit_endless(groups: int, count: int):
         # Jobs with different options share no pass.
-        for _ in range(count):
-            options = ["--groups", groups, "--checkpoint-every", next(intervals)]
-            cluster.run("submit", GRAPHS[groups], endless, *options, token=hostile)
+        submit = ["submit", GRAPHS[groups], endless, "--groups", groups, "--checkpoint-every"]
+        with ThreadPoolExecutor(8) as pool:
+            sent = [pool.submit(cluster.run, *submit, next(intervals), token=hostile) for _ in range(count)]
+        for each in sent:
+            each.result()
 
     # A group that stands with a free slot keeps the scheduler looking at this user's jobs.
     submit_endless(32, 1)
