@@ -11,7 +11,7 @@ use phantom_runtime::Workers;
 use phantom_server::{Limits, Roots, Server, expire_results, serve};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
 
 use super::catalogue::{EtcdFlags, open_embedded};
 use super::{CommonFlags, Endpoints, FAILURE_TIMEOUT, UseTls, host};
@@ -106,7 +106,7 @@ impl Args {
     /// `command` is what would start this process again.
     pub async fn run(self, command: Vec<String>, algorithms: Registry) -> Result<()> {
         let _claim = self.common.claim()?;
-        let catalogue = self.catalogue()?;
+        let catalogue = self.catalogue()?.on_runtime(catalogue_runtime()?);
         refuse_other_format(&catalogue).await?;
         let operator_token = credentials::load(&self.common.credentials, TOKEN)?;
         let failure_timeout = self.policy.failure_timeout.unwrap_or(FAILURE_TIMEOUT);
@@ -177,6 +177,14 @@ fn api_runtime() -> Result<&'static Runtime> {
     let runtime =
         Builder::new_multi_thread().worker_threads(API_THREADS).thread_name("api").enable_all().build()?;
     Ok(Box::leak(Box::new(runtime)))
+}
+
+/// Starts the thread that talks to the catalogue's store. It never takes the leader's lock, so no event can delay its
+/// heartbeats.
+fn catalogue_runtime() -> Result<Handle> {
+    let runtime =
+        Builder::new_multi_thread().worker_threads(1).thread_name("catalogue").enable_all().build()?;
+    Ok(Box::leak(Box::new(runtime)).handle().clone())
 }
 
 /// Whether a URL leads beyond loopback without TLS.

@@ -16,7 +16,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use bytes::{Buf, BufMut, Bytes};
 use phantom_runtime::version::CATALOGUE;
 
-use crate::change::{Change, Contents, apply, as_changes, decode_write, encode_write};
+use crate::change::{Change, Contents, apply, as_changes, decode_frame, frames};
 use crate::store::Error;
 
 const MAGIC: &[u8] = b"phantom catalogue\n";
@@ -40,7 +40,7 @@ impl Backup {
         let mut file = MAGIC.to_vec();
         file.put_u32_le(CATALOGUE.current);
         file.put_u64_le(self.term);
-        file.put_slice(&encode_write(&as_changes(&self.contents)));
+        frames(as_changes(&self.contents)).for_each(|frame| file.put_slice(&frame));
         file.put_u32_le(phantom_runtime::checksum(&file));
         file.into()
     }
@@ -60,8 +60,10 @@ impl Backup {
         CATALOGUE.check(format).map_err(Error::new)?;
         let term = rest.try_get_u64_le().map_err(|_| damaged())?;
         let mut contents = Contents::new();
-        for change in decode_write(&mut rest).ok_or_else(damaged)? {
-            apply(&mut contents, change);
+        while !rest.is_empty() {
+            for change in decode_frame(&mut rest).ok_or_else(damaged)? {
+                apply(&mut contents, change);
+            }
         }
         Ok(Self { term, contents })
     }

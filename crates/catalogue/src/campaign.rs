@@ -1,10 +1,17 @@
 //! Leader election: a standby watches the head, and swaps it for its own once it has stopped changing.
+//!
+//! etcd can forget writes that it has acknowledged, if a member votes with an old or empty disk. A leader has the whole
+//! catalogue in memory, so it keeps that when its term ends. If it then finds an earlier head than its own, it writes
+//! the catalogue back.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
@@ -12,6 +19,8 @@ use crate::head::Head;
 use crate::log::Log;
 use crate::term::HEARTBEAT;
 use crate::{Backup, Contents, Deposed, Error, Leader, Store};
+
+type Kept = (Head, Arc<Contents>);
 
 /// A coordinator's handle on the catalogue.
 #[derive(Clone)]
@@ -21,12 +30,27 @@ pub struct Catalogue {
     high_water: Arc<AtomicU64>,
     /// Every term that is won through this handle is higher than this one.
     spent_term: u64,
+    /// The head and the contents with which this process's last term ended, until the store is seen to have them.
+    kept: Arc<Mutex<Option<Kept>>>,
+    /// Where a coordinator's calls to the store run, if not on the caller's runtime.
+    runtime: Option<Handle>,
 }
 
 impl Catalogue {
     /// The catalogue in this store.
     pub fn new(store: impl Store) -> Self {
-        Self { store: Arc::new(store), high_water: Arc::default(), spent_term: 0 }
+        Self {
+            store: Arc::new(store),
+            high_water: Arc::default(),
+            spent_term: 0,
+            kept: Arc::default(),
+            runtime: None,
+        }
+    }
+
+    /// Has elections, commits and heartbeats run on a runtime of their own, where nothing else can delay them.
+    pub fn on_runtime(self, runtime: Handle) -> Self {
+        Self { runtime: Some(runtime), ..self }
     }
 
     /// Skips the terms up to this one, which a store that has gone back would otherwise hand out again.
@@ -36,24 +60,27 @@ impl Catalogue {
 
     /// The name of the latest leader, which may have died since.
     pub async fn leader(&self) -> Result<Option<String>, Error> {
-        self.store.head().await?.map(|head| Ok(Head::decode(&head)?.leader)).transpose()
+        let store = self.store.clone();
+        let head = self.run(async move { store.head().await }).await?;
+        head.map(|head| Ok(Head::decode(&head)?.leader)).transpose()
     }
 
     /// Stands by until the leader has been silent for `patience`, then takes over and returns all that
     /// earlier leaders committed. No two running coordinators may have the same `name`.
     pub async fn campaign(&self, name: &str, patience: Duration) -> (Leader, Contents) {
-        loop {
-            let seen = self.wait_for_vacancy(name, patience).await;
-            match self.take_over(name, seen).await {
-                Ok(log) => {
-                    info!(term = log.term(), "leading");
-                    let contents = log.contents.clone();
-                    return (Leader::start(log, self.store.is_shared()), contents);
+        let catalogue = self.clone();
+        let name = name.to_owned();
+        self.run(async move {
+            loop {
+                let seen = catalogue.wait_for_vacancy(&name, patience).await;
+                match catalogue.take_over(&name, seen).await {
+                    Ok(won) => return won,
+                    Err(reason) => warn!(%reason, "could not take the lead"),
                 }
-                Err(reason) => warn!(%reason, "could not take the lead"),
+                sleep(HEARTBEAT).await;
             }
-            sleep(HEARTBEAT).await;
-        }
+        })
+        .await
     }
 
     /// Replaces all that the store holds with a backup, atomically, and returns the term of the restore.
@@ -64,7 +91,7 @@ impl Catalogue {
         let old = match Head::decode_or_blank(seen.as_deref()) {
             Ok(head) => head,
             Err(error) if error.is_unsupported() => return Err(error.into()),
-            Err(_) => Head::default(),
+            Err(_) => Head { is_damaged: true, ..Head::default() },
         };
         let head = old.successor("restore", backup.spent_term(now));
         let mut log = Log::take_over(self.store.clone(), self.high_water.clone(), seen, head).await?;
@@ -77,26 +104,64 @@ impl Catalogue {
         crate::log::peek(&*self.store).await
     }
 
-    /// Whether nothing was ever written to the store.
+    /// Whether nothing was ever committed to the store. A restore that was interrupted has committed nothing.
     pub async fn is_blank(&self) -> Result<bool, Error> {
-        Ok(self.store.head().await?.is_none())
+        Ok(self.store.head().await?.is_none_or(|head| Head::decode(&head).is_ok_and(|head| head.end == 0)))
     }
 
-    /// Makes `name` the leader if the head is still `seen`, and reads the log.
-    async fn take_over(&self, name: &str, seen: Option<Bytes>) -> Result<Log, Deposed> {
-        let head = Head::decode_or_blank(seen.as_deref())?.successor(name, self.spent_term);
+    /// Runs `work` on the catalogue's runtime, until it ends or the future is dropped. A connection to the store is
+    /// served by the runtime that opened it, so even reads go there.
+    async fn run<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> T {
+        let Some(runtime) = &self.runtime else { return work.await };
+        let mut task = JoinSet::new();
+        task.spawn_on(work, runtime);
+        task.join_all().await.pop().expect("one task was spawned")
+    }
+
+    /// Makes `name` the leader if the head is still `seen`, and reads the log or writes it back.
+    async fn take_over(&self, name: &str, seen: Option<Bytes>) -> Result<(Leader, Contents), Deposed> {
+        let found = Head::decode_or_blank(seen.as_deref())?;
+        let mut head = found.successor(name, self.spent_term);
+        let forgotten = self.kept.lock().as_mut().map(|(last, contents)| {
+            head.term = head.term.max(last.term + 1);
+            head.sequence = head.sequence.max(self.high_water.load(Relaxed) + 1);
+            // If this attempt is cut short, any head that it leaves still counts as an earlier one.
+            *last = Head { sequence: u64::MAX, ..head.clone() };
+            contents.clone()
+        });
+        if forgotten.is_none() {
+            found.check_log()?;
+        }
         let mut log = Log::take_over(self.store.clone(), self.high_water.clone(), seen, head).await?;
-        log.replay().await?;
-        Ok(log)
+        match forgotten {
+            Some(contents) => {
+                warn!("the store has forgotten writes, which are now written again; see docs/etcd.md");
+                log.replace(&contents).await?;
+                *self.kept.lock() = None;
+            }
+            None => log.replay().await?,
+        }
+        let contents = log.copy_contents().await?;
+        info!(term = log.term(), "leading");
+        let kept = self.kept.clone();
+        let bequeath = move |log: Log| {
+            let (head, contents) = log.into_parts();
+            *kept.lock() = Some((head, contents.into()));
+        };
+        Ok((Leader::start(log, self.store.is_shared(), bequeath), contents))
     }
 
     /// Reads the head, and fails if this process has already seen a later one. That happens when the store
-    /// was put back to an old disk, and has forgotten writes that clients were told are stored.
+    /// was put back to an old disk, and has forgotten writes that clients were told are stored. It does not fail if
+    /// this process can write them again.
     async fn head(&self) -> Result<Option<Bytes>, Error> {
         let head = self.store.head().await?;
-        let now = Head::decode_or_blank(head.as_deref())?.sequence;
+        let found = Head::decode_or_blank(head.as_deref())?;
+        let mut kept = self.kept.lock();
+        kept.take_if(|(last, _)| head.is_none() || !found.precedes(last));
+        let now = found.sequence;
         match self.high_water.fetch_max(now, Relaxed) {
-            seen if seen > now => Err(Error::new(format_args!(
+            seen if seen > now && kept.is_none() => Err(Error::new(format_args!(
                 "the catalogue has gone back from write {seen} to write {now}; see docs/etcd.md"
             ))),
             _ => Ok(head),
@@ -113,7 +178,8 @@ impl Catalogue {
                     let was_ours = Head::decode(&head).is_ok_and(|head| head.leader == name);
                     watched.take_if(|(seen, _)| *seen != head);
                     let (_, since) = watched.get_or_insert_with(|| (head.clone(), Instant::now()));
-                    if was_ours || !self.store.is_shared() || since.elapsed() >= patience {
+                    let is_behind = self.kept.lock().is_some();
+                    if was_ours || is_behind || !self.store.is_shared() || since.elapsed() >= patience {
                         return Some(head);
                     }
                 }

@@ -19,6 +19,9 @@ pub(crate) struct Head {
     /// The log is the records `start..end`.
     pub start: u64,
     pub end: u64,
+    /// Set while a restore replaces a damaged head, so that the empty log is not taken for a new catalogue.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_damaged: bool,
 }
 
 /// The one field that a head has in every format.
@@ -50,6 +53,21 @@ impl Head {
         serde_json::to_vec(self).expect("a head can be encoded").into()
     }
 
+    /// Fails if there is no log to read.
+    pub fn check_log(&self) -> Result<(), Error> {
+        match self.is_damaged {
+            true => Err(Error::damaged("the catalogue was damaged, and its restore did not finish")),
+            false => Ok(()),
+        }
+    }
+
+    /// Whether a store that has this head has forgotten the `later` one. Another leader in the same term is a rival, which
+    /// took over after the store went back and may have writes of its own.
+    pub fn precedes(&self, later: &Self) -> bool {
+        let is_same_term = self.term == later.term && self.leader == later.leader;
+        self.term < later.term || is_same_term && self.sequence < later.sequence
+    }
+
     /// The head with which `leader` takes over from this one, in a term after `spent_term`.
     pub fn successor(&self, leader: &str, spent_term: u64) -> Self {
         Self {
@@ -59,6 +77,7 @@ impl Head {
             sequence: self.sequence + 1,
             start: self.start,
             end: self.end,
+            is_damaged: self.is_damaged,
         }
     }
 }

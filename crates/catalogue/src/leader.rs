@@ -1,12 +1,18 @@
 //! The leader's handle, and the task behind it that commits writes in groups and sends heartbeats.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use futures::FutureExt;
 use futures::future::Shared;
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep};
+use tracing::warn;
 
 use crate::log::Log;
 use crate::term::{Deposed, HEARTBEAT};
-use crate::{Backup, Change, Error};
+use crate::{Backup, Change, Error, Room};
 
 /// One term of leadership. Dropping every clone ends it.
 #[derive(Clone)]
@@ -16,6 +22,17 @@ pub struct Leader {
     writes: mpsc::UnboundedSender<Write>,
     /// How the term ended. A `watch` would wake its waiters in a random order, which no simulation could replay.
     ending: Shared<oneshot::Receiver<Result<(), Deposed>>>,
+    gauges: Arc<Mutex<Gauges>>,
+}
+
+/// What the handles and the task tell each other.
+struct Gauges {
+    /// As of the last commit.
+    room: Room,
+    /// The size of the changes that wait to be committed.
+    queued_bytes: u64,
+    /// How much longer the task vouches for its coordinator.
+    trust: Duration,
 }
 
 struct Write {
@@ -26,12 +43,33 @@ struct Write {
 }
 
 impl Leader {
-    pub(crate) fn start(log: Log, heartbeats: bool) -> Self {
+    /// If the term ends against the leader's will, `bequeath` is given the log before anybody is told.
+    pub(crate) fn start(mut log: Log, heartbeats: bool, bequeath: impl FnOnce(Log) + Send + 'static) -> Self {
         let term = log.term();
         let (writes, queue) = mpsc::unbounded_channel();
         let (announce, ending) = oneshot::channel();
-        tokio::spawn(async move { announce.send(lead(log, queue, heartbeats).await) });
-        Self { term, writes, ending: ending.shared() }
+        let gauges = Arc::new(Mutex::new(Gauges { room: log.room(), queued_bytes: 0, trust: Duration::MAX }));
+        let leader = Self { term, writes, ending: ending.shared(), gauges: gauges.clone() };
+        tokio::spawn(async move {
+            let ending = lead(&mut log, queue, &gauges, heartbeats).await;
+            if ending.is_err() {
+                bequeath(log);
+            }
+            announce.send(ending)
+        });
+        leader
+    }
+
+    /// Shows that the coordinator is not stuck. Unless this is called again `within` that time, heartbeats and writes
+    /// stop until it is, so that a standby can take over.
+    pub fn show_progress(&self, within: Duration) {
+        self.gauges.lock().trust = within;
+    }
+
+    /// What the catalogue can take beyond the writes of all earlier calls.
+    pub fn room(&self) -> Room {
+        let Gauges { room, queued_bytes, .. } = *self.gauges.lock();
+        Room { bytes: room.bytes.saturating_sub(queued_bytes), ..room }
     }
 
     /// A number higher than that of every earlier leader.
@@ -56,6 +94,7 @@ impl Leader {
         wants_backup: bool,
     ) -> impl Future<Output = Result<Option<Backup>, Deposed>> + Send + use<> {
         let (committed, outcome) = oneshot::channel();
+        self.gauges.lock().queued_bytes += bytes_of(&changes);
         // If the term is over, the write is dropped and `outcome` says so.
         let _ = self.writes.send(Write { changes, wants_backup, committed });
         let leader = self.clone();
@@ -74,28 +113,56 @@ impl Leader {
     }
 }
 
+fn bytes_of(changes: &[Change]) -> u64 {
+    changes.iter().map(|change| change.bytes() as u64).sum()
+}
+
 /// Commits writes until the term ends. Writes that arrive during one commit share the next.
 async fn lead(
-    mut log: Log,
+    log: &mut Log,
     mut queue: mpsc::UnboundedReceiver<Write>,
+    gauges: &Mutex<Gauges>,
     heartbeats: bool,
 ) -> Result<(), Deposed> {
+    let mut measured_at = Instant::now();
     loop {
+        let began = Instant::now();
         let mut writes = Vec::new();
         tokio::select! {
             biased;
             count = queue.recv_many(&mut writes, usize::MAX) => if count == 0 { return Ok(()) },
-            () = tokio::time::sleep(HEARTBEAT), if heartbeats => {}
+            () = sleep(HEARTBEAT) => {}
         }
         let changes: Vec<_> = writes.iter_mut().flat_map(|write| write.changes.drain(..)).collect();
+        let bytes = bytes_of(&changes);
         // An empty write only checks for a rival. A store that is not shared has none, so it skips the fsync.
         if heartbeats || !changes.is_empty() {
             log.append(changes).await?;
         }
-        for write in writes {
-            let backup =
-                write.wants_backup.then(|| Backup { term: log.term(), contents: log.contents.clone() });
-            let _ = write.committed.send(backup);
+        if bytes > 0 || measured_at.elapsed() >= HEARTBEAT {
+            let room = log.measure_room().await;
+            measured_at = Instant::now();
+            let mut gauges = gauges.lock();
+            gauges.room = room;
+            gauges.queued_bytes -= bytes;
+        }
+        for Write { wants_backup, committed, .. } in writes {
+            let contents = if wants_backup { Some(log.copy_contents().await?) } else { None };
+            let _ = committed.send(contents.map(|contents| Backup { term: log.term(), contents }));
+        }
+        // A longer round means that the store was slow or the whole process paused, which is no fault of the coordinator.
+        if heartbeats && !spend_trust(gauges, began.elapsed().min(HEARTBEAT)) {
+            warn!("the coordinator is stuck, so it sends no more heartbeats");
+            while gauges.lock().trust.is_zero() && !queue.is_closed() {
+                sleep(HEARTBEAT).await;
+            }
         }
     }
+}
+
+/// Says whether any is left.
+fn spend_trust(gauges: &Mutex<Gauges>, time: Duration) -> bool {
+    let trust = &mut gauges.lock().trust;
+    *trust = trust.saturating_sub(time);
+    !trust.is_zero()
 }

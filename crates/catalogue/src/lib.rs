@@ -6,7 +6,7 @@
 //! cannot write however long it was paused. Clocks decide only when a standby tries to take over.
 //!
 //! - `campaign` is the election, and `leader` batches the winner's writes.
-//! - `log` turns writes into swaps, from the encodings in `head` and `change`.
+//! - `log` turns writes into swaps, from the encodings in `head` and `change`, and `room` keeps the store from filling.
 //! - `store` has the three places where the head and the log can be: etcd, a local folder, and memory.
 //! - `backup` is the whole catalogue as one file.
 //!
@@ -18,6 +18,7 @@ mod change;
 mod head;
 mod leader;
 mod log;
+mod room;
 pub mod store;
 mod term;
 
@@ -25,5 +26,6 @@ pub use backup::{Backup, mark_as_restored, restored_in_term, term_of_clock};
 pub use campaign::Catalogue;
 pub use change::{Change, Contents};
 pub use leader::Leader;
+pub use room::Room;
 pub use store::{Embedded, Error, Etcd, EtcdTls, Memory, Store};
 pub use term::Deposed;

@@ -1,20 +1,24 @@
 //! The catalogue as a log of changes in a store.
 //!
-//! A write of any size is compressed and cut into records that are small enough for etcd. The records count
-//! only once the head's `end` has moved past them, which happens in the swap that writes the last one. When
+//! A write of any size is compressed frame by frame, and cut into records that are small enough for etcd. The records
+//! count only once the head's `end` has moved past them, which happens in the swap that writes the last one. When
 //! the log has grown well beyond the contents, it is compacted: the contents are appended as one write, and
 //! everything before that write is discarded.
+//!
+//! Whatever takes time in proportion to the catalogue sends heartbeats between its steps. Standbys would otherwise
+//! depose each other for ever once it is large.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::change::{Change, Contents, apply, as_changes, decode_write, encode_write};
+use crate::change::{Change, Contents, apply, as_changes, decode_frame, frames};
 use crate::head::Head;
-use crate::store::{Error, Store, Swap};
+use crate::room::{Room, Sizes};
+use crate::store::{Error, Space, Store, Swap};
 use crate::term::{Deposed, HEARTBEAT};
 
 /// The largest record. etcd refuses requests over 1.5 MiB.
@@ -22,9 +26,9 @@ const RECORD_BYTES: usize = 256 << 10;
 /// How many records are read at once. etcd's gateway refuses to send replies over 4 MiB.
 const RECORDS_PER_READ: u64 = 12;
 /// What a write costs besides its bytes, so that a log of many tiny writes is compacted too.
-const WRITE_OVERHEAD: usize = 1 << 10;
-/// A log this short is not worth compacting.
-const SHORT_LOG_BYTES: usize = 1 << 20;
+const WRITE_OVERHEAD: u64 = 1 << 10;
+/// How many names are applied or copied between two looks at the clock.
+const NAMES_PER_STEP: usize = 1 << 10;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// How long a leader tries a store that does not answer. Its writes wait meanwhile, so this risks
 /// nothing, and it outlasts an election in etcd with every member tried twice.
@@ -36,11 +40,11 @@ pub(crate) struct Log {
     /// The highest sequence number that this process has seen in the head.
     high_water: Arc<AtomicU64>,
     head: Head,
-    pub contents: Contents,
-    /// The size of the log before compression.
-    log_bytes: usize,
-    /// The size that the log would have after compaction, before compression.
-    content_bytes: usize,
+    contents: Contents,
+    sizes: Sizes,
+    space: Space,
+    /// When the head was last swapped.
+    swapped_at: Instant,
 }
 
 impl Log {
@@ -54,17 +58,31 @@ impl Log {
     ) -> Result<Self, Deposed> {
         let swap = Swap { expected: seen, head: head.encode(), record: None, discard_below: None };
         swap_until_known(&*store, swap).await?;
-        Ok(Self { store, high_water, head, contents: Contents::new(), log_bytes: 0, content_bytes: 0 })
+        let swapped_at = Instant::now();
+        let space = store.space().await;
+        Ok(Self {
+            store,
+            high_water,
+            head,
+            contents: Contents::new(),
+            sizes: Sizes::default(),
+            space,
+            swapped_at,
+        })
     }
 
     pub fn term(&self) -> u64 {
         self.head.term
     }
 
-    /// Reads all that earlier leaders committed into [`Self::contents`].
+    /// The head as it was last acknowledged, and contents that have every write up to it and perhaps one more.
+    pub fn into_parts(self) -> (Head, Contents) {
+        (self.head, self.contents)
+    }
+
+    /// Reads all that earlier leaders committed.
     pub async fn replay(&mut self) -> Result<(), Deposed> {
         let mut bytes = Vec::new();
-        let mut last_heartbeat = Instant::now();
         for first in (self.head.start..self.head.end).step_by(RECORDS_PER_READ as usize) {
             let numbers = first..self.head.end.min(first + RECORDS_PER_READ);
             let records = retry(|| self.store.records(numbers.clone())).await?;
@@ -73,14 +91,33 @@ impl Log {
                 self.heartbeat().await?;
                 return Err(Error::damaged("records are missing from the catalogue's log").into());
             }
+            self.sizes.stored += records.iter().map(stored_bytes).sum::<u64>();
             bytes.extend(records.concat());
-            // Without heartbeats, standbys would depose each other for ever while reading a long log.
-            if last_heartbeat.elapsed() > HEARTBEAT {
-                self.heartbeat().await?;
-                last_heartbeat = Instant::now();
-            }
+            self.heartbeat_if_due().await?;
         }
-        Ok(for_each_write(&bytes, |changes| self.apply(changes))?)
+        let mut rest = &bytes[..];
+        while !rest.is_empty() {
+            self.apply(next_frame(&mut rest)?).await?;
+        }
+        Ok(())
+    }
+
+    /// A copy of all that has been committed.
+    pub async fn copy_contents(&mut self) -> Result<Contents, Deposed> {
+        let contents = std::mem::take(&mut self.contents);
+        let copy = async {
+            let mut copy = Contents::new();
+            for (index, (name, value)) in contents.iter().enumerate() {
+                copy.insert(name.clone(), value.clone());
+                if index % NAMES_PER_STEP == 0 {
+                    self.heartbeat_if_due().await?;
+                }
+            }
+            Ok(copy)
+        };
+        let copy = copy.await;
+        self.contents = contents;
+        copy
     }
 
     /// Commits the changes atomically. With none, it only shows that the leader is alive.
@@ -88,33 +125,58 @@ impl Log {
         if changes.is_empty() {
             return self.heartbeat().await;
         }
-        let write = encode_write(&changes);
-        self.apply(changes);
-        if self.log_bytes > SHORT_LOG_BYTES + 3 * self.content_bytes {
+        self.apply(changes.clone()).await?;
+        if self.sizes.should_compact(self.space) {
             return self.compact().await;
         }
-        self.commit(write, self.head.start).await
+        self.commit(changes.into_iter(), self.head.start).await
     }
 
     /// Atomically replaces a log that has not been replayed with these contents.
     pub async fn replace(&mut self, contents: &Contents) -> Result<(), Deposed> {
-        self.apply(as_changes(contents));
+        self.apply(as_changes(contents)).await?;
         self.compact().await
     }
 
+    /// Asks the store how much it can hold.
+    pub async fn measure_room(&mut self) -> Room {
+        self.space = self.store.space().await;
+        self.room()
+    }
+
+    pub fn room(&self) -> Room {
+        self.sizes.room(self.space)
+    }
+
     async fn compact(&mut self) -> Result<(), Deposed> {
-        self.log_bytes = self.content_bytes;
-        self.commit(encode_write(&as_changes(&self.contents)), self.head.end).await
+        self.sizes.plain = self.sizes.contents;
+        self.sizes.stored = 0;
+        let contents = std::mem::take(&mut self.contents);
+        let outcome = self.commit(as_changes(&contents), self.head.end).await;
+        self.contents = contents;
+        outcome
     }
 
     /// Appends one write as one or more records. The log then begins at the record `start`.
-    async fn commit(&mut self, mut write: Bytes, start: u64) -> Result<(), Deposed> {
+    async fn commit(&mut self, changes: impl Iterator<Item = Change>, start: u64) -> Result<(), Deposed> {
         let mut number = self.head.end;
-        while write.len() > RECORD_BYTES {
-            self.advance(self.head.clone(), Some((number, write.split_to(RECORD_BYTES)))).await?;
-            number += 1;
+        let mut unwritten = BytesMut::new();
+        for frame in frames(changes) {
+            unwritten.extend_from_slice(&frame);
+            while unwritten.len() > RECORD_BYTES {
+                let record = unwritten.split_to(RECORD_BYTES).freeze();
+                self.advance(self.head.clone(), Some((number, record))).await?;
+                number += 1;
+            }
+            self.heartbeat_if_due().await?;
         }
-        self.advance(Head { start, end: number + 1, ..self.head.clone() }, Some((number, write))).await
+        let head = Head { start, end: number + 1, is_damaged: false, ..self.head.clone() };
+        self.advance(head, Some((number, unwritten.freeze()))).await
+    }
+
+    async fn heartbeat_if_due(&mut self) -> Result<(), Deposed> {
+        let is_due = self.store.is_shared() && self.swapped_at.elapsed() > HEARTBEAT;
+        if is_due { self.heartbeat().await } else { Ok(()) }
     }
 
     async fn heartbeat(&mut self) -> Result<(), Deposed> {
@@ -124,33 +186,46 @@ impl Log {
     async fn advance(&mut self, mut head: Head, record: Option<(u64, Bytes)>) -> Result<(), Deposed> {
         head.sequence += 1;
         let discard_below = (head.start > self.head.start).then_some(head.start);
+        self.sizes.stored += record.as_ref().map_or(0, |(_, record)| stored_bytes(record));
         let swap = Swap { expected: Some(self.head.encode()), head: head.encode(), record, discard_below };
         swap_until_known(&*self.store, swap).await?;
         self.high_water.fetch_max(head.sequence, Relaxed);
         self.head = head;
+        self.swapped_at = Instant::now();
         Ok(())
     }
 
-    fn apply(&mut self, changes: Vec<Change>) {
-        self.log_bytes += WRITE_OVERHEAD;
-        for change in changes {
+    /// Makes all the changes in memory, even if a heartbeat between them fails.
+    async fn apply(&mut self, changes: impl IntoIterator<Item = Change>) -> Result<(), Deposed> {
+        self.sizes.plain += WRITE_OVERHEAD;
+        let mut outcome = Ok(());
+        for (index, change) in changes.into_iter().enumerate() {
             let (Change::Put(name, _) | Change::Delete(name)) = &change;
             let name_bytes = name.len();
-            if let Change::Put(_, value) = &change {
-                self.log_bytes += name_bytes + value.len();
-                self.content_bytes += name_bytes + value.len();
+            self.sizes.plain += change.bytes() as u64;
+            if let Change::Put(..) = change {
+                self.sizes.contents += change.bytes() as u64;
             }
             if let Some(old) = apply(&mut self.contents, change) {
-                self.content_bytes -= name_bytes + old.len();
+                self.sizes.contents -= (name_bytes + old.len()) as u64;
+            }
+            if index % NAMES_PER_STEP == 0 && outcome.is_ok() {
+                outcome = self.heartbeat_if_due().await;
             }
         }
+        outcome
     }
+}
+
+fn stored_bytes(record: &Bytes) -> u64 {
+    record.len() as u64 + WRITE_OVERHEAD
 }
 
 /// What the log holds, read without taking over. It fails if a leader compacts the log meanwhile.
 pub(crate) async fn peek(store: &dyn Store) -> Result<Contents, Error> {
     let seen = store.head().await?;
     let head = Head::decode_or_blank(seen.as_deref())?;
+    head.check_log()?;
     let mut bytes = Vec::new();
     for first in (head.start..head.end).step_by(RECORDS_PER_READ as usize) {
         let numbers = first..head.end.min(first + RECORDS_PER_READ);
@@ -164,17 +239,15 @@ pub(crate) async fn peek(store: &dyn Store) -> Result<Contents, Error> {
         bytes.extend(records.concat());
     }
     let mut contents = Contents::new();
-    for_each_write(&bytes, |changes| {
-        changes.into_iter().for_each(|change| _ = apply(&mut contents, change))
-    })?;
+    let mut rest = &bytes[..];
+    while !rest.is_empty() {
+        next_frame(&mut rest)?.into_iter().for_each(|change| _ = apply(&mut contents, change));
+    }
     Ok(contents)
 }
 
-fn for_each_write(mut log: &[u8], mut visit: impl FnMut(Vec<Change>)) -> Result<(), Error> {
-    while !log.is_empty() {
-        visit(decode_write(&mut log).ok_or_else(|| Error::damaged("the catalogue's log is damaged"))?);
-    }
-    Ok(())
+fn next_frame(log: &mut &[u8]) -> Result<Vec<Change>, Error> {
+    decode_frame(log).ok_or_else(|| Error::damaged("the catalogue's log is damaged"))
 }
 
 /// Repeats a swap until its outcome is known. If an earlier try got through, the head is already ours.

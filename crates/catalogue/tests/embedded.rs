@@ -11,6 +11,8 @@ use phantom_storage::disk::{Fault, File};
 use phantom_storage::{Disk, MemoryDisk};
 
 const COPIES: [&str; 2] = ["first.journal", "second.journal"];
+/// What ends each copy once its last entry is durable.
+const SEAL_BYTES: usize = 32;
 
 fn open(disk: &MemoryDisk) -> Result<Embedded, Error> {
     Embedded::on_disk(Arc::new(disk.clone()))
@@ -97,7 +99,7 @@ async fn any_flipped_bit_is_mended_and_loses_no_swap() {
 async fn copies_that_are_damaged_in_different_entries_make_one_whole_journal() {
     let disk = disk_with(5).await;
     disk.rot(100);
-    disk.rot(disk.used() * 8 - 1);
+    disk.rot((disk.used() - SEAL_BYTES as u64) * 8 - 1);
     assert_eq!(swaps_in(&open(&disk).unwrap()).await, 5);
 }
 
@@ -105,8 +107,7 @@ async fn copies_that_are_damaged_in_different_entries_make_one_whole_journal() {
 async fn damage_to_the_same_entry_in_both_copies_is_refused_and_not_taken_for_a_torn_write() {
     let original = disk_with(5).await;
     let size = original.used() / 2;
-    let last_entry = size - disk_with(4).await.used() / 2;
-    for byte in 0..size - last_entry {
+    for byte in 0..size - SEAL_BYTES as u64 {
         let disk = original.after_power_loss(0);
         disk.rot(byte * 8);
         disk.rot((size + byte) * 8);
@@ -114,6 +115,47 @@ async fn damage_to_the_same_entry_in_both_copies_is_refused_and_not_taken_for_a_
         let error = open(&disk).err().expect("acknowledged swaps are missing");
         assert!(error.to_string().contains("phantom catalogue restore"), "{error}");
         assert_eq!(COPIES.map(|name| read(&disk, name)), before);
+    }
+}
+
+#[tokio::test]
+async fn a_last_write_that_is_wiped_from_the_only_copy_is_not_taken_for_a_torn_one() {
+    let before = disk_with(4).await.used() as usize / 2 - SEAL_BYTES;
+    for [lost, wiped] in [COPIES, [COPIES[1], COPIES[0]]] {
+        let disk = disk_with(5).await.after_power_loss(0);
+        let zeros = vec![0; read(&disk, wiped).len() - SEAL_BYTES - before];
+        disk.open(wiped).unwrap().write_at(before as u64, &zeros).unwrap();
+        disk.remove(lost).unwrap();
+        assert!(open(&disk).err().expect("an acknowledged swap is missing").is_damage());
+    }
+}
+
+#[tokio::test]
+async fn on_a_full_disk_a_power_loss_at_any_step_keeps_every_acknowledged_swap() {
+    let open = |disk: &MemoryDisk| Embedded::with_reserve(Arc::new(disk.clone()), 2000);
+    let blank = MemoryDisk::default();
+    open(&blank).unwrap();
+    for steps in 0..40 {
+        let disk = blank.after_power_loss(0);
+        let store = open(&disk).unwrap();
+        disk.set_fault(Some(Fault::StopAfter(steps)));
+        let mut acknowledged = 0;
+        while acknowledged < 2 && write(&store, acknowledged).await.is_ok() {
+            acknowledged += 1;
+        }
+        for luck in 0..10 {
+            let survivor = disk.after_power_loss(luck);
+            survivor.set_fault(Some(Fault::Full));
+            let store = open(&survivor).unwrap();
+            let found = swaps_in(&store).await;
+            assert!(found == acknowledged || found == acknowledged + 1, "after {steps} steps");
+            for count in found..5 {
+                write(&store, count).await.unwrap();
+            }
+            let reopened = open(&survivor.after_power_loss(0)).unwrap();
+            assert_eq!(reopened.head().await.unwrap(), Some(value(5)));
+            assert_eq!(reopened.records(1..5).await.unwrap(), (1..5).map(value).collect::<Vec<_>>());
+        }
     }
 }
 
@@ -132,7 +174,7 @@ async fn a_torn_write_whose_text_spells_a_header_is_still_only_a_torn_write() {
     open(&disk).unwrap().swap(swap).await.unwrap();
     for name in COPIES {
         let whole = read(&disk, name);
-        disk.create(name).unwrap().write_at(0, &whole[..whole.len() - 1]).unwrap();
+        disk.create(name).unwrap().write_at(0, &whole[..whole.len() - SEAL_BYTES - 1]).unwrap();
     }
     assert_eq!(swaps_in(&open(&disk).unwrap()).await, 1);
 }

@@ -10,6 +10,10 @@ use phantom_catalogue::{Catalogue, Change, Deposed, Etcd, EtcdTls, Store};
 use phantom_harness::Etcd as Members;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DistinguishedName, IsCa, KeyPair};
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
+
+/// Only so that a test fails instead of hanging.
+const DEADLINE: Duration = Duration::from_secs(240);
 
 fn catalogue(members: &Members) -> Catalogue {
     Catalogue::new(Etcd::new(&members.urls(), "/phantom", None).unwrap())
@@ -108,6 +112,62 @@ fn members_with_a_lost_or_an_old_disk_are_replaced_and_then_carry_the_catalogue(
         members.kill(2);
         progress();
     });
+}
+
+#[test]
+fn a_write_that_etcd_forgets_when_a_member_votes_with_an_old_disk_is_written_back() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut members = Members::start(dir.path()).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let writer = catalogue(&members);
+    let (mut leader, _) = runtime.block_on(writer.campaign("writer", Duration::MAX));
+    let old = members.disk(1).with_extension("old");
+    members.signal(1, "STOP").unwrap();
+    copy(&members.disk(1), &old);
+    members.signal(1, "CONT").unwrap();
+
+    // Only members 0 and 1 have the write. Then 0 is gone, and 1 has its old disk.
+    members.kill(2);
+    while runtime.block_on(leader.write(put("a", "acknowledged"))).is_err() {
+        leader = runtime.block_on(writer.campaign("writer", Duration::MAX)).0;
+    }
+    (0..2).for_each(|member| members.kill(member));
+    fs::remove_dir_all(members.disk(1)).unwrap();
+    fs::rename(old, members.disk(1)).unwrap();
+    (1..3).for_each(|member| members.restart(member).unwrap());
+    members.control(&members.urls()[1..].join(","), "endpoint health").unwrap();
+
+    runtime.block_on(async {
+        leader.deposed().await;
+        assert!(catalogue(&members).peek().await.unwrap().is_empty(), "etcd has not forgotten the write");
+        drop(timeout(DEADLINE, writer.campaign("writer", Duration::MAX)).await.expect("it leads again"));
+        assert_eq!(catalogue(&members).campaign("next", Duration::ZERO).await.1["a"], "acknowledged");
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_room_follows_etcds_quota_and_an_etcd_that_was_filled_takes_writes_again() {
+    const QUOTA: u64 = 16 << 20;
+    let dir = tempfile::tempdir().unwrap();
+    let members = Members::start_with_quota(dir.path(), QUOTA).unwrap();
+    let catalogue = catalogue(&members);
+    let work = async {
+        let (leader, _) = catalogue.campaign("leader", Duration::ZERO).await;
+        while leader.room().bytes > QUOTA {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        leader.write(put("a", "1")).await.unwrap();
+        drop(leader);
+
+        // Another program's history fills it.
+        let filler = format!("put other {} --endpoints {}", "x".repeat(100_000), members.urls()[0]);
+        let is_full = |error: anyhow::Error| format!("{error:#}").contains("space exceeded");
+        while !phantom_harness::Command::new("etcdctl", &filler).succeed().is_err_and(is_full) {}
+        while let (leader, _) = catalogue.campaign("leader", Duration::ZERO).await
+            && leader.write(vec![Change::Delete("a".into())]).await.is_err()
+        {}
+    };
+    timeout(DEADLINE, work).await.unwrap();
 }
 
 #[tokio::test]

@@ -2,15 +2,17 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use parking_lot::Mutex;
 use phantom_catalogue::store::Swap;
-use phantom_catalogue::{Catalogue, Change, Contents, Deposed, Embedded, Error, Memory, Store};
-use tokio::time::timeout;
+use phantom_catalogue::{
+    Backup, Catalogue, Change, Contents, Deposed, Embedded, Error, Leader, Memory, Store,
+};
+use tokio::time::{sleep, timeout};
 
 const PATIENCE: Duration = Duration::from_secs(3);
 
@@ -139,6 +141,30 @@ async fn a_write_of_many_records_is_all_or_nothing_wherever_the_leader_stops() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_restore_is_all_or_nothing_wherever_it_stops() {
+    let backup = Backup { term: 1, contents: Contents::from([("a".into(), noise(1 << 20))]) };
+    for (swaps, head) in (0..6).flat_map(|swaps| [(swaps, None), (swaps, Some("damage"))]) {
+        let store = Memory::default();
+        if let Some(head) = head {
+            let swap = Swap { expected: None, head: head.into(), record: None, discard_below: None };
+            store.swap(swap).await.unwrap();
+        }
+        let link = Link::to(&store);
+        link.state.lock().swaps_until_cut = Some(swaps);
+        assert!(Catalogue::new(link).restore(backup.clone(), SystemTime::UNIX_EPOCH).await.is_err());
+        let catalogue = Catalogue::new(store.clone());
+        if head.is_some() {
+            assert!(catalogue.peek().await.unwrap_err().is_damage());
+            assert!(timeout(10 * PATIENCE, succeed(&store)).await.is_err());
+        } else {
+            assert!(catalogue.is_blank().await.unwrap());
+        }
+        catalogue.restore(backup.clone(), SystemTime::UNIX_EPOCH).await.unwrap();
+        assert!(succeed(&store).await["a"] == backup.contents["a"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_log_stays_in_proportion_to_the_contents() {
     let store = Memory::default();
     let (leader, _) = Catalogue::new(store.clone()).campaign("leader", PATIENCE).await;
@@ -152,17 +178,84 @@ async fn the_log_stays_in_proportion_to_the_contents() {
     assert_eq!(succeed(&store).await, Contents::from(expected));
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_coordinator_will_not_lead_on_a_store_that_has_forgotten_its_writes() {
-    let store = Memory::default();
-    let catalogue = Catalogue::new(store.clone());
-    let (leader, _) = catalogue.campaign("leader", PATIENCE).await;
+/// Has a leader write `a`, and then makes the store forget that.
+async fn forget_a_write(store: &Memory, leader: &Leader, meanwhile: impl AsyncFnOnce()) {
     let old = store.head().await.unwrap().unwrap();
-    leader.write(vec![put("a", "1")]).await.unwrap();
+    leader.write(vec![put("a", noise(1 << 20))]).await.unwrap();
+    meanwhile().await;
     let expected = store.head().await.unwrap();
     store.swap(Swap { expected, head: old, record: None, discard_below: None }).await.unwrap();
     leader.deposed().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_will_not_lead_on_a_store_that_has_forgotten_writes_which_it_saw() {
+    let store = Memory::default();
+    let (leader, _) = Catalogue::new(store.clone()).campaign("leader", PATIENCE).await;
+    let standby = Catalogue::new(store.clone());
+    let stand_by = async |time| assert!(timeout(time, standby.campaign("standby", PATIENCE)).await.is_err());
+    forget_a_write(&store, &leader, async || stand_by(PATIENCE).await).await;
+    stand_by(100 * PATIENCE).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_writes_back_what_the_store_has_forgotten_wherever_that_is_interrupted() {
+    for swaps in 0..8 {
+        let store = Memory::default();
+        let link = Link::to(&store);
+        let catalogue = Catalogue::new(link.clone());
+        let (leader, _) = catalogue.campaign("leader", PATIENCE).await;
+        forget_a_write(&store, &leader, async || ()).await;
+        link.state.lock().swaps_until_cut = Some(swaps);
+        let mend = async {
+            sleep(20 * PATIENCE).await;
+            link.state.lock().swaps_until_cut = None;
+        };
+        let campaign = timeout(100 * PATIENCE, catalogue.campaign("leader", PATIENCE));
+        let (next, contents) = tokio::join!(campaign, mend).0.expect("it leads again");
+        assert!(next.term() > leader.term() && contents["a"] == noise(1 << 20));
+        drop(next);
+        assert!(succeed(&store).await == contents);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_does_not_write_over_a_rival_that_took_over_after_the_store_went_back() {
+    let store = Memory::default();
+    let catalogue = Catalogue::new(store.clone());
+    let (leader, _) = catalogue.campaign("leader", PATIENCE).await;
+    forget_a_write(&store, &leader, async || ()).await;
+    let (rival, _) = Catalogue::new(store.clone()).campaign("rival", PATIENCE).await;
     assert!(timeout(100 * PATIENCE, catalogue.campaign("leader", PATIENCE)).await.is_err());
+    rival.write(vec![put("b", "")]).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_coordinator_is_slow_stays_and_one_whose_coordinator_is_stuck_is_replaced() {
+    let store = Memory::default();
+    let (leader, _) = Catalogue::new(store.clone()).campaign("leader", PATIENCE).await;
+    for _ in 0..5 {
+        leader.show_progress(6 * PATIENCE);
+        assert!(timeout(5 * PATIENCE, succeed(&store)).await.is_err());
+    }
+    assert!(timeout(3 * PATIENCE, succeed(&store)).await.is_ok());
+}
+
+#[test]
+fn heartbeats_go_on_while_the_coordinators_threads_are_blocked() {
+    let own = tokio::runtime::Runtime::new().unwrap();
+    let coordinators = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let store = Memory::default();
+    let catalogue = Catalogue::new(store.clone()).on_runtime(own.handle().clone());
+    // Nothing polls the coordinator's runtime after this.
+    let (_leader, _) = coordinators.block_on(catalogue.campaign("leader", PATIENCE));
+    let heartbeat = async {
+        let first = store.head().await.unwrap();
+        while store.head().await.unwrap() == first {
+            sleep(PATIENCE / 100).await;
+        }
+    };
+    own.block_on(async { timeout(20 * PATIENCE, heartbeat).await }).unwrap();
 }
 
 #[test]

@@ -14,7 +14,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use phantom_api::{ErrorKind, Result};
 use phantom_catalogue::{Backup, Contents, Deposed, Leader};
-use phantom_protocol::{Event, Fault, Order, Report, Term};
+use phantom_protocol::{Event, Fault, Order, Report, STRETCH, Term};
 use phantom_runtime::Workers;
 use phantom_runtime::memory::allocations_of_this_thread;
 use phantom_transport::Sender;
@@ -41,6 +41,7 @@ pub struct Leadership {
     state: Mutex<State>,
     leader: Leader,
     started: Instant,
+    failure_timeout: Duration,
     deferred: mpsc::UnboundedSender<Deferred>,
     /// Tells when a job or a load ends. A `watch` would wake its waiters in a random order, which no seed could replay.
     news: Notify,
@@ -56,7 +57,7 @@ struct State {
 }
 
 impl State {
-    /// Heartbeats wait while an event holds the lock, so the log shows each event that is the heaviest so far. Work is
+    /// Nodes' heartbeats wait while an event holds the lock, so the log shows each event that is the heaviest so far. Work is
     /// counted in allocations, which lets a test hold it to a bound on any machine.
     fn note_work(&mut self, allocations: u64) {
         if allocations > self.heaviest_event.max(HEAVY_EVENT_ALLOCATIONS) {
@@ -88,12 +89,14 @@ impl Leadership {
         // Reading every job takes a while, and the catalogue's heartbeats must go on meanwhile.
         let term = Term(leader.term());
         let now = started.elapsed();
+        let failure_timeout = config.failure_timeout;
         let cluster = workers.blocking(move || Cluster::restore(config, term, &contents, now)).await;
         let cluster = cluster.map_err(|reason| ErrorKind::Invalid.because(reason))?;
         let state =
             Mutex::new(State { cluster, outboxes: BTreeMap::new(), sessions_opened: 0, heaviest_event: 0 });
         let (deferred, pending) = mpsc::unbounded_channel();
-        let leadership = Arc::new(Self { state, leader, started, deferred, news: Notify::new() });
+        let leadership =
+            Arc::new(Self { state, leader, started, failure_timeout, deferred, news: Notify::new() });
         leadership.act(|_| {});
         Ok((leadership.clone(), leadership.serve(pending)))
     }
@@ -103,6 +106,7 @@ impl Leadership {
         let mut state = self.state.lock();
         let allocations_before = allocations_of_this_thread();
         state.cluster.advance(self.started.elapsed());
+        state.cluster.note_room(self.leader.room());
         let outcome = event(&mut state.cluster);
         let Effects { changes, orders, after_commit, hang_ups, ended } = state.cluster.reconcile();
         state.send(orders);
@@ -210,6 +214,8 @@ impl Leadership {
         };
         let tick = async {
             while self.state.lock().cluster.check_history().is_ok() {
+                // A leader that is only slow keeps the lead for as long as its nodes wait for it.
+                self.leader.show_progress(self.failure_timeout * STRETCH);
                 sleep(TICK).await;
                 self.act(Cluster::tick);
             }

@@ -19,6 +19,8 @@ pub struct Etcd {
     dir: PathBuf,
     hosts: Vec<String>,
     scheme: &'static str,
+    /// In bytes. With 0 the members have their default.
+    quota: u64,
     members: [Option<Child>; MEMBERS],
 }
 
@@ -26,6 +28,13 @@ impl Etcd {
     /// Starts a cluster in `dir` and waits until it is healthy.
     pub fn start(dir: impl Into<PathBuf>) -> Result<Self> {
         let mut etcd = Self::stopped(dir.into(), "http")?;
+        etcd.form().map(|()| etcd)
+    }
+
+    /// As [`Etcd::start`], but the members take no more than so many bytes.
+    pub fn start_with_quota(dir: impl Into<PathBuf>, bytes: u64) -> Result<Self> {
+        let mut etcd = Self::stopped(dir.into(), "http")?;
+        etcd.quota = bytes;
         etcd.form().map(|()| etcd)
     }
 
@@ -43,7 +52,13 @@ impl Etcd {
         let [low, high, ..] = process::id().to_le_bytes();
         let host = |_| format!("127.{}.{low}.{}", high | 1, 1 + NEXT_HOST.fetch_add(1, Relaxed) % 254);
         fs::create_dir_all(&dir)?;
-        Ok(Self { dir, hosts: (0..MEMBERS).map(host).collect(), scheme, members: Default::default() })
+        Ok(Self {
+            dir,
+            hosts: (0..MEMBERS).map(host).collect(),
+            scheme,
+            quota: 0,
+            members: Default::default(),
+        })
     }
 
     fn form(&mut self) -> Result<()> {
@@ -131,6 +146,7 @@ impl Etcd {
         command.args(["--listen-client-urls", client, "--advertise-client-urls", client]);
         command.args(["--listen-peer-urls", peer, "--initial-advertise-peer-urls", peer]);
         command.args(["--initial-cluster", &cluster.join(","), "--initial-cluster-state", state]);
+        command.args(["--quota-backend-bytes", &self.quota.to_string()]);
         for (flag, file) in self.tls_flags(["--trusted-ca-file", "--cert-file", "--key-file"]) {
             command.arg(flag).arg(file).arg("--client-cert-auth");
         }

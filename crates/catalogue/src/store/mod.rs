@@ -31,6 +31,27 @@ pub trait Store: Send + Sync + 'static {
     fn is_shared(&self) -> bool {
         true
     }
+
+    /// How much it can hold. A leader asks after each write and twice a second, so the answer must be quick.
+    fn space(&self) -> BoxFuture<'_, Space> {
+        Box::pin(std::future::ready(Space::Unbounded))
+    }
+}
+
+/// What limits a [`Store`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Space {
+    /// Nothing that it knows of.
+    Unbounded,
+    /// It takes no write once it holds so many bytes.
+    Quota(u64),
+    /// It shares a disk, on which so many bytes are free.
+    Disk(u64),
+    /// Its disk is full, and it is using up what it had put by.
+    Reserve {
+        /// Whether only small writes still fit.
+        is_low: bool,
+    },
 }
 
 /// One atomic change to a [`Store`].

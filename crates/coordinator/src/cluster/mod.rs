@@ -38,7 +38,7 @@ use std::time::Duration;
 
 use phantom_algorithms::Registry;
 use phantom_api::{Result, Status};
-use phantom_catalogue::Contents;
+use phantom_catalogue::{Contents, Room};
 use phantom_protocol::{ClusterId, Order, RunId, Term};
 
 use self::restless::Restless;
@@ -176,6 +176,11 @@ impl Cluster {
         self.runs.advance(now);
     }
 
+    /// Sets what the catalogue can still take.
+    pub fn note_room(&mut self, room: Room) {
+        self.tables.room = room;
+    }
+
     /// Does what is due. Called a few times a second.
     pub fn tick(&mut self) {
         let now = self.cx.now();
@@ -221,7 +226,8 @@ impl Cluster {
             self.enforce_storage_quotas();
             self.release_dependants();
         }
-        if self.members.is_steady() && self.cx.take_wakeup() {
+        // What is left of a catalogue's last reserve is for the removals that free its disk.
+        if self.members.is_steady() && !self.tables.room.is_exhausted && self.cx.take_wakeup() {
             self.reroute_passes();
             self.call_off_moves_to_lost_layouts();
             self.start_sums();

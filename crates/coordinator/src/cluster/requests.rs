@@ -13,6 +13,7 @@ use super::early_jobs::EarlyBatch;
 use crate::admission::{CheckedBatch, Verdict, outdated, shorten};
 use crate::queries::{jobs, snapshots, users};
 use crate::source::{Planned, Request};
+use crate::tables::no_room;
 use crate::tables::records::{BatchRecord, End, JobRecord, Options};
 use crate::work::Load;
 
@@ -49,6 +50,7 @@ impl Cluster {
             return Err(outdated(&graph));
         }
         self.tables.jobs.quotas().allow_jobs(&lines)?;
+        self.tables.jobs.quotas().allow_in_store(&lines, self.tables.room)?;
         users::allow_results(self.view(), &lines)?;
 
         let (batch, ids) = self.tables.root.draw_ids(lines.len(), &mut self.cx);
@@ -107,6 +109,9 @@ impl Cluster {
         };
         if snapshot.id != checked_on {
             return Err(outdated(&self.tables.snapshots[snapshot.id].graph.name));
+        }
+        if self.tables.room.is_exhausted {
+            return Err(no_room());
         }
         let batch = self.delete_job(id);
         self.tables.jobs.insert(JobRecord::new(id, batch, snapshot.id, line, uses), &mut self.cx);
@@ -231,6 +236,9 @@ impl Cluster {
     pub fn begin_load(&mut self, request: &Request, planned: Planned, mirroring: Mirroring) -> Result<()> {
         if snapshots::load_status(self.view(), request)?.is_some() {
             return Ok(());
+        }
+        if self.tables.room.is_exhausted {
+            return Err(no_room());
         }
         if let Some(user) = &request.load.user {
             users::allow_load(self.view(), user, planned.source.bytes())?;

@@ -15,12 +15,12 @@ mod tokens;
 use std::collections::BTreeMap;
 
 use phantom_api::Process;
-use phantom_catalogue::Contents;
+use phantom_catalogue::{Contents, Room};
 use phantom_protocol::{ClusterId, RunId, Term};
 use phantom_storage::Object;
 
 pub use self::jobs::Jobs;
-pub use self::quotas::Quotas;
+pub use self::quotas::{Quotas, no_room};
 use self::records::{
     BatchRecord, CheckpointRecord, JobRecord, NodeRecord, PassRecord, RootRecord, SnapshotRecord,
 };
@@ -39,6 +39,8 @@ pub struct Tables {
     pub jobs: Jobs,
     pub tokens: Tokens,
     pub set_aside: SetAside,
+    /// What the catalogue's store can still take.
+    pub room: Room,
 }
 
 /// The rows of the tables that other parts own.
@@ -94,6 +96,7 @@ impl Tables {
             jobs: Jobs::new(batches, jobs, reader.table(), Quotas::new(reader.table())),
             tokens: Tokens::new(reader.table()),
             set_aside: reader.finish(cx),
+            room: Room::UNBOUNDED,
         };
         Ok((tables, others))
     }

@@ -6,7 +6,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use phantom_api::{ErrorKind, Quota, QuotaChange, Resource, Result};
+use phantom_api::{Error, ErrorKind, Quota, QuotaChange, Resource, Result};
+use phantom_catalogue::Room;
 
 use super::records::{JobRecord, QuotaRecord, Record};
 use crate::context::Context;
@@ -18,6 +19,17 @@ const ALL_USERS: &str = "*";
 /// The most jobs that the catalogue keeps, and the most text that they may have, whoever they belong to.
 const MOST_JOBS: u64 = 1_000_000;
 const MOST_JOB_BYTES: u64 = 4 << 30;
+
+/// About what the catalogue keeps for a job besides its text.
+const RECORD_BYTES: u64 = 256;
+
+/// The refusal of new work by a catalogue whose store is nearly full.
+pub fn no_room() -> Error {
+    ErrorKind::OverQuota.because(
+        "the catalogue's disk or etcd is too full for this; remove old jobs or snapshots with `phantom rm`, or have the \
+         operator free the disk or raise etcd's --quota-backend-bytes",
+    )
+}
 
 /// How much of each resource some jobs take.
 type Usage = BTreeMap<Resource, u64>;
@@ -128,6 +140,22 @@ impl Quotas {
                  give the coordinator --keep-results",
                 MOST_JOB_BYTES >> 30
             )));
+        }
+        Ok(())
+    }
+
+    /// Refuses new jobs for which the catalogue's store has no `room`. No user may hold more than they leave free, so
+    /// however many come before, those who hold little are still served.
+    pub fn allow_in_store<'a>(&self, lines: impl IntoIterator<Item = &'a JobLine>, room: Room) -> Result<()> {
+        let mut added = BTreeMap::<Option<&str>, u64>::new();
+        for line in lines {
+            *added.entry(line.user.as_deref()).or_default() += line.bytes() + RECORD_BYTES;
+        }
+        let held =
+            |user| self.used(user, Resource::JobBytes) + self.used(user, Resource::KeptJobs) * RECORD_BYTES;
+        let largest = added.iter().filter_map(|(&user, bytes)| Some(held(user?) + bytes)).max().unwrap_or(0);
+        if added.values().sum::<u64>() + largest > room.bytes {
+            return Err(no_room());
         }
         Ok(())
     }

@@ -1,4 +1,8 @@
 //! The embedded store's state in memory, and the two journal files that make it durable. All calls block.
+//!
+//! The disk is often shared with nodes, which may take its last byte. Each file therefore has a *reserve* beyond its
+//! entries, which is written in advance. On a full disk the journal opens and goes on within that, so that the removals
+//! which free the disk can be committed.
 
 use std::io;
 use std::sync::Arc;
@@ -7,16 +11,22 @@ use phantom_storage::Disk;
 use phantom_storage::disk::File;
 use tracing::warn;
 
-use super::entry::{Entry, recover};
+use super::entry::{Entry, HEADER_BYTES, Recovered, recover, seal};
 use crate::store::memory::State;
-use crate::store::{Error, Swap};
+use crate::store::{Error, Space, Swap};
 
 /// The two copies. A swap is acknowledged only once it is synced in both.
 pub(super) const COPIES: [&str; 2] = ["first.journal", "second.journal"];
-const DRAFT: &str = "journal.draft";
+const DRAFTS: [&str; 2] = ["journal.draft", "journal.second-draft"];
+const SEAL_BYTES: u64 = HEADER_BYTES as u64;
+
+/// The reserve of a real journal, which holds some thousands of removals.
+pub(super) const RESERVE_BYTES: u64 = 1 << 20;
 
 pub(super) struct Journal {
     disk: Arc<dyn Disk>,
+    /// How much room each copy keeps beyond its entries while the disk has any.
+    reserve: u64,
     /// All that is durable, and nothing else.
     pub state: State,
     /// The serial number of the latest entry that was attempted, whether or not it reached the disk.
@@ -27,7 +37,37 @@ pub(super) struct Journal {
 
 struct OpenFiles {
     copies: Vec<Box<dyn File>>,
-    size: u64,
+    /// Where the entries end.
+    end: u64,
+    /// Where the reserve ends, and the seal is.
+    limit: u64,
+}
+
+impl OpenFiles {
+    fn spare(&self) -> u64 {
+        self.limit - self.end
+    }
+
+    /// Makes sure of so much room, and takes a quarter more so that this is seldom needed.
+    fn make_spare(&mut self, bytes: u64) -> io::Result<()> {
+        if self.spare() < bytes {
+            let limit = self.end + bytes + self.spare() / 4;
+            let zeros = vec![0; (limit - self.limit) as usize];
+            // The seal stays where it is until the next entry has a new one.
+            self.copies.iter().try_for_each(|copy| copy.write_at(self.limit + SEAL_BYTES, &zeros))?;
+            self.limit = limit;
+        }
+        Ok(())
+    }
+
+    fn write_durably(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.copies.iter().try_for_each(|copy| copy.write_at(offset, bytes))?;
+        self.copies.iter().try_for_each(|copy| copy.sync())
+    }
+}
+
+fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 impl Journal {
@@ -35,23 +75,33 @@ impl Journal {
     ///
     /// Both copies are then written anew. That mends a damaged copy. It also makes all that was read durable:
     /// after a failed fsync Linux keeps the pages that it could not write, and no later fsync would save them.
-    pub fn open(disk: Arc<dyn Disk>, initial: impl FnOnce() -> Result<State, Error>) -> Result<Self, Error> {
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        reserve: u64,
+        initial: impl FnOnce() -> Result<State, Error>,
+    ) -> Result<Self, Error> {
         let copies = read_copies(&*disk).map_err(Error::new)?;
-        let mut journal = Self { disk, state: State::default(), serial: 0, files: None };
+        let mut journal = Self { disk, reserve, state: State::default(), serial: 0, files: None };
         if copies.is_empty() {
             journal.state = initial()?;
-        } else {
-            let recovered = recover(&copies)?;
-            if copies.len() < COPIES.len() || copies[0] != copies[1] {
-                warn!("the catalogue's two copies differ, after damage or a crash; writing both again");
-            }
-            journal.serial = recovered.last_serial;
-            for entry in recovered.entries {
-                journal.state.head = entry.head;
-                journal.state.records.extend(entry.records);
-            }
+            journal.files = Some(journal.rewrite(&journal.state.clone()).map_err(Error::new)?);
+            return Ok(journal);
         }
-        journal.files = Some(journal.rewrite(&journal.state.clone()).map_err(Error::new)?);
+        let Recovered { entries, last_serial, bytes } = recover(&copies)?;
+        if copies.len() < COPIES.len() || !copies.iter().all(|copy| copy.starts_with(&bytes)) {
+            warn!("the catalogue's two copies differ, after damage or a crash; writing both again");
+        }
+        drop(copies);
+        journal.serial = last_serial;
+        for entry in entries {
+            journal.state.head = entry.head;
+            journal.state.records.extend(entry.records);
+        }
+        let files = match journal.draft(&journal.state.clone()) {
+            Err(error) if is_full(&error) => journal.overwrite(&bytes),
+            drafts => drafts.and_then(|drafts| journal.adopt(drafts)),
+        };
+        journal.files = Some(files.map_err(Error::new)?);
         Ok(journal)
     }
 
@@ -60,44 +110,100 @@ impl Journal {
         if self.state.head != swap.expected {
             return Ok(());
         }
-        let files = match self.files.take() {
-            Some(files) if swap.discard_below.is_none() => self.append(files, &swap)?,
-            _ => {
-                let mut next = self.state.clone();
-                next.apply(swap.clone());
-                self.rewrite(&next)?
+        if self.files.is_some() && swap.discard_below.is_none() {
+            self.append(&swap)?;
+        } else {
+            let mut next = self.state.clone();
+            next.apply(swap.clone());
+            match self.draft(&next) {
+                // The discarded records stay in the files until those are next written anew.
+                Err(error) if is_full(&error) && self.files.is_some() => self.append(&swap)?,
+                drafts => self.files = Some(self.adopt(drafts?)?),
             }
-        };
-        self.files = Some(files);
+        }
         self.state.apply(swap);
         Ok(())
     }
 
-    fn append(&mut self, mut files: OpenFiles, swap: &Swap) -> io::Result<OpenFiles> {
-        self.serial += 1;
-        let entry = Entry { head: Some(swap.head.clone()), records: Vec::from_iter(swap.record.clone()) };
-        let bytes = entry.encode(self.serial);
-        files.copies.iter().try_for_each(|copy| copy.write_at(files.size, &bytes))?;
-        files.copies.iter().try_for_each(|copy| copy.sync())?;
-        files.size += bytes.len() as u64;
-        Ok(files)
+    /// Fills the reserve up again if the disk allows, and says how much room there is.
+    pub fn space(&mut self) -> Space {
+        if let Some(files) = &mut self.files
+            && files.make_spare(self.reserve).is_err_and(|error| is_full(&error))
+        {
+            // The largest record is a quarter of the reserve, and needs twice its size.
+            return Space::Reserve { is_low: files.spare() < self.reserve / 8 * 5 };
+        }
+        self.disk.free_space().map_or(Space::Unbounded, |free| Space::Disk(free.bytes))
     }
 
-    /// Replaces each copy in turn, atomically, with a journal of one entry.
-    fn rewrite(&mut self, state: &State) -> io::Result<OpenFiles> {
-        self.serial += 1;
-        let entry = Entry { head: state.head.clone(), records: Vec::from_iter(state.records.clone()) };
-        let bytes = entry.encode(self.serial);
-        let mut copies = Vec::new();
-        for name in COPIES {
-            let file = self.disk.create(DRAFT)?;
-            file.write_at(0, &bytes)?;
-            file.sync()?;
-            self.disk.rename(DRAFT, name)?;
-            self.disk.sync()?;
-            copies.push(file);
+    fn append(&mut self, swap: &Swap) -> io::Result<()> {
+        let entry = Entry { head: Some(swap.head.clone()), records: Vec::from_iter(swap.record.clone()) };
+        let bytes = entry.encode(self.serial + 1);
+        let size = bytes.len() as u64;
+        let mut files = self.files.take().expect("the files are open");
+        match files.make_spare(size + self.reserve) {
+            Ok(()) => {}
+            Err(error) if !is_full(&error) => return Err(error),
+            // No entry may take more than half of what is left, so large ones cannot leave removals without room.
+            Err(_) if 2 * size <= files.spare() => {}
+            Err(error) => {
+                self.files = Some(files);
+                return Err(error);
+            }
         }
-        Ok(OpenFiles { copies, size: bytes.len() as u64 })
+        self.serial += 1;
+        files.write_durably(files.end, &bytes)?;
+        files.write_durably(files.limit, &seal(self.serial))?;
+        files.end += size;
+        self.files = Some(files);
+        Ok(())
+    }
+
+    fn rewrite(&mut self, state: &State) -> io::Result<OpenFiles> {
+        let drafts = self.draft(state)?;
+        self.adopt(drafts)
+    }
+
+    /// Writes two copies of a journal of one entry under other names. If that fails, nothing has changed.
+    fn draft(&self, state: &State) -> io::Result<OpenFiles> {
+        let entry = Entry { head: state.head.clone(), records: Vec::from_iter(state.records.clone()) };
+        let mut bytes = entry.encode(self.serial + 1);
+        let end = bytes.len() as u64;
+        let limit = end + self.reserve;
+        bytes.resize(limit as usize, 0);
+        bytes.extend(seal(self.serial + 1));
+        let write = || {
+            let copies = DRAFTS.iter().map(|name| self.disk.create(name)).collect::<io::Result<_>>()?;
+            let files = OpenFiles { copies, end, limit };
+            files.write_durably(0, &bytes).map(|()| files)
+        };
+        write().inspect_err(|_| DRAFTS.iter().for_each(|name| _ = self.disk.remove(name)))
+    }
+
+    /// Replaces each copy in turn, atomically, with its draft.
+    fn adopt(&mut self, drafts: OpenFiles) -> io::Result<OpenFiles> {
+        self.files = None;
+        self.serial += 1;
+        for (draft, name) in DRAFTS.into_iter().zip(COPIES) {
+            self.disk.rename(draft, name)?;
+            self.disk.sync()?;
+        }
+        Ok(drafts)
+    }
+
+    /// Writes the entries that were read over both copies, which needs no new space. It changes no byte that was read,
+    /// so a crash meanwhile loses nothing.
+    fn overwrite(&self, bytes: &[u8]) -> io::Result<OpenFiles> {
+        self.disk.sync()?;
+        let copies = COPIES.iter().map(|name| self.disk.open(name)).collect::<io::Result<Vec<_>>>()?;
+        let shortest = copies.iter().try_fold(u64::MAX, |size, copy| copy.size().map(|own| own.min(size)))?;
+        let end = bytes.len() as u64;
+        let files = OpenFiles { copies, end, limit: shortest.saturating_sub(SEAL_BYTES).max(end) };
+        files.write_durably(0, bytes)?;
+        let mut rest = vec![0; files.spare() as usize];
+        rest.extend(seal(self.serial));
+        files.write_durably(end, &rest)?;
+        Ok(files)
     }
 }
 

@@ -20,9 +20,9 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use phantom_storage::{Disk, Folder};
 
-use self::journal::Journal;
+use self::journal::{Journal, RESERVE_BYTES};
 use super::memory::State;
-use super::{Error, Store, Swap};
+use super::{Error, Space, Store, Swap};
 
 /// A store in a local folder, which one coordinator at a time can open.
 pub struct Embedded(Arc<Mutex<Journal>>);
@@ -42,7 +42,8 @@ impl Embedded {
             import::read(&old_file).map_err(|error| Error::new(error).in_place(&old_file))
         };
         let disk = Folder::open(folder).map_err(|error| Error::new(error).in_place(folder))?;
-        let journal = Journal::open(Arc::new(disk), initial).map_err(|error| error.in_place(folder))?;
+        let journal =
+            Journal::open(Arc::new(disk), RESERVE_BYTES, initial).map_err(|error| error.in_place(folder))?;
         if is_imported {
             // Under its old name, an older build would lead on it although it is now out of date.
             std::fs::rename(&old_file, folder.with_extension("redb.imported")).map_err(Error::new)?;
@@ -50,9 +51,14 @@ impl Embedded {
         Ok(Self(Arc::new(Mutex::new(journal))))
     }
 
-    /// Opens a store on any disk, such as one that tests can make fail.
+    /// Opens a store on any disk, such as one that tests can make fail. It keeps no reserve.
     pub fn on_disk(disk: Arc<dyn Disk>) -> Result<Self, Error> {
-        Ok(Self(Arc::new(Mutex::new(Journal::open(disk, || Ok(State::default()))?))))
+        Self::with_reserve(disk, 0)
+    }
+
+    /// As [`Self::on_disk`], keeping so many bytes in each copy for when the disk is full.
+    pub fn with_reserve(disk: Arc<dyn Disk>, bytes: u64) -> Result<Self, Error> {
+        Ok(Self(Arc::new(Mutex::new(Journal::open(disk, bytes, || Ok(State::default()))?))))
     }
 
     /// Even a read goes to a blocking thread, because it may have to wait for a swap's fsync.
@@ -85,5 +91,9 @@ impl Store for Embedded {
 
     fn is_shared(&self) -> bool {
         false
+    }
+
+    fn space(&self) -> BoxFuture<'_, Space> {
+        self.call(|journal| Ok(journal.space())).map(|space| space.unwrap_or(Space::Unbounded)).boxed()
     }
 }

@@ -18,6 +18,9 @@ use crate::Error;
 /// election takes up to two seconds.
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// How long a member may take to rewrite its whole database.
+const MAINTENANCE_TIMEOUT: Duration = Duration::from_secs(120);
+
 /// The port of a member whose URL gives none.
 const DEFAULT_PORT: u16 = 2379;
 
@@ -92,6 +95,20 @@ impl Gateway {
             self.preferred.fetch_max(turn + 1, Relaxed);
         }
         Err(Error::new(format_args!("etcd is unavailable ({})", failures.join("; "))))
+    }
+
+    /// Sends a slow request to all members at once, and waits for them whatever they answer.
+    pub async fn post_to_each(&self, path: &str, request: &Value) {
+        let body = Bytes::from(request.to_string());
+        let posts = self.members.iter().map(|member| member.post(path, body.clone()));
+        let _ = tokio::time::timeout(MAINTENANCE_TIMEOUT, futures::future::join_all(posts)).await;
+    }
+
+    /// The metrics of the member that last answered.
+    pub async fn metrics(&self) -> Option<String> {
+        let member = &self.members[self.preferred.load(Relaxed) % self.members.len()];
+        let request = member.client.get(member.base.join("/metrics").ok()?).timeout(5 * MEMBER_TIMEOUT);
+        request.send().await.ok()?.text().await.ok()
     }
 }
 

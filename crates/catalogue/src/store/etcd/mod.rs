@@ -1,8 +1,10 @@
 //! The store for a cluster on many machines: etcd, through its JSON gateway.
 
 mod gateway;
+mod quota;
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -13,18 +15,20 @@ use serde_json::{Value, json};
 
 pub use gateway::EtcdTls;
 use gateway::Gateway;
+use quota::Quota;
 
-use super::{Error, Store, Swap};
+use super::{Error, Space, Store, Swap};
 
 /// etcd keeps every old value until told otherwise, and stops taking writes at its quota of 2 GB. Its
-/// history is compacted whenever about this much has been written.
+/// history is compacted whenever about this much has been written, or less under a smaller quota.
 const HISTORY_BYTES: u64 = 32 << 20;
 /// Roughly what etcd stores for a revision besides its value.
 const REVISION_BYTES: u64 = 512;
 
 /// A store in an etcd cluster (3.4 or later), under one prefix of its keys.
 pub struct Etcd {
-    gateway: Gateway,
+    gateway: Arc<Gateway>,
+    quota: Quota,
     prefix: String,
     written: AtomicU64,
     /// The revision when history was last compacted. The next compaction goes only that far, so that
@@ -35,8 +39,10 @@ pub struct Etcd {
 impl Etcd {
     /// A store on the members at these `http://` or `https://` URLs. Nothing is sent yet.
     pub fn new(urls: &[String], prefix: &str, tls: Option<&EtcdTls>) -> Result<Self, Error> {
+        let gateway = Arc::new(Gateway::new(urls, tls)?);
         Ok(Self {
-            gateway: Gateway::new(urls, tls)?,
+            quota: Quota::new(gateway.clone()),
+            gateway,
             prefix: prefix.trim_end_matches('/').into(),
             written: AtomicU64::new(0),
             marked_revision: AtomicU64::new(0),
@@ -59,16 +65,23 @@ impl Etcd {
         };
         let put = |key: &str, value| json!({"request_put": {"key": key, "value": encode(value)}});
         let mut success = vec![put(&head, &swap.head)];
-        success.extend(swap.record.as_ref().map(|(number, record)| put(&self.record_key(*number), record)));
-        success.extend(swap.discard_below.map(|first| {
-            json!({"request_delete_range": {"key": self.record_key(0), "range_end": self.record_key(first)}})
-        }));
+        let delete = |numbers: Range<u64>| {
+            let range =
+                json!({"key": self.record_key(numbers.start), "range_end": self.record_key(numbers.end)});
+            json!({"request_delete_range": range})
+        };
+        if let Some((number, record)) = &swap.record {
+            success.push(put(&self.record_key(*number), record));
+            // Any later records are those of a write that was never committed.
+            success.push(delete(number + 1..u64::MAX));
+        }
+        success.extend(swap.discard_below.map(|first| delete(0..first)));
         json!({"compare": [compare], "success": success, "failure": [{"request_range": {"key": head}}]})
     }
 
     async fn trim_history(&self, swap: &Swap, reply: &Value) {
         let bytes = REVISION_BYTES + swap.record.as_ref().map_or(0, |(_, record)| record.len() as u64);
-        if self.written.fetch_add(bytes, Relaxed) < HISTORY_BYTES {
+        if self.written.fetch_add(bytes, Relaxed) < HISTORY_BYTES.min(self.quota.bytes() / 64) {
             return;
         }
         self.written.store(0, Relaxed);
@@ -96,7 +109,8 @@ impl Store for Etcd {
 
     fn swap(&self, swap: Swap) -> BoxFuture<'_, Result<Option<Bytes>, Error>> {
         async move {
-            let reply = self.gateway.post("/v3/kv/txn", &self.transaction(&swap)).await?;
+            let reply = self.gateway.post("/v3/kv/txn", &self.transaction(&swap)).await;
+            let reply = reply.inspect_err(|error| self.quota.make_room_after(error))?;
             if reply["succeeded"] != true {
                 return Ok(values(&reply["responses"][0]["response_range"])?.pop());
             }
@@ -104,6 +118,10 @@ impl Store for Etcd {
             Ok(Some(swap.head))
         }
         .boxed()
+    }
+
+    fn space(&self) -> BoxFuture<'_, Space> {
+        self.quota.refresh().map(|()| Space::Quota(self.quota.bytes())).boxed()
     }
 }
 

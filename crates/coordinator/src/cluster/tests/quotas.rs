@@ -3,6 +3,8 @@
 use phantom_api::{ErrorKind, QuotaChange, Resource};
 use phantom_storage::FreeSpace;
 
+use phantom_catalogue::Room;
+
 use super::*;
 use crate::admission;
 use crate::queries::jobs;
@@ -27,6 +29,42 @@ impl Rig {
         self.act(|cluster| cluster.begin_load(&Request::new(request), plan, Mirroring::Partial))
             .map_err(|error| error.kind)
     }
+}
+
+#[test]
+fn users_leave_room_in_the_catalogues_store_for_those_who_hold_little() {
+    let mut rig = Rig::new(2, None);
+    let submit = |rig: &mut Rig, user: &str, bytes: usize| {
+        let stored: usize = rig.catalogue.iter().map(|(name, value)| name.len() + value.len()).sum();
+        let room = Room { bytes: (1u64 << 20).saturating_sub(stored as u64), is_exhausted: false };
+        rig.cluster.note_room(room);
+        let job = json!({"name": "a", "user": user, "algorithm": "cc", "note": "x".repeat(bytes)});
+        let submission = rig.submission(vec![job]);
+        rig.act(|cluster| cluster.submit(submission))
+    };
+    for user in ["a", "b", "c"] {
+        let refusal = (0..100).find_map(|_| submit(&mut rig, user, 20_000).err()).expect("the store is full");
+        assert_eq!(refusal.kind, api::ErrorKind::OverQuota);
+    }
+    submit(&mut rig, "analyst", 20_000).unwrap();
+}
+
+#[test]
+fn nothing_starts_on_the_last_of_the_catalogues_reserve_but_removals_go_on() {
+    let mut rig = Rig::new(2, None);
+    rig.submit(vec![lone(0, "a")]);
+    rig.finish();
+    let submission = rig.submission(vec![lone(1, "a")]);
+    rig.act(|cluster| {
+        cluster.submit(submission).unwrap();
+        cluster.note_room(Room { bytes: 0, is_exhausted: true });
+    });
+    rig.wait(2);
+    assert!(rig.running().is_empty());
+    rig.act(|cluster| cluster.remove_job(JobId(1))).unwrap();
+    rig.cluster.note_room(Room::UNBOUNDED);
+    rig.wait(2);
+    assert_eq!(rig.running(), [2]);
 }
 
 #[test]
