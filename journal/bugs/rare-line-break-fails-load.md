@@ -1,12 +1,19 @@
-# A rare quoted line break fails a load
+# A rare quoted line break failed a load
 
-**State:** open.
+**State.** mended.
 
-**How it showed.** At 9fc7536: a valid file with one quoted line break, which lay across a multiple of 8 MiB, was refused.
+**How it showed.** A valid file with one quoted line break, which lay across a multiple of 8 MiB, was refused.
 
-**Cause.** Suspected, from reading the code. The file is split unless a sample meets a quoted line break, and a split that begins inside one
-fails the load (`crates/io/src/tables/csv/read.rs`).
+**Cause.** A split began at its first line break, though that might be inside quotes.
 
-**What was tried.** No fix has been tried yet.
+**Fix.** A reader starts 64 KiB before its split, and falls into step there. If that text does not come out as rows it starts 1
+MiB and then 17 MiB earlier (`csv/boundary.rs`). The reader of the split before checks that it ended at the same place, so a wrong
+guess still fails the load and never loses a row. That is left for a quoted field with over 64 KiB of lines that all have the
+width of rows.
 
-**Test.** `tests/known_issues/test_rare_line_break_fails_load.py`, which is marked as expected to fail.
+**Test.** `crates/io/tests/tables/csv.rs`, `a_rare_quoted_line_break_may_lie_across_two_splits`. The reproduction now says `held`.
+`a_split_that_starts_inside_quotes_fails_the_load` now has a field of the kind that is left.
+
+**Cost.** Each split of 8 MiB cuts 128 KiB more into fields, and makes a few more requests to S3.
+
+**Attempt to break it.** Not yet made.

@@ -43,6 +43,7 @@ class Cluster:
         edge_where: str | None = None,
         string_ids: bool = False,
         types: Mapping[str, str] | None = None,
+        missing_header: str | None = None,
         mirroring: Mirroring | None = None,
     ) -> Graph:
         """Loads a snapshot, and returns when it is stored on two machines.
@@ -71,6 +72,7 @@ class Cluster:
                 edge_where=edge_where,
                 string_ids=string_ids,
                 type=[f"{column}={kind}" for column, kind in (types or {}).items()],
+                missing_header=missing_header,
                 mirroring=mirroring,
             )
         for warning in described["warnings"]:

@@ -44,9 +44,12 @@ struct Tables {
     /// Read CSV ids as strings, even if they look like numbers
     #[arg(long)]
     string_ids: bool,
-    /// Give a CSV column's type instead of having it guessed, such as zip=text
+    /// Give a column's type instead of having it guessed, such as zip=text
     #[arg(long = "type", value_name = "COLUMN=TYPE", value_parser = parse_pair)]
     types: Vec<(String, String)>,
+    /// Where it is in doubt, whether a CSV file without a header shares that of the others, or has its ids first
+    #[arg(long, value_name = "HOW", value_parser = ["shared", "positions"])]
+    missing_header: Option<String>,
 }
 
 impl SourceFlags {
@@ -87,6 +90,7 @@ impl Tables {
             edge_where: self.edge_where,
             string_ids: self.string_ids,
             types,
+            missing_header: self.missing_header,
         })
     }
 }

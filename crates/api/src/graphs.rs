@@ -56,6 +56,10 @@ pub struct Files {
     /// The types of CSV columns, by name, where guessing them is not good enough.
     #[serde(default)]
     pub types: BTreeMap<String, String>,
+    /// How to read a CSV file that has no header, where that is in doubt: `shared` gives it the header of the table's
+    /// other files, and `positions` has ids come first.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub missing_header: Option<String>,
 }
 
 /// Reads a list of paths, a single path, or `null` for none.

@@ -49,7 +49,12 @@ pub fn plan(source: api::Source) -> Result<Planned, String> {
             "the names of the vertices' columns take {name_bytes} bytes, and may take {MOST_NAME_BYTES}"
         ));
     }
-    Ok(Planned { fingerprint: Fingerprint::of(&source), source: Arc::new(source) })
+    // The next leader may be on another machine, and must know the input again.
+    let fingerprint = match &source {
+        Source::Files(plan) => Fingerprint::of(&Source::Files(plan.without_stamps())),
+        other => Fingerprint::of(other),
+    };
+    Ok(Planned { fingerprint, source: Arc::new(source) })
 }
 
 /// The generator that a client asked for.
@@ -70,6 +75,7 @@ pub fn input(files: Files) -> Result<Input, String> {
         edge_where,
         string_ids,
         types,
+        missing_header,
     } = files;
     let types = types.into_iter().map(|(column, kind)| match kind.parse() {
         Ok(kind) => Ok((column, kind)),
@@ -84,5 +90,6 @@ pub fn input(files: Files) -> Result<Input, String> {
         edge_filter: edge_where,
         string_ids,
         types: types.collect::<Result<_, _>>()?,
+        missing_header: missing_header.map(|choice| choice.parse()).transpose()?,
     })
 }

@@ -53,7 +53,7 @@ impl Load {
 
 impl Loader {
     pub fn new(load: Load, sink: impl Sink) -> Self {
-        let Load { source, splits, ranks, backups, exchange, workers, memory, scratch, .. } = load;
+        let Load { source, splits, ranks, backups, saved, exchange, workers, memory, scratch } = load;
         let nodes = exchange.size();
         assert!(
             ranks.iter().all(|&rank| (rank as usize) < nodes),
@@ -69,6 +69,7 @@ impl Loader {
         Self {
             source,
             splits,
+            notes: saved.notes,
             workers,
             rank: exchange.rank(),
             nodes,

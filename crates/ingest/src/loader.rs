@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use phantom_bsp::{Error, Result, ShardMap};
 use phantom_format::graph::shard_of;
+use phantom_io::tables::Notes;
 use phantom_runtime::Workers;
 
 use crate::budget::Budget;
@@ -17,6 +18,7 @@ pub type Rounds = phantom_bsp::Rounds<Arc<Output>>;
 pub struct Loader {
     pub source: Arc<Source>,
     pub splits: Vec<usize>,
+    pub notes: Notes,
     pub workers: Workers,
     pub rank: usize,
     pub nodes: usize,
@@ -35,6 +37,7 @@ impl Loader {
         Self {
             source: self.source.clone(),
             splits: Vec::new(),
+            notes: self.notes.clone(),
             workers: self.workers.clone(),
             rank: 0,
             nodes: 1,

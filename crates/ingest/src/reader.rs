@@ -41,7 +41,9 @@ pub fn open(loader: &Loader, split: usize, columns: Columns) -> Chunks {
         tables::Error::Memory(reason) => Error::Memory(reason),
         other => Error::Input(other.to_string()),
     };
-    Box::new(loader.source.read(split, columns, allowance).map(move |chunk| chunk.map_err(convert)))
+    Box::new(
+        loader.source.read(split, columns, allowance, &loader.notes).map(move |chunk| chunk.map_err(convert)),
+    )
 }
 
 /// Any thread continues any split, so no more splits are open than there are threads. An open split is an `S`.

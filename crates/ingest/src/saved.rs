@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use futures::lock::{Mutex, OwnedMutexGuard};
+use phantom_io::tables::Notes;
 
 use crate::edges::Edges;
 use crate::loader::Loader;
@@ -13,7 +14,11 @@ use crate::placement::backup::Backup;
 
 /// One node's saved work for one load. Clones are the same work, and one attempt at a time has it.
 #[derive(Clone, Default)]
-pub struct Saved(Arc<Mutex<Option<SavedWork>>>);
+pub struct Saved {
+    work: Arc<Mutex<Option<SavedWork>>>,
+    /// These outlast an attempt too, since a later one does not read again the lines that raised a doubt.
+    pub(crate) notes: Notes,
+}
 
 pub(crate) struct SavedWork {
     pub edges: Edges,
@@ -23,7 +28,7 @@ pub(crate) struct SavedWork {
 impl Saved {
     /// Frees the memory, unless an attempt is using it. Nothing is lost that cannot be done again.
     pub fn discard(&self) {
-        if let Some(mut work) = self.0.try_lock() {
+        if let Some(mut work) = self.work.try_lock() {
             *work = None;
         }
     }
@@ -31,19 +36,19 @@ impl Saved {
     /// About how much memory it takes, unless an attempt is using it.
     pub fn memory(&self) -> u64 {
         let memory = |work: &SavedWork| work.edges.memory() + work.placement.memory();
-        self.0.try_lock().and_then(|work| work.as_ref().map(memory)).unwrap_or(0) as u64
+        self.work.try_lock().and_then(|work| work.as_ref().map(memory)).unwrap_or(0) as u64
     }
 
     /// Moves most of it to disk, unless an attempt is using it. It blocks.
     pub fn spill(&self) {
-        if let Some(mut work) = self.0.try_lock() {
+        if let Some(mut work) = self.work.try_lock() {
             work.take_if(|work| work.edges.spill().is_err());
         }
     }
 
     /// Waits until the last attempt has let go, and leaves only work that `loader` can go on from.
     pub(crate) async fn resume(self, loader: &Loader) -> OwnedMutexGuard<Option<SavedWork>> {
-        let mut guard = self.0.lock_owned().await;
+        let mut guard = self.work.lock_owned().await;
         let work = guard
             .get_or_insert_with(|| SavedWork { edges: Edges::new(loader), placement: Backup::default() });
         if !work.edges.has_shards_of(loader) {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use phantom_bsp::Error;
 use phantom_format::columns::Field;
-use phantom_io::tables::{Chunks, IdKind, Plan};
+use phantom_io::tables::{Chunks, IdKind, Notes, Plan};
 use serde::{Deserialize, Serialize};
 
 /// The planned input of a load.
@@ -136,7 +136,7 @@ impl Source {
     }
 
     /// Opens one of this node's splits.
-    pub(crate) fn read(&self, split: usize, columns: Columns, allowance: usize) -> Chunks {
+    pub(crate) fn read(&self, split: usize, columns: Columns, allowance: usize, notes: &Notes) -> Chunks {
         const IN_PLAN: &str = "the split is in the plan";
         let index = self.index_in_plan(split);
         let properties = match columns {
@@ -145,7 +145,7 @@ impl Source {
         };
         match self {
             Self::Files(plan) | Self::Share(Share { plan, .. }) => {
-                nth(plan, index).expect(IN_PLAN).with_properties(properties).read_within(allowance)
+                nth(plan, index).expect(IN_PLAN).with_properties(properties).read_noting(allowance, notes)
             }
             Self::Generated(plan) => nth(plan, index).expect(IN_PLAN).read_with_properties(properties),
         }

@@ -52,6 +52,7 @@ impl PropertyBuilder {
             Value::Int(number) | Value::Time(number) => Bits::Number(*number as u64),
             Value::Float(number) => Bits::Number(number.to_bits()),
             Value::Text(bytes) => Bits::Text(bytes.clone()),
+            Value::Decimal(..) | Value::Instant(..) => unreachable!("only a filter has literals"),
         };
         let Property { values, places } = &mut self.property;
         places[vertex] = *self.places.entry(bits).or_insert_with(|| {

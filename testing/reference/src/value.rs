@@ -21,6 +21,10 @@ pub enum Value {
     Text(Box<[u8]>),
     /// A date or a timestamp, in microseconds since 1970.
     Time(i64),
+    /// A literal that is no int64: the nearest float, and its text, boxed so that a value stays small.
+    Decimal(f64, Box<String>),
+    /// A literal time, in microseconds since 1970, and whether it is a little later than that.
+    Instant(i64, bool),
 }
 
 impl Value {
@@ -43,8 +47,20 @@ impl Value {
             (Self::Float(a), Self::Float(b)) => compare_floats(*a, *b),
             (Self::Int(a), Self::Float(b)) => compare_exactly(*a, *b),
             (Self::Float(a), Self::Int(b)) => compare_exactly(*b, *a).reverse(),
-            (Self::Time(a), Self::Text(b)) => a.cmp(&parse_time(str::from_utf8(b)?)?),
-            (Self::Text(a), Self::Time(b)) => parse_time(str::from_utf8(a)?)?.cmp(b),
+            (Self::Float(a) | Self::Decimal(a, _), Self::Decimal(b, _)) => compare_floats(*a, *b),
+            (Self::Int(a), Self::Decimal(b, text)) => {
+                compare_floats(*a as f64, *b).then_with(|| compare_digits(&a.to_string(), text))
+            }
+            (Self::Time(a), Self::Instant(b, is_later)) => (a, &false).cmp(&(b, is_later)),
+            (Self::Instant(a, a_is_later), Self::Instant(b, b_is_later)) => {
+                (a, a_is_later).cmp(&(b, b_is_later))
+            }
+            (Self::Time(_) | Self::Instant(..), Self::Text(b)) => {
+                return self.compare(&parse_time(str::from_utf8(b)?)?);
+            }
+            (Self::Decimal(..), Self::Int(_) | Self::Float(_))
+            | (Self::Instant(..) | Self::Text(_), Self::Time(_))
+            | (Self::Text(_), Self::Instant(..)) => return Ok(other.compare(self)?.map(Ordering::reverse)),
             _ => bail!("values of different kinds cannot be compared"),
         }))
     }
@@ -75,13 +91,54 @@ fn compare_exactly(a: i64, b: f64) -> Ordering {
     compare_floats(a as f64, b).then_with(|| i128::from(a).cmp(&(b as i128)))
 }
 
+/// Orders two numbers that round to the same float, by their text.
+fn compare_digits(a: &str, b: &str) -> Ordering {
+    // A number's size is its power of ten and then its digits. Zero has none.
+    let size = |text: &str| {
+        let (digits, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
+        let digits = digits.trim_start_matches(['-', '+']);
+        let point = digits.find('.').unwrap_or(digits.len());
+        let digits = digits.replace('.', "");
+        let first = digits.find(|digit| digit != '0')?;
+        let power = i64::from(exponent.parse::<i32>().unwrap_or(i32::MIN)) + point as i64 - first as i64;
+        Some((power, digits.trim_matches('0').to_owned()))
+    };
+    if b.starts_with('-') { size(b).cmp(&size(a)) } else { size(a).cmp(&size(b)) }
+}
+
 /// A time without a zone is UTC, and a date alone is its midnight.
-pub(crate) fn parse_time(text: &str) -> Result<i64> {
+pub(crate) fn parse_time(text: &str) -> Result<Value> {
     let iso = if text.contains([' ', 'T']) { text.replacen(' ', "T", 1) } else { format!("{text}T00:00") };
     let read = |format: &str| match DateTime::parse_from_str(&iso, &format!("{format}%#z")) {
         Ok(zoned) => Some(zoned.naive_utc()),
         Err(_) => NaiveDateTime::parse_from_str(&iso, format).ok(),
     };
     let time = ["%FT%T%.f", "%FT%R"].into_iter().find_map(read);
-    Ok(time.with_context(|| format!("{text:?} is not a date or a time"))?.and_utc().timestamp_micros())
+    let time = time.with_context(|| format!("{text:?} is not a date or a time"))?.and_utc();
+    Ok(Value::Instant(time.timestamp_micros(), time.timestamp_subsec_nanos() % 1_000 != 0))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_literal_is_not_rounded_beside_an_integer_or_a_time() {
+        use Ordering::*;
+        for (integer, text, order) in [
+            ((1 << 53) + 1, "9007199254740993.0", Equal),
+            (1 << 53, "9.007199254740993e15", Less),
+            (-1, "-1.00000000000000000001", Greater),
+            (1, "0.99999999999999999999", Greater),
+            (0, "-0.0", Equal),
+            (0, "1e-999", Less),
+            (i64::MAX, "9223372036854775808", Less),
+        ] {
+            let literal = Value::Decimal(text.parse().unwrap(), Box::new(text.into()));
+            assert_eq!(Value::Int(integer).compare(&literal).unwrap(), Some(order), "{text}");
+            assert_eq!(literal.compare(&Value::Int(integer)).unwrap(), Some(order.reverse()), "{text}");
+        }
+        let later = Value::from("1970-01-01 00:00:00.000001001");
+        assert_eq!(later.compare(&Value::Time(1)).unwrap(), Some(Greater));
+    }
 }

@@ -139,7 +139,7 @@ impl Load {
             repeated_edges: summary.repeated_edges,
             self_loops: summary.self_loops,
             columns: shape.fields.iter().map(property).collect(),
-            warnings: self.source.warnings().to_vec(),
+            warnings: [self.source.warnings(), &summary.warnings].concat(),
             mirroring: self.mirroring.to_string(),
             shards: summary.shards.len() as u32,
             by_community: summary.by_community,

@@ -60,6 +60,13 @@ pub fn parse_year_first(text: &str) -> Option<i64> {
     })
 }
 
+/// Whether the time `text` lies between two microseconds. It is then parsed as the earlier one.
+pub fn is_finer_than_micros(text: &str) -> bool {
+    let fraction = text.split_once(':').and_then(|(_, clock)| clock.split_once('.'));
+    let digits = fraction.map_or("", |(_, rest)| rest).bytes().take_while(u8::is_ascii_digit);
+    digits.skip(6).any(|digit| digit != b'0')
+}
+
 /// `days` since 1970-01-01 as `YYYY-MM-DD`, or as the number if it is beyond the calendar.
 pub fn format_date(days: i64) -> String {
     let date = i32::try_from(days).ok().and_then(NaiveDate::from_epoch_days);

@@ -1,6 +1,7 @@
 //! An attempt that follows the loss of a node goes on from what the others have saved.
 
 use phantom_ingest::{Saved, Source};
+use phantom_io::tables::Input;
 
 use crate::common::{Cluster, SMALL};
 use crate::placement::towns;
@@ -53,4 +54,35 @@ async fn a_placement_outlasts_the_loss_of_a_node() {
     assert!(second.summary.by_community && second.placement() == first.placement());
     // A search on two nodes cuts the graph in other places.
     assert!(SURVIVORS.load(&source).await.unwrap().placement() != first.placement());
+}
+
+#[tokio::test]
+async fn a_doubt_that_only_reading_raised_outlasts_the_attempt_that_read_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut rows = vec!["x,1,2".to_owned(); 5];
+    rows[0] += "\n# 1 fan,3,4";
+    for (file, row) in rows.iter().enumerate() {
+        std::fs::write(folder.path().join(format!("{file}.csv")), format!("note,src,dst\n{row}")).unwrap();
+    }
+    let input = Input { edges: vec![folder.path().display().to_string()], ..Input::default() };
+    let source = Source::Files(input.plan().unwrap());
+    assert!(source.warnings().is_empty());
+    let [before, after] = attempts();
+    for (cluster, parts) in [(SMALL, before), (SURVIVORS, after)] {
+        let warnings = cluster.attempt(&source, &parts).await.unwrap().summary.warnings;
+        assert!(matches!(&warnings[..], [only] if only.contains("\"# 1 fan,3,4\" is read as a comment")));
+    }
+}
+
+#[tokio::test]
+async fn a_later_attempt_does_not_add_the_edges_of_a_file_that_has_been_replaced() {
+    let (folder, source) = edge_files(&skewed(1000, 300));
+    let [before, after] = attempts();
+    SMALL.attempt(&source, &before).await.unwrap();
+    let path = folder.path().join("edges/2.csv");
+    let draft = folder.path().join("draft");
+    std::fs::write(&draft, std::fs::read_to_string(&path).unwrap().replace('1', "2")).unwrap();
+    std::fs::rename(draft, path).unwrap();
+    let error = SURVIVORS.attempt(&source, &after).await.unwrap_err().to_string();
+    assert!(error.contains("2.csv: it changed during the load"), "{error}");
 }

@@ -6,7 +6,7 @@
 //! PostgreSQL, DuckDB and Spark. A quoted ISO 8601 string compares with a date or a timestamp.
 //!
 //! Text becomes a [`Filter`] through `tokens`, `operand` and `parse`. `bind` checks it against a table's fields
-//! and makes a [`Predicate`], in which every literal has been converted to its column's type (`scalar`, `members`).
+//! and makes a [`Predicate`], in which every literal has been converted to its column's type (`scalar`, `exact`, `members`).
 //! `evaluate` runs that on Arrow arrays, and `text_dates` stops it where the order of letters would mislead.
 //!
 //! ```
@@ -21,6 +21,7 @@
 mod bind;
 mod error;
 mod evaluate;
+mod exact;
 mod members;
 mod operand;
 mod parse;

@@ -5,6 +5,7 @@ use std::fmt;
 use phantom_format::columns::{Kind, time};
 
 use super::error::Error;
+use super::exact::Exact;
 use super::tokens::{Token, Tokens};
 
 /// How deeply parentheses, signs, `NOT` and `IS` may nest. It bounds the stack of every walk over a filter.
@@ -25,10 +26,11 @@ pub enum Literal {
     Bool(bool),
     /// This is wider than a column's integers, so that a literal just past their range stays exact.
     Int(i128),
-    Float(f64),
+    /// A number with a point or an exponent: the nearest float, and its place among the integers unless it is vast.
+    Float(f64, Option<Exact>),
     Text(String),
     /// Microseconds since 1970.
-    Time(i64),
+    Time(Exact),
 }
 
 impl Literal {
@@ -38,7 +40,7 @@ impl Literal {
             Self::Null => None,
             Self::Bool(_) => Some(Kind::Bool),
             Self::Int(_) => Some(Kind::Int),
-            Self::Float(_) => Some(Kind::Float),
+            Self::Float(..) => Some(Kind::Float),
             Self::Text(_) => Some(Kind::Text),
             Self::Time(_) => Some(Kind::Timestamp),
         }
@@ -64,8 +66,10 @@ impl Operand {
             }
             Token::Symbol(sign @ ("-" | "+")) => match (sign, Self::parse(tokens, depth + 1)?) {
                 ("-", Self::Literal(Literal::Int(value))) => Literal::Int(-value),
-                ("-", Self::Literal(Literal::Float(value))) => Literal::Float(-value),
-                (_, Self::Literal(number @ (Literal::Int(_) | Literal::Float(_)))) => number,
+                ("-", Self::Literal(Literal::Float(value, exact))) => {
+                    Literal::Float(-value, exact.map(Exact::negated))
+                }
+                (_, Self::Literal(number @ (Literal::Int(_) | Literal::Float(..)))) => number,
                 _ => return Err(Error::unsupported()),
             },
             Token::Word(function) if tokens.is("(") => return Err(here.unexpected(function)),
@@ -75,7 +79,7 @@ impl Operand {
             Token::Word(name) => match tokens.peek() {
                 Token::Text(text) if here.is("DATE") || here.is("TIMESTAMP") => {
                     let not_a_time = || Error(format!("'{text:.60}' is not an ISO 8601 date or time"));
-                    let micros = time::parse_timestamp(text).ok_or_else(not_a_time)?;
+                    let micros = Exact::of_time(text).ok_or_else(not_a_time)?;
                     tokens.advance()?;
                     Literal::Time(micros)
                 }
@@ -91,7 +95,10 @@ impl Operand {
 fn parse_number(text: &str) -> Literal {
     match text.parse() {
         Ok(whole) => Literal::Int(whole),
-        Err(_) => Literal::Float(text.parse().expect("a number token has the form of a float")),
+        Err(_) => Literal::Float(
+            text.parse().expect("a number token has the form of a float"),
+            Exact::of_number(text),
+        ),
     }
 }
 
@@ -152,9 +159,11 @@ impl fmt::Display for Operand {
             Self::Literal(Literal::Null) => f.write_str("NULL"),
             Self::Literal(Literal::Bool(value)) => value.fmt(f),
             Self::Literal(Literal::Int(value)) => value.fmt(f),
-            Self::Literal(Literal::Float(value)) => value.fmt(f),
+            Self::Literal(Literal::Float(value, _)) => value.fmt(f),
             Self::Literal(Literal::Text(text)) => write!(f, "'{text:.60}'"),
-            Self::Literal(Literal::Time(micros)) => write!(f, "'{}'", time::format_timestamp(*micros)),
+            Self::Literal(Literal::Time(micros)) => {
+                write!(f, "'{}'", time::format_timestamp(micros.floor as i64))
+            }
         }
     }
 }

@@ -7,6 +7,7 @@ use std::cmp::Ordering;
 
 use phantom_format::columns::{Column, Kind, Value, time};
 
+use super::exact::Exact;
 use super::operand::Literal;
 
 /// A comparison operator, as the outcomes that it accepts.
@@ -67,6 +68,8 @@ impl Operator {
 #[derive(Clone, Copy, Debug)]
 pub enum Scalar<'a> {
     Int(i128),
+    /// A literal that is above this integer and below the next.
+    Above(i128),
     Float(f64),
     String(&'a [u8]),
 }
@@ -87,10 +90,12 @@ impl<'a> Scalar<'a> {
             Literal::Null => return None,
             Literal::Bool(value) => Self::Int((*value).into()),
             Literal::Int(value) => Self::Int(*value),
-            Literal::Float(value) => Self::Float(*value),
-            Literal::Time(micros) => Self::Int((*micros).into()),
+            Literal::Float(_, Some(exact)) if other == Some(Kind::Int) => (*exact).into(),
+            // A column of floats has rounded its own values in the same way.
+            Literal::Float(value, _) => Self::Float(*value),
+            Literal::Time(micros) => (*micros).into(),
             Literal::Text(text) if matches!(other, Some(Kind::Date | Kind::Timestamp)) => {
-                Self::Int(time::parse_timestamp(text)?.into())
+                Exact::of_time(text)?.into()
             }
             Literal::Text(text) => Self::String(text.as_bytes()),
         })
@@ -104,7 +109,10 @@ impl<'a> Scalar<'a> {
             (Self::String(a), Self::String(b)) => a.cmp(b),
             // Rounding keeps order, so only a tie needs a second look, and then the float is a whole number.
             (Self::Int(a), Self::Float(b)) => Self::Float(a as f64).order(other).then(a.cmp(&(b as i128))),
-            (Self::Int(_) | Self::Float(_), Self::String(_)) => Ordering::Less,
+            (Self::Int(a), Self::Above(b)) => a.cmp(&b).then(Ordering::Less),
+            (Self::Above(a), Self::Above(b)) => a.cmp(&b),
+            (Self::Above(a), Self::Float(_)) => Self::Float(a as f64 + 0.5).order(other),
+            (Self::Int(_) | Self::Above(_) | Self::Float(_), Self::String(_)) => Ordering::Less,
             _ => other.order(self).reverse(),
         }
     }
@@ -113,7 +121,9 @@ impl<'a> Scalar<'a> {
     /// `self`. Any other value compares with `self` as it does with this one.
     pub fn nearest_int(self, kind: Kind) -> (i64, Ordering) {
         let nearest = match self {
-            Self::Int(value) => (value / unit(kind)).clamp(i64::MIN.into(), i64::MAX.into()) as i64,
+            Self::Int(value) | Self::Above(value) => {
+                value.div_euclid(unit(kind)).clamp(i64::MIN.into(), i64::MAX.into()) as i64
+            }
             Self::Float(value) => value as i64,
             Self::String(_) => i64::MAX,
         };
@@ -123,11 +133,17 @@ impl<'a> Scalar<'a> {
     /// As [`nearest_int`](Self::nearest_int), for a column of floats.
     pub fn nearest_float(self) -> (f64, Ordering) {
         let nearest = match self {
-            Self::Int(value) => value as f64,
+            Self::Int(value) | Self::Above(value) => value as f64,
             Self::Float(value) => value,
             Self::String(_) => f64::INFINITY,
         };
         (nearest, Self::Float(nearest).order(self))
+    }
+}
+
+impl From<Exact> for Scalar<'_> {
+    fn from(Exact { floor, has_fraction }: Exact) -> Self {
+        if has_fraction { Self::Above(floor) } else { Self::Int(floor) }
     }
 }
 

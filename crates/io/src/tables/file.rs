@@ -1,4 +1,7 @@
 //! Reads ranges of a file, whether it is on a disk or in S3.
+//!
+//! Every read is of the version that the plan found, or fails. Otherwise a file that is rewritten during a load would
+//! give a snapshot that is part old and part new.
 
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -8,30 +11,70 @@ use std::{fmt, fs, io};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::tables::stamp::{self, Stamp};
 use crate::tables::{Error, s3};
+
+/// Why a file is not read further.
+pub const CHANGED: &str = "it changed during the load; load it again once it has been written";
 
 /// A file as the plan found it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct File {
     pub path: String,
     pub len: u64,
-    /// Changes whenever an input file is written: its time of modification, or its entity tag on S3.
+    /// Its time of modification, or its entity tag on S3. If this is empty, any version may be read.
     pub version: String,
+    /// For an input file on a disk.
+    pub stamp: Option<Stamp>,
 }
 
 impl File {
+    /// The file at `path`, in whatever version it is when it is read.
+    pub fn unpinned(path: String, len: u64) -> Self {
+        Self { path, len, version: String::new(), stamp: None }
+    }
+
+    /// The version of the file at `path` that has this `metadata`.
+    pub fn on_disk(path: &str, metadata: &fs::Metadata) -> Self {
+        let version = stamp::modified(metadata);
+        Self { path: path.to_owned(), len: metadata.len(), version, stamp: Some(Stamp::of(path, metadata)) }
+    }
+
     pub fn open(&self) -> Result<Handle, Error> {
         let open = || {
             if s3::is_s3(&self.path) {
-                return Ok(Handle::S3(s3::Object::at(&self.path)?));
+                return Ok(Handle::S3(s3::Object::at(&self.path)?, Arc::new(self.clone())));
             }
             let file = fs::File::open(&self.path)?;
-            if file.metadata()?.len() != self.len {
-                return Err(io::Error::other("it changed during the load"));
-            }
-            Ok(Handle::Disk(Arc::new(file)))
+            self.check(&file.metadata()?)?;
+            Ok(Handle::Disk(Arc::new(file), Arc::new(self.clone())))
         };
         open().map_err(|error: io::Error| Error::at(self, error))
+    }
+
+    /// Its stamp on this machine, if it has one. It fails if the file can be told from the one that the plan found.
+    pub fn stamp_here(&self) -> Result<Option<Stamp>, Error> {
+        let Some(planned) = self.stamp else { return Ok(None) };
+        // Opening a file makes a network file system ask its server, where a look at the path may not.
+        let metadata = fs::File::open(&self.path).and_then(|file| file.metadata());
+        let metadata = metadata.map_err(|error| Error::at(self, error))?;
+        let here = Stamp::of(&self.path, &metadata);
+        if planned.is_comparable(&here) {
+            return Ok(Some(planned));
+        }
+        if !stamp::is_same_time(&self.version, &stamp::modified(&metadata))
+            && !here.is_untouched_copy(&planned)
+        {
+            let advice =
+                "if each machine has its own copy, give them one time of modification, as `rsync -t` does";
+            return Err(Error::at(self, format!("{CHANGED}; {advice}")));
+        }
+        Ok(Some(here))
+    }
+
+    fn check(&self, metadata: &fs::Metadata) -> io::Result<()> {
+        let is_same = metadata.len() == self.len && self.stamp.is_none_or(|stamp| stamp.matches(metadata));
+        if is_same { Ok(()) } else { Err(io::Error::other(CHANGED)) }
     }
 
     /// The part of its path that follows `folder`, below which it was listed.
@@ -54,8 +97,8 @@ impl fmt::Display for File {
 /// An open file, which any number of threads may read at once.
 #[derive(Clone)]
 pub enum Handle {
-    Disk(Arc<fs::File>),
-    S3(s3::Object),
+    Disk(Arc<fs::File>, Arc<File>),
+    S3(s3::Object, Arc<File>),
     /// The bytes of the file from some offset on, which have been [fetched](Handle::fetch).
     Fetched(u64, Bytes),
 }
@@ -65,12 +108,14 @@ impl Handle {
     pub fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
         match self {
             _ if range.is_empty() => Ok(Bytes::new()),
-            Self::Disk(file) => {
+            Self::Disk(open, file) => {
                 let mut bytes = vec![0; (range.end - range.start) as usize];
-                file.read_exact_at(&mut bytes, range.start)?;
-                Ok(bytes.into())
+                let outcome = open.read_exact_at(&mut bytes, range.start);
+                // A write changes the stamp before it changes any byte, so this look comes after the read.
+                file.check(&open.metadata()?)?;
+                outcome.map(|()| bytes.into())
             }
-            Self::S3(object) => object.read(range),
+            Self::S3(object, file) => object.read(range, file),
             Self::Fetched(start, bytes) => {
                 Ok(bytes.slice((range.start - start) as usize..(range.end - start) as usize))
             }
@@ -84,7 +129,7 @@ impl Handle {
 
     /// Whether a request costs so much that it pays to read far ahead.
     pub fn is_remote(&self) -> bool {
-        matches!(self, Self::S3(_))
+        matches!(self, Self::S3(..))
     }
 }
 

@@ -39,7 +39,7 @@ pub fn refuse_tables(path: &str, files: &[File]) -> Result<(), Error> {
     if let Some(table) = enclosing_table(path) {
         return Err(refusal(path, table));
     }
-    refuse_unfinished_write(path, files)
+    Ok(())
 }
 
 /// The kind of table in which a file or a folder has this name.
@@ -91,7 +91,7 @@ fn enclosing_table(path: &str) -> Option<&'static str> {
 }
 
 /// The first names in `folder`. There are none if it is missing, or if this process may not look into it.
-fn names_in(folder: &Path) -> Vec<String> {
+pub fn names_in(folder: &Path) -> Vec<String> {
     const MOST_NAMES: usize = 1000;
     let url = folder.to_string_lossy();
     if s3::is_s3(&url) {
@@ -99,30 +99,4 @@ fn names_in(folder: &Path) -> Vec<String> {
     }
     let entries = fs::read_dir(folder).into_iter().flatten().flatten().take(MOST_NAMES);
     entries.map(|entry| entry.file_name().to_string_lossy().into_owned()).collect()
-}
-
-/// Fails if Spark or Hadoop began to write a folder and has not finished, so that only some files are there.
-fn refuse_unfinished_write(path: &str, files: &[File]) -> Result<(), Error> {
-    // The files are sorted by path.
-    let exists = |wanted: String| files.binary_search_by(|file| file.path.cmp(&wanted)).is_ok();
-    for file in files {
-        let below = file.below(path);
-        let mut offset = file.path.len() - below.len();
-        for name in below.split('/') {
-            let folder = &file.path[..offset];
-            let is_unfinished = match name.strip_prefix("_started_") {
-                Some(write) => !exists(format!("{folder}_committed_{write}")),
-                None => name == "_temporary" && !exists(format!("{folder}_SUCCESS")),
-            };
-            if is_unfinished {
-                let reason = format!(
-                    "`{name}` shows that a job is still writing here, or failed halfway; \
-                     load the folder when the job has finished, or remove `{name}` if the data is complete"
-                );
-                return Err(Error::at(folder, reason));
-            }
-            offset += name.len() + 1;
-        }
-    }
-    Ok(())
 }

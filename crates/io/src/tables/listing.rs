@@ -9,7 +9,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use crate::tables::file::File;
-use crate::tables::{Error, lake, s3};
+use crate::tables::{Error, lake, s3, unfinished};
 
 /// Symbolic links can form a loop, so a walk stops at this depth.
 const DEEPEST_FOLDER: usize = 32;
@@ -36,12 +36,18 @@ fn list_one(path: &str) -> Result<Vec<File>, Error> {
     let mut files = Vec::new();
     if s3::is_s3(path) {
         let objects = s3::list(path).map_err(|error| Error::at(path, error))?;
-        files.extend(objects.into_iter().map(|(path, len, version)| File { path, len, version }));
+        files.extend(objects.into_iter().map(|(path, len, version)| File {
+            path,
+            len,
+            version,
+            stamp: None,
+        }));
     } else {
         walk(path, 0, &mut BTreeSet::new(), &mut files)?;
     }
     files.sort();
     lake::refuse_tables(path, &files)?;
+    unfinished::refuse(path, &files)?;
 
     files.retain(|file| !file.below(path).split('/').any(is_hidden));
     if s3::is_s3(path) {
@@ -71,8 +77,7 @@ fn walk(
     let failed = |error| Error::at(path, error);
     let metadata = fs::metadata(path).map_err(failed)?;
     if metadata.is_file() {
-        let version = format!("{}.{}", metadata.mtime(), metadata.mtime_nsec());
-        files.push(File { path: path.to_owned(), len: metadata.len(), version });
+        files.push(File::on_disk(path, &metadata));
         return Ok(());
     }
     if !metadata.is_dir() {
@@ -90,7 +95,7 @@ fn walk(
     for name in names.collect::<Result<BTreeSet<_>, _>>().map_err(failed)? {
         let child = Path::new(path).join(&name).to_string_lossy().into_owned();
         if is_hidden(&name.to_string_lossy()) {
-            files.push(File { path: child, len: 0, version: String::new() });
+            files.push(File::unpinned(child, 0));
         } else {
             walk(&child, depth + 1, walked, files)?;
         }

@@ -2,11 +2,13 @@
 //!
 //! Reading has two steps, and every call blocks.
 //!
-//! 1. [`Input::plan`] runs once. `listing` finds the files, and `lake` refuses folders that need a log to be read.
+//! 1. [`Input::plan`] runs once. `listing` finds the files, and `lake` refuses folders that need a log to be read, as
+//!    `unfinished` does those that are still being written.
 //!    Each file's footer or samples make a `survey`. `plan` settles one schema from the surveys and cuts the files
 //!    into [`Split`]s, and `warnings` says which of its guesses may be wrong.
 //! 2. Any process then streams any split as [`Chunk`]s, with the same rows every time. `parquet` and `csv` decode,
-//!    `file` and `s3` fetch the bytes, and `memory` refuses what cannot fit.
+//!    `file` and `s3` fetch the bytes, and `memory` refuses what cannot fit. A file's `stamp` holds it to the version
+//!    that was planned, and [`Notes`] gather the doubts that only a whole reading can raise.
 //!
 //! [`output`] looks after the folder that a result is written to, and [`owners`] says which user may export to it.
 
@@ -16,6 +18,7 @@ mod file;
 mod lake;
 mod listing;
 mod memory;
+mod notes;
 pub mod output;
 pub mod owners;
 mod parquet;
@@ -23,7 +26,9 @@ mod plan;
 mod s3;
 mod split;
 pub mod staging;
+mod stamp;
 mod survey;
+mod unfinished;
 mod warnings;
 
 use std::collections::BTreeMap;
@@ -33,8 +38,10 @@ use serde::{Deserialize, Serialize};
 
 pub use self::parquet::{ColumnwiseWriter, ParquetWriter, RowGroup};
 pub use error::Error;
+pub use notes::Notes;
 pub use s3::{export, is_s3};
 pub use split::Split;
+pub use warnings::Warning;
 
 /// The files of a graph, and how to read them.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -56,6 +63,29 @@ pub struct Input {
     pub string_ids: bool,
     /// The kinds of columns that should not be inferred.
     pub types: BTreeMap<String, Kind>,
+    /// How to read a text file that has no header. Without this, one that could be read in two ways is refused.
+    pub missing_header: Option<MissingHeader>,
+}
+
+/// How to read a text file that has no header.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MissingHeader {
+    /// It has the columns of the table's other files, as when one big file has been cut up.
+    Shared,
+    /// Its ids come first, and its other columns are named by position.
+    Positions,
+}
+
+impl std::str::FromStr for MissingHeader {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match text {
+            "shared" => Ok(Self::Shared),
+            "positions" => Ok(Self::Positions),
+            _ => Err("--missing-header is `shared` or `positions`".to_owned()),
+        }
+    }
 }
 
 /// The type of a graph's ids.

@@ -90,10 +90,7 @@ pub(super) fn is_draft(name: &str) -> bool {
 /// The entries directly in `folder`.
 pub(super) fn files_in(folder: &str) -> io::Result<Vec<File>> {
     if s3::is_s3(folder) {
-        return Ok(s3::children(folder)?
-            .into_iter()
-            .map(|(path, len)| File { path, len, version: String::new() })
-            .collect());
+        return Ok(s3::children(folder)?.into_iter().map(|(path, len)| File::unpinned(path, len)).collect());
     }
     let entries = match fs::read_dir(folder) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
@@ -103,7 +100,7 @@ pub(super) fn files_in(folder: &str) -> io::Result<Vec<File>> {
     for entry in entries {
         let path = entry?.path();
         let len = fs::metadata(&path).map_or(0, |metadata| metadata.len());
-        files.push(File { path: path.to_string_lossy().into_owned(), len, version: String::new() });
+        files.push(File::unpinned(path.to_string_lossy().into_owned(), len));
     }
     Ok(files)
 }

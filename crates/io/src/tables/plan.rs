@@ -9,8 +9,9 @@ use crate::filter::Filter;
 use crate::tables::csv::value::{Sample, wider};
 use crate::tables::file::File;
 use crate::tables::split::Table;
-use crate::tables::survey::{Evidence, Found, IdColumn, Survey, found, names, sampled};
-use crate::tables::{Error, IdKind, Input, Plan, Split, csv, listing, parquet, warnings};
+use crate::tables::survey::{Evidence, Found, IdColumn, Reading, Survey, found, names, sampled};
+use crate::tables::warnings::Warning;
+use crate::tables::{Error, IdKind, Input, Notes, Plan, Split, csv, listing, parquet, warnings};
 
 /// How many bytes of a CSV table are read to infer its types. A smaller table is read whole.
 const SAMPLE_BYTES: u64 = 32 << 20;
@@ -29,8 +30,12 @@ impl Input {
         if self.edges.is_empty() {
             return Err(Error::Options("--edges: give at least one path".to_owned()));
         }
-        let edges = survey_table(&listing::list(&self.edges)?, &ends)?;
-        let vertices = survey_table(&listing::list(&self.vertices)?, &id)?;
+        let notes = Notes::default();
+        let reading = |ids| Reading { ids, missing_header: self.missing_header, notes: &notes };
+        let filtered = filter.as_ref().map(Filter::columns).unwrap_or_default();
+        let edges =
+            survey_table(&listing::list(&self.edges)?, &reading(&ends), |name| filtered.contains(&name))?;
+        let vertices = survey_table(&listing::list(&self.vertices)?, &reading(&id), |_| true)?;
         if let Some(name) =
             self.types.keys().find(|name| found(&edges, name).chain(found(&vertices, name)).count() == 0)
         {
@@ -38,7 +43,9 @@ impl Input {
         }
 
         let end_columns = ends.iter().flat_map(|end| found(&edges, end.name));
-        let ids = self.id_kind(end_columns.chain(found(&vertices, id[0].name)))?;
+        let id_columns: Vec<_> = end_columns.chain(found(&vertices, id[0].name)).collect();
+        let chosen_ids = self.chosen_id_kind(&id_columns)?;
+        let ids = id_kind(chosen_ids, &id_columns)?;
         let mut edge_fields = ends.each_ref().map(|end| Field::new(end.name, ids.kind())).to_vec();
         if let Some(filter) = filter.filter(|_| !edges.is_empty()) {
             let (all, _) = self.fields(&edges, &ends, ids)?;
@@ -56,47 +63,48 @@ impl Input {
                 "the column `id` was left out, because `id` stands for `{ids}` in filters and results; rename it to keep it"
             ));
         }
-        warnings.extend(warnings::about(self, &edges, &edge_fields, &ends, ids));
-        warnings.extend(warnings::about(self, &vertices, &vertex_fields, &id, ids));
+        warnings::note_null_ids(&edges, &ends, ids, &notes);
+        warnings::note_null_ids(&vertices, &id, ids, &notes);
+        warnings.extend(Warning::first_of_each(notes.warnings()));
+        warnings.extend(warnings::about_strays(self, &edges, &edge_fields[2..]));
+        warnings.extend(warnings::about_strays(self, &vertices, &vertex_fields[1..]));
+        let table = |fields: Vec<Field>, ids, filter| {
+            let is_chosen = |number, name| {
+                if number < ids { chosen_ids.is_some() } else { self.types.contains_key(name) }
+            };
+            let names = fields.iter().map(|field| &field.name).enumerate();
+            let chosen = names
+                .filter(|&(number, name)| is_chosen(number, name))
+                .map(|(_, name)| name.clone())
+                .collect();
+            let warned = notes.warnings().iter().map(|warning| warning.doubt).collect();
+            Table { fields, ids, filter, chosen, warned }
+        };
         Ok(Plan {
             ids,
             fields: vertex_fields[1..].to_vec(),
             edge_rows: total(&edges, |survey| survey.rows),
             vertex_rows: total(&vertices, |survey| survey.rows),
             property_bytes: total(&vertices, |survey| survey.bytes),
-            edges: splits(edges, Table { fields: edge_fields, ids: 2, filter: self.edge_filter.clone() }),
-            vertices: splits(vertices, Table { fields: vertex_fields, ids: 1, filter: None }),
+            edges: splits(edges, table(edge_fields, 2, self.edge_filter.clone())),
+            vertices: splits(vertices, table(vertex_fields, 1, None)),
             warnings,
         })
     }
 
-    /// Whether ids are integers or strings. Parquet files decide if there are any, and sampled values otherwise.
-    fn id_kind<'a>(&self, columns: impl Iterator<Item = (&'a File, &'a Found)>) -> Result<IdKind, Error> {
-        let mut int_file = None;
-        let mut text_file = None;
-        let mut sampled = Sample::default();
-        for (file, Found { name, kind }) in columns {
-            match kind {
-                Evidence::Declared(Kind::Int) => int_file = Some(file),
-                Evidence::Declared(Kind::Text | Kind::Bytes) => text_file = Some(file),
-                Evidence::Sampled(sample) => sampled.merge(sample),
-                _ => {
-                    return Err(Error::at(
-                        file,
-                        format!("the ids in `{name}` are neither integers nor strings"),
-                    ));
-                }
+    /// The kind of ids that `--string-ids` asks for, or a `--type` of one of their `columns`.
+    fn chosen_id_kind(&self, columns: &[(&File, &Found)]) -> Result<Option<IdKind>, Error> {
+        let mut chosen = self.string_ids.then_some(IdKind::Text);
+        for (name, kind) in columns.iter().filter_map(|(_, found)| self.types.get_key_value(&found.name)) {
+            let wanted = [IdKind::Int, IdKind::Text].into_iter().find(|ids| ids.kind() == *kind);
+            if wanted.is_none() || chosen.is_some_and(|chosen| Some(chosen) != wanted) {
+                return Err(Error::Options(format!(
+                    "--type {name}={kind}: `{name}` holds ids, and a graph's ids are all integers or all text"
+                )));
             }
+            chosen = wanted;
         }
-        match (int_file, text_file) {
-            _ if self.string_ids => Ok(IdKind::Text),
-            (Some(ints), Some(texts)) => Err(Error::Options(format!(
-                "ids are integers in {ints} but strings in {texts}; --string-ids reads them all as strings"
-            ))),
-            (Some(_), None) => Ok(IdKind::Int),
-            (None, Some(_)) => Ok(IdKind::Text),
-            (None, None) => Ok(sampled.id_kind()),
-        }
+        Ok(chosen)
     }
 
     /// The id fields followed by the others, and the names of those that cannot be held.
@@ -135,24 +143,58 @@ impl Input {
             return Ok(Some(chosen));
         }
         let Some(&(first, first_kind)) = kinds.first() else {
-            return Ok(Some(sampled.kind.unwrap_or(Kind::Text)));
+            return Ok(Some(sampled.kind().unwrap_or(Kind::Text)));
         };
         let declared = kinds.iter().try_fold(first_kind, |all, &(file, kind)| {
             let clash = || Error::at(file, format!("`{name}` is {kind} here, but {first_kind} in {first}"));
             wider(all, kind).ok_or_else(clash)
         })?;
-        Ok(sampled.kind.and_then(|kind| wider(declared, kind)).or(Some(declared)))
+        Ok(sampled.kind().and_then(|kind| wider(declared, kind)).or(Some(declared)))
+    }
+}
+
+/// Whether ids are integers or strings. Unless the user has `chosen`, Parquet files decide, or else sampled values.
+fn id_kind(chosen: Option<IdKind>, columns: &[(&File, &Found)]) -> Result<IdKind, Error> {
+    let mut int_file = None;
+    let mut text_file = None;
+    let mut sampled = Sample::default();
+    for &(file, Found { name, kind }) in columns {
+        match kind {
+            Evidence::Declared(Kind::Int) => int_file = Some(file),
+            Evidence::Declared(Kind::Text | Kind::Bytes) => text_file = Some(file),
+            Evidence::Sampled(sample) => sampled.merge(sample),
+            _ => {
+                return Err(Error::at(file, format!("the ids in `{name}` are neither integers nor strings")));
+            }
+        }
+    }
+    if let Some(chosen) = chosen {
+        return Ok(chosen);
+    }
+    match (int_file, text_file) {
+        (Some(ints), Some(texts)) => Err(Error::Options(format!(
+            "ids are integers in {ints} but strings in {texts}; --string-ids reads them all as strings"
+        ))),
+        (Some(_), None) => Ok(IdKind::Int),
+        (None, Some(_)) => Ok(IdKind::Text),
+        (None, None) => Ok(sampled.id_kind()),
     }
 }
 
 /// Surveys the files that have anything in them.
-fn survey_table(files: &[File], ids: &[IdColumn]) -> Result<Vec<Survey>, Error> {
-    let sample_bytes = (SAMPLE_BYTES / files.len().max(1) as u64).max(64 << 10);
+/// `is_read` says whether a column other than the ids is wanted.
+fn survey_table(
+    files: &[File],
+    reading: &Reading,
+    is_read: impl Fn(&str) -> bool,
+) -> Result<Vec<Survey>, Error> {
+    let share = (SAMPLE_BYTES / files.len().max(1) as u64).max(64 << 10);
+    let is_small = files.iter().map(|file| file.len).fold(0, u64::saturating_add) <= SAMPLE_BYTES;
     let survey = |file: &File| {
         if file.path.ends_with(".parquet") || file.head(4)?[..] == *b"PAR1" {
             parquet::survey(file).map(Some)
         } else {
-            csv::survey(file, ids, sample_bytes)
+            csv::survey(file, reading, if is_small { share.max(file.len) } else { share })
         }
     };
     let surveys = std::thread::scope(|scope| {
@@ -163,8 +205,8 @@ fn survey_table(files: &[File], ids: &[IdColumn]) -> Result<Vec<Survey>, Error> 
         outcomes.filter_map(Result::transpose).collect::<Result<Vec<_>, _>>()
     });
     let mut surveys = surveys?;
-    csv::share_header(&mut surveys);
-    surveys.iter().try_for_each(|survey| check_names(survey, ids))?;
+    csv::headers::settle(&mut surveys, reading, is_read)?;
+    surveys.iter().try_for_each(|survey| check_names(survey, reading.ids))?;
     Ok(surveys)
 }
 

@@ -15,10 +15,13 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::buffered::BufWriter;
 use object_store::path::Path;
-use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{
+    BackoffConfig, ClientConfigKey, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
+};
 use tokio::io::AsyncWriteExt;
 
 use crate::tables::Error;
+use crate::tables::file::{CHANGED, File};
 
 /// The least that S3 takes as one part of an upload.
 const PART_BYTES: usize = 5 << 20;
@@ -46,9 +49,6 @@ pub fn export(folder: &std::path::Path, url: &str) -> Result<(), Error> {
 pub(crate) fn list(url: &str) -> io::Result<Vec<(String, u64, String)>> {
     let Object { store, key } = Object::at(url)?;
     let url = url.trim_end_matches('/').to_owned();
-    let version = |object: &object_store::ObjectMeta| {
-        object.e_tag.clone().unwrap_or_else(|| object.last_modified.to_string())
-    };
     wait(async move {
         // Listing comes first because its errors say what is wrong, where those of HEAD have no body.
         let below: Vec<_> = store.list(Some(&key)).try_collect().await.map_err(explain)?;
@@ -62,6 +62,17 @@ pub(crate) fn list(url: &str) -> io::Result<Vec<(String, u64, String)>> {
         });
         Ok(objects.collect())
     })
+}
+
+/// Something that changes whenever an object does: its entity tag, or failing that the second at which it was written.
+fn version(object: &ObjectMeta) -> String {
+    object.e_tag.clone().unwrap_or_else(|| object.last_modified.timestamp().to_string())
+}
+
+/// Whether `object` has the [`version`] that was `listed`. Servers differ in where they put quotes around a tag.
+fn is_version(object: &ObjectMeta, listed: &str) -> bool {
+    version(object).trim_matches('"') == listed.trim_matches('"')
+        || object.last_modified.timestamp().to_string() == listed
 }
 
 /// The URL and size of each object directly below `url`.
@@ -103,15 +114,25 @@ impl Object {
         Ok(Self { store: connect(bucket)?, key: Path::parse(key).map_err(io::Error::other)? })
     }
 
-    pub fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
+    /// Exactly the bytes in `range`, of the version of the object that `file` describes.
+    pub fn read(&self, range: Range<u64>, file: &File) -> io::Result<Bytes> {
         let Self { store, key } = self.clone();
-        let wanted = range.end - range.start;
-        let bytes = wait(async move { store.get_range(&key, range).await.map_err(explain) })?;
-        if bytes.len() as u64 == wanted {
-            Ok(bytes)
-        } else {
-            Err(io::Error::other("it changed during the load"))
-        }
+        let File { len, version, .. } = file.clone();
+        wait(async move {
+            let changed = || io::Error::other(CHANGED);
+            let wanted = range.end - range.start;
+            let options = GetOptions { range: Some(range.into()), ..GetOptions::default() };
+            // The answer says which version it is of, even from a server that would ignore `If-Match`.
+            let answer = match store.get_opts(&key, options).await {
+                Err(error) if error.to_string().contains("InvalidRange") => return Err(changed()),
+                answer => answer.map_err(explain)?,
+            };
+            if answer.meta.size != len || !(version.is_empty() || is_version(&answer.meta, &version)) {
+                return Err(changed());
+            }
+            let bytes = answer.bytes().await.map_err(explain)?;
+            if bytes.len() as u64 == wanted { Ok(bytes) } else { Err(changed()) }
+        })
     }
 
     pub fn delete(self) -> io::Result<()> {
@@ -250,4 +271,28 @@ fn explain(error: object_store::Error) -> io::Error {
         (Some(code), _) => format!("S3 answered {code}"),
         (None, _) => format!("{text}; check AWS_ENDPOINT_URL, AWS_REGION and the credentials"),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_object_is_read_only_in_the_version_that_was_listed() {
+        let object =
+            Object { store: Arc::new(object_store::memory::InMemory::new()), key: "edges.csv".into() };
+        let put = |text: &'static str| {
+            let Object { store, key } = object.clone();
+            wait(async move {
+                store.put(&key, text.into()).await.unwrap();
+                store.head(&key).await.unwrap()
+            })
+        };
+        let listed = File { version: version(&put("1,2")), ..File::unpinned(String::new(), 3) };
+        assert_eq!(object.read(1..3, &listed).unwrap(), ",2");
+        for text in ["3,4", "3,45"] {
+            put(text);
+            assert_eq!(object.read(1..3, &listed).unwrap_err().to_string(), CHANGED);
+        }
+    }
 }

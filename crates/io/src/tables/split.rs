@@ -1,5 +1,6 @@
 //! A piece of a file that one thread can read by itself.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,7 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::filter::{Filter, Predicate};
 use crate::tables::file::File;
-use crate::tables::{Chunk, Chunks, Error, Ids, Plan, csv, parquet};
+use crate::tables::warnings::Doubt;
+use crate::tables::{Chunk, Chunks, Error, Ids, Notes, Plan, csv, parquet};
 
 /// This holds the usual row group, of 128 MiB, and its decoders.
 const AMPLE_ALLOWANCE: usize = 512 << 20;
@@ -37,6 +39,10 @@ pub(crate) struct Table {
     /// How many of the fields are ids, which are never NULL in a row that is kept: one for vertices, two for edges.
     pub ids: usize,
     pub filter: Option<String>,
+    /// The columns whose kinds the user chose. Only in those may a value lose something, such as a leading zero.
+    pub chosen: BTreeSet<String>,
+    /// The doubts that the plan has warned of already.
+    pub warned: BTreeSet<Doubt>,
 }
 
 /// Rows of one file, as one column for each of a [`Table`]'s fields.
@@ -56,7 +62,12 @@ impl Split {
     /// A Parquet page or a row that cannot be read in so little is read if the process's memory limit has room for it,
     /// and is otherwise an [`Error::Memory`].
     pub fn read_within(&self, allowance: usize) -> Chunks {
-        let mut reading = match self.open(allowance) {
+        self.read_noting(allowance, &Notes::default())
+    }
+
+    /// As [`read_within`](Self::read_within), with the `notes` that this process keeps for all splits of the plan.
+    pub fn read_noting(&self, allowance: usize, notes: &Notes) -> Chunks {
+        let mut reading = match self.open(allowance, notes) {
             Ok(reading) => Some(reading),
             Err(error) => return Box::new(std::iter::once(Err(error))),
         };
@@ -81,7 +92,7 @@ impl Split {
         }
         let (id, properties) = self.table.fields.split_at(1);
         let fields = id.iter().chain(numbers.iter().map(|&number| &properties[number])).cloned().collect();
-        let table = Table { fields, ids: 1, filter: None };
+        let table = self.table.with_fields(fields);
         Self { table: Arc::new(table), ..self.clone() }
     }
 
@@ -90,10 +101,11 @@ impl Split {
         &self.file
     }
 
-    fn open(&self, allowance: usize) -> Result<(Box<dyn Batches>, Option<Predicate>), Error> {
+    fn open(&self, allowance: usize, notes: &Notes) -> Result<(Box<dyn Batches>, Option<Predicate>), Error> {
+        let pinned = Self { file: notes.pin(&self.file)?, ..self.clone() };
         let batches: Box<dyn Batches> = match &self.format {
-            Format::Parquet => Box::new(parquet::Reader::open(self, allowance)?),
-            Format::Csv(dialect) => Box::new(csv::Reader::open(self, dialect)?),
+            Format::Parquet => Box::new(parquet::Reader::open(&pinned, allowance)?),
+            Format::Csv(dialect) => Box::new(csv::Reader::open(&pinned, dialect, notes)?),
         };
         let bind = |text| Filter::parse(text)?.bind(&self.table.fields);
         Ok((batches, self.table.filter.as_deref().map(bind).transpose()?))
@@ -107,6 +119,11 @@ impl fmt::Display for Split {
 }
 
 impl Table {
+    fn with_fields(&self, fields: Vec<Field>) -> Self {
+        let Self { ids, filter, chosen, warned, .. } = self;
+        Self { fields, ids: *ids, filter: filter.clone(), chosen: chosen.clone(), warned: warned.clone() }
+    }
+
     /// The advice that ends the error for a row with no id in the column `name`.
     pub fn advice_on_missing(&self, name: &str) -> String {
         match self.ids {
@@ -141,12 +158,19 @@ impl Table {
 }
 
 impl Plan {
+    /// The plan as any machine would have made it, for comparing with another. It is not fit to be read.
+    pub fn without_stamps(&self) -> Self {
+        let mut plan = self.clone();
+        plan.edges.iter_mut().chain(&mut plan.vertices).for_each(|split| split.file.stamp = None);
+        plan
+    }
+
     /// Leaves out the properties whose names are not `wanted`, so that they are never read.
     pub fn keep_columns(&mut self, wanted: impl Fn(&str) -> bool) {
         self.fields.retain(|field| wanted(&field.name));
         let Some(first) = self.vertices.first() else { return };
         let fields = [&first.table.fields[..1], &self.fields].concat();
-        let table = Arc::new(Table { fields, ids: 1, filter: None });
+        let table = Arc::new(first.table.with_fields(fields));
         self.vertices.iter_mut().for_each(|split| split.table = table.clone());
     }
 }

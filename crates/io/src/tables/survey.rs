@@ -8,6 +8,7 @@ use phantom_format::columns::Kind;
 use crate::tables::csv::value::Sample;
 use crate::tables::file::File;
 use crate::tables::split::Format;
+use crate::tables::{MissingHeader, Notes};
 
 /// What one file holds.
 pub struct Survey {
@@ -17,16 +18,14 @@ pub struct Survey {
     pub ranges: Vec<Range<u64>>,
     pub rows: u64,
     pub bytes: u64,
-    pub doubts: Doubts,
 }
 
-/// Lines of a text file that could have been read another way.
-#[derive(Default)]
-pub struct Doubts {
-    /// A first row with no number in it.
-    pub possible_header: Option<String>,
-    /// A comment among the rows that has as many fields as they do.
-    pub possible_row: Option<String>,
+/// What the surveys of one table's files share.
+pub struct Reading<'a> {
+    pub ids: &'a [IdColumn<'a>],
+    pub missing_header: Option<MissingHeader>,
+    /// Where they put their doubts.
+    pub notes: &'a Notes,
 }
 
 /// One column of one file.

@@ -1,42 +1,111 @@
 //! Guesses about text that would change the answers if they were wrong, and that no error would reveal.
+//!
+//! A plan warns of what its samples met. Readers look at every line, and warn of whatever the plan has not.
+
+use std::fmt::Display;
 
 use phantom_format::columns::Field;
+use serde::{Deserialize, Serialize};
 
 use crate::tables::csv::value::Sample;
 use crate::tables::survey::{self, IdColumn, Survey};
-use crate::tables::{IdKind, Input};
+use crate::tables::{IdKind, Input, Notes};
 
 /// A column of text with at least this many numbers for each other value was probably meant to hold numbers.
 const NUMBERS_FOR_A_STRAY: u64 = 9;
 
-/// What a table's user should know of how it is read. Each doubt is given once, however many files raise it.
-pub fn about(
-    input: &Input,
-    surveys: &[Survey],
-    read: &[Field],
-    id_columns: &[IdColumn],
-    ids: IdKind,
-) -> Vec<String> {
-    let flags = id_columns.iter().map(|id| format!("--{}", id.flag)).collect::<Vec<_>>().join(" and ");
-    let header = surveys.iter().find_map(|Survey { file, doubts, .. }| {
-        let row = doubts.possible_header.as_ref()?;
-        Some(format!("{file}: {row:?} is read as a row; if it is a header, name its ids with {flags}"))
-    });
-    let comment = surveys.iter().find_map(|Survey { file, doubts, .. }| {
-        let line = doubts.possible_row.as_ref()?;
-        Some(format!("{file}: {line:?} is read as a comment; if it is a row, quote its first field"))
-    });
-    let columns = read.iter().filter_map(|Field { name, .. }| {
-        let Sample { numbers, others, stray, spelled_null, .. } = survey::sampled(surveys, name);
-        if id_columns.iter().any(|id| id.name == name) {
-            let null = spelled_null.filter(|_| ids == IdKind::Text)?;
-            return Some(format!(
-                "{null:?} in `{name}` is read as an id like any other, not as a missing one"
-            ));
+/// Something that is warned of once for a table, however many lines raise it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Doubt {
+    /// How many id columns the table has, which tells the two tables apart.
+    pub ids: usize,
+    pub topic: Topic,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Topic {
+    /// A first row has no number in it.
+    Header,
+    /// A later row is the same as the header.
+    RepeatedHeader,
+    /// A comment looks like a row.
+    Comment,
+    /// A string spells NULL in the id column with this number.
+    NullId(usize),
+}
+
+/// A doubt about one line. They are ordered by their doubt and then by their place, whoever read them first.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Warning {
+    pub(crate) doubt: Doubt,
+    place: (String, u64),
+    text: String,
+}
+
+impl Warning {
+    /// What to tell the user, given the warnings of all readers.
+    pub fn first_of_each(mut all: Vec<Self>) -> Vec<String> {
+        all.sort();
+        all.dedup_by_key(|warning| warning.doubt);
+        all.into_iter().map(|warning| warning.text).collect()
+    }
+
+    fn at(ids: usize, topic: Topic, file: impl Display, offset: u64, text: String) -> Self {
+        Self {
+            doubt: Doubt { ids, topic },
+            text: format!("{file}: {text}"),
+            place: (file.to_string(), offset),
         }
+    }
+
+    pub(crate) fn header(ids: &[IdColumn], file: impl Display, line: &str) -> Self {
+        let flags = ids.iter().map(|id| format!("--{}", id.flag)).collect::<Vec<_>>().join(" and ");
+        let text = format!("{line:?} is read as a row; if it is a header, name its ids with {flags}");
+        Self::at(ids.len(), Topic::Header, file, 0, text)
+    }
+
+    pub(crate) fn repeated_header(ids: usize, file: impl Display, offset: u64) -> Self {
+        let text = format!("the line at byte {offset} repeats the header, and is read as a row");
+        Self::at(ids, Topic::RepeatedHeader, file, offset, text)
+    }
+
+    pub(crate) fn comment(ids: usize, file: impl Display, offset: u64, line: &str) -> Self {
+        let text = format!("{line:?} is read as a comment; if it is a row, quote its first field");
+        Self::at(ids, Topic::Comment, file, offset, text)
+    }
+
+    /// `column` has the number and the name of an id column.
+    pub(crate) fn null_id(
+        ids: usize,
+        file: impl Display,
+        offset: u64,
+        column: (usize, &str),
+        id: &str,
+    ) -> Self {
+        let (number, name) = column;
+        let text = format!("{id:?} in `{name}` is read as an id like any other, not as a missing one");
+        Self::at(ids, Topic::NullId(number), file, offset, text)
+    }
+}
+
+/// Notes the string ids that spell NULL in a table's samples.
+pub fn note_null_ids(surveys: &[Survey], id_columns: &[IdColumn], ids: IdKind, notes: &Notes) {
+    for (number, IdColumn { name, .. }) in id_columns.iter().enumerate().filter(|_| ids == IdKind::Text) {
+        for (file, found) in survey::found(surveys, name) {
+            if let survey::Evidence::Sampled(Sample { spelled_null: Some(id), .. }) = &found.kind {
+                notes.add(Warning::null_id(id_columns.len(), file, 0, (number, name), id));
+            }
+        }
+    }
+}
+
+/// Names those of a table's `properties` that a few words have made text of.
+pub fn about_strays(input: &Input, surveys: &[Survey], properties: &[Field]) -> Vec<String> {
+    let warn = |Field { name, .. }: &Field| {
+        let Sample { numbers, others, stray, .. } = survey::sampled(surveys, name);
         let stray =
             stray.filter(|_| numbers >= others * NUMBERS_FOR_A_STRAY && !input.types.contains_key(name))?;
         Some(format!("`{name}` is read as text, since it has {stray:?} among its numbers"))
-    });
-    header.into_iter().chain(comment).chain(columns).collect()
+    };
+    properties.iter().filter_map(warn).collect()
 }

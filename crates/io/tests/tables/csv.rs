@@ -8,11 +8,11 @@ use proptest::prelude::*;
 
 use crate::{Files, assert_refused, rows, rows_of};
 
-fn edges(text: impl AsRef<[u8]>) -> Files {
+pub fn edges(text: impl AsRef<[u8]>) -> Files {
     Files::new(&[("e", text.as_ref())])
 }
 
-fn gzip(text: &str) -> Vec<u8> {
+pub fn gzip(text: &str) -> Vec<u8> {
     let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
     encoder.write_all(text.as_bytes()).unwrap();
     encoder.finish().unwrap()
@@ -23,7 +23,7 @@ fn every_dialect_gives_the_same_edges() {
     for text in [
         "src,dst\n1,2\n-3,4\n",
         "1,2\n-3,4",
-        "\u{feff}src,dst\r\n1, 2\r\n\r\n-3 ,+4\r\n",
+        "\u{feff}src,dst\r\n1, 2\r\n\r\n-3 ,4\r\n",
         "\u{feff}1,2\n-3,4\n",
         "# Nodes: 4, Edges: 2\n# From\tTo\n1\t2\n# more\n-3\t4\n",
         "  1   2 \n-3\t4 # the last\n",
@@ -176,13 +176,36 @@ fn a_value_that_the_sample_missed_is_an_error_that_offers_a_way_out() {
     assert!(rows(&Input { types: [("n".to_owned(), Kind::Float)].into(), ..files.input() }).is_ok());
 }
 
+/// A large table in which `field` starts a little before the second split, and between samples. Returns its other rows too.
+fn with_field_across_splits(field: &str, lead: usize, line_end: char) -> (Files, usize) {
+    let row = format!("1,2,{:59}{line_end}", "");
+    let before = ((8 << 20) - lead) / row.len();
+    let after = (36 << 20) / row.len();
+    (edges(format!("{}5,6,\"{field}\"{line_end}{}", row.repeat(before), row.repeat(after))), before + after)
+}
+
+#[test]
+fn a_rare_quoted_line_break_may_lie_across_two_splits() {
+    let padding = "x".repeat(70);
+    for (field, lead, line_end) in [
+        (format!("{padding}\n3,4,x"), 64, '\n'),
+        (format!("{padding}\r3,4,x\r"), 64, '\r'),
+        (format!("a\n{padding}\r\n#\"\"\n\n3,4,"), 64, '\n'),
+        ("a line of prose\n".repeat(10_000), 100_000, '\n'),
+    ] {
+        let (files, others) = with_field_across_splits(&field, lead, line_end);
+        let plan = files.input().plan().unwrap();
+        let rows = rows_of(&plan).unwrap();
+        assert!(plan.edges.len() > 1);
+        assert_eq!((rows.len(), rows.iter().filter(|row| *row == "1 2").count()), (others + 1, others));
+    }
+}
+
 #[test]
 fn a_split_that_starts_inside_quotes_fails_the_load() {
-    // The field's second line looks like a row of its own, and starts the second split, between samples.
-    let row = "1,2,abcdefghijk\n";
-    let before = row.repeat((8 << 20) / row.len() - 1);
-    let text = format!("{before}1,2,\"abcdefghij\n3,4,x\"\n{}", row.repeat((36 << 20) / row.len()));
-    assert_refused(&edges(text).input(), "quoted line break");
+    // So many of the field's lines look like rows that the second split takes them for rows.
+    let (files, _) = with_field_across_splits(&"3,4,x\n".repeat(20_000), 100_000, '\n');
+    assert_refused(&files.input(), "cannot be told from rows");
 }
 
 proptest! {

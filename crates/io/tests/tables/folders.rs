@@ -1,6 +1,6 @@
 //! Finding the files of a table in folders.
 
-use phantom_io::tables::Input;
+use phantom_io::tables::{Input, MissingHeader};
 
 use crate::{Files, assert_refused, rows, rows_of};
 
@@ -15,7 +15,7 @@ fn a_folder_is_one_table() {
         ("v/a.csv", b"id,x\n1,1"),
         ("v/b.csv", b"y,id,x\nhi,2,0.5"),
     ]);
-    let mut plan = files.input().plan().unwrap();
+    let mut plan = Input { missing_header: Some(MissingHeader::Shared), ..files.input() }.plan().unwrap();
     assert_eq!(rows_of(&plan).unwrap(), ["1 2", "3 4", "5 6", "1 1.0 NULL", "2 0.5 'hi'"]);
     plan.keep_columns(|name| name == "y");
     assert_eq!(rows_of(&plan).unwrap()[3..], ["1 NULL", "2 'hi'"]);
@@ -82,6 +82,7 @@ fn a_folder_that_is_still_being_written_is_refused() {
     for (begun, finished) in [("e/_temporary/0/b.csv", "e/_SUCCESS"), ("e/_started_7", "e/_committed_7")] {
         let files = Files::new(&[("e/a.csv", b"1,2"), (begun, b"")]);
         assert_refused(&files.input(), "still writing");
+        let _ = std::fs::remove_dir_all(files.path("e/_temporary"));
         std::fs::write(files.path(finished), "").unwrap();
         assert_eq!(rows_of(&files.input().plan().unwrap()).unwrap(), ["1 2"]);
     }

@@ -2,7 +2,10 @@
 
 mod csv;
 mod folders;
+mod guesses;
 mod parquet;
+mod parquet_types;
+mod versions;
 
 use std::fs;
 

@@ -22,11 +22,11 @@ fn write_with(properties: WriterProperties, columns: Vec<(&str, ArrayRef)>) -> V
     writer.into_inner().unwrap()
 }
 
-fn write(columns: Vec<(&str, ArrayRef)>) -> Vec<u8> {
+pub fn write(columns: Vec<(&str, ArrayRef)>) -> Vec<u8> {
     write_with(WriterProperties::default(), columns)
 }
 
-fn ints(values: impl IntoIterator<Item = i64>) -> ArrayRef {
+pub fn ints(values: impl IntoIterator<Item = i64>) -> ArrayRef {
     Arc::new(Int64Array::from_iter_values(values))
 }
 

@@ -107,7 +107,7 @@ impl<'g> Parser<'g> {
             ("date" | "timestamp", Some(Token::Literal(Value::Text(text)))) => {
                 let time = parse_time(str::from_utf8(text)?)?;
                 self.tokens.next();
-                Value::Time(time)
+                time
             }
             _ => return self.column(&word),
         };

@@ -61,7 +61,8 @@ fn number(text: &str) -> Result<(Token, &str)> {
     let end = text.find(|c| !matches!(c, '0'..='9' | '.' | 'e' | 'E' | '-' | '+')).unwrap_or(text.len());
     let (digits, rest) = text.split_at(end);
     let digits = format!("{sign}{digits}");
-    let value = digits.parse().map(Value::Int).or_else(|_| digits.parse().map(Value::Float));
+    let decimal = |nearest| Value::Decimal(nearest, Box::new(digits.clone()));
+    let value = digits.parse().map(Value::Int).or_else(|_| digits.parse().map(decimal));
     Ok((Token::Literal(value.with_context(|| format!("{digits} is not a number"))?), rest))
 }
 

@@ -1,11 +1,15 @@
 //! Delimited text: CSV, TSV and space-separated, with or without a header, perhaps gzipped.
 //!
-//! A line that starts with `#` is a comment. Quoting follows RFC 4180. Spaces around a field are dropped,
+//! A line ends in LF, CR LF or CR. One that starts with `#` is a comment. Quoting follows RFC 4180. Spaces around a field are dropped,
 //! and an empty field is NULL.
 //!
 //! `records` cuts text into fields, and `value` turns a field into a value. `survey` works a file's [`Dialect`] and
-//! types out from samples, and `read` streams one split of it.
+//! types out from samples, and `read` streams one split of it, from the record that `boundary` finds. `comments` and
+//! `headers` deal with lines and files that could be read in two ways.
 
+mod boundary;
+mod comments;
+pub mod headers;
 mod read;
 mod records;
 mod survey;
@@ -14,7 +18,7 @@ pub mod value;
 use serde::{Deserialize, Serialize};
 
 pub use read::Reader;
-pub use survey::{share_header, survey};
+pub use survey::survey;
 
 /// How one file is written.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -27,4 +31,8 @@ pub struct Dialect {
     /// The offset just past the header, or of the first row if there is none.
     first_row: u64,
     names: Vec<String>,
+    /// Which columns had only numbers in the samples.
+    numeric: Vec<bool>,
+    /// Whether its first line has every field in quotes. Such a writer has no way to write NULL but `""`.
+    quotes_all: bool,
 }

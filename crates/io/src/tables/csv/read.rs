@@ -1,59 +1,119 @@
 //! Reads one split: the records that start within its range of bytes.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use phantom_format::columns::{Column, ColumnBuilder, Field, Kind, Value};
 
 use super::records::{Cell, Records, excerpt};
-use super::{Dialect, value};
+use super::{Dialect, boundary, value};
+use crate::tables::file::File;
 use crate::tables::split::{Batches, Table};
-use crate::tables::{CHUNK_BYTES, CHUNK_ROWS, Error, Split};
+use crate::tables::warnings::{Doubt, Topic, Warning};
+use crate::tables::{CHUNK_BYTES, CHUNK_ROWS, Error, Notes, Split};
 
 pub struct Reader {
     records: Records,
+    file: File,
+    dialect: Arc<Dialect>,
     table: Arc<Table>,
     /// Where each of the table's fields is in a record, if this file has it.
     positions: Vec<Option<usize>>,
-    width: usize,
+    /// Whether the user chose the kind of each field.
+    chosen: Vec<bool>,
     end: u64,
+    is_finished: bool,
+    notes: Notes,
+    /// The doubts that the plan or this reader has raised.
+    raised: BTreeSet<Doubt>,
 }
 
 impl Reader {
-    pub fn open(split: &Split, dialect: &Dialect) -> Result<Self, Error> {
-        // Backing up a byte keeps the record that starts exactly at the boundary.
-        let mid_file = split.range.start > dialect.first_row;
-        let offset = split.range.start - u64::from(mid_file);
-        let mut records = Records::open(&split.file, dialect.gzip, dialect.delimiter, offset)?;
-        if mid_file {
-            records.skip_line()?;
-        }
+    pub fn open(split: &Split, dialect: &Arc<Dialect>, notes: &Notes) -> Result<Self, Error> {
+        let Split { file, range, table, .. } = split;
+        let mut records = match range.start > dialect.first_row {
+            true => boundary::records_from(file, dialect, range.start)?,
+            false => Records::open(file, dialect.gzip, dialect.delimiter, range.start)?,
+        };
+        records.numeric = Some(dialect.numeric.clone());
         let position = |field: &Field| dialect.names.iter().position(|name| *name == field.name);
-        let positions = split.table.fields.iter().map(position).collect();
         Ok(Self {
             records,
-            table: split.table.clone(),
-            positions,
-            width: dialect.names.len(),
-            end: split.range.end,
+            file: file.clone(),
+            dialect: dialect.clone(),
+            table: table.clone(),
+            positions: table.fields.iter().map(position).collect(),
+            chosen: table.fields.iter().map(|field| table.chosen.contains(&field.name)).collect(),
+            end: range.end,
+            is_finished: false,
+            notes: notes.clone(),
+            raised: table.warned.clone(),
         })
     }
 
     fn push_record(&self, columns: &mut [ColumnBuilder]) -> Result<(), String> {
-        if self.records.width() != self.width {
-            return Err(format!("expected {} fields, found {}", self.width, self.records.width()));
+        let width = self.dialect.names.len();
+        if self.records.width() != width {
+            return Err(format!("expected {width} fields, found {}", self.records.width()));
         }
-        if self.records.last_line >= self.end {
-            // The next split has taken this record's last line for a record, so the load must not succeed.
-            return Err("a quoted line break is too rare in this file to have been planned for; \
-                        gzip the file, so that it is read in one piece, or convert it to Parquet"
-                .to_owned());
-        }
+        let has_only_quotes = self.dialect.quotes_all && self.records.cells().all(|cell| cell.quoted);
         for (i, (field, column)) in self.table.fields.iter().zip(columns).enumerate() {
             column.push(match self.positions[i].map(|position| self.records.cell(position)) {
-                Some(cell) if i < self.table.ids => id(cell, field, &self.table)?,
-                Some(cell) => value::parse(cell, field.kind).ok_or_else(|| misfit(cell, field))?,
+                Some(cell) if i < self.table.ids => id(cell, field, self.chosen[i], &self.table)?,
+                Some(cell) if has_only_quotes && cell.text.is_empty() => Value::Null,
+                Some(cell) => property(cell, field, self.chosen[i])?,
                 None => Value::Null,
             });
+        }
+        Ok(())
+    }
+
+    /// Looks for string ids in the current record that may have been meant as something else.
+    fn doubt_ids(&mut self) {
+        let ids = self.table.ids;
+        let Self { records, file, dialect, .. } = self;
+        for (number, field) in self.table.fields[..ids].iter().enumerate() {
+            let Some(Cell { text, .. }) = self.positions[number].map(|position| records.cell(position))
+            else {
+                continue;
+            };
+            let is_header =
+                || records.cells().map(|cell| cell.text).eq(dialect.names.iter().map(String::as_bytes));
+            if !text.is_empty() && value::spells_null(text) {
+                if self.raised.insert(Doubt { ids, topic: Topic::NullId(number) }) {
+                    self.notes.add(Warning::null_id(
+                        ids,
+                        &file,
+                        records.start,
+                        (number, &field.name),
+                        &excerpt(text),
+                    ));
+                }
+            } else if text == field.name.as_bytes()
+                && is_header()
+                && self.raised.insert(Doubt { ids, topic: Topic::RepeatedHeader })
+            {
+                self.notes.add(Warning::repeated_header(ids, &file, records.start));
+            }
+        }
+    }
+
+    /// Called when the split has no more records.
+    fn finish(&mut self) -> Result<(), Error> {
+        self.is_finished = true;
+        let ids = self.table.ids;
+        if let Some((offset, line)) = self.records.possible_row.take()
+            && self.raised.insert(Doubt { ids, topic: Topic::Comment })
+        {
+            self.notes.add(Warning::comment(ids, &self.file, offset, &line));
+        }
+        if self.end < self.file.len
+            && boundary::records_from(&self.file, &self.dialect, self.end)?.end != self.records.end
+        {
+            return Err(self.records.error(
+                "a quoted field near here has lines that cannot be told from rows, so the file cannot be read in \
+                 pieces; gzip it, so that it is read in one, or convert it to Parquet",
+            ));
         }
         Ok(())
     }
@@ -65,8 +125,15 @@ impl Batches for Reader {
             self.table.fields.iter().map(|field| ColumnBuilder::new(field.kind)).collect();
         let mut rows = 0;
         let mut bytes = 0;
-        while rows < CHUNK_ROWS && bytes < CHUNK_BYTES as u64 && self.records.advance(self.end)? {
+        while rows < CHUNK_ROWS && bytes < CHUNK_BYTES as u64 && !self.is_finished {
+            if !self.records.advance(self.end)? {
+                self.finish()?;
+                break;
+            }
             self.push_record(&mut columns).map_err(|reason| self.records.error(reason))?;
+            if self.table.fields[0].kind == Kind::Text {
+                self.doubt_ids();
+            }
             rows += 1;
             // A field of one digit, or one that this file lacks, still takes eight bytes in its column.
             bytes += (self.records.end - self.records.start).max(8 * columns.len() as u64);
@@ -76,9 +143,20 @@ impl Batches for Reader {
 }
 
 #[inline]
-fn id<'a>(cell: Cell<'a>, Field { name, kind }: &Field, table: &Table) -> Result<Value<'a>, String> {
-    match value::parse(cell, *kind) {
-        Some(id @ Value::Int(_)) if !value::is_zero_padded(cell.text) => Ok(id),
+fn id<'a>(
+    cell: Cell<'a>,
+    Field { name, kind }: &Field,
+    is_chosen: bool,
+    table: &Table,
+) -> Result<Value<'a>, String> {
+    // No vertex is meant by `""`, which would join all the edges that lack an end.
+    match value::parse(Cell { quoted: false, ..cell }, *kind) {
+        Some(id @ Value::Int(_)) if is_chosen || value::is_plain_integer(cell.text) => Ok(id),
+        Some(Value::Int(number)) => Err(format!(
+            "`{name}` is {}, which as an int64 would be the same id as {number}; if ids are strings, pass \
+             --string-ids, and if not, --type {name}=integer",
+            show(cell)
+        )),
         Some(id @ Value::String(_)) => Ok(id),
         Some(Value::Null) if table.filter.is_some() => Ok(Value::Null),
         Some(Value::Null) => Err(format!("`{name}` is missing{}", table.advice_on_missing(name))),
@@ -87,6 +165,20 @@ fn id<'a>(cell: Cell<'a>, Field { name, kind }: &Field, table: &Table) -> Result
             "`{name}` is {}, which is not an int64; if ids are strings, pass --string-ids",
             show(cell)
         )),
+    }
+}
+
+#[inline]
+fn property<'a>(cell: Cell<'a>, field: &Field, is_chosen: bool) -> Result<Value<'a>, String> {
+    let Field { name, kind } = field;
+    let value = value::parse(cell, *kind).ok_or_else(|| misfit(cell, field))?;
+    match value::loss(cell.text, *kind) {
+        Some(lost) if !is_chosen => Err(format!(
+            "`{name}` is {}, which would lose {lost} in a column of kind {kind}; pass --type {name}=text to keep \
+             it, or --type {name}={kind} to do without",
+            show(cell)
+        )),
+        _ => Ok(value),
     }
 }
 

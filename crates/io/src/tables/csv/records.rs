@@ -9,14 +9,15 @@ use std::ops::Range;
 
 use flate2::bufread::MultiGzDecoder;
 
+use super::comments::Comment;
 use crate::tables::file::{self, File};
 use crate::tables::{Error, memory};
 
 /// Bounds the memory that an unclosed quote, or a file that is not text, can take.
-const LONGEST_RECORD: u64 = 16 << 20;
+pub const LONGEST_RECORD: u64 = 16 << 20;
 /// Bounds the list of a record's fields, which takes 24 bytes for each delimiter.
-const MOST_FIELDS: usize = 1 << 16;
-/// A longer record is read a piece of this size at a time, and only while the process has memory for it.
+pub const MOST_FIELDS: usize = 1 << 16;
+/// A longer record is read only while the process has memory for it.
 const RECORD_PIECE: u64 = 1 << 20;
 /// How many copies of a record are held on its way to a shard: its text, its column, a message and a stored chunk.
 const RECORD_COPIES: usize = 4;
@@ -37,8 +38,12 @@ pub struct Records {
     pub last_line: u64,
     /// Where it ends.
     pub end: u64,
-    /// The first comment passed over that had as many fields as the record before it, and no space after its `#`.
-    pub possible_row: Option<String>,
+    /// Which of a row's fields are numbers. Comments are looked at only while this is given.
+    pub numeric: Option<Vec<bool>>,
+    /// The first comment passed over that looked like a row, and where it starts.
+    pub possible_row: Option<(u64, String)>,
+    /// Whether an error was in the text itself, so that it would come again.
+    pub is_malformed: bool,
     file: File,
     gzip: bool,
     input: Box<dyn BufRead + Send>,
@@ -54,7 +59,9 @@ impl Records {
             start: offset,
             last_line: offset,
             end: offset,
+            numeric: None,
             possible_row: None,
+            is_malformed: false,
             file: file.clone(),
             gzip,
             input,
@@ -65,8 +72,12 @@ impl Records {
 
     /// Passes over the rest of the current line.
     pub fn skip_line(&mut self) -> Result<(), Error> {
-        self.end += self.input.skip_until(b'\n').map_err(|error| Error::at(&self.file, error))? as u64;
-        Ok(())
+        loop {
+            self.text.clear();
+            if self.read_piece().map_err(|error| Error::at(&self.file, error))? {
+                return Ok(());
+            }
+        }
     }
 
     /// Moves to the next record, unless it starts at `limit` or later.
@@ -82,16 +93,40 @@ impl Records {
             if self.start >= limit || !self.read_line()? {
                 return Ok(None);
             }
-            match self.text.trim_ascii() {
-                [] | [b'#', b' ', ..] => {}
-                line @ [b'#', ..] => {
-                    let fields = line.split(|&byte| byte == self.delimiter).count();
-                    if self.possible_row.is_none() && fields == self.width() {
-                        self.possible_row = Some(excerpt(line));
-                    }
-                }
-                _ => return Ok(Some(&self.text)),
+            if self.is_comment() {
+                self.judge_comment();
+            } else if !self.text.trim_ascii().is_empty() {
+                return Ok(Some(&self.text));
             }
+        }
+    }
+
+    /// The next comment and where it starts, unless a record comes first.
+    pub fn next_comment(&mut self) -> Result<Option<(u64, &[u8])>, Error> {
+        loop {
+            self.text.clear();
+            self.start = self.end;
+            if !self.read_line()? || !self.text.trim_ascii().is_empty() {
+                return Ok(self.is_comment().then_some((self.start, self.text.trim_ascii_start())));
+            }
+        }
+    }
+
+    /// A tab before the `#` makes it a row, if fields are separated by tabs.
+    #[inline]
+    fn is_comment(&self) -> bool {
+        let is_padding = |byte: u8| byte.is_ascii_whitespace() && (byte == b' ' || byte != self.delimiter);
+        self.text.get(self.skip(0, is_padding)) == Some(&b'#')
+    }
+
+    fn judge_comment(&mut self) {
+        let line = self.text.trim_ascii_start();
+        if self
+            .numeric
+            .take_if(|numeric| Comment::new(line, self.delimiter).looks_like_row(numeric))
+            .is_some()
+        {
+            self.possible_row = Some((self.start, excerpt(line)));
         }
     }
 
@@ -107,7 +142,7 @@ impl Records {
         let mut at = self.skip(0, is_padding);
         loop {
             if self.cells.len() == MOST_FIELDS {
-                return Err(self.error(format!("a row has more than {MOST_FIELDS} fields")));
+                return Err(self.malformed(format!("a row has more than {MOST_FIELDS} fields")));
             }
             if self.text.get(at) == Some(&b'"') {
                 at = self.quoted(at + 1)?;
@@ -122,7 +157,7 @@ impl Records {
                 Some(b'#') if spaced => return Ok(()),
                 Some(_) if spaced && next > at => next,
                 Some(&byte) if byte == delimiter => self.skip(next + 1, is_padding),
-                Some(_) => return Err(self.error("there is text after a closing quote")),
+                Some(_) => return Err(self.malformed("there is text after a closing quote")),
             };
         }
     }
@@ -173,6 +208,11 @@ impl Records {
         }
     }
 
+    fn malformed(&mut self, reason: impl std::fmt::Display) -> Error {
+        self.is_malformed = true;
+        self.error(reason)
+    }
+
     fn skip(&self, from: usize, passes: impl Fn(u8) -> bool) -> usize {
         self.text[from..].iter().position(|&byte| !passes(byte)).map_or(self.text.len(), |count| from + count)
     }
@@ -183,7 +223,7 @@ impl Records {
         let mut written = from;
         loop {
             if read == self.text.len() && !self.read_line()? {
-                return Err(self.error("a quote is never closed"));
+                return Err(self.malformed("a quote is never closed"));
             }
             let quote = memchr::memchr(b'"', &self.text[read..]).map(|count| read + count);
             let end = quote.unwrap_or(self.text.len());
@@ -208,37 +248,39 @@ impl Records {
     /// Adds a line to the current record. Returns false at the end of the file.
     fn read_line(&mut self) -> Result<bool, Error> {
         self.last_line = self.end;
-        let block = match self.input.fill_buf() {
-            Ok(block) => block,
-            Err(error) => return Err(self.error(error)),
-        };
-        // Nearly every line lies within the block that has been read.
-        if let Some(last) = memchr::memchr(b'\n', block)
-            && ((self.text.len() + last) as u64) < RECORD_PIECE
-        {
-            self.text.extend_from_slice(&block[..=last]);
-            self.input.consume(last + 1);
-            self.end += last as u64 + 1;
-            return Ok(true);
-        }
         loop {
-            let mut piece = (&mut self.input).take(RECORD_PIECE);
-            let count = piece.read_until(b'\n', &mut self.text).map_err(|error| self.error(error))? as u64;
-            self.end += count;
+            let is_whole = self.read_piece().map_err(|error| self.error(error))?;
             if self.text.len() as u64 >= RECORD_PIECE {
                 self.admit_long_record()?;
             }
-            if count < RECORD_PIECE || self.text.ends_with(b"\n") {
+            if is_whole {
                 return Ok(self.end > self.last_line);
             }
         }
     }
 
+    /// Adds as much of a line as lies in the next block, which is nearly always all. Returns whether it has ended.
+    #[inline]
+    fn read_piece(&mut self) -> io::Result<bool> {
+        let block = self.input.fill_buf()?;
+        let last = memchr::memchr2(b'\n', b'\r', block);
+        let count = last.map_or(block.len(), |last| last + 1);
+        self.text.extend_from_slice(&block[..count]);
+        self.input.consume(count);
+        self.end += count as u64;
+        if last.is_some() && self.text.ends_with(b"\r") && self.input.fill_buf()?.starts_with(b"\n") {
+            self.text.push(b'\n');
+            self.input.consume(1);
+            self.end += 1;
+        }
+        Ok(last.is_some() || count == 0)
+    }
+
     #[cold]
-    fn admit_long_record(&self) -> Result<(), Error> {
+    fn admit_long_record(&mut self) -> Result<(), Error> {
         if self.text.len() as u64 >= LONGEST_RECORD {
             return Err(
-                self.error(format!("a row is longer than {LONGEST_RECORD} bytes; is a quote left open?"))
+                self.malformed(format!("a row is longer than {LONGEST_RECORD} bytes; is a quote left open?"))
             );
         }
         let row = || format!("the row at byte {}, which may have a quote left open,", self.start);
@@ -258,12 +300,17 @@ pub fn stream(file: &File, gzip: bool, offset: u64) -> Result<Box<dyn BufRead + 
 
 fn count_lines(mut text: impl BufRead) -> io::Result<usize> {
     let mut lines = 0;
+    let mut previous = 0;
     loop {
         let block = text.fill_buf()?;
         if block.is_empty() {
             return Ok(lines);
         }
-        lines += block.iter().filter(|&&byte| byte == b'\n').count();
+        for at in memchr::memchr2_iter(b'\n', b'\r', block) {
+            let before = at.checked_sub(1).map_or(previous, |before| block[before]);
+            lines += usize::from((before, block[at]) != (b'\r', b'\n'));
+        }
+        previous = block[block.len() - 1];
         let length = block.len();
         text.consume(length);
     }

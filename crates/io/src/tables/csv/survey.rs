@@ -3,13 +3,17 @@
 use std::io::Read;
 use std::sync::Arc;
 
-use super::Dialect;
+use phantom_format::columns::Kind;
+
+use super::comments::Comment;
 use super::records::{self, Records};
 use super::value::Sample;
+use super::{Dialect, headers};
+use crate::tables::Error;
 use crate::tables::file::File;
 use crate::tables::split::Format;
-use crate::tables::survey::{Doubts, Evidence, Found, IdColumn, Survey};
-use crate::tables::{Error, IdKind};
+use crate::tables::survey::{Evidence, Found, IdColumn, Reading, Survey};
+use crate::tables::warnings::Warning;
 
 const SPLIT_BYTES: u64 = 8 << 20;
 /// A large file is sampled in this many places, because files are often sorted by time and change along their length.
@@ -18,10 +22,15 @@ const PLACES_SAMPLED: u64 = 16;
 const USUAL_NAMES: [&str; 9] = ["src", "dst", "id", "source", "target", "from", "to", "sender", "receiver"];
 
 /// Surveys `file` from about `sample_bytes` of it. A file with no header and no rows has no survey.
-pub fn survey(file: &File, ids: &[IdColumn], sample_bytes: u64) -> Result<Option<Survey>, Error> {
+pub fn survey(file: &File, reading: &Reading, sample_bytes: u64) -> Result<Option<Survey>, Error> {
+    let ids = reading.ids;
     let gzip = file.head(2)?[..] == [0x1f, 0x8b];
-    let mut records = Records::open(file, gzip, b',', byte_order_mark(file, gzip)?)?;
-    let Some(line) = records.next_line(u64::MAX)? else { return Ok(None) };
+    let open = |delimiter, offset| Records::open(file, gzip, delimiter, offset);
+    let text_start = byte_order_mark(file, gzip)?;
+    let mut records = open(b',', text_start)?;
+    let Some(line) = records.next_line(u64::MAX)? else {
+        return doubt_comments(open(b',', text_start)?, file, reading).map(|()| None);
+    };
     let first_line = records::excerpt(line);
     let Some(line) = str::from_utf8(line).ok().filter(|line| !line.contains('\0')) else {
         return Err(records.error("this is neither Parquet nor UTF-8 text"));
@@ -32,6 +41,7 @@ pub fn survey(file: &File, ids: &[IdColumn], sample_bytes: u64) -> Result<Option
     sampler.add(&records);
     let first_samples = std::mem::replace(&mut sampler.columns, vec![Sample::default(); records.width()]);
     let first: Vec<_> = records.cells().map(|cell| String::from_utf8_lossy(cell.text).into_owned()).collect();
+    let quotes_all = records.cells().all(|cell| cell.quoted);
     let first_start = records.start;
     let first_end = records.end;
     let delimiter = records.delimiter;
@@ -42,43 +52,53 @@ pub fn survey(file: &File, ids: &[IdColumn], sample_bytes: u64) -> Result<Option
     let places = if gzip || file.len <= sample_bytes { 1 } else { PLACES_SAMPLED };
     sampler.read(&mut records, sample_bytes / places);
     for place in 1..places {
-        let mut records = Records::open(file, gzip, delimiter, (file.len / places * place).max(first_end))?;
+        let mut records = open(delimiter, (file.len / places * place).max(first_end))?;
         records.skip_line()?;
         sampler.read(&mut records, sample_bytes / places);
     }
 
-    let has_header = is_header(&first, &first_samples, &sampler.columns, ids);
-    let names = if has_header {
-        let name = |(position, name): (_, String)| if name.is_empty() { numbered(position) } else { name };
-        first.into_iter().enumerate().map(name).collect()
-    } else {
+    let numeric: Vec<_> = sampler.columns.iter().zip(&first_samples).map(is_numeric).collect();
+    let mut header = is_header(&first, &first_samples, &sampler.columns, ids).then_some(first);
+    let first_row = if header.is_some() { first_end } else { first_start };
+    if header.is_none() {
         sampler.columns.iter_mut().zip(&first_samples).for_each(|(rest, first)| rest.merge(first));
-        (0..first.len()).map(|i| ids.get(i).map_or_else(|| numbered(i), |id| id.flag.to_owned())).collect()
+        if first_start > text_start {
+            header = headers::in_comments(open(b',', text_start)?, file, delimiter, &numeric, reading)?;
+        }
+    }
+    if header.is_none() && first_samples.iter().all(|cell| cell.numbers == 0) {
+        reading.notes.add(Warning::header(ids, file, &first_line));
+    }
+    if let Some((offset, line)) = &sampler.possible_row {
+        reading.notes.add(Warning::comment(ids.len(), file, *offset, line));
+    }
+    let has_header = header.is_some();
+    let name =
+        |(position, name): (_, String)| if name.is_empty() { headers::numbered(position) } else { name };
+    let names = match header {
+        Some(names) => names.into_iter().enumerate().map(name).collect(),
+        None => headers::by_position(numeric.len(), ids),
     };
-    let has_number = first_samples.iter().any(|cell| cell.numbers > 0);
-    sampler.doubts.possible_header = (!has_header && !has_number).then_some(first_line);
-    let first_row = if has_header { first_end } else { first_start };
-    let dialect = Dialect { delimiter, gzip, has_header, first_row, names };
+    let dialect = Dialect { delimiter, gzip, has_header, first_row, names, numeric, quotes_all };
     Ok(Some(sampler.into_survey(file, dialect)))
 }
 
-/// Gives the files that have no header the header of one that has, as when one big file has been cut up.
-pub fn share_header(surveys: &mut [Survey]) {
-    let header = surveys.iter().find_map(|survey| match &survey.format {
-        Format::Csv(dialect) if dialect.has_header => Some(dialect.names.clone()),
-        _ => None,
-    });
-    let Some(header) = header else { return };
-    for survey in surveys {
-        if let Format::Csv(dialect) = &mut survey.format
-            && !dialect.has_header
-            && dialect.names.len() == header.len()
-        {
-            survey.doubts.possible_header = None;
-            Arc::make_mut(dialect).names.clone_from(&header);
-            survey.columns.iter_mut().zip(&header).for_each(|(column, name)| column.name.clone_from(name));
+/// Whether a column has only numbers, judging by its first field only if it has no other.
+fn is_numeric((rest, first): (&Sample, &Sample)) -> bool {
+    matches!(rest.kind().or(first.kind()), Some(Kind::Int | Kind::Float))
+}
+
+/// Warns if a file with nothing but comments may be one whose rows all start with `#`.
+fn doubt_comments(mut records: Records, file: &File, reading: &Reading) -> Result<(), Error> {
+    while let Some((offset, line)) = records.next_comment()? {
+        let comment = Comment::new(line, delimiter(&String::from_utf8_lossy(line)));
+        let is_header = reading.ids.iter().all(|id| comment.names().contains(&id.name.as_bytes()));
+        if !comment.is_prose() && !is_header && comment.fields.len() >= reading.ids.len() {
+            reading.notes.add(Warning::comment(reading.ids.len(), file, offset, &records::excerpt(line)));
+            break;
         }
     }
+    Ok(())
 }
 
 #[derive(Default)]
@@ -88,7 +108,7 @@ struct Sampler {
     bytes: u64,
     /// Whether a quote was open at the end of a line. If so, the file cannot be cut into splits at line breaks.
     saw_open_quote: bool,
-    doubts: Doubts,
+    possible_row: Option<(u64, String)>,
 }
 
 impl Sampler {
@@ -96,13 +116,15 @@ impl Sampler {
     /// a quoted field. The reader will report it, with its line.
     fn read(&mut self, records: &mut Records, bytes: u64) {
         let limit = records.end + bytes;
+        // It is not yet known which columns have words, so a comment that reads as prose is left for the reader to judge.
+        records.numeric = Some(vec![true; self.columns.len()]);
         loop {
             match records.advance(limit) {
                 Ok(true) => self.add(records),
                 outcome => break self.saw_open_quote |= outcome.is_err(),
             }
         }
-        self.doubts.possible_row = self.doubts.possible_row.take().or(records.possible_row.take());
+        self.possible_row = self.possible_row.take().or(records.possible_row.take());
     }
 
     fn add(&mut self, records: &Records) {
@@ -132,7 +154,6 @@ impl Sampler {
             ranges,
             rows: (bytes as f64 * self.rows as f64 / self.bytes as f64) as u64,
             bytes,
-            doubts: self.doubts,
         }
     }
 }
@@ -140,18 +161,13 @@ impl Sampler {
 /// A header names an id column, or has no number in it though a column below is mostly numbers.
 fn is_header(first: &[String], first_samples: &[Sample], rest: &[Sample], ids: &[IdColumn]) -> bool {
     let is_usual = |name: &String| USUAL_NAMES.iter().any(|usual| name.eq_ignore_ascii_case(usual));
-    let is_numeric = |column: &Sample| column.numbers > 0 && column.id_kind() == IdKind::Int;
     let (id_columns, others) = rest.split_at(ids.len());
-    let above_numbers = id_columns.iter().all(is_numeric) || others.iter().any(is_numeric);
+    let above_numbers =
+        id_columns.iter().all(Sample::is_mostly_numbers) || others.iter().any(Sample::is_mostly_numbers);
     let has_number = first_samples.iter().any(|cell| cell.numbers > 0);
     let has_gap = first.iter().any(String::is_empty);
     ids.iter().any(|id| first.iter().any(|name| name == id.name))
         || (!has_number && (first.iter().any(is_usual) || (above_numbers && !has_gap)))
-}
-
-/// The name of a column that has none.
-fn numbered(position: usize) -> String {
-    format!("column{}", position + 1)
 }
 
 fn delimiter(line: &str) -> u8 {

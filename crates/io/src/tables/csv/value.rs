@@ -38,13 +38,13 @@ fn guess_kind(cell: Cell) -> Kind {
     match [Kind::Int, Kind::Float, Kind::Bool].into_iter().find(|&kind| parse(cell, kind).is_some()) {
         Some(kind) => kind,
         None if time::parse_date(text).is_some() => Kind::Date,
-        None if time::parse_timestamp(text).is_some() => Kind::Timestamp,
+        None if time::parse_timestamp(text).is_some() && !time::is_finer_than_micros(text) => Kind::Timestamp,
         None => Kind::Text,
     }
 }
 
 /// Whether `text` stands for NULL. In a column of text it does not, since `NA` may well be Namibia.
-fn spells_null(text: &[u8]) -> bool {
+pub fn spells_null(text: &[u8]) -> bool {
     matches!(text, b"" | b"NULL" | b"null" | b"NA" | b"N/A" | b"\\N")
 }
 
@@ -64,17 +64,50 @@ fn unsigned(text: &[u8]) -> &[u8] {
     if let [b'-' | b'+', digits @ ..] = text { digits } else { text }
 }
 
+/// Whether `text` is a whole number of any length.
+fn is_whole(text: &[u8]) -> bool {
+    let digits = unsigned(text);
+    !digits.is_empty() && digits.iter().all(u8::is_ascii_digit)
+}
+
 /// Whether `text` is a code such as `007`, which as a number would be confused with `7`.
 #[inline]
-pub fn is_zero_padded(text: &[u8]) -> bool {
-    matches!(text, [b'0', _, ..]) && text.iter().all(u8::is_ascii_digit)
+fn is_zero_padded(text: &[u8]) -> bool {
+    matches!(unsigned(text), [b'0', _, ..]) && is_whole(text)
+}
+
+/// Whether the whole number `text` is written as it would be printed, so that no other id is the same integer.
+#[inline]
+pub fn is_plain_integer(text: &[u8]) -> bool {
+    !matches!(text, [b'+', ..] | [b'0', _, ..] | [b'-', b'0', ..])
+}
+
+/// Whether `cell` could stand in a column of numbers.
+pub fn may_be_number(cell: Cell) -> bool {
+    parse(cell, Kind::Float).is_some()
+}
+
+/// What would be lost of `text`, which is a value of `kind` and not NULL, if it were read as one.
+#[inline]
+pub fn loss(text: &[u8], kind: Kind) -> Option<&'static str> {
+    /// A float holds every whole number that has no more digits than this.
+    const EXACT_DIGITS: usize = 15;
+    let is_exact = || parse_int(text).is_some_and(|whole| whole as f64 as i128 == whole.into());
+    match kind {
+        Kind::Int | Kind::Float if is_zero_padded(text) => Some("its leading zero"),
+        Kind::Int if text.starts_with(b"+") => Some("its plus sign"),
+        Kind::Float if text.len() > EXACT_DIGITS && is_whole(text) && !is_exact() => Some("its last digits"),
+        Kind::Date | Kind::Timestamp if str::from_utf8(text).is_ok_and(time::is_finer_than_micros) => {
+            Some("what is finer than a microsecond")
+        }
+        _ => None,
+    }
 }
 
 /// What the sampled fields of a column looked like.
 #[derive(Clone, Debug, Default)]
 pub struct Sample {
-    /// The narrowest kind that holds them all, unless all were NULL.
-    pub kind: Option<Kind>,
+    kind: Option<Kind>,
     /// How many were numbers.
     pub numbers: u64,
     /// How many were neither numbers nor NULL.
@@ -84,6 +117,10 @@ pub struct Sample {
     /// The first word that would be NULL outside a column of text.
     pub spelled_null: Option<String>,
     zero_padded: bool,
+    /// Whether one was a whole number with a plus sign, as a telephone number is.
+    has_plus: bool,
+    /// Whether one was a whole number that is not [written as it is printed](is_plain_integer).
+    has_odd_integer: bool,
 }
 
 impl Sample {
@@ -97,13 +134,34 @@ impl Sample {
         let is_number = matches!(kind, Kind::Int | Kind::Float);
         let zero_padded = is_zero_padded(cell.text);
         // A whole number too long for an int64 is a code too, and a float would lose its last digits.
-        let is_code =
-            zero_padded || (kind == Kind::Float && unsigned(cell.text).iter().all(u8::is_ascii_digit));
+        let is_code = zero_padded || (kind == Kind::Float && is_whole(cell.text));
         let kind = Some(if is_code { Kind::Text } else { kind });
         let stray = (!is_number && self.stray.is_none()).then(|| excerpt(cell.text));
         let numbers = is_number.into();
         let others = (!is_number).into();
-        self.merge(&Self { kind, numbers, others, stray, spelled_null: None, zero_padded });
+        let has_plus = cell.text[0] == b'+' && is_whole(cell.text);
+        let has_odd_integer = is_whole(cell.text) && !is_plain_integer(cell.text);
+        let spelled_null = None;
+        self.merge(&Self {
+            kind,
+            numbers,
+            others,
+            stray,
+            spelled_null,
+            zero_padded,
+            has_plus,
+            has_odd_integer,
+        });
+    }
+
+    /// The narrowest kind that holds the fields as they were written, unless all were NULL. Among fractions, a plus is
+    /// only a sign.
+    pub fn kind(&self) -> Option<Kind> {
+        self.kind.map(|kind| if kind == Kind::Int && self.has_plus { Kind::Text } else { kind })
+    }
+
+    pub fn is_mostly_numbers(&self) -> bool {
+        self.numbers > 0 && self.numbers >= self.others && !self.zero_padded
     }
 
     pub fn merge(&mut self, other: &Self) {
@@ -116,11 +174,13 @@ impl Sample {
         self.stray = self.stray.take().or_else(|| other.stray.clone());
         self.spelled_null = self.spelled_null.take().or_else(|| other.spelled_null.clone());
         self.zero_padded |= other.zero_padded;
+        self.has_plus |= other.has_plus;
+        self.has_odd_integer |= other.has_odd_integer;
     }
 
     /// Ids go by majority: one bad line among integers must be reported, not turn every id into a string.
     pub fn id_kind(&self) -> IdKind {
-        if self.others > self.numbers || self.zero_padded { IdKind::Text } else { IdKind::Int }
+        if self.others > self.numbers || self.has_odd_integer { IdKind::Text } else { IdKind::Int }
     }
 }
 

@@ -8,17 +8,19 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
-use parquet::basic::Type;
-use phantom_format::columns::{Column, Kind};
+use parquet::basic::{LogicalType, Type};
+use phantom_format::columns::Column;
 use polars_parquet_format::Encoding;
 
 use super::contain::{contain, damaged};
-use super::convert;
+use super::convert::{self, Target};
 use super::pages::ColumnChunk;
 use crate::tables::{Error, memory};
 
 /// What a decoded row takes in any column, apart from a string's own bytes.
 pub const ROW_BYTES: usize = 8;
+/// The length of a UUID as text.
+const UUID_LETTERS: usize = 36;
 /// The most rows of strings that are decoded at a time if their pages do not bound their lengths.
 const CAUTIOUS_BATCH: usize = 32;
 
@@ -43,6 +45,11 @@ impl Widths {
         let fixed = |bytes| Ok(Self { usual: bytes, widest: bytes, is_uncertain: false });
         match layout.chunk.column_type() {
             Type::BYTE_ARRAY => {}
+            Type::FIXED_LEN_BYTE_ARRAY
+                if layout.chunk.column_descr().logical_type_ref() == Some(&LogicalType::Uuid) =>
+            {
+                return fixed(ROW_BYTES + UUID_LETTERS);
+            }
             Type::FIXED_LEN_BYTE_ARRAY => {
                 return fixed(ROW_BYTES + layout.chunk.column_descr().type_length().max(0) as usize);
             }
@@ -101,6 +108,7 @@ pub struct ColumnReader {
     chunk: Arc<ColumnChunk>,
     /// How many rows of the file come before the row group, for messages.
     rows_before: usize,
+    target: Target,
     residence: Residence,
     quota: usize,
     batch_rows: usize,
@@ -123,7 +131,7 @@ pub struct Grant {
 impl ColumnReader {
     pub fn new(
         chunk: Arc<ColumnChunk>,
-        kind: Kind,
+        target: Target,
         widths: Widths,
         rows_before: usize,
         grant: Grant,
@@ -132,10 +140,11 @@ impl ColumnReader {
         let full_rows = if residence == Residence::Open { chunk_rows } else { usize::MAX };
         let most_rows = if widths.is_uncertain { CAUTIOUS_BATCH } else { usize::MAX };
         let batch_rows = (quota / widths.widest).clamp(1, full_rows.min(most_rows));
-        let buffer = Column::new(kind);
+        let buffer = Column::new(target.kind);
         Self {
             chunk,
             rows_before,
+            target,
             residence,
             quota,
             batch_rows,
@@ -204,10 +213,14 @@ impl ColumnReader {
         else {
             return Err(damaged(&chunk.file, "a column does not hold the rows that its pages count"));
         };
-        let column = convert::from_arrow(batch.column(0), self.buffer.kind()).map_err(|misfit| {
-            let row = self.rows_before.saturating_add(self.decoded + misfit.row + 1);
-            Error::at(format!("{}, row {row}", chunk.file), format!("`{}` {}", chunk.name(), misfit.reason))
-        })?;
+        let column = convert::from_arrow(batch.column(0), chunk.layout.chunk.column_descr(), self.target)
+            .map_err(|misfit| {
+                let row = self.rows_before.saturating_add(self.decoded + misfit.row + 1);
+                Error::at(
+                    format!("{}, row {row}", chunk.file),
+                    format!("`{}` {}", chunk.name(), misfit.reason),
+                )
+            })?;
         self.decoded += column.len();
         Ok(column)
     }

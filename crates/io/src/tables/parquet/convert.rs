@@ -3,13 +3,18 @@
 //! Arrow's `cast` is not used, because it does not say which row it could not convert, and it rounds times before
 //! 1970 the wrong way. An array that already has its kind's type is shared, not copied.
 
+use std::fmt::Display;
 use std::sync::Arc;
 
 use arrow_array::cast::AsArray;
 use arrow_array::types::*;
-use arrow_array::{Array, ArrayRef, GenericByteArray, LargeBinaryArray, LargeStringArray, PrimitiveArray};
-use arrow_buffer::OffsetBuffer;
+use arrow_array::{
+    Array, ArrayRef, Decimal128Array, GenericByteArray, LargeBinaryArray, LargeStringArray, PrimitiveArray,
+};
+use arrow_buffer::{OffsetBuffer, i256};
 use arrow_schema::{ArrowError, DataType, TimeUnit};
+use parquet::basic::{ConvertedType, LogicalType, Type as PhysicalType};
+use parquet::schema::types::ColumnDescriptor;
 use phantom_format::columns::{Column, ColumnBuilder, Kind, Value, time};
 
 use crate::tables::csv::value::parse_text;
@@ -22,12 +27,13 @@ pub struct Misfit {
 }
 
 /// The kind that holds values of a type that Parquet's own schema can describe, if any does.
-pub fn kind_of(data_type: &DataType) -> Option<Kind> {
+fn kind_of(data_type: &DataType) -> Option<Kind> {
     use DataType::*;
     Some(match data_type {
         Boolean => Kind::Bool,
-        Int8 | Int16 | Int32 | Int64 | UInt8 | UInt16 | UInt32 | UInt64 | Decimal128(_, 0) => Kind::Int,
-        Float16 | Float32 | Float64 | Decimal128(..) => Kind::Float,
+        Int8 | Int16 | Int32 | Int64 | UInt8 | UInt16 | UInt32 | UInt64 => Kind::Int,
+        Decimal128(_, 0) | Decimal256(_, 0) => Kind::Int,
+        Float16 | Float32 | Float64 | Decimal128(..) | Decimal256(..) => Kind::Float,
         Utf8 => Kind::Text,
         Binary | FixedSizeBinary(_) => Kind::Bytes,
         Date32 => Kind::Date,
@@ -36,27 +42,79 @@ pub fn kind_of(data_type: &DataType) -> Option<Kind> {
     })
 }
 
-/// `array` as a column of `kind`.
-pub fn from_arrow(array: &dyn Array, kind: Kind) -> Result<Column, Misfit> {
+/// The kind that holds a flat column of a file, which the decoder would give as `data_type`.
+pub fn kind_of_column(column: &ColumnDescriptor, data_type: &DataType) -> Option<Kind> {
+    use LogicalType::{_Unknown, Bson, Geography, Geometry, Uuid};
+    match column.logical_type_ref() {
+        Some(Uuid) => Some(Kind::Text),
+        // The decoder gives the bytes that encode these, which no literal would equal.
+        Some(Bson | Geometry { .. } | Geography { .. } | _Unknown { .. }) => None,
+        _ if column.converted_type() == ConvertedType::BSON => None,
+        _ => kind_of(data_type),
+    }
+}
+
+/// What a column of a file is to be read as.
+#[derive(Clone, Copy)]
+pub struct Target {
+    pub kind: Kind,
+    /// Whether the user chose the kind. Only then is a value rounded that it could not otherwise hold.
+    pub is_chosen: bool,
+}
+
+/// `array`, which was decoded from `column`, as a column of the target's kind.
+pub fn from_arrow(array: &dyn Array, column: &ColumnDescriptor, target: Target) -> Result<Column, Misfit> {
     use DataType as Type;
+    let kind = target.kind;
+    let name = column.name();
     Ok(match (array.data_type(), kind) {
         _ if array.logical_null_count() == array.len() => Column::nulls(kind, array.len()),
+        (Type::FixedSizeBinary(_), _) if column.physical_type() == PhysicalType::INT96 => {
+            let times = array.as_fixed_size_binary().iter().map(|bytes| bytes.map(int96_nanos));
+            nanoseconds(times, name, target)?
+        }
+        (Type::FixedSizeBinary(16), Kind::Text | Kind::Bytes)
+            if column.logical_type_ref() == Some(&LogicalType::Uuid) =>
+        {
+            strings(array.as_fixed_size_binary().iter().map(|bytes| bytes.map(uuid)).collect(), kind)?
+        }
+        (Type::Timestamp(TimeUnit::Nanosecond, _), _) => {
+            let times = array.as_primitive::<TimestampNanosecondType>().iter();
+            nanoseconds(times.map(|time| time.map(i128::from)), name, target)?
+        }
         (Type::Boolean, Kind::Bool)
         | (Type::Int64, Kind::Int)
         | (Type::Float64, Kind::Float)
         | (Type::Date32, Kind::Date) => Column::from_array(kind, array),
-        (Type::Int8, _) => whole::<Int8Type>(array, kind)?,
-        (Type::Int16, _) => whole::<Int16Type>(array, kind)?,
-        (Type::Int32, _) => whole::<Int32Type>(array, kind)?,
-        (Type::Int64, _) => whole::<Int64Type>(array, kind)?,
-        (Type::UInt8, _) => whole::<UInt8Type>(array, kind)?,
-        (Type::UInt16, _) => whole::<UInt16Type>(array, kind)?,
-        (Type::UInt32, _) => whole::<UInt32Type>(array, kind)?,
-        (Type::UInt64, _) => whole::<UInt64Type>(array, kind)?,
-        (Type::Decimal128(_, 0), _) => whole::<Decimal128Type>(array, kind)?,
+        (Type::Int8, _) => whole::<Int8Type>(array, name, target)?,
+        (Type::Int16, _) => whole::<Int16Type>(array, name, target)?,
+        (Type::Int32, _) => whole::<Int32Type>(array, name, target)?,
+        (Type::Int64, _) => whole::<Int64Type>(array, name, target)?,
+        (Type::UInt8, _) => whole::<UInt8Type>(array, name, target)?,
+        (Type::UInt16, _) => whole::<UInt16Type>(array, name, target)?,
+        (Type::UInt32, _) => whole::<UInt32Type>(array, name, target)?,
+        (Type::UInt64, _) => whole::<UInt64Type>(array, name, target)?,
+        (Type::Decimal128(_, 0), _) => whole::<Decimal128Type>(array, name, target)?,
         (Type::Decimal128(_, scale), Kind::Float) => {
-            let divisor = 10f64.powi((*scale).into());
-            Column::Float(map::<Decimal128Type, _>(array, |value| value as f64 / divisor))
+            Column::Float(map::<Decimal128Type, _>(array, |digits| nearest_float(digits, *scale)))
+        }
+        (Type::Decimal256(_, 0), Kind::Text) => {
+            let numbers = array.as_primitive::<Decimal256Type>().iter();
+            Column::Text(numbers.map(|number| Some(number?.to_string())).collect())
+        }
+        (Type::Decimal256(_, scale), Kind::Float) if *scale != 0 || target.is_chosen => {
+            Column::Float(map::<Decimal256Type, _>(array, |digits| parse_decimal(digits, *scale)))
+        }
+        (Type::Decimal256(_, 0), _) => {
+            let numbers = array.as_primitive::<Decimal256Type>().iter().enumerate();
+            let narrow = |(row, number): (_, Option<i256>)| {
+                number.map(|number| number.to_i128().ok_or_else(|| too_wide(row, number))).transpose()
+            };
+            whole::<Decimal128Type>(
+                &numbers.map(narrow).collect::<Result<Decimal128Array, _>>()?,
+                name,
+                target,
+            )?
         }
         (Type::Float16, Kind::Float) => Column::Float(map::<Float16Type, _>(array, f64::from)),
         (Type::Float32, Kind::Float) => Column::Float(map::<Float32Type, _>(array, f64::from)),
@@ -69,7 +127,7 @@ pub fn from_arrow(array: &dyn Array, kind: Kind) -> Result<Column, Misfit> {
                 map::<TimestampMillisecondType, _>(array, |time| time.saturating_mul(1_000))
             }
             TimeUnit::Microsecond => map::<TimestampMicrosecondType, _>(array, |time| time),
-            TimeUnit::Nanosecond => map::<TimestampNanosecondType, _>(array, |time| time.div_euclid(1_000)),
+            TimeUnit::Nanosecond => unreachable!("they are read above"),
         }),
         (Type::Utf8, Kind::Text | Kind::Bytes) => strings(widen(array.as_string::<i32>()), kind)?,
         (Type::Utf8, Kind::Date | Kind::Timestamp) => parse_times(array, kind)?,
@@ -89,24 +147,103 @@ fn map<From: ArrowPrimitiveType, To: ArrowPrimitiveType>(
 }
 
 /// Whole numbers of any width, as integers, floats or decimal text.
-fn whole<T: ArrowPrimitiveType<Native: Into<i128>>>(array: &dyn Array, kind: Kind) -> Result<Column, Misfit> {
+fn whole<T: ArrowPrimitiveType<Native: Into<i128>>>(
+    array: &dyn Array,
+    name: &str,
+    target: Target,
+) -> Result<Column, Misfit> {
     let numbers = array.as_primitive::<T>();
-    match kind {
+    let mut values = numbers.values().iter().map(|&value| value.into()).enumerate();
+    match target.kind {
         Kind::Int => {
-            let mut values = numbers.values().iter().map(|&value| value.into()).enumerate();
             if let Some((row, value)) =
                 values.find(|&(row, value)| i64::try_from(value).is_err() && array.is_valid(row))
             {
-                let reason =
-                    format!("is {value}, which is not an int64; read it as text with --string-ids or --type");
-                return Err(Misfit { row, reason });
+                return Err(too_wide(row, value));
             }
             Ok(Column::Int(numbers.unary(|value| value.into() as i64)))
         }
-        Kind::Float => Ok(Column::Float(numbers.unary(|value| value.into() as f64))),
+        Kind::Float => {
+            let is_rounded = |&(row, value): &(_, i128)| value as f64 as i128 != value && array.is_valid(row);
+            if let Some((row, value)) = values.find(is_rounded).filter(|_| !target.is_chosen) {
+                let reason = format!(
+                    "is {value}, which would be rounded among the floats of other files; pass --type {name}=float to allow that"
+                );
+                return Err(Misfit { row, reason });
+            }
+            Ok(Column::Float(numbers.unary(|value| value.into() as f64)))
+        }
         Kind::Text => Ok(Column::Text(numbers.iter().map(|value| Some(value?.into().to_string())).collect())),
-        _ => Err(unreadable(array, kind)),
+        kind => Err(unreadable(array, kind)),
     }
+}
+
+fn too_wide(row: usize, value: impl Display) -> Misfit {
+    Misfit {
+        row,
+        reason: format!("is {value}, which is not an int64; read it as text with --string-ids or --type"),
+    }
+}
+
+/// The float that is nearest to `digits` / 10^`scale`, as it would be read from text or in a filter.
+#[inline]
+fn nearest_float(digits: i128, scale: i8) -> f64 {
+    // One division rounds once, so it is right if both of its operands are exact.
+    match u32::try_from(scale) {
+        Ok(scale @ ..=18) if digits.unsigned_abs() <= 1 << 53 => {
+            digits as i64 as f64 / 10i64.pow(scale) as f64
+        }
+        _ => parse_decimal(digits, scale),
+    }
+}
+
+fn parse_decimal(digits: impl Display, scale: i8) -> f64 {
+    format!("{digits}e{}", -i32::from(scale)).parse().expect("this is the form of a float")
+}
+
+/// Nanoseconds since 1970 of an INT96, which is those of its day and then the day's Julian number.
+fn int96_nanos(bytes: &[u8]) -> i128 {
+    const JULIAN_1970: i128 = 2_440_588;
+    let (nanos, day) = bytes.split_at(8);
+    let nanos = i64::from_le_bytes(nanos.try_into().expect("it was split there"));
+    let day = i32::from_le_bytes(day.try_into().expect("an INT96 has twelve bytes"));
+    (i128::from(day) - JULIAN_1970) * i128::from(time::DAY) * 1_000 + i128::from(nanos)
+}
+
+/// Times in nanoseconds since 1970, as timestamps or as those numbers.
+fn nanoseconds(
+    times: impl Iterator<Item = Option<i128>>,
+    name: &str,
+    target: Target,
+) -> Result<Column, Misfit> {
+    let Target { kind, is_chosen } = target;
+    let convert = |nanos: i128| {
+        let value = match kind {
+            Kind::Int => nanos,
+            Kind::Timestamp if is_chosen || nanos % 1_000 == 0 => nanos.div_euclid(1_000),
+            Kind::Timestamp => {
+                return Err(format!(
+                    "is finer than a microsecond, which a timestamp cannot hold; pass --type {name}=timestamp to drop \
+                     the rest, or --type {name}=integer to keep nanoseconds since 1970"
+                ));
+            }
+            _ => return Err(format!("is a timestamp, which cannot be read as {kind}")),
+        };
+        i64::try_from(value).map(Value::Int).map_err(|_| format!("is too far from 1970 to be read as {kind}"))
+    };
+    let mut column = ColumnBuilder::new(kind);
+    for (row, time) in times.enumerate() {
+        column.push(time.map_or(Ok(Value::Null), convert).map_err(|reason| Misfit { row, reason })?);
+    }
+    Ok(column.finish())
+}
+
+/// A UUID as it is written everywhere: in small hexadecimal digits, with four hyphens.
+fn uuid(bytes: &[u8]) -> String {
+    let number = u128::from_be_bytes(bytes.try_into().expect("a UUID has sixteen bytes"));
+    let mut text = format!("{number:032x}");
+    [20, 16, 12, 8].into_iter().for_each(|at| text.insert(at, '-'));
+    text
 }
 
 /// The same bytes, under 64-bit offsets.

@@ -1,5 +1,6 @@
 //! Reads a file's footer: its schema, its row groups, and who wrote it.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -72,12 +73,18 @@ impl Footer {
 /// Surveys a file from its footer alone.
 pub fn survey(file: &File) -> Result<Survey, Error> {
     let footer = Footer::read(file, &file.open()?)?;
+    let leaves = footer.metadata.file_metadata().schema_descr().columns().iter();
+    let flat: BTreeMap<_, _> =
+        leaves.filter(|leaf| leaf.path().parts().len() == 1).map(|leaf| (leaf.name(), leaf)).collect();
     let columns = footer.schema.fields().iter().map(|field| Found {
         name: field.name().clone(),
         kind: match field.data_type() {
             // Writers give this type to a column that has nothing in it to judge by.
             DataType::Null => Evidence::Sampled(Sample::default()),
-            other => convert::kind_of(other).map_or(Evidence::Unsupported, Evidence::Declared),
+            other => flat
+                .get(field.name().as_str())
+                .and_then(|leaf| convert::kind_of_column(leaf, other))
+                .map_or(Evidence::Unsupported, Evidence::Declared),
         },
     });
     let mut ranges: Vec<Range<u64>> = Vec::new();
@@ -102,7 +109,6 @@ pub fn survey(file: &File) -> Result<Survey, Error> {
         ranges,
         rows,
         bytes,
-        doubts: Default::default(),
     })
 }
 

@@ -5,11 +5,12 @@ use std::sync::{Arc, OnceLock};
 
 use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, RowGroups, RowSelector};
 use parquet::arrow::{ProjectionMask, parquet_to_arrow_field_levels};
-use parquet::basic::{Compression, CompressionCodec};
+use parquet::basic::{Compression, CompressionCodec, Type as PhysicalType};
 use parquet::column::page::{Page, PageIterator, PageMetadata, PageReader};
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
 use parquet::file::serialized_reader::SerializedPageReader;
+use parquet::schema::types::{SchemaDescriptor, Type};
 
 use super::delta;
 use super::inflate::Inflater;
@@ -27,8 +28,6 @@ pub struct ColumnChunk {
     pub handle: Handle,
     pub footer: Arc<ParquetMetaData>,
     pub group: usize,
-    /// Its number among the file's columns of values.
-    pub column: usize,
     pub layout: Layout,
     /// Why a value was not read. The decoder would turn this error into text, so it is kept here.
     pub shortage: OnceLock<Error>,
@@ -49,11 +48,24 @@ impl ColumnChunk {
         let skipped = row - self.layout.pages[first_page].first_row;
         let selection = (skipped > 0)
             .then(|| vec![RowSelector::skip(skipped), RowSelector::select(self.rows() - row)].into());
-        let schema = self.footer.file_metadata().schema_descr();
-        let levels =
-            parquet_to_arrow_field_levels(schema, ProjectionMask::leaves(schema, [self.column]), None)?;
+        let levels = parquet_to_arrow_field_levels(&self.schema()?, ProjectionMask::all(), None)?;
         let remainder = Remainder { chunk: self.clone(), first_page };
         ParquetRecordBatchReader::try_new_with_row_groups(&levels, &remainder, batch_rows, selection)
+    }
+
+    /// The schema that the decoder is shown, which has only this column.
+    fn schema(&self) -> Result<SchemaDescriptor> {
+        let mut column = self.layout.chunk.column_descr().self_type_ptr();
+        // The decoder would make 64 bits of nanoseconds of an INT96, which wrap around in 2262. As twelve bytes, it is
+        // stored in the same way.
+        if column.get_physical_type() == PhysicalType::INT96 {
+            let bytes =
+                Type::primitive_type_builder(self.name(), PhysicalType::FIXED_LEN_BYTE_ARRAY).with_length(12);
+            column = Arc::new(bytes.with_repetition(column.get_basic_info().repetition()).build()?);
+        }
+        Ok(SchemaDescriptor::new(Arc::new(
+            Type::group_type_builder("schema").with_fields(vec![column]).build()?,
+        )))
     }
 
     /// Reads, checks and decompresses one page, by showing it to the `parquet` crate as a chunk of its own.

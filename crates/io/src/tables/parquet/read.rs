@@ -8,10 +8,11 @@ use phantom_format::columns::{Column, Value};
 
 use super::column::{ColumnReader, Grant, ROW_BYTES, Residence, Widths};
 use super::contain::{contain, damaged};
+use super::convert::Target;
 use super::footer::Footer;
 use super::layout::Layout;
 use super::pages::ColumnChunk;
-use crate::tables::file::Handle;
+use crate::tables::file::{CHANGED, Handle};
 use crate::tables::split::Batches;
 use crate::tables::{CHUNK_BYTES, CHUNK_ROWS, Error, Split};
 
@@ -42,7 +43,7 @@ impl Reader {
         let footer = Footer::read(&split.file, &handle)?;
         let groups = split.range.start as usize..split.range.end as usize;
         if groups.end > footer.metadata.num_row_groups() {
-            return Err(Error::at(split, "it changed during the load"));
+            return Err(Error::at(split, CHANGED));
         }
         let earlier = footer.metadata.row_groups()[..groups.start].iter();
         let row = earlier.map(|group| group.num_rows() as usize).fold(0, usize::saturating_add);
@@ -90,7 +91,9 @@ impl Reader {
             let rows = if residence == Residence::Open { 2 * self.chunk_rows } else { rows_in_turn };
             let grant =
                 Grant { residence, quota: rows.saturating_mul(widths.usual), chunk_rows: self.chunk_rows };
-            Some(ColumnReader::new(Arc::new(chunk), field.kind, widths, self.row, grant))
+            let target =
+                Target { kind: field.kind, is_chosen: self.split.table.chosen.contains(&field.name) };
+            Some(ColumnReader::new(Arc::new(chunk), target, widths, self.row, grant))
         });
         self.columns = readers.collect();
         Ok(())
@@ -104,7 +107,7 @@ impl Reader {
         for &column in self.positions.iter().flatten() {
             let chunk =
                 metadata.columns().get(column).ok_or_else(|| damaged(file, "a row group lacks a column"))?;
-            wanted.push((column, chunk, self.range_of(chunk)?));
+            wanted.push((chunk, self.range_of(chunk)?));
         }
         // A request to S3 costs as much as megabytes do, so whole columns are fetched if they fit. Else a page is.
         let stored_bytes = wanted.iter().map(|(.., range)| (range.end - range.start) as usize).sum::<usize>();
@@ -112,7 +115,7 @@ impl Reader {
 
         let largest_whole = (self.allowance / 16).max(USUAL_PAGE);
         let mut chunks = Vec::new();
-        for (column, chunk, range) in wanted {
+        for (chunk, range) in wanted {
             let handle = match fetches_whole {
                 true => self.handle.fetch(range.clone()).map_err(|error| Error::at(file, error))?,
                 false => self.handle.clone(),
@@ -125,7 +128,6 @@ impl Reader {
                 handle,
                 footer,
                 group,
-                column,
                 layout,
                 shortage: OnceLock::new(),
             });

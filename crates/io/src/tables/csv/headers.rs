@@ -1,0 +1,125 @@
+//! Files in which no header was recognised.
+//!
+//! Such a file has its ids first, and its other columns are named by position. But it may be a piece of a file whose
+//! header is in another piece, or its header may start with `#`. Where that would give other rows, it is refused until
+//! `--missing-header` says how to read it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::comments::Comment;
+use super::records::{Records, excerpt};
+use crate::tables::file::File;
+use crate::tables::split::Format;
+use crate::tables::survey::{IdColumn, Reading, Survey};
+use crate::tables::warnings::Warning;
+use crate::tables::{Error, MissingHeader};
+
+/// The name of a column that has none.
+pub fn numbered(position: usize) -> String {
+    format!("column{}", position + 1)
+}
+
+/// The names of so many columns that have no header.
+pub fn by_position(width: usize, ids: &[IdColumn]) -> Vec<String> {
+    (0..width).map(|i| ids.get(i).map_or_else(|| numbered(i), |id| id.flag.to_owned())).collect()
+}
+
+/// Judges the comments from `records` on, which are above the first row of a file that seems to have no header. Returns
+/// the names in the last of them if that is the header after all, as `#,src,dst` is.
+pub fn in_comments(
+    mut records: Records,
+    file: &File,
+    delimiter: u8,
+    numeric: &[bool],
+    reading: &Reading,
+) -> Result<Option<Vec<String>>, Error> {
+    let ids = reading.ids;
+    let own_names = by_position(numeric.len(), ids);
+    let own_names: Vec<_> = own_names.iter().map(String::as_bytes).collect();
+    let mut header = None;
+    while let Some((offset, line)) = records.next_comment()? {
+        let comment = Comment::new(line, delimiter);
+        let named = |names: &[&[u8]]| positions(names, ids).filter(|_| names.len() == numeric.len());
+        let is_open_to_choice = reading.missing_header != Some(MissingHeader::Positions);
+        if is_open_to_choice && !comment.is_prose() && named(&comment.fields).is_some() {
+            header = Some(comment.fields.iter().map(|name| String::from_utf8_lossy(name).into()).collect());
+        } else if let Some(places) = named(&comment.names()) {
+            if is_open_to_choice && positions(&own_names, ids).is_some_and(|own| own != places) {
+                let reason = format!(
+                    "{:?} is a comment, and without a header ids come first; if it is the header, remove its `#`, \
+                     and if not, pass --missing-header positions",
+                    excerpt(line)
+                );
+                return Err(Error::at(file, reason));
+            }
+        } else if comment.looks_like_row(numeric) {
+            reading.notes.add(Warning::comment(ids.len(), file, offset, &excerpt(line)));
+        }
+    }
+    Ok(header)
+}
+
+/// Where each id is among `names`, if all are there.
+fn positions(names: &[impl AsRef<[u8]>], ids: &[IdColumn]) -> Option<Vec<usize>> {
+    ids.iter().map(|id| names.iter().position(|name| name.as_ref() == id.name.as_bytes())).collect()
+}
+
+/// Names the columns of each file that has no header beside files that have one, and as many columns.
+/// `is_read` says whether a column other than the ids is wanted.
+pub fn settle(
+    surveys: &mut [Survey],
+    reading: &Reading,
+    is_read: impl Fn(&str) -> bool,
+) -> Result<(), Error> {
+    let mut headers = BTreeMap::<usize, BTreeMap<Vec<String>, String>>::new();
+    for survey in surveys.iter() {
+        if let Format::Csv(dialect) = &survey.format
+            && dialect.has_header
+        {
+            let of_width = headers.entry(dialect.names.len()).or_default();
+            of_width.entry(dialect.names.clone()).or_insert_with(|| survey.file.path.clone());
+        }
+    }
+    for Survey { file, format, columns, .. } in surveys {
+        let Format::Csv(dialect) = format else { continue };
+        let Some(headers) = headers.get(&dialect.names.len()).filter(|_| !dialect.has_header) else {
+            continue;
+        };
+        let mut own = dialect.names.clone();
+        if positions(&own, reading.ids).is_none() {
+            // The ids were named for the files that have a header.
+            own.iter_mut().zip(reading.ids).for_each(|(name, id)| id.name.clone_into(name));
+        }
+        let matters = |name: &str| is_read(name) || reading.ids.iter().any(|id| id.name == name);
+        let differ =
+            |a: &[String], b: &[String]| a.iter().zip(b).any(|(a, b)| a != b && (matters(a) || matters(b)));
+        let (first, first_file) = headers.first_key_value().expect("a width is listed for a header");
+        let names = match reading.missing_header {
+            Some(MissingHeader::Positions) => own,
+            Some(MissingHeader::Shared) => match headers.iter().find(|(other, _)| differ(first, other)) {
+                None => first.clone(),
+                Some((_, other)) => {
+                    let reason = format!(
+                        "it has no header, and those of {first_file} and {other} differ; give it its own"
+                    );
+                    return Err(Error::at(file, reason));
+                }
+            },
+            None => match headers.iter().find(|(header, _)| differ(&own, header)) {
+                None => own,
+                Some((_, other)) => {
+                    let reason = format!(
+                        "it has no header, and as many columns as {other}; if they are that file's, pass \
+                         --missing-header shared, and if its ids come first and the others have no names, \
+                         --missing-header positions"
+                    );
+                    return Err(Error::at(file, reason));
+                }
+            },
+        };
+        columns.iter_mut().zip(&names).for_each(|(column, name)| column.name.clone_from(name));
+        Arc::make_mut(dialect).names = names;
+    }
+    Ok(())
+}

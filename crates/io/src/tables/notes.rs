@@ -1,0 +1,84 @@
+//! What one process learns while it reads its splits of a plan.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use crate::tables::Error;
+use crate::tables::file::File;
+use crate::tables::stamp::Stamp;
+use crate::tables::warnings::{Doubt, Warning};
+
+/// The versions of the files that a process has read for one plan, and its doubts about their lines. Clones share them.
+#[derive(Clone, Default)]
+pub struct Notes(Arc<Mutex<Noted>>);
+
+#[derive(Default)]
+struct Noted {
+    /// By path.
+    stamps: BTreeMap<String, Stamp>,
+    /// The first line, by file and offset, that has raised each doubt.
+    doubts: BTreeMap<Doubt, Warning>,
+}
+
+impl Notes {
+    /// What the lines that have been read give cause to warn of, beyond [`Plan::warnings`](super::Plan::warnings).
+    pub fn warnings(&self) -> Vec<Warning> {
+        self.0.lock().doubts.values().cloned().collect()
+    }
+
+    pub(crate) fn add(&self, warning: Warning) {
+        let doubts = &mut self.0.lock().doubts;
+        if doubts.get(&warning.doubt).is_none_or(|known| warning < *known) {
+            doubts.insert(warning.doubt, warning);
+        }
+    }
+
+    /// `file`, with the stamp that it had when this process first read it. The plan's may be of another machine.
+    pub(crate) fn pin(&self, file: &File) -> Result<File, Error> {
+        let Some(now) = file.stamp_here()? else { return Ok(file.clone()) };
+        let first = *self.0.lock().stamps.entry(file.path.clone()).or_insert(now);
+        Ok(File { stamp: Some(first), ..file.clone() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::time::{Duration, UNIX_EPOCH};
+
+    use super::*;
+
+    #[test]
+    fn another_machine_reads_a_copy_of_the_same_age_and_then_no_other() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("edges.csv");
+        let put = |text: &str, seconds| {
+            let draft = folder.path().join("draft");
+            fs::write(&draft, text).unwrap();
+            fs::File::open(&draft).unwrap().set_modified(UNIX_EPOCH + Duration::from_secs(seconds)).unwrap();
+            fs::rename(draft, &path).unwrap();
+        };
+        put("1,2", 100);
+        let mut planned = File::on_disk(path.to_str().unwrap(), &fs::metadata(&path).unwrap());
+        planned.stamp = planned.stamp.map(|stamp| stamp.taken_elsewhere(-60));
+        let read = |notes: &Notes| notes.pin(&planned)?.head(3);
+
+        let notes = Notes::default();
+        assert_eq!(read(&notes).unwrap(), "1,2");
+        put("3,4", 100);
+        assert!(read(&notes).unwrap_err().to_string().contains("changed during the load"));
+        put("3,4", 101);
+        assert!(read(&Notes::default()).unwrap_err().to_string().contains("changed during the load"));
+    }
+
+    #[test]
+    fn another_machine_reads_its_own_copy_of_any_age_if_it_was_there_before_the_plan() {
+        let file = tempfile::NamedTempFile::new_in("/dev/shm").unwrap();
+        let mut planned = File::on_disk(file.path().to_str().unwrap(), &fs::metadata(&file).unwrap());
+        planned.stamp = planned.stamp.map(|stamp| stamp.taken_elsewhere(60));
+        planned.version = "100.0".to_owned();
+        assert!(Notes::default().pin(&planned).unwrap().open().is_ok());
+    }
+}

@@ -1,0 +1,84 @@
+//! Tells one version of a file on a disk from another.
+//!
+//! Its length and its time of modification are not enough, since `cp -p` and `rsync` set the time. But a file that is
+//! put in another's place has another inode, and no program can set the time at which an inode last changed. Those two
+//! can be compared only on one machine: another may have its own copy of the file, or a mount that makes them up.
+
+use std::fs::{self, Metadata};
+use std::os::unix::fs::MetadataExt;
+use std::sync::LazyLock;
+use std::time::SystemTime;
+
+use serde::{Deserialize, Serialize};
+
+/// The same in all processes and containers of one running kernel, where it can be learned.
+static BOOT: LazyLock<Option<u64>> = LazyLock::new(|| {
+    let id = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    u64::from_str_radix(id.replace('-', "").get(..16)?, 16).ok()
+});
+
+/// The magic numbers of ext4, XFS, Btrfs, ZFS, tmpfs and overlayfs, which no other machine can write to.
+const LOCAL_FILE_SYSTEMS: [u32; 6] =
+    [0xef53, 0x5846_5342, 0x9123_683e, 0x2fc1_2fc1, 0x0102_1994, 0x794c_7630];
+
+/// One version of a file, as one machine sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stamp {
+    boot: Option<u64>,
+    device: u64,
+    inode: u64,
+    /// In seconds and nanoseconds, as `taken_at` is.
+    changed_at: (i64, i64),
+    taken_at: (i64, i64),
+    is_local: bool,
+}
+
+impl Stamp {
+    /// The stamp of the file at `path`, which has this `metadata`.
+    pub fn of(path: &str, metadata: &Metadata) -> Self {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Self {
+            boot: *BOOT,
+            device: metadata.dev(),
+            inode: metadata.ino(),
+            changed_at: (metadata.ctime(), metadata.ctime_nsec()),
+            taken_at: (now.as_secs() as i64, now.subsec_nanos().into()),
+            is_local: rustix::fs::statfs(path)
+                .is_ok_and(|system| LOCAL_FILE_SYSTEMS.contains(&(system.f_type as u32))),
+        }
+    }
+
+    /// Whether a file with this `metadata` is the version that this stamp was taken from, on this machine.
+    pub fn matches(&self, metadata: &Metadata) -> bool {
+        (self.inode, self.changed_at) == (metadata.ino(), (metadata.ctime(), metadata.ctime_nsec()))
+    }
+
+    /// Whether both were taken from one file system by one kernel, so that they differ only if the file does.
+    pub fn is_comparable(&self, other: &Self) -> bool {
+        self.boot.is_some() && self.boot == other.boot && self.device == other.device
+    }
+
+    /// Whether this is of another machine's own copy of the `planned` file, and has not changed since the plan.
+    pub fn is_untouched_copy(&self, planned: &Self) -> bool {
+        self.boot != planned.boot && self.is_local && planned.is_local && self.changed_at < planned.taken_at
+    }
+
+    /// The same, as another machine would have taken it `delay` seconds later.
+    #[cfg(test)]
+    pub fn taken_elsewhere(self, delay: i64) -> Self {
+        Self { boot: Some(0), inode: !self.inode, taken_at: (self.taken_at.0 + delay, 0), ..self }
+    }
+}
+
+/// A file's time of modification, which all machines that share it agree on.
+pub fn modified(metadata: &Metadata) -> String {
+    format!("{}.{}", metadata.mtime(), metadata.mtime_nsec())
+}
+
+/// Whether two results of [`modified`] may be one time. Some mounts, and some ways to copy, keep only whole seconds.
+pub fn is_same_time(a: &str, b: &str) -> bool {
+    match (a.split_once('.'), b.split_once('.')) {
+        (Some((a, "0")), Some((b, _))) | (Some((a, _)), Some((b, "0"))) => a == b,
+        _ => a == b,
+    }
+}

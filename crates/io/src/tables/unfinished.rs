@@ -1,0 +1,90 @@
+//! Recognises a folder that Spark or Hadoop began to write and has not finished, so that only some files are there.
+//!
+//! A job keeps its drafts in a hidden folder beside the data, and removes that folder before it writes `_SUCCESS`. An
+//! append leaves the `_SUCCESS` of the write before it in place, so that file alone proves nothing.
+
+use std::fs;
+use std::path::Path;
+use std::time::SystemTime;
+
+use crate::tables::file::File;
+use crate::tables::{Error, lake};
+
+const DRAFTS: &str = "_temporary";
+/// A job's drafts are this deep at most, unless the table has very many levels of partitions.
+const DEEPEST_DRAFT: usize = 16;
+
+/// Fails if a write is under way, or has failed halfway, at `path`, below which the sorted `files` were listed.
+pub fn refuse(path: &str, files: &[File]) -> Result<(), Error> {
+    let exists = |wanted: String| files.binary_search_by(|file| file.path.cmp(&wanted)).is_ok();
+    for file in files {
+        let below = file.below(path);
+        let mut offset = file.path.len() - below.len();
+        for name in below.split('/') {
+            let folder = &file.path[..offset];
+            let is_unfinished = match name.strip_prefix("_started_") {
+                Some(write) => !exists(format!("{folder}_committed_{write}")),
+                None if name == DRAFTS => !is_left_over(Path::new(folder), files),
+                // The first two are the drafts of other committers, and the last is a file that `hdfs dfs -put` is writing.
+                None => {
+                    name.starts_with(".spark-staging-")
+                        || name.starts_with("__magic")
+                        || name.ends_with("._COPYING_")
+                }
+            };
+            if is_unfinished {
+                return Err(refusal(folder, name));
+            }
+            offset += name.len() + 1;
+        }
+    }
+    refuse_unfinished_partition(path, files)
+}
+
+/// The drafts of a partition such as `table/day=1` are at the root of its table.
+fn refuse_unfinished_partition(path: &str, files: &[File]) -> Result<(), Error> {
+    let is_partition =
+        |folder: &&Path| folder.file_name().is_some_and(|name| name.to_string_lossy().contains('='));
+    for root in Path::new(path).ancestors().take_while(is_partition).filter_map(Path::parent) {
+        // A write to other partitions does no harm to one that was whole before it began.
+        if !lake::names_in(&root.join(DRAFTS)).is_empty() && success_after(root, files).is_none() {
+            return Err(refusal(&root.to_string_lossy(), DRAFTS));
+        }
+    }
+    Ok(())
+}
+
+fn refusal(folder: &str, name: &str) -> Error {
+    let reason = format!(
+        "`{name}` shows that a job is still writing here, or failed halfway; \
+         load the folder when the job has finished, or remove `{name}` if the data is complete"
+    );
+    Error::at(folder, reason)
+}
+
+/// Whether the drafts in `folder` are only empty folders, which a job that has since succeeded could not remove.
+fn is_left_over(folder: &Path, files: &[File]) -> bool {
+    success_after(folder, files).is_some_and(|success| is_empty_since(&folder.join(DRAFTS), success, 0))
+}
+
+/// When the `_SUCCESS` of a `folder` on a disk was written, if none of those data `files` that are in it is newer.
+fn success_after(folder: &Path, files: &[File]) -> Option<SystemTime> {
+    let success = modified(&folder.join("_SUCCESS"))?;
+    let data = files.iter().filter(|file| !file.version.is_empty()).map(|file| Path::new(&file.path));
+    let mut inside = data.filter(|path| path.starts_with(folder));
+    inside.all(|path| modified(path).is_some_and(|time| time <= success)).then_some(success)
+}
+
+/// Whether there are only folders at and below `path`, all of which last changed before `time`.
+fn is_empty_since(path: &Path, time: SystemTime, depth: usize) -> bool {
+    let is_folder = fs::symlink_metadata(path).is_ok_and(|metadata| metadata.is_dir());
+    let is_empty = |entry: fs::DirEntry| is_empty_since(&entry.path(), time, depth + 1);
+    is_folder
+        && depth < DEEPEST_DRAFT
+        && modified(path).is_some_and(|changed| changed < time)
+        && fs::read_dir(path).is_ok_and(|mut entries| entries.all(|entry| entry.is_ok_and(is_empty)))
+}
+
+fn modified(path: &Path) -> Option<SystemTime> {
+    fs::metadata(path).and_then(|metadata| metadata.modified()).ok()
+}

@@ -1,0 +1,194 @@
+//! Text is read as it was written, or its load is refused or warned of, wherever the odd line is.
+
+use phantom_format::columns::Kind;
+use phantom_io::tables::{Input, MissingHeader, Notes, Warning};
+
+use crate::csv::{edges, gzip};
+use crate::{Files, assert_refused, rows};
+
+fn vertices(text: impl AsRef<[u8]>) -> Files {
+    Files::new(&[("e", b""), ("v", text.as_ref())])
+}
+
+fn typed(input: Input, column: &str, kind: Kind) -> Input {
+    Input { types: [(column.to_owned(), kind)].into(), ..input }
+}
+
+/// A table whose last line is `odd`, and beyond the samples: many files leave each a small one.
+fn beyond_samples(table: &str, header: &str, usual: &str, odd: &str) -> Files {
+    let text = gzip(&format!("{header}\n{}{odd}\n", format!("{usual}\n").repeat(40_000)));
+    let names = Vec::from_iter((0..600).map(|number| format!("{table}/{number}")));
+    let mut files = Vec::from_iter(names.iter().map(|name| (name.as_str(), &b""[..])));
+    files[599].1 = &text;
+    files.extend((table == "v").then_some(("e", &b""[..])));
+    Files::new(&files)
+}
+
+/// The warnings of a plan, and then those of reading it.
+fn warnings(input: &Input) -> Vec<String> {
+    let plan = input.plan().unwrap();
+    let notes = Notes::default();
+    for split in plan.edges.iter().chain(&plan.vertices) {
+        split.read_noting(1 << 26, &notes).for_each(|chunk| drop(chunk.unwrap()));
+    }
+    [plan.warnings, Warning::first_of_each(notes.warnings())].concat()
+}
+
+#[track_caller]
+fn assert_warned(input: &Input, clue: &str) {
+    let warnings = warnings(input);
+    assert_eq!(warnings.iter().filter(|warning| warning.contains(clue)).count(), 1, "{clue}: {warnings:?}");
+}
+
+#[test]
+fn an_empty_id_in_quotes_is_a_missing_one() {
+    let files = edges("\"src\",\"dst\"\n\"ann\",\"bob\"\n\"cy\",\"\"\n");
+    assert_refused(&files.input(), "line 3: `dst` is missing");
+    let filtered = Input { edge_filter: Some("dst IS NOT NULL".into()), ..files.input() };
+    assert_eq!(rows(&filtered).unwrap(), ["'ann' 'bob'"]);
+    assert_refused(&vertices("id,x\nann,1\n\"\",2").input(), "line 3: `id` is missing");
+}
+
+#[test]
+fn an_empty_property_in_quotes_is_null_where_everything_is_in_quotes() {
+    assert_eq!(rows(&vertices("\"id\",\"land\"\n\"1\",\"\"\n").input()).unwrap(), ["1 NULL"]);
+    assert_eq!(rows(&vertices("\"id\",\"land\"\n1,\"\"\n2,\n").input()).unwrap(), ["1 ''", "2 NULL"]);
+}
+
+#[test]
+fn a_code_in_the_samples_makes_text() {
+    for code in ["+15550100", "-007", "007"] {
+        assert_eq!(rows(&edges(format!("7,{code}")).input()).unwrap(), [format!("'7' '{code}'")]);
+        assert_eq!(
+            rows(&vertices(format!("id,x\n1,5\n2,{code}")).input()).unwrap()[1],
+            format!("2 '{code}'")
+        );
+    }
+    assert_eq!(rows(&edges("0,-0").input()).unwrap(), ["'0' '-0'"]);
+    assert_eq!(rows(&vertices("id,x\n1,+5\n2,-0.5").input()).unwrap(), ["1 5.0", "2 -0.5"]);
+    let fine = "2026-01-01 00:00:00.000000001";
+    assert_eq!(rows(&vertices(format!("id,x\n1,{fine}")).input()).unwrap(), [format!("1 '{fine}'")]);
+}
+
+#[test]
+fn a_value_beyond_the_samples_loses_nothing_unless_its_kind_was_chosen() {
+    for (usual, odd, kind) in [
+        ("90210", "02134", Kind::Int),
+        ("90210", "\"+44\"", Kind::Int),
+        ("90210", "-01", Kind::Int),
+        ("0.5", "02134", Kind::Float),
+        ("0.5", "9007199254740993", Kind::Float),
+        ("0.5", "123456789012345678901234", Kind::Float),
+        ("1970-01-01 00:00:01", "1970-01-01 00:00:00.0000001", Kind::Timestamp),
+    ] {
+        let files = beyond_samples("v", "id,x", &format!("1,{usual}"), &format!("2,{odd}"));
+        assert_refused(&files.input(), "line 40002: `x` is");
+        assert_refused(&files.input(), "--type x=text");
+        let as_text = rows(&typed(files.input(), "x", Kind::Text)).unwrap();
+        assert_eq!(as_text[40_000], format!("2 '{}'", odd.trim_matches('"')));
+        assert!(rows(&typed(files.input(), "x", kind)).is_ok());
+    }
+    for odd in ["+7", "07", "-0"] {
+        assert_refused(&beyond_samples("e", "src,dst", "7,0", &format!("1,{odd}")).input(), "--string-ids");
+    }
+}
+
+#[test]
+fn a_type_given_for_an_id_column_is_that_of_the_ids() {
+    assert_eq!(rows(&typed(edges("1,2").input(), "dst", Kind::Text)).unwrap(), ["'1' '2'"]);
+    assert_eq!(rows(&typed(edges("+1,+2").input(), "src", Kind::Int)).unwrap(), ["1 2"]);
+    assert_refused(&typed(edges("1,2").input(), "src", Kind::Float), "holds ids");
+    assert_refused(&Input { string_ids: true, ..typed(edges("1,2").input(), "src", Kind::Int) }, "holds ids");
+}
+
+#[test]
+fn a_file_takes_the_header_of_another_only_when_told_to() {
+    let told = |files: &Files, choice| rows(&Input { missing_header: Some(choice), ..files.input() });
+    let reordered = Files::new(&[("e/a", b"amount,src,dst\n900,1,2"), ("e/b", b"3,4,500")]);
+    assert_refused(&reordered.input(), "--missing-header");
+    assert_eq!(told(&reordered, MissingHeader::Shared).unwrap(), ["1 2", "4 500"]);
+    assert_eq!(told(&reordered, MissingHeader::Positions).unwrap(), ["1 2", "3 4"]);
+
+    let properties = Files::new(&[("e", b""), ("v/a", b"id,risk\n1,5"), ("v/b", b"2,6")]);
+    assert_refused(&properties.input(), "--missing-header");
+    assert_eq!(told(&properties, MissingHeader::Shared).unwrap(), ["1 5", "2 6"]);
+    assert_eq!(told(&properties, MissingHeader::Positions).unwrap(), ["1 5 NULL", "2 NULL 6"]);
+
+    let two_headers = Files::new(&[("e/a", b"src,dst\n1,2"), ("e/b", b"dst,src\n1,2"), ("e/c", b"3,4")]);
+    assert!(told(&two_headers, MissingHeader::Shared).unwrap_err().to_string().contains("differ"));
+}
+
+#[test]
+fn a_file_without_a_header_needs_no_flag_if_both_readings_agree() {
+    let files = Files::new(&[("e/a", b"payer,payee,amount\n1,2,900"), ("e/b", b"3,4,500")]);
+    let input = Input { src: Some("payer".into()), dst: Some("payee".into()), ..files.input() };
+    assert_eq!(rows(&input).unwrap(), ["1 2", "3 4"]);
+    assert_refused(&Input { edge_filter: Some("amount > 1".into()), ..input }, "--missing-header");
+    let words = Files::new(&[("e/a", b"src,dst\nann,bob"), ("e/b", b"payer,payee\ncy,dee")]);
+    assert_warned(&words.input(), "\"payer,payee\" is read as a row");
+}
+
+#[test]
+fn a_header_that_starts_with_a_hash_does_not_shift_the_ids() {
+    for text in
+        ["#,src,dst\n1,10,20", "# remark\n#row\tdst\tsrc\n1\t20\t10", "#src,dst\n10,20", "# src dst\n10 20"]
+    {
+        assert_eq!(rows(&edges(text).input()).unwrap(), ["10 20"], "{text:?}");
+        assert_eq!(warnings(&edges(text).input()), [""; 0]);
+    }
+    for text in ["#dst,src\n1,2", "# amount,src,dst\n1,2,3", "# dst src\n1 2"] {
+        let files = edges(text);
+        assert_refused(&files.input(), "--missing-header positions");
+        let told = Input { missing_header: Some(MissingHeader::Positions), ..files.input() };
+        assert_eq!(rows(&told).unwrap(), ["1 2"]);
+    }
+}
+
+#[test]
+fn a_comment_that_looks_like_a_row_is_warned_of_wherever_it_is() {
+    for text in [
+        "#rust,ann,5\nann,bob,7",
+        "#,from,to\n1,2,3",
+        "#rust,ann\n#go,bob",
+        "src,dst,memo\nann,bob,x\n#rust,ann,\"x,\"\"y,\"",
+        "ann bob 5\n#rust   ann\t7 # a remark",
+        "note,src,dst\nx,1,2\n# 1 fan,3,4",
+    ] {
+        assert_warned(&edges(text).input(), "is read as a comment");
+    }
+    assert_warned(&beyond_samples("e", "src,dst", "ann,bob", "#rust,ann").input(), "\"#rust,ann\" is read");
+    assert_warned(&beyond_samples("v", "id,x", "ann,1", "#rust,2").input(), "\"#rust,2\" is read");
+    assert_eq!(rows(&edges("a\tb\tsrc\tdst\n\t#1\t1\t2").input()).unwrap(), ["1 2"]);
+}
+
+#[test]
+fn remarks_are_not_warned_of() {
+    for text in
+        ["# Nodes: 4, Edges: 2\n1,2\n# one, two\n", "# From\tTo\n1\t2", "# edges\n1 2\n# more\n", "# none"]
+    {
+        assert_eq!(warnings(&edges(text).input()), [""; 0], "{text:?}");
+    }
+}
+
+#[test]
+fn a_doubtful_string_id_is_warned_of_wherever_it_is() {
+    assert_warned(&beyond_samples("e", "src,dst", "ann,bob", "ann,\\N").input(), "in `dst` is read as an id");
+    assert_warned(&edges("src,dst\nann,NULL").input(), "in `dst` is read as an id");
+    assert_warned(&edges("src,dst\nann,bob\nsrc,dst\ncy,dee").input(), "repeats the header");
+}
+
+#[test]
+fn a_carriage_return_ends_a_line_unless_it_is_in_quotes() {
+    for text in [
+        "src,dst,n\r1,2,5\r3,4,6\r",
+        "1,2,5\r3,4,6",
+        "1 2\r3 4\r",
+        "# remark\r1,2\n3,4\r\n",
+        "1,2,\"\r\"\r3,4,",
+    ] {
+        assert_eq!(rows(&edges(text).input()).unwrap(), ["1 2", "3 4"], "{text:?}");
+        assert_eq!(rows(&edges(gzip(text)).input()).unwrap(), ["1 2", "3 4"], "gzipped {text:?}");
+    }
+    assert_eq!(rows(&vertices("id,x\r1,\"a\rb\r\nc\"").input()).unwrap(), ["1 'a\rb\r\nc'"]);
+    assert_refused(&edges("1,2\r3,4\r\n\r5\r").input(), "line 4: expected 2 fields");
+}

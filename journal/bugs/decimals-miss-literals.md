@@ -1,0 +1,19 @@
+# Wide decimals differed from their own literals
+
+**State.** mended.
+
+**How it showed.** 294 of 1,000 amounts of type DECIMAL(38,18) were not equal to the same number in a filter.
+
+**Cause.** The unscaled integer was rounded to a float and then divided, which rounds twice. Decimals of more than 16 bytes were
+left out altogether.
+
+**Fix.** A decimal is divided only if both operands are exact as floats. Any other is parsed from its digits, as a literal is.
+Decimals of up to 32 bytes are read. A whole number is no longer rounded because another file has floats in its column, unless
+`--type COLUMN=float` allows it.
+
+**Test.** `crates/io/tests/tables/parquet_types.rs`, `a_decimal_of_any_width_is_the_float_that_its_digits_spell` and
+`an_integer_is_not_rounded_to_suit_another_file`. The reproduction now says `held`.
+
+**Cost.** A wide decimal is printed and parsed, which is slower than a division. It was not measured.
+
+**Attempt to break it.** Not yet made.

@@ -1,0 +1,19 @@
+# A file without a header took another file's
+
+**State.** mended.
+
+**How it showed.** Beside `amount,src,dst`, the row `3,4,500` gave the edge from 4 to 500. An unrecognised header also lost its
+warning.
+
+**Cause.** Any header of the same width was shared, in case one big file had been cut up.
+
+**Fix.** If sharing a header would change the ids or a column that is read, the load is refused until `--missing-header shared` or
+`positions` settles it (`csv/headers.rs`). If both readings agree, no flag is needed. The warning stays either way.
+
+**Test.** `crates/io/tests/tables/guesses.rs`, `a_file_takes_the_header_of_another_only_when_told_to` and
+`a_file_without_a_header_needs_no_flag_if_both_readings_agree`. The reproduction now says `held`. `a_folder_is_one_table` relied
+on the guess, and now gives the flag.
+
+**Cost.** A file that was cut up with one header may need the flag. The request for a load has the new field `missing_header`.
+
+**Attempt to break it.** Not yet made.

@@ -1,0 +1,24 @@
+# A file that was replaced during a load gave properties to the wrong vertices
+
+**State.** mended.
+
+**How it showed.** A vertex file was put in place again with its rows in another order. Ids came from one version and properties
+from the other.
+
+**Cause.** Only the length of a file was checked, and only when it was opened.
+
+**Fix.** The plan records each file's inode and the time at which that last changed, which no program can set. Both are checked
+when the file is opened and after every read, in every attempt (`stamp.rs`, `file.rs`). Another machine cannot compare those. It
+requires the same length and time of modification, or else a copy on its own disk that has not changed since the plan was made,
+and then holds itself to the version that it first saw (`notes.rs`).
+
+**Test.** `crates/io/tests/tables/versions.rs`, `a_file_of_the_same_length_and_age_is_not_taken_for_the_one_that_was_planned` and
+`a_file_that_is_overwritten_while_it_is_open_is_not_read_on`; `crates/ingest/tests/load/resuming.rs`,
+`a_later_attempt_does_not_add_the_edges_of_a_file_that_has_been_replaced`; and two tests of other machines in `notes.rs`. The
+reproduction now says `held`.
+
+**Cost.** One `fstat` for each read. `chmod`, `touch` or a new hard link during a load fails it. A plan's files have a new field.
+The rule for other machines was run only with pretended stamps, and not on NFS. On a network file system, a replacement of the
+same length and age that comes before a machine's first read is not noticed by that machine.
+
+**Attempt to break it.** Not yet made.

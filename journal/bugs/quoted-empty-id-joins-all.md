@@ -1,0 +1,19 @@
+# Every missing end that was written `""` was one vertex
+
+**State.** mended.
+
+**How it showed.** In a file that quotes every field, edges that lacked an end all met in one vertex, and `dst IS NOT NULL` kept
+them.
+
+**Cause.** An empty field in quotes was the empty string, in an id column too.
+
+**Fix.** An empty id is a missing one, in quotes or not. In a property `""` is NULL if its row and the first line have every field
+in quotes, since such a writer has no other way to write NULL. Elsewhere it is still the empty string, as PostgreSQL, pyarrow and
+Spark write it.
+
+**Test.** `crates/io/tests/tables/guesses.rs`, `an_empty_id_in_quotes_is_a_missing_one` and
+`an_empty_property_in_quotes_is_null_where_everything_is_in_quotes`. The reproduction now says `held`.
+
+**Cost.** A text file can no longer name a vertex whose id is the empty string. Parquet still can.
+
+**Attempt to break it.** Not yet made.

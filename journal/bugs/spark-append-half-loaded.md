@@ -1,0 +1,20 @@
+# An old `_SUCCESS` excused an unfinished append
+
+**State.** mended.
+
+**How it showed.** A folder with half of an append was loaded as if it were whole.
+
+**Cause.** Any `_SUCCESS` excused `_temporary`, and an append leaves the last one in place.
+
+**Fix.** `_temporary` refuses its folder, unless it has only empty folders and the marker is newer than they and the data are. So
+do the drafts of other committers (`.spark-staging-`, `__magic`) and `._COPYING_` files. A partition is refused if its table has
+drafts and it has files that are newer than the marker (`unfinished.rs`).
+
+**Test.** `crates/io/tests/tables/versions.rs`, `the_marker_of_an_earlier_write_does_not_excuse_an_unfinished_one` and the two
+after it. The reproduction now says `held`. `a_folder_that_is_still_being_written_is_refused` expected a marker to excuse a draft
+file, and now removes the drafts as Spark does.
+
+**Cost.** Drafts that a finished job left behind must be removed by hand. On S3 times are not compared, so any draft in a table
+refuses each of its partitions.
+
+**Attempt to break it.** Not yet made.
