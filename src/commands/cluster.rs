@@ -47,7 +47,8 @@ fn describe(status: &Status) -> String {
     let mut text = format!("{table}\n{up} of {} nodes are up, and {copies}.", status.nodes.len());
     for node in &status.nodes {
         if let Some(why) = &node.slow {
-            text += &format!("\n{} on {} is slow: {why}.", node.process.id, node.process.machine);
+            let state = if node.state == ProcessState::Down { "down" } else { "slow" };
+            text += &format!("\n{} on {} is {state}: {why}.", node.process.id, node.process.machine);
         }
     }
     for SetAside { record, reason } in &status.set_aside {

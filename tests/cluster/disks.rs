@@ -81,6 +81,17 @@ fn copies_go_elsewhere_when_a_disk_is_full_or_cannot_sync() -> Result<()> {
 }
 
 #[test]
+fn a_load_that_spills_goes_on_without_a_node_whose_disk_is_full() -> Result<()> {
+    let fixture = Fixture::start("--nodes 3 --threads 1 --memory 128MiB")?;
+    let bad = fixture.cluster.status()?.nodes.remove(0);
+    kill(&bad)?;
+    restart(&fixture, &bad, ON_A_FULL_DISK)?;
+    let graph: Json = fixture.command("load g --model rmat --edges 30000000 --vertex-count 2048").json()?;
+    ensure!(graph["edges"].as_u64() > Some(0));
+    Ok(())
+}
+
+#[test]
 fn with_nowhere_else_to_go_a_bad_disk_fails_the_load_and_says_why() -> Result<()> {
     for (script, reason) in [(ON_A_FULL_DISK, "the disk is full"), (WITH_FAILING_FSYNC, "Input/output error")]
     {

@@ -74,6 +74,8 @@ pub struct Context {
     pub has_refused_a_checkpoint: AtomicBool,
     /// How the last process crashed, until a leader has been told.
     pub unreported_crash: Mutex<Option<String>>,
+    /// Whether it is following a leader.
+    pub has_session: AtomicBool,
 }
 
 impl Context {
@@ -107,6 +109,7 @@ impl Context {
             stamping: tokio::sync::Mutex::default(),
             has_refused_a_checkpoint: AtomicBool::default(),
             unreported_crash: Mutex::new(config.last_crash.clone()),
+            has_session: AtomicBool::new(false),
             padding_client: Client::new(network.clone()),
             free_space: Mutex::default(),
             disk,

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{pending, select_all};
-use phantom_protocol::{ClusterId, Hello, NodeHello, Order, Report, RunId, STRETCH, Silence};
+use phantom_protocol::{ClusterId, DiskState, Hello, NodeHello, Order, Report, RunId, STRETCH, Silence};
+use phantom_storage::Stock;
 use phantom_transport::{Address, Epoch, Receiver, Sender};
 use tokio::time::sleep;
 use tracing::{debug, info, warn};
@@ -91,7 +92,8 @@ pub async fn record_stamp(node: &Context, stamp: RunId) {
 /// Opens a session and says hello. Returns nothing if the node is turned away.
 async fn greet(node: &Context, coordinator: &Address) -> std::io::Result<Option<Connection>> {
     let (mut reports, mut orders) = node.network.session(coordinator).await?;
-    let stock = upkeep::stock(node).await;
+    let is_disk_hung = node.disk.watchdog().verdict() == DiskState::Hung;
+    let stock = if is_disk_hung { Stock::default() } else { upkeep::stock(node).await };
     let hello = NodeHello {
         process: node.config.process.clone(),
         address: node.config.address.clone(),
@@ -101,12 +103,14 @@ async fn greet(node: &Context, coordinator: &Address) -> std::io::Result<Option<
         stamp: node.store.number(STAMP).map(RunId),
         epoch: Epoch(node.store.epoch()),
         crash: node.unreported_crash.lock().clone(),
+        is_disk_hung,
         stock,
     };
     reports.send(&Report::Hello(Hello::Node(hello).into())).await?;
     match orders.receive().await? {
         Order::Welcome(cluster, epoch) => {
             info!(%coordinator, %epoch, "joined");
+            node.store.give_up_waiting(false);
             node.unreported_crash.lock().take();
             Ok(Some(Connection { coordinator: coordinator.clone(), reports, orders, cluster, epoch }))
         }

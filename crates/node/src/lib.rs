@@ -17,6 +17,7 @@
 //! The `routes` of a pass say which nodes those are, and where it stores.
 //! `running` stops runs, `memory` holds them to the node's limit, and `upkeep` looks after the disk meanwhile.
 //! `health` measures the machine, so that the leader can find one that is slow, and `gauges` tell it what passes cost.
+//! The `watchdog` finds a disk that hangs.
 //!
 //! This crate must not know where replicas belong, which job runs next, or what HTTP is.
 
@@ -49,6 +50,7 @@ mod session;
 mod sum;
 mod topology;
 mod upkeep;
+mod watchdog;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -90,6 +92,7 @@ pub async fn start(
             () = server.serve(listener) => {}
             () = upkeep::run(&node.store) => {}
             () = upkeep::measure_free_space(&node) => {}
+            () = watchdog::run(&node) => {}
         }
     };
     Ok((handle, life))
@@ -109,10 +112,13 @@ async fn follow_leaders(node: &Arc<Context>) {
 
 impl Node {
     /// Whether it would offer a blob. It is for a simulation, whose disks never block. Unlike a read, asking finds
-    /// no damage in the blob.
+    /// no damage in the blob. A disk that hangs is taken to have all that it had.
     pub fn lists(&self, id: BlobId) -> bool {
         let pieces = self.0.store.pieces(id.object, id.shard).now_or_never();
-        pieces.expect("the disk is simulated").is_ok_and(|pieces| pieces.contains(&id.piece))
+        match pieces {
+            None | Some(Err(phantom_storage::Error::Unreachable(_))) => true,
+            Some(pieces) => pieces.is_ok_and(|pieces| pieces.contains(&id.piece)),
+        }
     }
 
     /// Whether it was ever told to resume a pass from a checkpoint of another build, or of another pass.

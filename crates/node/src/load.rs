@@ -5,10 +5,12 @@
 //! reading them back.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::channel::oneshot;
 use parking_lot::Mutex;
 use phantom_format::graph::{Piece, ShardId};
@@ -16,7 +18,7 @@ use phantom_ingest::{Error, NumberedRows, PropertyLoad, Sink, StoredProperties, 
 use phantom_layout::Mirroring;
 use phantom_protocol::memory::{Shares, mebibytes};
 use phantom_protocol::{Build, Event, Fault, Load, Peers, Route, Snapshot};
-use phantom_storage::Upload;
+use phantom_storage::{Failure, Upload};
 use phantom_transport::Exchange;
 use tokio::sync::mpsc;
 use tracing::debug;
@@ -38,10 +40,17 @@ pub async fn load(
     let (faults, mut fault) = mpsc::channel(1);
     let writer = Arc::new(ShardWriter::new(run, &order, open.clone(), faults));
     let is_first = order.peers.rank == 0;
+    let scratch_failure = run.node.store.scratch().next_failure();
+    let mut scratch_fault = pin!(
+        scratch_failure.map(|error| Fault::from(Failure { node: run.node.config.address.clone(), error }))
+    );
     let (graph, summary) = tokio::select! {
         biased;
         Some(fault) = fault.recv() => Err(fault),
-        loaded = Attempt { run, order: &order, open: &open, writer }.store_and_lay_out() => loaded,
+        fault = &mut scratch_fault => Err(fault),
+        loaded = Attempt { run, order: &order, open: &open, writer }.store_and_lay_out() => {
+            loaded.map_err(|fault| scratch_fault.now_or_never().unwrap_or(fault))
+        }
     }?;
     Ok((graph, is_first.then_some(summary)))
 }
@@ -231,7 +240,9 @@ fn backup_rank(peers: &Peers, route: &Route) -> Option<usize> {
 fn fault_of(error: Error) -> Fault {
     match error {
         Error::Input(reason) => Fault::Input(reason),
-        Error::Memory(reason) | Error::Disk(reason) => Fault::NoRoom(reason),
+        Error::Memory(reason) => Fault::NoRoom(reason),
+        // Every member is given this error. The one whose disk it is reports that instead, and is left out.
+        Error::Disk(reason) => Fault::Network(None, reason),
         Error::Broken(broken) => broken.into(),
     }
 }

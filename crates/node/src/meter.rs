@@ -1,4 +1,5 @@
-//! A disk that keeps account of what is written to it, and of how long that is waited for.
+//! A disk that keeps account of what is written to it, and of how long that is waited for. Every call is also
+//! shown to the [`Watchdog`].
 
 use std::collections::BTreeMap;
 use std::io;
@@ -10,6 +11,8 @@ use parking_lot::Mutex;
 use phantom_storage::disk::File;
 use phantom_storage::{Disk, FreeSpace};
 use tokio::time::Instant;
+
+use crate::watchdog::{Call, Watchdog};
 
 pub struct MeteredDisk {
     disk: Arc<dyn Disk>,
@@ -23,7 +26,7 @@ pub struct Totals {
     pub synced: u64,
     /// The bytes that were synced, or whose file was closed first. The rest of what was written may be in the queue.
     pub settled: u64,
-    /// For how long at least one write or sync has been under way.
+    /// For how long at least one call that writes has been under way.
     pub wait: Duration,
 }
 
@@ -35,7 +38,7 @@ pub struct Mark {
 }
 
 #[derive(Default)]
-struct Meter(Mutex<State>);
+struct Meter(Mutex<State>, Watchdog);
 
 #[derive(Default)]
 struct State {
@@ -48,6 +51,17 @@ struct State {
 }
 
 impl Meter {
+    fn begin(&self) -> Call<'_> {
+        let Totals { written, settled, .. } = self.0.lock().totals;
+        self.1.begin(written - settled)
+    }
+
+    fn watch<T>(&self, call: impl FnOnce() -> T) -> T {
+        let _call = self.begin();
+        call()
+    }
+
+    /// Also counts the call as a wait for the disk to write.
     fn time<T>(&self, call: impl FnOnce() -> T) -> T {
         let id = {
             let mut state = self.0.lock();
@@ -58,7 +72,7 @@ impl Meter {
             state.busy_since.get_or_insert(mark.at);
             id
         };
-        let outcome = call();
+        let outcome = self.watch(call);
         let mut state = self.0.lock();
         state.calls.remove(&id);
         if state.calls.is_empty()
@@ -85,39 +99,56 @@ impl MeteredDisk {
         Mark { at: Instant::now(), settled: self.totals().settled }
     }
 
-    /// When the oldest write or sync that is still under way began.
+    /// When the oldest call that writes and is still under way began.
     pub fn oldest_call(&self) -> Option<Mark> {
         self.meter.0.lock().calls.values().next().copied()
     }
 
+    pub fn watchdog(&self) -> &Watchdog {
+        &self.meter.1
+    }
+
+    /// Has the watchdog count a call from before it has been handed to a thread.
+    pub fn begin_call(&self) -> Call<'_> {
+        self.meter.begin()
+    }
+
     fn wrap(&self, file: Box<dyn File>) -> Box<dyn File> {
-        Box::new(MeteredFile { file, unsynced: AtomicU64::new(0), meter: self.meter.clone() })
+        Box::new(MeteredFile { file: Some(file), unsynced: AtomicU64::new(0), meter: self.meter.clone() })
     }
 }
 
 impl Disk for MeteredDisk {
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
-        Ok(self.wrap(self.disk.create(name)?))
+        Ok(self.wrap(self.meter.time(|| self.disk.create(name))?))
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
-        Ok(self.wrap(self.disk.open(name)?))
+        Ok(self.wrap(self.meter.watch(|| self.disk.open(name))?))
+    }
+
+    fn open_to_read(&self, name: &str) -> io::Result<Box<dyn File>> {
+        Ok(self.wrap(self.meter.watch(|| self.disk.open_to_read(name))?))
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
-        self.disk.list()
+        self.meter.watch(|| self.disk.list())
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        self.disk.rename(from, to)
+        self.meter.time(|| self.disk.rename(from, to))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        self.disk.remove(name)
+        self.meter.watch(|| self.disk.remove(name))
     }
 
     fn sync(&self) -> io::Result<()> {
         self.meter.time(|| self.disk.sync())
+    }
+
+    fn check_place(&self) -> io::Result<()> {
+        self.meter.watch(|| self.disk.check_place())
     }
 
     fn free_space(&self) -> Option<FreeSpace> {
@@ -126,33 +157,40 @@ impl Disk for MeteredDisk {
 }
 
 struct MeteredFile {
-    file: Box<dyn File>,
+    /// Until it is closed.
+    file: Option<Box<dyn File>>,
     unsynced: AtomicU64,
     meter: Arc<Meter>,
 }
 
+impl MeteredFile {
+    fn file(&self) -> &dyn File {
+        self.file.as_deref().expect("it is open")
+    }
+}
+
 impl File for MeteredFile {
     fn size(&self) -> io::Result<u64> {
-        self.file.size()
+        self.meter.watch(|| self.file().size())
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.file.read_at(offset, buffer)
+        self.meter.watch(|| self.file().read_at(offset, buffer))
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.meter.0.lock().totals.written += bytes.len() as u64;
         self.unsynced.fetch_add(bytes.len() as u64, Relaxed);
-        self.meter.time(|| self.file.write_at(offset, bytes))
+        self.meter.time(|| self.file().write_at(offset, bytes))
     }
 
     fn start_write_back(&self) {
-        self.file.start_write_back();
+        self.file().start_write_back();
     }
 
     fn sync(&self) -> io::Result<()> {
         let bytes = self.unsynced.swap(0, Relaxed);
-        let outcome = self.meter.time(|| self.file.sync());
+        let outcome = self.meter.time(|| self.file().sync());
         let totals = &mut self.meter.0.lock().totals;
         totals.synced += bytes;
         totals.settled += bytes;
@@ -162,6 +200,87 @@ impl File for MeteredFile {
 
 impl Drop for MeteredFile {
     fn drop(&mut self) {
+        // Closing a file that has no name frees its blocks, which may wait for the disk.
+        let file = self.file.take();
+        self.meter.watch(|| drop(file));
         self.meter.0.lock().totals.settled += self.unsynced.load(Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use phantom_protocol::DiskState;
+
+    use super::*;
+
+    /// A disk and a file on which each call lasts until a minute's ticks have passed.
+    #[derive(Clone, Default)]
+    struct Stuck {
+        meter: Arc<std::sync::OnceLock<Arc<Meter>>>,
+        verdicts: Arc<Mutex<Vec<DiskState>>>,
+    }
+
+    impl Stuck {
+        fn hang<T>(&self, value: T) -> io::Result<T> {
+            let watchdog = &self.meter.get().expect("it is metered").1;
+            self.verdicts.lock().extend((0..60).map(|_| watchdog.tick(Duration::from_secs(1))).max());
+            Ok(value)
+        }
+    }
+
+    impl Disk for Stuck {
+        fn create(&self, _: &str) -> io::Result<Box<dyn File>> {
+            self.hang::<Box<dyn File>>(Box::new(self.clone()))
+        }
+        fn open(&self, _: &str) -> io::Result<Box<dyn File>> {
+            self.hang::<Box<dyn File>>(Box::new(self.clone()))
+        }
+        fn list(&self) -> io::Result<Vec<String>> {
+            self.hang(Vec::new())
+        }
+        fn rename(&self, _: &str, _: &str) -> io::Result<()> {
+            self.hang(())
+        }
+        fn remove(&self, _: &str) -> io::Result<()> {
+            self.hang(())
+        }
+        fn sync(&self) -> io::Result<()> {
+            self.hang(())
+        }
+    }
+
+    impl File for Stuck {
+        fn size(&self) -> io::Result<u64> {
+            self.hang(0)
+        }
+        fn read_at(&self, _: u64, _: &mut [u8]) -> io::Result<()> {
+            self.hang(())
+        }
+        fn write_at(&self, _: u64, _: &[u8]) -> io::Result<()> {
+            self.hang(())
+        }
+        fn sync(&self) -> io::Result<()> {
+            self.hang(())
+        }
+    }
+
+    #[test]
+    fn every_kind_of_call_has_a_deadline() -> io::Result<()> {
+        let stuck = Stuck::default();
+        let disk = MeteredDisk::new(Arc::new(stuck.clone()));
+        stuck.meter.get_or_init(|| disk.meter.clone());
+        let file = disk.create("")?;
+        disk.open("")?;
+        disk.open_to_read("")?;
+        disk.list()?;
+        disk.rename("", "")?;
+        disk.remove("")?;
+        disk.sync()?;
+        file.size()?;
+        file.read_at(0, &mut [])?;
+        file.write_at(0, &[])?;
+        file.sync()?;
+        assert_eq!(*stuck.verdicts.lock(), [DiskState::Hung; 11]);
+        Ok(())
     }
 }

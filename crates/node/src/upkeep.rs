@@ -1,4 +1,4 @@
-//! Background work on the node's own disk: looking for bit rot, merging small packs, and deleting objects.
+//! Background work on the node's own disk: looking for bit rot, retrying failed reads, merging small packs, and deleting objects.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -14,6 +14,8 @@ use crate::context::Context;
 const SCRUB_BYTES_A_SECOND: u64 = 8 << 20;
 const SCRUB_REST: Duration = Duration::from_secs(20);
 const COMPACTION_INTERVAL: Duration = Duration::from_secs(5);
+/// What could not be read is tried again after this long, and then less often, since a bad sector holds a disk up.
+const FIRST_RETRY: Duration = Duration::from_secs(1);
 const FREE_SPACE_INTERVAL: Duration = Duration::from_secs(1);
 /// The most orders to delete that are carried out together.
 const DELETIONS_AT_ONCE: usize = 4096;
@@ -37,14 +39,25 @@ pub async fn run(store: &Store) {
             }
         }
     };
-    tokio::select! { biased; () = scrub => {}, () = compact => {} }
+    let retry = async {
+        let mut rest = FIRST_RETRY;
+        loop {
+            sleep(rest).await;
+            let is_some_left = store.retry_unreadable().await.unwrap_or(true);
+            rest = if is_some_left { SCRUB_REST.min(rest * 2) } else { FIRST_RETRY };
+        }
+    };
+    tokio::select! { biased; () = scrub => {}, () = compact => {}, () = retry => {} }
 }
 
 /// Keeps the node's figure of its free space up to date, for as long as it is polled.
 pub async fn measure_free_space(node: &Context) {
     loop {
         let disk = node.disk.clone();
-        let free_space = node.workers.blocking(move || disk.free_space()).await;
+        // It does not queue behind other calls, so only the disk can keep it waiting.
+        let call = node.disk.begin_call();
+        let free_space = node.workers.without_queueing().blocking(move || disk.free_space()).await;
+        drop(call);
         *node.free_space.lock() = free_space;
         sleep(FREE_SPACE_INTERVAL).await;
     }

@@ -40,6 +40,21 @@ pub struct Vitals {
     pub synced: u64,
     /// For how many seconds something was waiting for its disk to write.
     pub disk_wait: f64,
+    /// Whether its disk answers.
+    #[serde(default)]
+    pub disk: DiskState,
+}
+
+/// How long the oldest call to a node's disk has been under way.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum DiskState {
+    /// Not for long, if there is one.
+    #[default]
+    Answering,
+    /// For seconds, as happens to a sound disk on a starved host.
+    Stalling,
+    /// For longer than its deadline.
+    Hung,
 }
 
 /// An order to measure a resource. It is answered within about half a second, however slow the resource is.

@@ -21,7 +21,7 @@ mod rows;
 mod snapshot;
 
 pub use export::{Export, ExportFile, ExportPlan, ExportTable, ExportedResult};
-pub use health::{Measurement, Resource, Speed, Vitals};
+pub use health::{DiskState, Measurement, Resource, Speed, Vitals};
 pub use ids::{ClusterId, RunId, Term, used_output};
 pub use lanes::LaneSet;
 pub use liveness::{STRETCH, Silence, heartbeat};

@@ -39,6 +39,9 @@ pub struct NodeHello {
     pub stamp: Option<RunId>,
     /// How its last process crashed. A kill or a loss of power is no crash.
     pub crash: Option<String>,
+    /// Whether its disk hangs. It then lists nothing, and asks only for that to be known.
+    #[serde(default)]
+    pub is_disk_hung: bool,
     /// All that is on its disk.
     pub stock: Stock,
 }
@@ -139,7 +142,7 @@ pub enum Fault {
     Unreadable(String),
     /// The input is bad. Another attempt would fare no better.
     Input(String),
-    /// The work does not fit in the node's memory, or in its scratch space.
+    /// The work does not fit in the node's memory.
     NoRoom(String),
     /// The node reached its memory limit, and stopped this work. With less beside it, the work may fit.
     OutOfMemory(String),

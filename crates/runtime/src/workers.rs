@@ -73,6 +73,11 @@ impl Workers {
         Self { threads: 1, pool: None, drivers: None, blocking_turns: None, reserved_turn: None }
     }
 
+    /// As [`inline`](Self::inline), but a blocking call waits while `gate` has no permit, as it would for a disk that hangs.
+    pub fn inline_behind(gate: Arc<Semaphore>) -> Self {
+        Self { blocking_turns: Some(gate.clone()), reserved_turn: Some(gate), ..Self::inline() }
+    }
+
     /// The same workers, except that forks use only the first so many threads.
     pub fn at_most(&self, threads: usize) -> Self {
         Self { threads: threads.clamp(1, self.threads), ..self.clone() }
@@ -223,7 +228,15 @@ impl Workers {
     /// Runs a call that blocks on a disk.
     pub async fn blocking<T: Send + 'static>(&self, call: impl FnOnce() -> T + Send + 'static) -> T {
         if self.is_simulated() {
-            return call();
+            let Some(gate) = self.blocking_turns.clone().filter(|gate| gate.available_permits() == 0) else {
+                return call();
+            };
+            // Like a real call, it is made even if its caller has gone by then.
+            let behind_gate = async move {
+                drop(gate.acquire().await);
+                call()
+            };
+            return outcome_of(tokio::spawn(behind_gate)).await;
         }
         let call = move || {
             // Such a call is never refused, but on a node that runs nothing it is what sheds the caches.

@@ -29,8 +29,8 @@ export function machines({ nodes }) {
   const cell = (node) => {
     const used = node.state === "up" && !node.slow ? node.memory / (node.memory_limit ?? highest) : 1;
     const isTight = node.state === "up" && node.memory_limit && used > TIGHT;
-    const tone = node.slow ? "slow" : isTight ? "tight" : node.state;
-    const state = node.slow ? `slow, ${node.slow}` : node.state;
+    const tone = node.slow && node.state !== "down" ? "slow" : isTight ? "tight" : node.state;
+    const state = node.slow ? `${tone}, ${node.slow}` : node.state;
     const memory = size(node.memory) + (node.memory_limit ? ` of ${size(node.memory_limit)}` : "");
     const title = `${node.id} on ${node.machine}: ${state}\n${memory}, peak ${size(node.peak_memory)}`;
     return h(`.node.${tone}`, { title, style: { "--used": `${Math.round(100 * used)}%` } });

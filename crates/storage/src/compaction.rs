@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::io;
 
-use crate::extent::is_damage;
+use crate::extent::is_exhaustion;
 use crate::index::Summary;
 use crate::pack::PackId;
 use crate::pack_store::PackStore;
@@ -23,7 +23,10 @@ const MERGED_BLOBS: usize = 2048;
 
 /// Snapshots and checkpoints are deleted whole and keep their own files, so only outputs are merged.
 fn is_small(pack: &Summary) -> bool {
-    pack.holds_outputs() && pack.live_bytes < SMALL_BYTES && pack.live_blobs < SMALL_BLOBS
+    pack.holds_outputs()
+        && pack.live_bytes < SMALL_BYTES
+        && pack.live_blobs < SMALL_BLOBS
+        && pack.withheld.is_empty()
 }
 
 impl PackStore {
@@ -43,7 +46,7 @@ impl PackStore {
     /// Deletes what `keep` rejects. All of it that is durable must belong to `objects`.
     fn remove_blobs(&self, objects: &BTreeSet<Object>, keep: impl Fn(Object, u32) -> bool) -> Result<()> {
         let _compacting = self.compacting.lock();
-        self.index.lock().retain_begun(&keep);
+        self.index.lock().retain_unreadable(&keep);
         let mut packs = BTreeSet::new();
         for &object in objects {
             packs.extend(self.index.lock().packs_of(object).map(|(pack, _)| pack));
@@ -61,7 +64,7 @@ impl PackStore {
     /// now, and all of them would be lost at the next start.
     pub fn scrub_tables(&self) -> Result<()> {
         for pack in self.packs_where(|_| true) {
-            if pack.read_table(&*self.disk).is_err_and(|error| is_damage(&error)) {
+            if pack.read_table(&*self.disk).is_err_and(|error| !is_exhaustion(&error)) {
                 self.index.lock().condemn(pack);
             }
         }
@@ -120,17 +123,18 @@ impl PackStore {
         Ok(packs.iter().try_for_each(|&pack| self.remove_pack(pack))?)
     }
 
-    /// Removes a pack in which no blob lives.
+    /// Removes a pack in which no blob lives, unless some are withheld.
     fn remove_pack(&self, pack: PackId) -> io::Result<()> {
         let index = self.index.lock();
         assert!(!index.has_live_blobs(pack), "a pack's blobs are copied before it is removed");
-        let keeps_file = index.summary(pack).is_some_and(|summary| summary.had_read_error);
+        if index.summary(pack).is_some_and(|summary| !summary.withheld.is_empty()) {
+            return Ok(());
+        }
         drop(index);
-        if !keeps_file
-            && let Err(error) = self.disk.remove(&pack.file())
-            && error.kind() != io::ErrorKind::NotFound
-        {
-            return Err(error);
+        match self.disk.remove(&pack.file()) {
+            // If it is the whole folder that is away, the file will be back.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => self.disk.check_place()?,
+            removed => removed?,
         }
         self.index.lock().remove(pack);
         self.tables.lock().remove(pack);

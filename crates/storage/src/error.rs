@@ -5,6 +5,7 @@ use std::io;
 use phantom_transport::Address;
 use serde::{Deserialize, Serialize};
 
+use crate::extent::is_exhaustion;
 use crate::{BlobId, Object};
 
 /// The result of a storage call.
@@ -25,7 +26,7 @@ pub enum Error {
     /// The blob was never stored here, or has been deleted.
     #[error("{0} is missing")]
     Missing(BlobId),
-    /// The blob no longer matches its checksum.
+    /// The blob no longer matches its checksum, or the disk cannot read it.
     #[error("{0} is damaged")]
     Damaged(BlobId),
     /// Some of a shard's pieces are not where they were sought.
@@ -59,12 +60,15 @@ pub struct Failure {
 
 impl From<io::Error> for Error {
     fn from(error: io::Error) -> Self {
+        Self::from(&error)
+    }
+}
+
+impl From<&io::Error> for Error {
+    fn from(error: &io::Error) -> Self {
         match error.kind() {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full,
-            io::ErrorKind::OutOfMemory => Self::Exhausted(error.to_string()),
-            _ if matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE)) => {
-                Self::Exhausted(error.to_string())
-            }
+            _ if is_exhaustion(error) => Self::Exhausted(error.to_string()),
             _ => Self::Disk(error.to_string()),
         }
     }

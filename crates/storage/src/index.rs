@@ -4,15 +4,14 @@
 //! index grows with the number of packs and not with the number of blobs. It does no I/O, and is rebuilt at each start.
 //!
 //! A blob is *dead* once it has been deleted, found damaged, or written again to a later pack. No blob is live in
-//! two packs.
+//! two packs. One that the disk has failed to read is dead too, but is [withheld](crate::withheld) and may live again.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
 use std::sync::Arc;
 
-use crate::extent::EIO;
 use crate::pack::PackId;
 use crate::table::SortedTable;
+use crate::withheld::Withheld;
 use crate::{BlobId, Holding, Kind, Object, Stock};
 
 #[derive(Default)]
@@ -24,7 +23,7 @@ pub(crate) struct Index {
     /// Shards with blobs that are not yet durable or were damaged. They are listed because they take space, and
     /// what is never listed is never deleted.
     begun: BTreeSet<(Object, u32)>,
-    /// Rises whenever a pack is added, which is the only way in which a blob moves.
+    /// Rises whenever a pack is added or a blob revived, which are the only ways in which a blob moves.
     generation: u64,
 }
 
@@ -39,9 +38,8 @@ pub(crate) struct Summary {
     dead: Vec<u64>,
     /// Whether its table has rotted on the disk.
     is_condemned: bool,
-    /// Whether the disk has refused to read some of it. The error may be temporary, so its file is not deleted before
-    /// the next start has tried again.
-    pub had_read_error: bool,
+    /// What the disk has failed to read of it. While there is any, its file is kept.
+    pub withheld: Withheld,
 }
 
 impl Summary {
@@ -52,7 +50,8 @@ impl Summary {
 
     /// Whether it should be deleted, after its live blobs have been copied.
     pub fn is_wasteful(&self) -> bool {
-        self.live_blobs == 0 || self.live_bytes < self.written_bytes.div_ceil(2) || self.is_condemned
+        let is_sparse = self.live_blobs == 0 || self.live_bytes < self.written_bytes.div_ceil(2);
+        (is_sparse || self.is_condemned) && self.withheld.is_empty()
     }
 
     pub fn holds_outputs(&self) -> bool {
@@ -86,7 +85,7 @@ impl Index {
             written_bytes: table.written_bytes,
             dead: Vec::new(),
             is_condemned: false,
-            had_read_error: false,
+            withheld: Withheld::default(),
         };
         summary.recount(table);
         for holding in summary.stock.holdings() {
@@ -118,6 +117,7 @@ impl Index {
     pub fn kill_all(&mut self, pack: PackId) {
         if let Some(summary) = self.packs.get_mut(&pack) {
             summary.stock = Arc::default();
+            summary.withheld.blobs.clear();
             summary.live_blobs = 0;
             summary.live_bytes = 0;
         }
@@ -128,10 +128,25 @@ impl Index {
         self.packs.entry(pack).and_modify(|summary| summary.is_condemned = true);
     }
 
-    pub fn note_error(&mut self, pack: PackId, error: &io::Error) {
-        if let Some(summary) = self.packs.get_mut(&pack) {
-            summary.had_read_error |= error.raw_os_error() == Some(EIO);
+    pub fn withheld_mut(&mut self, pack: PackId) -> Option<&mut Withheld> {
+        self.packs.get_mut(&pack).map(|summary| &mut summary.withheld)
+    }
+
+    /// Makes blobs that were withheld live again. The caller must know that they are live in no other pack.
+    pub fn revive(&mut self, pack: PackId, table: &SortedTable, ids: &[BlobId]) {
+        let Some(summary) = self.packs.get_mut(&pack) else { return };
+        let were_withheld = ids.iter().filter(|id| summary.withheld.blobs.remove(id));
+        for position in were_withheld.filter_map(|&id| table.position(id)) {
+            summary.dead[position / 64] &= !(1 << (position % 64));
+            summary.live_blobs += 1;
         }
+        // Its table probably failed to be read for the same reason. If not, the next scrub condemns it again.
+        summary.is_condemned = false;
+        summary.recount(table);
+        for holding in summary.stock.holdings() {
+            self.begun.remove(&(holding.object, holding.shard));
+        }
+        self.generation += 1;
     }
 
     pub fn remove(&mut self, pack: PackId) {
@@ -195,7 +210,11 @@ impl Index {
             || self.packs_of_shard(id.object, id.shard).next().is_some()
     }
 
-    pub fn retain_begun(&mut self, keep: impl Fn(Object, u32) -> bool) {
+    /// Forgets the shards that `keep` rejects among those that are begun or withheld.
+    pub fn retain_unreadable(&mut self, keep: impl Fn(Object, u32) -> bool) {
+        for summary in self.packs.values_mut() {
+            summary.withheld.blobs.retain(|id| keep(id.object, id.shard));
+        }
         self.begun.retain(|&(object, shard)| keep(object, shard));
     }
 }

@@ -9,8 +9,9 @@
 //! - [`Scratch`] is space for what does not fit in memory and need not survive a crash.
 //!
 //! Inside a store, `pack_store` appends blobs to `pack` files, `index` and `table` find them again, and
-//! `compaction` deletes and merges. `values` holds the node's few numbers, and `version` refuses a folder of
-//! another format. Between nodes, `upload` and `replicas` make the requests that `service` answers.
+//! `compaction` deletes and merges. What the disk fails to read is `withheld`. `values` holds the node's few numbers,
+//! and `version` refuses a folder of another format. Between nodes, `upload` and `replicas` make the requests that
+//! `service` answers, and `spares` keeps two nodes from each dropping a copy on the strength of the other's.
 
 mod compaction;
 pub mod disk;
@@ -23,12 +24,14 @@ mod pack_store;
 mod replicas;
 mod scratch;
 mod service;
+mod spares;
 mod stock;
 mod store;
 mod table;
 mod upload;
 mod values;
 mod version;
+mod withheld;
 
 pub use disk::{Disk, File, Folder, FreeSpace, MemoryDisk};
 pub use error::{Error, Failure, Result};

@@ -45,6 +45,14 @@ impl PackId {
         format!("{:08}.draft", self.0)
     }
 
+    /// Whether a file has its name.
+    pub fn exists(self, disk: &dyn Disk) -> io::Result<bool> {
+        match disk.open_to_read(&self.file()) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+            opened => opened.map(|_| true),
+        }
+    }
+
     /// The version that the file ends in, unless it cannot be read or does not end as any pack does.
     pub fn version(self, disk: &dyn Disk) -> Option<u8> {
         let [letters @ .., version] = self.magic(disk)?;
@@ -63,7 +71,7 @@ impl PackId {
     }
 
     fn magic(self, disk: &dyn Disk) -> Option<[u8; 4]> {
-        let file = disk.open(&self.file()).ok()?;
+        let file = disk.open_to_read(&self.file()).ok()?;
         let mut magic = [0; MAGIC.len()];
         file.read_at(file.size().ok()?.checked_sub(MAGIC.len() as u64)?, &mut magic).ok()?;
         Some(magic)
@@ -75,7 +83,7 @@ impl PackId {
     }
 
     fn read_table_ending_in(self, magic: &[u8; 4], disk: &dyn Disk) -> io::Result<Table> {
-        let file = disk.open(&self.file())?;
+        let file = disk.open_to_read(&self.file())?;
         let table_end = file.size()?.checked_sub(FOOTER_BYTES).ok_or(damaged("the file is too short"))?;
         let mut footer = [0; FOOTER_BYTES as usize];
         file.read_at(table_end, &mut footer)?;
@@ -132,6 +140,10 @@ impl Draft {
         tail.extend(MAGIC);
         self.file.write_at(self.size, &tail)?;
         self.file.sync()?;
+        // Repair would otherwise put a copy back, again and again, on a disk that takes writes and fails every read.
+        self.file.read_at(self.size, &mut tail[..1])?;
+        // What the next start would not find is not saved.
+        self.disk.check_place()?;
         self.disk.rename(&self.id.draft_file(), &id.file())?;
         // A name that may not be durable must not be counted as a copy after the process restarts.
         self.disk.sync().inspect_err(|_| drop(self.disk.remove(&id.file())))?;

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tracing::warn;
 
-use crate::extent::{EIO, is_damage};
+use crate::extent::{is_damage, is_exhaustion, is_out_of_reach};
 use crate::index::Index;
 use crate::pack::{Draft, PackId};
 use crate::table::{SortedTable, TableCache};
@@ -23,12 +23,12 @@ pub(crate) struct PackStore {
     pub disk: Arc<dyn Disk>,
     pub index: Mutex<Index>,
     pub tables: Mutex<TableCache>,
-    /// Notified when blobs are dropped as damaged.
-    pub damage: Notify,
+    /// Notified when blobs cease to count, or count again, without any order.
+    pub changed: Notify,
     groups: Mutex<BTreeMap<Object, Arc<Group>>>,
     next_pack: AtomicU64,
     /// Held while a pack enters the index, so that two packs with the same blob see each other.
-    adding: Mutex<()>,
+    pub adding: Mutex<()>,
     /// Held while blobs are deleted or copied, so that a copy cannot bring back what was deleted.
     pub compacting: Mutex<()>,
 }
@@ -67,7 +67,7 @@ impl PackStore {
             disk: disk.clone(),
             index: Mutex::default(),
             tables: Mutex::default(),
-            damage: Notify::new(),
+            changed: Notify::new(),
             groups: Mutex::default(),
             next_pack: AtomicU64::new(packs.last().map_or(0, |pack| pack.0.wrapping_add(1))),
             adding: Mutex::default(),
@@ -76,9 +76,11 @@ impl PackStore {
         for &pack in &packs {
             match pack.read_table(&*disk) {
                 Ok(table) => pack_store.add(pack, SortedTable::new(table))?,
-                // An I/O error may be temporary, so the file is kept for the next start to try again.
-                Err(error) if error.raw_os_error() == Some(EIO) => {
+                Err(error) if is_out_of_reach(&error) => {
                     warn!(file = pack.file(), %error, "skipping a pack that cannot be read");
+                    let mut index = pack_store.index.lock();
+                    index.add(pack, &SortedTable::new(Vec::new()));
+                    index.withheld_mut(pack).expect("it was just added").table = true;
                 }
                 // Only a pack that is certainly in this build's format can be known to be damaged.
                 Err(error) if is_damage(&error) && !pack.has_this_format(&*disk) => {
@@ -120,7 +122,7 @@ impl PackStore {
     }
 
     fn sync_one(&self, id: BlobId) -> Result<()> {
-        let is_durable = || self.locate(id).map(|place| place.is_some());
+        let is_durable = || self.is_stored(id);
         if is_durable()? {
             return Ok(());
         }
@@ -133,24 +135,30 @@ impl PackStore {
         if is_durable()? { Ok(()) } else { Err(group.failure.lock().clone().unwrap_or(Error::Missing(id))) }
     }
 
-    /// Reads a blob and checks it. A damaged blob is dropped from the index, so that repair replaces it.
+    /// Reads a blob and checks it. One that is damaged or cannot be read ceases to count, so that repair replaces it.
     pub fn read(&self, id: BlobId) -> Result<Bytes> {
         loop {
             let Place { pack, table, position } = self.locate(id)?.ok_or(Error::Missing(id))?;
             let (_, extent) = table.entries[position];
-            let error = match self.disk.open(&pack.file()).and_then(|file| extent.read(&*file)) {
+            let error = match self.disk.open_to_read(&pack.file()).and_then(|file| extent.read(&*file)) {
                 Ok(bytes) => return Ok(bytes),
-                Err(error) if is_damage(&error) => error,
-                Err(error) => return Err(error.into()),
+                Err(error) if is_exhaustion(&error) => return Err(error.into()),
+                Err(error) => error,
             };
             let mut index = self.index.lock();
             // Otherwise it was moved or deleted while we read.
             if index.is_live(pack, position) {
-                warn!(%id, file = pack.file(), %error, "dropping a damaged blob");
                 index.kill(pack, &table, |other| other == id);
-                index.note_error(pack, &error);
                 index.begin(id);
-                self.damage.notify_one();
+                if !is_damage(&error) {
+                    index.withheld_mut(pack).expect("the blob was live").blobs.insert(id);
+                }
+                drop(index);
+                self.changed.notify_one();
+                match is_damage(&error) {
+                    true => warn!(%id, file = pack.file(), %error, "dropping a damaged blob"),
+                    false => warn!(%id, file = pack.file(), %error, "a blob cannot be read"),
+                }
                 return Err(Error::Damaged(id));
             }
         }
@@ -166,6 +174,10 @@ impl PackStore {
             None::<()>
         })?;
         Ok(pieces.into_iter().collect())
+    }
+
+    pub fn is_stored(&self, id: BlobId) -> io::Result<bool> {
+        Ok(self.locate(id)?.is_some())
     }
 
     fn locate(&self, id: BlobId) -> io::Result<Option<Place>> {
@@ -200,7 +212,7 @@ impl PackStore {
         }
     }
 
-    /// A pack's table, from the cache or the disk. If it can no longer be read, the pack's blobs cease to exist, as
+    /// A pack's table, from the cache or the disk. If it can no longer be read, the pack's blobs cease to count, as
     /// they would at the next start, and are rebuilt from their other copies.
     pub fn table(&self, pack: PackId) -> io::Result<Option<Arc<SortedTable>>> {
         if let Some(table) = self.tables.lock().get(pack) {
@@ -212,16 +224,17 @@ impl PackStore {
                 self.tables.lock().insert(pack, table.clone());
                 return Ok(Some(table));
             }
-            Err(error) if is_damage(&error) => error,
-            Err(error) => return Err(error),
+            Err(error) if is_exhaustion(&error) => return Err(error),
+            Err(error) => error,
         };
         let mut index = self.index.lock();
         // Otherwise it was deleted while we read.
         if index.has_live_blobs(pack) {
-            warn!(file = pack.file(), %error, "dropping a pack whose table cannot be read");
             index.kill_all(pack);
-            index.note_error(pack, &error);
-            self.damage.notify_one();
+            index.withheld_mut(pack).expect("it had live blobs").table = !is_damage(&error);
+            drop(index);
+            self.changed.notify_one();
+            warn!(file = pack.file(), %error, "dropping a pack whose table cannot be read");
         }
         Ok(None)
     }
@@ -248,7 +261,11 @@ impl PackStore {
         // After a restart the highest pack with a blob is believed. That must not be one whose copy is dead, since no
         // scrub reads those.
         let is_overtaken = self.index.lock().highest_pack() > Some(draft.id());
-        let pack = if is_overtaken { self.fresh_pack() } else { draft.id() };
+        let mut pack = if is_overtaken { self.fresh_pack() } else { draft.id() };
+        // Somebody may have put packs into the folder since it was listed, and a rename would replace them.
+        while pack.exists(&*self.disk)? {
+            pack = self.fresh_pack();
+        }
         let entries = draft.seal(pack)?;
         // A file that the index does not know would never be deleted.
         self.add(pack, SortedTable::new(entries)).inspect_err(|_| drop(self.disk.remove(&pack.file())))
@@ -256,7 +273,7 @@ impl PackStore {
 
     /// Enters a pack into the index, in place of any earlier copies of its blobs. A live copy in a higher pack, which was
     /// sealed at the same time, stays instead, because a restart would believe that one.
-    fn add(&self, pack: PackId, table: SortedTable) -> io::Result<()> {
+    pub fn add(&self, pack: PackId, table: SortedTable) -> io::Result<()> {
         let _adding = self.adding.lock();
         let mut overlapping = BTreeSet::new();
         for shard in table.entries.chunk_by(|(a, _), (b, _)| (a.object, a.shard) == (b.object, b.shard)) {

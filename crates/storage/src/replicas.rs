@@ -98,6 +98,8 @@ impl Replicas {
     /// Deletes this node's copy of each of these shards, once every one of its holders has read its own
     /// back whole. An inventory is not enough: it lists a copy until someone notices that it has rotted.
     pub async fn release(&self, spares: &[Want]) -> Result<(), Failure> {
+        let leave =
+            self.store.spares().begin_drop(spares.iter().map(|spare| (spare.object, spare.shard)).collect());
         let verify = |index: usize| self.verify(&spares[index]).map_ok(move |()| &spares[index]);
         let mut verdicts = futures::stream::iter(0..spares.len()).map(verify).buffered(COPIES_AT_ONCE);
         let mut released = BTreeSet::new();
@@ -113,7 +115,8 @@ impl Replicas {
             }
         }
         if !released.is_empty() {
-            let keep = move |object, shard| !released.contains(&(object, shard));
+            let may_drop = leave.covers();
+            let keep = move |object, shard| !(released.contains(&(object, shard)) && may_drop(object, shard));
             self.store.retain(keep).await.map_err(|error| self.local_failure(error))?;
         }
         outcome

@@ -5,21 +5,33 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
+use tokio::sync::watch;
 
 use crate::disk::File;
-use crate::{Disk, Extent};
+use crate::{Disk, Error, Extent};
 
 /// Makes temporary files. Its calls and theirs block.
 #[derive(Clone)]
 pub struct Scratch {
     disk: Arc<dyn Disk>,
     next: Arc<AtomicU64>,
+    failures: Failures,
+}
+
+/// The latest failure of any file of one scratch space.
+#[derive(Clone, Default)]
+struct Failures(watch::Sender<Option<Error>>);
+
+impl Failures {
+    fn note<T>(&self, outcome: io::Result<T>) -> io::Result<T> {
+        outcome.inspect_err(|error| _ = self.0.send_replace(Some(error.into())))
+    }
 }
 
 impl Scratch {
     /// Scratch space on a disk that has no other. A node takes its own from [`crate::Store::scratch`].
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, next: Arc::default() }
+        Self { disk, next: Arc::default(), failures: Failures::default() }
     }
 
     /// How many more bytes its disk can take, if that is known.
@@ -27,13 +39,24 @@ impl Scratch {
         self.disk.free_space().map(|free| free.bytes)
     }
 
+    /// The first failure from now on of any of its files. Work that spans nodes passes its errors on to all of them, and
+    /// this is how a node knows that the disk was its own.
+    pub fn next_failure(&self) -> impl Future<Output = Error> + use<> {
+        let failures = self.failures.clone();
+        let mut latest = failures.0.subscribe();
+        async move {
+            let _ = latest.changed().await;
+            failures.0.borrow().clone().expect("only failures are sent")
+        }
+    }
+
     /// Makes an empty file.
     pub fn create(&self) -> io::Result<Spill> {
         let name = format!("scratch-{}.draft", self.next.fetch_add(1, Relaxed));
-        let file = self.disk.create(&name)?;
+        let file = self.failures.note(self.disk.create(&name))?;
         // Without a name, its space is freed however the process ends.
-        self.disk.remove(&name)?;
-        Ok(Spill { file, size: AtomicU64::new(0) })
+        self.failures.note(self.disk.remove(&name))?;
+        Ok(Spill { file, size: AtomicU64::new(0), failures: self.failures.clone() })
     }
 }
 
@@ -41,6 +64,7 @@ impl Scratch {
 pub struct Spill {
     file: Box<dyn File>,
     size: AtomicU64,
+    failures: Failures,
 }
 
 impl Spill {
@@ -51,11 +75,15 @@ impl Spill {
 
     /// Writes `bytes` and says where.
     pub fn append(&self, bytes: &[u8]) -> io::Result<Extent> {
-        Extent::write(&*self.file, self.size.fetch_add(bytes.len() as u64, Relaxed), bytes)
+        self.failures.note(Extent::write(
+            &*self.file,
+            self.size.fetch_add(bytes.len() as u64, Relaxed),
+            bytes,
+        ))
     }
 
     /// Reads back, and checks, what one call to [`Self::append`] wrote.
     pub fn read(&self, extent: Extent) -> io::Result<Bytes> {
-        extent.read(&*self.file)
+        self.failures.note(extent.read(&*self.file))
     }
 }

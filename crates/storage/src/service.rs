@@ -93,6 +93,7 @@ impl Operation for Verify {
     type Value = u32;
 
     async fn apply(self, store: &Store, _: Vec<Bytes>) -> Reply<Self> {
+        store.spares().call_off(self.0, self.1);
         let mut sound = 0;
         for piece in store.pieces(self.0, self.1).await? {
             sound += u32::from(store.get(self.0.blob(self.1, piece)).await.is_ok());

@@ -3,7 +3,7 @@
 //! The store moves each blocking call of the pack store to a thread that may block. It also fences writers: once it
 //! has seen an epoch, it refuses writes and syncs on behalf of any earlier one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
@@ -11,8 +11,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use phantom_runtime::Workers;
+use tokio::sync::watch;
 
 use crate::pack_store::PackStore;
+use crate::spares::Spares;
 use crate::values::Values;
 use crate::{BlobId, Disk, Error, Object, Result, Scratch, Stock};
 
@@ -36,6 +38,11 @@ struct Inner {
     values: Mutex<Values>,
     epoch: AtomicU64,
     scratch: Scratch,
+    spares: Spares,
+    /// The values as they are on the disk. Their own lock is held during a write, which may hang.
+    numbers: Mutex<BTreeMap<String, u64>>,
+    /// Whether calls fail instead of waiting for the disk.
+    is_given_up: watch::Sender<bool>,
 }
 
 impl Store {
@@ -46,7 +53,15 @@ impl Store {
             let values = crate::version::open_values(&*disk)?;
             let pack_store = PackStore::open(disk.clone())?;
             let epoch = AtomicU64::new(values.number(EPOCH).unwrap_or(0));
-            Ok(Inner { pack_store, values: Mutex::new(values), epoch, scratch: Scratch::new(disk) })
+            Ok(Inner {
+                pack_store,
+                numbers: Mutex::new(values.numbers()),
+                values: Mutex::new(values),
+                epoch,
+                scratch: Scratch::new(disk),
+                spares: Spares::default(),
+                is_given_up: watch::Sender::new(false),
+            })
         };
         Ok(Self { inner: Arc::new(workers.blocking(open).await?), workers })
     }
@@ -73,7 +88,7 @@ impl Store {
 
     /// The pieces that are here of one shard, in order.
     pub async fn pieces(&self, object: Object, shard: u32) -> Result<Vec<u64>> {
-        Ok(self.blocking(move |inner| inner.pack_store.pieces(object, shard)).await?)
+        self.blocking(move |inner| Ok(inner.pack_store.pieces(object, shard)?)).await
     }
 
     /// All that is here. It touches no disk, but takes a millisecond for every few thousand objects.
@@ -108,7 +123,7 @@ impl Store {
         self.blocking(move |inner| inner.pack_store.retain(keep)).await
     }
 
-    /// Reads every blob once, no faster than the given rate, and returns those that were damaged.
+    /// Reads every blob once, no faster than the given rate, and returns those that were damaged or unreadable.
     pub async fn scrub(&self, bytes_per_second: u64) -> Vec<BlobId> {
         if let Err(error) = self.blocking(|inner| inner.pack_store.scrub_tables()).await {
             tracing::warn!(%error, "cannot rewrite a pack");
@@ -117,7 +132,8 @@ impl Store {
         let mut damaged = Vec::new();
         let mut read = 0;
         for pack in self.inner.pack_store.packs_where(|_| true) {
-            for id in self.blocking(move |inner| inner.pack_store.live_blobs(pack)).await.unwrap_or_default()
+            for id in
+                self.blocking(move |inner| Ok(inner.pack_store.live_blobs(pack)?)).await.unwrap_or_default()
             {
                 match self.get(id).await {
                     Ok(bytes) => read += bytes.len().max(LEAST_READ),
@@ -131,19 +147,39 @@ impl Store {
         damaged
     }
 
-    /// Waits until a read or a scrub has dropped a damaged blob, which makes the last inventory out of date.
+    /// Tries again to read what the disk has failed to, so that it counts again. Says whether some still cannot be read.
+    pub async fn retry_unreadable(&self) -> Result<bool> {
+        self.blocking(|inner| Ok(inner.pack_store.retry_withheld()?)).await
+    }
+
+    /// While this is set, every call that needs the disk fails, and so do those that are waiting for it. Other nodes
+    /// would otherwise wait for as long as the disk hangs.
+    pub fn give_up_waiting(&self, is_given_up: bool) {
+        self.inner.is_given_up.send_if_modified(|was| std::mem::replace(was, is_given_up) != is_given_up);
+    }
+
+    /// Waits until a blob has failed to be read, or can be read again, which makes the last inventory out of date.
     pub async fn damaged(&self) {
-        self.inner.pack_store.damage.notified().await;
+        self.inner.pack_store.changed.notified().await;
     }
 
     /// One of a few named numbers, unless it was never set or has been damaged.
     pub fn number(&self, name: &str) -> Option<u64> {
-        self.inner.values.lock().number(name)
+        self.inner.numbers.lock().get(name).copied()
     }
 
     /// Sets a number durably, unless it is higher already.
     pub async fn raise(&self, name: &'static str, number: u64) -> Result<()> {
-        Ok(self.blocking(move |inner| inner.values.lock().raise(name, number)).await?)
+        if self.number(name) >= Some(number) {
+            return Ok(());
+        }
+        self.blocking(move |inner| {
+            let mut values = inner.values.lock();
+            values.raise(name, number)?;
+            *inner.numbers.lock() = values.numbers();
+            Ok(())
+        })
+        .await
     }
 
     /// The highest epoch that this node has seen.
@@ -162,14 +198,26 @@ impl Store {
         self.inner.scratch.clone()
     }
 
+    pub(crate) fn spares(&self) -> &Spares {
+        &self.inner.spares
+    }
+
     /// Fails if `epoch` is older than the highest that this node has seen.
     fn fence(&self, epoch: u64) -> Result<()> {
         let highest = self.epoch();
         if epoch < highest { Err(Error::Fenced { epoch, highest }) } else { Ok(()) }
     }
 
-    async fn blocking<T: Send + 'static>(&self, call: impl FnOnce(&Inner) -> T + Send + 'static) -> T {
+    async fn blocking<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&Inner) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
         let inner = self.inner.clone();
-        self.workers.blocking(move || call(&inner)).await
+        let mut is_given_up = self.inner.is_given_up.subscribe();
+        tokio::select! {
+            biased;
+            _ = is_given_up.wait_for(|&is_given_up| is_given_up) => Err(Error::Unreachable("its disk hangs".into())),
+            outcome = self.workers.blocking(move || call(&inner)) => outcome,
+        }
     }
 }

@@ -10,7 +10,7 @@ use std::io;
 use bytes::Bytes;
 
 use crate::disk::{Disk, File};
-use crate::extent::is_damage;
+use crate::extent::{is_damage, is_out_of_reach};
 
 const FILE: &str = "values";
 const SLOT_BYTES: usize = 4096;
@@ -29,7 +29,7 @@ impl Values {
     pub fn open(disk: &dyn Disk) -> io::Result<Self> {
         let mut slots = [0; 2 * SLOT_BYTES];
         let file = match disk.open(FILE).and_then(|file| file.read_at(0, &mut slots).map(|()| file)) {
-            Err(error) if is_damage(&error) => {
+            Err(error) if is_damage(&error) || is_out_of_reach(&error) => {
                 slots.fill(0);
                 let file = disk.create(FILE)?;
                 file.write_at(0, &slots)?;
@@ -45,6 +45,10 @@ impl Values {
 
     pub fn number(&self, name: &str) -> Option<u64> {
         Some(u64::from_le_bytes(self.values.get(name)?[..].try_into().ok()?))
+    }
+
+    pub fn numbers(&self) -> BTreeMap<String, u64> {
+        self.values.keys().filter_map(|name| Some((name.clone(), self.number(name)?))).collect()
     }
 
     /// Sets a number durably, unless it is as high already.

@@ -1,12 +1,14 @@
 //! Copies on several nodes, over loopback.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use phantom_runtime::Workers;
 use phantom_storage::disk::Fault;
 use phantom_storage::{Error, Failure, Kind, MemoryDisk, Object, Replicas, Store, Want};
 use phantom_transport::{Address, Client, Network, Secret, Server};
+use tokio::sync::Semaphore;
 
 const SNAPSHOT: Object = Object { kind: Kind::Snapshot, run: 1, number: 0 };
 const PIECES: u32 = 12;
@@ -14,6 +16,8 @@ const PIECES: u32 = 12;
 struct Node {
     address: Address,
     disk: MemoryDisk,
+    /// The disk hangs while this has no permit.
+    gate: Arc<Semaphore>,
     store: Store,
     replicas: Replicas,
 }
@@ -24,12 +28,13 @@ fn network() -> Network {
 
 async fn node() -> Node {
     let disk = MemoryDisk::default();
-    let store = Store::open(Arc::new(disk.clone()), Workers::inline()).await.unwrap();
+    let gate = Arc::new(Semaphore::new(1));
+    let store = Store::open(Arc::new(disk.clone()), Workers::inline_behind(gate.clone())).await.unwrap();
     let listener = network().listen(&"127.0.0.1:0".into()).await.unwrap();
     let address = Address::new("127.0.0.1", listener.port());
     tokio::spawn(store.serve(Server::new()).serve(listener));
     let replicas = Replicas::new(store.clone(), address.clone(), Client::new(network()));
-    Node { address, disk, store, replicas }
+    Node { address, disk, gate, store, replicas }
 }
 
 /// From empty to larger than an upload's window.
@@ -123,4 +128,45 @@ async fn a_spare_copy_is_kept_while_a_holder_has_rot_that_nobody_has_noticed() {
     spare.replicas.release(&at(&replica)).await.unwrap();
     assert_eq!(spare.store.stock().holdings().collect::<Vec<_>>(), []);
     assert_whole_after_power_loss(&replica).await;
+}
+
+fn whole_at(node: &Node) -> [Want; 1] {
+    [Want { object: SNAPSHOT, shard: 0, pieces: PIECES, holders: vec![node.address.clone()] }]
+}
+
+#[tokio::test]
+async fn two_nodes_never_both_drop_a_copy_on_the_strength_of_the_others() {
+    let a = node().await;
+    let b = node().await;
+    upload(&a, &[&a, &b]).await.unwrap();
+    let (at_a, at_b) = (whole_at(&a), whole_at(&b));
+    let _ = tokio::join!(a.replicas.release(&at_b), b.replicas.release(&at_a));
+    assert!([a, b].iter().any(|node| node.store.stock().holdings().any(|held| held.pieces == PIECES)));
+}
+
+#[tokio::test]
+async fn a_drop_that_waits_for_the_disk_ends_with_the_task_that_ordered_it() {
+    let spare = node().await;
+    let replica = node().await;
+    upload(&spare, &[&spare, &replica]).await.unwrap();
+    let hang = spare.gate.acquire().await.unwrap();
+    let wants = whole_at(&replica);
+    assert!(tokio::time::timeout(Duration::from_secs(1), spare.replicas.release(&wants)).await.is_err());
+    drop(hang);
+    assert_eq!(spare.store.pieces(SNAPSHOT, 0).await.unwrap().len(), PIECES as usize);
+}
+
+#[tokio::test]
+async fn a_node_that_has_given_up_its_disk_answers_those_who_wait_for_it() {
+    let hung = node().await;
+    let reader = node().await;
+    upload(&hung, &[&hung]).await.unwrap();
+    let _hang = hung.gate.acquire().await.unwrap();
+    let give_up = async {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        hung.store.give_up_waiting(true);
+    };
+    let wants = whole_at(&hung);
+    let (repaired, ()) = tokio::join!(reader.replicas.repair(0, &wants), give_up);
+    assert!(matches!(repaired, Err(Failure { error: Error::Unreachable(_), .. })), "{repaired:?}");
 }

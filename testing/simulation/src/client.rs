@@ -65,7 +65,9 @@ impl Client {
         blob.holders.iter().find_map(|holder| {
             let process = self.world.processes[holder.parse::<HostId>().ok()?].as_ref();
             let Role::Node(node) = &process.filter(|it| !it.host.is_paused())?.role else { return None };
-            node.read(&blob.name).now_or_never().expect("a simulated disk answers at once").ok()
+            // A disk answers at once, unless it hangs.
+            let _entered = process?.host.runtime.enter();
+            node.read(&blob.name).now_or_never()?.ok()
         })
     }
 

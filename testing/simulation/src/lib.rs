@@ -6,7 +6,8 @@
 //! - The `world` holds every process, each a `host`, and advances their clocks in turn.
 //! - A `client` carries out a `workload`, while an adversary injects `faults`.
 //! - The `oracle` checks what the client is told against the reference implementation and against the disks.
-//! - `scenario`, `cramped`, `loading`, `slowness` and `starvation` put these together into runs, and each run returns a `tally` of what happened.
+//! - `scenario`, `cramped`, `loading`, `sickness`, `slowness` and `starvation` put these together into runs,
+//!   and each run returns a `tally` of what happened.
 //!
 //! All randomness comes from the seed, so a change in the order of random draws changes what every seed does.
 //!
@@ -23,6 +24,7 @@ mod loading;
 mod network;
 mod oracle;
 mod scenario;
+mod sickness;
 mod slowness;
 mod starvation;
 mod store;
@@ -36,6 +38,7 @@ pub use scenario::{
     Crash, crash_during_commits, crash_during_dependent_search, crash_during_split_jobs, dependent_storm,
     grouped_storm, restless_storm, sparse_storm, storm, structure_storm,
 };
+pub use sickness::{Sickness, every_disk_sickens, one_disk_sickens};
 pub use slowness::{Ailment, slow_nodes_during};
 pub use starvation::setbacks_when_starved;
 pub use tally::Tally;

@@ -83,8 +83,9 @@ impl Oracle {
         for (&id, bytes) in &self.blobs {
             // A spare copy that was dropped may linger in a file with others, but its node no longer offers it.
             let has_dropped = |node: usize| {
-                let role = world.processes[node].as_ref().map(|process| &process.role);
-                matches!(role, Some(Role::Node(node)) if !node.lists(id))
+                let Some(process) = &world.processes[node] else { return false };
+                let _entered = process.host.runtime.enter();
+                matches!(&process.role, Role::Node(node) if !node.lists(id))
             };
             let has_it = |&node: &usize| {
                 !has_dropped(node) && stores[node].get(id).now_or_never() == Some(Ok(bytes.clone()))

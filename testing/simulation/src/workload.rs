@@ -212,6 +212,15 @@ impl Workload {
         Ok(nodes.filter(|node| node.slow.is_some()).map(|node| node.process.id).collect())
     }
 
+    pub fn status(&mut self) -> Result<api::Status> {
+        Ok(call!(self.status())??)
+    }
+
+    /// Reads every result again.
+    pub fn read_all(&mut self) -> Result<()> {
+        self.oracle.acknowledged().into_iter().try_for_each(|job| self.read(job))
+    }
+
     pub fn epoch(&mut self) -> Result<u64> {
         Ok(call!(self.status())??.epoch)
     }
@@ -231,7 +240,7 @@ impl Workload {
 
         let world = &mut self.client.world;
         world.hosts_beside(lost_node).into_iter().for_each(|node| world.cut_power(node));
-        self.oracle.acknowledged().into_iter().try_for_each(|job| self.read(job))?;
+        self.read_all()?;
         self.remove_everything()?;
         Ok(self.client)
     }

@@ -18,6 +18,7 @@ use phantom_storage::disk::Fault;
 use phantom_transport::{Listener, Routing, Secret};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 use tracing::{info, info_span};
 
@@ -51,6 +52,8 @@ pub struct World {
     pub disks: Vec<MemoryDisk>,
     /// The memory limit of each node.
     limits: Vec<Option<u64>>,
+    /// By node. Its disk hangs while this has no permit.
+    pub disk_gates: Vec<Arc<Semaphore>>,
     /// By host, unless it is down.
     pub processes: Vec<Option<Running>>,
     pub random: SmallRng,
@@ -80,6 +83,7 @@ impl World {
             backend: Arc::default(),
             disks: (0..shape.nodes).map(|_| MemoryDisk::default()).collect(),
             limits,
+            disk_gates: (0..shape.nodes).map(|_| Arc::new(Semaphore::new(1))).collect(),
             processes: (0..shape.nodes + shape.coordinators).map(|_| None).collect(),
             random,
             tally: Tally::default(),
@@ -153,7 +157,8 @@ impl World {
 
     /// Starts a host's process, unless it is running. A node may fail to, on a bad disk.
     pub fn start(&mut self, id: HostId) {
-        if self.processes[id].is_some() {
+        let has_hung_disk = self.disk_gates.get(id).is_some_and(|gate| gate.available_permits() == 0);
+        if self.processes[id].is_some() || has_hung_disk {
             return;
         }
         self.network.lock().start(id);
@@ -198,7 +203,8 @@ impl World {
             build_id: phantom_runtime::version::BuildId([0; 16]),
         };
         let disk = Arc::new(self.disks[id].clone());
-        let (node, run) = phantom_node::start(config, network, listener, disk, Workers::inline()).await?;
+        let workers = Workers::inline_behind(self.disk_gates[id].clone());
+        let (node, run) = phantom_node::start(config, network, listener, disk, workers).await?;
         Ok((Role::Node(node), tokio::spawn(futures::FutureExt::map(run, Ok))))
     }
 

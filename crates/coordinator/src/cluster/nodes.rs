@@ -29,6 +29,7 @@ impl Cluster {
         self.tables.root.check_stamp_of(&hello);
         match self.members.objection_to(&hello, self.tables.root.cluster()) {
             Some(reason) => {
+                self.members.note_refusal(&hello);
                 self.cx.send(session, Order::Refuse(reason));
                 self.cx.hang_up(session);
             }
@@ -44,7 +45,12 @@ impl Cluster {
             self.call_off_hedge();
         }
         match report {
-            Report::Heartbeat(vitals) => self.members.note_vitals(node, vitals),
+            Report::Heartbeat(vitals) => {
+                self.members.note_vitals(node, vitals);
+                if self.members.note_disk_state(node, vitals.disk) {
+                    self.fail_node(node);
+                }
+            }
             Report::Processor { used, period } => self.activity.usage.add(used, period),
             Report::Measured(resource, round, speed) => self.members.note_speed(node, resource, round, speed),
             Report::Run(run, event) => self.on_run_event(run, node, event),

@@ -12,6 +12,7 @@ mod crashes;
 mod cuts;
 mod detector;
 mod health;
+mod hung;
 mod node;
 mod roster;
 mod slow;
@@ -154,6 +155,9 @@ impl Membership {
             return Some(
                 "the node has followed a later leader: this one is deposed, or its catalogue is old".into(),
             );
+        }
+        if hello.is_disk_hung {
+            return Some(hung::DISK_HANGS.into());
         }
         let namesake = self.roster.get(self.roster.named(&process.id)?)?.session.as_ref()?;
         (namesake.address != *address)

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use phantom_api::{NodeStatus, ProcessState};
-use phantom_protocol::NodeHello;
 use phantom_protocol::memory::Usage;
+use phantom_protocol::{DiskState, NodeHello};
 use phantom_storage::FreeSpace;
 use phantom_transport::Address;
 
 use super::health::Finding;
+use super::hung::DISK_HANGS;
 use crate::ids::SessionId;
 use crate::tables::records::NodeRecord;
 
@@ -31,6 +32,8 @@ pub(super) struct Node {
     pub interruptions: u32,
     /// As of its last heartbeat.
     pub memory: Usage,
+    /// As it last said, which may be why it is down.
+    pub disk: DiskState,
 }
 
 /// What is known of a node only while it is connected.
@@ -56,12 +59,20 @@ pub(super) struct Session {
 impl Node {
     /// A node that is down.
     pub fn new(record: NodeRecord) -> Self {
-        Self { record, session: None, failures: 0, interruptions: 0, memory: Usage::default() }
+        Self {
+            record,
+            session: None,
+            failures: 0,
+            interruptions: 0,
+            memory: Usage::default(),
+            disk: DiskState::Answering,
+        }
     }
 
     pub fn connect(&mut self, id: SessionId, hello: &NodeHello, now: Duration) {
         let penalty = self.interruptions.checked_sub(INTERRUPTIONS).map_or(Duration::ZERO, quarantine);
         self.memory = Usage::default();
+        self.disk = DiskState::Answering;
         self.session = Some(Session {
             id,
             address: hello.address.clone(),
@@ -127,10 +138,12 @@ impl Node {
                 Some(_) if self.record.draining => ProcessState::Draining,
                 Some(_) => ProcessState::Up,
             },
-            slow: self.slow().map(|finding| match self.is_shunned() || self.record.draining {
-                true => finding.to_string(),
-                false => format!("{finding}; the others cannot do without it at present"),
-            }),
+            slow: (self.disk == DiskState::Hung).then(|| DISK_HANGS.into()).or(self.slow().map(|finding| {
+                match self.is_shunned() || self.record.draining {
+                    true => finding.to_string(),
+                    false => format!("{finding}; the others cannot do without it at present"),
+                }
+            })),
             memory: self.memory.resident,
             allocated_memory: self.memory.allocated,
             peak_memory: self.memory.peak_resident,

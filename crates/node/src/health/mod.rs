@@ -83,6 +83,7 @@ impl<'a> Monitor<'a> {
             sent: self.last.sent - earlier.sent,
             synced: self.last.synced - earlier.synced,
             disk_wait: (self.last.disk_wait - earlier.disk_wait).as_secs_f64(),
+            disk: self.node.disk.watchdog().verdict(),
         }
     }
 }

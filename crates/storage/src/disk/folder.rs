@@ -7,10 +7,14 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use phantom_runtime::private;
+use rustix::fs::{AtFlags, Dir, Mode, OFlags};
 
 use super::{Disk, File, FreeSpace};
 
 /// A real folder, locked against other processes.
+///
+/// Every file is reached through the handle that holds the lock, and never by its path. The path may come to lead
+/// elsewhere, or nowhere, and what lies there is not this process's to change.
 pub struct Folder {
     path: PathBuf,
     handle: fs::File,
@@ -40,36 +44,52 @@ impl Folder {
         Ok(Self { path, handle })
     }
 
-    fn file(&self, name: &str, create: bool) -> io::Result<Box<dyn File>> {
-        let path = self.path.join(name);
-        let file =
-            private::file_options().read(true).write(true).create(create).truncate(create).open(path)?;
-        Ok(Box::new(RealFile(Arc::new(file))))
+    fn file(&self, name: &str, flags: OFlags) -> io::Result<Box<dyn File>> {
+        let file = rustix::fs::openat(&self.handle, name, flags | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR)?;
+        Ok(Box::new(RealFile(Arc::new(file.into()))))
     }
 }
 
 impl Disk for Folder {
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
-        self.file(name, true)
+        self.file(name, OFlags::RDWR | OFlags::CREATE | OFlags::TRUNC)
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
-        self.file(name, false)
+        self.file(name, OFlags::RDWR)
+    }
+
+    fn open_to_read(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.file(name, OFlags::RDONLY)
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
-        let names = fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into()));
+        let entries = Dir::read_from(&self.handle)?;
+        let names = entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into()));
         let mut names = names.collect::<io::Result<Vec<String>>>()?;
+        names.retain(|name| name != "." && name != "..");
         names.sort();
         Ok(names)
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.path.join(from), self.path.join(to))
+        Ok(rustix::fs::renameat(&self.handle, from, &self.handle, to)?)
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.path.join(name))
+        Ok(rustix::fs::unlinkat(&self.handle, name, AtFlags::empty())?)
+    }
+
+    fn check_place(&self) -> io::Result<()> {
+        let held = self.handle.metadata()?;
+        match fs::metadata(&self.path) {
+            Ok(found) if (found.dev(), found.ino()) == (held.dev(), held.ino()) => Ok(()),
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => Err(io::Error::other(format!(
+                "{} is no longer the folder that the process opened: put that back, or restart the process",
+                self.path.display()
+            ))),
+        }
     }
 
     fn sync(&self) -> io::Result<()> {

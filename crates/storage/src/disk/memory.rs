@@ -20,6 +20,14 @@ pub enum Fault {
     FailedSync,
     /// Reading a file fails.
     FailedRead,
+    /// Nothing can be changed, and no file can be opened for writing.
+    ReadOnly,
+    /// No file can be found, though all are still there.
+    Absent,
+    /// The device has gone, and every call says so.
+    Detached,
+    /// Another disk has been mounted over it, which the next process will find instead.
+    Covered,
     /// This many more changes succeed, and then every call fails as if the machine had stopped.
     StopAfter(u64),
 }
@@ -94,11 +102,18 @@ impl MemoryDisk {
     }
 
     fn for_reading(&self) -> io::Result<MutexGuard<'_, State>> {
-        if self.has_stopped() { Err(io::Error::other("the machine has stopped")) } else { Ok(self.0.lock()) }
+        let state = self.0.lock();
+        match state.fault {
+            Some(Fault::StopAfter(0)) => Err(io::Error::other("the machine has stopped")),
+            Some(Fault::Absent) => Err(io::ErrorKind::NotFound.into()),
+            Some(Fault::Detached) => Err(io::Error::from_raw_os_error(libc::ENODEV)),
+            _ => Ok(state),
+        }
     }
 
     fn for_changing(&self) -> io::Result<MutexGuard<'_, State>> {
         let mut state = self.for_reading()?;
+        state.check_writable()?;
         if let Some(Fault::StopAfter(changes)) = &mut state.fault {
             *changes = changes.saturating_sub(1);
         }
@@ -107,6 +122,14 @@ impl MemoryDisk {
 }
 
 impl State {
+    fn check_writable(&self) -> io::Result<()> {
+        if self.fault == Some(Fault::ReadOnly) {
+            Err(io::ErrorKind::ReadOnlyFilesystem.into())
+        } else {
+            Ok(())
+        }
+    }
+
     fn check_room(&self) -> io::Result<()> {
         if self.fault == Some(Fault::Full) { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
@@ -126,6 +149,11 @@ impl Disk for MemoryDisk {
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.for_reading()?.check_writable()?;
+        self.open_to_read(name)
+    }
+
+    fn open_to_read(&self, name: &str) -> io::Result<Box<dyn File>> {
         let contents = self.for_reading()?.names.get(name).ok_or(io::ErrorKind::NotFound)?.clone();
         Ok(Box::new(MemoryFile { disk: self.clone(), contents }))
     }
@@ -143,6 +171,11 @@ impl Disk for MemoryDisk {
 
     fn remove(&self, name: &str) -> io::Result<()> {
         self.for_changing()?.names.remove(name).map(drop).ok_or(io::ErrorKind::NotFound.into())
+    }
+
+    fn check_place(&self) -> io::Result<()> {
+        let is_covered = self.for_reading()?.fault == Some(Fault::Covered);
+        if is_covered { Err(io::Error::other("another disk has been mounted over it")) } else { Ok(()) }
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -24,6 +24,10 @@ pub trait Disk: Send + Sync + 'static {
     fn create(&self, name: &str) -> io::Result<Box<dyn File>>;
     /// Opens a file that exists.
     fn open(&self, name: &str) -> io::Result<Box<dyn File>>;
+    /// Opens a file that will only be read, which a disk that takes no writes still allows.
+    fn open_to_read(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.open(name)
+    }
     /// The names of all files, in order.
     fn list(&self) -> io::Result<Vec<String>>;
     /// Renames a file atomically.
@@ -32,6 +36,10 @@ pub trait Disk: Send + Sync + 'static {
     fn remove(&self, name: &str) -> io::Result<()>;
     /// Makes all creations, renamings and removals so far durable.
     fn sync(&self) -> io::Result<()>;
+    /// Fails if a process that started now would not find this folder, as when a disk has been mounted over it.
+    fn check_place(&self) -> io::Result<()> {
+        Ok(())
+    }
     /// How much room is left, if the disk can say.
     fn free_space(&self) -> Option<FreeSpace> {
         None

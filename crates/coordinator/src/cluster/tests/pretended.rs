@@ -125,6 +125,7 @@ impl Rig {
             epoch: Epoch(0),
             stamp: self.stamps[node],
             crash: None,
+            is_disk_hung: false,
             stock,
         }
     }

@@ -1,0 +1,210 @@
+//! Scenarios in which disks half work, while their nodes go on sending heartbeats.
+
+use std::cell::Cell;
+use std::num::NonZeroU32;
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use phantom_api::ProcessState;
+use phantom_format::jobs::Job;
+use phantom_io::generate::{Model, Spec};
+use phantom_storage::MemoryDisk;
+use phantom_storage::disk::Fault;
+use phantom_transport::Routing;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use serde_json::json;
+use tracing::info;
+
+use crate::client::Client;
+use crate::faults::Adversary;
+use crate::network::{HostId, NetworkModel};
+use crate::scenario::pick;
+use crate::workload::Workload;
+use crate::world::{Shape, World};
+
+/// Long enough for a scrub, or for a call to miss its deadline, and then for repair.
+const NOTICE: Duration = Duration::from_secs(70);
+
+/// What is wrong with a disk.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Sickness {
+    /// It takes no writes.
+    ReadOnly,
+    /// No call returns.
+    Hung,
+    /// No file is found.
+    Absent,
+    /// Every read fails.
+    Unreadable,
+    /// Its node restarts on an empty folder, and the disk is mounted over that a little later.
+    Late,
+}
+
+/// One disk falls sick in the middle of a load or a batch, and stays so. The work must end all the same. Once no copy is
+/// said to be missing another machine fails, and every result must still be read. The node must return with its disk.
+pub fn one_disk_sickens(sickness: Sickness, seed: u64) -> Result<()> {
+    let random = &mut SmallRng::seed_from_u64(seed);
+    let nodes: usize = random.random_range(4..=6);
+    let sick = random.random_range(0..nodes);
+    let groups = NonZeroU32::new(pick(random, [1, 2]));
+    let onset = random.random_range(0..60 * nodes.pow(2) as u64);
+    let (mut workload, course) = begin(sickness, nodes, sick..sick + 1, Course::DueAfter(onset), random)?;
+    while course.get() != Course::Sick {
+        workload.run(&jobs()?, Some(2), true, false, groups)?;
+    }
+    workload.run(&jobs()?, Some(2), true, false, groups)?;
+    workload.client.wait(NOTICE)?;
+    let status = workload.status()?;
+    ensure!(status.under_replicated == 0, "{status:?}");
+    let node = &status.nodes[sick];
+    let is_named =
+        node.state == ProcessState::Down && node.slow.as_ref().is_some_and(|why| why.contains("disk"));
+    ensure!(is_named == (sickness == Sickness::Hung), "{node:?}");
+
+    let other = (sick + pick(random, [1, nodes - 1])) % nodes;
+    workload.client.world.cut_power(other);
+    workload.read_all()?;
+    workload.run(&jobs()?, None, true, false, None).context("with another machine down")?;
+    workload.client.world.start(other);
+    course.set(Course::Over);
+    workload.client.wait(NOTICE)?;
+    workload.end(other).map(drop)
+}
+
+/// All disks fall sick at once, for longer than a lost shard is waited for. No node may be evicted, and afterwards all
+/// data must be there again. Only late disks need their nodes restarted.
+pub fn every_disk_sickens(sickness: Sickness, seed: u64) -> Result<()> {
+    let random = &mut SmallRng::seed_from_u64(seed);
+    let nodes = random.random_range(2..=5);
+    let (mut workload, course) = begin(sickness, nodes, 0..nodes, Course::DueAfter(u64::MAX), random)?;
+    workload.run(&jobs()?, Some(2), true, false, None)?;
+    course.set(Course::DueAfter(0));
+    workload.client.wait(2 * NOTICE)?;
+    course.set(Course::Over);
+    workload.client.wait(NOTICE)?;
+    let status = workload.status()?;
+    ensure!(sickness == Sickness::Late || status.nodes.iter().all(|node| node.failures == 0), "{status:?}");
+    workload.read_all()?;
+    workload.run(&jobs()?, None, true, false, None)?;
+    workload.end(0).map(drop)
+}
+
+fn jobs() -> Result<Vec<Job>> {
+    let jobs = json!([
+        {"name": "ranks", "algorithm": "pagerank", "iterations": 8},
+        {"name": "components", "algorithm": "cc"},
+    ]);
+    Ok(serde_json::from_value(jobs)?)
+}
+
+/// Loads a graph on a cluster with one node on each machine. The course that is returned steers the adversary.
+fn begin(
+    sickness: Sickness,
+    nodes: usize,
+    sick: Range<HostId>,
+    course: Course,
+    random: &mut SmallRng,
+) -> Result<(Workload, Rc<Cell<Course>>)> {
+    let network_model = NetworkModel { latency: 2, delay_probability: 0.0, replay_probability: 0.0 };
+    let shape = Shape {
+        machines: nodes,
+        nodes,
+        coordinators: 1,
+        routing: Routing::Auto,
+        network_model,
+        is_restless: false,
+    };
+    let course = Rc::new(Cell::new(course));
+    let adversary =
+        SickDisks { sickness, nodes: sick, course: course.clone(), since: None, late_disks: Vec::new() };
+    let client = Client::new(World::new(shape, SmallRng::from_rng(random)), adversary);
+    Ok((Workload::begin(client, Spec::new(Model::Rmat, 1000), "partial", &jobs()?)?, course))
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Course {
+    /// The disks fall sick once the network has delivered so many frames of work.
+    DueAfter(u64),
+    Sick,
+    Over,
+}
+
+struct SickDisks {
+    sickness: Sickness,
+    nodes: Range<HostId>,
+    course: Rc<Cell<Course>>,
+    /// Since when the disks have been sick, if they are.
+    since: Option<Duration>,
+    late_disks: Vec<MemoryDisk>,
+}
+
+impl SickDisks {
+    const MOUNTED_AFTER: Duration = Duration::from_secs(3);
+
+    fn sicken(&mut self, world: &mut World, node: HostId) {
+        match self.sickness {
+            Sickness::ReadOnly => _ = world.disks[node].set_fault(Some(Fault::ReadOnly)),
+            Sickness::Absent => _ = world.disks[node].set_fault(Some(Fault::Absent)),
+            Sickness::Unreadable => _ = world.disks[node].set_fault(Some(Fault::FailedRead)),
+            Sickness::Hung => _ = world.disk_gates[node].forget_permits(1),
+            Sickness::Late => {
+                world.cut_power(node);
+                self.late_disks.push(std::mem::take(&mut world.disks[node]));
+                world.start(node);
+            }
+        }
+    }
+
+    fn heal(&mut self, world: &mut World, node: HostId) {
+        match self.sickness {
+            Sickness::Hung => world.disk_gates[node].add_permits(1),
+            Sickness::Late => {
+                world.kill(node);
+                world.disks[node] = self.late_disks.remove(0);
+                world.start(node);
+            }
+            _ => _ = world.disks[node].set_fault(None),
+        }
+    }
+}
+
+impl Adversary for SickDisks {
+    fn act(&mut self, world: &mut World) {
+        let now = world.now();
+        let work = world.network.lock().work;
+        match (self.course.get(), self.since) {
+            (Course::DueAfter(frames), _) if work >= frames => {
+                info!(at = ?now, sickness = ?self.sickness, nodes = ?self.nodes, "FAULT");
+                self.nodes.clone().for_each(|node| self.sicken(world, node));
+                self.since = Some(now);
+                self.course.set(Course::Sick);
+            }
+            (Course::Sick, Some(since))
+                if self.sickness == Sickness::Late && now > since + Self::MOUNTED_AFTER =>
+            {
+                world.disks[self.nodes.clone()]
+                    .iter()
+                    .for_each(|disk| _ = disk.set_fault(Some(Fault::Covered)));
+            }
+            (Course::Over, Some(_)) => {
+                info!(at = ?now, "REPAIR DISKS");
+                self.nodes.clone().for_each(|node| self.heal(world, node));
+                self.since = None;
+            }
+            _ => {}
+        }
+    }
+
+    fn is_finished(&self) -> bool {
+        self.course.get() == Course::Over && self.since.is_none()
+    }
+
+    /// Copies on these disks are durable, but their node rightly offers none.
+    fn damaged_machine(&self) -> Option<usize> {
+        let hides_copies = matches!(self.sickness, Sickness::Absent | Sickness::Unreadable | Sickness::Late);
+        self.since.filter(|_| hides_copies).map(|_| self.nodes.start)
+    }
+}

@@ -1,0 +1,39 @@
+//! Disks that are read-only, hung, absent, unreadable or late, in simulation.
+
+use phantom_simulation::{Sickness, every_disk_sickens, one_disk_sickens};
+use rayon::prelude::*;
+
+fn check(sickness: Sickness) {
+    let one = (0..16).into_par_iter().map(|seed| (seed, "one disk", one_disk_sickens(sickness, seed)));
+    let all = (0..4).into_par_iter().map(|seed| (seed, "all disks", every_disk_sickens(sickness, seed)));
+    let describe = |(seed, which, outcome): (u64, &str, anyhow::Result<()>)| {
+        outcome.err().map(|error| format!("{which}, seed {seed}: {error:#}"))
+    };
+    let failures: Vec<_> = one.chain(all).filter_map(describe).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn disks_that_go_read_only_cost_only_time() {
+    check(Sickness::ReadOnly);
+}
+
+#[test]
+fn disks_that_hang_cost_only_time() {
+    check(Sickness::Hung);
+}
+
+#[test]
+fn disks_that_are_away_for_a_while_cost_only_time() {
+    check(Sickness::Absent);
+}
+
+#[test]
+fn disks_that_fail_every_read_for_a_while_cost_only_time() {
+    check(Sickness::Unreadable);
+}
+
+#[test]
+fn disks_that_are_mounted_late_cost_only_time() {
+    check(Sickness::Late);
+}
