@@ -90,6 +90,7 @@ impl Context {
         let disk = Arc::new(MeteredDisk::new(disk));
         let store = Store::open(disk.clone(), workers.clone()).await?;
         store.set_cache_limit(shares.tables as usize);
+        store.set_send_limit(shares.slack / 2);
         let client = Client::new(network.clone());
         let mesh_config = MeshConfig {
             buffer_limit: shares.buffers as usize,

@@ -61,9 +61,9 @@ pub fn serve(node: &Arc<Context>, server: Server) -> Server {
 }
 
 async fn cut(node: &Context, Excerpt { blob, omitted }: Excerpt) -> Result<Bytes, String> {
-    let stored = node.store.get(blob).await.map_err(|error| error.to_string())?;
+    let (stored, room) = node.store.get_to_send(blob).await.map_err(|error| error.to_string())?;
     let cut = move || omit_blocks(&stored, |other| omitted.binary_search(&other.0).is_ok());
-    Ok(node.workers.blocking(cut).await.map_err(|error| error.to_string())?.into())
+    Ok(room.fill(node.workers.blocking(cut).await.map_err(|error| error.to_string())?.into()))
 }
 
 /// A topology as it arrived.

@@ -12,6 +12,7 @@
 //! `compaction` deletes and merges. What the disk fails to read is `withheld`. `values` holds the node's few numbers,
 //! and `version` refuses a folder of another format. Between nodes, `upload` and `replicas` make the requests that
 //! `service` answers, and `spares` keeps two nodes from each dropping a copy on the strength of the other's.
+//! `sending` bounds the memory of the answers.
 
 mod compaction;
 pub mod disk;
@@ -23,6 +24,7 @@ mod pack;
 mod pack_store;
 mod replicas;
 mod scratch;
+mod sending;
 mod service;
 mod spares;
 mod stock;
@@ -39,6 +41,7 @@ pub use extent::Extent;
 pub use id::{BlobId, Holding, Kind, Object};
 pub use replicas::{Replicas, Want};
 pub use scratch::{Scratch, Spill};
+pub use sending::Room;
 pub use stock::{ShardCopy, Stock};
 pub use store::Store;
 pub use upload::Upload;

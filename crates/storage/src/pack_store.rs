@@ -176,6 +176,11 @@ impl PackStore {
         Ok(pieces.into_iter().collect())
     }
 
+    pub fn size(&self, id: BlobId) -> Result<u64> {
+        let Place { table, position, .. } = self.locate(id)?.ok_or(Error::Missing(id))?;
+        Ok(table.entries[position].1.size)
+    }
+
     pub fn is_stored(&self, id: BlobId) -> io::Result<bool> {
         Ok(self.locate(id)?.is_some())
     }

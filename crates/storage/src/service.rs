@@ -77,7 +77,8 @@ impl Operation for Get {
     type Value = ();
 
     async fn apply(self, store: &Store, _: Vec<Bytes>) -> Reply<Self> {
-        Ok(((), vec![store.get(self.0).await?]))
+        let (bytes, room) = store.get_to_send(self.0).await?;
+        Ok(((), vec![room.fill(bytes)]))
     }
 }
 

@@ -14,6 +14,7 @@ use phantom_runtime::Workers;
 use tokio::sync::watch;
 
 use crate::pack_store::PackStore;
+use crate::sending::{Room, SendLimit};
 use crate::spares::Spares;
 use crate::values::Values;
 use crate::{BlobId, Disk, Error, Object, Result, Scratch, Stock};
@@ -39,6 +40,7 @@ struct Inner {
     epoch: AtomicU64,
     scratch: Scratch,
     spares: Spares,
+    send_limit: Mutex<Option<SendLimit>>,
     /// The values as they are on the disk. Their own lock is held during a write, which may hang.
     numbers: Mutex<BTreeMap<String, u64>>,
     /// Whether calls fail instead of waiting for the disk.
@@ -60,6 +62,7 @@ impl Store {
                 epoch,
                 scratch: Scratch::new(disk),
                 spares: Spares::default(),
+                send_limit: Mutex::default(),
                 is_given_up: watch::Sender::new(false),
             })
         };
@@ -84,6 +87,22 @@ impl Store {
     /// Reads a blob and checks it.
     pub async fn get(&self, id: BlobId) -> Result<Bytes> {
         self.blocking(move |inner| inner.pack_store.read(id)).await
+    }
+
+    /// As [`get`](Self::get), for a blob that is to be sent to another node. It first waits for room within the
+    /// [limit](Self::set_send_limit), which the caller [fills](Room::fill) with what it sends.
+    pub async fn get_to_send(&self, id: BlobId) -> Result<(Bytes, Room)> {
+        let limit = self.inner.send_limit.lock().clone();
+        let room = match limit {
+            Some(limit) => limit.reserve(self.blocking(move |inner| inner.pack_store.size(id)).await?).await,
+            None => Room::default(),
+        };
+        Ok((self.get(id).await?, room))
+    }
+
+    /// Lets the blobs that are on their way to other nodes take this much memory.
+    pub fn set_send_limit(&self, bytes: u64) {
+        *self.inner.send_limit.lock() = Some(SendLimit::new(bytes));
     }
 
     /// The pieces that are here of one shard, in order.

@@ -1,6 +1,7 @@
 //! What one node's store promises, on a disk that fails in every way it can.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use phantom_runtime::Workers;
@@ -241,4 +242,23 @@ async fn scratch_files_read_back_and_leave_nothing_behind() {
     let extents = [spill.append(b"one").unwrap(), spill.append(b"three").unwrap()];
     assert_eq!(extents.map(|extent| spill.read(extent).unwrap()), ["one", "three"]);
     assert_eq!(disk.list().unwrap(), ["values"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn blobs_for_other_nodes_wait_for_room_but_not_for_a_reader_that_has_stopped() {
+    let store = open(&MemoryDisk::default()).await;
+    store.write(0, vec![(output(0), vec![0; 1 << 20].into())]).await.unwrap();
+    put(&store, &[output(1)]).await.unwrap();
+    store.set_send_limit(2 << 20);
+    let send_within = async |seconds, job| {
+        let read = tokio::time::timeout(Duration::from_secs(seconds), store.get_to_send(output(job))).await;
+        read.ok().map(|read| read.map(|(bytes, room)| room.fill(bytes)).unwrap())
+    };
+    let first = send_within(1, 0).await.unwrap();
+    let _second = send_within(1, 0).await.unwrap();
+    assert!(send_within(1, 0).await.is_none(), "there is room for two");
+    assert!(send_within(1, 1).await.is_some(), "a small blob does not wait");
+    drop(first);
+    let _third = send_within(1, 0).await.unwrap();
+    assert!(send_within(5, 0).await.is_some());
 }
