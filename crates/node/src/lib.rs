@@ -84,12 +84,25 @@ pub async fn start(
     let server = lookup::serve(&node, node.store.serve(health::serve(Server::new().mesh(&node.mesh))));
     let server = topology::serve(&node, server);
     let server = rows::serve(&node, directory::serve(&node, server));
+    let server = server.known_as(node.config.address.clone());
     let handle = Node(node.clone());
+    let work = {
+        let node = node.clone();
+        async move {
+            // Another node may have had this address. Until the leader knows that it has gone, what is stored here
+            // would be credited to that one.
+            let connection = leader::find(&node, None).await;
+            tokio::select! {
+                biased;
+                () = follow_leaders(&node, connection) => {}
+                () = server.serve(listener) => {}
+            }
+        }
+    };
     let life = async move {
         tokio::select! {
             biased;
-            () = follow_leaders(&node) => {}
-            () = server.serve(listener) => {}
+            () = work => {}
             () = upkeep::run(&node.store) => {}
             () = upkeep::measure_free_space(&node) => {}
             () = watchdog::run(&node) => {}
@@ -99,8 +112,7 @@ pub async fn start(
 }
 
 /// Follows one leader after another, until one retires the node.
-async fn follow_leaders(node: &Arc<Context>) {
-    let mut connection = leader::find(node, None).await;
+async fn follow_leaders(node: &Arc<Context>, mut connection: leader::Connection) {
     loop {
         connection = match session::follow(node, connection).await {
             Ending::Disconnected => leader::find(node, None).await,

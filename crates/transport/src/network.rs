@@ -1,7 +1,8 @@
 //! Opening connections that are known to lead to a member of the cluster.
 //!
 //! Both ends go through the same steps: a socket, TLS if it is configured, the proof of the cluster's secret, and
-//! one frame in which the caller states the connection's [`Purpose`].
+//! one frame in which the caller states the connection's [`Purpose`] and the address that it dialled. The secret shows
+//! only that the other end is some member. A stale host name can lead to another, which must not answer in its place.
 
 use std::io;
 use std::sync::Arc;
@@ -25,7 +26,10 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(120);
 
 const MAX_PURPOSE_BYTES: usize = 1024;
 
-/// The first frame of a connection.
+/// The first frame of a connection: its purpose, and the address that was dialled.
+pub(crate) type Opening = (Purpose, Address);
+
+/// What a connection is for.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Purpose {
     /// The caller gives its timeout, so that the server can send keep-alives often enough.
@@ -133,7 +137,7 @@ impl Network {
             if let Some(secret) = &self.secret {
                 secret.call(&mut connection, timeout).await?;
             }
-            frame::write(&mut connection.writer, &frame::encode(purpose)?).await?;
+            frame::write(&mut connection.writer, &frame::encode(&(purpose, address))?).await?;
             connection.writer.flush().await?;
             Ok(connection)
         });
@@ -141,7 +145,7 @@ impl Network {
     }
 
     /// Authenticates a connection that was accepted, and learns its purpose.
-    pub(crate) async fn answer(&self, connection: Connection) -> io::Result<(Connection, Purpose)> {
+    pub(crate) async fn answer(&self, connection: Connection) -> io::Result<(Connection, Opening)> {
         let mut connection = self.traffic.count(connection);
         let open = Box::pin(async {
             if let Some(tls) = &self.tls {
@@ -150,8 +154,8 @@ impl Network {
             if let Some(secret) = &self.secret {
                 secret.answer(&mut connection).await?;
             }
-            let purpose = frame::decode(&frame::read(&mut connection.reader, MAX_PURPOSE_BYTES).await?)?;
-            Ok((connection, purpose))
+            let opening = frame::decode(&frame::read(&mut connection.reader, MAX_PURPOSE_BYTES).await?)?;
+            Ok((connection, opening))
         });
         timeout(HANDSHAKE_TIMEOUT, open).await?
     }

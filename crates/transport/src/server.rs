@@ -16,12 +16,12 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::frame::{self, invalid};
-use crate::network::Purpose;
+use crate::network::{Opening, Purpose};
 use crate::rpc::{self, EncodedRequest, EncodedResponse, IDLE_TIMEOUT};
 use crate::silence::SilenceTimeout;
 use crate::sockets::Connection;
 use crate::{
-    ConnectionLimit, Eviction, Listener, Mesh, Network, Ping, Receiver, Request, Sender, party_at, session,
+    Address, ConnectionLimit, Eviction, Listener, Mesh, Network, Ping, Receiver, Request, Sender, party_at, session,
 };
 
 /// Accepting fails when file descriptors run out, and would fail again at once.
@@ -36,6 +36,7 @@ pub struct Server {
     handlers: BTreeMap<&'static str, Handler>,
     sessions: Option<SessionHandler>,
     mesh: Option<Mesh>,
+    address: Option<Address>,
 }
 
 impl Default for Server {
@@ -47,7 +48,7 @@ impl Default for Server {
 impl Server {
     /// A server that answers only [`Ping`] so far.
     pub fn new() -> Self {
-        Self { handlers: BTreeMap::new(), sessions: None, mesh: None }
+        Self { handlers: BTreeMap::new(), sessions: None, mesh: None, address: None }
             .handle(|Ping, _| async { ((), Vec::new()) })
     }
 
@@ -85,6 +86,11 @@ impl Server {
         Self { mesh: Some(mesh.clone()), ..self }
     }
 
+    /// Refuses whoever dialled any address but this one, and so means another process.
+    pub fn known_as(self, address: Address) -> Self {
+        Self { address: Some(address), ..self }
+    }
+
     /// Serves until dropped, which closes the port and every connection that came through it.
     pub async fn serve(self, listener: Listener) {
         let server = Arc::new(self);
@@ -99,13 +105,13 @@ impl Server {
                     let server = server.clone();
                     let network = listener.network.clone();
                     let served = async move {
-                        let (connection, purpose) = tokio::select! {
+                        let (connection, opening) = tokio::select! {
                             biased;
                             opened = network.answer(connection) => opened?,
                             () = eviction.happened() => return Err(io::Error::other("evicted before it authenticated")),
                         };
                         place.authenticated();
-                        server.serve_connection(&network, connection, purpose).await
+                        server.serve_connection(&network, connection, opening).await
                     };
                     connections.spawn(served.map(|ended| {
                         if let Err(error) = ended {
@@ -126,12 +132,15 @@ impl Server {
         &self,
         network: &Network,
         connection: Connection,
-        purpose: Purpose,
+        (purpose, dialled): Opening,
     ) -> io::Result<()> {
+        let other = self.address.as_ref().filter(|&own| *own != dialled);
+        let refusal = other.map(|own| format!("the address {dialled} leads to another node, {own}"));
         match purpose {
             Purpose::Calls { silence_timeout } => {
-                self.answer_calls(connection, silence_timeout, &network.silence_timeout).await?
+                self.answer_calls(connection, refusal, silence_timeout, &network.silence_timeout).await?
             }
+            _ if refusal.is_some() => return Err(invalid(refusal.unwrap_or_default())),
             Purpose::Session => {
                 let handler =
                     self.sessions.as_ref().ok_or_else(|| invalid("this process has no sessions"))?;
@@ -150,9 +159,11 @@ impl Server {
     }
 
     /// Answers one call after another. While a handler runs, keep-alives tell the caller that this end lives.
+    /// If there is a `refusal`, it is the answer to every call.
     async fn answer_calls(
         &self,
         connection: Connection,
+        refusal: Option<String>,
         callers_timeout: Duration,
         own_timeout: &SilenceTimeout,
     ) -> io::Result<()> {
@@ -161,6 +172,9 @@ impl Server {
             let reply = async {
                 let ((name, request), bulk) =
                     rpc::receive::<EncodedRequest>(&mut reader, own_timeout).await?;
+                if let Some(reason) = &refusal {
+                    return Ok(Err(reason.clone()));
+                }
                 io::Result::Ok(
                     self.reply(&name, &request, bulk).await.map_err(|error| format!("{name}: {error}")),
                 )
@@ -191,7 +205,7 @@ mod tests {
     use super::*;
     use crate::pipes::Pipes;
     use crate::sockets::{BACKLOG, Sockets};
-    use crate::{Address, Client, Secret};
+    use crate::{Client, Secret};
 
     const TIMEOUT: Duration = Duration::from_secs(3);
 

@@ -216,3 +216,16 @@ async fn tls_admits_only_certificates_from_the_cluster_authority() {
     assert!(echo(&Client::new(network()), &address).await.is_err());
     assert!(echo(&Client::new(member), &serve(impostor).await).await.is_err());
 }
+
+#[tokio::test]
+async fn a_server_carries_out_no_call_that_was_meant_for_another_address() {
+    let listener = network().listen(&"127.0.0.1:0".into()).await.unwrap();
+    let own = Address::new("127.0.0.1", listener.port());
+    let stale = Address::new("localhost", listener.port());
+    let server = Server::new().known_as(own.clone()).handle(|Echo(text), bulk| async { (text, bulk) });
+    tokio::spawn(server.serve(listener));
+    let client = Client::new(network());
+    assert_eq!(echo(&client, &own).await, Ok(()));
+    let refusal = client.call(&stale, &Echo("hi".into())).await.unwrap_err().to_string();
+    assert!(refusal.contains(&format!("leads to another node, {own}")), "{refusal}");
+}

@@ -6,7 +6,7 @@
 //! - The `world` holds every process, each a `host`, and advances their clocks in turn.
 //! - A `client` carries out a `workload`, while an adversary injects `faults`.
 //! - The `oracle` checks what the client is told against the reference implementation and against the disks.
-//! - `scenario`, `cramped`, `loading`, `sickness`, `slowness` and `starvation` put these together into runs,
+//! - `scenario`, `cramped`, `links`, `loading`, `sickness`, `slowness` and `starvation` put these together into runs,
 //!   and each run returns a `tally` of what happened.
 //!
 //! All randomness comes from the seed, so a change in the order of random draws changes what every seed does.
@@ -20,6 +20,7 @@ mod client;
 mod cramped;
 mod faults;
 mod host;
+mod links;
 mod loading;
 mod network;
 mod oracle;
@@ -33,6 +34,7 @@ mod workload;
 mod world;
 
 pub use cramped::cramped_storm;
+pub use links::{LinkFault, batches_despite};
 pub use loading::crash_during_load;
 pub use scenario::{
     Crash, crash_during_commits, crash_during_dependent_search, crash_during_split_jobs, dependent_storm,

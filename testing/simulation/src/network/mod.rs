@@ -51,6 +51,12 @@ pub struct State {
     pub model: NetworkModel,
     /// Directed pairs between which nothing passes, once for each fault that cuts them.
     pub cuts: Vec<(HostId, HostId)>,
+    /// The hosts whose addresses lead to another host, each with that one.
+    pub stale_addresses: BTreeMap<HostId, HostId>,
+    /// Directed pairs between which a large packet never arrives, nor anything behind it on its connection.
+    pub narrow_paths: Vec<(HostId, HostId)>,
+    /// The hosts that can open no connection and accept none, as if they had no descriptor left.
+    pub exhausted: BTreeSet<HostId>,
     /// How many frames the members of loads and passes have been delivered. Faults are timed by it.
     pub work: u64,
     /// How many of those frames were repeats.
@@ -108,6 +114,9 @@ impl Network {
             now: Duration::ZERO,
             model,
             cuts: Vec::new(),
+            stale_addresses: BTreeMap::new(),
+            narrow_paths: Vec::new(),
+            exhausted: BTreeSet::new(),
             work: 0,
             replayed: 0,
             bandwidths: BTreeMap::new(),
@@ -204,10 +213,13 @@ impl State {
         let Pipe { from, to, in_flight, .. } = &self.pipes[&id];
         let passes =
             !self.is_cut(*from, *to) && !self.unpowered.contains(to) && !self.unpowered.contains(from);
-        in_flight.front().filter(|_| passes).map(|&(due, _)| due)
+        let (due, packet) = in_flight.front().filter(|_| passes)?;
+        let is_large = matches!(packet, Packet::Data(bytes) if bytes.len() > SMALL_PACKET);
+        (!is_large || !self.narrow_paths.contains(&(*from, *to))).then_some(*due)
     }
 
     fn open(&mut self, from: HostId, to: HostId) -> PipeId {
+        let to = self.stale_addresses.get(&to).copied().unwrap_or(to);
         let id = self.next_pipe;
         self.next_pipe += 2;
         self.pipes.insert(id, Pipe { from, to, ..Pipe::default() });
@@ -269,7 +281,7 @@ impl State {
         self.work += u64::from(self.carries_work(id));
         let pipe = self.pipes.get_mut(&id).expect("a pipe is kept for the whole run");
         match (packet, self.ports.get_mut(&pipe.to)) {
-            (Packet::Open, Some(backlog)) if !pipe.reader_gone => {
+            (Packet::Open, Some(backlog)) if !pipe.reader_gone && !self.exhausted.contains(&pipe.to) => {
                 backlog.callers.push_back(id);
                 backlog.waker.take().into_iter().for_each(Waker::wake);
             }

@@ -30,6 +30,9 @@ impl Endpoint {
 
 impl Sockets for Endpoint {
     fn connect<'a>(&'a self, address: &'a Address) -> BoxFuture<'a, io::Result<Connection>> {
+        if self.network.lock().exhausted.contains(&self.host) {
+            return Box::pin(std::future::ready(Err(io::Error::other("too many open files"))));
+        }
         let peer = address.as_str().strip_prefix("host:").and_then(|number| number.parse().ok());
         let pipe = self.network.lock().open(self.host, peer.expect("the address is a host's"));
         Box::pin(std::future::ready(Ok(self.connection(pipe))))

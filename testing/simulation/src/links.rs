@@ -1,0 +1,99 @@
+//! A scenario in which the way between some nodes half works, for as long as there are jobs to run.
+
+use std::cell::Cell;
+use std::num::NonZeroU32;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use phantom_io::generate::{Model, Spec};
+use phantom_transport::Routing;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use serde_json::json;
+
+use crate::Tally;
+use crate::client::Client;
+use crate::faults::Adversary;
+use crate::network::{HostId, NetworkModel};
+use crate::scenario::final_tally;
+use crate::workload::Workload;
+use crate::world::{Shape, World};
+
+/// A batch that takes under a second must have ended by then.
+const DEADLINE: Duration = Duration::from_secs(120);
+
+/// What is wrong between two nodes, although both reach the leader.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum LinkFault {
+    /// The address of the first leads to the second.
+    StaleAddress,
+    /// Only small packets get from the first to the second.
+    LargePacketsLost,
+    /// The first keeps the connections that it has, and can have no more.
+    NoDescriptors,
+}
+
+/// Runs batches while the fault lasts, in one group and in groups of one node, and checks every promise.
+pub fn batches_despite(fault: LinkFault, seed: u64) -> Result<Tally> {
+    let mut random = SmallRng::seed_from_u64(seed);
+    let nodes = random.random_range(3..=5);
+    let first = random.random_range(0..nodes);
+    let second = (first + random.random_range(1..nodes)) % nodes;
+    let network_model = NetworkModel { latency: 2, delay_probability: 0.0, replay_probability: 0.0 };
+    let shape = Shape {
+        machines: nodes,
+        nodes,
+        coordinators: 1,
+        routing: Routing::Auto,
+        network_model,
+        is_restless: false,
+    };
+    let lasts = Rc::new(Cell::new(false));
+    let adversary = BadLink { fault, first, second, lasts: lasts.clone() };
+    let job = |iterations: u32| {
+        serde_json::from_value(
+            json!({"name": iterations.to_string(), "algorithm": "communities", "iterations": iterations}),
+        )
+    };
+    let jobs: Vec<_> = (2..8).map(job).collect::<Result<_, _>>()?;
+    let client = Client::new(World::new(shape, random), adversary);
+    let mut workload = Workload::begin(client, Spec::new(Model::ChungLu, 40_000), "partial", &jobs)?;
+
+    lasts.set(true);
+    // The connections that the load has left open grow too old to be used again.
+    workload.client.wait(Duration::from_secs(130))?;
+    let mut groups = [1, nodes as u32];
+    groups.rotate_left(seed as usize % 2);
+    for groups in groups {
+        let began = workload.client.world.now();
+        workload.run(&jobs, None, true, false, NonZeroU32::new(groups))?;
+        let taken = workload.client.world.now() - began;
+        ensure!(taken < DEADLINE, "a batch in {groups} groups took {taken:?}");
+    }
+    lasts.set(false);
+    Ok(final_tally(workload.end(second)?))
+}
+
+struct BadLink {
+    fault: LinkFault,
+    first: HostId,
+    second: HostId,
+    lasts: Rc<Cell<bool>>,
+}
+
+impl Adversary for BadLink {
+    fn act(&mut self, world: &mut World) {
+        let pair = self.lasts.get().then_some((self.first, self.second)).into_iter();
+        let mut network = world.network.lock();
+        match self.fault {
+            LinkFault::StaleAddress => network.stale_addresses = pair.collect(),
+            LinkFault::LargePacketsLost => network.narrow_paths = pair.collect(),
+            LinkFault::NoDescriptors => network.exhausted = pair.map(|(first, _)| first).collect(),
+        }
+    }
+
+    fn is_finished(&self) -> bool {
+        !self.lasts.get()
+    }
+}

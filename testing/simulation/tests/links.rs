@@ -1,0 +1,25 @@
+//! The promises, while the way between some nodes half works.
+
+use phantom_simulation::{LinkFault, batches_despite};
+use rayon::prelude::*;
+
+fn run_seeds(fault: LinkFault) {
+    (0..8).into_par_iter().for_each(|seed| {
+        batches_despite(fault, seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+    });
+}
+
+#[test]
+fn outputs_are_on_two_machines_while_an_address_leads_to_another_node() {
+    run_seeds(LinkFault::StaleAddress);
+}
+
+#[test]
+fn jobs_end_while_a_link_loses_every_large_packet() {
+    run_seeds(LinkFault::LargePacketsLost);
+}
+
+#[test]
+fn jobs_end_while_a_node_can_open_no_connection() {
+    run_seeds(LinkFault::NoDescriptors);
+}
