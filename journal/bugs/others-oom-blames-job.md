@@ -1,13 +1,18 @@
-# Another program's out-of-memory kill is blamed on a job
+# Another program's out-of-memory kill made a rolling restart fail a job
 
-**State:** open.
+**State:** mended.
 
-**How it showed.** At 9fc7536: the kernel's count of out-of-memory kills rose by one, for no process of Phantom's. Three nodes were then
-restarted in turn, and the running job failed for having crashed them.
+**How it showed.** The host's count of such kills rose once. Three nodes were then restarted in turn, and the running job failed for
+crashing them.
 
-**Cause.** Suspected, from reading the code. The count is the whole host's, and is compared with what it was when the node started
-(`src/daemon/crash_record.rs`).
+**Cause.** A node took its last process for one that ran out of memory if the count had risen at any time since that process started.
 
-**What was tried.** No fix has been tried yet.
+**Fix.** A process reads the count twice a second, and writes down each value that it has outlived. A kill of another program in the second
+before a node's death, or while it is down, is still taken for its own.
 
-**Test.** `tests/known_issues/test_others_oom_blames_job.py`, which is marked as expected to fail.
+**Test.** `src/daemon/crash_record.rs`, `a_kill_that_the_process_has_outlived_is_not_taken_for_its_own`. It calls the new code, so it was
+not run without the fix. The reproduction says `held`.
+
+**Cost.** One more thread in each node.
+
+**Attempt to break it.** Not yet made.

@@ -1,17 +1,23 @@
 //! Lets a node tell, when it starts again, whether its last process crashed or was stopped from outside.
 //!
 //! The record is a file that begins with how many processes the kernel had killed for their memory. A process
-//! that aborts adds a mark. One that is killed for its memory cannot, but the kernel's count has then risen.
+//! that aborts adds a mark. One that is killed for its memory cannot, but the kernel's count has then risen. The count is
+//! the whole host's, so a process keeps it up to date: a kill that it has outlived was another's.
 
-use std::fs;
+use std::fs::{self, File};
 use std::io::Write;
-use std::os::fd::IntoRawFd;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
+use std::thread;
+use std::time::Duration;
 
 use libc::c_int;
 
 const ABORTED: &str = "aborted";
+/// How often the kernel's count is read.
+const INTERVAL: Duration = Duration::from_millis(500);
 
 /// The signals of a crash, and what the log says of each. A panic and a failed allocation both end in `SIGABRT`.
 const FATAL_SIGNALS: [(c_int, &str); 5] = [
@@ -33,11 +39,35 @@ pub fn open(dir: &Path) -> Option<String> {
     // A node whose disk is full can still serve what it has.
     let created =
         phantom_runtime::private::file_options().write(true).create(true).truncate(true).open(&path);
-    if let Ok(file) = created.and_then(|mut file| writeln!(file, "{kills}").map(|()| file)) {
-        RECORD.store(file.into_raw_fd(), Relaxed);
+    if let Ok(file) = created.and_then(|mut file| file.write_all(heading(&kills).as_bytes()).map(|()| file)) {
+        let file: &File = Box::leak(Box::new(file));
+        RECORD.store(file.as_raw_fd(), Relaxed);
+        let readings = std::iter::repeat_with(|| {
+            thread::sleep(INTERVAL);
+            memory_kills()
+        });
+        // It has a thread of its own, because the disk may hang.
+        let _ =
+            thread::Builder::new().name("crash-record".into()).spawn(move || follow(file, kills, readings));
     }
     FATAL_SIGNALS.into_iter().for_each(|(signal, _)| mark_on_signal(signal));
     crash.map(String::from)
+}
+
+/// The record's first line. It is always as long, so that it can be written again in front of a mark.
+fn heading(kills: &str) -> String {
+    format!("{kills:64}\n")
+}
+
+/// Writes down each new count once it has been read twice. The first time, it might be of this process's own death.
+fn follow(record: &File, mut written: String, readings: impl Iterator<Item = String>) {
+    let mut last = written.clone();
+    for kills in readings {
+        if kills == last && kills != written && record.write_all_at(heading(&kills).as_bytes(), 0).is_ok() {
+            written.clone_from(&kills);
+        }
+        last = kills;
+    }
 }
 
 /// Why the process that wrote this record crashed, if it did.
@@ -47,7 +77,7 @@ fn crash_in(record: &str, kills_now: &str) -> Option<&'static str> {
     let (boot_now, count_now) = kills_now.split_once(' ')?;
     if mark.starts_with(ABORTED) {
         Some("it aborted, and its log says why")
-    } else if boot_then == boot_now && count_then != count_now {
+    } else if boot_then == boot_now && count_then.trim_end() != count_now {
         Some("its machine ran out of memory; set a --memory that the machine can give")
     } else {
         None
@@ -91,5 +121,18 @@ mod tests {
     fn a_kill_is_put_down_to_memory_only_if_the_kernel_has_counted_one_since() {
         let verdicts = ["boot 3", "boot 4", "reboot 0"].map(|now| crash_in("boot 3\n", now).is_some());
         assert_eq!(verdicts, [false, true, false]);
+    }
+
+    #[test]
+    fn a_kill_that_the_process_has_outlived_is_not_taken_for_its_own() {
+        let is_blamed_after = |readings: &[&str], now| {
+            let mut file = tempfile::NamedTempFile::new().unwrap();
+            file.write_all(heading("boot 9").as_bytes()).unwrap();
+            follow(file.as_file(), "boot 9".into(), readings.iter().map(|&kills| kills.into()));
+            crash_in(&fs::read_to_string(file.path()).unwrap(), now).is_some()
+        };
+        assert!(!is_blamed_after(&["boot 9", "boot 10", "boot 10"], "boot 10"));
+        assert!(is_blamed_after(&["boot 9", "boot 10"], "boot 10"));
+        assert!(is_blamed_after(&["boot 10", "boot 10"], "boot 11"));
     }
 }
