@@ -1,13 +1,19 @@
-# A machine that stutters is never found
+# A machine that paused for seconds at a time was never found
 
-**State:** open.
+**State:** mended.
 
-**How it showed.** At 9fc7536: one machine of five paused for 2 s at a time. The cluster fell from 399 supersteps a second to 5, and
-`status` showed the machine as up and sound.
+**How it showed.** One machine of five ran for 30 ms in every 2 s. It stayed up and sound in `status`, and the cluster fell from 399
+supersteps a second to 5.
 
-**Cause.** Suspected, from reading the code. Its pauses are too long for it to be measured
-(`crates/coordinator/src/membership/health/watch.rs`), and too short for the failure timeout.
+**Cause.** A round of measurements waited 1.5 s, and left a node that had not answered to the failure detector, which waits 8 s.
 
-**What was tried.** No fix has been tried yet.
+**Fix.** A round for processors waits up to 20 s, and its overtime does not count as time between two low measurements. The verdict still
+rests on the node's own measurement, which leaves out time in a run queue, so lateness alone blames nobody. A machine that runs for over 0.3
+s between its pauses can still pass the measurement.
 
-**Test.** `tests/known_issues/test_stuttering_machine_never_found.py`, which is marked as expected to fail.
+**Test.** `crates/coordinator/src/membership/health/tests.rs`,
+`a_machine_that_is_stopped_for_seconds_at_a_time_is_found_but_not_one_that_only_answers_late`. Without the fix no node was slow.
+
+**Cost.** A silent node in a round delays the next measurement of processors until it is evicted.
+
+**Attempt to break it.** Not yet made.

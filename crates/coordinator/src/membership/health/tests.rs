@@ -29,6 +29,9 @@ struct Rig {
     speeds: BTreeMap<(usize, Resource), Speed>,
     /// Whether every node's vitals make all its resources suspect.
     is_busy: bool,
+    /// How long the first node takes to answer, and the answers that it has yet to give, each with its time.
+    delay: Duration,
+    late_answers: Vec<(Duration, Resource, u64, Speed)>,
     measurements: usize,
     /// When any node became slow or well.
     changes: Vec<Duration>,
@@ -43,6 +46,8 @@ impl Rig {
             addresses: (0..nodes).map(|node| Address::new(&format!("host{node}"), 1)).collect(),
             speeds: BTreeMap::new(),
             is_busy: true,
+            delay: Duration::ZERO,
+            late_answers: Vec::new(),
             measurements: 0,
             changes: Vec::new(),
         }
@@ -86,9 +91,27 @@ impl Rig {
             let share = self.speeds.get(&(node.0, order.resource)).copied().unwrap_or(Speed::exactly(1.0));
             let healthy = healthy(order.resource);
             let speed = Speed { at_least: share.at_least * healthy, at_most: share.at_most * healthy };
-            self.health.note_speed(node, order.resource, order.round, Some(speed));
+            if node.0 == 0 && !self.delay.is_zero() {
+                self.late_answers.push((self.now + self.delay, order.resource, order.round, speed));
+            } else {
+                self.health.note_speed(node, order.resource, order.round, Some(speed));
+            }
             self.measurements += 1;
         }
+        for (_, resource, round, speed) in self.late_answers.extract_if(.., |(due, ..)| *due <= self.now) {
+            self.health.note_speed(NodeId(0), resource, round, Some(speed));
+        }
+    }
+}
+
+#[test]
+fn a_machine_that_is_stopped_for_seconds_at_a_time_is_found_but_not_one_that_only_answers_late() {
+    for (seconds, share, slow) in [(4, 0.02, vec![0]), (14, 0.02, vec![0]), (4, 1.0, vec![])] {
+        let mut rig = Rig::new(5);
+        rig.delay = Duration::from_secs(seconds);
+        rig.set(0, Resource::Processor, share);
+        rig.wait(60.0);
+        assert_eq!(rig.slow(), slow);
     }
 }
 

@@ -92,6 +92,11 @@ impl Verdict {
         self.changed_at + SHORTEST_ABSENCE * (1 << self.episodes.saturating_sub(1).min(MOST_DOUBLINGS))
     }
 
+    /// Leaves the time by which a round was late out of the time between its measurement and the last.
+    pub fn allow(&mut self, overtime: Duration) {
+        self.contradicted_at += overtime;
+    }
+
     /// Weighs a measurement against the `typical` speed at the same time. So many `strikes` in a row make a node slow.
     pub fn weigh(&mut self, resource: Resource, speed: Speed, typical: f64, strikes: u32, now: Duration) {
         let threshold = threshold(resource, typical);

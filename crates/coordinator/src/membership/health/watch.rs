@@ -20,6 +20,9 @@ use crate::ids::NodeId;
 const ROUND_INTERVAL: Duration = Duration::from_millis(400);
 /// A node that has not answered by then is left to the failure detector.
 const ROUND_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A processor that is stopped for seconds at a time answers late for the very reason that it is measured. It takes one
+/// pause to hear the order, and another to end the measurement.
+const PROCESSOR_ROUND_TIMEOUT: Duration = Duration::from_secs(20);
 const MOST_SUSPECTS: usize = 16;
 const CONTROLS: usize = 4;
 /// With fewer speeds from other machines than this, nobody can say which machine is the odd one.
@@ -69,7 +72,7 @@ struct Case {
 struct Round {
     /// For a screening.
     enough: Option<f64>,
-    deadline: Duration,
+    began_at: Duration,
     /// Those that have yet to answer.
     awaited: Vec<NodeId>,
     speeds: BTreeMap<NodeId, Speed>,
@@ -158,7 +161,7 @@ impl Watch {
         }
         let enough = is_screening.then(|| self.threshold() * MARGIN);
         let awaited = subjects.iter().map(|&position| peers[position].id).collect();
-        self.round = Some(Round { enough, deadline: now + ROUND_TIMEOUT, awaited, speeds: BTreeMap::new() });
+        self.round = Some(Round { enough, began_at: now, awaited, speeds: BTreeMap::new() });
         self.next_round_at = now + ROUND_INTERVAL;
         Some(Plan { round: self.rounds_begun, subjects, enough })
     }
@@ -196,7 +199,10 @@ impl Watch {
 
     /// Ends the round if it is complete or overdue. `unseen` says how much of a node's resource others were using.
     pub fn end_round(&mut self, peers: &[Peer], unseen: impl Fn(&Peer) -> f64, now: Duration) {
-        let Some(round) = self.round.take_if(|round| round.awaited.is_empty() || now >= round.deadline)
+        let timeout =
+            if self.resource == Resource::Processor { PROCESSOR_ROUND_TIMEOUT } else { ROUND_TIMEOUT };
+        let Some(round) =
+            self.round.take_if(|round| round.awaited.is_empty() || now >= round.began_at + timeout)
         else {
             return;
         };
@@ -210,7 +216,14 @@ impl Watch {
         let measured: Vec<_> = peers.iter().filter_map(with_speed).collect();
         match round.enough {
             Some(enough) => self.screen(&measured, enough),
-            None => self.compare(&measured, caution.strikes, now),
+            None => {
+                let overtime = (now - round.began_at).saturating_sub(ROUND_TIMEOUT);
+                round
+                    .speeds
+                    .keys()
+                    .for_each(|node| self.cases.entry(*node).or_default().verdict.allow(overtime));
+                self.compare(&measured, caution.strikes, now)
+            }
         }
         for node in &round.awaited {
             self.cases.entry(*node).or_default().due_at = None;
