@@ -1,13 +1,18 @@
-# One dead machine and one cut link strand a last copy
+# One dead machine and one cut link stranded a last copy
 
-**State:** open.
+**State:** mended.
 
-**How it showed.** At 9fc7536: of five machines one was dead, and one could not call another. Jobs waited and nothing was repaired, although
-four machines were running and held every shard.
+**How it showed.** Of five machines one was dead, and one could not call another. Jobs waited and nothing was repaired, although four
+machines were running and held every shard.
 
-**Cause.** Suspected, from reading the code. The end of the cut that sits out is chosen with no regard to what it holds, and nobody may then
-read from it (`crates/coordinator/src/membership/cuts.rs`, `roster.rs`).
+**Cause.** Nobody was told to read from the end of a cut that sits out, not even the nodes that reach it.
 
-**What was tried.** No fix has been tried yet.
+**Fix.** If no other node has a whole copy of a shard, repair fetches it from the one that sits out, by each replica that has no cut to it.
+The other replica then copies from that one, and jobs go on.
 
-**Test.** `tests/known_issues/test_cut_strands_last_copy.py`, which is marked as expected to fail.
+**Test.** `crates/coordinator/src/cluster/tests/repair.rs`, `the_last_copy_of_a_shard_is_fetched_from_a_node_that_sits_out_for_a_cut`.
+Without the fix it failed at its first check, of the reason in `status`. The reproduction says `held`.
+
+**Cost.** None known.
+
+**Attempt to break it.** Not yet made.

@@ -1,12 +1,17 @@
-# `drain --wait` waits for ever for a node that died
+# A drain never ended if its node died
 
-**State:** open.
+**State:** mended.
 
-**How it showed.** At 9fc7536: a node was killed while it was being drained. Every copy was rebuilt, but `drain --wait` went on polling and
-said nothing.
+**How it showed.** `drain --wait` still waited 90 s after every copy had been rebuilt.
 
-**Cause.** Suspected, from reading the code. Repair retires only a node that is up (`crates/coordinator/src/replication/mod.rs`).
+**Cause.** Only a node that was up was ever retired by repair.
 
-**What was tried.** No fix has been tried yet.
+**Fix.** A draining node that has been down for eight failure timeouts is retired once nothing is under-replicated, as one that is down is
+when it is drained.
 
-**Test.** `tests/known_issues/test_drain_waits_for_dead_node.py`, which is marked as expected to fail.
+**Test.** `crates/coordinator/src/cluster/tests/absences.rs`, `the_drain_of_a_node_that_dies_ends_once_its_copies_are_rebuilt`. Without the
+fix the node stayed listed. The test beside it shows that one with a last copy stays. The reproduction says `held`.
+
+**Cost.** None known.
+
+**Attempt to break it.** Not yet made.

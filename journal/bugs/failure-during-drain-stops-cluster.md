@@ -1,13 +1,16 @@
-# A failure during a drain stops a cluster of three
+# A failure during a drain stopped two sound machines
 
-**State:** open.
+**State:** mended.
 
-**How it showed.** At 9fc7536: one of three machines died while another was being drained. Two sound machines were up, yet no job ran and no
-copy was rebuilt. No command calls the drain off.
+**How it showed.** One of three machines failed while another was being drained. No job ran, and no copy was rebuilt.
 
-**Cause.** Suspected, from reading the code. A draining node is never taken back into the ring, as a slow one is when too few are left
-(`crates/coordinator/src/membership/mod.rs`).
+**Cause.** A draining node was never taken back into the ring.
 
-**What was tried.** No fix has been tried yet.
+**Fix.** It is when the others are too few, and is not retired meanwhile. Its drain goes on when they are enough again.
 
-**Test.** `tests/known_issues/test_failure_during_drain_stops_cluster.py`, which is marked as expected to fail.
+**Test.** `crates/coordinator/src/cluster/tests/absences.rs`, `a_draining_node_works_while_the_others_are_too_few_and_leaves_afterwards`.
+Without the fix no pass started. The reproduction says `held`.
+
+**Cost.** None known.
+
+**Attempt to break it.** Not yet made.

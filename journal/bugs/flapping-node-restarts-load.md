@@ -1,13 +1,18 @@
-# A node in a crash loop restarts a load for ever
+# A node in a crash loop restarted a load for ever
 
-**State:** open.
+**State:** mended.
 
-**How it showed.** At 9fc7536: one node of four was killed after each small job and started again. A load beside them began again each time,
-and never ended.
+**How it showed.** A node was killed after each small job and started again. A load never ended.
 
-**Cause.** Suspected, from reading the code. Any commit forgives the node's failures (`crates/coordinator/src/membership/mod.rs`), and its
-failure stops even loads that do not use it (`crates/coordinator/src/cluster/nodes.rs`).
+**Cause.** Any commit forgave the node its failures, and the failure of any node at work stopped every load, even one that did not use it.
 
-**What was tried.** No fix has been tried yet.
+**Fix.** Failures are also counted for each piece of work, and only that work's progress forgives them. A failure or a silence stops only
+the loads that compute or store on the node.
 
-**Test.** `tests/known_issues/test_flapping_node_restarts_load.py`, which is marked as expected to fail.
+**Test.** `crates/coordinator/src/cluster/tests/setbacks.rs`,
+`a_load_gets_past_a_node_that_fails_again_and_again_although_it_commits_other_work`. Without the fix each of eight failures cost an attempt,
+and now the first three do.
+
+**Cost.** None known.
+
+**Attempt to break it.** Not yet made.

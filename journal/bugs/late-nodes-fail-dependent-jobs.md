@@ -1,13 +1,19 @@
-# Nodes that boot late fail the jobs that use a result
+# Nodes that booted late cost the jobs that use other results
 
-**State:** open.
+**State:** mended.
 
-**How it showed.** At 9fc7536: after every process was killed, the coordinator came back more than eight failure timeouts before the nodes.
-A plain job waited. One with `uses` failed with "whose result is lost".
+**How it showed.** After a power cut the coordinator was up long before the nodes. A job with `uses` failed with "whose result is lost".
 
-**Cause.** Suspected, from reading the code. The result is called lost before any node has been heard from
-(`crates/coordinator/src/queries/uses.rs`).
+**Cause.** It waited for eight failure timeouts, whether or not any node had been heard. So did a plain job, once two machines of many were
+up.
 
-**What was tried.** No fix has been tried yet.
+**Fix.** No job fails for want of a copy while too few machines are up to run it, or while the leader has heard under half of the machines
+(`Membership::awaits_nodes`).
 
-**Test.** `tests/known_issues/test_late_nodes_fail_dependent_jobs.py`, which is marked as expected to fail.
+**Test.** `crates/coordinator/src/cluster/tests/absences.rs`, `no_job_fails_however_late_most_machines_boot`. Without the fix the dependent
+job was not running once the nodes were back. The reproduction says `held`.
+
+**Cost.** If most machines are gone for good and the leader has changed since, jobs wait with the reason until they are cancelled or their
+snapshot is replaced.
+
+**Attempt to break it.** Not yet made.

@@ -66,7 +66,7 @@ pub enum Report {
     Stock(Stock, Option<Fault>),
     /// Something on the disk failed its checksum, so the last stock is out of date.
     Damage,
-    /// Whether another node answered a ping.
+    /// Whether another node answered a probe.
     Probed(Address, bool),
     /// Answers the [measurement](crate::Measurement) of this round, with the speed if one could be found.
     Measured(Resource, u64, Option<Speed>),
@@ -187,9 +187,11 @@ impl From<Failure> for Fault {
             Error::Full | Error::Disk(_) | Error::Unsupported(_) => {
                 Self::Disk(failure.node, failure.error.to_string())
             }
-            Error::Unreachable(_) => Self::Network(Some(failure.node.clone()), failure.to_string()),
-            // Both pass by themselves, so the work is tried again and nothing is held against the node.
-            Error::Fenced { .. } | Error::Exhausted(_) => Self::Network(None, failure.to_string()),
+            // A lack of descriptors usually passes, so it is held against the node only if it stops work again and again.
+            Error::Unreachable(_) | Error::Exhausted(_) => {
+                Self::Network(Some(failure.node.clone()), failure.to_string())
+            }
+            Error::Fenced { .. } => Self::Network(None, failure.to_string()),
             Error::Missing(_) | Error::Damaged(_) | Error::Incomplete(..) => {
                 Self::Unreadable(failure.to_string())
             }

@@ -21,7 +21,8 @@ use crate::rpc::{self, EncodedRequest, EncodedResponse, IDLE_TIMEOUT};
 use crate::silence::SilenceTimeout;
 use crate::sockets::Connection;
 use crate::{
-    Address, ConnectionLimit, Eviction, Listener, Mesh, Network, Ping, Receiver, Request, Sender, party_at, session,
+    Address, ConnectionLimit, Eviction, Listener, Mesh, Network, Ping, Receiver, Request, Sender, party_at,
+    session,
 };
 
 /// Accepting fails when file descriptors run out, and would fail again at once.

@@ -28,7 +28,11 @@ impl Cluster {
             }
             _ => None,
         };
+        let mut is_ring_stale = false;
         if let Some((work, milestone)) = self.runs.hear(run, node, event) {
+            if let Milestone::Failed(fault) | Milestone::Hindered(fault) = &milestone {
+                is_ring_stale = self.judge_link(&work, node, fault);
+            }
             match (work, milestone) {
                 (Work::Export(key), milestone) => self.on_export_milestone(run, &key, milestone),
                 (Work::Sum(id), Milestone::Failed(fault)) => self.on_sum_fault(run, id, &fault),
@@ -53,6 +57,9 @@ impl Cluster {
                 }
                 _ => self.cx.wake_scheduler(),
             }
+        }
+        if is_ring_stale {
+            self.update_ring();
         }
         if let Some(address) = bad_disk {
             self.on_disk_fault(&address);

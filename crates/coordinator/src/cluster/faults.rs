@@ -52,6 +52,17 @@ impl Cluster {
         }
     }
 
+    /// Counts a fault of the network against the nodes at its ends. Says whether one of them must now leave the ring.
+    pub(super) fn judge_link(&mut self, work: &Work, reporter: NodeId, fault: &Fault) -> bool {
+        let Fault::Network(Some(peer), reason) = fault else { return false };
+        // On a starved host any link may fall silent.
+        let Some(peer) = self.members.roster().at(peer).filter(|_| !self.members.is_strained()) else {
+            return false;
+        };
+        let (node, times) = self.runs.count_link_fault(work, reporter, peer);
+        self.members.note_setbacks(node, times, reason)
+    }
+
     /// Whether the ring has grown since a group was chosen from it, or will if a silent machine speaks.
     fn may_outgrow(&self, group: &Group) -> bool {
         group.ring_size() < self.members.ring().nodes().len() || !self.members.bypassed().is_empty()

@@ -198,6 +198,7 @@ impl Cluster {
             self.reviewed_at = now;
             self.members.probe_cuts(&mut self.cx);
             self.release_slow_nodes();
+            self.retire_dead_draining_nodes();
             self.update_ring();
             self.end_overdue_epoch();
             self.loads.forget_old_failures(now);

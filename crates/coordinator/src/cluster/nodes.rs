@@ -85,10 +85,7 @@ impl Cluster {
         }
         self.replication.add_node(node, &hello.stock, self.cx.now());
         self.attribute_crash(node, hello.crash.as_deref());
-        let objects = hello.stock.objects().map(|(object, _)| object);
-        self.tables
-            .root
-            .report_forgotten(&hello.process.id, objects.filter(|&object| !self.replication.lists(object)));
+        self.tables.root.report_forgotten(&hello.process.id, self.replication.unlisted(&hello.stock));
         self.sweep(node, &hello.stock);
         self.update_ring();
     }
@@ -97,13 +94,14 @@ impl Cluster {
     pub(super) fn fail_node(&mut self, node: NodeId) {
         let Some(session) = self.members.roster().session_of(node) else { return };
         self.cx.hang_up(session);
+        let repeats = self.runs.count_failure(node);
         let was_bypassed = self.members.bypassed().contains(&node);
         let bypassed = if was_bypassed { self.settle_hedge() } else { BTreeSet::new() };
         let was_engaged = self.members.is_engaged(node);
         if was_engaged {
             self.go_on_without(&[node]);
         }
-        self.members.note_failure(node, was_engaged || was_bypassed);
+        self.members.note_failure(node, was_engaged || was_bypassed, repeats);
         self.members.pause(SETTLING);
         self.replication.remove_node(node);
         // A machine that was bypassed fails as one, or the rest of it would be given work again.
@@ -125,7 +123,7 @@ impl Cluster {
 
     /// Stops the attempts that cannot end without these nodes, and reroutes the passes that only store on them.
     fn go_on_without(&mut self, nodes: &[NodeId]) {
-        self.interrupt(|attempt| attempt.group.overlaps(nodes) || matches!(attempt.work, Work::Load(_)));
+        self.interrupt(|attempt| attempt.group.overlaps(nodes) || is_load_on(attempt, nodes));
         self.reroute_around(nodes);
     }
 
@@ -191,6 +189,14 @@ impl Cluster {
         }
     }
 
+    /// Ends the drain of a node that has died, once the others have made up for its copies.
+    pub(super) fn retire_dead_draining_nodes(&mut self) {
+        let dead = self.members.dead_draining_nodes();
+        if !dead.is_empty() && self.replication.under_replicated(&self.members) == 0 {
+            dead.into_iter().for_each(|node| self.members.retire(node, &mut self.cx));
+        }
+    }
+
     fn on_repair_done(&mut self, node: NodeId, stock: &Stock, fault: Option<Fault>) {
         let fault = self.replication.finish_task(node, stock, fault, &mut self.cx);
         self.sweep(node, stock);
@@ -203,8 +209,8 @@ impl Cluster {
 
     /// Has a node delete whatever it lists that belongs to nothing.
     fn sweep(&mut self, node: NodeId, stock: &Stock) {
-        let objects = stock.objects().map(|(object, _)| object);
-        let garbage: Vec<_> = objects.filter(|&object| is_garbage(self.view(), object)).collect();
+        let unlisted = self.replication.unlisted(stock);
+        let garbage: Vec<_> = unlisted.filter(|&object| is_garbage(self.view(), object)).collect();
         let Some(session) = self.members.roster().session_of(node).filter(|_| !garbage.is_empty()) else {
             return;
         };
@@ -244,7 +250,7 @@ impl Cluster {
         let Some(silent) = self.members.silent_machine(least_silence) else { return };
         let nodes = Vec::from_iter(silent.iter().copied());
         self.note_incident(|attempt| attempt.group.overlaps(&nodes));
-        self.runs.stop_where(is_load, self.members.roster(), &mut self.cx);
+        self.runs.stop_where(|attempt| is_load_on(attempt, &nodes), self.members.roster(), &mut self.cx);
         self.runs.stall(&nodes, &mut self.cx);
         self.reroute_around(&nodes);
         self.members.bypass(silent);
@@ -290,6 +296,11 @@ impl Cluster {
             self.fail_suspect(suspect, &what_it_did);
         }
     }
+}
+
+/// Whether it is an attempt at a load that computes or stores on any of these nodes. A load cannot be rerouted.
+fn is_load_on(attempt: &Attempt, nodes: &[NodeId]) -> bool {
+    matches!(attempt.work, Work::Load(_)) && attempt.nodes().iter().any(|node| nodes.contains(node))
 }
 
 fn is_garbage(view: View, object: Object) -> bool {

@@ -312,7 +312,8 @@ impl Cluster {
         let node = roster.named(name).ok_or_else(unknown)?;
         if roster.session_of(node).is_some() {
             let usable = self.members.ring().nodes().iter().copied().chain(roster.shunned());
-            let others: Vec<_> = usable.filter(|&other| other != node).collect();
+            let others: Vec<_> =
+                usable.filter(|&other| other != node && !roster.is_draining(other)).collect();
             if roster.count_machines(&others) < self.members.copies() {
                 let reason =
                     format!("without {name} too few machines are left to hold its copies; add one first");

@@ -1,7 +1,7 @@
 //! Nodes that cannot reach each other, although both reach the coordinator.
 //!
 //! A pass needs every pair of its members connected, so one end of each cut is left out of the ring. Its copies
-//! still count, and clients still read from it. It returns when a probe gets through.
+//! still count, and clients still read from it, as does repair if it has the last copy of a shard. It returns when a probe gets through.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,43 +21,51 @@ impl Cuts {
         self.0.retain(|&(from, to)| from != node && to != node);
     }
 
+    pub fn contains(&self, from: NodeId, to: NodeId) -> bool {
+        self.0.contains(&(from, to))
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (NodeId, NodeId)> + Clone {
         self.0.iter().copied()
     }
 
     /// Chooses nodes to leave out until no cut joins two of the rest: a greedy vertex cover. `machines` has the
-    /// machine of every node that is up, and the cluster needs `copies` machines.
-    pub fn cover(&self, machines: &BTreeMap<NodeId, &str>, copies: usize) -> BTreeSet<NodeId> {
-        let mut left_out = BTreeSet::new();
-        while let Some(node) = self.likeliest_cause(machines, &left_out) {
+    /// machine of every node that is up, and the cluster needs `copies` machines. Each comes with the other end of the cut.
+    pub fn cover(&self, machines: &BTreeMap<NodeId, &str>, copies: usize) -> BTreeMap<NodeId, NodeId> {
+        let mut left_out = BTreeMap::new();
+        while let Some((node, far_end)) = self.likeliest_cause(machines, &left_out) {
             // Cables and firewalls belong to machines, and finding each node's cut in turn would take a timeout
             // apiece. So the whole machine is left out, if the cluster can spare it.
             let machine = machines[&node];
             let others =
-                machines.iter().filter(|(other, name)| **name != machine && !left_out.contains(*other));
+                machines.iter().filter(|(other, name)| **name != machine && !left_out.contains_key(*other));
             let other_machines: BTreeSet<_> = others.map(|(_, name)| name).collect();
             if other_machines.len() >= copies {
-                left_out.extend(machines.keys().filter(|other| machines[other] == machine));
+                let beside = machines.keys().filter(|other| machines[other] == machine);
+                left_out.extend(beside.map(|&other| (other, far_end)));
             } else {
-                left_out.insert(node);
+                left_out.insert(node, far_end);
             }
         }
         left_out
     }
 
-    /// The end of an uncovered cut whose machine is in the most cuts. Not being reached weighs more than not
-    /// reaching, which breaks the tie between the two ends of a single cut.
+    /// The end of an uncovered cut whose machine is in the most cuts, and its other end. Not being reached weighs
+    /// more than not reaching, which breaks the tie between the two ends of a single cut.
     fn likeliest_cause(
         &self,
         machines: &BTreeMap<NodeId, &str>,
-        left_out: &BTreeSet<NodeId>,
-    ) -> Option<NodeId> {
-        let uncovered = self.iter().filter(|(from, to)| !left_out.contains(from) && !left_out.contains(to));
+        left_out: &BTreeMap<NodeId, NodeId>,
+    ) -> Option<(NodeId, NodeId)> {
+        let uncovered =
+            self.iter().filter(|(from, to)| !left_out.contains_key(from) && !left_out.contains_key(to));
         let mut weights = BTreeMap::<&str, usize>::new();
         for (from, to) in uncovered.clone() {
             *weights.entry(machines[&from]).or_default() += 2;
             *weights.entry(machines[&to]).or_default() += 3;
         }
-        uncovered.flat_map(|(from, to)| [from, to]).max_by_key(|node| weights[machines[node]])
+        uncovered
+            .flat_map(|(from, to)| [(from, to), (to, from)])
+            .max_by_key(|(node, _)| weights[machines[node]])
     }
 }

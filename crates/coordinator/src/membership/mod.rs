@@ -2,11 +2,13 @@
 //!
 //! The [`Roster`] lists the nodes. The *ring* is those that take work and new copies, and [`Membership::update_ring`]
 //! is the one place that decides it, from the [failure detector](detector), the [cuts](cuts) between nodes, drains,
-//! quarantines and the nodes' [`health`]. [`crashes`] finds out when it is the work that makes nodes fail.
+//! quarantines and the nodes' [`health`]. [`crashes`] finds out when it is the work that makes nodes fail, and [`absences`]
+//! says for how long those that are down are waited for.
 //!
 //! The *epoch* fences runs. It ends when a failure interrupts every run, and otherwise once the runs that were spared
 //! have ended. Nodes and their disks then refuse anything from the old epoch.
 
+mod absences;
 mod coordinators;
 mod crashes;
 mod cuts;
@@ -14,6 +16,7 @@ mod detector;
 mod health;
 mod hung;
 mod node;
+mod ring;
 mod roster;
 mod slow;
 
@@ -29,6 +32,8 @@ pub use self::crashes::{CrashLog, Overlap, Suspect, Workload};
 use self::cuts::Cuts;
 use self::detector::FailureDetector;
 use self::health::Health;
+use self::node::INTERRUPTIONS;
+pub use self::ring::RingChange;
 pub use self::roster::Roster;
 use crate::context::Context;
 use crate::ids::{NodeId, SessionId};
@@ -38,14 +43,13 @@ use crate::tables::records::{NodeRecord, Record};
 /// A new leader stops waiting for one machine once no node has arrived for this long. For several it waits a
 /// failure timeout, because they may still be listening to the last leader.
 const ASSEMBLY: Duration = Duration::from_secs(2);
-/// For how many failure timeouts a node that is down is expected back.
-const PATIENCE: u32 = 8;
 
 pub struct Membership {
     /// On how many machines everything is stored.
     copies: usize,
     failure_timeout: Duration,
     now: Duration,
+    took_over_at: Duration,
     epoch: Epoch,
     roster: Roster,
     detector: FailureDetector,
@@ -62,16 +66,6 @@ pub struct Membership {
     is_assembled: bool,
     /// Nothing starts before this.
     paused_until: Duration,
-}
-
-/// How [`Membership::update_ring`] left the ring.
-#[derive(PartialEq)]
-pub enum RingChange {
-    None,
-    /// No run depends on a node that has left it.
-    Harmless,
-    /// Runs may depend on these nodes, which have left it.
-    LostEngagedNodes(Vec<NodeId>),
 }
 
 /// Questions.
@@ -114,24 +108,15 @@ impl Membership {
         self.is_assembled && self.now >= self.paused_until
     }
 
-    /// Whether waiting might bring more nodes, and with them their memory and their copies.
-    pub fn expects_nodes(&self) -> bool {
-        let mut nodes = self.roster.iter();
-        self.now < self.ring_changed_at + self.failure_timeout * PATIENCE
-            && nodes.any(|(id, node)| {
-                node.address().is_none()
-                    || !(node.record.draining || node.is_shunned() || self.ring.contains(id))
-            })
+    /// Whether so many nodes have been late that a silence says little.
+    pub fn is_strained(&self) -> bool {
+        self.detector.is_strained()
     }
 
-    /// Whether the ring changed so lately that nodes which have never been seen may still be starting.
-    pub fn is_forming(&self) -> bool {
-        self.now < self.ring_changed_at + self.failure_timeout
-    }
-
-    /// Whether nodes left so lately that they may only be reconnecting or restarting.
-    pub fn is_in_flux(&self) -> bool {
-        self.is_forming() && self.expects_nodes()
+    /// The addresses of those of `nodes` that `reader` may reach, even if they sit out for a cut from another node.
+    pub fn addresses_from(&self, reader: NodeId, nodes: &[NodeId]) -> Vec<Address> {
+        let uncut = nodes.iter().filter(|&&node| !self.cuts.contains(reader, node));
+        uncut.filter_map(|&node| Some(self.roster.get(node)?.session.as_ref()?.address.clone())).collect()
     }
 
     /// Why nothing can be stored, if that is so.
@@ -190,6 +175,7 @@ impl Membership {
             copies,
             failure_timeout,
             now,
+            took_over_at: now,
             epoch,
             roster: Roster::new(nodes),
             detector: FailureDetector::new(failure_timeout),
@@ -280,12 +266,14 @@ impl Membership {
         self.detector.hear(node, self.now);
     }
 
-    /// Records that a node's session has ended, and whether that interrupted any work.
-    pub fn note_failure(&mut self, id: NodeId, interrupted_work: bool) {
+    /// Records that a node's session has ended, and whether that interrupted any work. Its failures have now
+    /// interrupted some piece of work `repeats` times, whatever else it has helped to commit meanwhile.
+    pub fn note_failure(&mut self, id: NodeId, interrupted_work: bool, repeats: u32) {
         let node = self.roster.node_mut(id);
         warn!(node = node.name(), "a node has failed");
         node.failures += 1;
-        node.interruptions += u32::from(interrupted_work);
+        node.failed_at = Some(self.now);
+        node.interruptions = repeats.max(node.interruptions + u32::from(interrupted_work));
         // A node that was bypassed has left the ring already, but its time to reconnect begins only now.
         if interrupted_work {
             self.ring_changed_at = self.now;
@@ -304,7 +292,18 @@ impl Membership {
 
     /// Quarantines a node, so that what it would have stored goes elsewhere.
     pub fn note_disk_fault(&mut self, node: NodeId) {
-        self.roster.node_mut(node).note_disk_fault(self.now);
+        self.roster.node_mut(node).quarantine(None, self.now);
+    }
+
+    /// Quarantines a node if its connections have interrupted one piece of work too many `times`, and says whether so.
+    pub fn note_setbacks(&mut self, node: NodeId, times: u32, fault: &str) -> bool {
+        if times >= INTERRUPTIONS {
+            let reason =
+                format!("its connections have interrupted the same work {times} times: {fault:.200}");
+            warn!(node = self.roster.process(node).id, reason, "a node is left out");
+            self.roster.node_mut(node).quarantine(Some(reason), self.now);
+        }
+        times >= INTERRUPTIONS
     }
 
     /// Records whether one node reached another, and says whether that was news.
@@ -375,35 +374,5 @@ impl Membership {
         info!(epoch = %self.epoch, "a new epoch begins");
         self.roster.iter_mut().for_each(|(_, node)| node.set_engaged(false));
         self.roster.sessions().for_each(|session| cx.send(session, Order::Epoch(self.epoch)));
-    }
-
-    /// Works out anew which nodes take work and new copies.
-    pub fn update_ring(&mut self) -> RingChange {
-        let up = self.roster.iter().filter(|(_, node)| node.session.is_some());
-        let cut_off = self.cuts.cover(&up.map(|(id, node)| (id, node.machine())).collect(), self.copies);
-        for (id, node) in self.roster.iter_mut() {
-            node.session.iter_mut().for_each(|session| session.is_cut_off = cut_off.contains(&id));
-        }
-        let able = self.roster.iter().filter(|(id, node)| {
-            node.address().is_some() && !node.record.draining && !self.bypassed.contains(id)
-        });
-        let able: Vec<_> = able.collect();
-        let sound = able.iter().filter(|(_, node)| !node.is_quarantined(self.now));
-        let sound: Vec<_> = sound.map(|&(id, _)| id).collect();
-        let shunned = self.choose_shunned(&sound);
-        let mut ring = self.roster.ring_of(sound.into_iter().filter(|id| !shunned.contains(id)));
-        if ring.machines() < self.copies {
-            // Trying the bad disks again ends in success or in their error; waiting would end in neither.
-            ring = self.roster.ring_of(able.iter().map(|&(id, _)| id));
-        }
-        let has_shunning_changed = self.mark_shunned(&shunned);
-        if ring == self.ring {
-            return if has_shunning_changed { RingChange::Harmless } else { RingChange::None };
-        }
-        let earlier = std::mem::replace(&mut self.ring, ring);
-        self.ring_changed_at = self.now;
-        let is_missed = |&node: &NodeId| !self.ring.contains(node) && self.is_engaged(node);
-        let missed: Vec<_> = earlier.nodes().iter().copied().filter(is_missed).collect();
-        if missed.is_empty() { RingChange::Harmless } else { RingChange::LostEngagedNodes(missed) }
     }
 }

@@ -17,7 +17,7 @@ use crate::tables::records::NodeRecord;
 const QUARANTINE: Duration = Duration::from_secs(15);
 /// After this many interruptions in a row a node is quarantined like a bad disk. Otherwise one that fails as often
 /// as it is restarted would end every run for ever.
-const INTERRUPTIONS: u32 = 3;
+pub(super) const INTERRUPTIONS: u32 = 3;
 
 fn quarantine(earlier_ones: u32) -> Duration {
     QUARANTINE * (1 << earlier_ones.min(6))
@@ -28,6 +28,8 @@ pub(super) struct Node {
     /// While it is up.
     pub session: Option<Session>,
     pub failures: u32,
+    /// When its last session with this leader ended, if one has.
+    pub failed_at: Option<Duration>,
     /// How often its failure has interrupted work since it last helped to commit anything.
     pub interruptions: u32,
     /// As of its last heartbeat.
@@ -46,14 +48,16 @@ pub(super) struct Session {
     pub free_space: Option<FreeSpace>,
     /// Whether a run of this epoch has depended on it, so that its failure may interrupt work.
     pub is_engaged: bool,
-    /// Whether it is left out because it and another node cannot reach each other.
-    pub is_cut_off: bool,
+    /// The name of a node that it cannot reach or be reached by, if it is left out for that.
+    pub cut_from: Option<String>,
     /// Why it counts as slow, if it does.
     pub slow: Option<Finding>,
     /// Whether that alone keeps it out of the ring.
     pub is_shunned: bool,
-    disk_faults: u32,
+    quarantines: u32,
     quarantined_until: Duration,
+    /// What to tell the operator of its quarantine, while that keeps it out of the ring.
+    pub quarantined_for: Option<String>,
 }
 
 impl Node {
@@ -63,6 +67,7 @@ impl Node {
             record,
             session: None,
             failures: 0,
+            failed_at: None,
             interruptions: 0,
             memory: Usage::default(),
             disk: DiskState::Answering,
@@ -79,11 +84,13 @@ impl Node {
             threads: hello.threads,
             free_space: None,
             is_engaged: false,
-            is_cut_off: false,
+            cut_from: None,
             slow: None,
             is_shunned: false,
-            disk_faults: 0,
+            quarantines: 0,
             quarantined_until: now + penalty,
+            quarantined_for: (!penalty.is_zero())
+                .then(|| format!("its failures have interrupted work {} times in a row", self.interruptions)),
         });
     }
 
@@ -97,7 +104,12 @@ impl Node {
 
     /// Where other nodes can reach it, if they can.
     pub fn address(&self) -> Option<&Address> {
-        self.session.as_ref().filter(|session| !session.is_cut_off).map(|session| &session.address)
+        self.session.as_ref().filter(|session| session.cut_from.is_none()).map(|session| &session.address)
+    }
+
+    /// Whether this leader has yet to learn what is on its disk.
+    pub fn is_unheard(&self) -> bool {
+        self.session.is_none() && self.failed_at.is_none()
     }
 
     pub fn is_engaged(&self) -> bool {
@@ -123,11 +135,26 @@ impl Node {
     }
 
     /// Faults during a quarantine do not lengthen it, because one full disk is reported by many.
-    pub fn note_disk_fault(&mut self, now: Duration) {
+    pub fn quarantine(&mut self, reason: Option<String>, now: Duration) {
         if let Some(session) = self.session.as_mut().filter(|session| now >= session.quarantined_until) {
-            session.quarantined_until = now + quarantine(session.disk_faults);
-            session.disk_faults += 1;
+            session.quarantined_until = now + quarantine(session.quarantines);
+            session.quarantined_for = reason;
+            session.quarantines += 1;
         }
+    }
+
+    /// What is wrong with it, in words for the operator.
+    fn ailment(&self) -> Option<String> {
+        if self.disk == DiskState::Hung {
+            return Some(DISK_HANGS.into());
+        }
+        let session = self.session.as_ref()?;
+        let cut = session.cut_from.as_ref().map(|other| format!("it is cut off from {other}"));
+        let slowness = session.slow.map(|finding| match session.is_shunned || self.record.draining {
+            true => finding.to_string(),
+            false => format!("{finding}; the others cannot do without it at present"),
+        });
+        cut.or(slowness).or_else(|| session.quarantined_for.clone())
     }
 
     pub fn status(&self) -> NodeStatus {
@@ -138,12 +165,7 @@ impl Node {
                 Some(_) if self.record.draining => ProcessState::Draining,
                 Some(_) => ProcessState::Up,
             },
-            slow: (self.disk == DiskState::Hung).then(|| DISK_HANGS.into()).or(self.slow().map(|finding| {
-                match self.is_shunned() || self.record.draining {
-                    true => finding.to_string(),
-                    false => format!("{finding}; the others cannot do without it at present"),
-                }
-            })),
+            slow: self.ailment(),
             memory: self.memory.resident,
             allocated_memory: self.memory.allocated,
             peak_memory: self.memory.peak_resident,

@@ -3,34 +3,32 @@
 //! The disks are the truth and this is a cache of what their nodes last said. A node that returns with an
 //! old, damaged or empty disk therefore needs no special case: it is credited with what it can show.
 //!
-//! All outputs on one snapshot normally lie on the same nodes, so they share one [`Holdings`].
+//! There may be a million objects of a thousand shards. So a change takes a few steps for each object, and looks at
+//! shards only once for each [`Arrangement`].
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, OnceLock};
+use std::ops::Bound;
+use std::sync::Arc;
 
 use phantom_protocol::RunId;
-use phantom_storage::{Object, ShardCopy, Stock};
+use phantom_storage::{Object, ShardCopy, Stock, Want};
 
+use super::arrangement::{Arrangement, ArrangementId};
 use crate::ids::NodeId;
-use crate::placement::ByShard;
 
 /// A point in the order of commits. A node's listing says nothing of objects committed after it was asked for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd)]
 pub struct CommitCount(u64);
-
-/// For each node that has any of an object, its shards and how many pieces it has of each.
-type Holdings = BTreeMap<NodeId, Arc<[ShardCopy]>>;
 
 #[derive(Default)]
 pub struct Inventory {
     entries: BTreeMap<Object, Entry>,
     /// Objects whose copies may not be exactly where they belong.
     unsettled: BTreeSet<Object>,
-    /// The distinct holdings of settled objects.
-    shared: BTreeSet<Arc<Holdings>>,
-    /// What nodes had when their sessions ended, for as long as they may only be reconnecting. It is shown
+    shared: SharedArrangements,
+    /// What nodes had when their sessions ended, in order, for as long as they may only be reconnecting. It is shown
     /// to clients, and decides nothing.
-    departed: BTreeMap<NodeId, BTreeSet<Object>>,
+    departed: BTreeMap<NodeId, Vec<Object>>,
     commits: CommitCount,
 }
 
@@ -38,102 +36,58 @@ pub struct Inventory {
 pub struct Entry {
     /// The snapshot beside whose shards the object is stored.
     pub snapshot: RunId,
-    /// By shard, how many pieces make a whole copy.
-    pub pieces: Arc<[u32]>,
+    pub arrangement: Arc<Arrangement>,
+    /// How many tasks have sought a shard of it since its copies last changed.
+    pub fruitless_tasks: u32,
     committed: CommitCount,
-    holdings: Arc<Holdings>,
     /// Whether repair has failed to join its damaged copies, as they now are, into whole ones.
     is_unjoinable: bool,
-    /// Whether `holdings` have a whole copy of every shard, once someone has asked.
-    has_every_shard: OnceLock<bool>,
 }
-
-/// Is equal for entries that share their holdings and pieces. It means nothing once the inventory has changed.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-pub struct Arrangement(*const Holdings, *const u32);
 
 impl Entry {
-    /// The nodes with a whole copy of each shard.
-    pub fn whole(&self) -> ByShard {
-        self.by_shard(|copy| self.is_complete(copy))
-    }
-
-    /// The nodes with any piece of each shard.
-    pub fn whole_or_damaged(&self) -> ByShard {
-        self.by_shard(|_| true)
-    }
-
-    /// The nodes with any piece of any shard.
-    pub fn holders(&self) -> impl Iterator<Item = NodeId> {
-        self.holdings.keys().copied()
-    }
-
-    pub fn arrangement(&self) -> Arrangement {
-        Arrangement(Arc::as_ptr(&self.holdings), self.pieces.as_ptr())
-    }
-
-    fn copies(&self) -> impl Iterator<Item = (NodeId, ShardCopy)> {
-        self.holdings.iter().flat_map(|(&node, copies)| copies.iter().map(move |&copy| (node, copy)))
-    }
-
-    fn is_complete(&self, copy: ShardCopy) -> bool {
-        copy.pieces == self.pieces[copy.shard as usize]
-    }
-
-    fn has_every_shard(&self) -> bool {
-        *self.has_every_shard.get_or_init(|| {
-            let mut found = vec![false; self.pieces.len()];
-            for (_, copy) in self.copies() {
-                found[copy.shard as usize] |= self.is_complete(copy);
-            }
-            !found.contains(&false)
-        })
-    }
-
-    /// Whether each shard's copies have, between them, as many pieces as a whole one.
-    fn has_enough_pieces(&self) -> bool {
-        let mut lacking = self.pieces.to_vec();
-        for (_, ShardCopy { shard, pieces }) in self.copies() {
-            lacking[shard as usize] = lacking[shard as usize].saturating_sub(pieces);
-        }
-        lacking.iter().all(|&pieces| pieces == 0)
-    }
-
-    fn by_shard(&self, counts: impl Fn(ShardCopy) -> bool) -> ByShard {
-        let mut nodes = vec![Vec::new(); self.pieces.len()];
-        for (node, copy) in self.copies().filter(|&(_, copy)| counts(copy)) {
-            nodes[copy.shard as usize].push(node);
-        }
-        nodes
+    fn rearrange(&mut self, arrangement: Arc<Arrangement>) {
+        self.arrangement = arrangement;
+        self.fruitless_tasks = 0;
+        self.is_unjoinable = false;
     }
 }
 
-/// Replaces what one node holds.
-fn set_copies(holdings: &mut Holdings, node: NodeId, copies: Arc<[ShardCopy]>) {
-    if copies.is_empty() {
-        holdings.remove(&node);
-    } else {
-        holdings.insert(node, copies);
+/// One of each arrangement that is in use.
+#[derive(Default)]
+struct SharedArrangements {
+    distinct: BTreeSet<Arc<Arrangement>>,
+    /// The last to be asked for, which is most often the next too.
+    latest: Option<Arc<Arrangement>>,
+}
+
+impl SharedArrangements {
+    fn share(&mut self, arrangement: Arrangement) -> Arc<Arrangement> {
+        let latest = self.latest.as_ref().filter(|latest| ***latest == arrangement);
+        let shared = latest.or_else(|| self.distinct.get(&arrangement)).cloned().unwrap_or_else(|| {
+            let shared = Arc::new(arrangement);
+            self.distinct.insert(shared.clone());
+            shared
+        });
+        self.latest.insert(shared).clone()
+    }
+
+    fn forget_unused(&mut self) {
+        self.latest = None;
+        self.distinct.retain(|arrangement| Arc::strong_count(arrangement) > 1);
     }
 }
 
 impl Inventory {
     /// Adds an object that is known to be whole at `holders`.
     pub fn insert(&mut self, object: Object, snapshot: RunId, pieces: Arc<[u32]>, holders: &[Vec<NodeId>]) {
-        let mut by_node = BTreeMap::<NodeId, Vec<ShardCopy>>::new();
-        for ((shard, nodes), &pieces) in (0..).zip(holders).zip(&*pieces) {
-            nodes.iter().for_each(|&node| by_node.entry(node).or_default().push(ShardCopy { shard, pieces }));
-        }
-        let holdings =
-            self.share(Arc::new(by_node.into_iter().map(|(node, copies)| (node, copies.into())).collect()));
+        let arrangement = self.shared.share(Arrangement::whole_at(holders, pieces));
         self.commits.0 += 1;
         let entry = Entry {
             snapshot,
-            pieces,
+            arrangement,
+            fruitless_tasks: 0,
             committed: self.commits,
-            holdings,
             is_unjoinable: false,
-            has_every_shard: OnceLock::new(),
         };
         self.entries.insert(object, entry);
         self.unsettled.insert(object);
@@ -148,40 +102,58 @@ impl Inventory {
         self.entries.get(&object)
     }
 
+    pub fn count(&self) -> usize {
+        self.entries.len()
+    }
+
     pub fn commits(&self) -> CommitCount {
         self.commits
+    }
+
+    /// The objects of a listing that are not here.
+    pub fn unlisted<'a>(&'a self, stock: &'a Stock) -> impl Iterator<Item = Object> {
+        let mut listed = self.entries.keys().peekable();
+        stock.objects().map(|(object, _)| object).filter(move |object| {
+            while listed.next_if(|&next| next < object).is_some() {}
+            // The search makes this safe even for a listing that is out of order.
+            listed.peek() != Some(&object) && !self.entries.contains_key(object)
+        })
     }
 
     /// Takes a node's word for what it has of the objects committed by `asked`. Says whether that was news.
     pub fn update(&mut self, node: NodeId, stock: &Stock, asked: CommitCount) -> bool {
         self.departed.remove(&node);
-        // Objects that shared their holdings and change alike go on sharing them. Each value keeps the old holdings
-        // alive, so that the address in its key is not used again.
-        let mut replacements = BTreeMap::new();
+        let mut listing = stock.objects().peekable();
+        // A stock has each of its lists of shards in one place, so two addresses are enough to find the outcome again.
+        // No arrangement is dropped meanwhile.
+        let mut outcomes = BTreeMap::<(ArrangementId, *const [ShardCopy]), Option<Arc<Arrangement>>>::new();
+        let mut changed = Vec::new();
         for (&object, entry) in self.entries.iter_mut().filter(|(_, entry)| entry.committed <= asked) {
-            let shards = entry.pieces.len();
-            let listed = stock.shards_of(object);
-            let copies = listed.iter().filter(|copy| copy.pieces > 0 && (copy.shard as usize) < shards);
-            if copies.clone().eq(entry.holdings.get(&node).map_or(&[][..], |known| known)) {
-                continue;
-            }
-            let key = (Arc::as_ptr(&entry.holdings), listed, shards);
-            let (_, replacement) = replacements.entry(key).or_insert_with(|| {
-                let mut holdings = Holdings::clone(&entry.holdings);
-                set_copies(&mut holdings, node, copies.copied().collect());
-                (entry.holdings.clone(), Arc::new(holdings))
+            while listing.next_if(|&(next, _)| next < object).is_some() {}
+            let listed = listing.next_if(|&(next, _)| next == object).map_or(&[][..], |(_, shards)| shards);
+            let known = &entry.arrangement;
+            let outcome = outcomes.entry((known.id(), listed)).or_insert_with(|| {
+                let is_of_use =
+                    |copy: &&ShardCopy| copy.pieces > 0 && (copy.shard as usize) < known.pieces.len();
+                let copies = listed.iter().filter(is_of_use);
+                let is_news = copies.clone().ne(known.copies_at(node));
+                is_news.then(|| self.shared.share(known.with_copies(node, copies.copied().collect())))
             });
-            entry.holdings = replacement.clone();
-            entry.is_unjoinable = false;
-            entry.has_every_shard.take();
-            self.unsettled.insert(object);
+            if let Some(arrangement) = outcome {
+                entry.rearrange(arrangement.clone());
+                changed.push(object);
+            }
         }
-        !replacements.is_empty()
+        self.shared.forget_unused();
+        if self.unsettled.len() < self.entries.len() {
+            self.unsettled.extend(&changed);
+        }
+        !changed.is_empty()
     }
 
     /// Stops counting on a node whose session has ended.
     pub fn remove_node(&mut self, node: NodeId) {
-        let held = self.entries.iter().filter(|(_, entry)| entry.holdings.contains_key(&node));
+        let held = self.entries.iter().filter(|(_, entry)| !entry.arrangement.copies_at(node).is_empty());
         let held = held.map(|(&object, _)| object).collect();
         self.update(node, &Stock::default(), self.commits);
         self.departed.insert(node, held);
@@ -189,36 +161,45 @@ impl Inventory {
 
     /// The nodes that had some of an object when they departed.
     pub fn departed_holders(&self, object: Object) -> impl Iterator<Item = NodeId> {
-        self.departed.iter().filter(move |(_, held)| held.contains(&object)).map(|(&node, _)| node)
+        self.departed
+            .iter()
+            .filter(move |(_, held)| held.binary_search(&object).is_ok())
+            .map(|(&node, _)| node)
     }
 
     pub fn forget_departures(&mut self) {
         self.departed.clear();
     }
 
-    /// Stops counting on one copy.
-    pub fn remove_copy(&mut self, node: NodeId, object: Object, shard: u32) {
-        let Some(entry) = self.entries.get_mut(&object) else { return };
-        let Some(copies) = entry.holdings.get(&node) else { return };
-        let rest = copies.iter().copied().filter(|copy| copy.shard != shard).collect();
-        set_copies(Arc::make_mut(&mut entry.holdings), node, rest);
-        entry.has_every_shard.take();
+    /// Stops counting on these copies at one node.
+    pub fn remove_copies(&mut self, node: NodeId, spares: &[Want]) {
+        let mut outcomes = BTreeMap::new();
+        for spares in spares.chunk_by(|a, b| a.object == b.object) {
+            let Some(entry) = self.entries.get_mut(&spares[0].object) else { continue };
+            let known = &entry.arrangement;
+            let shards: BTreeSet<_> = spares.iter().map(|spare| spare.shard).collect();
+            let outcome = outcomes.entry((known.id(), shards)).or_insert_with_key(|(_, shards)| {
+                let rest = known.copies_at(node).iter().copied().filter(|copy| !shards.contains(&copy.shard));
+                self.shared.share(known.with_copies(node, rest.collect()))
+            });
+            entry.arrangement = outcome.clone();
+        }
     }
 
     pub fn holds_anything(&self, node: NodeId) -> bool {
-        self.entries.values().any(|entry| entry.holdings.contains_key(&node))
+        self.entries.values().any(|entry| !entry.arrangement.copies_at(node).is_empty())
     }
 
     /// Whether some shard of the object has no whole copy on a node that is up.
     pub fn is_missing(&self, object: Object) -> bool {
-        self.unsettled.contains(&object) && !self.entries[&object].has_every_shard()
+        self.entries.get(&object).is_some_and(|entry| !entry.arrangement.has_every_shard)
     }
 
     /// Whether it is missing, but repair may yet make it whole from copies that rotted in different pieces.
     pub fn may_be_joined(&self, object: Object) -> bool {
         self.is_missing(object)
             && !self.entries[&object].is_unjoinable
-            && self.entries[&object].has_enough_pieces()
+            && self.entries[&object].arrangement.has_enough_pieces
     }
 
     /// Notes that the copies lack the same pieces.
@@ -226,30 +207,33 @@ impl Inventory {
         self.entries.entry(object).and_modify(|entry| entry.is_unjoinable = true);
     }
 
+    /// Notes that a task has sought a shard of the object. That is forgotten if it brings any piece.
+    pub fn note_sought(&mut self, object: Object) {
+        let count = |entry: &mut Entry| entry.fruitless_tasks = entry.fruitless_tasks.saturating_add(1);
+        self.entries.entry(object).and_modify(count);
+    }
+
     pub fn unsettled(&self) -> impl Iterator<Item = (Object, &Entry)> {
         self.unsettled.iter().map(|object| (*object, &self.entries[object]))
     }
 
-    /// Notes that the copies of these objects are exactly where they belong.
-    pub fn settle(&mut self, objects: &[Object]) {
-        for object in objects {
-            self.unsettled.remove(object);
-            let holdings = self.share(self.entries[object].holdings.clone());
-            self.entries.entry(*object).and_modify(|entry| entry.holdings = holdings);
-        }
-        self.shared.retain(|holdings| Arc::strong_count(holdings) > 1);
+    /// The first unsettled object, or the first `after` another.
+    pub fn next_unsettled(&self, after: Option<Object>) -> Option<Object> {
+        self.unsettled
+            .range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded))
+            .next()
+            .copied()
+    }
+
+    /// Notes that the copies of an object are exactly where they belong.
+    pub fn settle(&mut self, object: Object) {
+        self.unsettled.remove(&object);
     }
 
     pub fn unsettle_all(&mut self) {
-        self.unsettled = self.entries.keys().copied().collect();
-    }
-
-    fn share(&mut self, holdings: Arc<Holdings>) -> Arc<Holdings> {
-        if let Some(equal) = self.shared.get(&holdings) {
-            return equal.clone();
+        if self.unsettled.len() < self.entries.len() {
+            self.unsettled = self.entries.keys().copied().collect();
         }
-        self.shared.insert(holdings.clone());
-        holdings
     }
 }
 
@@ -271,10 +255,9 @@ mod tests {
         assert!(inventory.update(NodeId(2), &stock, inventory.commits()));
         assert!(!inventory.update(NodeId(2), &stock, inventory.commits()));
 
-        let distinct: BTreeSet<_> =
-            inventory.entries.values().map(|entry| Arc::as_ptr(&entry.holdings)).collect();
+        let distinct: BTreeSet<_> = inventory.entries.values().map(|entry| entry.arrangement.id()).collect();
         assert_eq!(distinct.len(), 2);
-        assert_eq!(inventory.entries[&outputs[0]].whole(), [[NodeId(1), NodeId(2)]]);
-        assert_eq!(inventory.entries[&outputs[99]].whole(), [[NodeId(1)]]);
+        assert_eq!(inventory.entries[&outputs[0]].arrangement.whole(), [[NodeId(1), NodeId(2)]]);
+        assert_eq!(inventory.entries[&outputs[99]].arrangement.whole(), [[NodeId(1)]]);
     }
 }

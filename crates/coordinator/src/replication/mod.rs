@@ -5,6 +5,7 @@
 //! Each node has at most one repair task at a time, and answers it with a listing of its whole disk. That one loop
 //! serves failure, bit rot, an old or empty disk, a new node and a drain alike.
 
+mod arrangement;
 mod inventory;
 mod repair;
 mod survey;
@@ -16,8 +17,8 @@ use std::time::Duration;
 use phantom_protocol::{Fault, Order, RunId, ShardSize, Snapshot};
 use phantom_storage::{Kind, Object, Stock};
 
-use self::inventory::{CommitCount, Entry, Inventory};
-use self::repair::{PlannedTask, RepairPlan, is_body};
+use self::inventory::{CommitCount, Inventory};
+use self::repair::{PlannedTask, RepairPlan};
 pub use self::survey::Survey;
 use crate::context::Context;
 use crate::ids::NodeId;
@@ -29,8 +30,12 @@ use crate::tables::records::SnapshotRecord;
 const LISTING_INTERVAL: Duration = Duration::from_secs(20);
 /// How long a node is left alone after a task that failed.
 const BACKOFF: Duration = Duration::from_secs(1);
-/// A round over a million shards is followed by a pause of seconds, so that repair cannot take over the leader.
-const PAUSE_PER_SHARD: Duration = Duration::from_micros(2);
+/// A round is followed by a pause for each of its steps, and for each object of each listing that it has asked for, so
+/// that repair cannot take over the leader.
+const PAUSE_PER_STEP: Duration = Duration::from_micros(2);
+const PAUSE_PER_LISTED_OBJECT: Duration = Duration::from_nanos(100);
+/// A round gives out no further task once the listings that will answer its tasks come to so many objects.
+const LISTED_OBJECTS_PER_ROUND: usize = 4_000_000;
 
 #[derive(Default)]
 pub struct Replication {
@@ -41,6 +46,8 @@ pub struct Replication {
     /// For each node that is up.
     workers: BTreeMap<NodeId, RepairWorker>,
     next_round_at: Duration,
+    /// The last object that a round looked at, if it had no time for the rest.
+    planned_up_to: Option<Object>,
 }
 
 /// What the objects that are stored beside one snapshot have in common.
@@ -55,7 +62,9 @@ struct Sharding {
 struct RepairWorker {
     /// When the task that it is doing was ordered.
     busy_since: Option<CommitCount>,
-    /// The objects of which that task seeks a shard that is whole nowhere.
+    /// The objects of which that task seeks a shard.
+    sought: BTreeSet<Object>,
+    /// Those of which it seeks one that is whole nowhere.
     joining: BTreeSet<Object>,
     backoff_until: Duration,
     next_listing_at: Duration,
@@ -68,10 +77,15 @@ impl Replication {
         self.inventory.get(object).is_some()
     }
 
+    /// The objects on a disk of which that is not so.
+    pub fn unlisted<'a>(&'a self, stock: &'a Stock) -> impl Iterator<Item = Object> {
+        self.inventory.unlisted(stock)
+    }
+
     /// The nodes with a whole copy of each shard of an object, if it is listed or is part of a preview.
     pub fn holders(&self, object: Object) -> Option<ByShard> {
         let of_preview = || self.previews.get(&RunId(object.run)).map(|holders| holders.to_vec());
-        self.inventory.get(object).map(Entry::whole).or_else(of_preview)
+        self.inventory.get(object).map(|entry| entry.arrangement.whole()).or_else(of_preview)
     }
 
     /// The nodes with a whole copy of each shard of a snapshot: of its body or, once that is removed, of its ids.
@@ -150,7 +164,7 @@ impl Replication {
     /// Stops listing an object, and has its holders delete it once the catalogue no longer refers to it.
     pub fn discard(&mut self, object: Object, roster: &Roster, cx: &mut Context) {
         let Some(entry) = self.inventory.remove(object) else { return };
-        for session in entry.holders().filter_map(|node| roster.session_of(node)) {
+        for session in entry.arrangement.holders().filter_map(|node| roster.session_of(node)) {
             cx.delete_after_commit(session, object);
         }
         if object == entry.snapshot.ids() {
@@ -185,6 +199,7 @@ impl Replication {
     pub fn add_node(&mut self, node: NodeId, stock: &Stock, now: Duration) {
         let worker = RepairWorker {
             busy_since: None,
+            sought: BTreeSet::new(),
             joining: BTreeSet::new(),
             backoff_until: now,
             next_listing_at: now + LISTING_INTERVAL,
@@ -222,17 +237,24 @@ impl Replication {
             .filter(|(_, worker)| worker.busy_since.is_none() && now >= worker.backoff_until);
         let mut plan = RepairPlan::new(idle.map(|(&node, _)| node));
         if members.too_few_machines().is_none() {
-            self.plan_repairs(&mut plan, members, now);
+            self.plan_repairs(&mut plan, members);
         }
+        let planning = PAUSE_PER_STEP * plan.steps() as u32;
+        // Not all may get their task, so those whose last one is the oldest go first.
+        let mut tasks = Vec::from_iter(plan.into_tasks());
+        tasks.sort_by_key(|(node, _)| self.workers[node].next_listing_at);
+        let mut listed_objects = 0;
         let mut drained = Vec::new();
-        for (node, planned) in plan.into_tasks() {
-            if roster.is_draining(node) && !self.inventory.holds_anything(node) {
+        for (node, planned) in tasks {
+            let is_leaving = roster.is_draining(node) && !members.ring().contains(node);
+            if is_leaving && !self.inventory.holds_anything(node) {
                 self.workers.remove(&node);
                 drained.push(node);
-            } else {
-                self.assign(node, planned, roster, cx);
+            } else if listed_objects < LISTED_OBJECTS_PER_ROUND && self.assign(node, planned, roster, cx) {
+                listed_objects += self.inventory.count();
             }
         }
+        self.next_round_at = now + planning + PAUSE_PER_LISTED_OBJECT * listed_objects as u32;
         drained
     }
 
@@ -247,6 +269,7 @@ impl Replication {
         let worker = self.workers.get_mut(&node)?;
         let asked = worker.busy_since.take()?;
         let joining = std::mem::take(&mut worker.joining);
+        std::mem::take(&mut worker.sought).into_iter().for_each(|object| self.inventory.note_sought(object));
         let made_progress = self.inventory.update(node, stock, asked);
         if made_progress {
             cx.wake_scheduler();
@@ -259,39 +282,44 @@ impl Replication {
         Some(fault)
     }
 
-    fn plan_repairs(&mut self, plan: &mut RepairPlan, members: &Membership, now: Duration) {
-        let shards: usize = self.inventory.unsettled().map(|(_, entry)| entry.pieces.len()).sum();
-        self.next_round_at = now + PAUSE_PER_SHARD * shards as u32;
-        let mut unsettled: Vec<_> =
-            self.inventory.unsettled().map(|(object, entry)| (object, entry.snapshot)).collect();
-        // Outputs and their ids have been acknowledged and are small, so they go before the bodies.
-        unsettled.sort_by_key(|&(object, _)| is_body(object));
-        let mut settled = Vec::new();
-        for (object, snapshot) in unsettled {
+    fn plan_repairs(&mut self, plan: &mut RepairPlan, members: &Membership) {
+        let mut latest = self.planned_up_to.take();
+        while let Some(object) = self.inventory.next_unsettled(latest) {
+            if plan.is_full() {
+                self.planned_up_to = latest;
+                return;
+            }
+            latest = Some(object);
+            let snapshot = self.inventory.get(object).expect("it is unsettled").snapshot;
+            if let Some(Sharding { replicas: None, single_pieces }) = self.snapshots.get(&snapshot) {
+                plan.note_placement(single_pieces.len());
+            }
             let replicas = self.replicas(snapshot, members);
             let entry = self.inventory.get(object).expect("it is unsettled");
-            if plan.add(object, entry, &replicas, members.roster()) {
-                settled.push(object);
+            if plan.add(object, entry, &replicas, members) {
+                self.inventory.settle(object);
             }
         }
-        self.inventory.settle(&settled);
     }
 
-    fn assign(&mut self, node: NodeId, planned: PlannedTask, roster: &Roster, cx: &mut Context) {
+    /// Says whether there was anything to order.
+    fn assign(&mut self, node: NodeId, planned: PlannedTask, roster: &Roster, cx: &mut Context) -> bool {
         let PlannedTask { task, joining } = planned;
         let worker = self.workers.get_mut(&node).expect("the node is up");
         if task.drop.is_empty() && task.fetch.is_empty() && cx.now() < worker.next_listing_at {
-            return;
+            return false;
         }
         worker.busy_since = Some(self.inventory.commits());
+        worker.sought = task.fetch.iter().map(|want| want.object).collect();
         worker.joining = joining;
         worker.next_listing_at = cx.now() + LISTING_INTERVAL;
-        task.drop.iter().for_each(|spare| self.inventory.remove_copy(node, spare.object, spare.shard));
+        self.inventory.remove_copies(node, &task.drop);
         let session = roster.session_of(node).expect("the node is up");
         if task.drop.is_empty() {
             cx.send(session, Order::Repair(task));
         } else {
             cx.send_after_commit(session, Order::Repair(task));
         }
+        true
     }
 }

@@ -1,13 +1,19 @@
 //! Plans one round of repair: what each idle node should fetch, and which spare copies it should drop.
+//!
+//! A round holds the leader's lock, so it takes in objects only until it has done a fixed amount of work. The next round
+//! goes on from there.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use phantom_protocol::{RepairTask, RunId};
 use phantom_storage::{Object, Want};
+use phantom_transport::Address;
 
+use super::arrangement::{Arrangement, ArrangementId};
 use super::inventory::Entry;
 use crate::ids::NodeId;
-use crate::membership::Roster;
+use crate::membership::{Membership, Roster};
 use crate::placement::ByShard;
 
 /// These bound how stale a task can grow while it is carried out.
@@ -18,8 +24,13 @@ const BODIES_PER_TASK: usize = 4;
 const DROPS_PER_TASK: usize = 256;
 const DROPS_BESIDE_FETCHES: usize = 16;
 
+/// How many objects and shards a round may look at.
+const STEPS_PER_ROUND: usize = 30_000;
+/// So many steps for each shard are charged for finding where a snapshot belongs.
+const STEPS_TO_PLACE: usize = 4;
+
 /// Whether an object is a snapshot's topology and properties, which are far larger than anything else.
-pub fn is_body(object: Object) -> bool {
+fn is_body(object: Object) -> bool {
     object == RunId(object.run).body()
 }
 
@@ -63,57 +74,132 @@ impl PlannedTask {
     }
 }
 
+/// What one idle node should do about one shard, of any object that has a certain arrangement.
+struct Remedy {
+    node: NodeId,
+    action: Action,
+    shard: u32,
+    pieces: u32,
+    /// Where to fetch it, or who must read it back before it is dropped.
+    holders: Vec<Address>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Action {
+    Drop,
+    Copy,
+    /// Fetch a shard that is whole nowhere, which may well fail.
+    Join,
+}
+
+/// What idle nodes can do for an arrangement. It is `None` if the copies are where they belong.
+type Remedies = Option<Rc<[Remedy]>>;
+
 pub struct RepairPlan {
     tasks: BTreeMap<NodeId, PlannedTask>,
+    remedies: BTreeMap<(RunId, ArrangementId), Remedies>,
+    /// Each with how often it has been sought in vain.
+    objects: Vec<(Object, u32, Rc<[Remedy]>)>,
+    steps: usize,
 }
 
 impl RepairPlan {
     pub fn new(idle_nodes: impl Iterator<Item = NodeId>) -> Self {
-        Self { tasks: idle_nodes.map(|node| (node, PlannedTask::default())).collect() }
+        let tasks = idle_nodes.map(|node| (node, PlannedTask::default())).collect();
+        Self { tasks, remedies: BTreeMap::new(), objects: Vec::new(), steps: 0 }
+    }
+
+    /// How much work it has taken so far.
+    pub fn steps(&self) -> usize {
+        self.steps
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.steps >= STEPS_PER_ROUND
+    }
+
+    /// Counts the work of finding where so many shards belong.
+    pub fn note_placement(&mut self, shards: usize) {
+        self.steps += shards * STEPS_TO_PLACE;
     }
 
     /// Adds what would put one object's copies exactly at `replicas`. Says whether they are there already.
-    pub fn add(&mut self, object: Object, entry: &Entry, replicas: &ByShard, roster: &Roster) -> bool {
-        let whole = entry.whole();
-        let present = entry.whole_or_damaged();
-        let mut is_settled = true;
-        for (shard, replicas) in replicas.iter().enumerate() {
-            let want = |holders: &[NodeId]| Want {
-                object,
-                shard: shard as u32,
-                pieces: entry.pieces[shard],
-                holders: roster.addresses(holders),
-            };
-            let replicas = &keeping_slow_copies(replicas, &whole[shard], roster);
-            let lacking: Vec<_> = replicas.iter().filter(|node| !whole[shard].contains(node)).collect();
-            is_settled &= lacking.is_empty() && present[shard].len() == replicas.len();
-            if lacking.is_empty() {
-                for spare in present[shard].iter().filter(|node| !replicas.contains(node)) {
-                    self.tasks.entry(*spare).and_modify(|planned| planned.task.drop.push(want(replicas)));
-                }
-            }
-            for node in lacking {
-                let Some(planned) = self.tasks.get_mut(node).filter(|planned| planned.can_fetch(object))
-                else {
-                    continue;
-                };
-                // Damaged copies are sources too: between them they may have every piece.
-                let sources: Vec<_> = present[shard].iter().copied().filter(|other| other != node).collect();
-                let want = want(&sources);
-                if !want.holders.is_empty() {
-                    planned.task.fetch.push(want);
-                    planned.joining.extend(whole[shard].is_empty().then_some(object));
-                }
-            }
-        }
-        is_settled
+    pub fn add(&mut self, object: Object, entry: &Entry, replicas: &ByShard, members: &Membership) -> bool {
+        let remedies = self.remedies.entry((entry.snapshot, entry.arrangement.id())).or_insert_with(|| {
+            self.steps += replicas.len();
+            find_remedies(&entry.arrangement, replicas, |node| self.tasks.contains_key(&node), members)
+        });
+        self.steps += 1;
+        let Some(remedies) = remedies else { return true };
+        self.steps += remedies.len();
+        self.objects.push((object, entry.fruitless_tasks, remedies.clone()));
+        false
     }
 
     /// A task for every idle node, which may be empty.
     pub fn into_tasks(mut self) -> BTreeMap<NodeId, PlannedTask> {
-        for PlannedTask { task, .. } in self.tasks.values_mut() {
-            task.drop.truncate(if task.fetch.is_empty() { DROPS_PER_TASK } else { DROPS_BESIDE_FETCHES });
+        // Outputs and their ids have been acknowledged and are small, so they go before the bodies. What has been sought
+        // in vain goes behind the rest, or what is beyond repair would fill every task for ever.
+        self.objects.sort_by_key(|&(object, fruitless_tasks, _)| (is_body(object), fruitless_tasks));
+        for &(object, _, ref remedies) in &self.objects {
+            for &Remedy { node, action, shard, pieces, ref holders } in remedies.iter() {
+                let planned = self.tasks.get_mut(&node).expect("the node is idle");
+                let want = || Want { object, shard, pieces, holders: holders.clone() };
+                match action {
+                    Action::Drop if planned.task.drop.len() < DROPS_PER_TASK => {
+                        planned.task.drop.push(want())
+                    }
+                    Action::Copy | Action::Join if planned.can_fetch(object) => {
+                        planned.task.fetch.push(want());
+                        planned.joining.extend((action == Action::Join).then_some(object));
+                    }
+                    _ => {}
+                }
+            }
+        }
+        for PlannedTask { task, .. } in self.tasks.values_mut().filter(|it| !it.task.fetch.is_empty()) {
+            task.drop.truncate(DROPS_BESIDE_FETCHES);
         }
         self.tasks
     }
+}
+
+fn find_remedies(
+    arrangement: &Arrangement,
+    replicas: &ByShard,
+    is_idle: impl Fn(NodeId) -> bool,
+    members: &Membership,
+) -> Remedies {
+    let roster = members.roster();
+    let whole = arrangement.whole();
+    let present = arrangement.whole_or_damaged();
+    let mut remedies = Vec::new();
+    let mut is_settled = true;
+    for (shard, replicas) in replicas.iter().enumerate() {
+        let pieces = arrangement.pieces[shard];
+        let remedy = |node, action, holders| Remedy { node, action, shard: shard as u32, pieces, holders };
+        let replicas = &keeping_slow_copies(replicas, &whole[shard], roster);
+        let lacking: Vec<_> = replicas.iter().copied().filter(|node| !whole[shard].contains(node)).collect();
+        is_settled &= lacking.is_empty() && present[shard].len() == replicas.len();
+        if lacking.is_empty() {
+            let spares = present[shard].iter().filter(|&node| !replicas.contains(node) && is_idle(*node));
+            remedies.extend(spares.map(|&node| remedy(node, Action::Drop, roster.addresses(replicas))));
+        }
+        for node in lacking.into_iter().filter(|&node| is_idle(node)) {
+            // Damaged copies are sources too: between them they may have every piece.
+            let sources: Vec<_> = present[shard].iter().copied().filter(|&other| other != node).collect();
+            let sources = if roster.addresses(&whole[shard]).is_empty() {
+                // A node that sits out for a cut may have the last copy, and most nodes can still reach it.
+                members.addresses_from(node, &sources)
+            } else {
+                roster.addresses(&sources)
+            };
+            if !sources.is_empty() {
+                let action = if whole[shard].is_empty() { Action::Join } else { Action::Copy };
+                remedies.push(remedy(node, action, sources));
+            }
+        }
+    }
+    remedies.sort_by_key(|remedy| remedy.action);
+    (!is_settled).then(|| remedies.into())
 }

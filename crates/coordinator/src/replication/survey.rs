@@ -8,21 +8,25 @@ use std::collections::{BTreeMap, BTreeSet};
 use phantom_storage::Object;
 
 use super::Replication;
-use super::inventory::{Arrangement, Entry};
+use super::arrangement::ArrangementId;
+use super::inventory::Entry;
 use crate::membership::{Membership, Roster};
 
 /// Answers that hold only until replication or membership changes, so a survey is never kept beyond one event.
 #[derive(Default)]
 pub struct Survey {
-    reachable: BTreeMap<Arrangement, bool>,
-    short_shards: BTreeMap<Arrangement, usize>,
+    reachable: BTreeMap<ArrangementId, bool>,
+    short_shards: BTreeMap<ArrangementId, usize>,
 }
 
 impl Survey {
     /// As [`Replication::is_reachable`].
     pub fn is_reachable(&mut self, replication: &Replication, object: Object, roster: &Roster) -> bool {
         let Some(entry) = replication.inventory.get(object) else { return false };
-        *self.reachable.entry(entry.arrangement()).or_insert_with(|| replication.is_reachable(object, roster))
+        *self
+            .reachable
+            .entry(entry.arrangement.id())
+            .or_insert_with(|| replication.is_reachable(object, roster))
     }
 
     /// The machines that have an output. One that may only be reconnecting is among them until its copies have been
@@ -36,7 +40,7 @@ impl Survey {
         let Some(entry) = replication.inventory.get(output) else { return Vec::new() };
         let mut departed = replication.inventory.departed_holders(output).peekable();
         let still_count = departed.peek().is_some() && self.short_shards(entry, members) > 0;
-        let holders = entry.holders().chain(departed.filter(|_| still_count));
+        let holders = entry.arrangement.holders().chain(departed.filter(|_| still_count));
         let roster = members.roster();
         let machines: BTreeSet<_> =
             holders.filter(|&node| roster.contains(node)).map(|node| &roster.process(node).machine).collect();
@@ -46,7 +50,7 @@ impl Survey {
     /// How many of an object's shards are on too few machines.
     pub(super) fn short_shards(&mut self, entry: &Entry, members: &Membership) -> usize {
         let is_short = |nodes: &&Vec<_>| members.roster().count_machines(*nodes) < members.copies();
-        let count = || entry.whole().iter().filter(is_short).count();
-        *self.short_shards.entry(entry.arrangement()).or_insert_with(count)
+        let count = || entry.arrangement.whole().iter().filter(is_short).count();
+        *self.short_shards.entry(entry.arrangement.id()).or_insert_with(count)
     }
 }

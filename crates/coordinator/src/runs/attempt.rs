@@ -190,7 +190,7 @@ impl Attempt {
     }
 
     /// Its members, and the nodes that it stores on.
-    pub(super) fn nodes(&self) -> BTreeSet<NodeId> {
+    pub fn nodes(&self) -> BTreeSet<NodeId> {
         self.group.nodes().iter().chain(self.replicas.iter().flatten()).copied().collect()
     }
 

@@ -16,6 +16,7 @@ mod attempt;
 mod group;
 mod layout;
 pub mod memory;
+mod setbacks;
 mod stored;
 
 use std::collections::BTreeMap;
@@ -29,6 +30,7 @@ pub use self::attempt::{Attempt, LayoutProgress, LoadProgress, Milestone, PassPr
 pub use self::group::Group;
 pub use self::layout::Layout;
 use self::memory::Ledger;
+use self::setbacks::Setbacks;
 use crate::context::Context;
 use crate::ids::{LayoutId, NodeId};
 use crate::membership::{Membership, Roster};
@@ -59,6 +61,7 @@ pub struct Runs {
     ledger: Ledger,
     /// The faults that each piece of work has met since it last made progress.
     faults: BTreeMap<Work, u32>,
+    setbacks: BTreeMap<Work, Setbacks>,
     /// By snapshot, what forming groups has sent and no report has counted yet.
     forming_bytes: BTreeMap<RunId, u64>,
     /// By snapshot, the members and the summed census of its latest layout on several nodes, even if that is gone.
@@ -220,7 +223,7 @@ impl Runs {
             }
             _ => {}
         }
-        self.faults.remove(&attempt.work);
+        self.forgive_faults(&attempt.work);
         if let Some(layout) = built {
             if let members @ 2.. = layout.group.nodes().len() {
                 self.cuts.insert(layout.snapshot, (members, layout.censuses.total));
@@ -254,7 +257,7 @@ impl Runs {
     /// Stops every attempt at work that has ended, and forgets its faults.
     pub fn abandon(&mut self, work: &Work, roster: &Roster, cx: &mut Context) {
         self.stop_where(|attempt| attempt.work == *work, roster, cx);
-        self.faults.remove(work);
+        self.forgive_faults(work);
     }
 
     /// Counts an attempt's fault against its work, and says whether to give the work up. The network is never a
@@ -276,6 +279,7 @@ impl Runs {
     /// Forgets the faults of work that has made durable progress.
     pub fn forgive_faults(&mut self, work: &Work) {
         self.faults.remove(work);
+        self.setbacks.remove(work);
     }
 
     fn remove(&mut self, run: RunId, cx: &mut Context) -> Attempt {

@@ -173,5 +173,5 @@ fn wait(reason: impl Into<String>) -> Verdict {
 }
 
 fn fail_unless_nodes_return(view: View, snapshot: RunId, reason: String) -> Verdict {
-    if view.members.expects_nodes() { wait(reason) } else { Decision::FailJobsOn(snapshot, reason).into() }
+    if view.members.awaits_nodes() { wait(reason) } else { Decision::FailJobsOn(snapshot, reason).into() }
 }

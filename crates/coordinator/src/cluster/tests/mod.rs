@@ -1,6 +1,7 @@
 //! The state machine against nodes that only pretend: they keep a list for a disk, and a pass does what the
 //! test tells it to.
 
+mod absences;
 mod activity;
 mod answers;
 mod backfill;
@@ -22,8 +23,10 @@ mod moves;
 mod pieces;
 mod pretended;
 mod quotas;
+mod repair;
 mod runs;
 mod set_aside;
+mod setbacks;
 mod silence;
 mod slow;
 mod sources;

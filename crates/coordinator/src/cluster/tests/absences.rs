@@ -1,0 +1,83 @@
+//! Nothing is concluded from nodes that have not been heard yet, and a drain holds nothing up.
+
+use phantom_api::{ErrorKind, ProcessState};
+
+use super::*;
+
+fn one_job_done(nodes: usize) -> Rig {
+    let mut rig = Rig::new(nodes, None);
+    rig.submit(vec![json!({"name": "cores", "algorithm": "kcore"})]);
+    rig.finish();
+    rig
+}
+
+#[test]
+fn a_new_leader_calls_nothing_lost_while_nodes_may_still_follow_the_last() {
+    for early in 0..3 {
+        let mut rig = one_job_done(4);
+        rig.change_leader();
+        (0..early).for_each(|node| rig.start(node));
+        rig.wait(20);
+        assert_eq!(rig.cluster.manifest(JobId(1), &[], &[]).unwrap_err().kind, ErrorKind::Unavailable);
+        assert_eq!((rig.job(1).error, rig.cluster.graphs()[0].lost), (None, false));
+        (early..4).for_each(|node| rig.start(node));
+        rig.cluster.manifest(JobId(1), &[], &[]).unwrap();
+    }
+}
+
+#[test]
+fn a_new_leader_tells_of_a_loss_in_the_end() {
+    let mut rig = one_job_done(4);
+    rig.change_leader();
+    (0..2).for_each(|node| rig.start(node));
+    rig.wait(70);
+    assert_eq!(rig.cluster.manifest(JobId(1), &[], &[]).unwrap_err().kind, ErrorKind::Lost);
+}
+
+#[test]
+fn no_job_fails_however_late_most_machines_boot() {
+    for early in 0..3 {
+        let mut rig = one_job_done(6);
+        let dependent = json!({"name": "inner", "algorithm": "cc", "uses": {"c": 1}, "where": "c.core > 1"});
+        rig.submit(vec![lone(0, "a"), dependent]);
+        rig.change_leader();
+        (0..early).for_each(|node| rig.start(node));
+        rig.wait(200);
+        (early..6).for_each(|node| rig.start(node));
+        rig.wait(2);
+        assert_eq!(rig.running(), [2, 3]);
+    }
+}
+
+#[test]
+fn the_drain_of_a_node_that_dies_ends_once_its_copies_are_rebuilt() {
+    let mut rig = one_job_done(4);
+    rig.act(|cluster| cluster.drain("n3")).unwrap();
+    rig.kill(3);
+    rig.wait(70);
+    assert_eq!((rig.cluster.status().nodes.len(), rig.cluster.status().under_replicated), (3, 0));
+}
+
+#[test]
+fn a_draining_node_that_dies_with_the_last_copy_of_something_is_not_forgotten() {
+    let mut rig = one_job_done(4);
+    rig.act(|cluster| cluster.drain("n3")).unwrap();
+    (2..4).for_each(|node| rig.kill(node));
+    rig.wait(200);
+    assert_eq!(rig.cluster.status().nodes.len(), 4);
+}
+
+#[test]
+fn a_draining_node_works_while_the_others_are_too_few_and_leaves_afterwards() {
+    let mut rig = one_job_done(3);
+    rig.act(|cluster| cluster.drain("n2")).unwrap();
+    rig.kill(1);
+    rig.submit(vec![lone(0, "a")]);
+    rig.wait(2);
+    rig.finish();
+    let status = rig.cluster.status();
+    assert_eq!((status.nodes[2].state, status.under_replicated), (ProcessState::Draining, 0));
+    rig.start(1);
+    rig.wait(10);
+    assert_eq!(rig.cluster.status().nodes.len(), 2);
+}

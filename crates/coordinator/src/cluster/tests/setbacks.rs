@@ -1,0 +1,87 @@
+//! A node that is involved whenever the same work is interrupted is left out, whatever its heartbeats and probes say.
+
+use super::*;
+
+fn lost(peer: usize) -> Fault {
+    Fault::Network(Some(address(peer)), "it did not answer".into())
+}
+
+fn one_job_running() -> Rig {
+    let mut rig = Rig::new(5, None);
+    rig.submit_to("g", vec![lone(0, "a")], 1);
+    rig
+}
+
+fn members(rig: &Rig) -> Vec<usize> {
+    rig.pass().1.into_keys().collect()
+}
+
+#[test]
+fn a_node_whose_connections_stop_a_pass_again_and_again_is_left_out_for_a_while() {
+    // It may be the one that is lost, the one that loses the others, or both if it can open no file.
+    for pairs in [[(0, 2), (0, 2), (0, 2)], [(2, 0), (2, 1), (2, 3)], [(2, 2), (2, 2), (2, 2)]] {
+        let mut rig = one_job_running();
+        for (reporter, peer) in pairs {
+            assert_eq!(members(&rig), [0, 1, 2, 3, 4]);
+            rig.fail(reporter, lost(peer));
+            rig.tell(reporter, Report::Probed(address(peer), true));
+            rig.wait(1);
+        }
+        assert_eq!(members(&rig), [0, 1, 3, 4]);
+        assert!(rig.cluster.status().nodes[2].slow.as_ref().unwrap().contains("it did not answer"));
+        rig.wait(20);
+        assert_eq!(rig.cluster.status().nodes[2].slow, None);
+        rig.finish();
+    }
+}
+
+#[test]
+fn faults_with_checkpoints_between_them_leave_nobody_out() {
+    let mut rig = one_job_running();
+    for superstep in 1..10 {
+        rig.fail(0, lost(2));
+        rig.wait(1);
+        rig.checkpoint(superstep, 0..5);
+    }
+    assert_eq!(members(&rig).len(), 5);
+}
+
+#[test]
+fn faults_on_a_starved_host_leave_nobody_out() {
+    let mut rig = one_job_running();
+    rig.hush(1..3, 4);
+    rig.hush(0..0, 1);
+    for _ in 0..10 {
+        rig.fail(0, lost(2));
+        rig.wait(1);
+    }
+    assert_eq!(members(&rig).len(), 5);
+}
+
+#[test]
+fn the_node_that_is_first_to_notice_the_deaths_of_others_is_not_left_out() {
+    let mut rig = one_job_running();
+    for dead in 1..5 {
+        rig.fail(0, lost(dead));
+        rig.kill(dead);
+        rig.start(dead);
+        rig.wait(1);
+    }
+    assert_eq!(members(&rig).len(), 5);
+}
+
+#[test]
+fn a_load_gets_past_a_node_that_fails_again_and_again_although_it_commits_other_work() {
+    let mut rig = Rig::new(4, None);
+    rig.loads_hang = true;
+    rig.begin(&load_request("second", "h", 1000, None)).unwrap();
+    for number in 0..8 {
+        rig.submit_to("g", vec![lone(number, "a")], 1);
+        rig.wait(1);
+        rig.finish();
+        rig.kill(3);
+        rig.start(3);
+        rig.wait(20);
+    }
+    assert_eq!(rig.loads.len(), 4, "three attempts are interrupted, and the fourth is not");
+}

@@ -1,0 +1,69 @@
+//! For how long nodes that are not in the ring are waited for, before anything is concluded from their absence.
+//!
+//! A node that has failed was heard, and is given a little time to return. One that this leader has never heard is not
+//! known to have failed at all: it may still follow the last leader, or its machine may be booting.
+
+use std::time::Duration;
+
+use super::Membership;
+use crate::ids::NodeId;
+
+/// For how many failure timeouts a node that is down is expected back.
+const PATIENCE: u32 = 8;
+/// However short that is, a new leader waits this long. One that cannot reach the catalogue keeps its nodes for 15 s.
+const LONGEST_HANDOVER: Duration = Duration::from_secs(25);
+
+impl Membership {
+    /// Whether waiting might bring more nodes, and with them their memory and their copies.
+    pub fn expects_nodes(&self) -> bool {
+        let mut nodes = self.roster.iter();
+        let has_lately_lost_some = self.now < self.ring_changed_at + self.patience()
+            && nodes.any(|(id, node)| {
+                node.address().is_none()
+                    || !(node.record.draining || node.is_shunned() || self.ring.contains(id))
+            });
+        has_lately_lost_some || self.is_taking_over()
+    }
+
+    /// Whether a job that lacks something must wait, and not fail. No time is too long while too few machines are up to
+    /// run it anyway, or while this leader has yet to hear from most.
+    pub fn awaits_nodes(&self) -> bool {
+        let machines = self.roster.count_machines(&Vec::from_iter(self.roster.iter().map(|(id, _)| id)));
+        self.expects_nodes() || self.too_few_machines().is_some() || 2 * self.heard_machines() < machines
+    }
+
+    /// Whether the ring changed so lately that nodes which have never been seen may still be starting.
+    pub fn is_forming(&self) -> bool {
+        self.now < self.ring_changed_at + self.failure_timeout
+    }
+
+    /// Whether nodes left so lately that they may only be reconnecting or restarting, or have yet to find this leader.
+    pub fn is_in_flux(&self) -> bool {
+        (self.is_forming() && self.expects_nodes())
+            || self.is_taking_over()
+            || self.roster.iter().all(|(_, node)| node.is_unheard())
+    }
+
+    /// The nodes that were being drained, and have been down for too long to be expected back.
+    pub fn dead_draining_nodes(&self) -> Vec<NodeId> {
+        let down = self.roster.iter().filter(|(_, node)| node.record.draining && node.session.is_none());
+        let dead = down
+            .filter(|(_, node)| self.now >= node.failed_at.unwrap_or(self.took_over_at) + self.patience());
+        dead.map(|(id, _)| id).collect()
+    }
+
+    /// Whether this leader is new, and some nodes have yet to find it.
+    fn is_taking_over(&self) -> bool {
+        self.now < self.took_over_at + self.patience().max(LONGEST_HANDOVER)
+            && self.roster.iter().any(|(_, node)| node.is_unheard())
+    }
+
+    fn heard_machines(&self) -> usize {
+        let heard = self.roster.iter().filter(|(_, node)| !node.is_unheard());
+        self.roster.count_machines(&Vec::from_iter(heard.map(|(id, _)| id)))
+    }
+
+    fn patience(&self) -> Duration {
+        self.failure_timeout * PATIENCE
+    }
+}

@@ -1,0 +1,68 @@
+//! Which of the nodes that are up take work and new copies.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::Membership;
+use crate::ids::NodeId;
+use crate::placement::Ring;
+
+/// How [`Membership::update_ring`] left the ring.
+#[derive(PartialEq)]
+pub enum RingChange {
+    None,
+    /// No run depends on a node that has left it.
+    Harmless,
+    /// Runs may depend on these nodes, which have left it.
+    LostEngagedNodes(Vec<NodeId>),
+}
+
+impl Membership {
+    /// Works out anew which nodes take work and new copies.
+    pub fn update_ring(&mut self) -> RingChange {
+        self.mark_cut_off();
+        let (ring, shunned) = self.choose_ring();
+        for (_, node) in self.roster.iter_mut().filter(|(_, node)| !node.is_quarantined(self.now)) {
+            node.session.iter_mut().for_each(|session| session.quarantined_for = None);
+        }
+        let has_shunning_changed = self.mark_shunned(&shunned);
+        if ring == self.ring {
+            return if has_shunning_changed { RingChange::Harmless } else { RingChange::None };
+        }
+        let earlier = std::mem::replace(&mut self.ring, ring);
+        self.ring_changed_at = self.now;
+        let is_missed = |&node: &NodeId| !self.ring.contains(node) && self.is_engaged(node);
+        let missed: Vec<_> = earlier.nodes().iter().copied().filter(is_missed).collect();
+        if missed.is_empty() { RingChange::Harmless } else { RingChange::LostEngagedNodes(missed) }
+    }
+
+    /// Also returns the nodes that are shunned.
+    fn choose_ring(&self) -> (Ring, BTreeSet<NodeId>) {
+        let reachable =
+            self.roster.iter().filter(|(id, node)| node.address().is_some() && !self.bypassed.contains(id));
+        let able = reachable.clone().filter(|(_, node)| !node.record.draining);
+        let sound = able.clone().filter(|(_, node)| !node.is_quarantined(self.now));
+        let sound: Vec<_> = sound.map(|(id, _)| id).collect();
+        let shunned = self.choose_shunned(&sound);
+        let mut ring = self.roster.ring_of(sound.into_iter().filter(|id| !shunned.contains(id)));
+        if ring.machines() < self.copies {
+            // Trying the bad disks again ends in success or in their error; waiting would end in neither.
+            ring = self.roster.ring_of(able.map(|(id, _)| id));
+        }
+        if ring.machines() < self.copies {
+            // A drain could not end now, so it waits until the others can do without the node.
+            ring = self.roster.ring_of(reachable.map(|(id, _)| id));
+        }
+        (ring, shunned)
+    }
+
+    /// Has one end of every cut sit out.
+    fn mark_cut_off(&mut self) {
+        let up = self.roster.iter().filter(|(_, node)| node.session.is_some());
+        let cut_off = self.cuts.cover(&up.map(|(id, node)| (id, node.machine())).collect(), self.copies);
+        let name = |(node, far_end)| (node, self.roster.process(far_end).id.clone());
+        let mut cut_off: BTreeMap<_, _> = cut_off.into_iter().map(name).collect();
+        for (id, node) in self.roster.iter_mut() {
+            node.session.iter_mut().for_each(|session| session.cut_from = cut_off.remove(&id));
+        }
+    }
+}

@@ -1,0 +1,51 @@
+//! Which nodes are involved when the same work is interrupted again and again.
+//!
+//! Heartbeats and probes can be sound while the work never gets through, and other work may commit all the while. So
+//! setbacks are counted for each piece of work, and only its own progress forgives them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{Runs, Work};
+use crate::ids::NodeId;
+
+/// What has interrupted one piece of work since it last made progress.
+#[derive(Default)]
+pub(super) struct Setbacks {
+    /// How often the first node has lost the second, while both stayed up.
+    links: BTreeMap<(NodeId, NodeId), u32>,
+    /// How often each node has failed under it.
+    failures: BTreeMap<NodeId, u32>,
+}
+
+impl Runs {
+    /// Counts a fault of the network between two nodes, which may be the same. Returns the one of them that has been
+    /// involved in more of the work's setbacks, and in how many.
+    pub fn count_link_fault(&mut self, work: &Work, reporter: NodeId, peer: NodeId) -> (NodeId, u32) {
+        let links = &mut self.setbacks.entry(work.clone()).or_default().links;
+        *links.entry((reporter, peer)).or_default() += 1;
+        let involvement = |node: NodeId| {
+            let its_own = links.iter().filter(|&(&(from, to), _)| from == node || to == node);
+            (node, its_own.map(|(_, count)| count).sum())
+        };
+        std::cmp::max_by_key(involvement(reporter), involvement(peer), |&(_, count)| count)
+    }
+
+    /// Counts a node's failure against all work that it interrupts, or that its peers have given up for it already.
+    /// Returns the most times that it has interrupted any one of those.
+    pub fn count_failure(&mut self, node: NodeId) -> u32 {
+        let running = self.attempts.values().filter(|attempt| attempt.group.overlaps(&[node]));
+        let mut interrupted: BTreeSet<_> = running.map(|attempt| attempt.work.clone()).collect();
+        for (work, Setbacks { links, .. }) in &mut self.setbacks {
+            // Its failure explains these, so they say nothing of the other end.
+            if links.extract_if(.., |&(from, to), _| from == node || to == node).count() > 0 {
+                interrupted.insert(work.clone());
+            }
+        }
+        let count = |work| {
+            let failures = self.setbacks.entry(work).or_default().failures.entry(node).or_default();
+            *failures += 1;
+            *failures
+        };
+        interrupted.into_iter().map(count).max().unwrap_or(0)
+    }
+}

@@ -1,0 +1,20 @@
+# With many results kept, one failure stalled leader after leader
+
+**State:** mended.
+
+**How it showed.** With 120,000 results of 192 shards, one leader's death made five more fall in turn.
+
+**Cause.** A round of repair looked at every shard of every unsettled object under the leader's lock, and every change of the ring unsettles
+them all. The catalogue's heartbeat waited for that lock.
+
+**Fix.** Objects that lie on the same nodes share one `Arrangement`, and whatever looks at shards does so once for each. A round stops after
+30,000 steps and the next goes on from there. A node's listing is merged with the inventory in one pass, and a round asks for only so many
+listings. A listing, a failure and `status` still take a few steps for each object, but none for each of its shards. The catalogue's
+heartbeat has a thread of its own.
+
+**Test.** `crates/coordinator/src/cluster/tests/repair.rs`, `no_event_looks_at_every_shard_of_every_kept_result`, which counts allocations
+while 4,000 results of 128 shards are repaired. Without the fix one event made 1,621,815, and the test allows 51,200.
+
+**Cost.** None known.
+
+**Attempt to break it.** Not yet made.

@@ -1,0 +1,20 @@
+# A new leader called every result lost before its nodes had found it
+
+**State:** mended.
+
+**How it showed.** With the leader cut from etcd, `result`, `export` and `submit --out` failed with "both copies are lost", although no node
+had failed.
+
+**Cause.** The old leader keeps its nodes for 15 s. The new one answered after 8 s, and took a node that it had never heard for one that had
+failed.
+
+**Fix.** `membership/absences.rs` tells the two apart. While any node is unheard, a leader calls nothing lost for eight failure timeouts and
+at least 25 s, nor ever before it has heard one node. Clients are told `Unavailable`, and try again.
+
+**Test.** `crates/coordinator/src/cluster/tests/absences.rs`, `a_new_leader_calls_nothing_lost_while_nodes_may_still_follow_the_last`.
+Without the fix the manifest was refused as `Lost`. The reproduction says `held`.
+
+**Cost.** After a change of leader with a machine down, a true loss is told after 64 s instead of 8 s, and a lost snapshot cannot be loaded
+again under its name until then.
+
+**Attempt to break it.** Not yet made.
