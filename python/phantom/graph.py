@@ -117,7 +117,8 @@ class Graph:
     ) -> Job:
         """`id` and `rank`, personalised if there are `sources`. The defaults are 0.85 and 20.
 
-        It stops early once an iteration changes the ranks by less than `tolerance` in all.
+        With a `tolerance` it stops once an iteration changes the ranks by less than that in all, and the
+        default of `iterations` is 1,000. Waiting for a job that ran out of them first gives a warning.
         """
         return self._run(
             "pagerank",

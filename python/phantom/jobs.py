@@ -8,6 +8,7 @@ import math
 import numbers
 import tempfile
 import time
+import warnings
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, Literal, TypeVar
 
@@ -52,6 +53,8 @@ class JobStatus:
     """Into how many pieces its sources are split. `superstep` is that of the least advanced."""
     moves: int = 0
     """How often the scheduler has stopped it to run it elsewhere."""
+    converged: bool | None = None
+    """Whether it reached its `tolerance` within its `iterations`, if it has one and is done."""
 
     @property
     def ended(self) -> bool:
@@ -67,6 +70,9 @@ class JobStatus:
             raise JobFailed(f'job "{self.name}": {self.error}')
         if self.state == "cancelled":
             raise JobCancelled(f'job "{self.name}": cancelled')
+        if self.converged is False:
+            message = f'job "{self.name}" did not converge within its iterations; raise `iterations`'
+            warnings.warn(message, RuntimeWarning, stacklevel=3)
 
 
 class Job:

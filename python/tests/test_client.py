@@ -95,6 +95,8 @@ def test_results_of_several_columns_keep_their_nulls_and_report_their_iterations
     assert graph.triangles().to_arrow(top=1).to_pylist() == [{"id": "a", "triangles": 1, "lcc": 0.5}]
     # On a cycle the start vector is already the answer.
     assert graph.pagerank(tolerance=1e-9, where="id <> 'd'").wait().report()["iterations"] == 1
+    with pytest.warns(RuntimeWarning, match="did not converge"):
+        assert graph.pagerank(tolerance=0, iterations=2).wait().report()["converged"] is False
     with pytest.raises(phantom.PhantomError, match="weight: it names an edge column"):
         graph.submit([{"name": "sums", "algorithm": "degree", "weight": "amount"}])["sums"].wait()
 

@@ -58,6 +58,9 @@ fn describe_job(report: &JobReport) -> String {
     if let Some(iterations) = report.iterations {
         text += &format!("  iterations   {}\n", count(iterations));
     }
+    if let Some(converged) = report.converged {
+        text += &format!("  converged    {}\n", if converged { "yes" } else { "no" });
+    }
     if !report.sources.is_empty() {
         text += &format!("  sources      {}\n", serde_json::Value::from(report.sources.clone()));
     }

@@ -77,6 +77,7 @@ impl Args {
         if waits {
             console.note(format!("Queued batch {}; it goes on if this command is stopped.", batch.id));
             batch = follow(client, batch, self.out.as_deref(), console).await?;
+            warn_of_unconverged_jobs(&batch, console);
         }
         let unfailed = batch.jobs.iter().filter(|job| !has_no_result(job)).count();
         let id = batch.id;
@@ -92,6 +93,15 @@ impl Args {
             batch.jobs.retain(|job| !has_no_result(job) || job.ended_at == Some(job.submitted_at));
         }
         file.report_failures(&batch)
+    }
+}
+
+fn warn_of_unconverged_jobs(batch: &Batch, console: &Console) {
+    for JobStatus { id, name, .. } in batch.jobs.iter().filter(|job| job.converged == Some(false)) {
+        console.note(format!(
+            "warning: job {id}, {name:?}, did not converge: it ran out of iterations before it reached its tolerance; \
+             raise `iterations`"
+        ));
     }
 }
 

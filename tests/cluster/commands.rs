@@ -164,6 +164,25 @@ fn rm_removes_only_what_it_names() -> Result<()> {
 }
 
 #[test]
+fn a_job_that_misses_its_tolerance_is_warned_of_and_its_report_says_so() -> Result<()> {
+    let fixture = Fixture::start("--nodes 2 --threads 1")?;
+    fixture.load("g", &Sample::new([], (0..200).map(|id| (id, id + 1))), "")?;
+    let jobs = [
+        json!({"name": "reached", "algorithm": "pagerank", "tolerance": 1e-9}),
+        json!({"name": "missed", "algorithm": "pagerank", "tolerance": 1e-9, "iterations": 20}),
+        json!({"name": "fixed", "algorithm": "pagerank"}),
+    ];
+    let stderr = fixture.submit("g", &jobs)?.arg("--wait").succeed()?.stderr;
+    let warnings = Vec::from_iter(stderr.lines().filter(|line| line.contains("did not converge")));
+    ensure!(warnings.len() == 1 && warnings[0].contains("missed"), "{stderr}");
+    for (name, converged) in [("reached", json!(true)), ("missed", json!(false)), ("fixed", Json::Null)] {
+        let report: Json = fixture.command(&format!("report {}", fixture.job(name)?.id)).json()?;
+        ensure!(report["converged"] == converged, "{report}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_report_gives_costs_and_the_sources_that_were_sampled() -> Result<()> {
     let (fixture, sample) = with_graph("--nodes 3 --threads 1")?;
     let job = json!({"name": "sampled", "algorithm": "betweenness", "samples": 4, "seed": 9});

@@ -7,7 +7,7 @@
 //! ```
 //!
 //! where `dangling` is the total rank of the vertices with no out-edge. With a `tolerance` it stops once an iteration
-//! changes the ranks by less, in L1.
+//! changes the ranks by less, in L1. It has then *converged*, which a job that first runs out of iterations has not.
 //!
 //! One lane answers all jobs that differ only in damping and iterations. With damping d, iteration k changes the ranks
 //! x by d^k times a vector that does not depend on d. So a job with damping r·d, where r ≤ 1, has after n iterations the
@@ -29,7 +29,7 @@ const WORTH_NARROWING: u64 = 4;
 #[serde(deny_unknown_fields, default)]
 pub struct PageRank {
     damping: f64,
-    iterations: u64,
+    iterations: Option<u64>,
     tolerance: Option<f64>,
     #[serde(rename = "weight")]
     _weight: Option<EdgeColumn>,
@@ -37,7 +37,7 @@ pub struct PageRank {
 
 impl Default for PageRank {
     fn default() -> Self {
-        Self { damping: 0.85, iterations: 20, tolerance: None, _weight: None }
+        Self { damping: 0.85, iterations: None, tolerance: None, _weight: None }
     }
 }
 
@@ -124,14 +124,19 @@ impl SharedAlgorithm for PageRank {
         // Each iteration changes the ranks by at most `damping` times as much as the last, and the first by at most 2.
         let enough =
             self.tolerance.map_or(f64::INFINITY, |tolerance| 1.0 + (tolerance / 2.0).log(self.damping));
-        enough.min(self.iterations as f64).max(0.0)
+        enough.min(self.iterations() as f64).max(0.0)
     }
 }
 
 impl PageRank {
+    /// The most iterations that it runs.
+    fn iterations(&self) -> u64 {
+        self.iterations.unwrap_or(if self.tolerance.is_some() { 1000 } else { 20 })
+    }
+
     /// The steps to make its walk for. A change is a difference of nearly equal ranks, and needs their full precision.
     fn steps(&self) -> u64 {
-        if self.tolerance.is_some() { Walk::ENDLESS } else { self.iterations }
+        if self.tolerance.is_some() { Walk::ENDLESS } else { self.iterations() }
     }
 }
 
@@ -192,13 +197,14 @@ impl Member {
         (1.0 - self.gap).powf(iteration as f64)
     }
 
-    async fn answer(&self, graph: &mut Graph, walk: &Walk, job: &PageRank, iteration: u64) {
+    async fn answer(&self, graph: &mut Graph, walk: &Walk, job: &PageRank, iteration: u64, converged: bool) {
         let lane = self.lane(walk);
         let weight = self.weight(iteration + 1);
         let mut output = graph.output(&graph.vertices_of(self.job), |v| {
             weight * walk.amount(v, lane) + self.series.as_ref().map_or(0.0, |series| series.get(v))
         });
         output.iterations = job.tolerance.map(|_| iteration);
+        output.converged = job.tolerance.map(|_| converged);
         graph.answer(self.job, output).await;
     }
 }
@@ -210,11 +216,11 @@ async fn iterate(graph: &mut Graph, jobs: &[PageRank], members: &[Member], mut w
     walk.start(graph, rank, add_to_series(&walk, &open(graph), 0));
     let mut iteration = graph.start_loop(0)?;
     loop {
-        for member in open(graph).into_iter().filter(|member| jobs[member.job].iterations == *iteration) {
-            member.answer(graph, &walk, &jobs[member.job], *iteration).await;
+        for member in open(graph).into_iter().filter(|member| jobs[member.job].iterations() == *iteration) {
+            member.answer(graph, &walk, &jobs[member.job], *iteration, false).await;
         }
         let running = open(graph);
-        let Some(last) = running.iter().map(|member| jobs[member.job].iterations).max() else {
+        let Some(last) = running.iter().map(|member| jobs[member.job].iterations()).max() else {
             return Ok(());
         };
         let lanes = running.iter().fold(0, |lanes, member| lanes | 1 << member.lane(&walk));
@@ -228,7 +234,7 @@ async fn iterate(graph: &mut Graph, jobs: &[PageRank], members: &[Member], mut w
         walk.step(graph, lanes, rank, add_to_series(&walk, &running, *iteration + 1)).await?;
         *iteration += 1;
         for member in converged(graph, jobs, &walk, running).await? {
-            member.answer(graph, &walk, &jobs[member.job], *iteration).await;
+            member.answer(graph, &walk, &jobs[member.job], *iteration, true).await;
         }
         graph.next_round(&iteration)?;
     }

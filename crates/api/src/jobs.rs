@@ -165,6 +165,9 @@ pub struct JobStatus {
     pub algorithm: String,
     /// How many rows its output has, once it is done.
     pub rows: Option<u64>,
+    /// Whether it reached its `tolerance` within its `iterations`, if it has one and is done.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub converged: Option<bool>,
     /// When it was accepted, in milliseconds since 1970.
     pub submitted_at: u64,
     /// When it first ran.

@@ -48,6 +48,8 @@ pub struct JobReport {
     pub sources: Vec<serde_json::Value>,
     /// How many iterations ran, for a `pagerank` with a `tolerance`.
     pub iterations: Option<u64>,
+    /// Whether the last of those changed the ranks by less than the `tolerance`.
+    pub converged: Option<bool>,
     /// Where the time went.
     pub timeline: Vec<Superstep>,
 }

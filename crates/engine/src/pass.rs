@@ -64,6 +64,8 @@ pub struct Answer {
     pub sampled: Vec<i64>,
     /// How many iterations ran, if the job left that open.
     pub iterations: Option<u64>,
+    /// Whether it reached its tolerance, if it has one.
+    pub converged: Option<bool>,
 }
 
 /// Whoever runs a pass, as the engine sees them.

@@ -129,6 +129,9 @@ pub struct Answer {
     /// How many iterations ran, if the job left that open. Every node says the same.
     #[serde(default)]
     pub iterations: Option<u64>,
+    /// Whether it reached its tolerance, if it has one. Every node says the same.
+    #[serde(default)]
+    pub converged: Option<bool>,
 }
 
 /// Why a node gave up.

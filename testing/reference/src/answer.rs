@@ -65,12 +65,18 @@ pub(crate) struct Table {
     /// Which vertices have a row.
     pub present: Vec<bool>,
     pub iterations: Option<u64>,
+    pub converged: Option<bool>,
 }
 
 impl Answer<'_> {
     /// How many iterations ran, if the job left that open.
     pub fn iterations(&self) -> Option<u64> {
         self.table.iterations
+    }
+
+    /// Whether the job reached its tolerance, if it has one.
+    pub fn converged(&self) -> Option<bool> {
+        self.table.converged
     }
 
     /// Every row, by ascending id.

@@ -256,6 +256,7 @@ impl Rig {
             match (solve(&self.reference, job), answers) {
                 (Ok(expected), Ok(answers)) => {
                     answers.iter().for_each(|it| assert_eq!(it.iterations, expected.iterations(), "{job:?}"));
+                    answers.iter().for_each(|it| assert_eq!(it.converged, expected.converged(), "{job:?}"));
                     let parts =
                         self.nodes.iter().zip(answers).flat_map(|(node, a)| node.shards.iter().zip(&a.parts));
                     let checked =

@@ -71,3 +71,19 @@ async fn a_tolerance_below_the_noise_of_32_bits_stops_at_the_same_iteration_as_t
         rig.check(&pass([job]), Cadence::Adaptive, None).await;
     }
 }
+
+#[tokio::test]
+async fn a_tolerance_alone_has_a_thousand_iterations_to_be_reached_in() {
+    let jobs = pass([
+        json!({"algorithm": "pagerank", "tolerance": 1e-9}),
+        json!({"algorithm": "pagerank", "tolerance": 0}),
+        json!({"algorithm": "pagerank", "tolerance": 1e-9, "iterations": 20}),
+        json!({"algorithm": "pagerank", "tolerance": 2, "iterations": 1}),
+    ]);
+    let rig = Rig::new(&path(200), Shape { nodes: 2, threads: 1, ..USUAL });
+    rig.check(&jobs, Cadence::Adaptive, None).await;
+    let outcome = rig.run(&jobs, Cadence::Adaptive, None, &Arc::default()).await.remove(0);
+    let answers = outcome.answers.into_values().map(|(_, answer)| answer.unwrap());
+    let ends = Vec::from_iter(answers.map(|it| (it.iterations.unwrap(), it.converged.unwrap())));
+    assert!(matches!(ends[..], [(21..1000, true), (1000, false), (20, false), (1, true)]), "{ends:?}");
+}

@@ -207,6 +207,7 @@ fn statuses<'a>(
             user: job.line.user.clone(),
             algorithm: job.line.algorithm.clone(),
             rows: job.output().map(|(_, answer)| answer.rows),
+            converged: job.output().and_then(|(_, answer)| answer.converged),
             submitted_at: batch.submitted_at,
             started_at: job.started_at,
             ended_at: job.end.as_ref().map(|&(at, _)| at),

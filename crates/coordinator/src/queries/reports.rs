@@ -40,6 +40,7 @@ pub fn of_job(view: View, id: JobId) -> Result<JobReport> {
         jobs_in_pass: report.jobs,
         sources: answer.sampled.iter().map(|id| serde_json::json!(id)).collect(),
         iterations: answer.iterations,
+        converged: answer.converged,
         timeline: report.timeline.clone(),
     })
 }

@@ -90,6 +90,7 @@ fn merge(merged: &mut Result<Answer, String>, answer: Result<Answer, String>) {
         (Ok(merged), Ok(answer)) => {
             merged.rows += answer.rows;
             merged.iterations = answer.iterations;
+            merged.converged = answer.converged;
             merged.sampled.extend(answer.sampled);
             merged.sampled.sort();
         }

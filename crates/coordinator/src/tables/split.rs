@@ -87,6 +87,7 @@ impl Split {
             // Every piece has the same rows, which the nodes check as they add them up.
             whole.rows = answer.rows;
             whole.iterations = whole.iterations.max(answer.iterations);
+            whole.converged = whole.converged.into_iter().chain(answer.converged).min();
             whole.sampled.append(&mut answer.sampled);
         }
         whole.sampled.sort();

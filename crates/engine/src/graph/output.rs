@@ -26,12 +26,15 @@ pub struct Output {
     pub sampled: Vec<i64>,
     /// How many iterations ran, for the job's report. A program sets it if its parameters leave that open.
     pub iterations: Option<u64>,
+    /// Whether it reached the accuracy that it was asked for, if it was asked for one. Its user is warned if not.
+    pub converged: Option<bool>,
 }
 
 impl Output {
     pub(super) fn into_answer(self) -> Answer {
         let (rows, parts): (Vec<u64>, _) = std::mem::take(&mut *self.parts.0.lock()).into_iter().unzip();
-        Answer { parts, rows: rows.iter().sum(), sampled: self.sampled, iterations: self.iterations }
+        let Self { sampled, iterations, converged, .. } = self;
+        Answer { parts, rows: rows.iter().sum(), sampled, iterations, converged }
     }
 }
 
@@ -90,6 +93,7 @@ impl Graph {
             sampled: Vec::new(),
             columns: R::COLUMNS,
             iterations: None,
+            converged: None,
         }
     }
 }

@@ -119,9 +119,10 @@ impl Writer {
             }
             News::Answer { lane, answer, held } => {
                 let (answer, parts) = match answer {
-                    Ok(phantom_engine::Answer { parts, rows, sampled, iterations }) => {
-                        (Ok(Answer { rows, sampled: self.ids_of(sampled).await?, iterations }), parts)
-                    }
+                    Ok(phantom_engine::Answer { parts, rows, sampled, iterations, converged }) => (
+                        Ok(Answer { rows, sampled: self.ids_of(sampled).await?, iterations, converged }),
+                        parts,
+                    ),
                     Err(reason) => (Err(reason), Vec::new()),
                 };
                 self.kept.insert(lane, Kept { answer, parts: Parts::InMemory { parts, _held: Some(held) } });

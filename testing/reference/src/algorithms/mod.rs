@@ -70,5 +70,5 @@ fn answer<'g>(
     let mut present = subgraph.array(false);
     rows.for_each(|vertex| present[vertex] = true);
     let columns = columns.into_iter().map(|(name, values)| (name.to_owned(), values)).collect();
-    Answer { graph: subgraph.graph, table: Table { columns, present, iterations: None } }
+    Answer { graph: subgraph.graph, table: Table { columns, present, iterations: None, converged: None } }
 }

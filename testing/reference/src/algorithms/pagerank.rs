@@ -32,7 +32,9 @@ pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Result<Answer<
 
     let mut rank = teleport.clone();
     let mut iterations = 0;
-    while iterations < parameters.iterations.unwrap_or(20) {
+    let mut converged = false;
+    let default_iterations = if parameters.tolerance.is_some() { 1000 } else { 20 };
+    while iterations < parameters.iterations.unwrap_or(default_iterations) {
         let previous = parameters.tolerance.map(|tolerance| (tolerance, rank.clone()));
         let dangling: f64 = graph.vertices().filter(|&v| degree[v] == 0).map(|v| rank[v]).sum();
         let share = graph.map(0.0, |v| rank[v] / f64::from(degree[v].max(1)));
@@ -45,6 +47,7 @@ pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Result<Answer<
         if let Some((tolerance, previous)) = previous
             && rank.iter().zip(previous).map(|(new, old)| (new - old).abs()).sum::<f64>() < tolerance
         {
+            converged = true;
             break;
         }
     }
@@ -52,5 +55,6 @@ pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Result<Answer<
     let mut answer =
         super::answer(graph, graph.vertices(), [("rank", Values::Reals { values: rank, floor })]);
     answer.table.iterations = parameters.tolerance.map(|_| iterations);
+    answer.table.converged = parameters.tolerance.map(|_| converged);
     Ok(answer)
 }
