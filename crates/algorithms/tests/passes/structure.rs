@@ -80,9 +80,9 @@ async fn a_tolerance_alone_has_a_thousand_iterations_to_be_reached_in() {
         json!({"algorithm": "pagerank", "tolerance": 1e-9, "iterations": 20}),
         json!({"algorithm": "pagerank", "tolerance": 2, "iterations": 1}),
     ]);
-    let rig = Rig::new(&path(200), Shape { nodes: 2, threads: 1, ..USUAL });
+    let rig = Rig::new(&crate::path(200), crate::Shape { nodes: 2, threads: 1, ..USUAL });
     rig.check(&jobs, Cadence::Adaptive, None).await;
-    let outcome = rig.run(&jobs, Cadence::Adaptive, None, &Arc::default()).await.remove(0);
+    let outcome = rig.run(&jobs, Cadence::Adaptive, None, &Default::default()).await.remove(0);
     let answers = outcome.answers.into_values().map(|(_, answer)| answer.unwrap());
     let ends = Vec::from_iter(answers.map(|it| (it.iterations.unwrap(), it.converged.unwrap())));
     assert!(matches!(ends[..], [(21..1000, true), (1000, false), (20, false), (1, true)]), "{ends:?}");
