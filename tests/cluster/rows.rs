@@ -125,3 +125,28 @@ fn rows_that_cannot_be_picked_are_refused_with_the_reason() -> Result<()> {
     ensure!(wide.get(5).and_then(|row| row["notes"].as_str()).context("no notes")?.len() == 900_000);
     Ok(())
 }
+
+#[test]
+fn rows_that_would_not_fit_in_memory_are_refused_before_they_are_gathered() -> Result<()> {
+    const LIMIT_MIB: u64 = 128;
+    let fixture = Fixture::start(&format!("--nodes 2 --threads 1 --memory {LIMIT_MIB}MiB"))?;
+    // Every row names its component by one long id, and a few rows have all of a column's width.
+    let path: String = (0..4000).map(|v| format!("v{v},v{}\n", v + 1)).collect();
+    let edges = fixture.write("edges.csv", format!("src,dst\n{},v0\n{path}", "a".repeat(100_000)))?;
+    let notes: String = (0..3).map(|v| format!("v{v},{}\n", "x".repeat(900_000))).collect();
+    let vertices = fixture.write("vertices.csv", format!("id,notes\n{notes}"))?;
+    fixture.command("load g").path("--edges", edges).path("--vertices", vertices).succeed()?;
+    let jobs = [json!({"algorithm": "cc"}), json!({"algorithm": "degree"})];
+    fixture.submit("g", &jobs)?.arg("--wait").succeed()?;
+
+    let ids = Vec::from_iter((0..4000).map(|v| format!("v{v}"))).join(",");
+    fixture.command("result 1 --ids").arg(&ids).fail(&["more than 4 MiB"])?;
+    let uneven = rows(&fixture, &format!("2 --with notes --ids {ids}"))?;
+    let widths = uneven.iter().map(|row| row["notes"].as_str().map_or(0, str::len));
+    ensure!(widths.eq((0..4000).map(|v| if v < 3 { 900_000 } else { 0 })));
+    for node in fixture.cluster.status()?.nodes {
+        let peak = node.peak_memory()? >> 20;
+        ensure!(peak < LIMIT_MIB, "{} reached {peak} MiB", node.id);
+    }
+    Ok(())
+}

@@ -160,3 +160,20 @@ fn an_earlier_result_is_used_by_its_id_and_stays_until_its_user_has_ended() -> R
     fixture.command("cancel --batch 4").succeed()?;
     eventually(|| fixture.command(&format!("rm {cores}")).succeed()).map(drop)
 }
+
+#[test]
+fn a_filter_of_the_greatest_length_may_read_a_result_beside_other_jobs() -> Result<()> {
+    let fixture = Fixture::start("--nodes 2 --threads 1")?;
+    let sample = Sample::skewed(200, 1000);
+    fixture.load("g", &sample, "")?;
+    let mut longest = "d.in_degree > 0".to_owned();
+    longest += &" ".repeat((1 << 20) - longest.len());
+    let jobs = [
+        json!({"name": "degrees", "algorithm": "degree"}),
+        json!({"algorithm": "cc", "uses": {"d": "degrees"}, "where": longest}),
+        json!({"algorithm": "cc", "uses": {"d": "degrees"}, "where": "d.in_degree > 1"}),
+    ];
+    fixture.check("g", &sample.reference(), &jobs, "--groups 1")?;
+    ensure!(fixture.cluster.jobs()?.iter().all(|job| job.state == "done"));
+    Ok(())
+}

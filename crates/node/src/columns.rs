@@ -14,6 +14,7 @@ use phantom_format::graph::{Order, Part, Piece, ResultColumn, decode_column, dec
 use phantom_protocol::{Fault, Route, ShardSize, Snapshot};
 use phantom_storage::Object;
 
+use crate::allowance::Allowance;
 use crate::cache::Key;
 use crate::context::Context;
 
@@ -160,7 +161,13 @@ impl ShardColumns<'_> {
     }
 
     /// One property of the vertices at `indices`. Only the chunks that hold one of them are read.
-    pub async fn property_of(&self, field: usize, order: &Order, indices: &[u32]) -> Result<Column, Fault> {
+    pub async fn property_of(
+        &self,
+        field: usize,
+        order: &Order,
+        indices: &[u32],
+        allowance: &mut Allowance,
+    ) -> Result<Column, Fault> {
         let fields = &self.snapshot.fields;
         let mut by_chunk = BTreeMap::<usize, Vec<(usize, u32)>>::new();
         for (position, &index) in indices.iter().enumerate() {
@@ -171,12 +178,13 @@ impl ShardColumns<'_> {
         let mut pieces = Vec::new();
         for (&chunk, wanted) in &by_chunk {
             let column = self.column(Piece::chunk(chunk, field, fields.len())).await?;
-            pieces.push(column.take(wanted.iter().map(|&(_, row)| Some(row))));
+            pieces.push(allowance.take(&column, wanted.iter().map(|&(_, row)| Some(row)))?);
         }
         let mut gathered_rows = vec![None; indices.len()];
         for (&(position, _), gathered_row) in by_chunk.values().flatten().zip(0..) {
             gathered_rows[position] = Some(gathered_row);
         }
+        allowance.spend(size_of::<u64>() * gathered_rows.iter().filter(|row| row.is_none()).count())?;
         Ok(Column::concat(fields[field].kind, &pieces).take(gathered_rows))
     }
 

@@ -9,9 +9,11 @@ use bytes::Bytes;
 use phantom_format::columns::{Column, Kind};
 use phantom_format::graph::{ResultColumn, decode_keys, encode_keys};
 use phantom_protocol::{Directory, Fault, Route, Snapshot};
+use phantom_runtime::memory;
 use phantom_transport::{Request, Server};
 use serde::{Deserialize, Serialize};
 
+use crate::allowance::Allowance;
 use crate::columns::ShardColumns;
 use crate::context::Context;
 use crate::holders::{self, HEAD_START, ask_holders};
@@ -22,6 +24,7 @@ use crate::holders::{self, HEAD_START, ask_holders};
 struct NameKeys {
     snapshot: Snapshot,
     routes: Vec<Route>,
+    allowance: Allowance,
 }
 
 impl Request for NameKeys {
@@ -34,34 +37,45 @@ type Named = (Vec<i64>, Column);
 
 /// Adds the handler through which other nodes ask this one.
 pub fn serve(node: &Arc<Context>, server: Server) -> Server {
-    holders::serve(node, server, |node, NameKeys { snapshot, routes }, bulk| async move {
-        let wanted = decode_keys(bulk.first().ok_or_else(malformed)?)?;
-        let mut answer = Vec::new();
-        for route in &routes {
-            let shard = ShardColumns { node: &node, snapshot: &snapshot, route, sharing: true };
-            let (keys, ids) = name_in_shard(&shard, &wanted).await?;
-            answer.extend([encode_keys(&keys), ids.encode()].map(Bytes::from));
-        }
-        Ok(((), answer))
-    })
+    holders::serve(
+        node,
+        server,
+        memory::Precedence::ForRun,
+        |node, NameKeys { snapshot, routes, mut allowance }, bulk| async move {
+            let wanted = decode_keys(bulk.first().ok_or_else(malformed)?)?;
+            let mut answer = Vec::new();
+            for route in &routes {
+                let shard = ShardColumns { node: &node, snapshot: &snapshot, route, sharing: true };
+                let (keys, ids) = name_in_shard(&shard, &wanted, &mut allowance).await?;
+                answer.extend([encode_keys(&keys), ids.encode()].map(Bytes::from));
+            }
+            Ok(((), answer))
+        },
+    )
 }
 
-/// A column of a result as its user sees it. The `shard` is the one in which its vertices are sought first.
+/// A column of a result as its user sees it. The `shard` is the one in which its vertices are sought first. Its
+/// string ids must be within the `allowance`.
 pub async fn show(
     shard: &ShardColumns<'_>,
     directory: &Directory,
     result: ResultColumn,
+    mut allowance: Allowance,
 ) -> Result<Column, Fault> {
     match result.column {
         Column::Int(keys) if result.holds_keys && shard.snapshot.text_ids => {
             let mut wanted: Vec<_> = keys.iter().flatten().collect();
             wanted.sort_unstable();
             wanted.dedup();
-            let (found, ids): (Vec<_>, Vec<_>) = name(shard, directory, wanted).await?.into_iter().unzip();
+            let (found, ids): (Vec<_>, Vec<_>) =
+                name(shard, directory, wanted, allowance).await?.into_iter().unzip();
             let mut rows: Vec<(i64, u32)> = found.into_iter().flatten().zip(0..).collect();
             rows.sort_unstable();
             let row_of = |key| Some(rows[rows.binary_search_by_key(&key, |&(key, _)| key).ok()?].1);
-            let shown = Column::concat(Kind::Text, &ids).take(keys.iter().map(|key| key.and_then(row_of)));
+            let ids =
+                memory::with_room(ids.iter().map(Column::memory).sum(), || Column::concat(Kind::Text, &ids));
+            let rows = Vec::from_iter(keys.iter().map(|key| key.and_then(row_of)));
+            let shown = allowance.take(&ids, rows.iter().copied())?;
             let is_complete = shown.null_count() == Column::Int(keys).null_count();
             is_complete
                 .then_some(shown)
@@ -76,8 +90,9 @@ async fn name(
     shard: &ShardColumns<'_>,
     directory: &Directory,
     mut wanted: Vec<i64>,
+    mut allowance: Allowance,
 ) -> Result<Vec<Named>, Fault> {
-    let own = name_in_shard(shard, &wanted).await?;
+    let own = name_in_shard(shard, &wanted, &mut allowance).await?;
     let mut own_keys = own.0.clone();
     own_keys.sort_unstable();
     wanted.retain(|key| own_keys.binary_search(key).is_err());
@@ -87,7 +102,7 @@ async fn name(
 
     let bulk = &[Bytes::from(encode_keys(&wanted))];
     let ask = |holder, routes| async move {
-        let request = NameKeys { snapshot: shard.snapshot.clone(), routes };
+        let request = NameKeys { snapshot: shard.snapshot.clone(), routes, allowance };
         let ((), answer) = holders::call(shard.node, &holder, &request, bulk).await?;
         answer.as_chunks().0.iter().map(|[keys, ids]| decode(keys, ids)).collect()
     };
@@ -96,11 +111,18 @@ async fn name(
     Ok(named)
 }
 
-async fn name_in_shard(shard: &ShardColumns<'_>, wanted: &[i64]) -> Result<Named, Fault> {
+async fn name_in_shard(
+    shard: &ShardColumns<'_>,
+    wanted: &[i64],
+    allowance: &mut Allowance,
+) -> Result<Named, Fault> {
     let (indices, keys): (Vec<u32>, Vec<i64>) =
         (0..).zip(shard.keys().await?).filter(|(_, key)| wanted.binary_search(key).is_ok()).unzip();
-    let ids =
-        if keys.is_empty() { Column::new(Kind::Text) } else { shard.ids().await?.take_rows(&indices.into()) };
+    let ids = if keys.is_empty() {
+        Column::new(Kind::Text)
+    } else {
+        allowance.take(&*shard.ids().await?, indices.iter().copied().map(Some))?
+    };
     Ok((keys, ids))
 }
 

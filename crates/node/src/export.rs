@@ -17,6 +17,7 @@ use phantom_io::tables::{ColumnwiseWriter, ParquetWriter};
 use phantom_protocol::{Event, Export, ExportFile, ExportTable, Fault};
 use phantom_storage::Object;
 
+use crate::allowance::Allowance;
 use crate::columns::{ShardColumns, ShardResult};
 use crate::directory;
 use crate::run::Run;
@@ -160,7 +161,8 @@ impl Rows<'_> {
             let rows = indices.iter().map(|&index| result.row_of(index)).collect();
             for &ResultColumn { ref column, holds_keys } in &result.columns {
                 let taken = ResultColumn { column: column.take_rows(&rows), holds_keys };
-                let shown = directory::show(&self.shard, &self.order.directory, taken).await?;
+                let shown =
+                    directory::show(&self.shard, &self.order.directory, taken, Allowance::UNLIMITED).await?;
                 group.write(shown).map_err(|error| self.cannot_write(error))?;
             }
         }

@@ -3,22 +3,27 @@
 //! Filters run on a few chunks of properties at a time as they are stored, and only their verdicts, a bit each, are
 //! moved into the order of the vertices. Those that read only the snapshot share one reading of it. One that also
 //! reads other jobs' results runs by itself, so that the node holds those of just one job at a time.
+//!
+//! Whatever is wrong with a filter is among its verdicts, and fails only its own jobs. A [`Fault`] would fail the pass.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use phantom_format::columns::{Bitmap, Column, Field};
-use phantom_format::jobs::UsedResult;
+use phantom_format::jobs::{UsedResult, as_written};
 use phantom_io::filter::{self, Filter, Predicate};
 use phantom_protocol::{Directory, Fault, Snapshot, used_output};
 use serde::{Deserialize, Serialize};
 
+use crate::allowance::Allowance;
 use crate::columns::ShardColumns;
 use crate::directory;
 
 /// About how many bytes of columns are read together before the filters run on them, and in at most how many chunks.
 const WINDOW: usize = 2 << 20;
 const MOST_CHUNKS: usize = 8;
+
+const LONGEST_REASON: usize = 1000;
 
 /// Which of a shard's vertices pass a filter, or why the filter fails on one of its rows.
 pub type Verdicts = Result<Bitmap, String>;
@@ -44,6 +49,8 @@ enum Prepared {
     OnSnapshot(Predicate),
     /// Only a stored part says what types a result's columns have, so this is bound once that has been read.
     OnResults(Filter),
+    /// Why it can run on no shard.
+    Refused(String),
 }
 
 /// Whole columns of a shard by name, with a row for each vertex in index order.
@@ -56,25 +63,21 @@ struct Rows<'a> {
 }
 
 impl Filters {
-    pub fn prepare(
-        conditions: Arc<[Condition]>,
-        snapshot: &Snapshot,
-        directory: Directory,
-    ) -> Result<Self, Fault> {
+    pub fn prepare(conditions: Arc<[Condition]>, snapshot: &Snapshot, directory: Directory) -> Self {
         let fields = snapshot.filterable();
-        let refused = |error: filter::Error| Fault::Input(error.to_string());
         let mut columns = BTreeSet::new();
-        let mut prepared = Vec::new();
-        for Condition { text, used } in &*conditions {
-            let filter = Filter::parse(text).map_err(refused)?;
-            if used.is_empty() {
-                columns.extend(filter.columns().into_iter().map(str::to_owned));
-                prepared.push(Prepared::OnSnapshot(filter.bind(&fields).map_err(refused)?));
-            } else {
-                prepared.push(Prepared::OnResults(filter));
+        let mut prepare = |Condition { text, used }: &Condition| {
+            let filter = Filter::parse(as_written(text, used))?;
+            if !used.is_empty() {
+                return Ok(Prepared::OnResults(filter));
             }
-        }
-        Ok(Self { conditions, prepared, directory, columns })
+            let predicate = filter.bind(&fields)?;
+            columns.extend(filter.columns().into_iter().map(str::to_owned));
+            Ok(Prepared::OnSnapshot(predicate))
+        };
+        let or_refused = |it| prepare(it).unwrap_or_else(|error| Prepared::Refused(reason_of(&error)));
+        let prepared = conditions.iter().map(or_refused).collect();
+        Self { conditions, prepared, directory, columns }
     }
 
     /// Each filter's verdicts.
@@ -95,6 +98,7 @@ impl Filters {
                     continue;
                 }
                 (None, Prepared::OnSnapshot(_)) => evaluated.next().expect("it was among the unknown"),
+                (None, Prepared::Refused(reason)) => Err(reason.clone()),
                 (None, Prepared::OnResults(filter)) => {
                     self.on_results(shard, filter, &condition.used).await?
                 }
@@ -119,7 +123,7 @@ impl Filters {
         fields.extend(whole.iter().map(|(name, column)| Field::new(name, column.kind())));
         match filter.bind(&fields) {
             Ok(predicate) => Ok(evaluate(shard, &[&predicate], &names, whole).await?.remove(0)),
-            Err(error) => Ok(Err(error.to_string())),
+            Err(error) => Ok(Err(reason_of(&error))),
         }
     }
 
@@ -146,11 +150,16 @@ impl Filters {
         }
         for (name, column) in names.into_iter().zip(result.columns.iter().cloned()) {
             let Some(name) = name else { continue };
-            let column = directory::show(shard, &self.directory, column).await?;
+            let column = directory::show(shard, &self.directory, column, Allowance::UNLIMITED).await?;
             whole.insert(name, column.take((0..rows.len() as u32).map(|index| result.row_of(index))).into());
         }
         Ok(whole)
     }
+}
+
+/// An error may quote much of a long filter, and is repeated for every shard in answers and checkpoints.
+fn reason_of(error: &filter::Error) -> String {
+    error.to_string().chars().take(LONGEST_REASON).collect()
 }
 
 /// The predicates read only the columns with these `names`: properties, `id`, and those that are `whole`.
@@ -187,7 +196,7 @@ async fn evaluate(
             if let Ok(words) = verdict
                 && let Err(error) = rows.iter().try_for_each(|rows| rows.mark(predicate, words))
             {
-                *verdict = Err(error.to_string());
+                *verdict = Err(reason_of(&error));
             }
         });
         // The next chunks are taken to be as large as the largest of these.
@@ -207,5 +216,44 @@ impl Rows<'_> {
             words[index / 64] |= 1 << (index % 64);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use phantom_format::jobs::Job;
+    use phantom_protocol::RunId;
+
+    use super::*;
+
+    fn prepare(conditions: Vec<Condition>) -> Vec<Prepared> {
+        let snapshot = Snapshot {
+            id: RunId(1),
+            shards: Vec::new(),
+            fields: Vec::new(),
+            text_ids: false,
+            mirroring: Default::default(),
+        };
+        Filters::prepare(conditions.into(), &snapshot, Directory::default()).prepared
+    }
+
+    #[test]
+    fn a_filter_that_cannot_be_parsed_or_bound_is_refused_alone_and_briefly() {
+        let texts = ["id >".into(), format!("{} = 1", "x".repeat(100_000)), "id > 1".into()];
+        let prepared = prepare(texts.map(|text| Condition { text, used: Vec::new() }).into());
+        let [Prepared::Refused(_), Prepared::Refused(reason), Prepared::OnSnapshot(_)] = &prepared[..] else {
+            panic!("the wrong filters were refused");
+        };
+        assert!(reason.len() <= LONGEST_REASON);
+    }
+
+    #[test]
+    fn binding_a_job_does_not_take_its_filter_past_the_longest() {
+        let text = format!("d.id > 0{}", " ".repeat((1 << 20) - 8));
+        assert!(Filter::parse(&text).is_ok() && Filter::parse(&format!("{text} ")).is_err());
+        let mut job = Job { filter: Some(text), ..Job::default() };
+        job.bind(vec![UsedResult { alias: "d".into(), run: 1, lane: 0, columns: Vec::new() }]);
+        let prepared = prepare(vec![Condition { text: job.filter.unwrap(), used: job.used }]);
+        assert!(matches!(prepared[..], [Prepared::OnResults(_)]));
     }
 }

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, Either, select_ok};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use phantom_protocol::{Fault, Route};
+use phantom_runtime::memory::Precedence;
 use phantom_transport::{Address, Request, Server};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
@@ -91,10 +92,12 @@ where
     Ok((answer?, bulk))
 }
 
-/// Adds a handler that answers a few requests at a time, each on a driver and within the node's memory limit.
+/// Adds a handler that answers a few requests at a time, each on a driver. No memory was promised to them, so at the
+/// node's limit they are stopped before any run is.
 pub fn serve<R, T, F>(
     node: &Arc<Context>,
     server: Server,
+    precedence: Precedence,
     answer: fn(Arc<Context>, R, Vec<Bytes>) -> F,
 ) -> Server
 where
@@ -109,7 +112,7 @@ where
         let turns = turns.clone();
         async move {
             let _turn = turns.acquire().await;
-            match node.workers.drive_within_budget(answer(node.clone(), request, bulk)).await {
+            match node.workers.drive_in_spare_memory(precedence, answer(node.clone(), request, bulk)).await {
                 Ok(Ok((answer, bulk))) => (Ok(answer), bulk),
                 Ok(Err(fault)) => (Err(fault), Vec::new()),
                 Err(error) => {

@@ -12,7 +12,8 @@
 //!   stores each shard's `columns`, through a `cache`. `filters` may also read other jobs' results, whose string ids
 //!   are in the `directory`. `holders` sends such questions to the right nodes.
 //!
-//! An `export` and the `sum` of a job's pieces are runs too, in which each node works alone. Picking a few `rows` is only a request.
+//! An `export` and the `sum` of a job's pieces are runs too, in which each node works alone. Picking a few `rows` is only a request,
+//! within an `allowance` of bytes.
 //!
 //! The `routes` of a pass say which nodes those are, and where it stores.
 //! `running` stops runs, `memory` holds them to the node's limit, and `upkeep` looks after the disk meanwhile.
@@ -21,6 +22,7 @@
 //!
 //! This crate must not know where replicas belong, which job runs next, or what HTTP is.
 
+mod allowance;
 mod build;
 mod cache;
 mod columns;

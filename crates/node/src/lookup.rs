@@ -67,7 +67,7 @@ impl Request for Lookup {
 
 /// Adds the handler through which other nodes ask this one.
 pub fn serve(node: &Arc<Context>, server: Server) -> Server {
-    holders::serve(node, server, |node, lookup: Lookup, _| async move {
+    holders::serve(node, server, memory::Precedence::ForRun, |node, lookup: Lookup, _| async move {
         lookup.question.answer_here(&node, &lookup.routes).await.map(pack)
     })
 }
@@ -117,7 +117,7 @@ impl Question {
         }
         let prepare = || Filters::prepare(self.filters.clone(), &self.snapshot, self.directory.clone());
         let text: usize = self.filters.iter().map(|filter| filter.text.len()).sum();
-        let filters = Arc::new(memory::with_room(PREPARING_BYTES_A_LETTER * text, prepare)?);
+        let filters = Arc::new(memory::with_room(PREPARING_BYTES_A_LETTER * text, prepare));
         let answer = |route: Route| {
             let question = self.clone();
             let context = node.clone();

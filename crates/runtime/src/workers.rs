@@ -21,7 +21,7 @@ use tokio::time::Instant;
 use crate::drivers::Drivers;
 use crate::fork::{Pool, Turn};
 use crate::memory::stop::{self, StopSignal};
-use crate::memory::{self, OutOfMemory};
+use crate::memory::{self, OutOfMemory, Precedence};
 
 /// A node polls so many more drivers at once than it has compute threads, and makes so many more blocking calls. A
 /// few long ones then do not keep a short one waiting.
@@ -161,7 +161,28 @@ impl Workers {
         &self,
         driver: impl Future<Output = T> + Send + 'static,
     ) -> Result<T, OutOfMemory> {
+        self.drive_until_stopped(StopSignal::default(), driver).await
+    }
+
+    /// As [`drive_within_budget`](Self::drive_within_budget), for work that has been promised no memory. If work of a higher
+    /// precedence finds no room, this is stopped first, and the other only if that does not help.
+    pub async fn drive_in_spare_memory<T: Send + 'static>(
+        &self,
+        precedence: Precedence,
+        driver: impl Future<Output = T> + Send + 'static,
+    ) -> Result<T, OutOfMemory> {
         let signal = StopSignal::default();
+        if !self.is_simulated() {
+            memory::spare::admit(&signal, precedence)?;
+        }
+        self.drive_until_stopped(signal, driver).await
+    }
+
+    async fn drive_until_stopped<T: Send + 'static>(
+        &self,
+        signal: StopSignal,
+        driver: impl Future<Output = T> + Send + 'static,
+    ) -> Result<T, OutOfMemory> {
         let mut stopped = signal.subscribe();
         tokio::select! {
             biased;

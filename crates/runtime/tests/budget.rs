@@ -189,3 +189,29 @@ fn a_driver_that_is_stopped_stops_the_one_that_started_it() {
     });
     assert!(outcome.is_err());
 }
+
+#[test]
+fn work_in_spare_memory_is_stopped_in_place_of_work_that_fits_without_it() {
+    let _turn = take_turn();
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    let workers = Workers::new(2);
+    for (bytes, fits) in [(LIMIT / 2, true), (2 * LIMIT, false)] {
+        let (holding, is_holding) = tokio::sync::oneshot::channel();
+        let request = workers.drive_in_spare_memory(memory::Precedence::ForClient, async move {
+            let _held = black_box(vec![1u8; LIMIT / 2]);
+            holding.send(()).unwrap();
+            std::future::pending::<()>().await;
+        });
+        let (running, ended) = std::sync::mpsc::channel::<()>();
+        let helpers = workers.clone();
+        let pass = workers.drive_within_budget(async move {
+            let _running = running;
+            is_holding.await.unwrap();
+            fill_heap(&helpers, bytes);
+        });
+        let pass = async { assert_eq!(pass.await.is_ok(), fits) };
+        assert!(runtime.block_on(async { tokio::join!(request, pass) }).0.is_err());
+        ended.recv().unwrap_err();
+        workers.release_memory();
+    }
+}

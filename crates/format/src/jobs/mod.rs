@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 pub use batch::{BatchError, Line, check_name, format_batch, parse_batch, parse_job};
 pub use share::Share;
 pub use sources::SourceList;
-pub use uses::{MAX_USES, Target, UsedResult};
+pub use uses::{MAX_USES, Target, UsedResult, as_written};
 
 /// A vertex as its user names it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

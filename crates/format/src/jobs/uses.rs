@@ -45,13 +45,22 @@ impl Job {
     /// a filter then decides its verdicts on a snapshot, as it does for every other job. Lanes, families and caches
     /// can therefore all go on comparing filters by their text.
     pub fn bind(&mut self, used: Vec<UsedResult>) {
-        let describe = |used: &UsedResult| format!(" {}={}/{}", used.alias, used.run, used.lane);
-        let outputs: String = used.iter().map(describe).collect();
         for filter in self.filter.iter_mut().chain(&mut self.sources_where) {
-            *filter += &format!("\n--{outputs}");
+            *filter += &last_line(&used);
         }
         self.used = used;
     }
+}
+
+/// A filter as its user wrote it, given the results that its job was [bound](Job::bind) to. Only that much counts against
+/// the limit on a filter's length.
+pub fn as_written<'a>(filter: &'a str, used: &[UsedResult]) -> &'a str {
+    filter.strip_suffix(&last_line(used)).unwrap_or(filter)
+}
+
+fn last_line(used: &[UsedResult]) -> String {
+    let describe = |used: &UsedResult| format!(" {}={}/{}", used.alias, used.run, used.lane);
+    format!("\n--{}", String::from_iter(used.iter().map(describe)))
 }
 
 /// Reads `uses`, which like every optional field may be null.

@@ -7,6 +7,7 @@ use phantom_format::columns::Value;
 use phantom_format::graph::Standing;
 use phantom_format::jobs::Id;
 use phantom_protocol::{Fault, PARENT_COLUMN, PickRows, Route, StoredResult};
+use phantom_runtime::memory::Precedence;
 use phantom_transport::{Request, Server};
 use serde::{Deserialize, Serialize};
 
@@ -58,25 +59,32 @@ pub async fn find(node: &Context, request: &PickRows, search: Search) -> Result<
 }
 
 pub fn serve(node: &Arc<Context>, server: Server) -> Server {
-    holders::serve(node, server, |node, FindRows { result, search, routes }, _| async move {
-        let sharing = matches!(search, Search::Parent(_));
-        let mut found = BinaryHeap::new();
-        for route in &routes {
-            let shard = ShardColumns { node: &node, snapshot: &result.snapshot, route, sharing };
-            match &search {
-                &Search::Top(count) => keep_best(&shard, &result, count, &mut found).await?,
-                Search::Ids(ids) => found.extend(rows_at(&shard, &result, locate(&shard, ids).await?).await?),
-                &Search::Parent(key) => {
-                    let index = shard.kept_keys().await?.iter().position(|&other| other == key);
-                    found.extend(
-                        rows_at(&shard, &result, Vec::from_iter(index.map(|index| (0, index as u32))))
-                            .await?,
-                    );
+    holders::serve(
+        node,
+        server,
+        Precedence::ForClient,
+        |node, FindRows { result, search, routes }, _| async move {
+            let sharing = matches!(search, Search::Parent(_));
+            let mut found = BinaryHeap::new();
+            for route in &routes {
+                let shard = ShardColumns { node: &node, snapshot: &result.snapshot, route, sharing };
+                match &search {
+                    &Search::Top(count) => keep_best(&shard, &result, count, &mut found).await?,
+                    Search::Ids(ids) => {
+                        found.extend(rows_at(&shard, &result, locate(&shard, ids).await?).await?)
+                    }
+                    &Search::Parent(key) => {
+                        let index = shard.kept_keys().await?.iter().position(|&other| other == key);
+                        found.extend(
+                            rows_at(&shard, &result, Vec::from_iter(index.map(|index| (0, index as u32))))
+                                .await?,
+                        );
+                    }
                 }
             }
-        }
-        Ok((found.into_vec(), Vec::new()))
-    })
+            Ok((found.into_vec(), Vec::new()))
+        },
+    )
 }
 
 /// Passes a shard's rows through a heap that keeps the `best` so many.

@@ -14,6 +14,7 @@ use bytes::Bytes;
 use phantom_api::MAX_ROWS;
 use phantom_format::jobs::Id;
 use phantom_protocol::{Fault, Pick, PickRows};
+use phantom_runtime::memory::Precedence;
 use phantom_transport::Server;
 use tokio::time::Instant;
 
@@ -29,6 +30,7 @@ pub fn serve(node: &Arc<Context>, server: Server) -> Server {
     holders::serve(
         node,
         read::serve(node, find::serve(node, server)),
+        Precedence::ForClient,
         |node, request: PickRows, _| async move {
             let rows = choose(&node, &request).await?;
             let columns = read::read(&node, &request, &rows).await?;

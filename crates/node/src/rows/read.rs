@@ -1,4 +1,7 @@
 //! The second round of picking rows: the holders of the chosen rows read them, and one node puts them in order.
+//!
+//! No node may hold more than an answer's worth of rows, and no holder knows how wide the others' are. So a holder first
+//! sends its rows only if they are within their share of the limit, and otherwise their size. It is asked again if all fit.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,10 +11,12 @@ use phantom_api::MAX_ROWS_BYTES;
 use phantom_format::columns::Column;
 use phantom_format::graph::ResultColumn;
 use phantom_protocol::{Fault, PickRows, Route, StoredResult};
+use phantom_runtime::memory::Precedence;
 use phantom_transport::{Request, Server};
 use serde::{Deserialize, Serialize};
 
 use super::find::Found;
+use crate::allowance::Allowance;
 use crate::columns::ShardColumns;
 use crate::context::Context;
 use crate::directory;
@@ -22,12 +27,27 @@ use crate::holders::{self, HEAD_START, ask_holders};
 struct ReadRows {
     result: StoredResult,
     shards: Vec<(Route, Vec<u32>)>,
+    /// Rows that take more are only measured.
+    most_bytes: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Reply {
+    /// For each column, whether it holds keys.
+    Sent(Vec<bool>),
+    /// How many bytes the rows take.
+    Measured(usize),
+}
+
+/// What has come of asking a holder.
+enum Gathered {
+    Shard(u32, Vec<ResultColumn>),
+    Withheld(Vec<Route>, usize),
 }
 
 impl Request for ReadRows {
     const NAME: &str = "node.read_rows";
-    /// For each column, whether it holds keys.
-    type Response = Result<Vec<bool>, Fault>;
+    type Response = Result<Reply, Fault>;
 }
 
 /// The columns of these rows, as their user sees them.
@@ -40,20 +60,53 @@ pub async fn read(node: &Context, request: &PickRows, rows: &[Found]) -> Result<
         // An empty table still has typed columns.
         positions_by_shard.insert(0, Vec::new());
     }
-    let ask = |holder, routes: Vec<Route>| {
+    let ask = |holder, routes: Vec<Route>, is_known_to_fit: bool| {
         let indices =
-            |route: &Route| positions_by_shard[&route.shard].iter().map(|&at| rows[at].index).collect();
-        let shards = routes.iter().map(|route| (route.clone(), indices(route))).collect();
-        let request = ReadRows { result: request.result.clone(), shards };
+            |route: &Route| Vec::from_iter(positions_by_shard[&route.shard].iter().map(|&at| rows[at].index));
+        let shards = Vec::from_iter(routes.iter().map(|route| (route.clone(), indices(route))));
+        let count: usize = shards.iter().map(|(_, indices)| indices.len()).sum();
+        let most_bytes =
+            if is_known_to_fit { MAX_ROWS_BYTES } else { MAX_ROWS_BYTES * count / rows.len().max(1) };
+        let request = ReadRows { result: request.result.clone(), shards, most_bytes };
         async move {
-            let (hold_keys, bulk) = holders::call(node, &holder, &request, &[]).await?;
-            let shards = routes.iter().zip(bulk.chunks(hold_keys.len()));
-            shards.map(|(route, encoded)| Ok((route.shard, decode(encoded, &hold_keys)?))).collect()
+            match holders::call(node, &holder, &request, &[]).await? {
+                (Reply::Measured(bytes), _) => Ok(vec![Gathered::Withheld(routes, bytes)]),
+                (Reply::Sent(hold_keys), bulk) => {
+                    let shards = routes.iter().zip(bulk.chunks(hold_keys.len()));
+                    shards
+                        .map(|(route, encoded)| {
+                            Ok(Gathered::Shard(route.shard, decode(encoded, &hold_keys)?))
+                        })
+                        .collect()
+                }
+            }
         }
     };
-    let routes = positions_by_shard.keys().map(|&shard| request.routes[shard as usize].clone()).collect();
-    let shards: BTreeMap<_, _> = ask_holders(routes, Some(HEAD_START), ask).await?.into_iter().collect();
-    check_size(shards.values().flatten().map(|it| it.column.memory()).sum())?;
+    let mut routes =
+        Vec::from_iter(positions_by_shard.keys().map(|&shard| request.routes[shard as usize].clone()));
+    let mut shards = BTreeMap::new();
+    let mut allowance = Allowance::OF_PICKED_ROWS;
+    for is_known_to_fit in [false, true] {
+        let ask = |holder, routes| ask(holder, routes, is_known_to_fit);
+        let mut withheld_bytes = 0;
+        for gathered in ask_holders(std::mem::take(&mut routes), Some(HEAD_START), ask).await? {
+            match gathered {
+                Gathered::Shard(shard, columns) => {
+                    allowance.spend(columns.iter().map(|it| it.column.memory()).sum())?;
+                    shards.insert(shard, columns);
+                }
+                Gathered::Withheld(withheld, bytes) => {
+                    routes.extend(withheld);
+                    withheld_bytes += bytes;
+                }
+            }
+        }
+        let mut if_all_came = allowance;
+        if_all_came.spend(withheld_bytes)?;
+    }
+    if shards.len() < positions_by_shard.len() {
+        return Err(malformed());
+    }
 
     let mut gathered_rows = vec![0; rows.len()];
     for (&position, gathered_row) in positions_by_shard.values().flatten().zip(0..) {
@@ -68,59 +121,61 @@ pub async fn read(node: &Context, request: &PickRows, rows: &[Found]) -> Result<
     for (number, first) in shards.values().next().ok_or_else(malformed)?.iter().enumerate() {
         let pieces: Vec<_> = shards.values().map(|columns| columns[number].column.clone()).collect();
         let column = Column::concat(first.column.kind(), &pieces).take_rows(&gathered_rows);
+        let stored_bytes = column.memory();
         let column = ResultColumn { column, holds_keys: first.holds_keys };
-        columns.push(directory::show(&own_shard, &directory, column).await?);
+        let shown = directory::show(&own_shard, &directory, column, Allowance::OF_PICKED_ROWS).await?;
+        allowance.spend(shown.memory().saturating_sub(stored_bytes))?;
+        columns.push(shown);
     }
     Ok(columns)
 }
 
 pub fn serve(node: &Arc<Context>, server: Server) -> Server {
-    holders::serve(node, server, |node, ReadRows { result, shards }, _| async move {
-        let mut hold_keys = Vec::new();
-        let mut bulk = Vec::new();
-        let mut bytes = 0;
-        for (route, indices) in &shards {
-            let shard = ShardColumns { node: &node, snapshot: &result.snapshot, route, sharing: false };
-            let columns = read_shard(&shard, &result, indices, &mut bytes).await?;
-            hold_keys = columns.iter().map(|it| it.holds_keys).collect();
-            bulk.extend(columns.iter().map(|it| Bytes::from(it.column.encode())));
-        }
-        Ok((hold_keys, bulk))
-    })
+    holders::serve(
+        node,
+        server,
+        Precedence::ForClient,
+        |node, ReadRows { result, shards, most_bytes }, _| async move {
+            let mut hold_keys = Vec::new();
+            let mut bulk = Vec::new();
+            let mut bytes = 0;
+            let mut allowance = Allowance::OF_PICKED_ROWS;
+            for (route, indices) in &shards {
+                let shard = ShardColumns { node: &node, snapshot: &result.snapshot, route, sharing: false };
+                let columns = read_shard(&shard, &result, indices, &mut allowance).await?;
+                bytes += columns.iter().map(|it| it.column.memory()).sum::<usize>();
+                hold_keys = columns.iter().map(|it| it.holds_keys).collect();
+                bulk.extend(columns.iter().map(|it| Bytes::from(it.column.encode())));
+            }
+            Ok(if bytes <= most_bytes {
+                (Reply::Sent(hold_keys), bulk)
+            } else {
+                (Reply::Measured(bytes), Vec::new())
+            })
+        },
+    )
 }
 
-/// It adds the size of the rows to `bytes`, and stops once that is too many.
 async fn read_shard(
     shard: &ShardColumns<'_>,
     stored: &StoredResult,
     indices: &[u32],
-    bytes: &mut usize,
+    allowance: &mut Allowance,
 ) -> Result<Vec<ResultColumn>, Fault> {
     let mut columns = Vec::new();
-    let mut add = |column: Column, holds_keys| {
-        *bytes += column.memory();
-        columns.push(ResultColumn { column, holds_keys });
-        check_size(*bytes)
-    };
-    add(shard.ids().await?.take_rows(&indices.to_vec().into()), false)?;
+    let mut add = |column, holds_keys| columns.push(ResultColumn { column, holds_keys });
+    add(allowance.take(&*shard.ids().await?, indices.iter().copied().map(Some))?, false);
     let result = shard.result(stored.output).await?;
     for ResultColumn { column, holds_keys } in &result.columns {
-        add(column.take(indices.iter().map(|&index| result.row_of(index))), *holds_keys)?;
+        add(allowance.take(column, indices.iter().map(|&index| result.row_of(index)))?, *holds_keys);
     }
     if !stored.properties.is_empty() {
         let order = shard.order().await?;
         for &field in &stored.properties {
-            add(shard.property_of(field, &order, indices).await?, false)?;
+            add(shard.property_of(field, &order, indices, allowance).await?, false);
         }
     }
     Ok(columns)
-}
-
-fn check_size(bytes: usize) -> Result<(), Fault> {
-    let reason = || {
-        format!("the rows take more than {} MiB; ask for fewer, or export the result", MAX_ROWS_BYTES >> 20)
-    };
-    if bytes > MAX_ROWS_BYTES { Err(Fault::Input(reason())) } else { Ok(()) }
 }
 
 fn decode(encoded: &[Bytes], hold_keys: &[bool]) -> Result<Vec<ResultColumn>, Fault> {

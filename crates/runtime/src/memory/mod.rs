@@ -6,6 +6,7 @@
 //!   allocated and never touched is not resident, and memory that was freed may still be.
 //! - `stop` ends the work that overdrew. An allocator cannot refuse without aborting the process, so work is stopped
 //!   at the next *safe point*: a new [`Pages`], the start of a parallel task, or a poll of its driver.
+//! - `spare` lists the work that was promised no memory, which is stopped before any that was.
 //! - `heap` keeps the C library from holding on to freed memory, and `code` lets go of unused pages of the program.
 //!
 //! The heap can pass the limit by what is allocated between two safe points. Code that is about to make one large
@@ -17,6 +18,7 @@ mod code;
 mod count;
 mod heap;
 mod pages;
+pub(crate) mod spare;
 pub(crate) mod stop;
 
 pub use allocator::CountingAllocator;
@@ -26,4 +28,5 @@ pub use count::{allocated, allocations_of_this_thread};
 pub(crate) use heap::trim;
 pub use heap::tune_heap;
 pub use pages::Pages;
+pub use spare::Precedence;
 pub use stop::with_room;

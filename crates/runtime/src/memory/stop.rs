@@ -11,6 +11,7 @@ use std::sync::Arc;
 use tokio::sync::watch;
 
 use super::budget::{self, OutOfMemory, Reservation};
+use super::spare;
 
 /// Tells whoever started some work that it is being stopped. All the threads that do the work share one.
 pub type StopSignal = Arc<watch::Sender<Option<OutOfMemory>>>;
@@ -52,9 +53,15 @@ pub fn with_room<T>(bytes: usize, work: impl FnOnce() -> T) -> T {
     work()
 }
 
+#[cold]
+fn reclaim_or_stop(bytes: usize, error: OutOfMemory) -> Reservation {
+    let signal = signal().expect("only stoppable work is refused");
+    spare::reclaim(&signal, bytes, error).unwrap_or_else(|error| raise(error))
+}
+
 /// Reserves room for `bytes`, or stops this thread's work. Work that cannot be stopped goes on without room.
 #[inline]
 pub(super) fn reserve(bytes: usize) -> Option<Reservation> {
     let is_stoppable = SIGNAL.with_borrow(Option::is_some);
-    is_stoppable.then(|| budget::reserve(bytes).unwrap_or_else(|error| raise(error)))
+    is_stoppable.then(|| budget::reserve(bytes).unwrap_or_else(|error| reclaim_or_stop(bytes, error)))
 }

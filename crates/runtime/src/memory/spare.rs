@@ -1,0 +1,78 @@
+//! Work that runs in memory which nobody promised it, such as a user's request for rows.
+//!
+//! The limit stops whatever comes to a safe point next, and that is most often a pass that is well within its grant. So
+//! before promised work is stopped, all work in spare memory is, and the promised work waits to see whether that makes room.
+
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::budget::{self, OutOfMemory, Reservation};
+use super::stop::StopSignal;
+
+/// Stopped work needs a thread to free its memory on, and all of those may be waiting here. So the wait has an end.
+const PATIENCE: Duration = Duration::from_secs(2);
+const POLL: Duration = Duration::from_millis(1);
+
+/// Which work gives way to which, the first to all the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Precedence {
+    /// Only a client waits for it.
+    ForClient,
+    /// A run on another node waits for it.
+    ForRun,
+    /// Its memory was promised to it.
+    Promised,
+}
+
+/// Every driver of some work holds its signal until it has freed all else.
+type Work = Weak<watch::Sender<Option<OutOfMemory>>>;
+
+static SPARE: Mutex<Spare> = Mutex::new(Spare { work: Vec::new(), waiting: Vec::new() });
+
+struct Spare {
+    work: Vec<(Work, Precedence)>,
+    /// The refusals of the threads that are waiting for room.
+    waiting: Vec<OutOfMemory>,
+}
+
+/// Lets work with this signal begin. A client's is refused while other work is waiting for room.
+pub(crate) fn admit(signal: &StopSignal, precedence: Precedence) -> Result<(), OutOfMemory> {
+    let mut spare = SPARE.lock();
+    if let (Some(&error), Precedence::ForClient) = (spare.waiting.last(), precedence) {
+        return Err(error);
+    }
+    spare.work.retain(|(work, _)| work.strong_count() > 0);
+    spare.work.push((Arc::downgrade(signal), precedence));
+    Ok(())
+}
+
+/// Tries again to reserve `bytes` for the work with this signal, once all that gives way to it has been stopped.
+pub(super) fn reclaim(
+    signal: &StopSignal,
+    bytes: usize,
+    error: OutOfMemory,
+) -> Result<Reservation, OutOfMemory> {
+    let mut spare = SPARE.lock();
+    let listed = spare.work.iter().find(|(work, _)| work.as_ptr() == Arc::as_ptr(signal));
+    let own = listed.map_or(Precedence::Promised, |&(_, precedence)| precedence);
+    if own == Precedence::ForClient {
+        return Err(error);
+    }
+    let lower = spare.work.iter().filter(|&&(_, precedence)| precedence < own);
+    let stopped = Vec::from_iter(lower.map(|(work, _)| work.clone()));
+    spare.waiting.push(error);
+    drop(spare);
+
+    stopped.iter().filter_map(Weak::upgrade).for_each(|work| _ = work.send_replace(Some(error)));
+    let deadline = Instant::now() + PATIENCE;
+    while stopped.iter().any(|work| work.strong_count() > 0) && Instant::now() < deadline {
+        std::thread::sleep(POLL);
+    }
+    // Even if there was none, some may have ended since the refusal.
+    let room = budget::reserve(bytes);
+    SPARE.lock().waiting.pop();
+    room
+}
