@@ -11,7 +11,7 @@
 build queued runs with the new default; its checkpoint is refused, as after any upgrade. A job that an earlier build finished keeps its result, and has no `converged`.
 
 **Test.** `crates/algorithms/tests/passes/structure.rs`, `a_tolerance_alone_has_a_thousand_iterations_to_be_reached_in`, and `tests/cluster/commands.rs`,
-`a_job_that_misses_its_tolerance_is_warned_of_and_its_report_says_so`.
+`a_job_that_misses_its_tolerance_is_warned_of_and_its_report_says_so`, which fails against 9fc7536 for want of the warning. The reproduction says `held`.
 
 **Cost.** Such jobs run for longer. An answer has a new field, in the protocol and the catalogue, and the benchmarks' archives of answers are computed again.
 
