@@ -1,19 +1,34 @@
 //! Downloads results, for `result` and `submit --out`.
 //!
 //! The client's `results` module turns a manifest's blobs into a table. This adds what a command needs around that:
-//! removing an earlier download, renewing the manifest when that is needed, and uploading to an `s3://` destination.
+//! checking the destination, removing a table that is stale, and renewing the manifest when that is needed.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use phantom_api::{Blob, JobId, JobStatus, RowsRequest};
 use phantom_client::Client;
 use phantom_client::results::{Destination, Fetch, Resuming};
+use phantom_io::tables::output::{self, Origin};
 use serde_json::json;
 
+/// Parses the folder that a command writes to.
+pub fn destination(text: &str) -> Result<PathBuf> {
+    anyhow::ensure!(!text.is_empty(), "give a folder, or s3://BUCKET/PREFIX");
+    output::check_destination(text)?;
+    Ok(text.into())
+}
+
+/// Parses the folder of a command that cannot write to S3.
+pub fn local_destination(text: &str) -> Result<PathBuf> {
+    let is_url = phantom_io::tables::is_s3(text) || output::check_destination(text).is_err();
+    anyhow::ensure!(!is_url, "this command writes only to a folder on a disk");
+    Ok(text.into())
+}
+
 /// The text that tells a download from any other, and is stored with it.
-/// Two clusters may give the same id, so the time of submission is part of it.
-pub fn label(job: &JobStatus, rows: &RowsRequest) -> String {
+/// Two clusters may give the same id, so the time of submission is part of it. `key` is that of a `submit`.
+pub fn label(job: &JobStatus, rows: &RowsRequest, key: Option<&str>) -> String {
     let JobStatus { id, name, graph, submitted_at, .. } = job;
     let RowsRequest { top, ids, path_to, with } = rows;
     let mut label = json!({ "job": id, "name": name, "graph": graph, "submitted_at": submitted_at, "with": with, "top": top });
@@ -21,38 +36,33 @@ pub fn label(job: &JobStatus, rows: &RowsRequest) -> String {
         label["ids"] = json!(ids);
         label["path_to"] = json!(path_to);
     }
+    if let Some(key) = key {
+        label["key"] = json!(key);
+    }
     label.to_string()
 }
 
-/// Removes an earlier download from `out`, unless its label is `keep`.
-pub async fn clear(out: &Path, keep: Option<&str>) -> Result<()> {
+/// Makes a call on the folder `out` that blocks.
+pub async fn in_folder(
+    out: &Path,
+    call: impl FnOnce(&str) -> Result<(), phantom_io::tables::Error> + Send + 'static,
+) -> Result<()> {
     let folder = out.to_str().with_context(|| format!("the path {} is not UTF-8", out.display()))?.to_owned();
-    let keep = keep.map(str::to_owned);
-    Ok(tokio::task::spawn_blocking(move || phantom_io::tables::output::clear(&folder, keep.as_deref()))
-        .await??)
+    Ok(tokio::task::spawn_blocking(move || call(&folder)).await??)
 }
 
-/// Writes a job's result to `out`, which has been [cleared](clear), whole or not at all. Returns its number of rows.
+/// Tells the tables of all other jobs from those of `job`. A copy of its own result may be the last one there is.
+pub fn is_of_another(job: &JobStatus) -> impl Fn(&Origin) -> bool + Send + use<> {
+    let own = Some((job.id.0, job.submitted_at));
+    move |origin| origin.job != own
+}
+
+/// Writes a job's result to `out`, whole or not at all, in the place of an earlier one. Returns its number of rows.
 pub async fn download(client: &Client, id: JobId, with: &[String], out: &Path, label: &str) -> Result<u64> {
-    deliver(out, async |folder| {
-        let manifest = client.manifest(id, with).await?;
-        let destination = Destination { folder, label };
-        phantom_client::results::download(&manifest, with, &blobs_of(client, id, with), destination).await?;
-        Ok(manifest.rows)
-    })
-    .await
-}
-
-/// Has `write` fill the folder `out`, or, if that is an `s3://` prefix, a temporary one that is then uploaded.
-pub async fn deliver<T>(out: &Path, write: impl AsyncFnOnce(&Path) -> Result<T>) -> Result<T> {
-    let url = out.display().to_string();
-    if !phantom_io::tables::is_s3(&url) {
-        return write(out).await;
-    }
-    let staging = tempfile::tempdir()?;
-    let written = write(staging.path()).await?;
-    tokio::task::spawn_blocking(move || phantom_io::tables::export(staging.path(), &url)).await??;
-    Ok(written)
+    let manifest = client.manifest(id, with).await?;
+    let destination = Destination { folder: out, label };
+    phantom_client::results::download(&manifest, with, &blobs_of(client, id, with), destination).await?;
+    Ok(manifest.rows)
 }
 
 /// Fetches the blobs of a job's manifest, for however long that takes.

@@ -34,10 +34,21 @@ pub struct Args {
 
 impl Args {
     pub async fn run(mut self, client: &Client, console: &Console) -> Result<()> {
+        phantom_io::tables::output::check_destination(&self.to)?;
         if !phantom_io::tables::is_s3(&self.to) {
             self.to = std::path::absolute(&self.to)?.display().to_string();
         }
-        let wanted = self.wanted(client).await?;
+        let (wanted, removed) = self.wanted(client).await?;
+        let without_removed = |consequence: &str| match self.batch.filter(|_| removed > 0) {
+            Some(batch) => Err(ErrorKind::NotFound.because(format!(
+                "{removed} jobs of batch {batch} have been removed, so {consequence}; \
+                 to export only the others, give their ids"
+            ))),
+            None => Ok(()),
+        };
+        if self.join {
+            without_removed("the table would lack their columns")?;
+        }
         let mut by_batch = BTreeMap::<BatchId, BTreeSet<JobId>>::new();
         for job in &wanted {
             by_batch.entry(job.batch).or_default().insert(job.id);
@@ -75,14 +86,17 @@ impl Args {
             export(wanted.iter().map(|job| job.id).collect(), 0).await?;
         }
         drop(bar);
+        without_removed(
+            "any table under their names is not from this export, though the others were written",
+        )?;
         self.report(ended, console)
     }
 
-    /// The jobs to export, each once.
-    async fn wanted(&self, client: &Client) -> Result<Vec<JobStatus>> {
-        let mut jobs = match self.batch {
-            Some(batch) => client.batch(batch).await?.jobs,
-            None => Vec::new(),
+    /// The jobs to export, each once, and how many of the batch's have been removed.
+    async fn wanted(&self, client: &Client) -> Result<(Vec<JobStatus>, u64)> {
+        let (mut jobs, removed) = match self.batch {
+            Some(batch) => client.batch(batch).await.map(|batch| (batch.jobs, batch.removed))?,
+            None => (Vec::new(), 0),
         };
         let mut names = BTreeMap::new();
         for &id in &self.ids {
@@ -99,7 +113,7 @@ impl Args {
                 }
             }
         }
-        Ok(jobs)
+        Ok((jobs, removed))
     }
 
     fn report(&self, ended: Vec<JobStatus>, console: &Console) -> Result<()> {

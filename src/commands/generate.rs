@@ -18,7 +18,7 @@ pub struct Args {
     #[arg(long, value_name = "N", value_parser = parse_count)]
     edges: u64,
     /// The folder for edges/, vertices/ and jobs.jsonl
-    #[arg(long, value_name = "DIR")]
+    #[arg(long, value_name = "DIR", value_parser = super::download::local_destination)]
     out: PathBuf,
     /// Write only the jobs, for a graph that `load --model` generates inside the cluster
     #[arg(long)]

@@ -8,9 +8,11 @@ use phantom_client::Client;
 use phantom_client::results::{Destination, Table, pick, top};
 use phantom_format::columns::time::{format_date, format_timestamp};
 use phantom_format::columns::{Kind, Value};
+use phantom_io::tables::output::{self, Shape};
 use serde_json::json;
 
-use super::download::{blobs_of, clear, deliver, download, label};
+use super::batch_file::has_no_result;
+use super::download::{blobs_of, destination, download, in_folder, is_of_another, label};
 use crate::console::{Console, table};
 use crate::units::count;
 
@@ -20,7 +22,7 @@ pub struct Args {
     /// The job's id, as `jobs` shows it
     id: JobId,
     /// The folder, or s3://BUCKET/PREFIX, to write Parquet to; without it, the chosen rows are printed
-    #[arg(long, value_name = "DIR", group = "wanted")]
+    #[arg(long, value_name = "DIR", group = "wanted", value_parser = destination)]
     out: Option<PathBuf>,
     /// Only the N leading rows
     #[arg(long, value_name = "N", group = "wanted", conflicts_with_all = ["ids", "whole_ids", "path_to"])]
@@ -53,16 +55,23 @@ impl Args {
             print(&chosen_rows(client, id, &request).await?, console);
             return Ok(());
         };
-        let label = label(&client.job(id).await?, &request);
-        // An earlier copy of this very download stays until it is replaced, since it may be the last one there is.
-        clear(out, Some(&label)).await?;
-        let rows = if let RowsRequest { top: None, ids: None, path_to: None, with } = &request {
-            download(client, id, with, out, &label).await?
+        let job = client.job(id).await?;
+        let label = label(&job, &request, None);
+        let is_whole = matches!(request, RowsRequest { top: None, ids: None, path_to: None, .. });
+        // An earlier table stays until its replacement is whole, unless there will be none.
+        if has_no_result(&job) {
+            let is_stale = is_of_another(&job);
+            in_folder(out, move |folder| output::withdraw(folder, is_stale)).await?;
+        } else {
+            let shape = if is_whole { Shape::Downloaded } else { Shape::Chosen };
+            in_folder(out, move |folder| output::check(folder, shape)).await?;
+        }
+        let rows = if is_whole {
+            download(client, id, &request.with, out, &label).await?
         } else {
             let chosen = chosen_rows(client, id, &request).await?;
             let rows = chosen.columns[0].len() as u64;
-            deliver(out, async |folder| Ok(chosen.save(Destination { folder, label: &label }).await?))
-                .await?;
+            chosen.save(Destination { folder: out, label: &label }).await?;
             rows
         };
         let text = format!("Wrote {} rows to {}.", count(rows), out.display());

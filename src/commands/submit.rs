@@ -12,11 +12,12 @@ use futures::StreamExt;
 use futures::channel::mpsc;
 use phantom_api::{Batch, ErrorKind, JobState, JobStatus, Submission};
 use phantom_client::{Client, fresh_key};
+use phantom_io::tables::output::{self, Origin};
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 
 use super::batch_file::{BatchFile, has_no_result};
-use super::download::{clear, download, label};
+use super::download::{destination, download, in_folder, is_of_another, label};
 use crate::console::Console;
 
 const DOWNLOADS_AT_ONCE: usize = 8;
@@ -37,7 +38,7 @@ pub struct Args {
     #[arg(long)]
     wait: bool,
     /// Wait, and download each result to DIR/<name>/; DIR may be s3://BUCKET/PREFIX
-    #[arg(long, value_name = "DIR")]
+    #[arg(long, value_name = "DIR", value_parser = destination)]
     out: Option<PathBuf>,
     /// Supersteps between checkpoints [default: adapts to their cost]
     #[arg(long, value_name = "STEPS", value_parser = value_parser!(u64).range(1..))]
@@ -59,15 +60,23 @@ pub struct Args {
 impl Args {
     pub async fn run(self, client: &Client, console: &Console) -> Result<()> {
         let file = BatchFile::read(&self.file)?;
-        if let Some(out) = self.out.as_ref().filter(|out| !phantom_io::tables::is_s3(&out.to_string_lossy()))
-        {
-            phantom_runtime::private::create_folder(out)
-                .with_context(|| format!("cannot create {}", out.display()))?;
-        }
-        if let Some(out) = &self.out {
-            clear_earlier_results(out, &file).await?;
-        }
+        let is_chosen_key = self.key.is_some();
         let key = self.key.unwrap_or_else(fresh_key);
+        if let Some(out) = &self.out {
+            in_folder(out, output::create_parent).await?;
+            // This comes before the batch is submitted, so that nothing stale remains wherever the command stops. But with
+            // a key this may be a repeat, and the tables in the folder the only copies of that batch's results.
+            let is_stale = |name| {
+                let key = key.clone();
+                let graph = self.graph.clone();
+                let may_be_own = move |origin: &Origin| match &origin.key {
+                    Some(earlier) => *earlier == key,
+                    None => is_chosen_key && origin.graph.as_ref() == Some(&graph),
+                };
+                (name, move |origin: &Origin| !may_be_own(origin))
+            };
+            withdraw_all(out, file.names().map(is_stale)).await?;
+        }
         let jobs = file.jobs();
         let Self { graph, loaded_by, checkpoint_every, no_sharing, groups, .. } = self;
         let submission =
@@ -76,7 +85,12 @@ impl Args {
         let waits = self.wait || self.out.is_some();
         if waits {
             console.note(format!("Queued batch {}; it goes on if this command is stopped.", batch.id));
-            batch = follow(client, batch, self.out.as_deref(), console).await?;
+            let key = submission.key.as_str();
+            if let Some(out) = self.out.as_ref().filter(|_| is_chosen_key) {
+                let tests = batch.jobs.iter().map(|job| (job.name.as_str(), is_of_another_run(job, key)));
+                withdraw_all(out, tests).await?;
+            }
+            batch = follow(client, batch, self.out.as_deref(), Some(key), console).await?;
             warn_of_unconverged_jobs(&batch, console);
         }
         let unfailed = batch.jobs.iter().filter(|job| !has_no_result(job)).count();
@@ -118,13 +132,23 @@ async fn submit(client: &Client, submission: &Submission, patience: Duration) ->
     }
 }
 
-/// Removes what earlier runs left under the names of the batch's jobs. This comes before the batch is submitted, so
-/// that nothing stale remains wherever the command stops.
-async fn clear_earlier_results(out: &Path, file: &BatchFile) -> Result<()> {
-    let clearings = file.names().map(async |name| {
+/// Tells a table of another run from one of `job`, or of an earlier batch with its key and snapshot that the cluster has
+/// since forgotten. That stays until it is replaced, or the job fails.
+fn is_of_another_run(job: &JobStatus, key: &str) -> impl Fn(&Origin) -> bool + Send + use<> {
+    let is_of_another = is_of_another(job);
+    let run = (Some(key.to_owned()), Some(job.graph.clone()));
+    move |origin| is_of_another(origin) && (&origin.key, &origin.graph) != (&run.0, &run.1)
+}
+
+/// Removes the table under each job's name, if that job's test says that it is stale.
+async fn withdraw_all(
+    out: &Path,
+    tests: impl IntoIterator<Item = (&str, impl Fn(&Origin) -> bool + Send + 'static)>,
+) -> Result<()> {
+    let clearings = tests.into_iter().map(async |(name, is_stale)| {
         let folder = out.join(name);
-        clear(&folder, None).await?;
-        // A job without a result has no folder. This fails, as it should, if the folder holds the user's own files.
+        in_folder(&folder, move |folder| output::withdraw(folder, is_stale)).await?;
+        // A job without a result has no folder. This fails, as it should, if the folder holds anything.
         let _ = std::fs::remove_dir(folder);
         Ok(())
     });
@@ -133,8 +157,15 @@ async fn clear_earlier_results(out: &Path, file: &BatchFile) -> Result<()> {
     outcomes.into_iter().collect()
 }
 
-/// Waits for a batch behind a progress bar, downloading each result to `out` as soon as it is done.
-pub async fn follow(client: &Client, batch: Batch, out: Option<&Path>, console: &Console) -> Result<Batch> {
+/// Waits for a batch behind a progress bar, downloading each result to `out` as soon as it is done. `key` is the
+/// batch's.
+pub async fn follow(
+    client: &Client,
+    batch: Batch,
+    out: Option<&Path>,
+    key: Option<&str>,
+    console: &Console,
+) -> Result<Batch> {
     let bar = console.progress("Running", batch.jobs.len() as u64);
     let (send_done, done) = mpsc::unbounded();
     let bar = &bar;
@@ -148,14 +179,15 @@ pub async fn follow(client: &Client, batch: Batch, out: Option<&Path>, console: 
             obstacle.unwrap_or_else(|| format!("{} of {} jobs", batch.ended(), batch.jobs.len())),
         );
         for job in &batch.jobs {
-            if job.state == JobState::Done && sent.insert(job.id) {
+            if job.state.has_ended() && sent.insert(job.id) {
                 // The receiver outlives this closure.
                 let _ = send_done.unbounded_send(job.clone());
             }
         }
     });
     let fetch = async |job: JobStatus| match out {
-        Some(out) => download_job(client, &job, out).await,
+        Some(out) if job.state == JobState::Done => download_job(client, &job, out, key).await,
+        Some(out) => withdraw_all(out, [(job.name.as_str(), is_of_another(&job))]).await,
         None => Ok(()),
     };
     let downloads = done.map(fetch).buffer_unordered(DOWNLOADS_AT_ONCE).collect::<Vec<_>>();
@@ -167,11 +199,11 @@ pub async fn follow(client: &Client, batch: Batch, out: Option<&Path>, console: 
 }
 
 /// Downloads a result to its folder in `out`. Decoding takes more time than fetching, so it gets a thread.
-async fn download_job(client: &Client, job: &JobStatus, out: &Path) -> Result<()> {
+async fn download_job(client: &Client, job: &JobStatus, out: &Path, key: Option<&str>) -> Result<()> {
     let client = client.clone();
     let id = job.id;
     let folder = out.join(&job.name);
-    let label = label(job, &Default::default());
+    let label = label(job, &Default::default(), key);
     let runtime = Handle::current();
     let thread = spawn_blocking(move || runtime.block_on(download(&client, id, &[], &folder, &label)));
     let outcome = thread.await.expect("a download does not panic");

@@ -203,6 +203,7 @@ fn a_user_can_neither_remove_nor_forge_what_another_has_exported() -> Result<()>
     assert_eq!(listing()?.stdout, before);
 
     export(intruder, "2", "elsewhere").succeed()?;
+    export(intruder, "2", "elsewhere/.owner-ann").fail(&["says whose a folder is"])?;
     export(owner, "1 --join", "team/tuesday").succeed()?;
     // The operator can let a second user in.
     fs::write(site.path("exports/team/.owner-bob"), "")?;

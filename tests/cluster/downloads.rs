@@ -3,10 +3,10 @@
 use std::fs;
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde_json::json;
 
-use crate::fixture::Fixture;
+use crate::fixture::{Fixture, eventually, files_under};
 
 /// A cluster on which a search from vertex 1 succeeds on `monday` and fails on `tuesday`.
 fn two_nights() -> Result<Fixture> {
@@ -74,4 +74,91 @@ fn a_download_that_cannot_be_repeated_keeps_its_earlier_copy() -> Result<()> {
     fixture.command(&format!("result {done}")).path("--out", &folder).fail(&[])?;
     assert_eq!(names(&folder), ["_SUCCESS", "result.parquet"]);
     Ok(())
+}
+
+#[test]
+fn a_result_that_fails_for_any_other_reason_than_its_job_keeps_the_earlier_table() -> Result<()> {
+    let fixture = two_nights()?;
+    let folder = fixture.path("out/near");
+    search(&fixture, "monday")?.succeed()?;
+    fixture.submit("tuesday", &[json!({"algorithm": "cc"})])?.arg("--wait").succeed()?;
+    let copy = fs::read(folder.join("result.parquet"))?;
+    for words in ["1 --with misspelt", "1 --top 1 --with misspelt", "2 --with misspelt"] {
+        fixture.command(&format!("result {words}")).path("--out", &folder).fail(&["misspelt"])?;
+        assert_eq!(names(&folder), ["_SUCCESS", "result.parquet"]);
+        assert_eq!(fs::read(folder.join("result.parquet"))?, copy);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_repeated_key_keeps_its_own_downloads_and_a_new_key_does_not() -> Result<()> {
+    let fixture = two_nights()?;
+    let folder = fixture.path("out/near");
+    let jobs = [json!({"name": "near", "algorithm": "bfs", "sources": [1]}), json!({"algorithm": "cc"})];
+    let night = |graph: &str| {
+        anyhow::Ok(fixture.submit(graph, &jobs)?.path("--out", fixture.path("out")).arg("--key").arg(graph))
+    };
+    night("monday")?.succeed()?;
+    for (removal, refusal) in [("1", "have been removed"), ("--graph monday", "key"), ("2", "monday")] {
+        fixture.command(&format!("rm {removal}")).succeed()?;
+        night("monday")?.fail(&[refusal])?;
+        assert_eq!(names(&folder), ["_SUCCESS", "result.parquet"]);
+    }
+    night("never-loaded")?.fail(&[])?;
+    assert!(!folder.exists());
+    Ok(())
+}
+
+#[test]
+fn a_table_that_is_exported_while_a_batch_waits_is_replaced_or_withdrawn() -> Result<()> {
+    let fixture = two_nights()?;
+    let folder = fixture.path("out/near");
+    for (graph, edges, left) in
+        [("a", "monday.csv", &["_SUCCESS", "result.parquet"][..]), ("b", "tuesday.csv", &[])]
+    {
+        search(&fixture, "monday")?.succeed()?;
+        let mut waiting = search(&fixture, graph)?.words("--await-load 10m").spawn()?;
+        let overlap = || {
+            eventually(|| (!folder.exists()).then_some(()).context("the folder is not cleared yet"))?;
+            fixture.command("export 1").path("--to", fixture.path("out")).succeed()?;
+            fixture.command(&format!("load {graph}")).path("--edges", fixture.path(edges)).succeed()
+        };
+        let overlapped = overlap();
+        if overlapped.is_err() {
+            waiting.kill()?;
+        }
+        let status = waiting.wait()?;
+        overlapped?;
+        assert_eq!(status.success(), !left.is_empty());
+        assert_eq!(names(&folder), left);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_file_of_the_same_parquet_library_is_not_taken_for_a_result() -> Result<()> {
+    let fixture = two_nights()?;
+    fixture
+        .command("generate --model payments --edges 1000")
+        .path("--out", fixture.path("data"))
+        .succeed()?;
+    let theirs = fs::read(&files_under(&fixture.path("data/vertices"))?[0])?;
+    let file = fixture.write("out/near/result.parquet", "")?;
+    fs::write(&file, &theirs)?;
+    search(&fixture, "monday")?.fail(&["not from an earlier download"])?;
+    assert_eq!(fs::read(&file)?, theirs);
+    Ok(())
+}
+
+#[test]
+fn no_url_is_taken_for_a_local_folder() -> Result<()> {
+    let fixture = two_nights()?;
+    search(&fixture, "monday")?.succeed()?;
+    for url in ["s3a://lake/night", "gs://lake/night", "S3://lake/night", "s3:/lake/night", "dbfs:/night"] {
+        fixture.command(&format!("result 1 --out {url}")).fail(&["such a URL"])?;
+        fixture.command(&format!("export 1 --to {url}")).fail(&["such a URL"])?;
+        fixture.submit("monday", &[json!({"algorithm": "cc"})])?.path("--out", url).fail(&["such a URL"])?;
+    }
+    fixture.command("generate --model rmat --edges 10 --out s3://lake/data").fail(&["on a disk"]).map(drop)
 }

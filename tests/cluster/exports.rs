@@ -205,3 +205,50 @@ fn a_new_leader_keeps_the_files_that_were_staged() -> Result<()> {
     ensure!(staged.iter().all(|(_, inode)| published.iter().any(|(_, other)| inode == other)));
     Ok(())
 }
+
+#[test]
+fn a_joined_table_shares_its_folder_with_no_other_and_only_another_replaces_it() -> Result<()> {
+    let fixture = after_a_night(&Sample::skewed(300, 1200), "")?;
+    let result =
+        |words: &str, to: &str| fixture.command(&format!("result {words}")).path("--out", fixture.path(to));
+    export(&fixture, "1 2").succeed()?;
+    let before = inodes(&fixture)?;
+    export(&fixture, "1 2 --join").fail(&["read as part of the table"])?;
+    result("1 --top 1", "out/ranks").fail(&["a few chosen rows"])?;
+    ensure!(inodes(&fixture)? == before);
+
+    fs::remove_dir_all(fixture.path("out"))?;
+    for jobs in ["1 2", "1"] {
+        export(&fixture, &format!("{jobs} --join")).succeed()?;
+        let before = inodes(&fixture)?;
+        export(&fixture, "1 2").fail(&["is a table"])?;
+        result("1", "out/ranks").fail(&["is a table"])?;
+        result("1 --top 1", "out").fail(&["joined export"])?;
+        result("1", "out").fail(&["joined export"])?;
+        ensure!(inodes(&fixture)? == before);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_batch_that_has_lost_a_job_is_not_exported_as_if_it_were_whole() -> Result<()> {
+    let sample = Sample::skewed(300, 1200);
+    let fixture = after_a_night(&sample, "")?;
+    fixture.command("rm 1").succeed()?;
+    export(&fixture, "--batch 1 --join").fail(&["1 jobs of batch 1 have been removed"])?;
+    ensure!(!fixture.path("out").exists());
+    export(&fixture, "--batch 1").fail(&["1 jobs of batch 1 have been removed"])?;
+    check(&fixture, &sample, &jobs()[1..])
+}
+
+#[test]
+fn a_failed_jobs_earlier_table_goes_even_if_the_export_is_refused_another_folder() -> Result<()> {
+    let fixture = after_a_night(&Sample::skewed(300, 1200), "")?;
+    export(&fixture, "2").succeed()?;
+    fixture.write("out/ranks/theirs.parquet", "not ours")?;
+    let later = [jobs().remove(0), json!({"name": "parts", "algorithm": "bfs", "sources": [-1]})];
+    fixture.submit("g", &later)?.arg("--wait").fail(&[])?;
+    export(&fixture, "--batch 2").fail(&["theirs.parquet"])?;
+    ensure!(files_under(&fixture.path("out/parts"))?.is_empty());
+    Ok(())
+}

@@ -80,6 +80,9 @@ pub struct Batch {
     pub graph: String,
     /// In the order of submission, less any that were removed.
     pub jobs: Vec<JobStatus>,
+    /// How many were removed.
+    #[serde(default)]
+    pub removed: u64,
 }
 
 impl Batch {

@@ -5,6 +5,7 @@
 //! bytes.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::sync::Arc;
 
 use phantom_algorithms::Registry;
@@ -36,6 +37,7 @@ pub struct Subject {
 pub struct EndedJob {
     pub id: JobId,
     pub line: JobLine,
+    pub submitted_at: u64,
     /// Absent if it failed or was cancelled.
     pub output: Option<Object>,
 }
@@ -62,8 +64,11 @@ pub fn plan(request: &ExportRequest, subject: Subject, algorithms: Registry) -> 
         check_names(results.iter().flat_map(|result| &result.names), &common_names)?;
         let version = Fingerprint::of(&(subject.cluster, &results, &properties, request.join));
         let shards = if results.is_empty() { 0 } else { snapshot.shards.len() as u32 };
-        let folder = Folder { path, version: version.as_str()[..16].to_owned(), shards };
-        let table = ExportTable { folder, label: label(&subject, jobs), results };
+        let in_root = request.root.as_ref().and_then(|root| Path::new(&path).strip_prefix(root).ok());
+        let depth_in_root = in_root.map_or(0, |names| names.iter().count());
+        let version = version.as_str()[..16].to_owned();
+        let folder = Folder { path, depth_in_root, version, shards, is_joined: request.join };
+        let table = ExportTable { folder, label: label(&subject, jobs, request.join), results };
         plan_bytes += text_bytes(&table);
         if plan_bytes > MAX_EXPORT_PLAN_BYTES {
             return Err(format!(
@@ -143,12 +148,13 @@ fn check_folders(jobs: &[EndedJob]) -> Result<(), String> {
     }
 }
 
-fn label(subject: &Subject, jobs: &[EndedJob]) -> String {
-    let describe = |EndedJob { id, line, .. }: &EndedJob| {
+fn label(subject: &Subject, jobs: &[EndedJob], is_joined: bool) -> String {
+    let describe = |EndedJob { id, line, submitted_at, .. }: &EndedJob| {
         let spec = (line.json().len() <= LONGEST_QUOTED_JOB).then_some(line);
-        json!({"job": id, "name": line.name, "spec": spec})
+        json!({"job": id, "name": line.name, "submitted_at": submitted_at, "spec": spec})
     };
-    json!({"graph": subject.graph, "jobs": Vec::from_iter(jobs.iter().map(describe))}).to_string()
+    let jobs = Vec::from_iter(jobs.iter().map(describe));
+    json!({"graph": subject.graph, "joined": is_joined, "jobs": jobs}).to_string()
 }
 
 #[cfg(test)]
@@ -162,6 +168,7 @@ mod tests {
         let job = |number: usize| EndedJob {
             id: JobId(number as u64),
             line: JobLine::new(&json!({"name": number.to_string(), "algorithm": "cc"})).unwrap(),
+            submitted_at: 0,
             output: Some(RunId(2).output(number)),
         };
         let snapshot = Snapshot {

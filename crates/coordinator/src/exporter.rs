@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use phantom_api::{ErrorKind, Export, ExportRequest, Result};
 use phantom_io::tables::owners;
-use phantom_io::tables::staging::{self, Folder};
+use phantom_io::tables::staging::{self, Folder, Outcome, Publishing};
 use phantom_protocol::{ExportFile, ExportPlan};
 use phantom_runtime::Workers;
 use tracing::info;
@@ -76,16 +76,49 @@ impl Exporter {
         if let (Some(user), Some(root)) = (&request.user, &request.root) {
             self.claim(user, root).await?;
         }
-        match self.stage(request.to.clone()).await {
-            Ok(()) => self.for_each_folder(Folder::publish).await.map(drop),
-            Err(error) => {
+        for attempt in 0..staging::ATTEMPTS {
+            tokio::time::sleep(staging::pause_before(attempt)).await;
+            // The tables of jobs that have failed go first, whatever becomes of the others.
+            if self.publish(|folder| folder.shards == 0).await? == Outcome::Overtaken {
+                continue;
+            }
+            if let Err(error) = self.stage().await {
                 let discard = |folder: &Folder| {
                     folder.discard();
                     Ok(())
                 };
-                self.for_each_folder(discard).await.and(Err(error))
+                return self.for_each_folder(discard).await.and(Err(error));
+            }
+            if self.publish(|folder| folder.shards > 0).await? == Outcome::Done {
+                return Ok(());
             }
         }
+        Err(ErrorKind::Conflict.because(staging::contested(&request.to)))
+    }
+
+    /// Publishes the `chosen` tables. One that cannot be published does not leave the others stale.
+    async fn publish(&self, chosen: fn(&Folder) -> bool) -> Result<Outcome> {
+        let folders =
+            Vec::from_iter(self.plan.tables.iter().map(|table| &table.folder).filter(|it| chosen(it)));
+        let mut outcomes = Vec::new();
+        for folders in folders.chunks(FOLDERS_AT_ONCE) {
+            let begin = |&folder: &&Folder| {
+                let folder = folder.clone();
+                self.workers.blocking(move || folder.begin_publishing())
+            };
+            let begun = join_all(folders.iter().map(begin)).await;
+            // A leader that is frozen after this proof has its turns ended by whoever publishes there next.
+            if let Err(error) = self.leadership.confirm().await {
+                self.workers.blocking(move || drop(begun)).await;
+                return Err(error);
+            }
+            let finish = |begun: Result<Option<Publishing>, _>| {
+                self.workers.blocking(move || begun?.map_or(Ok(Outcome::Done), Publishing::finish))
+            };
+            outcomes.extend(join_all(begun.into_iter().map(finish)).await);
+        }
+        let outcomes = outcomes.into_iter().collect::<Result<Vec<_>, _>>().map_err(invalid)?;
+        Ok(if outcomes.contains(&Outcome::Overtaken) { Outcome::Overtaken } else { Outcome::Done })
     }
 
     /// Fails unless every table lies in a folder that is the user's, or now becomes theirs.
@@ -107,8 +140,9 @@ impl Exporter {
         Ok(())
     }
 
-    async fn stage(&self, destination: String) -> Result<()> {
-        self.workers.blocking(move || staging::create_destination(&destination)).await.map_err(invalid)?;
+    async fn stage(&self) -> Result<()> {
+        let first = self.plan.tables[0].folder.clone();
+        self.workers.blocking(move || first.create_destination()).await.map_err(invalid)?;
         let missing = self.for_each_folder(Folder::prepare).await?;
         let of_table = |(table, shards): (u32, Vec<u32>)| {
             shards.into_iter().map(move |shard| ExportFile { table, shard })

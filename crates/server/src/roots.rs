@@ -6,6 +6,9 @@ use std::path::{Path, PathBuf};
 
 use phantom_api::{ErrorKind, Result};
 
+/// How the name of the file begins that gives a folder in an export root to a user.
+const MARK_PREFIX: &str = ".owner-";
+
 /// The folders and `s3://` prefixes that the operator has opened to users. By default there are none.
 #[derive(Clone, Default)]
 pub struct Roots(pub Vec<String>);
@@ -63,6 +66,10 @@ pub(crate) fn destination(path: &str, roots: Option<&Roots>) -> Result<(String, 
         return Err(
             ErrorKind::Invalid.because(format!("a destination has at most {LONGEST} bytes, and no `..`"))
         );
+    }
+    if let Some(name) = path.split('/').find(|segment| segment.starts_with(MARK_PREFIX)) {
+        let reason = format!("a name like `{name}` says whose a folder is, so no destination may have one");
+        return Err(ErrorKind::Invalid.because(reason));
     }
     let admitted = spelling(path).and_then(|spelled| match roots {
         None => Some((spelled, None)),

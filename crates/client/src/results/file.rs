@@ -2,19 +2,19 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufWriter};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use phantom_api::{Error, ErrorKind, Result};
 use phantom_format::columns::{Column, Field};
-use phantom_io::tables::ParquetWriter;
-use phantom_io::tables::output::{DRAFT_PREFIX, DRAFT_SUFFIX_LENGTH, LABEL_KEY, RESULT_FILE, SUCCESS_FILE};
+use phantom_io::tables::output::{self, DRAFT_PREFIX, DRAFT_SUFFIX_LENGTH, LABEL_KEY};
+use phantom_io::tables::{ParquetWriter, is_s3};
 use phantom_runtime::private;
 use tempfile::NamedTempFile;
 
 /// Where a result is saved.
 #[derive(Clone, Copy)]
 pub struct Destination<'a> {
-    /// The folder, which is made if it is missing.
+    /// The folder, which is made if it is missing, or an `s3://` prefix.
     pub folder: &'a Path,
     /// Says which download this is. It is kept in the file's footer.
     pub label: &'a str,
@@ -25,11 +25,12 @@ pub struct ResultFile {
     writer: ParquetWriter<BufWriter<File>>,
     draft: NamedTempFile,
     folder: Folder,
+    label: String,
 }
 
 /// Removes a folder that was made for a result that never came.
 struct Folder {
-    path: PathBuf,
+    path: String,
     is_new: bool,
 }
 
@@ -44,25 +45,30 @@ impl Drop for Folder {
 
 impl Folder {
     fn error(&self, cause: impl std::fmt::Display) -> Error {
-        ErrorKind::Invalid.because(format!("cannot write to {}: {cause}", self.path.display()))
+        ErrorKind::Invalid.because(format!("cannot write to {}: {cause}", self.path))
     }
 }
 
 impl ResultFile {
     pub fn create(destination: Destination, fields: &[Field]) -> Result<Self> {
-        let path = destination.folder;
-        let folder = Folder { path: path.into(), is_new: !path.exists() };
-        private::create_folder(path).map_err(|cause| folder.error(cause))?;
+        let path = destination.folder.to_str().ok_or_else(|| {
+            ErrorKind::Invalid.because(format!("the path {} is not UTF-8", destination.folder.display()))
+        })?;
+        let folder = Folder { path: path.into(), is_new: !is_s3(path) && !destination.folder.exists() };
+        output::create_folder(path).map_err(|cause| folder.error(cause))?;
+        let drafts = if is_s3(path) { std::env::temp_dir() } else { path.into() };
         let draft = tempfile::Builder::new()
             .prefix(DRAFT_PREFIX)
             .rand_bytes(DRAFT_SUFFIX_LENGTH)
-            .make_in(path, create_private);
+            .make_in(drafts, create_private);
         let draft = draft.map_err(|cause| folder.error(cause))?;
+        // The lock tells others that this draft is not left over from a download that was killed.
+        let _ = draft.as_file().try_lock();
         let file = draft.as_file().try_clone().map_err(|cause| folder.error(cause))?;
         let writer = ParquetWriter::for_result(BufWriter::with_capacity(1 << 20, file), fields);
         let mut writer = writer.map_err(|cause| folder.error(cause))?;
         writer.annotate(LABEL_KEY, destination.label);
-        Ok(Self { writer, draft, folder })
+        Ok(Self { writer, draft, folder, label: destination.label.to_owned() })
     }
 
     pub async fn append(mut self, columns: Vec<Column>) -> Result<Self> {
@@ -75,26 +81,17 @@ impl ResultFile {
 
     pub async fn commit(self) -> Result<()> {
         blocking(move || {
-            let Self { folder, draft, writer } = self;
+            let Self { folder, draft, writer, label } = self;
             let buffered = writer.finish().map_err(|cause| folder.error(cause))?;
             buffered.into_inner().map_err(|cause| folder.error(cause))?;
-            publish(draft, &folder.path).map_err(|cause| folder.error(cause))
+            if !is_s3(&folder.path) {
+                draft.as_file().sync_all().map_err(|cause| folder.error(cause))?;
+            }
+            output::publish(&folder.path, draft.path(), &label)
+                .map_err(|cause| ErrorKind::Invalid.because(cause))
         })
         .await
     }
-}
-
-/// Renames a whole draft into place, and then writes the marker. The syncs keep that order through a power cut.
-fn publish(draft: NamedTempFile, folder: &Path) -> io::Result<()> {
-    let marker = folder.join(SUCCESS_FILE);
-    draft.as_file().sync_all()?;
-    if marker.exists() {
-        fs::remove_file(&marker)?;
-    }
-    draft.persist(folder.join(RESULT_FILE))?;
-    // Some network and user-space file systems cannot sync a folder, and keep renames in order anyway.
-    let _ = File::open(folder).and_then(|folder| folder.sync_all());
-    create_private(&marker).map(drop)
 }
 
 fn create_private(path: &Path) -> io::Result<File> {

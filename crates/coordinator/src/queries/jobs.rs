@@ -47,11 +47,9 @@ pub fn status(view: View, scheduler: &Scheduler, id: JobId) -> Result<JobStatus>
 
 pub fn batch_status(view: View, scheduler: &Scheduler, id: BatchId) -> Result<Batch> {
     let batch = view.tables.jobs.batch(id)?;
-    Ok(Batch {
-        id,
-        graph: batch.graph.clone(),
-        jobs: statuses(view, scheduler, view.tables.jobs.of_batch(batch)),
-    })
+    let jobs = statuses(view, scheduler, view.tables.jobs.of_batch(batch));
+    let removed = (batch.jobs.end.0 - batch.jobs.start.0).saturating_sub(jobs.len() as u64);
+    Ok(Batch { id, graph: batch.graph.clone(), jobs, removed })
 }
 
 /// Whether at least `count` of a batch's jobs have ended, or all have.

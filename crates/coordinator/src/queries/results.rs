@@ -127,7 +127,8 @@ pub fn export_subject(view: View, request: &ExportRequest) -> Result<Subject> {
             return Err(ErrorKind::Lost.because(format!("job {id}: {LOST}")));
         }
         snapshots.extend(output.map(|_| job.snapshot));
-        jobs.push(EndedJob { id, line: job.line.clone(), output });
+        let submitted_at = view.tables.jobs.batch_of(job).submitted_at;
+        jobs.push(EndedJob { id, line: job.line.clone(), submitted_at, output });
     }
     if snapshots.len() > 1 {
         return invalid("the jobs of one export must be on one snapshot");

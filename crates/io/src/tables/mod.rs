@@ -10,7 +10,8 @@
 //!    `file` and `s3` fetch the bytes, and `memory` refuses what cannot fit. A file's `stamp` holds it to the version
 //!    that was planned, and [`Notes`] gather the doubts that only a whole reading can raise.
 //!
-//! [`output`] looks after the folder that a result is written to, and [`owners`] says which user may export to it.
+//! Downloads reach a user's folder through [`output`], and exports through [`staging`]. Both `publish` in the same way, and
+//! [`owners`] says which user may export where.
 
 mod csv;
 mod error;
@@ -23,6 +24,7 @@ pub mod output;
 pub mod owners;
 mod parquet;
 mod plan;
+mod publish;
 mod s3;
 mod split;
 pub mod staging;
@@ -39,7 +41,7 @@ use serde::{Deserialize, Serialize};
 pub use self::parquet::{ColumnwiseWriter, ParquetWriter, RowGroup};
 pub use error::Error;
 pub use notes::Notes;
-pub use s3::{export, is_s3};
+pub use s3::is_s3;
 pub use split::Split;
 pub use warnings::Warning;
 

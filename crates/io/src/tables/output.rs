@@ -1,110 +1,124 @@
 //! The folder, on a disk or in S3, that holds one downloaded result.
 //!
-//! A finished folder has [`RESULT_FILE`] and then [`SUCCESS_FILE`]. Before a download begins, [`clear`] removes
-//! what an earlier one left, so that a job that fails tonight does not seem to have last night's answer. It
-//! removes only files that Phantom wrote, which it knows by their names and by the Parquet footer.
+//! A download is written as a draft, and then [published](publish) as [`RESULT_FILE`] in the place of whatever earlier
+//! download or export is there by then. [`withdraw`] removes an earlier table that has no replacement, so that a job that
+//! fails tonight does not seem to have last night's answer.
 
-use std::{fs, io};
+use std::path::Path;
+use std::{io, thread};
 
-use crate::tables::file::File;
-use crate::tables::{Error, parquet, s3};
+use crate::tables::publish::{
+    self, ATTEMPTS, Change, Contents, Outcome, OwnFile, Place, Source, Turn, cannot_write, contested,
+};
+pub use crate::tables::publish::{
+    DRAFT_PREFIX, DRAFT_SUFFIX_LENGTH, LABEL_KEY, Origin, RESULT_FILE, SUCCESS_FILE, Shape,
+};
+use crate::tables::{Error, s3};
 
-pub use s3::SUCCESS_FILE;
-
-/// The file that holds the rows.
-pub const RESULT_FILE: &str = "result.parquet";
-/// How the name of a result file begins until the file is whole.
-pub const DRAFT_PREFIX: &str = ".draft-";
-/// How many random characters follow [`DRAFT_PREFIX`].
-pub const DRAFT_SUFFIX_LENGTH: usize = 6;
-/// The key, in a result file's footer, of the label that says which download the file is.
-pub const LABEL_KEY: &str = "phantom.result";
-
-/// Removes an earlier download or export from `folder`, unless its label is `keep`. The folder need not exist.
-///
-/// It then fails if the folder holds a table that Phantom did not write, since readers would take the two for one.
-pub fn clear(folder: &str, keep: Option<&str>) -> Result<(), Error> {
-    let files = files_in(folder).map_err(|error| Error::at(folder, error))?;
-    let named = |name: &str| files.iter().find(|file| file.below(folder) == name);
-    let mut ours: Vec<_> = files.iter().filter(|file| is_draft(file.below(folder))).collect();
-    let mut kept = Vec::new();
-
-    let mut exported = Vec::new();
-    for file in files.iter().filter(|file| exported_part(file.below(folder)).is_some()) {
-        exported.extend(parquet::result_label(file)?.map(|_| file));
-    }
-    let label = named(RESULT_FILE).map(parquet::result_label).transpose()?.flatten();
-    // A marker that stands alone was left when someone moved the result away.
-    let marker_stands_alone = files.len() == ours.len() + 1;
-    if label.is_some() || marker_stands_alone || !exported.is_empty() {
-        // The marker goes first, so that it never stands beside a missing result.
-        let download = [SUCCESS_FILE, RESULT_FILE].into_iter().filter_map(named);
-        let download = download.filter(|file| label.is_some() || file.below(folder) == SUCCESS_FILE);
-        if keep.is_some() && keep == label.as_deref() {
-            kept.extend(download);
-        } else {
-            ours.extend(download);
+/// Fails if `path` is meant as a URL, but is not one of S3. It would otherwise be taken for a local folder.
+pub fn check_destination(path: &str) -> Result<(), Error> {
+    let is_scheme = |text: &str| {
+        text.starts_with(|c: char| c.is_ascii_alphabetic())
+            && text.chars().all(|c| c.is_ascii_alphanumeric() || "+-._".contains(c))
+    };
+    match path.split_once(":/") {
+        Some((scheme, _)) if is_scheme(scheme) && !s3::is_s3(path) => {
+            Err(Error::at(path, "Phantom cannot write to such a URL; give a folder, or s3://BUCKET/PREFIX"))
         }
-    }
-    ours.extend(exported);
-    for file in &ours {
-        remove(file)
-            .map_err(|error| Error::at(file, format!("cannot remove this earlier result: {error}")))?;
-    }
-
-    let mut others = files.iter().filter(|file| !ours.contains(file) && !kept.contains(file));
-    match others.find(|file| is_table(file.below(folder))) {
-        None => Ok(()),
-        Some(file) => Err(Error::at(
-            file,
-            "this is not from an earlier download, and it would be read as part of the result; \
-             move it, or choose another folder",
-        )),
+        _ => Ok(()),
     }
 }
 
-/// Whether readers of a folder would take a file of this name for part of its table, or for its marker.
-pub(super) fn is_table(name: &str) -> bool {
-    name == SUCCESS_FILE || (name.ends_with(".parquet") && !name.starts_with('.'))
+/// Durably makes a private folder, and any that are missing above it.
+pub fn create_folder(path: &str) -> io::Result<()> {
+    Place::at(path).create()
 }
 
-/// The version and the shard in the name of a file of an [export](super::staging).
-pub(super) fn exported_part(name: &str) -> Option<(&str, u32)> {
-    version_and_shard(name.strip_prefix("part-")?.strip_suffix(".parquet")?)
+/// Makes the folder that is to hold a folder for each job. It fails if that is itself a table.
+pub fn create_parent(path: &str) -> Result<(), Error> {
+    let place = Place::at(path);
+    place.create().map_err(|error| Error::at(format!("cannot create {path}"), error))?;
+    publish::refuse_enclosing_table(&place)?;
+    publish::refuse_partitions(&place)
 }
 
-/// Reads `VERSION-SHARD`, where the version is sixteen hexadecimal digits.
-pub(super) fn version_and_shard(text: &str) -> Option<(&str, u32)> {
-    let (version, shard) = text.split_once('-')?;
-    let is_version = version.len() == 16 && version.bytes().all(|byte| byte.is_ascii_hexdigit());
-    let number = shard.parse().ok().filter(|number| format!("{number:05}") == shard)?;
-    is_version.then_some((version, number))
+/// Fails if a download of this `shape` could not be published in `folder`, and changes nothing.
+pub fn check(folder: &str, shape: Shape) -> Result<(), Error> {
+    let place = Place::at(folder);
+    let absolute = if place.is_s3() { Ok(folder.into()) } else { std::path::absolute(folder) };
+    if let Some(parent) = absolute.as_deref().ok().and_then(Path::parent).and_then(Path::to_str) {
+        publish::refuse_enclosing_table(&Place::at(parent))?;
+    }
+    survey(&place)?.admit(&place, shape)
 }
 
-pub(super) fn is_draft(name: &str) -> bool {
-    name.strip_prefix(DRAFT_PREFIX).is_some_and(|suffix| {
-        suffix.len() == DRAFT_SUFFIX_LENGTH && suffix.bytes().all(|byte| byte.is_ascii_alphanumeric())
+/// Makes `draft`, which is whole and has this `label`, the only table in `folder`. Unless that is in S3, the draft is in it.
+pub fn publish(folder: &str, draft: &Path, label: &str) -> Result<(), Error> {
+    let place = Place::at(folder);
+    change(&place, |contents| {
+        contents.admit(&place, Origin::from_label(label, &[]).shape)?;
+        let name =
+            draft.file_name().filter(|_| !place.is_s3()).map(|name| name.to_string_lossy().into_owned());
+        let source = name.clone().map_or_else(|| Source::Local(draft.into()), Source::Beside);
+        // On a file system without locks its own draft seems to be left over.
+        let litter = contents.drafts.iter().filter(|&other| Some(other) != name.as_ref()).cloned().collect();
+        Ok(Some(Change {
+            new: vec![(source, RESULT_FILE.to_owned())],
+            litter,
+            draft: name,
+            ..Change::default()
+        }))
     })
 }
 
-/// The entries directly in `folder`.
-pub(super) fn files_in(folder: &str) -> io::Result<Vec<File>> {
-    if s3::is_s3(folder) {
-        return Ok(s3::children(folder)?.into_iter().map(|(path, len)| File::unpinned(path, len)).collect());
-    }
-    let entries = match fs::read_dir(folder) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
-        entries => entries?,
+/// Removes the download or export of one job from `folder`, if it `is_stale`. The folder need not exist.
+///
+/// It then fails if the folder holds another table, which a download could not replace.
+pub fn withdraw(folder: &str, is_stale: impl Fn(&Origin) -> bool) -> Result<(), Error> {
+    let place = Place::at(folder);
+    let decide = |contents: &Contents| {
+        let stays = |file: &OwnFile| file.is_joined() || file.origin.as_ref().is_some_and(|it| !is_stale(it));
+        let holds_any = contents.has_marker || !contents.visible.is_empty() || !contents.drafts.is_empty();
+        let change = Change { litter: contents.drafts.clone(), ..Change::default() };
+        (!contents.visible.iter().any(stays) && (holds_any || contents.has_turns)).then_some(change)
     };
-    let mut files = Vec::new();
-    for entry in entries {
-        let path = entry?.path();
-        let len = fs::metadata(&path).map_or(0, |metadata| metadata.len());
-        files.push(File::unpinned(path.to_string_lossy().into_owned(), len));
+    let contents = survey(&place)?;
+    if decide(&contents).is_some() {
+        change(&place, |contents| Ok(decide(contents))).or_else(|error| match is_full(&place) {
+            true => withdraw_without_a_turn(&place, &contents).map_err(|error| cannot_write(folder, error)),
+            false => Err(error),
+        })?;
     }
-    Ok(files)
+    contents.admit(&place, Shape::Downloaded)
 }
 
-pub(super) fn remove(file: &File) -> io::Result<()> {
-    if s3::is_s3(&file.path) { s3::Object::at(&file.path)?.delete() } else { fs::remove_file(&file.path) }
+/// Whether a disk has no room even for a turn. Nobody else can then publish there either.
+fn is_full(place: &Place) -> bool {
+    let lacks_room = [io::ErrorKind::StorageFull, io::ErrorKind::QuotaExceeded];
+    !place.is_s3() && Turn::open(place, true).is_err_and(|error| lacks_room.contains(&error.kind()))
+}
+
+fn withdraw_without_a_turn(place: &Place, contents: &Contents) -> io::Result<()> {
+    if contents.has_marker {
+        place.remove(SUCCESS_FILE)?;
+        place.sync()?;
+    }
+    contents.names().iter().chain(&contents.drafts).try_for_each(|name| place.remove(name))?;
+    place.sync()
+}
+
+fn survey(place: &Place) -> Result<Contents, Error> {
+    Contents::of(place, None).map_err(|error| cannot_write(&place.path, error))
+}
+
+/// A command that still runs is entitled to its turn, however long it has been frozen.
+fn change(place: &Place, decide: impl Fn(&Contents) -> Result<Option<Change>, Error>) -> Result<(), Error> {
+    for attempt in 0..ATTEMPTS {
+        thread::sleep(publish::pause_before(attempt));
+        let turn = Turn::open(place, true).map_err(|error| cannot_write(&place.path, error))?;
+        if turn.take(None, |_, contents| decide(contents))? == Outcome::Done {
+            return Ok(());
+        }
+    }
+    Err(contested(&place.path))
 }

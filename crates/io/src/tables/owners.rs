@@ -2,16 +2,16 @@
 //!
 //! The nodes write every user's files under one account, so the storage cannot keep users apart. Instead, each folder
 //! directly in a root belongs to the first user who exports into it, with all that lies below it. An empty file named
-//! `.owner-USER` in that folder says so. No job's name begins with a dot, so no export can make or remove such a file.
+//! `.owner-USER` in that folder says so. No job's name begins with a dot, and no destination may have such a name
+//! in it, so no export can make or remove one.
 
+use std::io;
 use std::path::Path;
-use std::{fs, io};
 
 use parking_lot::Mutex;
-use phantom_runtime::private;
 
-use crate::tables::output::files_in;
-use crate::tables::{Error, s3};
+use crate::tables::Error;
+use crate::tables::publish::{Kind, Place, cannot_write};
 
 pub(super) const MARK_PREFIX: &str = ".owner-";
 
@@ -26,45 +26,33 @@ pub fn top_folder(root: &str, path: &str) -> Option<String> {
 
 /// Whether `user` may write in `folder`, which lies directly in a root. It becomes theirs if it is missing or empty.
 pub fn claim(folder: &str, user: &str) -> Result<bool, Error> {
-    if Path::new(folder).is_symlink() {
-        return Err(Error::at(folder, "this is a link, which an export does not follow"));
-    }
-    let mark = mark(folder, user);
-    let is_marked = || io::Result::Ok(files_in(folder)?.iter().any(|file| file.path == mark));
+    let mark = format!("{MARK_PREFIX}{user}");
+    let (root, name) = folder.rsplit_once('/').unwrap_or_default();
     let claim = || {
+        let root = Place::at(root);
+        root.create()?;
+        let place = root.create_child(name, true)?;
+        let is_marked = || {
+            io::Result::Ok(
+                place.entries()?.iter().any(|entry| entry.name == mark && entry.kind == Kind::File),
+            )
+        };
         if is_marked()? {
             return Ok(true);
         }
         let _claiming = CLAIMING.lock();
-        if is_empty(folder)? {
-            create(folder, &mark)?;
+        if place.entries()?.is_empty() {
+            place.create_empty(&mark, true)?;
+            place.sync()?;
         }
         is_marked()
     };
-    claim().map_err(|error: io::Error| Error::at(folder, format!("cannot write there: {error}")))
+    claim().map_err(|error| cannot_write(folder, error))
 }
 
 /// The file that lets `user` write in `folder`.
 pub fn mark(folder: &str, user: &str) -> String {
     format!("{folder}/{MARK_PREFIX}{user}")
-}
-
-fn is_empty(folder: &str) -> io::Result<bool> {
-    match s3::is_s3(folder) {
-        true => Ok(s3::first_names(folder, 1)?.is_empty()),
-        false => Ok(files_in(folder)?.is_empty()),
-    }
-}
-
-fn create(folder: &str, mark: &str) -> io::Result<()> {
-    if s3::is_s3(folder) {
-        return s3::Object::at(mark)?.create_empty();
-    }
-    private::create_folder(Path::new(folder))?;
-    private::file_options().write(true).create_new(true).open(mark)?.sync_all()?;
-    // Some network and user-space file systems cannot sync a folder.
-    let _ = fs::File::open(folder).and_then(|folder| folder.sync_all());
-    Ok(())
 }
 
 #[cfg(test)]
@@ -87,6 +75,15 @@ mod tests {
             });
             assert_eq!(granted, 1);
         }
+    }
+
+    #[test]
+    fn a_folder_does_not_pass_for_the_mark_of_an_owner() {
+        let root = tempfile::tempdir().unwrap();
+        let folder = format!("{}/night", root.path().display());
+        assert!(claim(&folder, "intruder").unwrap());
+        std::fs::create_dir(mark(&folder, "analyst")).unwrap();
+        assert!(!claim(&folder, "analyst").unwrap());
     }
 
     #[test]

@@ -5,13 +5,12 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::path::PathBuf;
 use std::sync::{Arc, LazyLock, Mutex, mpsc};
 use std::time::Duration;
 use std::{fs, io};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::buffered::BufWriter;
 use object_store::path::Path;
@@ -20,29 +19,15 @@ use object_store::{
 };
 use tokio::io::AsyncWriteExt;
 
-use crate::tables::Error;
 use crate::tables::file::{CHANGED, File};
 
 /// The least that S3 takes as one part of an upload.
 const PART_BYTES: usize = 5 << 20;
 const SCHEME: &str = "s3://";
-/// The empty file that is written last. Schedulers and Spark take it to mean that a folder is complete.
-pub const SUCCESS_FILE: &str = "_SUCCESS";
 
 /// Whether `path` names something in S3.
 pub fn is_s3(path: &str) -> bool {
     path.starts_with(SCHEME)
-}
-
-/// Copies the files of a local `folder` to `url`, which the caller has cleared of earlier results.
-///
-/// S3 cannot rename a folder into place, so this follows Spark's custom: `_SUCCESS` is written last. If an
-/// upload fails, the others are deleted.
-pub fn export(folder: &std::path::Path, url: &str) -> Result<(), Error> {
-    let files = fs::read_dir(folder).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
-    let mut files: Vec<PathBuf> = files.map_err(|error| Error::at(folder.display(), error))?;
-    files.retain(|file| !file.ends_with(SUCCESS_FILE));
-    Object::at(url).and_then(|target| wait(target.upload(files))).map_err(|error| Error::at(url, error))
 }
 
 /// The URL, size and version of the object at `url`, or else of all those below it.
@@ -75,16 +60,16 @@ fn is_version(object: &ObjectMeta, listed: &str) -> bool {
         || object.last_modified.timestamp().to_string() == listed
 }
 
-/// The URL and size of each object directly below `url`.
-pub(crate) fn children(url: &str) -> io::Result<Vec<(String, u64)>> {
+/// The name and size of each object directly below `url`, and the name alone of each folder there.
+pub(crate) fn children(url: &str) -> io::Result<Vec<(String, Option<u64>)>> {
     let Object { store, key } = Object::at(url)?;
-    let listing = wait(async move { store.list_with_delimiter(Some(&key)).await.map_err(explain) })?;
-    let url = url.trim_end_matches('/');
-    let children = listing.objects.iter().map(|object| {
-        let name = object.location.filename().unwrap_or_default();
-        (format!("{url}/{name}"), object.size)
-    });
-    Ok(children.collect())
+    let prefix = key.clone();
+    let listing = wait(async move { store.list_with_delimiter(Some(&prefix)).await.map_err(explain) })?;
+    let name = |path: &Path| path.filename().unwrap_or_default().to_owned();
+    // Some programs stand an empty object in for the folder itself.
+    let objects = listing.objects.iter().filter(|object| object.location != key);
+    let objects = objects.map(|object| (name(&object.location), Some(object.size)));
+    Ok(objects.chain(listing.common_prefixes.iter().map(|folder| (name(folder), None))).collect())
 }
 
 /// The last parts of the keys of the first `count` objects below `url`.
@@ -144,9 +129,16 @@ impl Object {
         wait(async move { self.store.put(&self.key, Bytes::new().into()).await.map(drop).map_err(explain) })
     }
 
-    /// Moves the object within its bucket. S3 copies the bytes itself.
-    pub fn rename(self, to: Self) -> io::Result<()> {
-        wait(async move { self.store.rename(&self.key, &to.key).await.map_err(explain) })
+    pub fn exists(self) -> io::Result<bool> {
+        match wait(async move { self.store.head(&self.key).await }) {
+            Err(object_store::Error::NotFound { .. }) => Ok(false),
+            outcome => outcome.map(|_| true).map_err(explain),
+        }
+    }
+
+    /// Copies the object within its bucket. S3 moves the bytes itself.
+    pub fn copy(self, to: Self) -> io::Result<()> {
+        wait(async move { self.store.copy(&self.key, &to.key).await.map_err(explain) })
     }
 
     /// Begins to write the object, which appears whole or not at all.
@@ -154,30 +146,11 @@ impl Object {
         Writer(Some(BufWriter::with_capacity(self.store, self.key, PART_BYTES).with_max_concurrency(1)))
     }
 
-    async fn upload(self, files: Vec<PathBuf>) -> io::Result<()> {
-        let marker = self.key.clone().join(SUCCESS_FILE);
-        if self.store.head(&marker).await.is_ok() {
-            self.store.delete(&marker).await.map_err(explain)?;
-        }
-        let key_of =
-            |file: &PathBuf| self.key.clone().join(&*file.file_name().unwrap_or_default().to_string_lossy());
-        let uploads: Vec<_> = files.iter().map(|file| self.upload_one(file, key_of(file))).collect();
-        let outcome = async {
-            stream::iter(uploads).buffer_unordered(8).try_collect::<()>().await?;
-            self.store.put(&marker, Bytes::new().into()).await.map_err(explain)
-        };
-        let Err(error) = outcome.await else { return Ok(()) };
-        // Whatever broke the upload may break this too; the missing marker still tells readers.
-        let keys: Vec<_> = files.iter().map(key_of).map(Ok).collect();
-        self.store.delete_stream(stream::iter(keys).boxed()).count().await;
-        Err(error)
-    }
-
-    async fn upload_one(&self, file: &PathBuf, key: Path) -> io::Result<()> {
-        let mut source = tokio::io::BufReader::with_capacity(1 << 20, tokio::fs::File::open(file).await?);
-        let mut target = BufWriter::new(self.store.clone(), key);
-        tokio::io::copy_buf(&mut source, &mut target).await?;
-        target.shutdown().await
+    /// Writes a local file to the object, which appears only once the writer is finished.
+    pub fn upload(self, file: &std::path::Path) -> io::Result<Writer> {
+        let mut writer = Writer(Some(BufWriter::new(self.store, self.key)));
+        io::copy(&mut io::BufReader::with_capacity(1 << 20, fs::File::open(file)?), &mut writer)?;
+        Ok(writer)
     }
 }
 
@@ -220,6 +193,8 @@ impl Drop for Writer {
 fn connect(bucket: &str) -> io::Result<Arc<dyn ObjectStore>> {
     static STORES: Mutex<BTreeMap<String, Arc<dyn ObjectStore>>> = Mutex::new(BTreeMap::new());
     let mut stores = STORES.lock().expect("no panic while connecting");
+    #[cfg(test)]
+    stores.entry("memory".into()).or_insert_with(|| Arc::new(object_store::memory::InMemory::new()));
     if let Some(store) = stores.get(bucket) {
         return Ok(store.clone());
     }

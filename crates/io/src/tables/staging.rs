@@ -1,241 +1,214 @@
 //! A table that many nodes write into one folder, on a shared disk or in S3, with a file for each shard.
 //!
-//! Nodes only [stage](Folder::stage) files, under hidden names that readers skip. Once all are there, one process
-//! [publishes](Folder::publish) them: it removes the marker and the earlier table, renames the staged files, and writes
-//! the marker. So an earlier table stays whole until its successor is, and a node that wakes from a long pause can add
-//! nothing that a reader would see.
+//! Nodes only [stage](Folder::stage) files, under hidden names that readers skip. Once all are there, the leader
+//! [publishes](Folder::begin_publishing) them. So an earlier table stays whole until its successor is, and a node that wakes
+//! from a long pause can add nothing that a reader would see.
 //!
 //! Every name carries the table's *version*, a hash of all that decides its rows. A file of that version is therefore
 //! right whoever wrote it and whenever, and the folder itself records how far an interrupted export has come.
-//!
-//! Only Phantom's own files are ever removed. It knows them by their names, and the visible ones by their footers too.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, DirBuilder};
+use std::collections::BTreeMap;
+use std::fs;
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
-use std::path::Path;
-use std::thread;
 
-use phantom_runtime::private;
 use serde::{Deserialize, Serialize};
 
-use crate::tables::file::File;
-use crate::tables::output::{
-    RESULT_FILE, SUCCESS_FILE, exported_part, files_in, is_draft, is_table, remove, version_and_shard,
+use crate::tables::publish::{
+    self, Change, Contents, OwnFile, Place, STAGED_PREFIX, Shape, Source, Turn, cannot_write,
+    version_and_shard,
 };
-use crate::tables::{Error, owners, parquet, s3};
-
-const STAGED_PREFIX: &str = ".staged-";
-
-/// How many requests one folder in S3 is sent at once.
-const REQUESTS_AT_ONCE: usize = 16;
+pub use crate::tables::publish::{ATTEMPTS, Outcome, contested, pause_before};
+use crate::tables::{Error, s3};
 
 /// Where a table goes, and which table it is.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Folder {
     /// An absolute path or an `s3://` prefix, with no slash at its end.
     pub path: String,
+    /// How many of the path's last names lie in an export root. No link is followed at these, nor ever at the last.
+    pub depth_in_root: usize,
     /// Sixteen hexadecimal digits.
     pub version: String,
     /// How many files the table has. With none, publishing only takes the earlier table away.
     pub shards: u32,
+    /// Whether the table joins results, and lies in the export's destination itself and not in a folder of its job's name.
+    pub is_joined: bool,
 }
 
-/// What a folder holds of Phantom's.
-#[derive(Default)]
-struct Contents {
-    marker: Option<File>,
-    /// The shards of this version that have their final names.
-    published: BTreeSet<u32>,
-    staged: BTreeMap<u32, File>,
-    /// Visible files of other tables.
-    earlier: Vec<File>,
-    /// Hidden files that are of no use.
-    litter: Vec<File>,
-}
-
-/// Makes the folder that an export writes into. It is private unless it exists.
-pub fn create_destination(path: &str) -> Result<(), Error> {
-    match s3::is_s3(path) {
-        true => Ok(()),
-        false => private::create_folder(Path::new(path)).map_err(|error| cannot_write(path, error)),
-    }
+/// A folder at which the leader has a turn. Dropping it blocks.
+pub struct Publishing {
+    folder: Folder,
+    turn: Turn,
 }
 
 impl Folder {
+    /// The folder that the export was asked to write to.
+    pub fn destination(&self) -> &str {
+        self.path.rsplit_once('/').filter(|_| !self.is_joined).map_or(&self.path, |(parent, _)| parent)
+    }
+
+    /// Makes the destination of the export that has this table. It is private unless it exists. This fails if the table
+    /// would lie inside another.
+    pub fn create_destination(&self) -> Result<(), Error> {
+        let parent = self.create_parent().map_err(|error| cannot_write(&self.path, error))?;
+        publish::refuse_enclosing_table(&parent)?;
+        if self.is_joined { Ok(()) } else { publish::refuse_partitions(&parent) }
+    }
+
     /// Makes the folder, and returns the shards that have yet to be staged. It fails if the folder holds a table that
-    /// Phantom did not write, and changes no file.
+    /// this one may not replace, and changes no file.
     pub fn prepare(&self) -> Result<Vec<u32>, Error> {
-        if self.shards > 0 && !s3::is_s3(&self.path) && !Path::new(&self.path).is_dir() {
-            let path = Path::new(&self.path);
-            let mode = mode_of(path.parent().unwrap_or(path));
-            let created = mode.and_then(|mode| DirBuilder::new().mode(mode).create(path));
-            created.map_err(|error| cannot_write(&self.path, error))?;
+        if self.shards == 0 {
+            return Ok(Vec::new());
         }
-        Ok(self.missing_from(&self.survey()?).collect())
+        let survey = || {
+            let place = match s3::is_s3(&self.path) {
+                true => Place::at(&self.path),
+                false => self.open_parent()?.create_child(self.name(), self.is_joined)?,
+            };
+            Ok((Contents::of(&place, Some(&self.version))?, place))
+        };
+        let (contents, place) = survey().map_err(|error| cannot_write(&self.path, error))?;
+        contents.admit(&place, self.shape())?;
+        let sources = self.sources(&contents);
+        Ok((0..self.shards).filter(|shard| !sources.contains_key(shard)).collect())
     }
 
     /// Begins one shard's file. No two writers may give the same `writer` number for a shard.
     pub fn stage(&self, shard: u32, writer: u64) -> io::Result<StagedFile> {
-        let path = format!("{}/{STAGED_PREFIX}{}-{shard:05}", self.path, self.version);
-        if s3::is_s3(&path) {
-            return Ok(StagedFile(Sink::S3(s3::Object::at(&path)?.writer())));
-        }
-        let draft = Draft(format!("{path}.{writer}"));
-        let file = self.create_file(&draft.0).map_err(|error| match error.kind() {
+        let name = format!("{STAGED_PREFIX}{}-{shard:05}", self.version);
+        let place = self.open().map_err(|error| match error.kind() {
             io::ErrorKind::NotFound => io::Error::other("the folder is not there; every node must share it"),
             _ => error,
         })?;
-        Ok(StagedFile(Sink::Disk { file, draft, path }))
+        if place.is_s3() {
+            return Ok(StagedFile(Sink::S3(place.object(&name)?.writer())));
+        }
+        let draft_name = format!("{name}.{writer}");
+        let file = place.create_file(&draft_name, false)?;
+        Ok(StagedFile(Sink::Disk { file, draft: Draft { place, name: draft_name }, name }))
     }
 
-    /// Puts the staged files in place of the earlier table. After an interruption it may simply be called again.
-    pub fn publish(&self) -> Result<(), Error> {
-        let contents = self.survey()?;
-        if let Some(shard) = self.missing_from(&contents).next() {
-            let reason = format!(
-                "the file that a node wrote for shard {shard} is not there; every node must share the folder"
-            );
-            return Err(Error::at(&self.path, reason));
-        }
-        self.replace(contents).map_err(|error| cannot_write(&self.path, error))
+    /// Takes a turn at the folder, unless it is already as it should be. This changes nothing that readers see.
+    ///
+    /// The caller must prove that it still leads after this, and before it [finishes](Publishing::finish). Any later leader
+    /// then finds the turn, and ends it.
+    pub fn begin_publishing(&self) -> Result<Option<Publishing>, Error> {
+        let begin = || {
+            let place = match self.open() {
+                Err(error) if error.kind() == io::ErrorKind::NotFound && self.shards == 0 => return Ok(None),
+                place => place?,
+            };
+            let contents = Contents::of(&place, Some(&self.version))?;
+            let is_settled = contents.staged.is_empty() && contents.drafts.is_empty() && !contents.has_turns;
+            if is_settled && self.is_in_place(&contents) {
+                return Ok(None);
+            }
+            Ok(Some(Publishing { folder: self.clone(), turn: Turn::open(&place, false)? }))
+        };
+        begin().map_err(|error| cannot_write(&self.path, error))
     }
 
     /// Removes what an export that failed has staged, as far as it can.
     pub fn discard(&self) {
-        if let Ok(Contents { staged, litter, .. }) = self.survey() {
-            let _ = self.for_each(&Vec::from_iter(staged.into_values().chain(litter)), remove_if_there);
-        }
+        let Ok(place) = self.open() else { return };
+        let mut staged = place.entries().unwrap_or_default();
+        staged.retain(|entry| entry.name.starts_with(&format!("{STAGED_PREFIX}{}-", self.version)));
+        let _ = publish::for_each(&place, &staged, |entry| place.remove(&entry.name));
     }
 
-    fn replace(&self, contents: Contents) -> io::Result<()> {
-        let Contents { marker, staged, earlier, litter, .. } = contents;
-        let is_in_place = marker.is_some() == (self.shards > 0) && staged.is_empty() && earlier.is_empty();
-        if !is_in_place {
-            // The syncs keep the marker from standing beside a mixed table, even through a power cut.
-            marker.iter().try_for_each(remove_if_there)?;
-            self.sync();
-            self.for_each(&earlier, remove_if_there)?;
-            self.for_each(&Vec::from_iter(staged), |(shard, file)| {
-                rename(&file.path, &format!("{}/part-{}-{shard:05}.parquet", self.path, self.version))
-            })?;
-            self.sync();
-            if self.shards > 0 {
-                self.write_marker()?;
+    fn is_in_place(&self, contents: &Contents) -> bool {
+        let mut shards = Vec::from_iter(contents.visible.iter().map(|file| self.shard_in(file)));
+        shards.sort();
+        shards.into_iter().eq((0..self.shards).map(Some))
+            && contents.has_marker == (self.shards > 0)
+            && (self.shards == 0 || contents.obstacle.is_none())
+    }
+
+    /// The name of a whole file for each shard that has one. A visible file is preferred to a staged one.
+    fn sources<'a>(&self, contents: &'a Contents) -> BTreeMap<u32, &'a str> {
+        let staged = contents.staged.iter().filter_map(|name| {
+            Some((self.own_shard(version_and_shard(name.strip_prefix(STAGED_PREFIX)?))?, name.as_str()))
+        });
+        let visible =
+            contents.visible.iter().filter_map(|file| Some((self.shard_in(file)?, file.name.as_str())));
+        let mut sources = BTreeMap::from_iter(staged);
+        sources.extend(visible);
+        sources
+    }
+
+    /// Which shard of this table a file holds, if it holds one and is whole.
+    fn shard_in(&self, file: &OwnFile) -> Option<u32> {
+        self.own_shard(file.part()).filter(|_| file.origin.is_some())
+    }
+
+    fn own_shard(&self, named: Option<(&str, u32)>) -> Option<u32> {
+        named
+            .filter(|&(version, shard)| version == self.version && shard < self.shards)
+            .map(|(_, shard)| shard)
+    }
+
+    fn shape(&self) -> Shape {
+        if self.is_joined { Shape::Joined } else { Shape::Exported }
+    }
+
+    fn name(&self) -> &str {
+        self.path.rsplit('/').next().unwrap_or_default()
+    }
+
+    fn open(&self) -> io::Result<Place> {
+        if s3::is_s3(&self.path) { Ok(Place::at(&self.path)) } else { self.open_parent()?.child(self.name()) }
+    }
+
+    fn open_parent(&self) -> io::Result<Place> {
+        let (root, names) = self.way_to_parent();
+        names.into_iter().try_fold(root, |place, name| place.child(name))
+    }
+
+    fn create_parent(&self) -> io::Result<Place> {
+        let (root, names) = self.way_to_parent();
+        root.create()?;
+        names.into_iter().try_fold(root, |place, name| place.create_child(name, true))
+    }
+
+    /// The last folder on the path that may be reached through links, and the names that lead from it to this one's parent.
+    fn way_to_parent(&self) -> (Place, Vec<&str>) {
+        let mut names = Vec::from_iter(self.path.rsplitn(self.depth_in_root.max(1) + 1, '/').skip(1));
+        let root = names.pop().unwrap_or_default();
+        names.reverse();
+        (Place::at(root), names)
+    }
+}
+
+impl Publishing {
+    /// Puts the staged files in the place of the earlier table. After an interruption it may simply be begun again.
+    pub fn finish(self) -> Result<Outcome, Error> {
+        let Self { folder, turn } = self;
+        turn.take(Some(&folder.version), |turn, contents| {
+            let litter = contents.staged.iter().chain(&contents.drafts).cloned().collect();
+            let mut change = Change { litter, ..Change::default() };
+            if folder.shards == 0 {
+                // A joined table is no earlier run of the job that has failed.
+                return Ok((!contents.visible.iter().any(OwnFile::is_joined)).then_some(change));
             }
-        }
-        self.for_each(&litter, remove_if_there)
-    }
-
-    fn write_marker(&self) -> io::Result<()> {
-        let path = format!("{}/{SUCCESS_FILE}", self.path);
-        if s3::is_s3(&path) {
-            return s3::Object::at(&path)?.create_empty();
-        }
-        self.create_file(&path)?.sync_all()?;
-        self.sync();
-        Ok(())
-    }
-
-    fn missing_from(&self, contents: &Contents) -> impl Iterator<Item = u32> {
-        (0..self.shards)
-            .filter(|shard| !contents.published.contains(shard) && !contents.staged.contains_key(shard))
-    }
-
-    fn survey(&self) -> Result<Contents, Error> {
-        if Path::new(&self.path).is_symlink() {
-            return Err(Error::at(&self.path, "this is a link, which an export does not follow"));
-        }
-        let files = files_in(&self.path).map_err(|error| cannot_write(&self.path, error))?;
-        let is_ours = |file: &File| {
-            let name = file.below(&self.path);
-            let has_our_name = name == RESULT_FILE || exported_part(name).is_some();
-            Ok(has_our_name && parquet::result_label(file).map_err(io::Error::other)?.is_some())
-        };
-        let are_ours =
-            self.for_each_with(&files, is_ours).map_err(|error| cannot_write(&self.path, error))?;
-
-        let mut contents = Contents::default();
-        let mut has_others = false;
-        for (file, is_ours) in files.into_iter().zip(are_ours) {
-            let name = file.below(&self.path);
-            let own_shard = |named: Option<(&str, u32)>| {
-                named
-                    .filter(|&(version, shard)| version == self.version && shard < self.shards)
-                    .map(|(_, shard)| shard)
-            };
-            let staged = name.strip_prefix(STAGED_PREFIX).unwrap_or_default();
-            if name == SUCCESS_FILE {
-                contents.marker = Some(file);
-            } else if let Some(shard) = own_shard(exported_part(name)) {
-                // Nothing else could have this name, so one without a footer is ours and damaged.
-                match is_ours {
-                    true => _ = contents.published.insert(shard),
-                    false => contents.earlier.push(file),
+            contents.admit(&turn.place, folder.shape())?;
+            let sources = folder.sources(contents);
+            for shard in 0..folder.shards {
+                let missing = || {
+                    let reason = format!(
+                        "the file that a node wrote for shard {shard} is not there; every node must share the folder"
+                    );
+                    Error::at(&folder.path, reason)
+                };
+                let source = *sources.get(&shard).ok_or_else(missing)?;
+                let suffix = if turn.place.is_s3() { format!("-{}", turn.id) } else { String::new() };
+                let name = format!("part-{}-{shard:05}{suffix}.parquet", folder.version);
+                match source == name {
+                    true => _ = change.kept.insert(name),
+                    false => change.new.push((Source::Beside(source.to_owned()), name)),
                 }
-            } else if is_ours {
-                contents.earlier.push(file);
-            } else if let Some(shard) = own_shard(version_and_shard(staged)) {
-                contents.staged.insert(shard, file);
-            } else if is_draft(name) || staged.split('.').next().and_then(version_and_shard).is_some() {
-                contents.litter.push(file);
-            } else if is_table(name) {
-                let reason = "Phantom did not write this, and it would be read as part of the table; \
-                              move it, or choose another folder";
-                return Err(Error::at(file, reason));
-            } else if !name.starts_with(owners::MARK_PREFIX) {
-                has_others = true;
             }
-        }
-        let has_ours =
-            !(contents.published.is_empty() && contents.earlier.is_empty() && contents.staged.is_empty());
-        if let Some(marker) = contents.marker.as_ref().filter(|_| has_others && !has_ours) {
-            return Err(Error::at(
-                marker,
-                "this marks files that Phantom did not write; choose another folder",
-            ));
-        }
-        let repeated = contents.staged.extract_if(.., |shard, _| contents.published.contains(shard));
-        contents.litter.extend(repeated.map(|(_, file)| file));
-        Ok(contents)
-    }
-
-    /// A new file that whoever may read or write the folder may read or write too.
-    fn create_file(&self, path: &str) -> io::Result<fs::File> {
-        let mode = mode_of(Path::new(&self.path))? & 0o666;
-        fs::File::options().write(true).create_new(true).mode(mode).open(path)
-    }
-
-    /// Some network and user-space file systems cannot sync a folder, and keep renames in order anyway.
-    fn sync(&self) {
-        if !s3::is_s3(&self.path) {
-            let _ = fs::File::open(&self.path).and_then(|folder| folder.sync_all());
-        }
-    }
-
-    fn for_each<T: Sync>(&self, items: &[T], call: impl Fn(&T) -> io::Result<()> + Sync) -> io::Result<()> {
-        self.for_each_with(items, call).map(drop)
-    }
-
-    /// Makes a call for each item, several at once if each is a request to S3.
-    fn for_each_with<T: Sync, R: Send>(
-        &self,
-        items: &[T],
-        call: impl Fn(&T) -> io::Result<R> + Sync,
-    ) -> io::Result<Vec<R>> {
-        let call_all = |items: &[T]| items.iter().map(&call).collect::<io::Result<Vec<R>>>();
-        if !s3::is_s3(&self.path) || items.len() < 2 {
-            return call_all(items);
-        }
-        thread::scope(|scope| {
-            let shares = items.chunks(items.len().div_ceil(REQUESTS_AT_ONCE));
-            let threads: Vec<_> = shares.map(|share| scope.spawn(|| call_all(share))).collect();
-            let mut outcomes = Vec::new();
-            for thread in threads {
-                outcomes.extend(thread.join().expect("a request does not panic")?);
-            }
-            Ok(outcomes)
+            Ok(Some(change))
         })
     }
 }
@@ -244,16 +217,19 @@ impl Folder {
 pub struct StagedFile(Sink);
 
 enum Sink {
-    Disk { file: fs::File, draft: Draft, path: String },
+    Disk { file: fs::File, draft: Draft, name: String },
     S3(s3::Writer),
 }
 
-/// The path of a file that is not whole yet.
-struct Draft(String);
+/// A file that is not whole yet.
+struct Draft {
+    place: Place,
+    name: String,
+}
 
 impl Drop for Draft {
     fn drop(&mut self) {
-        let _ = fs::remove_file(&self.0);
+        let _ = self.place.remove(&self.name);
     }
 }
 
@@ -261,7 +237,10 @@ impl StagedFile {
     /// Makes the file durable, and gives it its staged name.
     pub fn commit(self) -> io::Result<()> {
         match self.0 {
-            Sink::Disk { file, draft, path } => file.sync_all().and_then(|()| fs::rename(&draft.0, path)),
+            Sink::Disk { file, draft, name } => {
+                file.sync_all()?;
+                fs::rename(draft.place.reach(&draft.name), draft.place.reach(&name))
+            }
             Sink::S3(writer) => writer.finish(),
         }
     }
@@ -278,21 +257,4 @@ impl Write for StagedFile {
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
-}
-
-fn mode_of(path: &Path) -> io::Result<u32> {
-    Ok(fs::metadata(path)?.permissions().mode() & 0o777)
-}
-
-fn rename(from: &str, to: &str) -> io::Result<()> {
-    if s3::is_s3(from) { s3::Object::at(from)?.rename(s3::Object::at(to)?) } else { fs::rename(from, to) }
-}
-
-/// A writer that was given up may remove its own draft at any moment.
-fn remove_if_there(file: &File) -> io::Result<()> {
-    remove(file).or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
-}
-
-fn cannot_write(path: &str, error: io::Error) -> Error {
-    Error::at(path, format!("cannot write there: {error}"))
 }

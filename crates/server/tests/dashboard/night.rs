@@ -177,7 +177,7 @@ impl Service for Night {
     }
 
     async fn batch(&self, id: BatchId, _: usize, _: Duration) -> Result<Batch> {
-        Ok(Batch { id, graph: "night".into(), jobs: self.0.lock().unwrap().clone() })
+        Ok(Batch { id, graph: "night".into(), jobs: self.0.lock().unwrap().clone(), removed: 0 })
     }
 
     async fn rerun(&self, _: JobId, _: Option<u64>) -> Result<JobStatus> {

@@ -112,17 +112,14 @@ pub fn survey(file: &File) -> Result<Survey, Error> {
     })
 }
 
-/// The label of a file that Phantom wrote as a result, or `None` for any other file.
-pub fn result_label(file: &File) -> Result<Option<String>, Error> {
-    let Ok(footer) = Footer::read(file, &file.open()?) else { return Ok(None) };
+/// The label and the columns' names of a file that Phantom wrote as a result, or `None` for any other file.
+pub fn result_label(file: &File, handle: &Handle) -> Result<Option<(String, Vec<String>)>, Error> {
+    let footer = Footer::read(file, handle)?;
     let metadata = footer.metadata.file_metadata();
+    // Arrow carries the label over into a file that a user makes from a result.
+    let has_our_writer = metadata.created_by().is_some_and(|writer| writer.starts_with("parquet-rs "));
     let mut pairs = metadata.key_value_metadata().into_iter().flatten();
-    if let Some(pair) = pairs.find(|pair| pair.key == LABEL_KEY) {
-        return Ok(Some(pair.value.clone().unwrap_or_default()));
-    }
-    // Version 0.1.0 wrote no label. Its files are known by their writer and their first column.
-    let has_our_writer =
-        metadata.created_by().is_some_and(|writer| writer.starts_with("parquet-rs version 60."));
-    let starts_with_id = footer.schema.fields().first().is_some_and(|field| field.name() == "id");
-    Ok((has_our_writer && starts_with_id).then(String::new))
+    let label = pairs.find(|pair| pair.key == LABEL_KEY).filter(|_| has_our_writer);
+    let columns = || footer.schema.fields().iter().map(|field| field.name().clone()).collect();
+    Ok(label.map(|pair| (pair.value.clone().unwrap_or_default(), columns())))
 }
