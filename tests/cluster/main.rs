@@ -14,6 +14,7 @@ mod estimate;
 mod exports;
 mod fixture;
 mod groups;
+mod hung_destination;
 mod large_values;
 mod lifted;
 mod memory;

@@ -16,6 +16,7 @@ use phantom_transport::{Address, Client, Mesh, MeshConfig, Network, Routing};
 use crate::cache::Cache;
 use crate::meter::MeteredDisk;
 use crate::open_loads::OpenLoads;
+use crate::outlet::Destinations;
 use crate::running::{ComputingRuns, StoppedRuns};
 
 /// One node's settings.
@@ -63,6 +64,7 @@ pub struct Context {
     pub workers: Workers,
     pub cache: Cache,
     pub open_loads: OpenLoads,
+    pub destinations: Destinations,
     pub computing_runs: ComputingRuns,
     pub stopped_runs: StoppedRuns,
     /// Held while the pieces of a job are added up for one shard.
@@ -103,6 +105,7 @@ impl Context {
             replicas: Replicas::new(store.clone(), config.address.clone(), client.clone()),
             cache: Cache::new(shares.cache),
             open_loads: OpenLoads::default(),
+            destinations: Destinations::new(workers.clone()),
             computing_runs: ComputingRuns::default(),
             stopped_runs: StoppedRuns::default(),
             summing: tokio::sync::Mutex::default(),

@@ -4,7 +4,7 @@
 //! takes no more memory than one of a single result. If properties are wanted, rows go in the order in which those are
 //! stored, so that each chunk is read once.
 
-use std::io::{self, BufWriter};
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -12,21 +12,21 @@ use futures::future::try_join_all;
 use phantom_format::columns::{Bitmap, Column, Field, Kind};
 use phantom_format::graph::ResultColumn;
 use phantom_io::tables::output::LABEL_KEY;
-use phantom_io::tables::staging::StagedFile;
-use phantom_io::tables::{ColumnwiseWriter, ParquetWriter};
+use phantom_io::tables::{ColumnwiseWriter, ParquetWriter, RowGroup};
 use phantom_protocol::{Event, Export, ExportFile, ExportTable, Fault};
 use phantom_storage::Object;
 
 use crate::allowance::Allowance;
 use crate::columns::{ShardColumns, ShardResult};
 use crate::directory;
+use crate::outlet::{Outlet, Pending};
 use crate::run::Run;
 
 /// A row group ends at so many rows, or once its properties take so many bytes.
 const GROUP_ROWS: usize = 1 << 19;
 const GROUP_PROPERTY_BYTES: usize = 4 << 20;
 
-type Writer = ColumnwiseWriter<BufWriter<StagedFile>>;
+type Writer = ColumnwiseWriter<Pending>;
 
 /// Stages the node's files, several at once, and reports each.
 pub async fn run(run: &Run, order: Export) -> Result<Event, Fault> {
@@ -65,19 +65,25 @@ async fn stage(
         None => shard.ids().await?,
     };
     *latest_ids = Some((file.shard, ids.clone()));
-    let mut rows = Rows { order, table, ids, shard, latest: None };
+    let outlet = run.node.destinations.stage(&table.folder, file.shard, run.id.0).await;
+    let outlet = outlet.map_err(|error| cannot_write(&shard, table, error))?;
+    let mut rows = Rows { order, table, ids, shard, outlet, latest: None };
 
     let fields = rows.fields().await?;
     let open = || {
-        let out = BufWriter::with_capacity(1 << 20, table.folder.stage(file.shard, run.id.0)?);
-        let mut writer = ParquetWriter::for_result(out, &fields)?;
+        let mut writer = ParquetWriter::for_result(rows.outlet.buffer(), &fields)?;
         writer.annotate(LABEL_KEY, &table.label);
         writer.columnwise()
     };
     let mut writer = open().map_err(|error| rows.cannot_write(error))?;
     rows.write_all(&mut writer).await?;
-    let commit = || writer.finish()?.into_inner()?.commit();
-    commit().map_err(|error| rows.cannot_write(error))
+    writer.finish().map_err(|error| rows.cannot_write(error))?;
+    rows.outlet.commit().await.map_err(|error| cannot_write(&rows.shard, table, error))
+}
+
+fn cannot_write(shard: &ShardColumns, table: &ExportTable, error: io::Error) -> Fault {
+    let node = &shard.node.config.process.id;
+    Fault::Input(format!("{node} cannot write to {}: {error}", table.folder.path))
 }
 
 /// One shard's rows of one table.
@@ -86,6 +92,7 @@ struct Rows<'a> {
     table: &'a ExportTable,
     shard: ShardColumns<'a>,
     ids: Arc<Column>,
+    outlet: Outlet,
     /// The result that was read last. Most tables have only one, which is then decoded once.
     latest: Option<Arc<ShardResult>>,
 }
@@ -149,13 +156,13 @@ impl Rows<'_> {
     ) -> Result<(), Fault> {
         let mut group = writer.row_group().map_err(|error| self.cannot_write(error))?;
         let ids = self.ids.take_rows(&indices.to_vec().into());
-        group.write(ids).map_err(|error| self.cannot_write(error))?;
+        self.write_column(&mut group, ids).await?;
         for exported in &self.table.results {
             let result = self.result(exported.output).await?;
             let has_row = |index: u32| result.has_row.get(index as usize);
             if result.columns.is_empty() && self.order.plan.is_joined {
                 let is_member = Bitmap::matching(indices, has_row).as_arrow().clone();
-                group.write(Column::Bool(is_member.into())).map_err(|error| self.cannot_write(error))?;
+                self.write_column(&mut group, Column::Bool(is_member.into())).await?;
                 continue;
             }
             let rows = indices.iter().map(|&index| result.row_of(index)).collect();
@@ -163,11 +170,18 @@ impl Rows<'_> {
                 let taken = ResultColumn { column: column.take_rows(&rows), holds_keys };
                 let shown =
                     directory::show(&self.shard, &self.order.directory, taken, Allowance::UNLIMITED).await?;
-                group.write(shown).map_err(|error| self.cannot_write(error))?;
+                self.write_column(&mut group, shown).await?;
             }
         }
-        let written = properties.into_iter().try_for_each(|column| group.write(column));
-        written.and_then(|()| group.finish()).map_err(|error| self.cannot_write(error))
+        for column in properties {
+            self.write_column(&mut group, column).await?;
+        }
+        group.finish().map_err(|error| self.cannot_write(error))
+    }
+
+    async fn write_column(&mut self, group: &mut RowGroup<'_, Pending>, column: Column) -> Result<(), Fault> {
+        group.write(column).map_err(|error| self.cannot_write(error))?;
+        self.outlet.drain().await.map_err(|error| self.cannot_write(error))
     }
 
     async fn result(&mut self, output: Object) -> Result<Arc<ShardResult>, Fault> {
@@ -178,7 +192,6 @@ impl Rows<'_> {
     }
 
     fn cannot_write(&self, error: io::Error) -> Fault {
-        let node = &self.shard.node.config.process.id;
-        Fault::Input(format!("{node} cannot write to {}: {error}", self.table.folder.path))
+        cannot_write(&self.shard, self.table, error)
     }
 }

@@ -12,8 +12,8 @@
 //!   stores each shard's `columns`, through a `cache`. `filters` may also read other jobs' results, whose string ids
 //!   are in the `directory`. `holders` sends such questions to the right nodes.
 //!
-//! An `export` and the `sum` of a job's pieces are runs too, in which each node works alone. Picking a few `rows` is only a request,
-//! within an `allowance` of bytes.
+//! An `export` and the `sum` of a job's pieces are runs too, in which each node works alone. An export's bytes leave
+//! through an `outlet`. Picking a few `rows` is only a request, within an `allowance` of bytes.
 //!
 //! The `routes` of a pass say which nodes those are, and where it stores.
 //! `running` stops runs, `memory` holds them to the node's limit, and `upkeep` looks after the disk meanwhile.
@@ -41,6 +41,7 @@ mod lookup;
 mod memory;
 mod meter;
 mod open_loads;
+mod outlet;
 mod pass;
 mod probe;
 mod reports;

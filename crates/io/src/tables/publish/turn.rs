@@ -90,7 +90,7 @@ pub enum Source {
 enum Ready {
     InTurn(String),
     /// It is too large to be copied, so all but the end of its upload has gone to its final name.
-    Uploading(Mutex<Option<s3::Writer>>),
+    Uploading(Box<Mutex<Option<s3::Writer>>>),
 }
 
 impl Turn {
@@ -221,7 +221,9 @@ impl Turn {
                 fs::hard_link(&from, &to).or_else(|_| fs::rename(&from, &to))?;
             }
             Source::Local(path) if fs::metadata(path)?.len() > LARGEST_COPY => {
-                return Ok(Ready::Uploading(Some(self.place.object(final_name)?.upload(path)?).into()));
+                return Ok(Ready::Uploading(Box::new(
+                    Some(self.place.object(final_name)?.upload(path)?).into(),
+                )));
             }
             Source::Local(path) => self.own.object(&name)?.upload(path)?.finish()?,
         }
