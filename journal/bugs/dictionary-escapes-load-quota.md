@@ -1,12 +1,19 @@
-# Dictionary-encoded properties escape the quotas
+# Dictionary-encoded properties escaped the quotas
 
-**State:** open.
+**State.** mended.
 
-**How it showed.** At 9fc7536: a file of 120 kB passed a `load_bytes` of 1 MiB and a `stored_bytes` of 100 MiB, and stored 400 MB.
+**How it showed.** A file of 120 kB passed a `load_bytes` of 1 MiB and a `stored_bytes` of 100 MiB, and stored 400 MB.
 
-**Cause.** Suspected, from reading the code. Properties are counted at their size in the file, and nothing checks the quota again
-(`crates/io/src/tables/parquet/footer.rs`).
+**Cause.** Properties were counted at their size in the file, and nothing checked the quotas again.
 
-**What was tried.** No fix has been tried yet.
+**Fix.** Each attempt at a user's load is told what the two quotas leave it. A node stops once it alone has stored more, and all
+check the total at the end. The load then fails as `over_quota`. This counts what is stored, so it holds for gzip and any other
+packing.
 
-**Test.** `tests/known_issues/test_dictionary_escapes_load_quota.py`, which is marked as expected to fail.
+**Test.** `tests/api/limits.rs`, `a_load_is_held_to_its_quotas_by_what_it_stores_and_not_by_the_size_of_its_files`. The
+reproduction now says `held`.
+
+**Cost.** Such a load fails late, and until then each node may store up to the whole allowance. A load's order has a new field,
+and there is a new fault.
+
+**Attempt to break it.** Not yet made.

@@ -6,7 +6,9 @@ use std::net::TcpStream;
 use std::thread;
 
 use anyhow::{Context, Result, ensure};
+use phantom_format::columns::{Column, Field, Kind};
 use phantom_harness::eventually;
+use phantom_io::tables::ParquetWriter;
 use serde_json::{Value, json};
 
 use crate::site::Site;
@@ -194,6 +196,30 @@ fn a_quota_that_the_operator_sets_outlasts_a_restart_and_says_what_to_do() -> Re
     submit(&site.bob).succeed()?;
     site.cluster.command("quota set --user ann kept_jobs=default").succeed()?;
     submit(&site.ann).succeed().map(drop)
+}
+
+#[test]
+fn a_load_is_held_to_its_quotas_by_what_it_stores_and_not_by_the_size_of_its_files() -> Result<()> {
+    let site = Site::start("")?;
+    let load = |name: &str, rows: usize| {
+        let path = site.path(&format!("open/{name}.parquet"));
+        let fields = [Field::new("id", Kind::Int), Field::new("terms", Kind::Text)];
+        let mut writer = ParquetWriter::new(fs::File::create(&path)?, &fields)?;
+        // The file's dictionary has the text once.
+        let terms = Column::texts(vec![&*"x".repeat(10_000); rows]);
+        writer.write(vec![Column::ints((0..rows as i64).collect()), terms])?;
+        writer.finish()?;
+        let load = site.command(&site.bob, "load").arg(name).path("--edges", site.path("open/edges.csv"));
+        anyhow::Ok(load.path("--vertices", path))
+    };
+    for (quota, other) in [("load_bytes", "stored_bytes"), ("stored_bytes", "load_bytes")] {
+        site.cluster.command(&format!("quota set --user bob {quota}=2MiB {other}=1GiB")).succeed()?;
+        // The smaller passes the quota only with both nodes' shares together.
+        for rows in [300, 3_000] {
+            load("large", rows)?.fail(&["unpacked", quota])?;
+        }
+    }
+    load("small", 100)?.succeed().map(drop)
 }
 
 #[test]

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::pin::pin;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
@@ -17,7 +17,7 @@ use phantom_format::graph::{Piece, ShardId};
 use phantom_ingest::{Error, NumberedRows, PropertyLoad, Sink, StoredProperties, Summary};
 use phantom_layout::Mirroring;
 use phantom_protocol::memory::{Shares, mebibytes};
-use phantom_protocol::{Build, Event, Fault, Load, Peers, Route, Snapshot};
+use phantom_protocol::{Allowance, Build, Event, Fault, Load, Peers, Route, Snapshot};
 use phantom_storage::{Failure, Upload};
 use phantom_transport::Exchange;
 use tokio::sync::mpsc;
@@ -113,7 +113,12 @@ impl Attempt<'_> {
                 })?
             }
         };
+        let stored_bytes = |summary: &Summary| summary.shards.iter().map(|shard| shard.bytes).sum::<u64>();
+        let topology_bytes = stored_bytes(&summary);
         let summary = stored.add_to(summary);
+        if let Some(allowance) = order.allowance {
+            allowance.check(stored_bytes(&summary), stored_bytes(&summary) - topology_bytes)?;
+        }
         check_room(run, &summary, peers, *mirroring)?;
 
         let build = self.build(&summary);
@@ -292,6 +297,10 @@ struct ShardWriter {
     /// The progress that was last reported, on the node that reports it.
     percent: Option<AtomicU32>,
     faults: mpsc::Sender<Fault>,
+    allowance: Option<Allowance>,
+    /// How many bytes it has been given, and how many of those are properties.
+    bytes: AtomicU64,
+    property_bytes: AtomicU64,
 }
 
 /// Pieces by shard.
@@ -317,12 +326,20 @@ impl ShardWriter {
             room: shares.work / 4,
             percent: (order.peers.rank == 0).then(AtomicU32::default),
             faults,
+            allowance: order.allowance,
+            bytes: AtomicU64::new(0),
+            property_bytes: AtomicU64::new(0),
         }
     }
 
     async fn send(&self, shard: u32, piece: Piece, bytes: Bytes) -> Result<(), Fault> {
         let route = self.routes.iter().find(|route| route.shard == shard);
         let replicas = &route.expect("a node builds only its own shards").replicas;
+        // The allowance is for all nodes together, and is checked again at the end. This only keeps the excess small.
+        let add = |count: &AtomicU64, bytes: usize| count.fetch_add(bytes as u64, Relaxed) + bytes as u64;
+        let stored = add(&self.bytes, bytes.len());
+        let of_properties = add(&self.property_bytes, if piece > Piece::TOPOLOGY { bytes.len() } else { 0 });
+        self.allowance.map_or(Ok(()), |allowance| allowance.check(stored, of_properties))?;
         let upload = if piece <= Piece::TOPOLOGY { &self.topology } else { &self.properties };
         Ok(upload.add(Snapshot::blob(self.run.id, shard, piece), bytes, replicas).await?)
     }

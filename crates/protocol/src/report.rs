@@ -145,6 +145,8 @@ pub enum Fault {
     Unreadable(String),
     /// The input is bad. Another attempt would fare no better.
     Input(String),
+    /// A load has stored more than its user's quotas allow.
+    OverQuota(String),
     /// The work does not fit in the node's memory.
     NoRoom(String),
     /// The node reached its memory limit, and stopped this work. With less beside it, the work may fit.
@@ -172,6 +174,7 @@ impl std::fmt::Display for Fault {
             Self::Network(_, reason)
             | Self::Unreadable(reason)
             | Self::Input(reason)
+            | Self::OverQuota(reason)
             | Self::OutOfMemory(reason)
             | Self::NoRoom(reason) => f.write_str(reason),
         }

@@ -12,6 +12,7 @@ use super::uses::used_outputs;
 use crate::effort::Demand;
 use crate::ids::{LoadKey, NodeId, PassId};
 use crate::placement::ByShard;
+use crate::queries::users;
 use crate::runs::{Group, Launch, LayoutProgress, LoadProgress, PassProgress, Progress, Work};
 use crate::scheduler::{Decision, Grant, NewPass};
 use crate::sizing;
@@ -70,6 +71,8 @@ impl Cluster {
             memory.is_none_or(|bytes| bytes >= sizing::roomy_for_load(&load.source, nodes));
         self.say_if_awaited(&key);
         let load = &self.loads[&key];
+        let allowance =
+            load.user.as_ref().map(|user| users::allowance(self.view(), user, load.source.bytes()));
         let order = |run, peers: protocol::Peers, routes| {
             let splits = splits[peers.rank].clone();
             let source = load.source.share(&splits);
@@ -85,6 +88,7 @@ impl Cluster {
                     peers,
                     routes,
                     memory,
+                    allowance,
                 },
             )
         };

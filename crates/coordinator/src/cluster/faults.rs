@@ -115,8 +115,11 @@ impl Cluster {
     fn give_up(&mut self, work: Work, fault: &Fault) {
         match work {
             Work::Load(key) => {
-                let kind =
-                    if matches!(fault, Fault::Input(_)) { ErrorKind::Invalid } else { ErrorKind::Refused };
+                let kind = match fault {
+                    Fault::Input(_) => ErrorKind::Invalid,
+                    Fault::OverQuota(_) => ErrorKind::OverQuota,
+                    _ => ErrorKind::Refused,
+                };
                 self.fail_load(&key, kind.because(fault));
             }
             Work::Layout(snapshot) => self.fail_build(snapshot, &fault.to_string()),

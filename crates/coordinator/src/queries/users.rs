@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use phantom_api::{Quota, Resource, Result};
+use phantom_protocol::Allowance;
 
 use crate::job_line::JobLine;
 use crate::view::View;
@@ -32,6 +33,17 @@ pub fn allow_load(view: View, user: &str, bytes: u64) -> Result<()> {
     quotas.allow(user, Resource::Snapshots, snapshots_of(view, user) + 1)?;
     quotas.allow(user, Resource::LoadBytes, bytes)?;
     allow_storage(view, user, bytes)
+}
+
+/// What a load may really store, which was accepted on an `estimate` and counts at that.
+pub fn allowance(view: View, user: &str, estimate: u64) -> Allowance {
+    /// No estimate counts the few bytes that every shard and column has.
+    const LEAST: u64 = 1 << 20;
+    let others = stored_bytes(view, user).saturating_sub(estimate);
+    let bytes = storage_limit(view, Some(user)).saturating_sub(others);
+    let property_bytes = view.tables.jobs.quotas().limit(user, Resource::LoadBytes);
+    let accepted = estimate.max(LEAST);
+    Allowance { bytes: bytes.max(accepted), property_bytes: property_bytes.max(accepted) }
 }
 
 /// Refuses to queue jobs for any user who stores more than they may.

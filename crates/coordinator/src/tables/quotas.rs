@@ -108,7 +108,7 @@ impl Quotas {
         user.and_then(set_for).or_else(|| set_for(ALL_USERS))
     }
 
-    fn limit(&self, user: &str, resource: Resource) -> u64 {
+    pub fn limit(&self, user: &str, resource: Resource) -> u64 {
         self.chosen_limit(Some(user), resource).unwrap_or(resource.default_limit())
     }
 
