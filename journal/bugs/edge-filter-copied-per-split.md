@@ -1,12 +1,18 @@
-# An edge filter is copied for each split
+# An edge filter was copied for each split
 
-**State:** open.
+**State.** mended.
 
-**How it showed.** At 9fc7536: a filter of 1 MB over 600 tiny files took each node to three times its limit, and the load was refused.
+**How it showed.** A filter of 1 MB over 600 tiny files took each node to three times its limit, and the load was refused.
 
-**Cause.** Suspected, from reading the code. A load's order repeats the filter for each file or 8 MiB of text
-(`crates/io/src/tables/split.rs`).
+**Cause.** Splits share their table in memory, but each was sent with its own copy.
 
-**What was tried.** No fix has been tried yet.
+**Fix.** A plan is sent with each table and each distinct dialect once, and its splits refer to them by number
+(`tables/packed.rs`).
 
-**Test.** `tests/known_issues/test_edge_filter_copied_per_split.py`, which is marked as expected to fail.
+**Test.** `crates/io/tests/tables/folders.rs`, `a_plan_is_sent_with_its_filter_and_its_names_once`. The reproduction now says
+`held`.
+
+**Cost.** A load's order has a new form. So has the fingerprint of its input: files that are loaded again after the upgrade do not
+count as the same input for `rerun`.
+
+**Attempt to break it.** Not yet made.

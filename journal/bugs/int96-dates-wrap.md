@@ -7,11 +7,13 @@
 **Cause.** The decoder turns an INT96 into 64 bits of nanoseconds, with wrapping arithmetic.
 
 **Fix.** The decoder is shown the column as twelve plain bytes (`parquet/pages.rs`), and `convert.rs` works out the time in 128
-bits. A time that 64 bits of microseconds cannot hold is refused with its row.
+bits. A time that 64 bits of microseconds cannot hold is refused with its row. A check against files that Spark wrote found that
+those in its legacy calendar have `0001-01-01` two days off, so a value before 1582 in such a file is refused too, unless `--type`
+accepts it (`calendar.rs`).
 
-**Test.** `crates/io/tests/tables/parquet_types.rs`, `an_int96_is_right_in_any_year`, with and without a dictionary. The
-reproduction now says `held`.
+**Test.** `crates/io/tests/tables/parquet_types.rs`, `an_int96_is_right_in_any_year`, with and without a dictionary, and
+`a_day_that_spark_counted_in_the_julian_calendar_is_refused`. The reproduction now says `held`.
 
-**Cost.** None known.
+**Cost.** Spark's legacy files that have such early dates need a flag.
 
 **Attempt to break it.** Not yet made.

@@ -1,12 +1,20 @@
-# A small Parquet footer takes gigabytes of the coordinator
+# A small Parquet footer took gigabytes of the coordinator
 
-**State:** open.
+**State.** mended.
 
-**How it showed.** At 9fc7536: a file of 360 kB, whose one struct has a long name and 15,000 fields, took 2.9 GB of the coordinator.
+**How it showed.** A file of 360 kB, whose one struct has a long name and 15,000 fields, took 2.9 GB of the coordinator.
 
-**Cause.** Suspected, from reading the code. The reader gives each leaf its own copy of the names above it, and the footer's allowance does
-not count that (`crates/io/src/tables/parquet/footer.rs`).
+**Cause.** The parser gives each column its own copy of the names above it, and some hundred bytes in each row group. The
+allowance was eight times the stored size.
 
-**What was tried.** No fix has been tried yet.
+**Fix.** A footer is measured before it is parsed (`parquet/outline.rs`), and a schema that would take over 64 MiB is refused. The
+coordinator parses only the schema, walks the row groups without keeping them, and surveys a table's heavy footers one at a time.
+A node asks its budget for the measured size.
 
-**Test.** `tests/known_issues/test_parquet_footer_swells_coordinator.py`, which is marked as expected to fail.
+**Test.** `crates/io/tests/tables/parquet.rs`, `a_small_footer_that_would_be_vast_once_parsed_is_refused`. The reproduction now
+says `held`.
+
+**Cost.** A file of more than about 75,000 columns is refused. A footer of the full 100 MiB, with the largest schema, still takes
+the coordinator somewhat more than the 128 MiB that the request is allowed.
+
+**Attempt to break it.** Not yet made.

@@ -1,13 +1,17 @@
-# Wide NULLs in a Parquet file take a node past its limit
+# Wide NULLs in a Parquet file took a node past its limit
 
-**State:** open.
+**State.** mended.
 
-**How it showed.** At 9fc7536: a file of 574 bytes, with 40 NULLs in a column that declares 512 MiB a value, took a node to 530 MiB under a
+**How it showed.** A file of 574 bytes, with 40 NULLs in a column that declares 512 MiB a value, took a node to 530 MiB under a
 limit of 128.
 
-**Cause.** Suspected, from reading the code. The decoder pads each NULL to the declared length, and nothing asks the budget for it
-(`crates/io/src/tables/parquet/column.rs`).
+**Cause.** The decoder pads each NULL to the declared length, and the budget was asked only for pages.
 
-**What was tried.** No fix has been tried yet.
+**Fix.** A column's need for memory includes a few rows at their declared width, so the load is refused with the figure before
+anything is decoded (`parquet/layout.rs`).
 
-**Test.** `tests/known_issues/test_parquet_null_width_swells_node.py`, which is marked as expected to fail.
+**Test.** `tests/cluster/large_values.rs` has such a file among those that must be refused. The reproduction now says `held`.
+
+**Cost.** None known.
+
+**Attempt to break it.** Not yet made.

@@ -7,13 +7,14 @@ them.
 
 **Cause.** An empty field in quotes was the empty string, in an id column too.
 
-**Fix.** An empty id is a missing one, in quotes or not. In a property `""` is NULL if its row and the first line have every field
-in quotes, since such a writer has no other way to write NULL. Elsewhere it is still the empty string, as PostgreSQL, pyarrow and
-Spark write it.
+**Fix.** An empty id is a missing one, in quotes or not. In a property `""` is NULL if the first line has every field in quotes
+and no sampled field is empty without them, since such a writer has no other way to write NULL. Elsewhere it is still the empty
+string, as PostgreSQL, pyarrow and Spark write it.
 
 **Test.** `crates/io/tests/tables/guesses.rs`, `an_empty_id_in_quotes_is_a_missing_one` and
-`an_empty_property_in_quotes_is_null_where_everything_is_in_quotes`. The reproduction now says `held`.
+`an_empty_property_in_quotes_is_null_where_the_writer_shows_no_other_null`. The reproduction now says `held`.
 
-**Cost.** A text file can no longer name a vertex whose id is the empty string. Parquet still can.
+**Cost.** A text file can no longer name a vertex whose id is the empty string. Parquet still can. In a file of pyarrow's that has
+no NULL in its samples, an empty string is read as NULL, as DuckDB and pandas read it.
 
 **Attempt to break it.** Not yet made.

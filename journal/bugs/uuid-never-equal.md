@@ -12,6 +12,7 @@ geometries, and types that the decoder does not know) are left out with the usua
 **Test.** `crates/io/tests/tables/parquet_types.rs`, `a_uuid_is_text_and_other_encoded_values_are_left_out`. The reproduction now
 says `held`.
 
-**Cost.** A UUID takes 36 bytes instead of 16. It compares as any text does, so a literal in capitals does not equal it.
+**Cost.** A UUID takes 36 bytes instead of 16. It compares as text, so a filter that meets a UUID which its literal spells in
+capitals, or without hyphens, fails and gives the spelling (`filter/uuids.rs`).
 
 **Attempt to break it.** Not yet made.

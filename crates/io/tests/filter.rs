@@ -168,6 +168,18 @@ fn dates_in_text_compare_only_where_their_letters_agree_with_the_calendar() {
 }
 
 #[test]
+fn a_uuid_that_is_spelled_in_another_way_is_not_missed_in_silence() {
+    let usual = "550e8400-e29b-41d4-a716-446655440000";
+    for other in [usual.to_uppercase(), usual.replace('-', ""), format!("{{{usual}}}")] {
+        for text in [format!("day = '{other}'"), format!("day NOT IN ('x', '{other}')")] {
+            assert!(select_days(&["x", usual], &text).unwrap_err().to_string().contains(usual), "{text}");
+        }
+        assert_eq!(select_days(&["x", &other], &format!("day = '{other}'")), Ok(vec![1]));
+        assert_eq!(select_days(&["x", usual], &format!("day IN ('{other}', '{usual}')")), Ok(vec![1]));
+    }
+}
+
+#[test]
 fn long_but_flat_filters_work() {
     let list: Vec<_> = (-20_000..20_000).map(|n| n.to_string()).collect();
     let chain: Vec<_> = (0..900).map(|n| format!("n = {n}")).collect();

@@ -5,11 +5,11 @@
 use phantom_format::columns::{Field, Kind, Strings, time};
 
 use super::error::Error;
-use super::members::Members;
+use super::members::{Members, has_string};
 use super::operand::{List, Literal, Operand};
 use super::parse::Condition;
 use super::scalar::{Operator, Scalar};
-use super::text_dates;
+use super::{text_dates, uuids};
 
 /// A condition whose literals have their columns' types. Columns are named.
 #[derive(Debug)]
@@ -30,6 +30,8 @@ pub enum Test {
     CompareColumns(String, Operator, String),
     /// Looks a column up in a set. If some of its strings are dates, their times are given too, in order.
     In(String, Members, Vec<i64>),
+    /// A test that fails if its column has one of these sorted UUIDs, which its literals spell in another way.
+    Unless(String, Strings, Box<Test>),
 }
 
 pub fn bind(condition: &Condition, fields: &[Field]) -> Result<Test, Error> {
@@ -85,7 +87,8 @@ fn with_literal(name: &str, kind: Kind, operator: Operator, literal: &Literal) -
             if time.is_none() && operator.orders() && text_dates::looks_like_date(text) {
                 return Err(text_dates::misleading(&name, text));
             }
-            Test::CompareString(name, operator, text.to_vec(), time)
+            let test = Test::CompareString(name.clone(), operator, text.to_vec(), time);
+            unless(name, uuids::respelled([text].into_iter()), test)
         }
         Some(number) if kind == Kind::Float => {
             let (pivot, tie) = number.nearest_float();
@@ -127,11 +130,22 @@ fn membership(operand: &Operand, list: &List, fields: &[Field]) -> Result<Test, 
         Operand::Column(name) => {
             let members = members.sorted();
             let times = if let Members::Strings(strings) = &members { times_of(strings) } else { Vec::new() };
-            Test::In(name.clone(), members, times)
+            let respelled = match &members {
+                Members::Strings(strings) => {
+                    let respelled = uuids::respelled(strings.iter());
+                    respelled.iter().filter(|usual| !has_string(strings, usual)).collect()
+                }
+                _ => Strings::default(),
+            };
+            unless(name.clone(), respelled, Test::In(name.clone(), members, times))
         }
     };
     // A NULL in the list might be any value, so a row that is not found is unknown.
     Ok(if has_null { Test::Any(vec![found, Test::Constant(None)]) } else { found })
+}
+
+fn unless(name: String, uuids: Strings, test: Test) -> Test {
+    if uuids.is_empty() { test } else { Test::Unless(name, uuids, Box::new(test)) }
 }
 
 /// The times of those strings that are dates, in order.

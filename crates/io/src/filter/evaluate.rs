@@ -13,7 +13,7 @@ use super::bind::Test;
 use super::error::Error;
 use super::members::{self, Members};
 use super::scalar::{Operator, Scalar};
-use super::text_dates;
+use super::{text_dates, uuids};
 
 const SAME_LENGTH: &str = "every column has the chunk's rows";
 const BOUND_KIND: &str = "a column has the kind that its filter was bound to";
@@ -60,6 +60,14 @@ impl Chunk<'_, '_> {
             }
             Test::CompareColumns(left, operator, right) => {
                 compare_columns(left, column(left), *operator, column(right))?
+            }
+            Test::Unless(name, respelled, test) => {
+                if let Some(value) =
+                    strings_of(column(name)).find(|value| members::has_string(respelled, value))
+                {
+                    return Err(uuids::misspelled(name, value));
+                }
+                self.evaluate(test)?
             }
             Test::In(name, members, times) => {
                 let found = is_in(column(name), members);

@@ -7,7 +7,7 @@
 //!
 //! Text becomes a [`Filter`] through `tokens`, `operand` and `parse`. `bind` checks it against a table's fields
 //! and makes a [`Predicate`], in which every literal has been converted to its column's type (`scalar`, `exact`, `members`).
-//! `evaluate` runs that on Arrow arrays, and `text_dates` stops it where the order of letters would mislead.
+//! `evaluate` runs that on Arrow arrays, and `text_dates` and `uuids` stop it where letters would mislead.
 //!
 //! ```
 //! # use phantom_format::columns::{Column, Field, Kind};
@@ -28,6 +28,7 @@ mod parse;
 mod scalar;
 mod text_dates;
 mod tokens;
+mod uuids;
 
 use std::collections::BTreeSet;
 
@@ -71,7 +72,8 @@ impl Predicate {
     /// The rows for which the filter is true. `column` gives each of the filter's [columns](Filter::columns), with
     /// `rows` rows and the kind that it was bound to.
     ///
-    /// It fails only if a column of text holds dates whose letters do not compare as the dates do.
+    /// It fails only if a column of text holds dates whose letters do not compare as the dates do, or a UUID that
+    /// the filter spells in another way.
     pub fn select<'a>(&self, rows: usize, column: impl Fn(&str) -> &'a Column) -> Result<Bitmap, Error> {
         evaluate::Chunk { rows, column: &column }.select(&self.0)
     }

@@ -22,6 +22,7 @@ mod memory;
 mod notes;
 pub mod output;
 pub mod owners;
+mod packed;
 mod parquet;
 mod plan;
 mod publish;
@@ -110,7 +111,7 @@ impl IdKind {
 }
 
 /// A graph's schema, and the pieces in which it can be read.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Plan<S = Split> {
     /// The type of `src`, `dst` and `id`.
     pub ids: IdKind,

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use phantom_format::columns::{Field, Kind};
 
 use crate::filter::Filter;
@@ -190,9 +191,10 @@ fn survey_table(
 ) -> Result<Vec<Survey>, Error> {
     let share = (SAMPLE_BYTES / files.len().max(1) as u64).max(64 << 10);
     let is_small = files.iter().map(|file| file.len).fold(0, u64::saturating_add) <= SAMPLE_BYTES;
+    let turn = Mutex::new(());
     let survey = |file: &File| {
         if file.path.ends_with(".parquet") || file.head(4)?[..] == *b"PAR1" {
-            parquet::survey(file).map(Some)
+            parquet::survey(file, &turn).map(Some)
         } else {
             csv::survey(file, reading, if is_small { share.max(file.len) } else { share })
         }

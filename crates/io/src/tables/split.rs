@@ -17,7 +17,7 @@ use crate::tables::{Chunk, Chunks, Error, Ids, Notes, Plan, csv, parquet};
 const AMPLE_ALLOWANCE: usize = 512 << 20;
 
 /// Some row groups of a Parquet file, or some bytes of a CSV file, with all that is needed to read them.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Split {
     pub(crate) file: File,
     pub(crate) format: Format,
@@ -25,7 +25,7 @@ pub struct Split {
     pub(crate) table: Arc<Table>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Format {
     Parquet,
     Csv(Arc<csv::Dialect>),

@@ -100,3 +100,15 @@ fn a_file_that_links_lead_to_in_countless_ways_is_read_once() {
     }
     assert_eq!(rows(&files.input()).unwrap(), ["1 2"]);
 }
+
+#[test]
+fn a_plan_is_sent_with_its_filter_and_its_names_once() {
+    let text = format!("src,dst,{}\n1,2,3", "n".repeat(10_000));
+    let names = Vec::from_iter((0..100).map(|number| format!("e/{number}")));
+    let files = Files::new(&Vec::from_iter(names.iter().map(|name| (name.as_str(), text.as_bytes()))));
+    let filter = format!("src NOT IN (0{})", ",7".repeat(50_000));
+    let plan = Input { edge_filter: Some(filter), ..files.input() }.plan().unwrap();
+    let sent = serde_json::to_vec(&plan).unwrap();
+    assert!(sent.len() < 200_000, "{}", sent.len());
+    assert_eq!(serde_json::from_slice::<phantom_io::tables::Plan>(&sent).unwrap(), plan);
+}

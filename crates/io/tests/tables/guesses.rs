@@ -50,7 +50,8 @@ fn an_empty_id_in_quotes_is_a_missing_one() {
 }
 
 #[test]
-fn an_empty_property_in_quotes_is_null_where_everything_is_in_quotes() {
+fn an_empty_property_in_quotes_is_null_where_the_writer_shows_no_other_null() {
+    assert_eq!(rows(&vertices("\"id\",\"land\"\n1,\"\"\n").input()).unwrap(), ["1 NULL"]);
     assert_eq!(rows(&vertices("\"id\",\"land\"\n\"1\",\"\"\n").input()).unwrap(), ["1 NULL"]);
     assert_eq!(rows(&vertices("\"id\",\"land\"\n1,\"\"\n2,\n").input()).unwrap(), ["1 ''", "2 NULL"]);
 }

@@ -190,6 +190,19 @@ fn a_schema_that_is_nested_deeply_enough_to_overflow_the_stack_is_refused() {
 }
 
 #[test]
+fn a_small_footer_that_would_be_vast_once_parsed_is_refused() {
+    // In Thrift: a root with `src`, `dst` and a group, whose name of 2^14 bytes each of its 2^13 columns would copy.
+    let start = b"\x15\x02\x19\xfc\x84\x40\x48\x01s\x15\x06\x00";
+    let column = |name: &[u8]| [b"\x15\x04\x25\x00\x18\x03", name, b"\x00"].concat();
+    let group = [&b"\x35\x00\x18\x80\x80\x01"[..], &[b'g'; 1 << 14], b"\x15\x80\x80\x01\x00"].concat();
+    let schema =
+        [&start[..], &column(b"src"), &column(b"dst"), &group, &column(b"any").repeat(1 << 13)].concat();
+    let footer = [&schema[..], b"\x16\x00\x19\x0c\x00"].concat();
+    let file = [&b"PAR1"[..], &footer, &tail(footer.len())].concat();
+    assert_refused(&Files::new(&[("e", &file)]).input(), "its schema would take more than");
+}
+
+#[test]
 fn a_footer_of_gigabytes_is_refused_unread() {
     use std::os::unix::fs::FileExt;
 

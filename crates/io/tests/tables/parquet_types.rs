@@ -5,6 +5,7 @@ use std::sync::Arc;
 use arrow_array::{Float64Array, TimestampNanosecondArray};
 use arrow_buffer::i256;
 use parquet::data_type::*;
+use parquet::file::metadata::KeyValue;
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
@@ -16,9 +17,16 @@ use crate::{Files, assert_refused, rows};
 
 /// A vertex table whose one property is `column`, in the syntax of schemas. It has `values`, and then a NULL.
 fn table<T: DataType>(column: &str, values: &[T::T], has_dictionary: bool) -> Files {
+    table_with::<T>(
+        column,
+        values,
+        WriterProperties::builder().set_dictionary_enabled(has_dictionary).build(),
+    )
+}
+
+fn table_with<T: DataType>(column: &str, values: &[T::T], properties: WriterProperties) -> Files {
     let schema =
         parse_message_type(&format!("message m {{ required int64 id; optional {column}; }}")).unwrap();
-    let properties = WriterProperties::builder().set_dictionary_enabled(has_dictionary).build();
     let mut writer = SerializedFileWriter::new(Vec::new(), Arc::new(schema), Arc::new(properties)).unwrap();
     let mut group = writer.next_row_group().unwrap();
     let mut ids = group.next_column().unwrap().unwrap();
@@ -56,6 +64,28 @@ fn an_int96_is_right_in_any_year() {
         assert_holds(&files.input(), [253_402_300_799_999_999i64, -62_135_596_800_000_000, -1]);
     }
     assert_refused(&table::<Int96Type>("int96 x", &[int96(1 << 30, 0)], false).input(), "too far from 1970");
+}
+
+#[test]
+fn a_day_that_spark_counted_in_the_julian_calendar_is_refused() {
+    let marked = |key: &str, value: &str| {
+        let pair = KeyValue::new(format!("org.apache.spark.{key}"), value.to_owned());
+        WriterProperties::builder().set_key_value_metadata(Some(vec![pair])).build()
+    };
+    let dates = |properties| table_with::<Int32Type>("int32 x (DATE)", &[-141_427, -719_164], properties);
+    let times = |properties| {
+        table_with::<Int96Type>("int96 x", &[int96(2_440_588, 0), int96(1_721_424, 0)], properties)
+    };
+    for files in [
+        dates(marked("legacyDateTime", "")),
+        dates(marked("version", "2.4.8")),
+        times(marked("legacyINT96", "")),
+        times(marked("version", "3.0.1")),
+    ] {
+        assert_refused(&files.input(), "row 2: `x` is before 1582");
+        assert!(rows(&typed(&files, Kind::Timestamp)).is_ok());
+    }
+    assert_holds(&dates(marked("version", "3.0.1")).input(), [-141_427, -719_164]);
 }
 
 #[test]

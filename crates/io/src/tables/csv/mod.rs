@@ -21,7 +21,7 @@ pub use read::Reader;
 pub use survey::survey;
 
 /// How one file is written.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Dialect {
     /// The byte between fields. A space stands for any run of spaces and tabs.
     delimiter: u8,
@@ -33,6 +33,6 @@ pub struct Dialect {
     names: Vec<String>,
     /// Which columns had only numbers in the samples.
     numeric: Vec<bool>,
-    /// Whether its first line has every field in quotes. Such a writer has no way to write NULL but `""`.
-    quotes_all: bool,
+    /// Whether `""` is NULL: its first line has every field in quotes, and no sampled field is empty without them.
+    quotes_nulls: bool,
 }

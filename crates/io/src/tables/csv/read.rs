@@ -56,11 +56,10 @@ impl Reader {
         if self.records.width() != width {
             return Err(format!("expected {width} fields, found {}", self.records.width()));
         }
-        let has_only_quotes = self.dialect.quotes_all && self.records.cells().all(|cell| cell.quoted);
         for (i, (field, column)) in self.table.fields.iter().zip(columns).enumerate() {
             column.push(match self.positions[i].map(|position| self.records.cell(position)) {
                 Some(cell) if i < self.table.ids => id(cell, field, self.chosen[i], &self.table)?,
-                Some(cell) if has_only_quotes && cell.text.is_empty() => Value::Null,
+                Some(cell) if self.dialect.quotes_nulls && cell.text.is_empty() => Value::Null,
                 Some(cell) => property(cell, field, self.chosen[i])?,
                 None => Value::Null,
             });

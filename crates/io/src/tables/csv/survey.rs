@@ -79,7 +79,8 @@ pub fn survey(file: &File, reading: &Reading, sample_bytes: u64) -> Result<Optio
         Some(names) => names.into_iter().enumerate().map(name).collect(),
         None => headers::by_position(numeric.len(), ids),
     };
-    let dialect = Dialect { delimiter, gzip, has_header, first_row, names, numeric, quotes_all };
+    let quotes_nulls = quotes_all && !sampler.saw_bare_null;
+    let dialect = Dialect { delimiter, gzip, has_header, first_row, names, numeric, quotes_nulls };
     Ok(Some(sampler.into_survey(file, dialect)))
 }
 
@@ -108,6 +109,8 @@ struct Sampler {
     bytes: u64,
     /// Whether a quote was open at the end of a line. If so, the file cannot be cut into splits at line breaks.
     saw_open_quote: bool,
+    /// Whether a field was empty and had no quotes.
+    saw_bare_null: bool,
     possible_row: Option<(u64, String)>,
 }
 
@@ -132,6 +135,7 @@ impl Sampler {
         self.rows += 1;
         self.bytes += records.end - records.start;
         if records.width() == self.columns.len() {
+            self.saw_bare_null |= records.cells().any(|cell| cell.text.is_empty() && !cell.quoted);
             self.columns.iter_mut().zip(records.cells()).for_each(|(column, cell)| column.add(cell));
         }
     }

@@ -12,8 +12,9 @@ use parquet::basic::{LogicalType, Type};
 use phantom_format::columns::Column;
 use polars_parquet_format::Encoding;
 
+use super::calendar;
 use super::contain::{contain, damaged};
-use super::convert::{self, Target};
+use super::convert::{self, Misfit, Target};
 use super::pages::ColumnChunk;
 use crate::tables::{Error, memory};
 
@@ -109,6 +110,7 @@ pub struct ColumnReader {
     /// How many rows of the file come before the row group, for messages.
     rows_before: usize,
     target: Target,
+    is_julian_refused: bool,
     residence: Residence,
     quota: usize,
     batch_rows: usize,
@@ -141,10 +143,13 @@ impl ColumnReader {
         let most_rows = if widths.is_uncertain { CAUTIOUS_BATCH } else { usize::MAX };
         let batch_rows = (quota / widths.widest).clamp(1, full_rows.min(most_rows));
         let buffer = Column::new(target.kind);
+        let is_julian_refused = !target.is_chosen
+            && calendar::is_hybrid(chunk.footer.file_metadata(), chunk.layout.chunk.column_type());
         Self {
             chunk,
             rows_before,
             target,
+            is_julian_refused,
             residence,
             quota,
             batch_rows,
@@ -199,6 +204,19 @@ impl ColumnReader {
         Ok(())
     }
 
+    fn check_calendar(&self, column: Column) -> Result<Column, Misfit> {
+        let Some(row) = self.is_julian_refused.then(|| calendar::first_julian(&column)).flatten() else {
+            return Ok(column);
+        };
+        let reason = format!(
+            "is before 1582, and Spark wrote it in the Julian calendar; write it again with Spark's rebase modes set to \
+             CORRECTED, or pass --type {}={} to read such values some days off",
+            self.chunk.name(),
+            self.target.kind
+        );
+        Err(Misfit { row, reason })
+    }
+
     fn decode_batch(&mut self) -> Result<Column, Error> {
         let chunk = &self.chunk;
         let decoder = match &mut self.decoder {
@@ -213,14 +231,11 @@ impl ColumnReader {
         else {
             return Err(damaged(&chunk.file, "a column does not hold the rows that its pages count"));
         };
-        let column = convert::from_arrow(batch.column(0), chunk.layout.chunk.column_descr(), self.target)
-            .map_err(|misfit| {
-                let row = self.rows_before.saturating_add(self.decoded + misfit.row + 1);
-                Error::at(
-                    format!("{}, row {row}", chunk.file),
-                    format!("`{}` {}", chunk.name(), misfit.reason),
-                )
-            })?;
+        let column = convert::from_arrow(batch.column(0), chunk.layout.chunk.column_descr(), self.target);
+        let column = column.and_then(|column| self.check_calendar(column)).map_err(|misfit| {
+            let row = self.rows_before.saturating_add(self.decoded + misfit.row + 1);
+            Error::at(format!("{}, row {row}", chunk.file), format!("`{}` {}", chunk.name(), misfit.reason))
+        })?;
         self.decoded += column.len();
         Ok(column)
     }

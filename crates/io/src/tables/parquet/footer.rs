@@ -5,6 +5,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow_schema::{DataType, Schema};
+use bytes::Bytes;
+use parking_lot::Mutex;
 use parquet::arrow::parquet_to_arrow_schema;
 use parquet::errors::ParquetError;
 use parquet::file::FOOTER_SIZE;
@@ -13,7 +15,8 @@ use parquet::file::metadata::{
 };
 
 use super::contain::{contain, damaged};
-use super::{convert, nesting};
+use super::convert;
+use super::outline::Outline;
 use crate::tables::csv::value::Sample;
 use crate::tables::file::{File, Handle};
 use crate::tables::output::LABEL_KEY;
@@ -23,8 +26,14 @@ use crate::tables::{Error, memory};
 
 /// Small row groups are joined up to this size, since every split parses the footer again.
 const SPLIT_BYTES: u64 = 4 << 20;
-/// About how many times its stored size a footer takes while it is parsed.
-const FOOTER_EXPANSION: usize = 8;
+/// A file is cut into about this many splits at most, whatever its footer says of its size.
+const MOST_SPLITS: u64 = 1 << 15;
+/// About how many times its stored size a footer takes while it is parsed, apart from its columns.
+const FOOTER_EXPANSION: usize = 4;
+/// The most memory that a parsed schema may take. This holds as many columns as a text file may have.
+const LARGEST_SCHEMA: usize = 64 << 20;
+/// The surveys of one table take turns with footers and schemas that are larger than this.
+const LIGHT_BYTES: usize = 2 << 20;
 /// A coordinator parses footers too, and has no memory limit that would stop it. Java's readers stop here as well.
 const LARGEST_FOOTER: usize = 100 << 20;
 
@@ -36,23 +45,13 @@ pub struct Footer {
 
 impl Footer {
     pub fn read(file: &File, handle: &Handle) -> Result<Self, Error> {
-        let read = |range| handle.read(range).map_err(|error| Error::at(file, error));
-        let too_short = || damaged(file, "it is too short for its footer");
-        let tail_start = file.len.checked_sub(FOOTER_SIZE as u64).ok_or_else(too_short)?;
-        let tail =
-            FooterTail::try_from(&read(tail_start..file.len)?[..]).map_err(|error| damaged(file, error))?;
-        if tail.is_encrypted_footer() {
-            return Err(Error::at(file, "it is encrypted, and Phantom cannot read encrypted Parquet"));
-        }
-        let start = tail_start.checked_sub(tail.metadata_length() as u64).ok_or_else(too_short)?;
-        if tail.metadata_length() > LARGEST_FOOTER {
-            let reason =
-                format!("its footer has more than {LARGEST_FOOTER} bytes; write it as several files");
-            return Err(Error::at(file, reason));
-        }
-        memory::check(FOOTER_EXPANSION * tail.metadata_length(), file, || "its footer".to_owned())?;
-        let bytes = read(start..tail_start)?;
-        contain(file, || nesting::check(&bytes))?;
+        let place = locate(file, handle)?;
+        let length = (place.end - place.start) as usize;
+        memory::check(length, file, || "its footer".to_owned())?;
+        let bytes = handle.read(place).map_err(|error| Error::at(file, error))?;
+        let outline = outline(file, &bytes)?;
+        let parsed_bytes = FOOTER_EXPANSION * length + outline.schema_bytes + outline.group_bytes();
+        memory::check(parsed_bytes, file, || "its footer".to_owned())?;
         contain(file, || {
             let options = ParquetMetaDataOptions::new()
                 .with_column_stats_policy(ParquetStatisticsPolicy::SkipAll)
@@ -70,13 +69,50 @@ impl Footer {
     }
 }
 
-/// Surveys a file from its footer alone.
-pub fn survey(file: &File) -> Result<Survey, Error> {
-    let footer = Footer::read(file, &file.open()?)?;
-    let leaves = footer.metadata.file_metadata().schema_descr().columns().iter();
+/// Where a file's footer is.
+fn locate(file: &File, handle: &Handle) -> Result<Range<u64>, Error> {
+    let too_short = || damaged(file, "it is too short for its footer");
+    let end = file.len.checked_sub(FOOTER_SIZE as u64).ok_or_else(too_short)?;
+    let tail = handle.read(end..file.len).map_err(|error| Error::at(file, error))?;
+    let tail = FooterTail::try_from(&tail[..]).map_err(|error| damaged(file, error))?;
+    if tail.is_encrypted_footer() {
+        return Err(Error::at(file, "it is encrypted, and Phantom cannot read encrypted Parquet"));
+    }
+    let start = end.checked_sub(tail.metadata_length() as u64).ok_or_else(too_short)?;
+    if tail.metadata_length() > LARGEST_FOOTER {
+        let reason = format!("its footer has more than {LARGEST_FOOTER} bytes; write it as several files");
+        return Err(Error::at(file, reason));
+    }
+    Ok(start..end)
+}
+
+fn outline<'a>(file: &File, footer: &'a Bytes) -> Result<Outline<'a>, Error> {
+    let outline = contain(file, || Outline::read(footer))?;
+    if outline.schema_bytes > LARGEST_SCHEMA {
+        let reason = format!(
+            "its schema would take more than {LARGEST_SCHEMA} bytes of memory; write it with fewer columns or shorter names"
+        );
+        return Err(Error::at(file, reason));
+    }
+    Ok(outline)
+}
+
+/// Surveys a file from its footer alone. A coordinator does this, so only the schema is ever held in parsed form.
+/// `turn` is shared with the surveys that run beside it.
+pub fn survey(file: &File, turn: &Mutex<()>) -> Result<Survey, Error> {
+    let handle = file.open()?;
+    let place = locate(file, &handle)?;
+    let turn_for_footer = (place.end - place.start > LIGHT_BYTES as u64).then(|| turn.lock());
+    let footer = handle.read(place).map_err(|error| Error::at(file, error))?;
+    let outline = outline(file, &footer)?;
+    let _turn_for_schema =
+        (turn_for_footer.is_none() && outline.schema_bytes > LIGHT_BYTES).then(|| turn.lock());
+    let stored = contain(file, || ParquetMetaDataReader::decode_schema(&footer))?;
+    let schema = contain(file, || parquet_to_arrow_schema(&stored, None))?;
+    let leaves = stored.columns().iter();
     let flat: BTreeMap<_, _> =
         leaves.filter(|leaf| leaf.path().parts().len() == 1).map(|leaf| (leaf.name(), leaf)).collect();
-    let columns = footer.schema.fields().iter().map(|field| Found {
+    let columns = schema.fields().iter().map(|field| Found {
         name: field.name().clone(),
         kind: match field.data_type() {
             // Writers give this type to a column that has nothing in it to judge by.
@@ -91,17 +127,20 @@ pub fn survey(file: &File) -> Result<Survey, Error> {
     let mut rows = 0u64;
     let mut bytes = 0u64;
     let mut full_at = 0;
-    for (index, group) in (0..).zip(footer.metadata.row_groups()) {
+    let fewest_groups = (outline.groups as u64).div_ceil(MOST_SPLITS);
+    let add_group = |group_rows, group_bytes| {
         match ranges.last_mut() {
-            Some(last) if bytes < full_at => last.end += 1,
-            _ => {
+            Some(last) if bytes < full_at || last.end - last.start < fewest_groups => last.end += 1,
+            last => {
+                let index = last.map_or(0, |last| last.end);
                 ranges.push(index..index + 1);
                 full_at = bytes.saturating_add(SPLIT_BYTES);
             }
         }
-        rows = rows.saturating_add_signed(group.num_rows());
-        bytes = bytes.saturating_add_signed(group.total_byte_size());
-    }
+        rows = rows.saturating_add(group_rows);
+        bytes = bytes.saturating_add(group_bytes);
+    };
+    contain(file, || outline.visit_groups(add_group))?;
     Ok(Survey {
         file: file.clone(),
         format: Format::Parquet,

@@ -122,10 +122,15 @@ impl Layout {
         dictionary + self.pages.iter().map(|page| page.held(codec)).max().unwrap_or(0)
     }
 
-    /// The memory that it needs beyond that for a moment, to decompress a page while it still holds the last.
+    /// The memory that it needs beyond that for a moment, to decompress a page while it still holds the last, and
+    /// to decode a few rows.
     pub fn transient(&self) -> usize {
         let codec = self.chunk.compression_codec();
-        self.pages.iter().chain(&self.dictionary).map(|page| page.inflating(codec)).max().unwrap_or(0)
+        let page =
+            self.pages.iter().chain(&self.dictionary).map(|page| page.inflating(codec)).max().unwrap_or(0);
+        // A NULL takes no room in a page, but the decoder pads it to the column's width, two rows at a time.
+        let is_fixed = self.chunk.column_type() == Type::FIXED_LEN_BYTE_ARRAY;
+        page + if is_fixed { 4 * self.chunk.column_descr().type_length().max(0) as usize } else { 0 }
     }
 }
 

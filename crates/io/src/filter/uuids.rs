@@ -1,0 +1,38 @@
+//! Stops a filter from missing a UUID because the literal spells it in another way.
+//!
+//! A column of UUIDs is text, in small letters and with hyphens. SQL would find `'550E8400-…'` in it, and a comparison
+//! of bytes does not. So a filter that meets the very UUID that one of its literals spells otherwise fails.
+
+use phantom_format::columns::Strings;
+
+use super::error::Error;
+
+const DIGITS: usize = 32;
+/// With hyphens, and braces around it.
+const LONGEST: usize = DIGITS + 6;
+
+/// The usual spellings of those `literals` that are UUIDs in an unusual one, sorted.
+pub fn respelled<'a>(literals: impl Iterator<Item = &'a [u8]>) -> Strings {
+    let mut usual: Vec<_> =
+        literals.filter_map(|text| usual_spelling(text).filter(|usual| usual != text)).collect();
+    usual.sort_unstable();
+    usual.iter().map(Vec::as_slice).collect()
+}
+
+fn usual_spelling(text: &[u8]) -> Option<Vec<u8>> {
+    let text = Some(text).filter(|text| (DIGITS..=LONGEST).contains(&text.len()))?;
+    let mut digits: Vec<_> =
+        text.iter().filter(|byte| !b"-{}".contains(byte)).map(u8::to_ascii_lowercase).collect();
+    if digits.len() != DIGITS || !digits.iter().all(u8::is_ascii_hexdigit) {
+        return None;
+    }
+    [20, 16, 12, 8].into_iter().for_each(|at| digits.insert(at, b'-'));
+    Some(digits)
+}
+
+pub fn misspelled(column: &str, value: &[u8]) -> Error {
+    let value = String::from_utf8_lossy(value);
+    Error(format!(
+        "`{column}` is compared as text, and has '{value}', which the filter spells in another way; write it so"
+    ))
+}

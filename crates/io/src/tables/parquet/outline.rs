@@ -1,0 +1,180 @@
+//! Measures a footer before the `parquet` crate reads it, since the crate sets no limit to what a footer may cost.
+//!
+//! A footer lists its schema's elements depth first, each with its number of children. The crate builds the tree by
+//! recursion, and a stack overflow ends the process where a panic could be contained. It also gives each column its own
+//! copy of the names above it, and some hundred bytes in each row group.
+
+use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
+use polars_parquet_format::thrift::protocol::{TCompactInputProtocol, TInputProtocol, TType};
+
+type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
+
+/// A list or a map takes two levels.
+const DEEPEST: usize = 64;
+/// About what an element of a schema takes in all its parsed forms, apart from names.
+const ELEMENT_BYTES: usize = 768;
+/// How many of those forms hold an element's name.
+const NAME_COPIES: usize = 4;
+/// The most pairs of a key and a value that a footer may have.
+const MOST_PAIRS: usize = 1 << 16;
+
+/// The ids of Thrift fields: first in the footer, then in an element of its schema, and then in a row group.
+const VERSION: i16 = 1;
+const SCHEMA: i16 = 2;
+const ROWS: i16 = 3;
+const GROUPS: i16 = 4;
+const PAIRS: i16 = 5;
+const NAME: i16 = 4;
+const CHILDREN: i16 = 5;
+const LOGICAL_TYPE: i16 = 10;
+const GROUP_BYTES: i16 = 2;
+
+/// A footer that has been read as far as its first row group.
+pub struct Outline<'a> {
+    input: TCompactInputProtocol<&'a [u8]>,
+    /// About how much memory its schema takes once it is parsed.
+    pub schema_bytes: usize,
+    columns: usize,
+    pub groups: usize,
+}
+
+impl<'a> Outline<'a> {
+    /// Fails unless the footer begins as every writer's does, with a version and a schema of moderate depth.
+    pub fn read(footer: &'a [u8]) -> Result<Self> {
+        let mut input = TCompactInputProtocol::new(footer, 16 * footer.len());
+        input.read_struct_begin()?;
+        expect_field(&mut input, VERSION)?;
+        input.read_i32()?;
+        expect_field(&mut input, SCHEMA)?;
+        let mut schema_bytes = 0usize;
+        let mut columns = 0;
+        // For each group that encloses the next element, how many of its children are still to come, and its path's size.
+        let mut open = Vec::<(i32, usize)>::new();
+        for _ in 0..input.read_list_begin()?.size {
+            let above = open.last_mut().map_or(0, |(left, path_bytes)| {
+                *left -= 1;
+                *path_bytes
+            });
+            let (children, name_bytes) = next_element(&mut input)?;
+            let path_bytes = above + size_of::<String>() + name_bytes;
+            let own_path = if children > 0 { 0 } else { path_bytes };
+            schema_bytes = schema_bytes.saturating_add(ELEMENT_BYTES + NAME_COPIES * name_bytes + own_path);
+            columns += usize::from(children <= 0);
+            open.push((children, path_bytes));
+            if open.len() > DEEPEST {
+                return Err(format!("its schema is nested more than {DEEPEST} deep").into());
+            }
+            while open.pop_if(|(left, _)| *left <= 0).is_some() {}
+        }
+        if !open.is_empty() {
+            return Err("its schema lacks some of its fields".into());
+        }
+        expect_field(&mut input, ROWS)?;
+        input.read_i64()?;
+        expect_field(&mut input, GROUPS)?;
+        let groups = input.read_list_begin()?.size as usize;
+        if groups.saturating_mul(columns) > footer.len() {
+            return Err("it is too short for its row groups".into());
+        }
+        Ok(Self { input, schema_bytes, columns, groups })
+    }
+
+    /// About how much memory the row groups take once they are parsed.
+    pub fn group_bytes(&self) -> usize {
+        self.groups * (size_of::<RowGroupMetaData>() + self.columns * size_of::<ColumnChunkMetaData>())
+    }
+
+    /// Reads the rest, and keeps nothing of it. `visit` gets the rows and the uncompressed bytes of each row group.
+    pub fn visit_groups(self, mut visit: impl FnMut(u64, u64)) -> Result<()> {
+        let Self { mut input, groups, .. } = self;
+        for _ in 0..groups {
+            let mut rows = 0;
+            let mut bytes = 0;
+            input.read_struct_begin()?;
+            loop {
+                let field = input.read_field_begin()?;
+                match (field.id, field.field_type) {
+                    (_, TType::Stop) => break,
+                    (Some(ROWS), TType::I64) => rows = input.read_i64()?.try_into()?,
+                    (Some(GROUP_BYTES), TType::I64) => bytes = input.read_i64()?.try_into().unwrap_or(0),
+                    (Some(ROWS | GROUP_BYTES), _) => {
+                        return Err("a row group's size has the wrong type".into());
+                    }
+                    (_, other) => skip(&mut input, other)?,
+                }
+            }
+            input.read_struct_end()?;
+            visit(rows, bytes);
+        }
+        loop {
+            let field = input.read_field_begin()?;
+            match (field.id, field.field_type) {
+                (_, TType::Stop) => return Ok(()),
+                (Some(PAIRS), TType::List) => {
+                    let list = input.read_list_begin()?;
+                    if list.size as usize > MOST_PAIRS {
+                        return Err(format!("it has more than {MOST_PAIRS} keys").into());
+                    }
+                    (0..list.size).try_for_each(|_| skip(&mut input, list.element_type))?;
+                }
+                (Some(id), other) if id > PAIRS => skip(&mut input, other)?,
+                // The crate would take a second list of row groups in place of the one that was measured.
+                _ => return Err("a part of it is out of place".into()),
+            }
+        }
+    }
+}
+
+fn expect_field(input: &mut impl TInputProtocol, id: i16) -> Result<()> {
+    if input.read_field_begin()?.id == Some(id) { Ok(()) } else { Err("a part of it is out of place".into()) }
+}
+
+/// Reads one element of the schema, and returns its number of children and the length of its name.
+fn next_element(input: &mut impl TInputProtocol) -> Result<(i32, usize)> {
+    let mut children = 0;
+    let mut name_bytes = 0;
+    input.read_struct_begin()?;
+    loop {
+        let field = input.read_field_begin()?;
+        // The crate reads a field that it knows whatever its type is said to be, and must see what is seen here.
+        match (field.id, field.field_type) {
+            (_, TType::Stop) => break,
+            (Some(CHILDREN), TType::I32) => children = input.read_i32()?,
+            (Some(NAME), TType::String) => name_bytes = input.read_bytes()?.len(),
+            (Some(LOGICAL_TYPE), TType::Struct) => skip(input, TType::Struct)?,
+            (Some(id), TType::I32) if id != NAME && id != LOGICAL_TYPE => skip(input, TType::I32)?,
+            (Some(id), other) if id > LOGICAL_TYPE => skip(input, other)?,
+            _ => return Err("a field of its schema has the wrong type".into()),
+        }
+    }
+    input.read_struct_end()?;
+    Ok((children, name_bytes))
+}
+
+fn skip(input: &mut impl TInputProtocol, kind: TType) -> Result<()> {
+    skip_within(input, kind, DEEPEST)
+}
+
+/// Passes over a value. The library's own way refuses bytes that are not UTF-8, as those of statistics are.
+fn skip_within(input: &mut impl TInputProtocol, kind: TType, depth: usize) -> Result<()> {
+    let depth = depth.checked_sub(1).ok_or("a part of it is nested too deeply")?;
+    match kind {
+        TType::String => drop(input.read_bytes()?),
+        TType::List => {
+            let list = input.read_list_begin()?;
+            (0..list.size).try_for_each(|_| skip_within(input, list.element_type, depth))?;
+        }
+        TType::Struct => {
+            input.read_struct_begin()?;
+            loop {
+                match input.read_field_begin()?.field_type {
+                    TType::Stop => break,
+                    field => skip_within(input, field, depth)?,
+                }
+            }
+            input.read_struct_end()?;
+        }
+        other => input.skip(other)?,
+    }
+    Ok(())
+}
