@@ -8,6 +8,7 @@ pub mod catalogue;
 pub mod coordinator;
 mod crash_record;
 pub mod host;
+mod late_mount;
 mod log_file;
 pub mod logging;
 pub mod node;

@@ -11,7 +11,7 @@ use phantom_server::{node_routes, serve};
 use phantom_storage::Folder;
 use phantom_transport::{Address, Routing};
 
-use super::{CommonFlags, Endpoints, FAILURE_TIMEOUT, crash_record, host};
+use super::{CommonFlags, Endpoints, FAILURE_TIMEOUT, crash_record, host, late_mount};
 use crate::units::parse_limit;
 
 /// Results on their way to clients may take one part in this many of the node's memory.
@@ -61,6 +61,7 @@ impl Args {
         let Endpoints { process, network, address, peers, clients, client_tls, signer } =
             self.common.listen(command, self.port, self.http_port, failure_timeout, max_strangers).await?;
         let disk = Folder::open(self.common.dir.join("data"))
+            .map(Arc::new)
             .with_context(|| format!("cannot use {}", process.dir))?;
         let workers = Workers::of_node(threads);
         let unusable = format!("cannot use {}", process.dir);
@@ -76,11 +77,18 @@ impl Args {
             last_crash: crash_record::open(&self.common.dir),
             build_id: phantom_runtime::version::BuildId::of_this_process(),
         };
-        let (node, running) =
-            phantom_node::start(config, network, peers, Arc::new(disk), workers).await.context(unusable)?;
-        let routes = node_routes(Arc::new(node), signer, limit / DOWNLOAD_SHARE);
+        let (node, running) = phantom_node::start(config, network, peers, disk.clone(), workers.clone())
+            .await
+            .context(unusable)?;
+        let routes = node_routes(Arc::new(node.clone()), signer, limit / DOWNLOAD_SHARE);
         tokio::spawn(serve(clients, client_tls, routes, max_strangers));
-        running.await;
+        let late_disk = tokio::select! {
+            () = running => None,
+            disk = late_mount::await_disk(&node, &disk, &workers) => Some(disk),
+        };
+        if let Some(disk) = late_disk {
+            return late_mount::restart_on(disk, &node).await;
+        }
         tracing::info!("drained: this node has left the cluster");
         Ok(())
     }

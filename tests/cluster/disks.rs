@@ -17,6 +17,11 @@ const ON_A_FULL_DISK: &str = r#"exec unshare --mount --map-root-user sh -c 'moun
 /// Runs a node for which every fdatasync returns EIO.
 const WITH_FAILING_FSYNC: &str =
     r#"exec strace -fqq -o /dev/null -e trace=fdatasync -e inject=fdatasync:error=EIO "$@""#;
+/// Runs a node over whose data folder `FOLDER-disk/data` is mounted, once `FOLDER-disk/ready` exists.
+const BEFORE_ITS_DISK_IS_MOUNTED: &str = r#"exec unshare --mount --map-root-user sh -c '
+    disk=$(dirname "$0")-disk
+    (while kill -0 $$ && [ ! -e "$disk/ready" ]; do sleep 0.1; done; mount --bind "$disk/data" "$0") &
+    exec "$@"' "$0" "$@""#;
 
 fn sample() -> Sample {
     Sample::skewed(20_000, 100_000)
@@ -101,6 +106,40 @@ fn with_nowhere_else_to_go_a_bad_disk_fails_the_load_and_says_why() -> Result<()
         ensure!(fixture.graph_names()?.is_empty());
         let good = data(&fixture.cluster.status()?.nodes[1]);
         eventually(|| packs(&good)?.is_empty().then_some(()).context("half a snapshot is left"))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn nodes_that_start_before_their_disks_are_mounted_move_to_them_and_lose_nothing() -> Result<()> {
+    let fixture = Fixture::start("--nodes 2 --threads 1")?;
+    let reference = sample().reference();
+    fixture.load("before", &sample(), "")?;
+    let nodes = fixture.cluster.status()?.nodes;
+    let disk = |node: &Process| PathBuf::from(format!("{}-disk", node.dir.display()));
+    nodes.iter().try_for_each(kill)?;
+    for node in &nodes {
+        fs::create_dir(disk(node))?;
+        fs::rename(data(node), disk(node).join("data"))?;
+        restart(&fixture, node, BEFORE_ITS_DISK_IS_MOUNTED)?;
+    }
+    fixture.load("meanwhile", &sample(), "")?;
+    nodes.iter().try_for_each(|node| fs::write(disk(node).join("ready"), ""))?;
+    eventually(|| {
+        let graphs: Vec<Json> = fixture.command("graphs").json()?;
+        ensure!(graphs.iter().all(|graph| graph["lost"] == false), "{graphs:?}");
+        (fixture.cluster.status()?.under_replicated == 0).then_some(()).context("a copy is missing")
+    })?;
+
+    let nodes = fixture.cluster.status()?.nodes;
+    nodes.iter().try_for_each(kill)?;
+    for node in &nodes {
+        fs::remove_dir_all(data(node))?;
+        fs::rename(disk(node).join("data"), data(node))?;
+        restart(&fixture, node, r#"exec "$@""#)?;
+    }
+    for graph in ["before", "meanwhile"] {
+        fixture.check(graph, &reference, &[json!({"name": graph, "algorithm": "cc"})], "")?;
     }
     Ok(())
 }

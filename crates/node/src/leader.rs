@@ -18,7 +18,7 @@ use crate::context::Context;
 use crate::upkeep;
 
 /// The names under which the disk remembers its cluster, and how far that cluster's catalogue had come.
-const CLUSTER: &str = "cluster";
+pub const CLUSTER: &str = "cluster";
 const STAMP: &str = "stamp";
 const FIRST_RETRY: Duration = Duration::from_millis(20);
 const SLOWEST_RETRY: Duration = Duration::from_millis(500);

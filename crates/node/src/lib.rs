@@ -63,7 +63,7 @@ use futures::FutureExt;
 use phantom_api::{Blobs, ErrorKind, async_trait};
 use phantom_protocol::parse_blob_name;
 use phantom_runtime::Workers;
-use phantom_storage::{BlobId, Disk};
+use phantom_storage::{BlobId, Disk, Store};
 use phantom_transport::{Listener, Network, Server};
 
 pub use crate::context::Config;
@@ -126,6 +126,16 @@ async fn follow_leaders(node: &Arc<Context>, mut connection: leader::Connection)
 }
 
 impl Node {
+    /// Copies all that it has stored to a disk of the same cluster, from which it can then be started instead.
+    pub async fn copy_to(&self, disk: Arc<dyn Disk>) -> phantom_storage::Result<()> {
+        let Context { store, workers, .. } = &*self.0;
+        let other = Store::open(disk, workers.clone()).await?;
+        if store.number(leader::CLUSTER).is_some_and(|ours| other.number(leader::CLUSTER) != Some(ours)) {
+            return Err(phantom_storage::Error::Unsupported("it is not of this cluster".into()));
+        }
+        store.copy_to(&other).await
+    }
+
     /// Whether it would offer a blob. It is for a simulation, whose disks never block. Unlike a read, asking finds
     /// no damage in the blob. A disk that hangs is taken to have all that it had.
     pub fn lists(&self, id: BlobId) -> bool {

@@ -17,7 +17,7 @@ use crate::pack_store::PackStore;
 use crate::sending::{Room, SendLimit};
 use crate::spares::Spares;
 use crate::values::Values;
-use crate::{BlobId, Disk, Error, Object, Result, Scratch, Stock};
+use crate::{BlobId, Disk, Error, Holding, Object, Result, Scratch, Stock};
 
 const EPOCH: &str = "epoch";
 /// What a scrub counts for a smaller blob, which costs as much to open and read. Tiny outputs would otherwise keep a
@@ -121,6 +121,31 @@ impl Store {
         self.blocking(move |inner| inner.pack_store.delete(&objects)).await
     }
 
+    /// Gives another store, durably, every blob here that it lacks, and raises its numbers to these.
+    pub async fn copy_to(&self, other: &Store) -> Result<()> {
+        let numbers = self.inner.numbers.lock().clone();
+        for (name, number) in numbers {
+            other.raise(&name, number).await?;
+        }
+        let mut written = Vec::new();
+        for Holding { object, shard, .. } in Vec::from_iter(self.stock().holdings()) {
+            let there = other.pieces(object, shard).await?;
+            for piece in self.pieces(object, shard).await? {
+                let id = object.blob(shard, piece);
+                if there.binary_search(&piece).is_ok() {
+                    continue;
+                }
+                match self.get(id).await {
+                    Ok(bytes) => other.write(other.epoch(), vec![(id, bytes)]).await?,
+                    Err(Error::Missing(_) | Error::Damaged(_)) => continue,
+                    Err(error) => return Err(error),
+                }
+                written.push(id);
+            }
+        }
+        other.sync(other.epoch(), written).await
+    }
+
     /// Merges small packs, if they have become many. Call it now and then.
     pub async fn compact(&self) -> Result<()> {
         self.blocking(|inner| inner.pack_store.merge_small_packs()).await
@@ -188,13 +213,14 @@ impl Store {
     }
 
     /// Sets a number durably, unless it is higher already.
-    pub async fn raise(&self, name: &'static str, number: u64) -> Result<()> {
+    pub async fn raise(&self, name: &str, number: u64) -> Result<()> {
         if self.number(name) >= Some(number) {
             return Ok(());
         }
+        let name = name.to_owned();
         self.blocking(move |inner| {
             let mut values = inner.values.lock();
-            values.raise(name, number)?;
+            values.raise(&name, number)?;
             *inner.numbers.lock() = values.numbers();
             Ok(())
         })

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use crate::disk::{Disk, File};
 use crate::extent::{is_damage, is_out_of_reach};
 
-const FILE: &str = "values";
+pub(crate) const FILE: &str = "values";
 const SLOT_BYTES: usize = 4096;
 
 /// A generation, which rises with each change, and all the values.

@@ -2,6 +2,7 @@
 
 use std::fs::{self, TryLockError};
 use std::io;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -42,6 +43,16 @@ impl Folder {
             tracing::warn!(folder = %path.display(), %error, "cannot make the folder private");
         }
         Ok(Self { path, handle })
+    }
+
+    /// The node's folder that a mount has put in this one's place, if there is one. A folder that was renamed or unmounted
+    /// has none, and neither has one that is covered by something that no node has used.
+    pub fn mounted_over(&self) -> Option<io::Result<Self>> {
+        self.check_place().err()?;
+        // The kernel knows the handle's path, which only a mount can make lead elsewhere.
+        let held = fs::read_link(format!("/proc/self/fd/{}", self.handle.as_raw_fd())).ok()?;
+        let is_covered = fs::canonicalize(&self.path).ok()? == held;
+        (is_covered && self.path.join(crate::values::FILE).is_file()).then(|| Self::open(&self.path))
     }
 
     fn file(&self, name: &str, flags: OFlags) -> io::Result<Box<dyn File>> {
@@ -125,8 +136,6 @@ impl File for RealFile {
     /// time, since the disk is busy while it runs.
     #[cfg(target_os = "linux")]
     fn start_write_back(&self) {
-        use std::os::fd::AsRawFd;
-
         static THREAD: parking_lot::Mutex<Option<std::thread::JoinHandle<()>>> =
             parking_lot::Mutex::new(None);
         let mut thread = THREAD.lock();
