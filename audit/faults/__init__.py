@@ -43,6 +43,10 @@ FAMILIES = {
         Fault(power.lose_power),
         Fault(power.lose_all_power, ALONE, Scope.EVERY_MACHINE),
     ],
+    "sick_disks": [
+        Fault(disks.hang_disk, Trait.NEEDS_WHOLE_CLUSTER | ALONE),
+        Fault(disks.hide_disk, Trait.NEEDS_WHOLE_CLUSTER | ALONE),
+    ],
     "groups": [
         Fault(groups.kill_under_groups, Trait.NEEDS_WHOLE_CLUSTER | ALONE),
         Fault(hostile.endless_jobs_in_groups, Trait.NEEDS_WHOLE_CLUSTER, Scope.NO_MACHINE),
@@ -98,7 +102,11 @@ FAMILIES = {
     ],
 }
 
-NEED_BLOCK_DISKS = FAMILIES["power"] + FAMILIES["groups_and_power"] + FAMILIES["loads_and_power"]
+NEED_BLOCK_DISKS = [
+    fault
+    for family in ("power", "sick_disks", "groups_and_power", "loads_and_power")
+    for fault in FAMILIES[family]
+]
 
 
 def choose(names: str) -> list[Fault]:

@@ -1,8 +1,9 @@
-"""Faults of disks: they fill up, rot, or come back empty or old."""
+"""Faults of disks: they fill up, hang, are away for a while, rot, or come back empty or old."""
 
 import time
 from contextlib import contextmanager
 
+from ..client import until
 from ..testbed import network
 from .fault import Target
 from .processes import killed, paused
@@ -10,6 +11,24 @@ from .processes import killed, paused
 
 def fill_disk(target: Target):
     return target.machine.disk.full()
+
+
+def hide_disk(target: Target):
+    return target.machine.disk.covered()
+
+
+@contextmanager
+def hang_disk(target: Target):
+    """Lasts until `status` has blamed the disk for the machine's nodes being down."""
+
+    def is_blamed():
+        status = target.workload.client.ask("/v1/status")
+        nodes = status and [node for node in status["nodes"] if node["machine"] == target.machine.name]
+        return nodes and all(node["state"] == "down" and "disk" in (node["slow"] or "") for node in nodes)
+
+    with target.machine.disk.frozen():
+        yield
+        until(f"the disk of {target.machine.name} to be found hung", is_blamed)
 
 
 @contextmanager

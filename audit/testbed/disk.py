@@ -27,6 +27,13 @@ class MemoryDisk:
         path.mkdir(parents=True)
         shell(f"mount -t tmpfs -o size={SIZE} disk '{path}'")
 
+    @contextmanager
+    def covered(self):
+        """An empty file system hides it, as if it had been unmounted for a while."""
+        shell(f"mount -t tmpfs -o ro nothing '{self.path}'")
+        yield
+        shell(f"umount '{self.path}'")
+
     def empty(self):
         for entry in self.path.iterdir():
             shutil.rmtree(entry)
@@ -74,6 +81,14 @@ class BlockDisk(MemoryDisk):
         yield
         shell(f"rm '{self.path}/filler'")
         sync(self.path)
+
+    @contextmanager
+    def frozen(self):
+        shell(f"fsfreeze --freeze '{self.path}'")
+        try:
+            yield
+        finally:
+            shell(f"fsfreeze --unfreeze '{self.path}'")
 
     def _mount(self):
         # By default ext4 covers for careless programs: it commits every 5 s, and flushes a renamed file.
