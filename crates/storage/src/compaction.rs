@@ -98,6 +98,9 @@ impl PackStore {
     }
 
     fn collect_garbage(&self) -> Result<()> {
+        let mut leftovers = std::mem::take(&mut *self.leftovers.lock());
+        leftovers.retain(|name| self.remove_file(name).is_err());
+        self.leftovers.lock().append(&mut leftovers);
         // Empty ones first: on a full disk they make the room for rewriting the others.
         self.replace(&self.packs_where(|pack| pack.live_blobs == 0))?;
         self.packs_where(Summary::is_wasteful).into_iter().try_for_each(|pack| self.replace(&[pack]))
@@ -131,14 +134,18 @@ impl PackStore {
             return Ok(());
         }
         drop(index);
-        match self.disk.remove(&pack.file()) {
-            // If it is the whole folder that is away, the file will be back.
-            Err(error) if error.kind() == io::ErrorKind::NotFound => self.disk.check_place()?,
-            removed => removed?,
-        }
+        self.remove_file(&pack.file())?;
         self.index.lock().remove(pack);
         self.tables.lock().remove(pack);
         Ok(())
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        match self.disk.remove(name) {
+            // If it is the whole folder that is away, the file will be back.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => self.disk.check_place(),
+            removed => removed,
+        }
     }
 
     pub fn live_blobs(&self, pack: PackId) -> io::Result<Vec<BlobId>> {

@@ -10,6 +10,8 @@
 use std::io;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
+
 use crate::disk::{Disk, File};
 use crate::extent::damaged;
 use crate::{BlobId, Extent};
@@ -105,11 +107,24 @@ pub(crate) struct Draft {
     file: Box<dyn File>,
     table: Table,
     size: u64,
+    is_sealed: bool,
+    leftovers: Leftovers,
 }
 
+/// The drafts whose files could not be deleted when they were dropped.
+pub(crate) type Leftovers = Arc<Mutex<Vec<String>>>;
+
 impl Draft {
-    pub fn create(disk: &Arc<dyn Disk>, id: PackId) -> io::Result<Self> {
-        Ok(Self { id, disk: disk.clone(), file: disk.create(&id.draft_file())?, table: Vec::new(), size: 0 })
+    pub fn create(disk: &Arc<dyn Disk>, id: PackId, leftovers: Leftovers) -> io::Result<Self> {
+        Ok(Self {
+            id,
+            disk: disk.clone(),
+            file: disk.create(&id.draft_file())?,
+            table: Vec::new(),
+            size: 0,
+            is_sealed: false,
+            leftovers,
+        })
     }
 
     pub fn append(&mut self, id: BlobId, bytes: &[u8]) -> io::Result<()> {
@@ -145,6 +160,7 @@ impl Draft {
         // What the next start would not find is not saved.
         self.disk.check_place()?;
         self.disk.rename(&self.id.draft_file(), &id.file())?;
+        self.is_sealed = true;
         // A name that may not be durable must not be counted as a copy after the process restarts.
         self.disk.sync().inspect_err(|_| drop(self.disk.remove(&id.file())))?;
         Ok(std::mem::take(&mut self.table))
@@ -153,7 +169,8 @@ impl Draft {
 
 impl Drop for Draft {
     fn drop(&mut self) {
-        // It is gone already if it was sealed; if it cannot be removed now, the next start does it.
-        let _ = self.disk.remove(&self.id.draft_file());
+        if self.disk.remove(&self.id.draft_file()).is_err() && !self.is_sealed {
+            self.leftovers.lock().push(self.id.draft_file());
+        }
     }
 }

@@ -15,7 +15,7 @@ use tracing::warn;
 
 use crate::extent::{is_damage, is_exhaustion, is_out_of_reach};
 use crate::index::Index;
-use crate::pack::{Draft, PackId};
+use crate::pack::{Draft, Leftovers, PackId};
 use crate::table::{SortedTable, TableCache};
 use crate::{BlobId, Disk, Error, Kind, Object, Result};
 
@@ -27,6 +27,7 @@ pub(crate) struct PackStore {
     pub changed: Notify,
     groups: Mutex<BTreeMap<Object, Arc<Group>>>,
     next_pack: AtomicU64,
+    pub leftovers: Leftovers,
     /// Held while a pack enters the index, so that two packs with the same blob see each other.
     pub adding: Mutex<()>,
     /// Held while blobs are deleted or copied, so that a copy cannot bring back what was deleted.
@@ -70,6 +71,7 @@ impl PackStore {
             changed: Notify::new(),
             groups: Mutex::default(),
             next_pack: AtomicU64::new(packs.last().map_or(0, |pack| pack.0.wrapping_add(1))),
+            leftovers: Leftovers::default(),
             adding: Mutex::default(),
             compacting: Mutex::default(),
         };
@@ -254,7 +256,7 @@ impl PackStore {
     }
 
     pub fn new_draft(&self) -> io::Result<Draft> {
-        Draft::create(&self.disk, self.fresh_pack())
+        Draft::create(&self.disk, self.fresh_pack(), self.leftovers.clone())
     }
 
     fn fresh_pack(&self) -> PackId {

@@ -151,3 +151,18 @@ async fn a_blob_that_was_deleted_or_replaced_while_unreadable_does_not_return_an
     store.retain(|_, _| false).await.unwrap();
     assert_eq!(disk.list().unwrap(), ["values"]);
 }
+
+#[tokio::test]
+async fn a_write_that_a_disk_cut_short_gives_its_space_back_once_the_disk_has_recovered() {
+    for fault in [Fault::ReadOnly, Fault::Absent, Fault::FailedRead] {
+        let disk = MemoryDisk::default();
+        let store = open(disk.clone()).await;
+        store.write(0, vec![(output(0), contents(0))]).await.unwrap();
+        disk.set_fault(Some(fault));
+        assert!(matches!(store.sync(0, vec![output(0)]).await, Err(Error::Disk(_))), "{fault:?}");
+        store.scrub(u64::MAX).await;
+        disk.set_fault(None);
+        store.scrub(u64::MAX).await;
+        assert_eq!(disk.list().unwrap(), ["values"], "{fault:?}");
+    }
+}

@@ -115,6 +115,10 @@ impl Storm {
         storm
     }
 
+    pub fn lossy_host(&self) -> HostId {
+        self.lossy_host
+    }
+
     /// Draws when the next fault is due, and keeps a copy of the disks that an old-disk fault may bring back.
     fn plan_next(&mut self, world: &mut World) {
         let work = 50 * world.shape.nodes.pow(2) as u64;

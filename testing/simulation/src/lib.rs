@@ -38,7 +38,7 @@ pub use links::{LinkFault, batches_despite};
 pub use loading::crash_during_load;
 pub use scenario::{
     Crash, crash_during_commits, crash_during_dependent_search, crash_during_split_jobs, dependent_storm,
-    grouped_storm, restless_storm, sparse_storm, storm, structure_storm,
+    grouped_storm, restless_storm, sick_storm, sparse_storm, storm, structure_storm,
 };
 pub use sickness::{Sickness, every_disk_sickens, one_disk_sickens};
 pub use slowness::{Ailment, slow_nodes_during};

@@ -4,8 +4,8 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use phantom_simulation::{
-    Tally, cramped_storm, crash_during_load, dependent_storm, grouped_storm, restless_storm, sparse_storm,
-    storm, structure_storm,
+    Tally, cramped_storm, crash_during_load, dependent_storm, grouped_storm, restless_storm, sick_storm,
+    sparse_storm, storm, structure_storm,
 };
 use rayon::prelude::*;
 
@@ -39,19 +39,23 @@ struct Args {
     /// Gives the nodes little memory, and unequal amounts, so that passes run at different widths.
     #[arg(long)]
     cramped: bool,
+    /// As --groups, while one machine's disks also hang, go read-only or cannot be read.
+    #[arg(long)]
+    sick: bool,
     /// Submits a batch while its snapshot loads, and cuts the power of one host before the load has ended.
     #[arg(long)]
     loading: bool,
 }
 
 fn main() -> ExitCode {
-    let Args { seeds, from, replay, sparse, groups, structure, uses, restless, cramped, loading } =
+    let Args { seeds, from, replay, sparse, groups, structure, uses, restless, sick, cramped, loading } =
         Args::parse();
     let storm = match (sparse, groups) {
         _ if structure => structure_storm,
         _ if uses => dependent_storm,
         _ if restless => restless_storm,
         _ if cramped => cramped_storm,
+        _ if sick => sick_storm,
         _ if loading => crash_during_load,
         (true, _) => sparse_storm,
         (_, true) => grouped_storm,

@@ -23,6 +23,7 @@ use crate::Tally;
 use crate::client::Client;
 use crate::faults::{Adversary, Storm};
 use crate::network::NetworkModel;
+use crate::sickness::SickStorm;
 use crate::workload::{ENDLESS, Workload};
 use crate::world::{Shape, World};
 
@@ -58,11 +59,17 @@ pub fn restless_storm(seed: u64) -> Result<Tally> {
     storm_on(seed, |spec| spec, restless_pools, Setting::Restless)
 }
 
+/// As [`grouped_storm`], while one machine's disks also hang, go read-only or cannot be read.
+pub fn sick_storm(seed: u64) -> Result<Tally> {
+    storm_on(seed, |spec| spec, job_pools, Setting::SickDisks)
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Setting {
     OneGroup,
     Groups,
     Restless,
+    SickDisks,
 }
 
 /// Jobs to draw from: first a pool, and then one of its jobs.
@@ -99,7 +106,13 @@ fn storm_on(
 
     let mut world = World::new(shape, SmallRng::from_rng(random));
     let storm = Storm::new(&mut world);
-    let mut workload = Workload::begin(Client::new(world, storm), spec, mirroring, &job_pools.concat())?;
+    let client = if setting == Setting::SickDisks {
+        let storm = SickStorm::new(storm, &mut world);
+        Client::new(world, storm)
+    } else {
+        Client::new(world, storm)
+    };
+    let mut workload = Workload::begin(client, spec, mirroring, &job_pools.concat())?;
     let mut node_to_drain =
         (machines > 2 && seed.is_multiple_of(4)).then_some(seed as usize / 4 % shape.nodes);
     loop {

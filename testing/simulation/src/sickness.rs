@@ -19,7 +19,7 @@ use serde_json::json;
 use tracing::info;
 
 use crate::client::Client;
-use crate::faults::Adversary;
+use crate::faults::{Adversary, Storm};
 use crate::network::{HostId, NetworkModel};
 use crate::scenario::pick;
 use crate::workload::Workload;
@@ -206,5 +206,66 @@ impl Adversary for SickDisks {
     fn damaged_machine(&self) -> Option<usize> {
         let hides_copies = matches!(self.sickness, Sickness::Absent | Sickness::Unreadable | Sickness::Late);
         self.since.filter(|_| hides_copies).map(|_| self.nodes.start)
+    }
+}
+
+/// A [`Storm`] in which the disks of the machine that may lose data also fall sick for a while, again and again.
+pub(crate) struct SickStorm {
+    storm: Storm,
+    machine: usize,
+    /// When each bout begins, for how long it lasts, and its disk.
+    planned: Vec<(Duration, Duration, HostId)>,
+    /// When each bout that has begun ends, and its disk.
+    sick: Vec<(Duration, HostId)>,
+}
+
+impl SickStorm {
+    pub fn new(storm: Storm, world: &mut World) -> Self {
+        let nodes = world.hosts_beside(storm.lossy_host());
+        let time = |random: &mut SmallRng| {
+            let longest = pick(random, [500, 5_000, 50_000]);
+            Duration::from_millis(random.random_range(0..longest))
+        };
+        let random = &mut world.random;
+        let bout = |_| (time(random), time(random), nodes[random.random_range(0..nodes.len())]);
+        let planned = (0..4).map(bout).collect();
+        Self { machine: world.machine_of(nodes[0]), storm, planned, sick: Vec::new() }
+    }
+}
+
+impl Adversary for SickStorm {
+    fn act(&mut self, world: &mut World) {
+        self.storm.act(world);
+        let now = world.now();
+        for (_, node) in self.sick.extract_if(.., |(end, _)| *end <= now) {
+            info!(at = ?now, node, "REPAIR DISK");
+            if world.disk_gates[node].available_permits() == 0 {
+                world.disk_gates[node].add_permits(1);
+            }
+            world.disks[node].set_fault(None);
+            world.start(node);
+        }
+        for (_, length, node) in self.planned.extract_if(.., |(start, ..)| *start <= now) {
+            let faults = [None, Some(Fault::ReadOnly), Some(Fault::Absent), Some(Fault::FailedRead)];
+            let fault = pick(&mut world.random, faults);
+            info!(at = ?now, node, ?fault, ?length, "SICK DISK");
+            match fault {
+                Some(_) => _ = world.disks[node].set_fault(fault),
+                None => _ = world.disk_gates[node].forget_permits(usize::MAX),
+            }
+            self.sick.push((now + length, node));
+        }
+    }
+
+    fn is_finished(&self) -> bool {
+        self.storm.is_finished() && self.planned.is_empty() && self.sick.is_empty()
+    }
+
+    fn damaged_machine(&self) -> Option<usize> {
+        Some(self.machine)
+    }
+
+    fn has_failed_disks(&self) -> bool {
+        true
     }
 }

@@ -1,6 +1,6 @@
 //! Disks that are read-only, hung, absent, unreadable or late, in simulation.
 
-use phantom_simulation::{Sickness, every_disk_sickens, one_disk_sickens};
+use phantom_simulation::{Sickness, every_disk_sickens, one_disk_sickens, sick_storm};
 use rayon::prelude::*;
 
 fn check(sickness: Sickness) {
@@ -36,4 +36,11 @@ fn disks_that_fail_every_read_for_a_while_cost_only_time() {
 #[test]
 fn disks_that_are_mounted_late_cost_only_time() {
     check(Sickness::Late);
+}
+
+#[test]
+fn every_promise_holds_through_storms_with_sick_disks() {
+    let run = |seed| sick_storm(seed).err().map(|error| format!("seed {seed}, --sick: {error:#}"));
+    let failures: Vec<_> = (0..24).into_par_iter().filter_map(run).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
