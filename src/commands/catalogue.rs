@@ -62,16 +62,19 @@ impl Restore {
     async fn run(self, console: &Console) -> Result<()> {
         let unusable = || format!("cannot restore {}", self.file.display());
         let bytes = fs::read(&self.file).with_context(unusable)?;
-        let backup = Backup::decode(&bytes).with_context(unusable)?;
+        let mut backup = Backup::decode(&bytes).with_context(unusable)?;
         let records = backup.contents.len();
         let catalogue = self.open_store()?;
         match catalogue.peek().await {
-            Ok(stored) => ensure!(
-                !phantom_coordinator::is_of_another_cluster(&backup.contents, &stored),
-                "{} is a backup of another cluster than the one in this store, and nothing was changed; to use it all \
+            Ok(stored) => {
+                ensure!(
+                    !phantom_coordinator::is_of_another_cluster(&backup.contents, &stored),
+                    "{} is a backup of another cluster than the one in this store, and nothing was changed; to use it all \
                  the same, restore it into an empty store, as docs/backup.md says",
-                self.file.display()
-            ),
+                    self.file.display()
+                );
+                phantom_coordinator::keep_revocations(&mut backup.contents, &stored);
+            }
             // A damaged catalogue is what a restore is for.
             Err(error) if error.is_damage() => {}
             Err(error) => return Err(error).with_context(unusable),
@@ -86,7 +89,7 @@ impl Restore {
             "Restored {records} records. Start the coordinators.\n\n\
              Whatever was loaded or submitted after the backup is no longer listed. The nodes keep its data, in \
              case a newer backup turns up, until a coordinator is given --abandon-term {term}.\n\
-             Tokens are as they were at the backup: check `phantom token list`."
+             No revoked token works again, but others may have to be issued anew: check `phantom token list`."
         );
         console.answer(&json!({ "records": records, "term": term }), text);
         Ok(())

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use phantom_catalogue::{Catalogue, Embedded, Etcd, EtcdTls};
 
 use crate::credentials::{AUTHORITY, CERTIFICATE, KEY};
@@ -24,6 +24,7 @@ pub struct EtcdFlags {
 impl EtcdFlags {
     /// The catalogue in etcd. The cluster's own `credentials` serve for TLS if the flags name no others.
     pub fn open(&self, credentials: Option<&Path>) -> Result<Catalogue> {
+        refuse_passwords(&self.etcd)?;
         let mut tls = None;
         if self.etcd.iter().any(|url| url.starts_with("https:")) {
             let dir = self.etcd_credentials.as_deref().or(credentials);
@@ -35,6 +36,16 @@ impl EtcdFlags {
         }
         Ok(Catalogue::new(Etcd::new(&self.etcd, &format!("/{}", self.etcd_prefix), tls.as_ref())?))
     }
+}
+
+/// A coordinator's command line is shown in `status` and kept in the catalogue, and its URLs are logged. The refusal
+/// does not repeat the URL.
+pub fn refuse_passwords(urls: &[String]) -> Result<()> {
+    ensure!(
+        !urls.iter().any(|url| url.contains('@')),
+        "--etcd must not have a user name or a password, which others could read; use --etcd-credentials"
+    );
+    Ok(())
 }
 
 /// The catalogue in the embedded store of the coordinator that has this folder.

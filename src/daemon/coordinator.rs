@@ -1,19 +1,20 @@
 //! `coordinator`: leads the cluster or stands by to, and serves the API and the dashboard.
 
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use humantime::{format_duration, parse_duration};
 use phantom_algorithms::Registry;
 use phantom_catalogue::Catalogue;
+use phantom_coordinator::Coordinator;
 use phantom_runtime::Workers;
-use phantom_server::{Limits, Roots, Server, expire_results, serve};
+use phantom_server::{Limits, Roots, Server, serve};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle, Runtime};
 
-use super::catalogue::{EtcdFlags, open_embedded};
+use super::catalogue::{EtcdFlags, open_embedded, refuse_passwords};
 use super::{CommonFlags, Endpoints, FAILURE_TIMEOUT, UseTls, host};
 use crate::credentials::{self, TOKEN};
 
@@ -113,6 +114,9 @@ impl Args {
         let max_strangers = host::max_strangers(host::spare_memory());
         let Endpoints { process, network, address, peers, clients, client_tls, signer } =
             self.common.listen(command, self.port, self.http_port, failure_timeout, max_strangers).await?;
+        let started_at = UNIX_EPOCH.elapsed()?;
+        let started = Instant::now();
+        let signer = signer.with_clock(move || Some(started_at + started.elapsed()));
         let config = phantom_coordinator::Config {
             process,
             address,
@@ -122,7 +126,7 @@ impl Args {
             abandoned_term: self.policy.abandon_term.unwrap_or(0),
             is_restless: self.restless,
             seed: host::random(),
-            started_at: UNIX_EPOCH.elapsed()?.as_millis() as u64,
+            started_at: started_at.as_millis() as u64,
         };
         let (coordinator, running) =
             phantom_coordinator::start(config, catalogue, network, peers, Workers::new(1));
@@ -138,7 +142,7 @@ impl Args {
         };
         let api = api_runtime()?;
         if let Some(keep) = self.policy.keep_results {
-            api.spawn(expire_results(service, keep));
+            api.spawn(Coordinator::clone(&service).expire_results(keep));
         }
         let clients = {
             let _on_api_threads = api.enter();
@@ -152,6 +156,7 @@ impl Args {
         if self.store.etcd.is_empty() {
             return open_embedded(&self.common.dir);
         }
+        refuse_passwords(&self.store.etcd)?;
         for url in &self.store.etcd {
             ensure!(
                 !is_exposed(url) || self.common.tls == UseTls::Off,

@@ -80,6 +80,8 @@ impl Args {
         let (node, running) = phantom_node::start(config, network, peers, disk.clone(), workers.clone())
             .await
             .context(unusable)?;
+        let timekeeper = node.clone();
+        let signer = signer.with_clock(move || timekeeper.leaders_time());
         let routes = node_routes(Arc::new(node.clone()), signer, limit / DOWNLOAD_SHARE);
         tokio::spawn(serve(clients, client_tls, routes, max_strangers));
         let late_disk = tokio::select! {

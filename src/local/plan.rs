@@ -113,6 +113,7 @@ impl Plan {
     /// The plan for `shape`, which keeps whatever of `old` holds data.
     pub fn new(old: Option<Self>, shape: Shape) -> Result<Self> {
         ensure!(old.is_some() || shape.nodes.is_some(), "a new cluster needs --nodes, such as --nodes 4");
+        crate::daemon::catalogue::refuse_passwords(&shape.etcd)?;
         let mut plan = old.unwrap_or_else(|| Self {
             format: current_format(),
             name: format!("local-{:016x}", host::random()),

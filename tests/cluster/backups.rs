@@ -112,6 +112,47 @@ fn a_flipped_bit_in_the_catalogue_heals_and_a_lost_catalogue_is_restored() -> Re
 }
 
 #[test]
+fn a_restore_brings_no_revoked_token_back() -> Result<()> {
+    let fixture = Fixture::start("--nodes 2 --threads 1")?;
+    let cluster = &fixture.cluster;
+    let issue = |user| {
+        let issued: Json = fixture.command("token issue").arg(user).json()?;
+        issued["token"].as_str().map(String::from).context("no token was issued")
+    };
+    let list = |token: &str| fixture.command("jobs").env("PHANTOM_TOKEN", token);
+    let revoked = issue("ann")?;
+    let kept = issue("bob")?;
+    fixture.command("catalogue backup").arg(fixture.path("monday")).succeed()?;
+    fixture.command("token revoke ann").succeed()?;
+
+    cluster.down()?;
+    restore(&fixture, "monday").arg("--replace").succeed()?;
+    cluster.up()?;
+    list(&revoked).fail(&["revoked"])?;
+    list(&kept).succeed()?;
+
+    // Without the store only the nodes know of the revocation.
+    cluster.down()?;
+    fs::remove_dir_all(cluster.dir().join("coordinator-0/catalogue"))?;
+    restore(&fixture, "monday").succeed()?;
+    cluster.up()?;
+    list(&revoked).fail(&["revoked"])?;
+    let new = issue("bob")?;
+    cluster.down()?;
+    cluster.up()?;
+    list(&new).succeed().map(drop)
+}
+
+#[test]
+fn a_password_in_etcds_url_is_refused_and_not_repeated() -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    let up = Command::new(env!("CARGO_BIN_EXE_phantom"), "up --nodes 2 --etcd http://ann:sesame@127.0.0.1:1");
+    let output = up.path("--dir", folder.path()).fail(&["must not have a user name or a password"])?;
+    ensure!(!output.stderr.contains("sesame"));
+    Ok(())
+}
+
+#[test]
 fn a_term_that_is_still_to_come_cannot_be_abandoned() -> Result<()> {
     let fixture = Fixture::start("--nodes 2 --threads 1")?;
     fixture.load("g", &sample(), "")?;

@@ -18,6 +18,7 @@ use crate::{Backup, Change, Error, Room};
 #[derive(Clone)]
 pub struct Leader {
     term: u64,
+    has_shared_store: bool,
     /// Bounded by the callers, because each write has someone who waits for it.
     writes: mpsc::UnboundedSender<Write>,
     /// How the term ended. A `watch` would wake its waiters in a random order, which no simulation could replay.
@@ -49,7 +50,13 @@ impl Leader {
         let (writes, queue) = mpsc::unbounded_channel();
         let (announce, ending) = oneshot::channel();
         let gauges = Arc::new(Mutex::new(Gauges { room: log.room(), queued_bytes: 0, trust: Duration::MAX }));
-        let leader = Self { term, writes, ending: ending.shared(), gauges: gauges.clone() };
+        let leader = Self {
+            term,
+            has_shared_store: heartbeats,
+            writes,
+            ending: ending.shared(),
+            gauges: gauges.clone(),
+        };
         tokio::spawn(async move {
             let ending = lead(&mut log, queue, &gauges, heartbeats).await;
             if ending.is_err() {
@@ -58,6 +65,11 @@ impl Leader {
             announce.send(ending)
         });
         leader
+    }
+
+    /// Whether the store is one that other coordinators can use too.
+    pub fn has_shared_store(&self) -> bool {
+        self.has_shared_store
     }
 
     /// Shows that the coordinator is not stuck. Unless this is called again `within` that time, heartbeats and writes

@@ -26,7 +26,7 @@ impl Client {
 
     /// The bytes of a backup of the catalogue.
     pub async fn backup(&self) -> Result<Bytes> {
-        self.coordinators.call(Method::GET, "/v1/catalogue/backup", Bytes::new()).await
+        self.coordinators.get_patiently("/v1/catalogue/backup").await
     }
 
     /// Loads a snapshot and waits until it is stored on two machines, reporting progress from 0 to 1.

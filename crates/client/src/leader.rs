@@ -25,6 +25,8 @@ const FAILOVER_TIMEOUT: Duration = Duration::from_secs(120);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long the leader may take to answer, plus a second for each mebibyte of the request.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(12);
+/// How long a leader that still says that it leads may take over an answer that grows with the catalogue.
+const SLOW_ANSWER_TIMEOUT: Duration = Duration::from_secs(3600);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// The coordinators of one cluster, as a client knows them.
@@ -73,12 +75,21 @@ impl Coordinators {
 
     /// Repeats a request until a leader answers it.
     pub async fn call(&self, method: Method, path: &str, body: Bytes) -> Result<Bytes> {
+        self.repeat(method, path, body, false).await
+    }
+
+    /// As [`Self::call`], for an answer that may take long to make. It waits for as long as the leader shows signs of life.
+    pub async fn get_patiently(&self, path: &str) -> Result<Bytes> {
+        self.repeat(Method::GET, path, Bytes::new(), true).await
+    }
+
+    async fn repeat(&self, method: Method, path: &str, body: Bytes, is_slow: bool) -> Result<Bytes> {
         let start = Instant::now();
         let mut may_have_taken_effect = false;
         loop {
             let failure = match self.leader().await {
                 Err(failure) => failure,
-                Ok(url) => match self.send(&method, format!("{url}{path}"), body.clone()).await {
+                Ok(url) => match self.send(&method, &url, path, body.clone(), is_slow).await {
                     Err(failure) if failure.kind == Busy => failure,
                     Err(failure) if matches!(failure.kind, NotLeader | Unavailable) => {
                         self.known.lock().leader = None;
@@ -115,13 +126,41 @@ impl Coordinators {
         Err(Unavailable.because(format!("no leader answered in {FAILOVER_TIMEOUT:?} ({failure}); {advice}")))
     }
 
-    async fn send(&self, method: &Method, url: String, body: Bytes) -> Result<Bytes> {
+    async fn send(
+        &self,
+        method: &Method,
+        url: &str,
+        path: &str,
+        body: Bytes,
+        is_slow: bool,
+    ) -> Result<Bytes> {
         let timeout = ANSWER_TIMEOUT + Duration::from_secs(body.len() as u64 >> 20);
-        let mut request = self.http.request(method.clone(), url).header(CONTENT_TYPE, "application/json");
+        let mut request = self
+            .http
+            .request(method.clone(), format!("{url}{path}"))
+            .header(CONTENT_TYPE, "application/json");
         if let Some(authorization) = &self.authorization {
             request = request.header(AUTHORIZATION, authorization);
         }
-        http::read(http::send(request.body(body), timeout).await?).await
+        let request = request.body(body);
+        if !is_slow {
+            return http::read(http::send(request, timeout).await?).await;
+        }
+        let response = tokio::select! {
+            response = http::send(request, SLOW_ANSWER_TIMEOUT) => response?,
+            failure = self.watch(url) => return Err(failure),
+        };
+        http::read(response).await
+    }
+
+    /// Returns once a coordinator no longer says that it leads.
+    async fn watch(&self, url: &str) -> Error {
+        loop {
+            sleep(ANSWER_TIMEOUT - PROBE_TIMEOUT).await;
+            if let (_, Err(failure)) = self.probe(url.to_owned()).await {
+                return failure;
+            }
+        }
     }
 
     /// The leader's URL. All coordinators are asked at once, so that a frozen one delays nothing.

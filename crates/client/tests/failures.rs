@@ -21,6 +21,8 @@ enum Act {
         piece: usize,
         pieces: usize,
     },
+    /// An answer that takes longer to make than most may.
+    SlowAnswer(&'static str),
     HangUp,
     Freeze,
 }
@@ -56,6 +58,10 @@ async fn act(socket: TcpStream, script: &(impl Fn(&str) -> Act + Sync)) -> Optio
             paced_piece = Some(piece);
             let body = "x".repeat(piece * pieces);
             (200, phantom_runtime::checksum(body.as_bytes()), body)
+        }
+        Act::SlowAnswer(body) => {
+            tokio::time::sleep(Duration::from_secs(13)).await;
+            (200, 0, body.into())
         }
         Act::HangUp => return None,
         Act::Freeze => std::future::pending().await,
@@ -115,6 +121,13 @@ async fn a_frozen_coordinator_does_not_hide_the_leader() {
     let frozen = peer(|_| Act::Freeze).await;
     let leader = peer(|_| healthy()).await;
     client(&[&frozen, &leader]).status().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_backup_may_take_long_while_its_leader_lives() {
+    let leader =
+        peer(|request| if request.contains("/backup") { Act::SlowAnswer("backup") } else { healthy() }).await;
+    assert_eq!(client(&[&leader]).backup().await.unwrap(), "backup");
 }
 
 #[tokio::test]

@@ -33,6 +33,8 @@ pub struct Context {
     now: Duration,
     /// When this coordinator started, in milliseconds since 1970.
     started_at: u64,
+    /// When this leader took over, and the cluster's uptime then.
+    took_over: (Duration, u64),
     last_run: RunId,
     effects: Effects,
     /// Gathered by session, so that a node gets one order however many objects an event frees.
@@ -45,6 +47,7 @@ impl Context {
         Self {
             now,
             started_at,
+            took_over: (now, 0),
             last_run,
             effects: Effects::default(),
             deletions: BTreeMap::new(),
@@ -69,6 +72,18 @@ impl Context {
     /// An earlier value of [`Self::now`] in milliseconds since 1970.
     pub fn timestamp_of(&self, moment: Duration) -> u64 {
         self.started_at + moment.as_millis() as u64
+    }
+
+    /// For how many milliseconds the cluster has had a leader. Each leader goes on from the last figure that was
+    /// committed, by its monotonic clock, so this may lag behind real time but never gains on it.
+    pub fn uptime(&self) -> u64 {
+        let (moment, uptime) = self.took_over;
+        uptime + self.now.saturating_sub(moment).as_millis() as u64
+    }
+
+    /// Takes a figure that an earlier leader committed.
+    pub fn inherit_uptime(&mut self, uptime: u64) {
+        self.took_over.1 = self.took_over.1.max(uptime);
     }
 
     /// A number that no leader has used, and that none will use again.

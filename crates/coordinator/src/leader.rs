@@ -14,7 +14,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use phantom_api::{ErrorKind, Result};
 use phantom_catalogue::{Backup, Contents, Deposed, Leader};
-use phantom_protocol::{Event, Fault, Order, Report, STRETCH, Term};
+use phantom_protocol::{Event, Fault, Order, Report, RunId, STRETCH, Term};
 use phantom_runtime::Workers;
 use phantom_runtime::memory::allocations_of_this_thread;
 use phantom_transport::Sender;
@@ -31,6 +31,9 @@ use crate::view::View;
 
 const TICK: Duration = Duration::from_millis(100);
 
+/// How long a client waits for nodes to write down a stamp. A node that is paused must not hold up every answer.
+const WITNESSING: Duration = Duration::from_secs(2);
+
 /// An event that makes fewer allocations than this is not worth a line in the log.
 const HEAVY_EVENT_ALLOCATIONS: u64 = 100_000;
 
@@ -45,6 +48,8 @@ pub struct Leadership {
     deferred: mpsc::UnboundedSender<Deferred>,
     /// Tells when a job or a load ends. A `watch` would wake its waiters in a random order, which no seed could replay.
     news: Notify,
+    /// Tells when a node has written down a stamp.
+    testimony: Notify,
 }
 
 struct State {
@@ -95,8 +100,15 @@ impl Leadership {
         let state =
             Mutex::new(State { cluster, outboxes: BTreeMap::new(), sessions_opened: 0, heaviest_event: 0 });
         let (deferred, pending) = mpsc::unbounded_channel();
-        let leadership =
-            Arc::new(Self { state, leader, started, failure_timeout, deferred, news: Notify::new() });
+        let leadership = Arc::new(Self {
+            state,
+            leader,
+            started,
+            failure_timeout,
+            deferred,
+            news: Notify::new(),
+            testimony: Notify::new(),
+        });
         leadership.act(|_| {});
         Ok((leadership.clone(), leadership.serve(pending)))
     }
@@ -134,9 +146,43 @@ impl Leadership {
             self.confirm().await?;
             sleep(TICK / 10).await;
         }
-        let outcome = self.act(request);
+        let (outcome, stamp) =
+            self.act(|cluster| (request(cluster), cluster.view().tables.root.latest_stamp()));
         self.confirm().await?;
+        // The embedded store forgets nothing that it has acknowledged.
+        if self.leader.has_shared_store() {
+            self.await_witnesses(stamp).await;
+        }
         outcome
+    }
+
+    /// As [`Self::ask`], for a request whose write draws no stamp by itself.
+    pub async fn change<T>(&self, request: impl FnOnce(&mut Cluster) -> Result<T>) -> Result<T> {
+        self.ask(|cluster| request(cluster).inspect(|_| cluster.stamp())).await
+    }
+
+    /// Waits until the nodes have written down a stamp that has been committed.
+    pub async fn await_witnesses(&self, stamp: Option<RunId>) {
+        let Some(stamp) = stamp else { return };
+        let witnessed = async {
+            while let testimony = self.testimony.notified()
+                && !self.state.lock().cluster.is_witnessed(stamp)
+            {
+                testimony.await;
+            }
+        };
+        if timeout_at(Instant::now() + WITNESSING, witnessed).await.is_err() {
+            self.state.lock().cluster.excuse_witnesses(stamp);
+        }
+    }
+
+    /// Takes in what a session brought.
+    pub fn hear(&self, session: SessionId, report: Report) {
+        let is_testimony = matches!(report, Report::Witnessed(_));
+        self.act(|cluster| cluster.hear(session, report));
+        if is_testimony {
+            self.testimony.notify_waiters();
+        }
     }
 
     /// As [`Self::ask`], for a request that changes nothing.

@@ -5,7 +5,7 @@
 //!
 //! | module | is |
 //! |---|---|
-//! | `service`, `exporter`, `rows`, `sessions`, `leader` | the I/O: clients' calls, exports' folders, nodes' connections, and one term as leader |
+//! | `service`, `exporter`, `rows`, `retention`, `sessions`, `leader` | the I/O: clients' calls, exports' folders, nodes' connections, and one term as leader |
 //! | `cluster` | the state machine, which passes each event to the parts that it concerns |
 //! | `queries` | the state as clients see it |
 //! | `activity` | how busy the cluster has been, and each batch's timeline |
@@ -14,6 +14,7 @@
 //! | `work` | the loads, passes and exports that have not ended |
 //! | `replication` | where copies are, where they belong, and repair |
 //! | `membership` | which nodes are up and take work: the failure detector, epochs and crash attribution |
+//! | `witnesses` | which nodes have written down how far the catalogue has come |
 //! | `tables` | the catalogue's snapshots, jobs, tokens and quotas |
 //! | `placement`, `context` | pure functions from nodes to shards; the time, and the effects of an event |
 //!
@@ -34,6 +35,7 @@ mod membership;
 mod placement;
 mod queries;
 mod replication;
+mod retention;
 mod rows;
 mod runs;
 mod scheduler;
@@ -44,6 +46,7 @@ mod sizing;
 mod source;
 mod tables;
 mod view;
+mod witnesses;
 mod work;
 
 use std::sync::Arc;
@@ -61,7 +64,7 @@ use crate::leader::Leadership;
 use crate::single_flight::SingleFlight;
 pub use crate::sizing::estimate;
 pub use crate::source::{input, spec};
-pub use crate::tables::is_of_another_cluster;
+pub use crate::tables::{is_of_another_cluster, keep_revocations};
 
 /// One coordinator's settings.
 #[derive(Clone, Debug)]

@@ -28,6 +28,14 @@ impl Coordinator {
         let columns = self.workers.blocking(move || line.ok()?.columns(algorithms)).await;
         Ok(columns.unwrap_or_default())
     }
+
+    /// A revocation must outlast the loss of any store, so this always waits for the nodes to write it down.
+    async fn change_tokens(&self, change: impl FnOnce(&mut Cluster) -> Result<()>) -> Result<()> {
+        let leadership = self.leadership()?;
+        leadership.change(change).await?;
+        leadership.await_witnesses(leadership.peek(|view| view.tables.root.latest_revocation())).await;
+        Ok(())
+    }
 }
 
 #[async_trait]
@@ -37,7 +45,7 @@ impl Service for Coordinator {
     }
 
     async fn drain(&self, node: &str) -> Result<()> {
-        self.leadership()?.ask(|cluster| cluster.drain(node)).await
+        self.leadership()?.change(|cluster| cluster.drain(node)).await
     }
 
     async fn backup(&self) -> Result<bytes::Bytes> {
@@ -80,7 +88,7 @@ impl Service for Coordinator {
     }
 
     async fn remove_graph(&self, name: &str, user: Option<&str>) -> Result<()> {
-        self.leadership()?.ask(|cluster| cluster.remove_graph(name, user)).await
+        self.leadership()?.change(|cluster| cluster.remove_graph(name, user)).await
     }
 
     async fn estimate(&self, request: EstimateRequest) -> Result<Estimate> {
@@ -128,7 +136,7 @@ impl Service for Coordinator {
             cluster.cancel(id)?;
             jobs::status(cluster.view(), cluster.scheduler(), id)
         };
-        self.leadership()?.ask(cancel).await
+        self.leadership()?.change(cancel).await
     }
 
     async fn rerun(&self, id: JobId, ended_at: Option<u64>) -> Result<JobStatus> {
@@ -142,13 +150,13 @@ impl Service for Coordinator {
             // The thread keeps the turn, because it goes on even if the client hangs up.
             let check = move || (admission::check_job(&line, &uses, &snapshot, algorithms), turn);
             let (verdict, _turn) = self.workers.blocking(check).await;
-            leadership.ask(|cluster| cluster.accept_rerun(id, ended_at, checked_on, verdict)).await?;
+            leadership.change(|cluster| cluster.accept_rerun(id, ended_at, checked_on, verdict)).await?;
         }
         self.job(id).await
     }
 
     async fn remove_job(&self, id: JobId) -> Result<()> {
-        self.leadership()?.ask(|cluster| cluster.remove_job(id)).await
+        self.leadership()?.change(|cluster| cluster.remove_job(id)).await
     }
 
     async fn manifest(&self, id: JobId, with: &[String]) -> Result<Manifest> {
@@ -191,27 +199,32 @@ impl Service for Coordinator {
     }
 
     async fn set_quota(&self, change: QuotaChange) -> Result<Quota> {
-        let leadership = self.leadership()?;
-        let quota = leadership.act(|cluster| {
+        let set = |cluster: &mut Cluster| {
             cluster.set_quota(&change);
-            users::quota(cluster.view(), change.user.as_deref())
-        });
-        leadership.confirm().await?;
-        Ok(quota)
+            Ok(users::quota(cluster.view(), change.user.as_deref()))
+        };
+        self.leadership()?.change(set).await
     }
 
     async fn tokens(&self) -> Result<Vec<Token>> {
+        let leadership = self.leadership()?;
+        // The nodes may know of a revocation that a restored catalogue has forgotten.
+        if leadership.peek(|view| view.tables.root.has_forgiven_a_loss() && !view.members.is_assembled()) {
+            leadership.ask(|_| Ok(())).await?;
+        }
         // Anyone can cause this call, so it must not cost a write.
-        Ok(self.leadership()?.peek(|view| view.tables.tokens.iter().cloned().collect()))
+        Ok(leadership.peek(|view| view.tables.tokens.iter().cloned().collect()))
     }
 
     async fn put_token(&self, token: Token) -> Result<()> {
-        let leadership = self.leadership()?;
-        leadership.act(|cluster| cluster.put_token(token));
-        leadership.confirm().await
+        self.change_tokens(|cluster| {
+            cluster.put_token(token);
+            Ok(())
+        })
+        .await
     }
 
     async fn revoke_token(&self, user: &str) -> Result<()> {
-        self.leadership()?.ask(|cluster| cluster.revoke_token(user)).await
+        self.change_tokens(|cluster| cluster.revoke_token(user)).await
     }
 }

@@ -34,7 +34,7 @@ pub async fn serve(
     leadership.act(|cluster| cluster.hello(session, *hello));
     let listen = async {
         while let Some(Ok(report)) = silence.bear(reports.receive()).await {
-            leadership.act(|cluster| cluster.hear(session, report));
+            leadership.hear(session, report);
         }
     };
     tokio::select! {

@@ -71,6 +71,8 @@ pub struct Context {
     pub summing: tokio::sync::Mutex<()>,
     /// The highest stamp that a leader has given, which may not be on the disk yet.
     pub latest_stamp: AtomicU64,
+    /// The time since 1970 that a leader last gave, and when.
+    pub leaders_time: Mutex<Option<(Duration, tokio::time::Instant)>>,
     /// Held while a stamp is written down.
     pub stamping: tokio::sync::Mutex<()>,
     pub has_refused_a_checkpoint: AtomicBool,
@@ -110,6 +112,7 @@ impl Context {
             stopped_runs: StoppedRuns::default(),
             summing: tokio::sync::Mutex::default(),
             latest_stamp: AtomicU64::default(),
+            leaders_time: Mutex::default(),
             stamping: tokio::sync::Mutex::default(),
             has_refused_a_checkpoint: AtomicBool::default(),
             unreported_crash: Mutex::new(config.last_crash.clone()),

@@ -20,6 +20,7 @@ use crate::upkeep;
 /// The names under which the disk remembers its cluster, and how far that cluster's catalogue had come.
 pub const CLUSTER: &str = "cluster";
 const STAMP: &str = "stamp";
+const REVOCATION: &str = "revocation";
 const FIRST_RETRY: Duration = Duration::from_millis(20);
 const SLOWEST_RETRY: Duration = Duration::from_millis(500);
 /// How long to wait after a refusal, which only an operator or a timeout at the leader can lift.
@@ -81,12 +82,17 @@ pub async fn record_cluster(node: &Context, cluster: ClusterId) {
 
 /// Writes down a stamp, so that no older catalogue can adopt this disk. Every commit draws one, so those that
 /// come during a write share the next.
-pub async fn record_stamp(node: &Context, stamp: RunId) {
+pub async fn record_stamp(
+    node: &Context,
+    stamp: RunId,
+    revocation: Option<RunId>,
+) -> phantom_storage::Result<()> {
     node.latest_stamp.fetch_max(stamp.0, Relaxed);
     let _turn = node.stamping.lock().await;
-    if let Err(error) = node.store.raise(STAMP, node.latest_stamp.load(Relaxed)).await {
-        warn!(%error, "cannot write down the catalogue's stamp");
+    if let Some(revocation) = revocation {
+        node.store.raise(REVOCATION, revocation.0).await?;
     }
+    node.store.raise(STAMP, node.latest_stamp.load(Relaxed)).await
 }
 
 /// Opens a session and says hello. Returns nothing if the node is turned away.
@@ -101,6 +107,7 @@ async fn greet(node: &Context, coordinator: &Address) -> std::io::Result<Option<
         threads: node.workers.threads(),
         cluster: node.store.number(CLUSTER).map(ClusterId),
         stamp: node.store.number(STAMP).map(RunId),
+        revocation: node.store.number(REVOCATION).map(RunId),
         epoch: Epoch(node.store.epoch()),
         crash: node.unreported_crash.lock().clone(),
         is_disk_hung,

@@ -136,6 +136,11 @@ impl Node {
         store.copy_to(&other).await
     }
 
+    /// The time since 1970 by its latest leader's clock, if it has had a leader.
+    pub fn leaders_time(&self) -> Option<std::time::Duration> {
+        self.0.leaders_time.lock().map(|(time, told_at)| time + told_at.elapsed())
+    }
+
     /// Whether it would offer a blob. It is for a simulation, whose disks never block. Unlike a read, asking finds
     /// no damage in the blob. A disk that hangs is taken to have all that it had.
     pub fn lists(&self, id: BlobId) -> bool {

@@ -216,10 +216,20 @@ impl Session {
                 }
                 self.deletions.send(objects).expect("the task that deletes lasts as long as the session");
             }
-            Order::Stamp(stamp) => {
+            Order::Time(millis) => {
+                *self.node.leaders_time.lock() =
+                    Some((Duration::from_millis(millis), tokio::time::Instant::now()));
+            }
+            Order::Stamp(stamp, revocation) => {
                 let node = self.node.clone();
+                let reports = self.reports.clone();
                 // Not one of the session's tasks: it matters most when the leader is about to vanish.
-                tokio::spawn(async move { leader::record_stamp(&node, stamp).await });
+                tokio::spawn(async move {
+                    match leader::record_stamp(&node, stamp, revocation).await {
+                        Ok(()) => reports.send(Report::Witnessed(stamp)),
+                        Err(error) => warn!(%error, "cannot write down the catalogue's stamp"),
+                    }
+                });
             }
             Order::Probe(peer) => {
                 self.tasks.spawn(probe(self.node.clone(), self.reports.clone(), peer));

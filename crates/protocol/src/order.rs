@@ -52,8 +52,10 @@ pub enum Order {
     Repair(RepairTask),
     /// Delete objects that nothing refers to.
     Delete(Vec<Object>),
-    /// Remember that the catalogue has come this far, and tell any later leader.
-    Stamp(RunId),
+    /// Remember that the catalogue has come this far, and where it last revoked a token, and tell any later leader.
+    Stamp(RunId, Option<RunId>),
+    /// The time by the leader's clock, in milliseconds since 1970. The names that it signs expire by that clock.
+    Time(u64),
     /// Say whether another node can be reached.
     Probe(Address),
     /// Find out how fast a part of the machine is.

@@ -37,6 +37,8 @@ pub struct NodeHello {
     pub epoch: Epoch,
     /// The highest [stamp](crate::Order::Stamp) that it was given.
     pub stamp: Option<RunId>,
+    /// The latest revocation of a token that came with a stamp.
+    pub revocation: Option<RunId>,
     /// How its last process crashed. A kill or a loss of power is no crash.
     pub crash: Option<String>,
     /// Whether its disk hangs. It then lists nothing, and asks only for that to be known.
@@ -66,6 +68,8 @@ pub enum Report {
     Stock(Stock, Option<Fault>),
     /// Something on the disk failed its checksum, so the last stock is out of date.
     Damage,
+    /// This [stamp](crate::Order::Stamp) is on the disk.
+    Witnessed(RunId),
     /// Whether another node answered a probe.
     Probed(Address, bool),
     /// Answers the [measurement](crate::Measurement) of this round, with the speed if one could be found.

@@ -35,7 +35,11 @@ const QUICK_CHECKSUM_BYTES: usize = 1 << 20;
 
 /// Signs blobs' names, and checks them.
 #[derive(Clone)]
-pub struct Signer([u8; 32]);
+pub struct Signer {
+    key: [u8; 32],
+    /// The time since 1970.
+    clock: Arc<dyn Fn() -> Duration + Send + Sync>,
+}
 
 /// What a signed name allows.
 #[derive(Debug, PartialEq)]
@@ -47,17 +51,22 @@ struct Permission<'a> {
 impl Signer {
     /// All processes with the same cluster secret agree.
     pub fn new(secret: &[u8]) -> Self {
-        Self(blake3::derive_key("phantom blob names v2", secret))
+        Self { key: blake3::derive_key("phantom blob names v2", secret), clock: Arc::new(since_1970) }
+    }
+
+    /// Goes by the leader's time since 1970, whenever `clock` knows it. Machines' own clocks may differ by any amount.
+    pub fn with_clock(self, clock: impl Fn() -> Option<Duration> + Send + Sync + 'static) -> Self {
+        Self { clock: Arc::new(move || clock().unwrap_or_else(since_1970)), ..self }
     }
 
     pub(crate) fn sign(&self, blob: &str, caller: &Caller) -> String {
-        self.sign_until(blob, caller, since_1970() + VALID_FOR)
+        self.sign_until(blob, caller, (self.clock)() + VALID_FOR)
     }
 
     fn sign_until(&self, blob: &str, caller: &Caller, expiry: Duration) -> String {
         let reader = blake3::hash(caller.name().as_bytes()).to_hex();
         let claim = format!("{blob}~{}~{}", &reader[..8], expiry.as_secs());
-        format!("{claim}~{}", blake3::keyed_hash(&self.0, claim.as_bytes()))
+        format!("{claim}~{}", blake3::keyed_hash(&self.key, claim.as_bytes()))
     }
 
     fn check<'a>(&self, signed: &'a str) -> Result<Permission<'a>> {
@@ -66,8 +75,10 @@ impl Signer {
             let (subject, expiry) = claim.rsplit_once('~')?;
             let (blob, reader) = subject.rsplit_once('~')?;
             let is_genuine =
-                blake3::Hash::from_hex(signature).ok()? == blake3::keyed_hash(&self.0, claim.as_bytes());
-            let is_fresh = since_1970().as_secs() < expiry.parse().ok()?;
+                blake3::Hash::from_hex(signature).ok()? == blake3::keyed_hash(&self.key, claim.as_bytes());
+            // A name from a leader whose clock was far ahead must not be good for that much longer.
+            let now = (self.clock)();
+            let is_fresh = (now..now + 2 * VALID_FOR).contains(&Duration::from_secs(expiry.parse().ok()?));
             (is_genuine && is_fresh).then_some(Permission { blob, reader })
         };
         permission().ok_or_else(|| {
@@ -131,6 +142,17 @@ async fn blob(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_name_is_good_for_an_hour_by_the_leaders_clock_however_wrong_that_is() {
+        let at = |time: Duration| Signer::new(b"secret").with_clock(move || Some(time));
+        for now in [since_1970() - 24 * VALID_FOR, since_1970() + 24 * VALID_FOR] {
+            let signed = at(now).sign("output-1", &Caller::Operator);
+            assert!(at(now + VALID_FOR / 2).check(&signed).is_ok());
+            assert!(at(now + 2 * VALID_FOR).check(&signed).is_err());
+            assert!(at(since_1970()).check(&signed).is_err());
+        }
+    }
 
     #[test]
     fn only_a_fresh_name_signed_with_the_same_secret_is_served() {

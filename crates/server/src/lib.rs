@@ -18,7 +18,6 @@ mod limits;
 mod listen;
 mod metrics;
 mod paced;
-mod retention;
 mod roots;
 mod routes;
 mod strict_json;
@@ -31,7 +30,6 @@ pub use blobs::{Signer, node_routes};
 pub use limits::Limits;
 pub use listen::serve;
 use phantom_api::Service;
-pub use retention::expire_results;
 pub use roots::Roots;
 pub use routes::openapi;
 

@@ -6,7 +6,7 @@
 //! - The `world` holds every process, each a `host`, and advances their clocks in turn.
 //! - A `client` carries out a `workload`, while an adversary injects `faults`.
 //! - The `oracle` checks what the client is told against the reference implementation and against the disks.
-//! - `scenario`, `cramped`, `links`, `loading`, `sickness`, `slowness` and `starvation` put these together into runs,
+//! - `scenario`, `cramped`, `history`, `links`, `loading`, `sickness`, `slowness` and `starvation` put these together into runs,
 //!   and each run returns a `tally` of what happened.
 //!
 //! All randomness comes from the seed, so a change in the order of random draws changes what every seed does.
@@ -19,6 +19,7 @@
 mod client;
 mod cramped;
 mod faults;
+mod history;
 mod host;
 mod links;
 mod loading;
@@ -34,6 +35,7 @@ mod workload;
 mod world;
 
 pub use cramped::cramped_storm;
+pub use history::{store_forgets_a_batch, wrong_clocks};
 pub use links::{LinkFault, batches_despite};
 pub use loading::crash_during_load;
 pub use scenario::{

@@ -58,6 +58,10 @@ pub struct World {
     pub processes: Vec<Option<Running>>,
     pub random: SmallRng,
     pub tally: Tally,
+    /// How far ahead of the world's time the clock is of a coordinator that starts now.
+    pub clock_error: Duration,
+    /// For how long such a coordinator keeps results, if not for ever.
+    pub keep_results: Option<Duration>,
 }
 
 pub struct Running {
@@ -87,6 +91,8 @@ impl World {
             processes: (0..shape.nodes + shape.coordinators).map(|_| None).collect(),
             random,
             tally: Tally::default(),
+            clock_error: Duration::ZERO,
+            keep_results: None,
         };
         world.hosts().for_each(|host| world.start(host));
         world
@@ -224,11 +230,14 @@ impl World {
             abandoned_term: 0,
             is_restless: self.shape.is_restless,
             seed,
-            started_at: self.now().as_millis() as u64,
+            started_at: (self.now() + self.clock_error).as_millis() as u64,
         };
         let catalogue = Catalogue::new(Link { endpoint, backend: self.backend.clone() });
         let (coordinator, run) =
             phantom_coordinator::start(config, catalogue, network, listener, Workers::inline());
+        if let Some(keep) = self.keep_results {
+            tokio::spawn(coordinator.clone().expire_results(keep));
+        }
         (Role::Coordinator(coordinator), tokio::spawn(run))
     }
 

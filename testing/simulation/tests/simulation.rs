@@ -5,7 +5,8 @@ use std::num::NonZeroU32;
 use phantom_simulation::{
     Ailment, Crash, Tally, cramped_storm, crash_during_commits, crash_during_dependent_search,
     crash_during_load, crash_during_split_jobs, dependent_storm, grouped_storm, restless_storm,
-    setbacks_when_starved, slow_nodes_during, sparse_storm, storm, structure_storm,
+    setbacks_when_starved, slow_nodes_during, sparse_storm, store_forgets_a_batch, storm, structure_storm,
+    wrong_clocks,
 };
 use rayon::prelude::*;
 
@@ -28,6 +29,29 @@ fn a_pack_with_a_flipped_bit_in_its_version_is_not_left_behind() {
 #[test]
 fn a_dead_copy_that_has_rotted_does_not_hide_the_live_one_after_a_restart() {
     restless_storm(30064).unwrap();
+}
+
+#[test]
+fn no_wrong_clock_shortens_the_life_of_a_result() {
+    (0..8)
+        .into_par_iter()
+        .for_each(|seed| wrong_clocks(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}")));
+}
+
+#[test]
+fn a_last_write_that_the_store_forgets_is_written_back_or_else_noticed() {
+    (0..8).into_par_iter().for_each(|seed| {
+        assert_eq!(store_forgets_a_batch(seed, false).unwrap(), 2, "seed {seed}");
+        let refusal = store_forgets_a_batch(seed, true).expect_err("the batch was lost unnoticed");
+        assert!(format!("{refusal:#}").contains("the catalogue has gone back"), "seed {seed}: {refusal:#}");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the catalogue has gone back")]
+fn a_write_survives_when_the_store_forgets_it_and_the_leader_is_lost_too() {
+    // This is expected to fail. See journal/bugs/etcd-and-leader-lost-together.md.
+    assert_eq!(store_forgets_a_batch(0, true).unwrap(), 2);
 }
 
 #[test]

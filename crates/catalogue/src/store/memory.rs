@@ -37,6 +37,13 @@ impl State {
     }
 }
 
+impl Memory {
+    /// A separate store that holds what this one does now.
+    pub fn copy(&self) -> Self {
+        Self(Arc::new(Mutex::new(self.0.lock().clone())))
+    }
+}
+
 impl Store for Memory {
     fn head(&self) -> BoxFuture<'_, Result<Option<Bytes>, Error>> {
         ready(Ok(self.0.lock().head.clone())).boxed()

@@ -53,6 +53,7 @@ use crate::scheduler::{Round, Scheduler};
 use crate::tables::Tables;
 use crate::tables::records::{End, JobRecord, PassRecord};
 use crate::view::View;
+use crate::witnesses::Witnesses;
 use crate::work::{Dependants, Exports, Loads, Parsed, Passes};
 
 /// How often to look again at what only time can change.
@@ -71,6 +72,7 @@ pub struct Cluster {
     tables: Tables,
     coordinators: Coordinators,
     members: Membership,
+    witnesses: Witnesses,
     replication: Replication,
     loads: Loads,
     passes: Passes,
@@ -113,6 +115,7 @@ impl Cluster {
                 config.failure_timeout,
                 now,
             ),
+            witnesses: Witnesses::default(),
             replication: Replication::default(),
             loads: Loads::default(),
             passes: Passes::default(),
@@ -272,11 +275,21 @@ impl Cluster {
     }
 
     /// Has the nodes remember the write that is being put together, so that they can tell if it is ever forgotten.
-    fn stamp(&mut self) {
+    pub fn stamp(&mut self) {
         let stamp = self.tables.root.draw_stamp(&mut self.cx);
         for session in self.members.roster().sessions() {
-            self.cx.send_after_commit(session, Order::Stamp(stamp));
+            self.cx.send_after_commit(session, Order::Stamp(stamp, self.tables.root.latest_revocation()));
         }
+    }
+
+    /// Whether so many nodes have written down this stamp that a client may be told of its write.
+    pub fn is_witnessed(&self, stamp: RunId) -> bool {
+        self.witnesses.have(stamp, &self.members)
+    }
+
+    /// Stops waiting for the nodes that have not written down this stamp.
+    pub fn excuse_witnesses(&mut self, stamp: RunId) {
+        self.witnesses.excuse(stamp, &self.members);
     }
 
     /// Lists the catalogue's snapshots and outputs, with no copy yet.

@@ -56,6 +56,7 @@ impl Cluster {
             Report::Run(run, event) => self.on_run_event(run, node, event),
             Report::Stock(stock, fault) => self.on_repair_done(node, &stock, fault),
             Report::Damage => self.replication.request_listing(node),
+            Report::Witnessed(stamp) => self.witnesses.hear(node, stamp),
             Report::Hello(_) => self.fail_node(node),
             Report::Probed(peer, reached) => {
                 if self.members.note_probe(node, &peer, reached) {
@@ -80,8 +81,16 @@ impl Cluster {
             self.fail_node(earlier);
         }
         let node = self.members.join(session, hello, self.tables.root.cluster(), &mut self.cx);
+        self.cx.send(session, Order::Time(self.cx.timestamp()));
+        if self.tables.root.learn_of_revocation(hello, &mut self.cx) {
+            warn!(
+                "this catalogue has forgotten that some token was revoked, so all users' tokens are; issue them again"
+            );
+            self.tables.tokens.revoke_all(&mut self.cx);
+        }
+        self.witnesses.forget(node);
         if let Some(stamp) = self.tables.root.latest_stamp() {
-            self.cx.send_after_commit(session, Order::Stamp(stamp));
+            self.cx.send_after_commit(session, Order::Stamp(stamp, self.tables.root.latest_revocation()));
         }
         self.replication.add_node(node, &hello.stock, self.cx.now());
         self.attribute_crash(node, hello.crash.as_deref());

@@ -1,12 +1,14 @@
 //! The requests of clients that change something. Their checks are in [`queries`](crate::queries).
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use phantom_api::{BatchId, ErrorKind, JobId, QuotaChange, Result, Token};
 use phantom_format::jobs::Job;
 use phantom_layout::Mirroring;
 use phantom_protocol::{Awaited, RunId};
 use phantom_storage::Object;
+use tracing::info;
 
 use super::Cluster;
 use super::early_jobs::EarlyBatch;
@@ -16,6 +18,9 @@ use crate::source::{Planned, Request};
 use crate::tables::no_room;
 use crate::tables::records::{BatchRecord, End, JobRecord, Options};
 use crate::work::Load;
+
+/// How many jobs one event looks at for their age.
+const JOBS_PER_SWEEP: usize = 500;
 
 /// Jobs.
 impl Cluster {
@@ -137,6 +142,24 @@ impl Cluster {
         let batch = self.delete_job(id);
         self.tables.jobs.remove_batch_if_empty(batch, &self.tables.set_aside, &mut self.cx);
         Ok(())
+    }
+
+    /// Removes those of the next jobs `after` an id that have been over for `keep`. Returns where to go on, if anywhere.
+    pub fn expire_results(&mut self, keep: Duration, after: JobId) -> Option<JobId> {
+        let now = self.cx.uptime();
+        let is_old = |job: &JobRecord| Duration::from_millis(now.saturating_sub(job.uptime_at_end)) > keep;
+        let jobs = self.tables.jobs.after(after).take(JOBS_PER_SWEEP);
+        let jobs: Vec<_> = jobs.map(|job| (job.id, job.end.is_some() && is_old(job))).collect();
+        for &(id, has_expired) in &jobs {
+            // One that is in use is refused, and goes in a later sweep.
+            if has_expired && self.remove_job(id).is_ok() {
+                info!(job = %id, "removed an old result");
+            }
+        }
+        if jobs.is_empty() {
+            self.tables.root.note_uptime(&mut self.cx);
+        }
+        jobs.last().map(|&(id, _)| id)
     }
 
     /// Fails the jobs that have yet to start of each user whom a new result has taken over their limit on storage. A
@@ -297,7 +320,12 @@ impl Cluster {
         let is_needed = self.tables.jobs.has_results_on(id) || self.tables.set_aside.may_refer_to(id);
         if self.tables.snapshots[id].removed && !is_needed {
             self.tables.snapshots.delete(id, &mut self.cx);
-            self.replication.discard(id.ids(), self.members.roster(), &mut self.cx);
+            if self.tables.root.may_have_forgotten(id.ids()) {
+                // Results that only a newer backup lists may need them. They go with those results.
+                self.replication.unlist(id.ids());
+            } else {
+                self.replication.discard(id.ids(), self.members.roster(), &mut self.cx);
+            }
         }
     }
 }
@@ -334,12 +362,16 @@ impl Cluster {
     }
 
     pub fn put_token(&mut self, token: Token) {
+        if self.tables.tokens.is_replaced_by(&token) {
+            self.tables.root.note_revocation(&mut self.cx);
+        }
         self.tables.tokens.put(token, &mut self.cx);
     }
 
     /// Revokes a user's token, and cancels their loads.
     pub fn revoke_token(&mut self, user: &str) -> Result<()> {
         self.tables.tokens.revoke(user, &mut self.cx)?;
+        self.tables.root.note_revocation(&mut self.cx);
         for key in self.loads.of_user(user).map(|load| load.key.clone()).collect::<Vec<_>>() {
             self.fail_load(&key, ErrorKind::Conflict.because("the load was cancelled with its user's token"));
         }

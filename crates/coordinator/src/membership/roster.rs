@@ -102,6 +102,11 @@ impl Roster {
         self.iter().filter(|(_, node)| node.is_shunned()).map(|(id, _)| id)
     }
 
+    /// The nodes that have a session.
+    pub fn up(&self) -> impl Iterator<Item = NodeId> {
+        self.iter().filter(|(_, node)| node.session.is_some()).map(|(id, _)| id)
+    }
+
     pub fn is_draining(&self, node: NodeId) -> bool {
         self.nodes[&node].record.draining
     }

@@ -193,7 +193,9 @@ impl<'a> Dispatcher<'a> {
         layouts::check_storage(view, snapshot)?;
         let batch = view.tables.jobs.batch_of(&view.tables.jobs[job]);
         let options = batch.options;
-        let has_patience = view.cx.timestamp() < batch.submitted_at + PATIENCE_FOR_GROUPS.as_millis() as u64;
+        // Under a leader whose clock is behind the last one's, the batch may seem to come from the future.
+        let has_patience =
+            view.cx.timestamp().abs_diff(batch.submitted_at) < PATIENCE_FOR_GROUPS.as_millis() as u64;
         if has_patience && !plan.satisfies(options.groups.map(|groups| groups.get() as usize)) {
             let reason = "older jobs on its snapshot run in another number of groups; it joins them unless they end soon";
             return Err(Obstacle::Own(Wait::for_time(reason)).into());

@@ -251,7 +251,11 @@ impl Jobs {
 
     pub fn end(&mut self, id: JobId, end: End, cx: &mut Context) {
         let now = cx.timestamp();
-        self.change(id, cx, |job| job.end = Some((now, end)));
+        let uptime = cx.uptime();
+        self.change(id, cx, |job| {
+            job.end = Some((now, end));
+            job.uptime_at_end = uptime;
+        });
         cx.announce_end();
     }
 

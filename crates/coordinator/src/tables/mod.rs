@@ -24,7 +24,7 @@ pub use self::quotas::{Quotas, no_room};
 use self::records::{
     BatchRecord, CheckpointRecord, JobRecord, NodeRecord, PassRecord, RootRecord, SnapshotRecord,
 };
-pub use self::root::{Root, is_of_another_cluster};
+pub use self::root::{Root, is_of_another_cluster, keep_revocations};
 use self::set_aside::Reader;
 pub use self::set_aside::SetAside;
 pub use self::snapshots::Snapshots;
@@ -77,6 +77,7 @@ impl Tables {
                 .filter(|_| !job.awaits_load && (job.end.is_none() || job.output().is_some()))
         });
         for job in jobs.values_mut() {
+            cx.inherit_uptime(job.uptime_at_end);
             if let Some(snapshot) = snapshots.get(&job.snapshot) {
                 job.line.limit_samples(snapshot.shape.vertices());
             }

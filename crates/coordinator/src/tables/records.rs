@@ -92,6 +92,9 @@ pub struct RootRecord {
     pub jobs: u64,
     #[serde(default)]
     pub history: History,
+    /// The cluster's [uptime](crate::context::Context::uptime) when this was last noted.
+    #[serde(default)]
+    pub uptime: u64,
 }
 
 /// The stamps that this catalogue has drawn. See [`Root`](super::Root).
@@ -101,6 +104,9 @@ pub struct History {
     pub closed: Term,
     /// The first and the last of each later term.
     pub stamps: VecDeque<RangeInclusive<RunId>>,
+    /// The stamp of the last write that revoked or replaced a token.
+    #[serde(default)]
+    pub revocation: Option<RunId>,
 }
 
 /// The limits that the operator has set for one user, or for all.
@@ -210,6 +216,9 @@ pub struct JobRecord {
     pub resumed_from: Vec<u64>,
     /// When and how it ended.
     pub end: Option<(u64, End)>,
+    /// The cluster's [uptime](crate::context::Context::uptime) then, from which its result's age is counted.
+    #[serde(default)]
+    pub uptime_at_end: u64,
 }
 
 /// Another job whose result a job reads. Its user was allowed to when the job was submitted.
@@ -239,6 +248,7 @@ impl JobRecord {
             checkpointed_superstep: None,
             resumed_from: Vec::new(),
             end: None,
+            uptime_at_end: 0,
         }
     }
 

@@ -1,8 +1,10 @@
 //! The catalogue's root: the cluster's id, the counters of ids, and proof that the catalogue has not gone back.
 //!
 //! A leader deletes whatever the catalogue does not list, which is right only if the catalogue has forgotten
-//! nothing. So each write that saves a client's work draws a *stamp*, and the nodes keep the latest on their
+//! nothing. So each write that a client is told of draws a *stamp*, and the nodes keep the latest on their
 //! disks. A stamp that the catalogue never drew proves it older than the nodes, and the coordinator stops.
+//!
+//! The nodes also keep the stamp of the last revocation of a token, so that no old catalogue brings one back.
 //!
 //! A catalogue that was restored from a backup is known to be old. The coordinator leads on it, but keeps the
 //! snapshots and outputs that it does not list until the operator gives them up. A catalogue whose root cannot be read
@@ -11,7 +13,7 @@
 use std::ops::Range;
 use std::time::{Duration, UNIX_EPOCH};
 
-use phantom_api::{BatchId, ErrorKind, JobId, Result};
+use phantom_api::{BatchId, ErrorKind, JobId, Result, Token};
 use phantom_catalogue::{Contents, mark_as_restored, restored_in_term, term_of_clock};
 use phantom_protocol::{ClusterId, NodeHello, RunId, Term};
 use phantom_storage::{Kind, Object};
@@ -46,7 +48,9 @@ impl Root {
     ) -> Result<Self, String> {
         let mut restored_in = restored_in_term(contents).map(Term);
         let mut record = match RootRecord::rows(contents).next() {
-            None => RootRecord { cluster: new_id, batches: 0, jobs: 0, history: History::default() },
+            None => {
+                RootRecord { cluster: new_id, batches: 0, jobs: 0, history: History::default(), uptime: 0 }
+            }
             Some((_, Ok(record))) => record,
             Some((name, Err(error))) => {
                 let unreadable =
@@ -58,6 +62,7 @@ impl Root {
                 record
             }
         };
+        cx.inherit_uptime(record.uptime);
         record.history.closed = record.history.closed.max(abandoned);
         if let Some(restored) = restored_in {
             record.history.closed = record.history.closed.max(restored);
@@ -85,15 +90,46 @@ impl Root {
     /// start, so a term that is lived a second time does not draw the same ones.
     pub fn draw_stamp(&mut self, cx: &mut Context) -> RunId {
         let stamp = cx.fresh_run();
-        let History { closed, stamps } = &mut self.record.history;
+        let History { closed, stamps, .. } = &mut self.record.history;
         let this_term = stamps.pop_back_if(|drawn| drawn.end().term() == stamp.term());
         stamps.push_back(this_term.map_or(stamp, |drawn| *drawn.start())..=stamp);
         if stamps.len() > TERMS_REMEMBERED {
             *closed = stamps[0].end().term().max(*closed);
             stamps.pop_front();
         }
-        cx.write(self.record.put());
+        self.note_uptime(cx);
         stamp
+    }
+
+    /// Writes the root with the present uptime, for the next leader to go on from.
+    pub fn note_uptime(&mut self, cx: &mut Context) {
+        self.record.uptime = cx.uptime();
+        cx.write(self.record.put());
+    }
+
+    /// Notes that the write which is being put together revokes a token. A stamp must be drawn for it next.
+    pub fn note_revocation(&mut self, cx: &mut Context) {
+        self.record.history.revocation = Some(cx.fresh_run());
+    }
+
+    pub fn latest_revocation(&self) -> Option<RunId> {
+        self.record.history.revocation
+    }
+
+    /// Whether the catalogue may have lost writes without a coordinator stopping for it.
+    pub fn has_forgiven_a_loss(&self) -> bool {
+        self.record.history.closed > Term(0)
+    }
+
+    /// Whether a joining node remembers a revocation that this catalogue has forgotten. It says so only once.
+    pub fn learn_of_revocation(&mut self, hello: &NodeHello, cx: &mut Context) -> bool {
+        let is_news =
+            hello.cluster == Some(self.record.cluster) && hello.revocation > self.record.history.revocation;
+        if is_news {
+            self.record.history.revocation = hello.revocation;
+            cx.write(self.record.put());
+        }
+        is_news
     }
 
     pub fn latest_stamp(&self) -> Option<RunId> {
@@ -102,7 +138,7 @@ impl Root {
 
     /// Checks that the stamp which a joining node remembers is one that this catalogue drew.
     pub fn check_stamp_of(&mut self, hello: &NodeHello) {
-        let History { closed, stamps } = &self.record.history;
+        let History { closed, stamps, .. } = &self.record.history;
         let is_known =
             |stamp: &RunId| stamp.term() <= *closed || stamps.iter().any(|drawn| drawn.contains(stamp));
         if hello.cluster == Some(self.record.cluster)
@@ -152,12 +188,28 @@ fn rebuild(contents: &Contents, timestamp: u64) -> Option<RootRecord> {
         batches: keys::<BatchRecord>(contents).fold(by_clock, u64::max),
         jobs: keys::<JobRecord>(contents).fold(by_clock, u64::max),
         history: History::default(),
+        uptime: 0,
     })
 }
 
 /// The numbers in the names of a table's records, whether or not those can be read.
 fn keys<R: Record>(contents: &Contents) -> impl Iterator<Item = u64> {
     contents.keys().filter_map(|name| name.strip_prefix(R::TABLE)?.strip_prefix('/')?.parse().ok())
+}
+
+/// Gives a `backup` the tokens of the catalogue that it is about to replace, if that has revoked one since.
+pub fn keep_revocations(backup: &mut Contents, stored: &Contents) {
+    let root = |contents: &Contents| RootRecord::rows(contents).next()?.1.ok();
+    let (Some(mut old), Some(new)) = (root(backup), root(stored)) else { return };
+    if old.cluster != new.cluster || new.history.revocation <= old.history.revocation {
+        return;
+    }
+    old.history.revocation = new.history.revocation;
+    let is_token = |name: &str| name.split_once('/').is_some_and(|(table, _)| table == Token::TABLE);
+    backup.retain(|name, _| !is_token(name));
+    let tokens = stored.iter().filter(|(name, _)| is_token(name));
+    backup.extend(tokens.map(|(name, value)| (name.clone(), value.clone())));
+    backup.insert(old.name(), serde_json::to_vec(&old).expect("a record is JSON").into());
 }
 
 /// Whether restoring `backup` would destroy another cluster's catalogue. One that no node has joined does not count,

@@ -20,10 +20,19 @@ impl Tokens {
         self.by_user.values()
     }
 
+    /// Whether this token would take the place of another.
+    pub fn is_replaced_by(&self, token: &Token) -> bool {
+        self.by_user.get(&token.user).is_some_and(|old| old.hash != token.hash)
+    }
+
     /// Stores a token, in place of any that its user had.
     pub fn put(&mut self, token: Token, cx: &mut Context) {
         cx.write(token.put());
         self.by_user.insert(token.user.clone(), token);
+    }
+
+    pub fn revoke_all(&mut self, cx: &mut Context) {
+        std::mem::take(&mut self.by_user).values().for_each(|token| cx.write(token.delete()));
     }
 
     pub fn revoke(&mut self, user: &str, cx: &mut Context) -> Result<()> {

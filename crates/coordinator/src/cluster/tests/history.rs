@@ -112,6 +112,47 @@ fn a_restored_backup_keeps_the_outputs_that_it_does_not_list_until_the_operator_
     assert!(rig.disks.iter().flatten().all(|((object, _), _)| object.kind == Kind::Snapshot));
 }
 
+#[test]
+fn removing_a_snapshot_after_a_restore_spares_the_ids_of_results_that_are_not_listed() {
+    let mut rig = Rig::new(4, None);
+    let older = rig.catalogue.clone();
+    rig.submit(vec![lone(0, "a")]);
+    rig.finish();
+    rig.act(|cluster| cluster.remove_graph("g", None)).unwrap();
+    let disks = rig.disks.clone();
+    rig.lead_on(restored(older, 50), 51, config());
+    rig.rejoin(0..4);
+    rig.act(|cluster| cluster.remove_graph("g", None)).unwrap();
+    for _ in 0..2 {
+        rig.wait(30);
+        assert_eq!((&rig.disks, rig.cluster.status().under_replicated), (&disks, 0));
+        rig.hand_over();
+    }
+    rig.lead_on(rig.catalogue.clone(), 60, Config { abandoned_term: 50, ..config() });
+    rig.rejoin(0..4);
+    rig.wait(30);
+    assert!(rig.disks.iter().all(Disk::is_empty));
+}
+
+#[test]
+fn a_write_is_witnessed_once_two_machines_have_its_stamp_or_the_rest_are_excused() {
+    let mut rig = Rig::new(3, None);
+    let stamp = |rig: &mut Rig| {
+        rig.act(Cluster::stamp);
+        rig.cluster.tables.root.latest_stamp().unwrap()
+    };
+    rig.silent = 0..2;
+    let first = stamp(&mut rig);
+    assert!(!rig.cluster.is_witnessed(first));
+    rig.cluster.excuse_witnesses(first);
+    let second = stamp(&mut rig);
+    assert!(rig.cluster.is_witnessed(second));
+    rig.tell(0, Report::Witnessed(first));
+    assert!(!rig.cluster.is_witnessed(second));
+    rig.tell(0, Report::Witnessed(second));
+    assert!(rig.cluster.is_witnessed(second));
+}
+
 fn with_unreadable_root(mut contents: Contents) -> Contents {
     let (_, root) = contents.iter_mut().find(|(name, _)| name.starts_with("cluster/")).unwrap();
     *root = "?".into();

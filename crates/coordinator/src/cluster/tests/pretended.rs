@@ -33,7 +33,10 @@ impl Rig {
                 };
                 return Some(Report::Measured(order.resource, order.round, speed.map(Speed::exactly)));
             }
-            Order::Stamp(stamp) => self.stamps[node] = self.stamps[node].max(Some(stamp)),
+            Order::Stamp(stamp, _) => {
+                self.stamps[node] = self.stamps[node].max(Some(stamp));
+                return Some(Report::Witnessed(stamp));
+            }
             Order::Sum(run, sum) => drop(self.sums.entry(run).or_default().insert(node, sum)),
             Order::Checkpoint(run) => self.asked_to_save.push(run),
             Order::Epoch(_) => {
@@ -124,6 +127,7 @@ impl Rig {
             cluster: None,
             epoch: Epoch(0),
             stamp: self.stamps[node],
+            revocation: None,
             crash: None,
             is_disk_hung: false,
             stock,

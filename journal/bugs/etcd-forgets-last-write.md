@@ -1,0 +1,27 @@
+# etcd could forget an acknowledged write, and nobody noticed
+
+**State:** mended.
+
+**How it showed.** On three real members: one was down while a write was acknowledged, then another lost its power and the
+third came back with an older disk. The two that were left elected a leader, and the write was gone. If no node had yet heard
+of it, the next coordinator carried on without it.
+
+**Cause.** Raft trusts a member's disk, and etcd lets a member vote with an old one. Phantom does not start etcd's members,
+so it cannot stop that vote. Its nodes were told of a write only as its client was.
+
+**Fix.** Two things. A leader keeps the catalogue in memory when its term ends, and writes it back if it finds an earlier
+head than its own, so nothing is lost while that process lives. And a client is answered only once two machines have synced
+the write's stamp, which every request that changes something now draws. If the leader is lost too, its successor therefore
+stops and deletes nothing. What is left is in [etcd-and-leader-lost-together](etcd-and-leader-lost-together.md).
+
+**Test.** `crates/catalogue/tests/etcd.rs`, `a_write_that_etcd_forgets_when_a_member_votes_with_an_old_disk_is_written_back`;
+`leadership.rs`, `a_leader_writes_back_what_the_store_has_forgotten_wherever_that_is_interrupted`, which never leads again
+without the first; and `a_last_write_that_the_store_forgets_is_written_back_or_else_noticed` in the simulation, which loses
+the batch unnoticed without the second. The test that a coordinator will not lead on a store that has gone back now asks that
+of a standby.
+
+**Cost.** With etcd, an answer after a write waits for a round trip and an fsync on two machines, or for 2 s once if too few
+answer. There is one new report from each node for each stamp. A deposed leader holds its catalogue until it has read the
+head again.
+
+**Attempt to break it.** Not yet made.
