@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use phantom_protocol::{Fault, Hello, NodeHello, Order, Report, RunId, Term};
-use phantom_storage::{Object, Stock};
+use phantom_storage::{Kind, Object, Stock};
 use phantom_transport::Address;
 use tracing::{info, warn};
 
@@ -216,10 +216,13 @@ impl Cluster {
         }
     }
 
-    /// Has a node delete whatever it lists that belongs to nothing.
+    /// Has a node delete whatever it lists that belongs to nothing, and has what may belong to something repaired.
     fn sweep(&mut self, node: NodeId, stock: &Stock) {
-        let unlisted = self.replication.unlisted(stock);
-        let garbage: Vec<_> = unlisted.filter(|&object| is_garbage(self.view(), object)).collect();
+        let (mut kept, mut garbage): (Vec<_>, Vec<_>) =
+            self.replication.unlisted(stock).partition(|&object| self.tables.may_be_unlisted(object));
+        garbage.retain(|&object| is_garbage(self.view(), object));
+        kept.retain(|object| object.kind != Kind::Checkpoint);
+        self.replication.note_unlisted(node, stock, &kept);
         let Some(session) = self.members.roster().session_of(node).filter(|_| !garbage.is_empty()) else {
             return;
         };

@@ -348,6 +348,8 @@ impl Cluster {
                 return Err(ErrorKind::Refused.because(reason));
             }
             self.members.start_draining(node, &mut self.cx);
+            // Its copies count no longer, even if it had left the ring already.
+            self.replication.note_ring_change();
         } else if self.replication.under_replicated(&self.members) > 0 {
             // Until its copies have been rebuilt from the others, nobody knows that those are sound.
             return Err(ErrorKind::Refused.because(format!(

@@ -9,6 +9,7 @@ mod arrangement;
 mod inventory;
 mod repair;
 mod survey;
+mod unlisted;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use phantom_storage::{Kind, Object, Stock};
 use self::inventory::{CommitCount, Inventory};
 use self::repair::{PlannedTask, RepairPlan};
 pub use self::survey::Survey;
+use self::unlisted::Unlisted;
 use crate::context::Context;
 use crate::ids::NodeId;
 use crate::membership::{Membership, Roster};
@@ -40,6 +42,7 @@ const LISTED_OBJECTS_PER_ROUND: usize = 4_000_000;
 #[derive(Default)]
 pub struct Replication {
     inventory: Inventory,
+    unlisted: Unlisted,
     snapshots: BTreeMap<RunId, Sharding>,
     /// Where the loads that have previews are storing them. Repair leaves those alone.
     previews: BTreeMap<RunId, Arc<ByShard>>,
@@ -124,7 +127,8 @@ impl Replication {
     pub fn under_replicated(&self, members: &Membership) -> u64 {
         let mut survey = Survey::default();
         let durable = self.inventory.unsettled().filter(|(object, _)| object.kind != Kind::Checkpoint);
-        durable.map(|(_, entry)| survey.short_shards(entry, members) as u64).sum()
+        let listed: u64 = durable.map(|(_, entry)| survey.short_shards(entry, members) as u64).sum();
+        listed + self.unlisted.count_unsettled() as u64
     }
 
     pub fn is_repair_due(&self, now: Duration) -> bool {
@@ -175,6 +179,13 @@ impl Replication {
     /// Stops listing an object, but leaves it on the disks.
     pub fn unlist(&mut self, object: Object) {
         self.inventory.remove(object);
+        self.unlisted.await_listings(self.workers.keys().copied());
+        self.request_all_listings();
+    }
+
+    /// Takes in which objects of a node's `stock` are not listed, but must be kept and so repaired.
+    pub fn note_unlisted(&mut self, node: NodeId, stock: &Stock, objects: &[Object]) {
+        self.unlisted.update(node, objects.iter().map(|&object| (object, stock.shards_of(object))).collect());
     }
 
     /// Where a snapshot's shards belong. The ring must have enough machines.
@@ -193,6 +204,7 @@ impl Replication {
     pub fn note_ring_change(&mut self) {
         self.snapshots.values_mut().for_each(|sharding| sharding.replicas = None);
         self.inventory.unsettle_all();
+        self.unlisted.unsettle_all();
     }
 
     /// Credits a node that has just joined with what is on its disk.
@@ -211,6 +223,7 @@ impl Replication {
     pub fn remove_node(&mut self, node: NodeId) {
         self.workers.remove(&node);
         self.inventory.remove_node(node);
+        self.unlisted.update(node, BTreeMap::new());
     }
 
     /// Stops showing clients the copies of nodes that are down.
@@ -238,6 +251,7 @@ impl Replication {
         let mut plan = RepairPlan::new(idle.map(|(&node, _)| node));
         if members.too_few_machines().is_none() {
             self.plan_repairs(&mut plan, members);
+            plan.add_unlisted(self.unlisted.plan(members));
         }
         let planning = PAUSE_PER_STEP * plan.steps() as u32;
         // Not all may get their task, so those whose last one is the oldest go first.
@@ -247,8 +261,9 @@ impl Replication {
         let mut drained = Vec::new();
         for (node, planned) in tasks {
             let is_leaving = roster.is_draining(node) && !members.ring().contains(node);
-            if is_leaving && !self.inventory.holds_anything(node) {
+            if is_leaving && !self.inventory.holds_anything(node) && !self.unlisted.depends_on(node) {
                 self.workers.remove(&node);
+                self.unlisted.update(node, BTreeMap::new());
                 drained.push(node);
             } else if listed_objects < LISTED_OBJECTS_PER_ROUND && self.assign(node, planned, roster, cx) {
                 listed_objects += self.inventory.count();

@@ -100,13 +100,14 @@ pub struct RepairPlan {
     remedies: BTreeMap<(RunId, ArrangementId), Remedies>,
     /// Each with how often it has been sought in vain.
     objects: Vec<(Object, u32, Rc<[Remedy]>)>,
+    unlisted: Vec<(NodeId, Want)>,
     steps: usize,
 }
 
 impl RepairPlan {
     pub fn new(idle_nodes: impl Iterator<Item = NodeId>) -> Self {
         let tasks = idle_nodes.map(|node| (node, PlannedTask::default())).collect();
-        Self { tasks, remedies: BTreeMap::new(), objects: Vec::new(), steps: 0 }
+        Self { tasks, remedies: BTreeMap::new(), objects: Vec::new(), unlisted: Vec::new(), steps: 0 }
     }
 
     /// How much work it has taken so far.
@@ -136,6 +137,12 @@ impl RepairPlan {
         false
     }
 
+    /// Adds shards of objects that the catalogue does not list. They take what room the others leave.
+    pub fn add_unlisted(&mut self, wants: Vec<(NodeId, Want)>) {
+        self.steps += wants.len();
+        self.unlisted = wants;
+    }
+
     /// A task for every idle node, which may be empty.
     pub fn into_tasks(mut self) -> BTreeMap<NodeId, PlannedTask> {
         // Outputs and their ids have been acknowledged and are small, so they go before the bodies. What has been sought
@@ -155,6 +162,13 @@ impl RepairPlan {
                     }
                     _ => {}
                 }
+            }
+        }
+        self.unlisted.sort_by_key(|(_, want)| is_body(want.object));
+        for (node, want) in self.unlisted {
+            if let Some(planned) = self.tasks.get_mut(&node).filter(|planned| planned.can_fetch(want.object))
+            {
+                planned.task.fetch.push(want);
             }
         }
         for PlannedTask { task, .. } in self.tasks.values_mut().filter(|it| !it.task.fetch.is_empty()) {

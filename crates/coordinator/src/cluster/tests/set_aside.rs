@@ -66,6 +66,33 @@ fn the_rest_is_served_and_removing_it_spares_what_the_unreadable_job_shares() {
 }
 
 #[test]
+fn what_only_an_unreadable_record_refers_to_outlives_every_disk_that_had_it() {
+    let mut rig = Rig::new(4, None);
+    rig.submit(vec![lone(0, "a")]);
+    rig.finish();
+    let name = rig.catalogue.keys().find(|name| name.starts_with("snapshot/")).unwrap().clone();
+    let sound = rig.catalogue.insert(name.clone(), "?".into()).unwrap();
+    rig.restart();
+    rig.act(|cluster| cluster.drain("n3")).unwrap();
+    rig.wait(30);
+    assert_eq!(rig.cluster.status().nodes.len(), 3);
+    rig.disks.pop();
+    rig.sessions.pop();
+    for node in 0..3 {
+        rig.kill(node);
+        rig.disks[node].clear();
+        rig.start(node);
+        assert!(rig.cluster.status().under_replicated > 0);
+        rig.wait(30);
+        assert_eq!(rig.cluster.status().under_replicated, 0);
+    }
+
+    rig.catalogue.insert(name, sound);
+    rig.restart();
+    assert_eq!((rig.job(1).stored_on.len(), rig.cluster.status().under_replicated), (3, 0));
+}
+
+#[test]
 fn what_is_stored_after_a_record_was_set_aside_is_still_deleted() {
     let mut rig = with_every_kind_of_record();
     rig.catalogue.insert("job/1".into(), "?".into());

@@ -1,0 +1,130 @@
+//! Repair of what the catalogue does not list but may yet need: the objects that only a set-aside record or a newer
+//! backup refers to.
+//!
+//! Nothing says how many shards or pieces those have, so the fullest copy of a shard counts as whole. A shard that is on too
+//! few machines is copied, and no copy is ever dropped.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+use std::sync::Arc;
+
+use phantom_storage::{Object, ShardCopy, Want};
+
+use crate::ids::NodeId;
+use crate::membership::Membership;
+
+/// How many copies a round may look at.
+const COPIES_PER_ROUND: usize = 10_000;
+
+#[derive(Default)]
+pub struct Unlisted {
+    holdings: BTreeMap<Object, BTreeMap<NodeId, Arc<[ShardCopy]>>>,
+    /// The objects that may have too few copies.
+    unsettled: BTreeSet<Object>,
+    /// The nodes that have not listed their disks since an object left the catalogue. They may have copies of it.
+    unheard: BTreeSet<NodeId>,
+    /// The last object that a round looked at, if it had no time for the rest.
+    planned_up_to: Option<Object>,
+}
+
+impl Unlisted {
+    /// How many objects may have too few copies.
+    pub fn count_unsettled(&self) -> usize {
+        self.unsettled.len()
+    }
+
+    /// Whether a node may have a copy that is still needed.
+    pub fn depends_on(&self, node: NodeId) -> bool {
+        self.unheard.contains(&node)
+            || self.unsettled.iter().any(|object| self.holdings[object].contains_key(&node))
+    }
+
+    /// Takes a node's word for all that it has of such objects.
+    pub fn update(&mut self, node: NodeId, held: BTreeMap<Object, &[ShardCopy]>) {
+        self.unheard.remove(&node);
+        self.holdings.retain(|object, holders| {
+            if !held.contains_key(object) && holders.remove(&node).is_some() {
+                self.unsettled.insert(*object);
+            }
+            if holders.is_empty() {
+                self.unsettled.remove(object);
+            }
+            !holders.is_empty()
+        });
+        // Most objects leave the same shards on a node.
+        let mut shared = BTreeMap::new();
+        for (object, copies) in held {
+            let holders = self.holdings.entry(object).or_default();
+            if holders.get(&node).is_none_or(|known| **known != *copies) {
+                holders.insert(node, Arc::clone(shared.entry(copies).or_insert_with(|| copies.into())));
+                self.unsettled.insert(object);
+            }
+        }
+    }
+
+    /// Plans nothing until these nodes have listed their disks again.
+    pub fn await_listings(&mut self, nodes: impl Iterator<Item = NodeId>) {
+        self.unheard.extend(nodes);
+    }
+
+    pub fn unsettle_all(&mut self) {
+        self.unsettled = self.holdings.keys().copied().collect();
+    }
+
+    /// The shards that should be fetched next, each with the node that should fetch it.
+    pub fn plan(&mut self, members: &Membership) -> Vec<(NodeId, Want)> {
+        let mut wants = Vec::new();
+        // A copy that is made for a node which is only restarting would stay for good.
+        if !self.unheard.is_empty() || members.is_in_flux() {
+            return wants;
+        }
+        let after = self.planned_up_to.take().map_or(Bound::Unbounded, Bound::Excluded);
+        let mut settled = Vec::new();
+        let mut seen = 0;
+        for &object in self.unsettled.range((after, Bound::Unbounded)) {
+            let mut by_shard = BTreeMap::<u32, Vec<(NodeId, u32)>>::new();
+            for (&node, copies) in &self.holdings[&object] {
+                for copy in copies.iter().filter(|copy| copy.pieces > 0) {
+                    by_shard.entry(copy.shard).or_default().push((node, copy.pieces));
+                }
+                seen += copies.len();
+            }
+            let before = wants.len();
+            wants.extend(by_shard.iter().filter_map(|(&shard, copies)| mend(object, shard, copies, members)));
+            if wants.len() == before {
+                settled.push(object);
+            }
+            if seen >= COPIES_PER_ROUND {
+                self.planned_up_to = Some(object);
+                break;
+            }
+        }
+        settled.iter().for_each(|object| _ = self.unsettled.remove(object));
+        wants
+    }
+}
+
+/// Who should fetch a shard of which nodes have so many pieces, if it is on too few machines and the ring has another.
+fn mend(
+    object: Object,
+    shard: u32,
+    copies: &[(NodeId, u32)],
+    members: &Membership,
+) -> Option<(NodeId, Want)> {
+    let roster = members.roster();
+    let pieces = copies.iter().map(|&(_, pieces)| pieces).max()?;
+    let kept = copies.iter().filter(|&&(node, own)| own == pieces && !roster.is_draining(node));
+    let machines: BTreeSet<_> = kept.map(|&(node, _)| &roster.process(node).machine).collect();
+    if machines.len() >= members.copies() {
+        return None;
+    }
+    // A damaged copy is made whole where it is. New copies are spread over the ring by their shards' numbers.
+    let holders: Vec<_> = copies.iter().map(|&(node, _)| node).collect();
+    let ring = members.ring().nodes();
+    let in_turn = ring.iter().cycle().skip(shard as usize % ring.len().max(1)).take(ring.len());
+    let mut candidates = holders.iter().filter(|&&node| members.ring().contains(node)).chain(in_turn);
+    let &node = candidates
+        .find(|&&node| !roster.is_draining(node) && !machines.contains(&roster.process(node).machine))?;
+    let sources: Vec<_> = holders.iter().copied().filter(|&other| other != node).collect();
+    Some((node, Want { object, shard, pieces, holders: roster.addresses(&sources) }))
+}
