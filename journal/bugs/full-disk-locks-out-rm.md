@@ -10,10 +10,12 @@ and `status`, `rm` and `up` failed for good.
 **Fix.** Each copy has a reserve of 1 MiB that is written in advance, so no other process can take it. On a full disk the
 journal is opened in place and appended to within the reserve, and compaction waits. No entry may take over half of what is
 left. The coordinator refuses new batches while the reserve is in use, and starts no work once it is low.
+`up` needed room too: it now leaves an unchanged `cluster.json` alone, and pid files are written in place.
 
 **Test.** `crates/catalogue/tests/room.rs`, `on_a_full_disk_leaders_take_over_and_remove_whatever_larger_writes_have_tried`,
 which fails with no reserve; `embedded.rs`, `on_a_full_disk_a_power_loss_at_any_step_keeps_every_acknowledged_swap`; and
 `nothing_starts_on_the_last_of_the_catalogues_reserve_but_removals_go_on` in the coordinator. The reproduction says `held`.
+`tests/cluster/disks.rs`, `a_cluster_whose_disk_is_full_starts_and_removes_its_results`, does it on a disk with no byte left.
 
 **Cost.** 2.5 MiB of disk. A batch is refused if it needs more than about a quarter of the coordinator's free disk. A file
 system that copies on write does not honour the reserve, and a journal from an earlier build has none until it is opened with

@@ -12,6 +12,7 @@ expires over two hours ahead, from an earlier leader whose clock was ahead, is r
 
 **Test.** `crates/server/src/blobs.rs`, `a_name_is_good_for_an_hour_by_the_leaders_clock_however_wrong_that_is`, which fails
 when the signer uses the machine's clock.
+By hand, with a real coordinator a day behind its nodes, `result --out` failed before and works now.
 
 **Cost.** One new order. After a failover between clocks that differ by an hour or more, a download fetches its manifest
 again.

@@ -13,12 +13,15 @@ use rustix::process::Pid;
 /// Makes this process the holder until the returned file is closed.
 pub fn claim(path: &Path) -> Result<File> {
     phantom_runtime::private::create_folder(path.parent().unwrap_or(path))?;
-    let mut file = crate::files::append_privately(path)?;
+    crate::files::append_privately(path)?;
+    let mut file = File::options().write(true).open(path)?;
     // A predecessor that was killed a moment ago may still be giving back its memory.
     for _ in 0..500 {
         if file.try_lock().is_ok() {
-            file.set_len(0)?;
-            file.write_all(format!("{}\n", std::process::id()).as_bytes())?;
+            // It is written over in place, which works on a full disk too.
+            let line = format!("{}\n", std::process::id());
+            file.write_all(line.as_bytes())?;
+            file.set_len(line.len() as u64)?;
             return Ok(file);
         }
         std::thread::sleep(Duration::from_millis(20));

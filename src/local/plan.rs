@@ -107,7 +107,13 @@ impl Plan {
     }
 
     pub fn write(&self, dir: &Path) -> Result<()> {
-        crate::files::replace_durably(&dir.join(Self::FILE), &serde_json::to_vec_pretty(self)?)
+        let path = dir.join(Self::FILE);
+        let bytes = serde_json::to_vec_pretty(self)?;
+        // A cluster must start on a full disk, since only a running one can remove its results.
+        if std::fs::read(&path).is_ok_and(|stored| stored == bytes) {
+            return Ok(());
+        }
+        crate::files::replace_durably(&path, &bytes)
     }
 
     /// The plan for `shape`, which keeps whatever of `old` holds data.

@@ -205,3 +205,32 @@ fn a_catalogue_from_an_old_disk_is_refused_until_the_operator_gives_up_what_it_l
     ensure!(cluster.jobs()?.is_empty());
     fixture.check("g", &reference, &[job()], "")
 }
+
+#[test]
+fn a_cluster_whose_disk_is_full_starts_and_removes_its_results() -> Result<()> {
+    const SCRIPT: &str = r#"
+        set -e
+        mount -t tmpfs -o size=16m none disk
+        trap '"$0" down --dir disk/cluster' EXIT
+        export PHANTOM_CLUSTER=disk/cluster
+        fill() { cat /dev/zero >> disk/filler || true; }
+        "$0" up --dir disk/cluster --nodes 2 --threads 1
+        "$0" load g --model rmat --edges 10000
+        "$0" submit g jobs.jsonl --wait
+        "$0" down --dir disk/cluster
+        fill
+        "$0" up --dir disk/cluster
+        fill
+        "$0" rm --batch 1
+        "$0" rm --graph g
+        timeout 120 sh -c 'while find disk -name "*.pack" | grep -q .; do sleep 0.2; done'
+    "#;
+    let folder = tempfile::tempdir()?;
+    fs::create_dir(folder.path().join("disk"))?;
+    fs::write(folder.path().join("jobs.jsonl"), job().to_string())?;
+    let mut shell = Command::new("unshare");
+    shell.args(["--mount", "--map-root-user", "sh", "-c", SCRIPT, env!("CARGO_BIN_EXE_phantom")]);
+    let output = shell.current_dir(folder.path()).output()?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    Ok(())
+}
