@@ -8,8 +8,8 @@
 
 **Fix.** CR, LF and CR LF each end a line, in any mixture, outside quotes. Line numbers in errors count them all.
 
-**Test.** `crates/io/tests/tables/guesses.rs`, `a_carriage_return_ends_a_line_unless_it_is_in_quotes`. The reproduction now says
-`held`.
+**Test.** `crates/io/tests/tables/guesses.rs`, `a_carriage_return_ends_a_line_unless_it_is_in_quotes`. What is in
+`crates/io/tests` was seen to fail with the readers of 9fc7536. The reproduction now says `held`.
 
 **Cost.** A stray CR inside an unquoted field now ends its row, which is then usually refused for its width.
 

@@ -14,8 +14,8 @@ of.
 
 **Test.** `crates/io/tests/tables/guesses.rs`, `a_comment_that_looks_like_a_row_is_warned_of_wherever_it_is`,
 `a_doubtful_string_id_is_warned_of_wherever_it_is` and `a_header_that_starts_with_a_hash_does_not_shift_the_ids`;
-`crates/ingest/tests/load/resuming.rs`, `a_doubt_that_only_reading_raised_outlasts_the_attempt_that_read_it`. The reproduction now
-says `held`.
+`crates/ingest/tests/load/resuming.rs`, `a_doubt_that_only_reading_raised_outlasts_the_attempt_that_read_it`. What is in
+`crates/io/tests` was seen to fail with the readers of 9fc7536. The reproduction now says `held`.
 
 **Cost.** A load's summary and its last barrier have a new field. A remark that happens to have the shape of a row is warned of.
 

@@ -12,7 +12,8 @@ Decimals of up to 32 bytes are read. A whole number is no longer rounded because
 `--type COLUMN=float` allows it.
 
 **Test.** `crates/io/tests/tables/parquet_types.rs`, `a_decimal_of_any_width_is_the_float_that_its_digits_spell` and
-`an_integer_is_not_rounded_to_suit_another_file`. The reproduction now says `held`.
+`an_integer_is_not_rounded_to_suit_another_file`. What is in `crates/io/tests` was seen to fail with the readers of 9fc7536. The
+reproduction now says `held`.
 
 **Cost.** A wide decimal is printed and parsed, which is slower than a division. It was not measured.
 

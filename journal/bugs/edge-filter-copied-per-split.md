@@ -9,8 +9,8 @@
 **Fix.** A plan is sent with each table and each distinct dialect once, and its splits refer to them by number
 (`tables/packed.rs`).
 
-**Test.** `crates/io/tests/tables/folders.rs`, `a_plan_is_sent_with_its_filter_and_its_names_once`. The reproduction now says
-`held`.
+**Test.** `crates/io/tests/tables/folders.rs`, `a_plan_is_sent_with_its_filter_and_its_names_once`. What is in `crates/io/tests`
+was seen to fail with the readers of 9fc7536. The reproduction now says `held`.
 
 **Cost.** A load's order has a new form. So has the fingerprint of its input: files that are loaded again after the upgrade do not
 count as the same input for `rerun`.

@@ -11,8 +11,8 @@ warning.
 `positions` settles it (`csv/headers.rs`). If both readings agree, no flag is needed. The warning stays either way.
 
 **Test.** `crates/io/tests/tables/guesses.rs`, `a_file_takes_the_header_of_another_only_when_told_to` and
-`a_file_without_a_header_needs_no_flag_if_both_readings_agree`. The reproduction now says `held`. `a_folder_is_one_table` relied
-on the guess, and now gives the flag.
+`a_file_without_a_header_needs_no_flag_if_both_readings_agree`. What is in `crates/io/tests` was seen to fail with the readers of
+9fc7536. The reproduction now says `held`. `a_folder_is_one_table` relied on the guess, and now gives the flag.
 
 **Cost.** A file that was cut up with one header may need the flag. The request for a load has the new field `missing_header`.
 

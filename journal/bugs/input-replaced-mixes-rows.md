@@ -14,8 +14,8 @@ and then holds itself to the version that it first saw (`notes.rs`).
 
 **Test.** `crates/io/tests/tables/versions.rs`, `a_file_of_the_same_length_and_age_is_not_taken_for_the_one_that_was_planned` and
 `a_file_that_is_overwritten_while_it_is_open_is_not_read_on`; `crates/ingest/tests/load/resuming.rs`,
-`a_later_attempt_does_not_add_the_edges_of_a_file_that_has_been_replaced`; and two tests of other machines in `notes.rs`. The
-reproduction now says `held`.
+`a_later_attempt_does_not_add_the_edges_of_a_file_that_has_been_replaced`; and two tests of other machines in `notes.rs`. What is
+in `crates/io/tests` was seen to fail with the readers of 9fc7536. The reproduction now says `held`.
 
 **Cost.** One `fstat` for each read. `chmod`, `touch` or a new hard link during a load fails it. A plan's files have a new field.
 The rule for other machines was run only with pretended stamps, and not on NFS. On a network file system, a replacement of the

@@ -12,7 +12,8 @@ those in its legacy calendar have `0001-01-01` two days off, so a value before 1
 accepts it (`calendar.rs`).
 
 **Test.** `crates/io/tests/tables/parquet_types.rs`, `an_int96_is_right_in_any_year`, with and without a dictionary, and
-`a_day_that_spark_counted_in_the_julian_calendar_is_refused`. The reproduction now says `held`.
+`a_day_that_spark_counted_in_the_julian_calendar_is_refused`. What is in `crates/io/tests` was seen to fail with the readers of
+9fc7536. The reproduction now says `held`.
 
 **Cost.** Spark's legacy files that have such early dates need a flag.
 

@@ -9,7 +9,8 @@
 **Fix.** Beside integers, a literal's place among them is worked out from its digits (`filter/exact.rs`). Beside floats it is
 still the nearest float, as the column's own values are. The reference breaks a tie by comparing digits.
 
-**Test.** `crates/io/tests/filter.rs` and `testing/reference/src/value.rs`, `a_literal_is_not_rounded_beside_…`.
+**Test.** `crates/io/tests/filter.rs` and `testing/reference/src/value.rs`, `a_literal_is_not_rounded_beside_…`. The first failed
+with the filters of 9fc7536.
 
 **Cost.** None known.
 

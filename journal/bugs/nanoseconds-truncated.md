@@ -12,7 +12,7 @@ nanoseconds since 1970. In text it makes its column text, or is refused if the s
 in the reference too.
 
 **Test.** `crates/io/tests/tables/parquet_types.rs`, `nanoseconds_are_dropped_only_when_asked`; the tests of
-[codes](codes-read-as-numbers.md) and of [literals](literal-rounded.md).
+[codes](codes-read-as-numbers.md) and of [literals](literal-rounded.md). They failed with the readers of 9fc7536.
 
 **Cost.** A table with true nanoseconds needs a flag. One that is only stored in nanoseconds, as pandas does, needs none.
 

@@ -12,7 +12,8 @@ and no sampled field is empty without them, since such a writer has no other way
 string, as PostgreSQL, pyarrow and Spark write it.
 
 **Test.** `crates/io/tests/tables/guesses.rs`, `an_empty_id_in_quotes_is_a_missing_one` and
-`an_empty_property_in_quotes_is_null_where_the_writer_shows_no_other_null`. The reproduction now says `held`.
+`an_empty_property_in_quotes_is_null_where_the_writer_shows_no_other_null`. What is in `crates/io/tests` was seen to fail with the
+readers of 9fc7536. The reproduction now says `held`.
 
 **Cost.** A text file can no longer name a vertex whose id is the empty string. Parquet still can. In a file of pyarrow's that has
 no NULL in its samples, an empty string is read as NULL, as DuckDB and pandas read it.

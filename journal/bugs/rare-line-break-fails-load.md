@@ -11,8 +11,9 @@ MiB and then 17 MiB earlier (`csv/boundary.rs`). The reader of the split before 
 guess still fails the load and never loses a row. That is left for a quoted field with over 64 KiB of lines that all have the
 width of rows.
 
-**Test.** `crates/io/tests/tables/csv.rs`, `a_rare_quoted_line_break_may_lie_across_two_splits`. The reproduction now says `held`.
-`a_split_that_starts_inside_quotes_fails_the_load` now has a field of the kind that is left.
+**Test.** `crates/io/tests/tables/csv.rs`, `a_rare_quoted_line_break_may_lie_across_two_splits`. What is in `crates/io/tests` was
+seen to fail with the readers of 9fc7536. The reproduction now says `held`. `a_split_that_starts_inside_quotes_fails_the_load` now
+has a field of the kind that is left.
 
 **Cost.** Each split of 8 MiB cuts 128 KiB more into fields, and makes a few more requests to S3.
 

@@ -11,10 +11,11 @@ do the drafts of other committers (`.spark-staging-`, `__magic`) and `._COPYING_
 drafts and it has files that are newer than the marker (`unfinished.rs`).
 
 **Test.** `crates/io/tests/tables/versions.rs`, `the_marker_of_an_earlier_write_does_not_excuse_an_unfinished_one` and the two
-after it. The reproduction now says `held`. `a_folder_that_is_still_being_written_is_refused` expected a marker to excuse a draft
-file, and now removes the drafts as Spark does.
+after it. What is in `crates/io/tests` was seen to fail with the readers of 9fc7536. The reproduction now says `held`.
+`a_folder_that_is_still_being_written_is_refused` expected a marker to excuse a draft file, and now removes the drafts as Spark
+does.
 
 **Cost.** Drafts that a finished job left behind must be removed by hand. On S3 times are not compared, so any draft in a table
-refuses each of its partitions.
+refuses each of its partitions. An append that failed and then removed its own drafts leaves no sign, and is still loaded.
 
 **Attempt to break it.** Not yet made.

@@ -4,7 +4,7 @@
 
 use std::fmt::Display;
 
-use phantom_format::columns::Field;
+use phantom_format::columns::{Field, Kind};
 use serde::{Deserialize, Serialize};
 
 use crate::tables::csv::value::Sample;
@@ -101,11 +101,14 @@ pub fn note_null_ids(surveys: &[Survey], id_columns: &[IdColumn], ids: IdKind, n
 
 /// Names those of a table's `properties` that a few words have made text of.
 pub fn about_strays(input: &Input, surveys: &[Survey], properties: &[Field]) -> Vec<String> {
-    let warn = |Field { name, .. }: &Field| {
-        let Sample { numbers, others, stray, .. } = survey::sampled(surveys, name);
-        let stray =
-            stray.filter(|_| numbers >= others * NUMBERS_FOR_A_STRAY && !input.types.contains_key(name))?;
+    let warn = |Field { name, kind }: &Field| {
+        let Sample { numbers, others, stray, spelled_null, .. } = survey::sampled(surveys, name);
+        if let Some(null) = spelled_null.filter(|_| numbers + others == 0 && *kind == Kind::Text) {
+            let advice = format!("if that means NULL, give its kind with --type {name}=float or the like");
+            return Some(format!("`{name}` is read as text, since its samples have only {null:?}; {advice}"));
+        }
+        let stray = stray.filter(|_| numbers >= others * NUMBERS_FOR_A_STRAY)?;
         Some(format!("`{name}` is read as text, since it has {stray:?} among its numbers"))
     };
-    properties.iter().filter_map(warn).collect()
+    properties.iter().filter(|field| !input.types.contains_key(&field.name)).filter_map(warn).collect()
 }

@@ -78,6 +78,7 @@ fn a_value_beyond_the_samples_loses_nothing_unless_its_kind_was_chosen() {
         ("90210", "\"+44\"", Kind::Int),
         ("90210", "-01", Kind::Int),
         ("0.5", "02134", Kind::Float),
+        ("250.1", "042.1", Kind::Float),
         ("0.5", "9007199254740993", Kind::Float),
         ("0.5", "123456789012345678901234", Kind::Float),
         ("1970-01-01 00:00:01", "1970-01-01 00:00:00.0000001", Kind::Timestamp),
@@ -160,6 +161,14 @@ fn a_comment_that_looks_like_a_row_is_warned_of_wherever_it_is() {
     assert_warned(&beyond_samples("e", "src,dst", "ann,bob", "#rust,ann").input(), "\"#rust,ann\" is read");
     assert_warned(&beyond_samples("v", "id,x", "ann,1", "#rust,2").input(), "\"#rust,2\" is read");
     assert_eq!(rows(&edges("a\tb\tsrc\tdst\n\t#1\t1\t2").input()).unwrap(), ["1 2"]);
+}
+
+#[test]
+fn a_column_that_only_spells_null_is_not_made_text_in_silence() {
+    let files = vertices("id,closed\n1,\\N\n2,\n");
+    assert_warned(&files.input(), "--type closed=");
+    assert_eq!(rows(&typed(files.input(), "closed", Kind::Date)).unwrap(), ["1 NULL", "2 NULL"]);
+    assert_eq!(warnings(&typed(files.input(), "closed", Kind::Text)), [""; 0]);
 }
 
 #[test]

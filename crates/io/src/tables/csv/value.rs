@@ -70,10 +70,10 @@ fn is_whole(text: &[u8]) -> bool {
     !digits.is_empty() && digits.iter().all(u8::is_ascii_digit)
 }
 
-/// Whether `text` is a code such as `007`, which as a number would be confused with `7`.
+/// Whether the number `text` is a code such as `007` or `042.1`, which as a number would be confused with `7`.
 #[inline]
 fn is_zero_padded(text: &[u8]) -> bool {
-    matches!(unsigned(text), [b'0', _, ..]) && is_whole(text)
+    matches!(unsigned(text), [b'0', b'0'..=b'9', ..])
 }
 
 /// Whether the whole number `text` is written as it would be printed, so that no other id is the same integer.
@@ -132,7 +132,7 @@ impl Sample {
         }
         let kind = guess_kind(cell);
         let is_number = matches!(kind, Kind::Int | Kind::Float);
-        let zero_padded = is_zero_padded(cell.text);
+        let zero_padded = is_number && is_zero_padded(cell.text);
         // A whole number too long for an int64 is a code too, and a float would lose its last digits.
         let is_code = zero_padded || (kind == Kind::Float && is_whole(cell.text));
         let kind = Some(if is_code { Kind::Text } else { kind });
