@@ -10,8 +10,8 @@
 check the total at the end. The load then fails as `over_quota`. This counts what is stored, so it holds for gzip and any other
 packing.
 
-**Test.** `tests/api/limits.rs`, `a_load_is_held_to_its_quotas_by_what_it_stores_and_not_by_the_size_of_its_files`. The
-reproduction now says `held`.
+**Test.** `tests/api/limits.rs`, `a_load_is_held_to_its_quotas_by_what_it_stores_and_not_by_the_size_of_its_files`. It failed with
+the check taken out. The reproduction now says `held`.
 
 **Cost.** Such a load fails late, and until then each node may store up to the whole allowance. A load's order has a new field,
 and there is a new fault.

@@ -10,7 +10,8 @@ limit of 128.
 **Fix.** A column's need for memory includes a few rows at their declared width, so the load is refused with the figure before
 anything is decoded (`parquet/layout.rs`).
 
-**Test.** `tests/cluster/large_values.rs` has such a file among those that must be refused. The reproduction now says `held`.
+**Test.** `tests/cluster/large_values.rs` has such a file among those that must be refused. It failed with the check taken out.
+The reproduction now says `held`.
 
 **Cost.** None known.
 

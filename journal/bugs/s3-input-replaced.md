@@ -9,7 +9,8 @@
 **Fix.** Every answer from S3 must have the tag and the size that were listed. Checking the answer works even on a server that
 ignores `If-Match`. See also [input-replaced-mixes-rows](input-replaced-mixes-rows.md).
 
-**Test.** `crates/io/src/tables/s3.rs`, `an_object_is_read_only_in_the_version_that_was_listed`. The reproduction now says `held`.
+**Test.** `crates/io/src/tables/s3.rs`, `an_object_is_read_only_in_the_version_that_was_listed`. It failed with the check taken
+out. The reproduction now says `held`.
 
 **Cost.** None known.
 
