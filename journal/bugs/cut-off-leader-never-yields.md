@@ -1,13 +1,22 @@
-# A leader that is cut off from its nodes keeps the lead
+# A leader that was cut off from its nodes kept the lead
 
-**State:** open.
+**State:** mended.
 
-**How it showed.** At 9fc7536: the leader lost its links to two of four machines, which still reached each other and both standbys. It did
-not give way. It called the snapshot lost and, after 64 s, failed every job on it, which also deleted their checkpoints.
+**How it showed.** One head lost its links to two of four working machines, and still reached etcd. It called the snapshot lost and failed
+its jobs, which either standby could have run.
 
-**Cause.** Suspected, from reading the code. Leading depends on etcd alone (`crates/catalogue/src/campaign.rs`), and the scheduler concludes
-a loss from this leader's view (`crates/coordinator/src/scheduler/layouts.rs`).
+**Cause.** Leadership depended on the catalogue alone.
 
-**What was tried.** No fix has been tried yet.
+**Fix.** A node without a leader calls every coordinator, and standbys now tell the leader who is calling them. If a node that is down has
+called a standby for two failure timeouts and never the leader, or the leader has heard nobody for as long, and a snapshot lacks a shard or
+too few machines are up, the leader leaves out its heartbeats for a failure timeout and a second. If no standby takes over, its term goes
+on. A leader that is cut from the standbys and from only some of the nodes still keeps the lead, and so does one that lacks only memory.
 
-**Test.** `tests/known_issues/test_cut_off_leader_never_yields.py`, which is marked as expected to fail.
+**Test.** `testing/simulation/tests/links.rs`, `a_leader_that_is_cut_off_from_both_copies_of_a_shard_gives_way` and
+`a_leader_that_reaches_only_the_catalogue_gives_way`. With the offer switched off, the cluster was stuck in both.
+`the_lead_is_offered_only_for_nodes_that_are_needed_and_that_call_a_standby_but_not_the_leader`, in
+`crates/coordinator/src/cluster/tests/absences.rs`, holds it to those cases. The reproduction says `held`.
+
+**Cost.** The protocol has a new report. A leader whose nodes and standbys are all down answers clients up to 9 s late, for 9 s in every 33.
+
+**Attempt to break it.** Not yet made.

@@ -12,6 +12,7 @@ the loads that compute or store on the node.
 **Test.** `crates/coordinator/src/cluster/tests/setbacks.rs`,
 `a_load_gets_past_a_node_that_fails_again_and_again_although_it_commits_other_work`. Without the fix each of eight failures cost an attempt,
 and now the first three do.
+The reproduction says `held`.
 
 **Cost.** None known.
 

@@ -15,6 +15,7 @@ cannot open a file for lack of descriptors. Faults that a node's death explains 
 `crates/coordinator/src/cluster/tests/setbacks.rs`, `a_node_whose_connections_stop_a_pass_again_and_again_is_left_out_for_a_while`, in which
 nobody was left out without it. `jobs_end_while_a_node_can_open_no_connection` covers descriptors, and was not seen to fail without the fix.
 The reproduction says `held`.
+A real node whose limit was lowered to leave 0, 1 or 3 descriptors sat out, and a job ended within 2 s.
 
 **Cost.** A probe is a new request, and costs a handshake and 32 KiB each second for each cut. Three resets on one node under one pass, with
 no checkpoint between, cost that node 15 s of work.

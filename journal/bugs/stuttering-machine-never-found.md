@@ -13,6 +13,7 @@ s between its pauses can still pass the measurement.
 
 **Test.** `crates/coordinator/src/membership/health/tests.rs`,
 `a_machine_that_is_stopped_for_seconds_at_a_time_is_found_but_not_one_that_only_answers_late`. Without the fix no node was slow.
+The reproduction says `held`.
 
 **Cost.** A silent node in a round delays the next measurement of processors until it is evicted.
 

@@ -30,6 +30,8 @@ use crate::scheduler::Scheduler;
 use crate::view::View;
 
 const TICK: Duration = Duration::from_millis(100);
+/// A standby takes over after half a failure timeout. The lead is offered for a whole one, and this much more.
+const OFFER_SLACK: Duration = Duration::from_secs(1);
 
 /// How long a client waits for nodes to write down a stamp. A node that is paused must not hold up every answer.
 const WITNESSING: Duration = Duration::from_secs(2);
@@ -259,11 +261,24 @@ impl Leadership {
             }
         };
         let tick = async {
+            // The lead is offered by leaving out the catalogue's heartbeats. If no standby takes it, this term goes on.
+            let mut offered_until = Instant::now();
+            let mut next_offer = offered_until;
             while self.state.lock().cluster.check_history().is_ok() {
                 // A leader that is only slow keeps the lead for as long as its nodes wait for it.
-                self.leader.show_progress(self.failure_timeout * STRETCH);
+                let trust = self.failure_timeout * STRETCH;
+                self.leader.show_progress(if Instant::now() < offered_until {
+                    Duration::ZERO
+                } else {
+                    trust
+                });
                 sleep(TICK).await;
                 self.act(Cluster::tick);
+                if Instant::now() >= next_offer && self.state.lock().cluster.should_offer_lead() {
+                    warn!("this leader seems cut off from nodes that it needs, and lets a standby take over");
+                    offered_until = Instant::now() + self.failure_timeout + OFFER_SLACK;
+                    next_offer = offered_until + self.failure_timeout * STRETCH;
+                }
             }
         };
         tokio::select! {

@@ -138,8 +138,10 @@ pub fn start(
     let leading = coordinator.clone();
     let started = Instant::now();
     let failure_timeout = config.failure_timeout;
+    let callers = Arc::new(sessions::Callers::default());
+    let noted_callers = callers.clone();
     let server = Server::new().sessions(move |orders, reports| {
-        sessions::serve(answering.leadership().ok(), orders, reports, failure_timeout)
+        sessions::serve(answering.leadership().ok(), noted_callers.clone(), orders, reports, failure_timeout)
     });
     let catalogue = catalogue.with_terms_after(config.abandoned_term);
     let campaign = async move {
@@ -148,7 +150,7 @@ pub fn start(
             let (leader, contents) = tokio::select! {
                 biased;
                 won = catalogue.campaign(&candidate, failure_timeout / 2) => won,
-                never = sessions::stand_by(&config, &catalogue, &network, &leading.leader_url) => match never {},
+                never = sessions::stand_by(&config, &catalogue, &network, &callers, &leading.leader_url) => match never {},
             };
             let (leadership, term) =
                 Leadership::take(config.clone(), leader, contents, started, &leading.workers).await?;

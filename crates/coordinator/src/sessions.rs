@@ -1,5 +1,6 @@
 //! The coordinator's end of its sessions: as leader with everyone else, and as standby with the leader.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,20 +9,47 @@ use parking_lot::Mutex;
 use phantom_catalogue::Catalogue;
 use phantom_protocol::{Hello, Order, Report, STRETCH, Silence, heartbeat};
 use phantom_transport::{Network, Receiver, Sender};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::Config;
 use crate::leader::Leadership;
 
-/// Serves one session until it breaks, falls silent or is ended. A standby hangs up at once.
+/// A node that has no leader calls every coordinator several times in this time.
+const CALL_MEMORY: Duration = Duration::from_secs(3);
+
+/// The nodes that have called this coordinator while it stood by, each with its last call.
+#[derive(Default)]
+pub struct Callers(Mutex<BTreeMap<String, Instant>>);
+
+impl Callers {
+    fn note(&self, name: String) {
+        self.0.lock().insert(name, Instant::now());
+    }
+
+    fn recent(&self) -> Vec<String> {
+        let mut calls = self.0.lock();
+        calls.retain(|_, called_at| called_at.elapsed() < CALL_MEMORY);
+        calls.keys().cloned().collect()
+    }
+}
+
+/// Serves one session until it breaks, falls silent or is ended. A standby hangs up once it knows who has called.
 pub async fn serve(
     leadership: Option<Arc<Leadership>>,
+    callers: Arc<Callers>,
     orders: Sender<Order>,
     mut reports: Receiver<Report>,
     timeout: Duration,
 ) {
-    let Some(leadership) = leadership else { return };
     let silence = Silence(timeout);
+    let Some(leadership) = leadership else {
+        if let Some(Ok(Report::Hello(hello))) = silence.bear(reports.receive()).await
+            && let Hello::Node(hello) = *hello
+        {
+            callers.note(hello.process.id);
+        }
+        return;
+    };
     // A node that is welcomed writes down the cluster's id, which must therefore be durable here first.
     let (Some(Ok(Report::Hello(hello))), Ok(())) =
         (silence.bear(reports.receive()).await, leadership.confirm().await)
@@ -46,12 +74,13 @@ pub async fn serve(
     leadership.act(|cluster| cluster.goodbye(session));
 }
 
-/// Keeps a session with whoever leads, only so that the cluster's status shows this standby as up, and notes
-/// the leader's URL for clients.
+/// Keeps a session with whoever leads, so that the cluster's status shows this standby as up and the leader learns
+/// of its `callers`. Notes the leader's URL for clients.
 pub async fn stand_by(
     config: &Config,
     catalogue: &Catalogue,
     network: &Network,
+    callers: &Callers,
     leader_url: &Mutex<Option<String>>,
 ) -> Infallible {
     let silence = Silence(config.failure_timeout);
@@ -63,7 +92,7 @@ pub async fn stand_by(
         let (mut reports, mut orders) = network.session::<Report, Order>(&address.into()).await.ok()?;
         reports.send(&Report::Hello(Hello::Standby(config.process.clone()).into())).await.ok()?;
         while let Some(Ok(_)) = silence.bear(orders.receive()).await {
-            reports.send(&Report::Heartbeat(Default::default())).await.ok()?;
+            reports.send(&Report::Callers(callers.recent())).await.ok()?;
         }
         Some(())
     };

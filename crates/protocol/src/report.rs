@@ -16,7 +16,7 @@ use crate::{ClusterId, ExportFile, LaneSet, Resource, RouteVersion, RunId, Speed
 pub enum Hello {
     /// From a node.
     Node(NodeHello),
-    /// From a standby coordinator, which sends nothing else but heartbeats.
+    /// From a standby coordinator, which sends nothing else but [`Report::Callers`], as its heartbeats.
     Standby(Process),
 }
 
@@ -70,6 +70,8 @@ pub enum Report {
     Damage,
     /// This [stamp](crate::Order::Stamp) is on the disk.
     Witnessed(RunId),
+    /// From a standby: the names of the nodes that have lately called it in search of a leader.
+    Callers(Vec<String>),
     /// Whether another node answered a probe.
     Probed(Address, bool),
     /// Answers the [measurement](crate::Measurement) of this round, with the speed if one could be found.

@@ -1,4 +1,4 @@
-//! A scenario in which the way between some nodes half works, for as long as there are jobs to run.
+//! A scenario in which the way between some processes half works, for as long as there are jobs to run.
 
 use std::cell::Cell;
 use std::num::NonZeroU32;
@@ -6,6 +6,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use futures::FutureExt;
+use phantom_catalogue::Catalogue;
 use phantom_io::generate::{Model, Spec};
 use phantom_transport::Routing;
 use rand::rngs::SmallRng;
@@ -15,7 +17,7 @@ use serde_json::json;
 use crate::Tally;
 use crate::client::Client;
 use crate::faults::Adversary;
-use crate::network::{HostId, NetworkModel};
+use crate::network::{Endpoint, HostId, NetworkModel};
 use crate::scenario::final_tally;
 use crate::workload::Workload;
 use crate::world::{Shape, World};
@@ -23,7 +25,7 @@ use crate::world::{Shape, World};
 /// A batch that takes under a second must have ended by then.
 const DEADLINE: Duration = Duration::from_secs(120);
 
-/// What is wrong between two nodes, although both reach the leader.
+/// What is wrong with the links of one node, or between it and a second.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum LinkFault {
     /// The address of the first leads to the second.
@@ -32,6 +34,10 @@ pub enum LinkFault {
     LargePacketsLost,
     /// The first keeps the connections that it has, and can have no more.
     NoDescriptors,
+    /// Of two coordinators, the one that has led cannot reach the first or its neighbour in the ring.
+    LeaderCutFromPartners,
+    /// That coordinator reaches nothing but the catalogue.
+    LeaderCutFromAll,
 }
 
 /// Runs batches while the fault lasts, in one group and in groups of one node, and checks every promise.
@@ -40,17 +46,18 @@ pub fn batches_despite(fault: LinkFault, seed: u64) -> Result<Tally> {
     let nodes = random.random_range(3..=5);
     let first = random.random_range(0..nodes);
     let second = (first + random.random_range(1..nodes)) % nodes;
+    let is_of_leader = matches!(fault, LinkFault::LeaderCutFromPartners | LinkFault::LeaderCutFromAll);
     let network_model = NetworkModel { latency: 2, delay_probability: 0.0, replay_probability: 0.0 };
     let shape = Shape {
         machines: nodes,
         nodes,
-        coordinators: 1,
+        coordinators: if is_of_leader { 2 } else { 1 },
         routing: Routing::Auto,
         network_model,
         is_restless: false,
     };
     let lasts = Rc::new(Cell::new(false));
-    let adversary = BadLink { fault, first, second, lasts: lasts.clone() };
+    let adversary = BadLink { fault, first, second, leader: None, lasts: lasts.clone() };
     let job = |iterations: u32| {
         serde_json::from_value(
             json!({"name": iterations.to_string(), "algorithm": "communities", "iterations": iterations}),
@@ -79,21 +86,44 @@ struct BadLink {
     fault: LinkFault,
     first: HostId,
     second: HostId,
+    /// The coordinator that led when the fault began.
+    leader: Option<HostId>,
     lasts: Rc<Cell<bool>>,
 }
 
 impl Adversary for BadLink {
     fn act(&mut self, world: &mut World) {
         let pair = self.lasts.get().then_some((self.first, self.second)).into_iter();
+        if self.lasts.get() && self.leader.is_none() {
+            self.leader = Some(leader_of(world));
+        }
+        let leader = self.leader.filter(|_| self.lasts.get());
+        let cuts_from = |hosts: Vec<HostId>| {
+            let both_ways = |leader| hosts.iter().flat_map(move |&host| [(leader, host), (host, leader)]);
+            leader.into_iter().flat_map(both_ways).collect()
+        };
         let mut network = world.network.lock();
         match self.fault {
             LinkFault::StaleAddress => network.stale_addresses = pair.collect(),
             LinkFault::LargePacketsLost => network.narrow_paths = pair.collect(),
             LinkFault::NoDescriptors => network.exhausted = pair.map(|(first, _)| first).collect(),
+            LinkFault::LeaderCutFromPartners => {
+                network.cuts = cuts_from(vec![self.first, (self.first + 1) % world.shape.nodes]);
+            }
+            LinkFault::LeaderCutFromAll => network.cuts = cuts_from(world.hosts().collect()),
         }
     }
 
     fn is_finished(&self) -> bool {
         !self.lasts.get()
     }
+}
+
+/// The coordinator that the catalogue names.
+fn leader_of(world: &World) -> HostId {
+    let catalogue = Catalogue::new(world.backend.lock().memory.clone());
+    let leader = catalogue.leader().now_or_never().expect("the store is in memory");
+    let leader = leader.ok().flatten().expect("somebody has led");
+    let is_named = |&host: &HostId| leader.starts_with(&format!("{} ", Endpoint::address(host)));
+    world.coordinators().find(is_named).expect("it is a coordinator")
 }

@@ -23,3 +23,13 @@ fn jobs_end_while_a_link_loses_every_large_packet() {
 fn jobs_end_while_a_node_can_open_no_connection() {
     run_seeds(LinkFault::NoDescriptors);
 }
+
+#[test]
+fn a_leader_that_is_cut_off_from_both_copies_of_a_shard_gives_way() {
+    run_seeds(LinkFault::LeaderCutFromPartners);
+}
+
+#[test]
+fn a_leader_that_reaches_only_the_catalogue_gives_way() {
+    run_seeds(LinkFault::LeaderCutFromAll);
+}

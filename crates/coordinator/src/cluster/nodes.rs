@@ -26,6 +26,7 @@ impl Cluster {
             Hello::Standby(process) => return self.coordinators.connect(session, process, &mut self.cx),
             Hello::Node(hello) => hello,
         };
+        self.coordinators.note_own_caller(&hello.process.id);
         self.tables.root.check_stamp_of(&hello);
         match self.members.objection_to(&hello, self.tables.root.cluster()) {
             Some(reason) => {
@@ -39,6 +40,9 @@ impl Cluster {
 
     /// Takes in what a session brought. One that has ended is fenced: nothing that it still says counts.
     pub fn hear(&mut self, session: SessionId, report: Report) {
+        if let Report::Callers(names) = report {
+            return self.coordinators.note_callers(session, names, self.cx.now());
+        }
         let Some(node) = self.members.roster().node_of(session) else { return };
         self.members.note_sign_of_life(node);
         if self.members.bypassed().contains(&node) {
@@ -57,7 +61,7 @@ impl Cluster {
             Report::Stock(stock, fault) => self.on_repair_done(node, &stock, fault),
             Report::Damage => self.replication.request_listing(node),
             Report::Witnessed(stamp) => self.witnesses.hear(node, stamp),
-            Report::Hello(_) => self.fail_node(node),
+            Report::Hello(_) | Report::Callers(_) => self.fail_node(node),
             Report::Probed(peer, reached) => {
                 if self.members.note_probe(node, &peer, reached) {
                     self.update_ring();
@@ -73,6 +77,14 @@ impl Cluster {
             Some(node) => self.fail_node(node),
             None => self.cx.hang_up(session),
         }
+    }
+
+    /// Whether this leader lacks nodes that work cannot do without, and another might have them.
+    pub fn should_offer_lead(&self) -> bool {
+        let mut snapshots = self.tables.snapshots.iter();
+        self.members.suspects_own_links(&self.coordinators)
+            && (self.members.too_few_machines().is_some()
+                || snapshots.any(|snapshot| self.replication.lacks_shards(snapshot.id())))
     }
 
     fn admit(&mut self, session: SessionId, hello: &NodeHello) {

@@ -5,13 +5,15 @@
 
 use std::time::Duration;
 
-use super::Membership;
+use super::{Coordinators, Membership};
 use crate::ids::NodeId;
 
 /// For how many failure timeouts a node that is down is expected back.
 const PATIENCE: u32 = 8;
 /// However short that is, a new leader waits this long. One that cannot reach the catalogue keeps its nodes for 15 s.
 const LONGEST_HANDOVER: Duration = Duration::from_secs(25);
+/// A node is not taken for stranded sooner, because one that is turned away calls the leader only every few seconds.
+const SHORTEST_STRANDING: Duration = Duration::from_secs(6);
 
 impl Membership {
     /// Whether waiting might bring more nodes, and with them their memory and their copies.
@@ -50,6 +52,19 @@ impl Membership {
         let dead = down
             .filter(|(_, node)| self.now >= node.failed_at.unwrap_or(self.took_over_at) + self.patience());
         dead.map(|(id, _)| id).collect()
+    }
+
+    /// Whether it seems to be this leader that is cut off, and not the nodes that it lacks: a standby has long been called
+    /// by one of those, or else this leader hears nobody at all.
+    pub fn suspects_own_links(&self, coordinators: &Coordinators) -> bool {
+        let patience = SHORTEST_STRANDING.max(self.failure_timeout * 2);
+        let Some(then) = self.now.checked_sub(patience) else { return false };
+        let is_down =
+            |name| self.roster.named(name).is_some_and(|node| self.roster.session_of(node).is_none());
+        let hears_nobody = self.roster.count() > 0
+            && self.roster.sessions().next().is_none()
+            && coordinators.are_all_others_silent();
+        coordinators.stranded_since(then).any(is_down) || (hears_nobody && self.ring_changed_at <= then)
     }
 
     /// Whether this leader is new, and some nodes have yet to find it.

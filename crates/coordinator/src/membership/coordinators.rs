@@ -1,6 +1,10 @@
-//! The coordinators that have ever stood for leader. Standbys keep a session only so that `status` can show them.
+//! The coordinators that have ever stood for leader.
+//!
+//! Standbys keep a session so that `status` can show them, and say which nodes are calling them. A node that goes on
+//! calling a standby, and never this leader, is *stranded*: it runs, and another leader would have it.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use phantom_api::{CoordinatorStatus, Process, ProcessState};
 
@@ -12,11 +16,14 @@ pub struct Coordinators {
     leader: String,
     by_name: BTreeMap<String, Process>,
     standbys: BTreeMap<SessionId, String>,
+    /// For each standby, the nodes that are calling it, and since when they have done so without calling this leader.
+    callers: BTreeMap<SessionId, BTreeMap<String, Duration>>,
 }
 
 impl Coordinators {
     pub fn new(leader: Process, by_name: BTreeMap<String, Process>, cx: &mut Context) -> Self {
-        let mut coordinators = Self { leader: leader.id.clone(), by_name, standbys: BTreeMap::new() };
+        let mut coordinators =
+            Self { leader: leader.id.clone(), by_name, standbys: BTreeMap::new(), callers: BTreeMap::new() };
         coordinators.record(leader, cx);
         coordinators
     }
@@ -28,6 +35,35 @@ impl Coordinators {
 
     pub fn disconnect(&mut self, session: SessionId) {
         self.standbys.remove(&session);
+        self.callers.remove(&session);
+    }
+
+    /// Takes a standby's word on which nodes are calling it.
+    pub fn note_callers(&mut self, session: SessionId, names: Vec<String>, now: Duration) {
+        if self.standbys.contains_key(&session) {
+            let earlier = self.callers.remove(&session).unwrap_or_default();
+            let dated = |name: String| {
+                let since = earlier.get(&name).copied().unwrap_or(now);
+                (name, since)
+            };
+            self.callers.insert(session, names.into_iter().map(dated).collect());
+        }
+    }
+
+    /// Notes that a node has reached this leader, even if it is turned away.
+    pub fn note_own_caller(&mut self, name: &str) {
+        self.callers.values_mut().for_each(|callers| _ = callers.remove(name));
+    }
+
+    /// The names of the nodes that have been stranded since then or earlier.
+    pub fn stranded_since(&self, then: Duration) -> impl Iterator<Item = &str> {
+        let callers = self.callers.values().flatten();
+        callers.filter(move |&(_, &since)| since <= then).map(|(name, _)| name.as_str())
+    }
+
+    /// Whether there are other coordinators, and none of them is heard.
+    pub fn are_all_others_silent(&self) -> bool {
+        self.by_name.len() > 1 && self.standbys.is_empty()
     }
 
     pub fn statuses(&self) -> Vec<CoordinatorStatus> {

@@ -81,3 +81,27 @@ fn a_draining_node_works_while_the_others_are_too_few_and_leaves_afterwards() {
     rig.wait(10);
     assert_eq!(rig.cluster.status().nodes.len(), 2);
 }
+
+#[test]
+fn the_lead_is_offered_only_for_nodes_that_are_needed_and_that_call_a_standby_but_not_the_leader() {
+    let offers = |dead: Range<usize>, callers: &[&str], is_refused: bool| {
+        let mut rig = one_job_done(4);
+        let standby = SessionId(1000);
+        let process = Process { id: "standby".into(), ..Process::default() };
+        rig.act(|cluster| cluster.hello(standby, Hello::Standby(process)));
+        dead.for_each(|node| rig.kill(node));
+        (0..30).any(|_| {
+            let report = Report::Callers(callers.iter().map(|&name| name.into()).collect());
+            rig.act(|cluster| cluster.hear(standby, report));
+            if is_refused {
+                rig.greet(0, NodeHello { epoch: Term(9).first_epoch(), ..rig.hello(0) });
+            }
+            rig.wait(1);
+            rig.cluster.should_offer_lead()
+        })
+    };
+    assert!(offers(0..2, &["n0"], false));
+    assert!(!offers(0..1, &["n0"], false));
+    assert!(!offers(0..4, &["stranger"], false));
+    assert!(!offers(0..2, &["n0"], true));
+}
