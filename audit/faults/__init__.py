@@ -78,6 +78,9 @@ FAMILIES = {
         Fault(slow.slow_processor, Trait.NEEDS_WHOLE_CLUSTER),
         Fault(slow.slow_link, Trait.NEEDS_WHOLE_CLUSTER),
     ],
+    "half_links": [
+        Fault(links.lose_large_packets, Trait.NEEDS_WHOLE_CLUSTER, Scope.LINK),
+    ],
     "memory": [
         Fault(memory.outage_under_a_wide_job, Trait.NEEDS_WHOLE_CLUSTER | ALONE),
         Fault(memory.outage_under_a_shared_pass, Trait.NEEDS_WHOLE_CLUSTER | ALONE),

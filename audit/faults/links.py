@@ -58,3 +58,13 @@ def reset_all_connections(target: Target):
 
 def lose_packets(target: Target):
     return _deaf([target.machine], target.rest, "numgen random mod 5 0 drop")
+
+
+def lose_large_packets(target: Target):
+    """As with a wrong MTU between two machines' nodes. Coordinators and etcd are spared."""
+    spared = "{ 2379, 2380, 7400, 7401 }"
+    return _deaf(
+        [target.machine],
+        [target.other],
+        f"tcp sport != {spared} tcp dport != {spared} meta length > 1400 drop",
+    )
