@@ -9,13 +9,14 @@
 **Fix.** A probe opens a new connection and sends 16 KiB each way. Whatever probes say, faults of the network are also counted for each
 piece of work until it makes progress (`runs/setbacks.rs`), and a node that is involved in three is quarantined. That includes a node that
 cannot open a file for lack of descriptors. Faults that a node's death explains are dropped, and none counts while the cluster is strained.
-`status` gives the reason in `slow`.
+`status` gives the reason in `left_out`.
 
 **Test.** `testing/simulation/tests/links.rs`, `jobs_end_while_a_link_loses_every_large_packet`, whose batch did not end without the fix.
 `crates/coordinator/src/cluster/tests/setbacks.rs`, `a_node_whose_connections_stop_a_pass_again_and_again_is_left_out_for_a_while`, in which
 nobody was left out without it. `jobs_end_while_a_node_can_open_no_connection` covers descriptors, and was not seen to fail without the fix.
 The reproduction says `held`.
 A real node whose limit was lowered to leave 0, 1 or 3 descriptors sat out, and a job ended within 2 s.
+The audit's `--kinds half_links` has the fault, and a run with three of them kept every promise.
 
 **Cost.** A probe is a new request, and costs a handshake and 32 KiB each second for each cut. Three resets on one node under one pass, with
 no checkpoint between, cost that node 15 s of work.

@@ -50,6 +50,9 @@ fn describe(status: &Status) -> String {
             let state = if node.state == ProcessState::Down { "down" } else { "slow" };
             text += &format!("\n{} on {} is {state}: {why}.", node.process.id, node.process.machine);
         }
+        if let Some(why) = &node.left_out {
+            text += &format!("\n{} on {} is left out: {why}.", node.process.id, node.process.machine);
+        }
     }
     for SetAside { record, reason } in &status.set_aside {
         text += &format!("\nThe catalogue's record {record} is set aside: {reason}.");

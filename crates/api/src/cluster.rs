@@ -74,6 +74,9 @@ pub struct NodeStatus {
     /// Why work is being kept from it, if it is up but far slower than the nodes on other machines.
     #[serde(default)]
     pub slow: Option<String>,
+    /// Why it is given no work, if that is for its links or for failing again and again.
+    #[serde(default)]
+    pub left_out: Option<String>,
     /// Its resident memory at its latest heartbeat, in bytes.
     pub memory: u64,
     /// What it had allocated at that heartbeat by its own count, in bytes. That leaves out the program's code, and

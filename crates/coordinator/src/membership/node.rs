@@ -143,18 +143,21 @@ impl Node {
         }
     }
 
-    /// What is wrong with it, in words for the operator.
-    fn ailment(&self) -> Option<String> {
+    fn slowness(&self) -> Option<String> {
         if self.disk == DiskState::Hung {
             return Some(DISK_HANGS.into());
         }
-        let session = self.session.as_ref()?;
-        let cut = session.cut_from.as_ref().map(|other| format!("it is cut off from {other}"));
-        let slowness = session.slow.map(|finding| match session.is_shunned || self.record.draining {
+        self.slow().map(|finding| match self.is_shunned() || self.record.draining {
             true => finding.to_string(),
             false => format!("{finding}; the others cannot do without it at present"),
-        });
-        cut.or(slowness).or_else(|| session.quarantined_for.clone())
+        })
+    }
+
+    /// Why it is left out for its links or its failures, if it is.
+    fn exclusion(&self) -> Option<String> {
+        let session = self.session.as_ref()?;
+        let cut = session.cut_from.as_ref().map(|other| format!("it is cut off from {other}"));
+        cut.or_else(|| session.quarantined_for.clone())
     }
 
     pub fn status(&self) -> NodeStatus {
@@ -165,7 +168,8 @@ impl Node {
                 Some(_) if self.record.draining => ProcessState::Draining,
                 Some(_) => ProcessState::Up,
             },
-            slow: self.ailment(),
+            slow: self.slowness(),
+            left_out: self.exclusion(),
             memory: self.memory.resident,
             allocated_memory: self.memory.allocated,
             peak_memory: self.memory.peak_resident,

@@ -57,6 +57,7 @@ fn node(number: u64) -> NodeStatus {
         peak_memory: 800 << 20,
         memory_limit: Some(1 << 30),
         failures: down.into(),
+        left_out: None,
         slow: (number == 3).then(|| "its link carries 25.0 MB/s, against 400.0 on other machines".into()),
     }
 }

@@ -35,7 +35,7 @@ fn the_last_copy_of_a_shard_is_fetched_from_a_node_that_sits_out_for_a_cut() {
     rig.submit(vec![lone(0, "a")]);
     rig.tasks.clear();
     rig.wait(5);
-    assert_eq!(rig.cluster.status().nodes[1].slow.as_deref(), Some("it is cut off from n2"));
+    assert_eq!(rig.cluster.status().nodes[1].left_out.as_deref(), Some("it is cut off from n2"));
     assert_eq!((rig.running(), rig.cluster.status().under_replicated), (vec![1], 0));
 }
 

@@ -28,9 +28,9 @@ fn a_node_whose_connections_stop_a_pass_again_and_again_is_left_out_for_a_while(
             rig.wait(1);
         }
         assert_eq!(members(&rig), [0, 1, 3, 4]);
-        assert!(rig.cluster.status().nodes[2].slow.as_ref().unwrap().contains("it did not answer"));
+        assert!(rig.cluster.status().nodes[2].left_out.as_ref().unwrap().contains("it did not answer"));
         rig.wait(20);
-        assert_eq!(rig.cluster.status().nodes[2].slow, None);
+        assert_eq!(rig.cluster.status().nodes[2].left_out, None);
         rig.finish();
     }
 }
