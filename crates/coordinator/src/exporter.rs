@@ -79,7 +79,7 @@ impl Exporter {
         for attempt in 0..staging::ATTEMPTS {
             tokio::time::sleep(staging::pause_before(attempt)).await;
             // The tables of jobs that have failed go first, whatever becomes of the others.
-            if self.publish(|folder| folder.shards == 0).await? == Outcome::Overtaken {
+            if self.publish(|folder| folder.shards == 0, attempt).await? == Outcome::Overtaken {
                 continue;
             }
             if let Err(error) = self.stage().await {
@@ -89,7 +89,7 @@ impl Exporter {
                 };
                 return self.for_each_folder(discard).await.and(Err(error));
             }
-            if self.publish(|folder| folder.shards > 0).await? == Outcome::Done {
+            if self.publish(|folder| folder.shards > 0, attempt).await? == Outcome::Done {
                 return Ok(());
             }
         }
@@ -97,7 +97,7 @@ impl Exporter {
     }
 
     /// Publishes the `chosen` tables. One that cannot be published does not leave the others stale.
-    async fn publish(&self, chosen: fn(&Folder) -> bool) -> Result<Outcome> {
+    async fn publish(&self, chosen: fn(&Folder) -> bool, attempt: u32) -> Result<Outcome> {
         let folders =
             Vec::from_iter(self.plan.tables.iter().map(|table| &table.folder).filter(|it| chosen(it)));
         let mut outcomes = Vec::new();
@@ -113,7 +113,7 @@ impl Exporter {
                 return Err(error);
             }
             let finish = |begun: Result<Option<Publishing>, _>| {
-                self.workers.blocking(move || begun?.map_or(Ok(Outcome::Done), Publishing::finish))
+                self.workers.blocking(move || begun?.map_or(Ok(Outcome::Done), |it| it.finish(attempt > 0)))
             };
             outcomes.extend(join_all(begun.into_iter().map(finish)).await);
         }

@@ -182,9 +182,13 @@ impl Folder {
 
 impl Publishing {
     /// Puts the staged files in the place of the earlier table. After an interruption it may simply be begun again.
-    pub fn finish(self) -> Result<Outcome, Error> {
+    ///
+    /// A file that is missing is an error only once the export `has_staged_twice`. Before that, a download may have removed
+    /// one that was in place when the folder was [prepared](Folder::prepare).
+    pub fn finish(self, has_staged_twice: bool) -> Result<Outcome, Error> {
         let Self { folder, turn } = self;
-        turn.take(Some(&folder.version), |turn, contents| {
+        let mut lacks_a_file = false;
+        let outcome = turn.take(Some(&folder.version), |turn, contents| {
             let litter = contents.staged.iter().chain(&contents.drafts).cloned().collect();
             let mut change = Change { litter, ..Change::default() };
             if folder.shards == 0 {
@@ -195,6 +199,7 @@ impl Publishing {
             let sources = folder.sources(contents);
             for shard in 0..folder.shards {
                 let missing = || {
+                    lacks_a_file = true;
                     let reason = format!(
                         "the file that a node wrote for shard {shard} is not there; every node must share the folder"
                     );
@@ -209,7 +214,8 @@ impl Publishing {
                 }
             }
             Ok(Some(change))
-        })
+        });
+        if lacks_a_file && !has_staged_twice { Ok(Outcome::Overtaken) } else { outcome }
     }
 }
 

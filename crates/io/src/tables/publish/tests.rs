@@ -67,6 +67,11 @@ impl Act {
         }
     }
 
+    /// As a leader does that still leads, tries a second time if it must.
+    fn complete(self, path: &str) {
+        assert!(self.run(path) == Outcome::Done || self.run(path) == Outcome::Done);
+    }
+
     fn run(self, path: &str) -> Outcome {
         let Self::Download(job) = self else {
             self.stage(path);
@@ -74,7 +79,7 @@ impl Act {
                 .folder(path)
                 .begin_publishing()
                 .unwrap()
-                .map_or(Outcome::Done, |it| it.finish().unwrap());
+                .map_or(Outcome::Done, |it| it.finish(false).unwrap());
         };
         output::create_folder(path).unwrap();
         let drafts = if Place::at(path).is_s3() { std::env::temp_dir() } else { path.into() };
@@ -133,7 +138,7 @@ fn freeze_at_each_call(earlier: Act, frozen: Act, later: &'static [Act], check: 
                     *noted.lock() = Some(call.to_owned());
                     WATCHERS.lock().remove(&own_path);
                     for act in later {
-                        assert_eq!(act.run(&own_path), Outcome::Done);
+                        act.complete(&own_path);
                         assert_only(&own_path, *act, call);
                     }
                 }
@@ -185,7 +190,7 @@ fn a_leader_that_is_frozen_once_it_has_proved_itself_changes_nothing() {
             frozen.stage(path);
             let publishing = frozen.folder(path).begin_publishing().unwrap().unwrap();
             assert_eq!(Act::Export(3).run(path), Outcome::Done);
-            assert_eq!(publishing.finish().unwrap(), Outcome::Overtaken);
+            assert_eq!(publishing.finish(false).unwrap(), Outcome::Overtaken);
             assert_only(path, Act::Export(3), path);
         });
     }
@@ -199,6 +204,20 @@ fn a_download_and_an_export_that_overlap_leave_one_table() {
             has_marker && [Act::Download(2).table(), Act::Export(3).table()].contains(&jobs),
             "{context}"
         );
+    });
+}
+
+#[test]
+fn an_export_stages_again_what_a_download_has_removed_since_it_looked() {
+    on_both(|path| {
+        let folder = Act::Export(1).folder(path);
+        Act::Export(1).complete(path);
+        assert!(folder.prepare().unwrap().is_empty());
+        Act::Download(2).complete(path);
+        let finish = |has_staged_twice| folder.begin_publishing().unwrap().unwrap().finish(has_staged_twice);
+        assert_eq!(finish(false), Ok(Outcome::Overtaken));
+        assert!(finish(true).unwrap_err().to_string().contains("every node must share"));
+        assert_only(path, Act::Download(2), path);
     });
 }
 
@@ -317,7 +336,7 @@ fn a_link_that_is_planted_in_an_export_root_leads_no_call_out_of_it() {
 
     std::fs::rename(at("root/team"), at("root/moved")).unwrap();
     std::os::unix::fs::symlink(at("private"), at("root/team")).unwrap();
-    assert_eq!(publishing.finish().unwrap(), Outcome::Done);
+    assert_eq!(publishing.finish(false).unwrap(), Outcome::Done);
     assert!(folder.create_destination().is_err() && folder.prepare().is_err() && folder.stage(0, 0).is_err());
     assert!(Folder { shards: 0, ..folder }.begin_publishing().is_err());
     assert_only(&at("private/near"), Act::Download(1), "outside the root");

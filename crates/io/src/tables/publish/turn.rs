@@ -44,7 +44,8 @@ pub const ATTEMPTS: u32 = 10;
 pub enum Outcome {
     /// The folder is as it was meant to be.
     Done,
-    /// Another publisher took over. This one may try again, if it is still entitled to.
+    /// Another publisher took over, or had removed a file that this one relied on. It may try again, if it is still
+    /// entitled to.
     Overtaken,
 }
 
