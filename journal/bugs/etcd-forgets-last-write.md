@@ -2,8 +2,8 @@
 
 **State:** mended.
 
-**How it showed.** On three real members: one was down while a write was acknowledged, then another lost its power and the
-third came back with an older disk. The two that were left elected a leader, and the write was gone. If no node had yet heard
+**How it showed.** On three real members: one was down while a write was acknowledged, then a second was killed and the third came back
+with an older disk. The two that were left elected a leader, and the write was gone. If no node had yet heard
 of it, the next coordinator carried on without it.
 
 **Cause.** Raft trusts a member's disk, and etcd lets a member vote with an old one. Phantom does not start etcd's members,

@@ -13,7 +13,8 @@ left. The coordinator refuses new batches while the reserve is in use, and start
 `up` needed room too: it now leaves an unchanged `cluster.json` alone, and pid files are written in place.
 
 **Test.** `crates/catalogue/tests/room.rs`, `on_a_full_disk_leaders_take_over_and_remove_whatever_larger_writes_have_tried`,
-which fails with no reserve; `embedded.rs`, `on_a_full_disk_a_power_loss_at_any_step_keeps_every_acknowledged_swap`; and
+in which nobody leads again without the
+reserve; `embedded.rs`, `on_a_full_disk_a_power_loss_at_any_step_keeps_every_acknowledged_swap`; and
 `nothing_starts_on_the_last_of_the_catalogues_reserve_but_removals_go_on` in the coordinator. The reproduction says `held`.
 `tests/cluster/disks.rs`, `a_cluster_whose_disk_is_full_starts_and_removes_its_results`, does it on a disk with no byte left.
 

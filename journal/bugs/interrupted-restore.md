@@ -11,8 +11,8 @@ would lead.
 **Fix.** A store in which nothing was ever committed counts as blank. A head that replaces a damaged one says so until the
 restore commits, and nobody leads on it.
 
-**Test.** `crates/catalogue/tests/leadership.rs`, `a_restore_is_all_or_nothing_wherever_it_stops`, which fails without either
-half.
+**Test.** `crates/catalogue/tests/leadership.rs`, `a_restore_is_all_or_nothing_wherever_it_stops`, in which the damaged
+store passed for an empty one without the fix.
 
 **Cost.** One more field in the head.
 

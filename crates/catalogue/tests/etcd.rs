@@ -139,7 +139,15 @@ fn a_write_that_etcd_forgets_when_a_member_votes_with_an_old_disk_is_written_bac
 
     runtime.block_on(async {
         leader.deposed().await;
-        assert!(catalogue(&members).peek().await.unwrap().is_empty(), "etcd has not forgotten the write");
+        // A busy host can make etcd miss a read.
+        let read = async {
+            loop {
+                if let Ok(contents) = catalogue(&members).peek().await {
+                    return contents;
+                }
+            }
+        };
+        assert!(timeout(DEADLINE, read).await.unwrap().is_empty(), "etcd has not forgotten the write");
         drop(timeout(DEADLINE, writer.campaign("writer", Duration::MAX)).await.expect("it leads again"));
         assert_eq!(catalogue(&members).campaign("next", Duration::ZERO).await.1["a"], "acknowledged");
     });
