@@ -44,8 +44,8 @@ FAMILIES = {
         Fault(power.lose_all_power, ALONE, Scope.EVERY_MACHINE),
     ],
     "sick_disks": [
-        Fault(disks.hang_disk, Trait.NEEDS_WHOLE_CLUSTER | ALONE),
-        Fault(disks.hide_disk, Trait.NEEDS_WHOLE_CLUSTER | ALONE),
+        Fault(disks.hang_disk, Trait.NEEDS_WHOLE_CLUSTER | Trait.ALONE),
+        Fault(disks.hide_disk, Trait.NEEDS_WHOLE_CLUSTER | Trait.ALONE),
     ],
     "groups": [
         Fault(groups.kill_under_groups, Trait.NEEDS_WHOLE_CLUSTER | ALONE),
