@@ -1,12 +1,18 @@
-# Repair takes nodes past their memory limit
+# Repair took nodes past their memory limit
 
-**State:** open.
+**State:** mended.
 
-**How it showed.** At 9fc7536: thirteen nodes were added to three whose memory was in use, and the three passed their limit.
+**How it showed.** Thirteen nodes were added to three whose memory was in use, and the three passed their limit.
 
-**Cause.** Suspected, from reading the code. A node reads each blob that another asks for whole, any number at once and outside its budget
-(`crates/storage/src/service.rs`).
+**Cause.** A node read each blob that another asked for whole, any number at once, and held it until the link had taken it.
 
-**What was tried.** No fix has been tried yet.
+**Fix.** A blob or an excerpt for another node first waits for room in half of the node's slack (`storage/src/sending.rs`). A
+larger one travels alone. Room is given back after 2 s and a second for each 5 MB even if the blob has not left, so that a paused
+reader cannot hold up the rest. On a link slower than that the bound is therefore a rate and not a total.
 
-**Test.** `tests/known_issues/test_repair_passes_memory_limit.py`, which is marked as expected to fail.
+**Test.** `crates/storage/tests/store.rs`, `blobs_for_other_nodes_wait_for_room_but_not_for_a_reader_that_has_stopped`, which
+failed with the limit undone. The reproduction says `held`: 310 MiB at most, of 340.
+
+**Cost.** With little memory, fewer blobs leave a node at once. That was not timed.
+
+**Attempt to break it.** Not yet made.

@@ -138,10 +138,18 @@ fn whole_at(node: &Node) -> [Want; 1] {
 async fn two_nodes_never_both_drop_a_copy_on_the_strength_of_the_others() {
     let a = node().await;
     let b = node().await;
-    upload(&a, &[&a, &b]).await.unwrap();
-    let (at_a, at_b) = (whole_at(&a), whole_at(&b));
-    let _ = tokio::join!(a.replicas.release(&at_b), b.replicas.release(&at_a));
-    assert!([a, b].iter().any(|node| node.store.stock().holdings().any(|held| held.pieces == PIECES)));
+    let slow = node().await;
+    upload(&a, &[&a, &b, &slow]).await.unwrap();
+    let mut elsewhere = whole_at(&b);
+    elsewhere[0].holders.push(slow.address.clone());
+    let hang = slow.gate.acquire().await.unwrap();
+    let meanwhile = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        b.replicas.release(&whole_at(&a)).await.unwrap();
+        drop(hang);
+    };
+    let _ = tokio::join!(a.replicas.release(&elsewhere), meanwhile);
+    assert_eq!(a.store.pieces(SNAPSHOT, 0).await.unwrap().len(), PIECES as usize);
 }
 
 #[tokio::test]

@@ -64,6 +64,11 @@ pub fn one_disk_sickens(sickness: Sickness, seed: u64) -> Result<()> {
         node.state == ProcessState::Down && node.slow.as_ref().is_some_and(|why| why.contains("disk"));
     ensure!(is_named == (sickness == Sickness::Hung), "{node:?}");
 
+    ensure!(
+        status.nodes.iter().all(|other| other.slow.is_none() || other.process.id == node.process.id),
+        "{status:?}"
+    );
+
     let other = (sick + pick(random, [1, nodes - 1])) % nodes;
     workload.client.world.cut_power(other);
     workload.read_all()?;

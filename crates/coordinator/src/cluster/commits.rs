@@ -21,10 +21,11 @@ impl Cluster {
         // consequence. A stalled attempt's reports are heard when it goes on.
         let is_stalled = self.runs.get(run).is_some_and(|attempt| attempt.is_stalled());
         let bad_disk = match &event {
-            Event::Failed(Fault::Disk(address, _)) | Event::Hindered(Fault::Disk(address, _), _)
+            Event::Failed(Fault::Disk(address, reason))
+            | Event::Hindered(Fault::Disk(address, reason), _)
                 if !is_stalled =>
             {
-                Some(address.clone())
+                Some((address.clone(), reason.clone()))
             }
             _ => None,
         };
@@ -61,8 +62,8 @@ impl Cluster {
         if is_ring_stale {
             self.update_ring();
         }
-        if let Some(address) = bad_disk {
-            self.on_disk_fault(&address);
+        if let Some((address, reason)) = bad_disk {
+            self.on_disk_fault(&address, &reason);
         }
     }
 

@@ -197,9 +197,9 @@ impl Cluster {
         }
     }
 
-    pub(super) fn on_disk_fault(&mut self, address: &Address) {
+    pub(super) fn on_disk_fault(&mut self, address: &Address, reason: &str) {
         let Some(node) = self.members.roster().at(address) else { return };
-        self.members.note_disk_fault(node);
+        self.members.note_disk_fault(node, reason);
         self.replication.request_listing(node);
         self.update_ring();
     }
@@ -223,8 +223,8 @@ impl Cluster {
         self.sweep(node, stock);
         let Some(fault) = fault else { return };
         warn!(node = self.members.roster().process(node).id, %fault, "a copy could not be rebuilt");
-        if let Fault::Disk(address, _) = fault {
-            self.on_disk_fault(&address);
+        if let Fault::Disk(address, reason) = fault {
+            self.on_disk_fault(&address, &reason);
         }
     }
 

@@ -291,8 +291,8 @@ impl Membership {
     }
 
     /// Quarantines a node, so that what it would have stored goes elsewhere.
-    pub fn note_disk_fault(&mut self, node: NodeId) {
-        self.roster.node_mut(node).quarantine(None, self.now);
+    pub fn note_disk_fault(&mut self, node: NodeId, reason: &str) {
+        self.roster.node_mut(node).quarantine(Some(format!("it cannot store data: {reason}")), self.now);
     }
 
     /// Quarantines a node if its connections have interrupted one piece of work too many `times`, and says whether so.
