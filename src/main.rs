@@ -1,5 +1,5 @@
 //! The `phantom` command, with the standard algorithms.
 
 fn main() -> std::process::ExitCode {
-    phantom::main(phantom::Registry::standard())
+    phantom::main_of_release()
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::value_parser;
 use phantom_algorithms::Registry;
+use phantom_runtime::version::BuildId;
 use phantom_runtime::{Workers, memory};
 use phantom_server::{node_routes, serve};
 use phantom_storage::Folder;
@@ -50,7 +51,7 @@ impl Args {
     }
 
     /// `command` is what would start this process again.
-    pub async fn run(self, command: Vec<String>, algorithms: Registry) -> Result<()> {
+    pub async fn run(self, command: Vec<String>, build_id: BuildId, algorithms: Registry) -> Result<()> {
         let threads = self.threads();
         let limit = self.memory.unwrap_or_else(host::spare_memory);
         memory::tune_heap(threads, limit);
@@ -75,7 +76,7 @@ impl Args {
             failure_timeout,
             algorithms,
             last_crash: crash_record::open(&self.common.dir),
-            build_id: phantom_runtime::version::BuildId::of_this_process(),
+            build_id,
         };
         let (node, running) = phantom_node::start(config, network, peers, disk.clone(), workers.clone())
             .await

@@ -91,10 +91,11 @@ fn await_job(cluster: &Cluster, name: &str, is_ready: impl Fn(&JobStatus) -> boo
 }
 
 fn check_opens(root: &Path) -> Result<()> {
+    // The job was running, with a checkpoint that only a build of the same source may restore. Its parts name that.
+    let source = env!("PHANTOM_SOURCE").as_bytes();
+    let stored = contents(&root.join("cluster"))?;
+    let is_same_build = stored.values().any(|bytes| bytes.windows(source.len()).any(|it| it == source));
     let cluster = Cluster::start(BINARY, root.join("cluster"), "")?;
-    // The job was running, with a checkpoint that only the build which wrote it may restore.
-    let this_build = Command::new("cksum", "").arg(BINARY).succeed()?.stdout;
-    let is_same_build = this_build.starts_with(fs::read_to_string(root.join("written-by"))?.trim());
     let has_restarted =
         |job: &JobStatus| job.resumed_from.last().is_some_and(|&at| (at > 0) == is_same_build);
     let endless = await_job(&cluster, "endless", has_restarted)?;

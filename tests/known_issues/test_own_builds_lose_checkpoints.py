@@ -7,8 +7,6 @@ import os
 import re
 import time
 
-import pytest
-
 from .rigs import BINARY, ENDLESS, Cluster, require, until, write_file
 
 BUILD_ID_NOTE = rb"\x04\0\0\0[\x10\x14]\0\0\0\x03\0\0\0GNU\0"
@@ -24,7 +22,6 @@ def another_build(number: int) -> str:
     return path
 
 
-@pytest.mark.xfail(reason="only the build that wrote a checkpoint restores it")
 def test_a_checkpoint_is_resumed_by_other_builds_of_the_same_release():
     cluster = Cluster(3)
     for number, node in enumerate(cluster.nodes()):

@@ -65,7 +65,7 @@ impl std::fmt::Display for Unsupported {
 
 impl std::error::Error for Unsupported {}
 
-/// Identifies an executable, including any algorithms that were linked into it from other crates.
+/// Identifies the code of an executable: by a hash of its source, or by the linker's id if it has algorithms from other crates.
 ///
 /// It marks data such as checkpoints, whose meaning can change with any line of code and which can be
 /// computed again.
