@@ -183,6 +183,22 @@ fn a_job_that_misses_its_tolerance_is_warned_of_and_its_report_says_so() -> Resu
 }
 
 #[test]
+fn a_job_whose_sampled_ids_are_too_long_to_report_fails_alone() -> Result<()> {
+    let fixture = Fixture::start("--nodes 1 --threads 1")?;
+    let id = |number: usize| format!("{number}{}", "x".repeat(30_000));
+    let edges: String = (0..600).map(|pair| format!("{},{}\n", id(2 * pair), id(2 * pair + 1))).collect();
+    fixture
+        .command("load g")
+        .path("--edges", fixture.write("edges.csv", format!("src,dst\n{edges}"))?)
+        .succeed()?;
+    let sampling = |name, samples| json!({"name": name, "algorithm": "betweenness", "samples": samples});
+    let submit = fixture.submit("g", &[sampling("few", 3), sampling("all", 1200)])?;
+    submit.arg("--wait").fail(&["1 of 2 jobs", "sampled sources"])?;
+    ensure!(fixture.job("few")?.state == "done" && fixture.job("all")?.resumed_from.is_empty());
+    Ok(())
+}
+
+#[test]
 fn a_report_gives_costs_and_the_sources_that_were_sampled() -> Result<()> {
     let (fixture, sample) = with_graph("--nodes 3 --threads 1")?;
     let job = json!({"name": "sampled", "algorithm": "betweenness", "samples": 4, "seed": 9});

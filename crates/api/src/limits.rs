@@ -31,6 +31,9 @@ pub const MAX_EXPORT_PARTS: usize = 2 << 20;
 /// The most chunks of vertex columns that a result's manifest lists.
 pub const MAX_MANIFEST_CHUNKS: usize = 250_000;
 
+/// The most text that the ids of one job's sampled sources may have. Its report lists them.
+pub const MAX_SAMPLED_ID_BYTES: usize = 32 << 20;
+
 /// The most rows of a result that the nodes pick for one request.
 pub const MAX_ROWS: usize = 10_000;
 

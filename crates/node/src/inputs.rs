@@ -8,7 +8,7 @@ use std::sync::Arc;
 use phantom_algorithms::Input;
 use phantom_format::columns::{Bitmap, Value};
 use phantom_format::jobs::{Id, Job, UsedResult};
-use phantom_protocol::{Directory, Fault, LaneSet};
+use phantom_protocol::{Directory, Fault, LaneSet, check_sampled_ids};
 
 use crate::columns::ShardColumns;
 use crate::context::Context;
@@ -125,25 +125,34 @@ impl InputReader<'_> {
         Ok(Lookups(shards))
     }
 
-    /// The user's ids of the vertices with these keys. Keys of other nodes' vertices are left out.
-    pub async fn ids_of(&self, keys: &[i64]) -> Result<Vec<Id>, Fault> {
+    /// The user's ids of the sampled vertices with these keys, or why they are too many to list. Keys of other nodes'
+    /// vertices are left out.
+    pub async fn ids_of(&self, keys: &[i64]) -> Result<Result<Vec<Id>, String>, Fault> {
+        let found = self.find_keys(keys.iter().copied());
+        if !self.graph.snapshot.text_ids {
+            return Ok(Ok(found.into_iter().map(|(key, _)| Id::Int(key)).collect()));
+        }
         let mut ids = Vec::new();
-        for (key, (position, index)) in self.find_keys(keys.iter().copied()) {
-            if !self.graph.snapshot.text_ids {
-                ids.push(Id::Int(key));
-                continue;
-            }
+        let mut bytes = 0;
+        for in_shard in found.chunk_by(|(_, (one, _)), (_, (other, _))| one == other) {
+            let (_, (position, _)) = in_shard[0];
             let columns = ShardColumns {
                 node: self.node,
                 snapshot: &self.graph.snapshot,
                 route: &self.routes[position],
                 sharing: self.sharing,
             };
-            if let Value::String(id) = columns.ids().await?.get(index as usize) {
+            let column = columns.ids().await?;
+            for &(_, (_, index)) in in_shard {
+                let Value::String(id) = column.get(index as usize) else { continue };
+                bytes += id.len();
+                if let Err(reason) = check_sampled_ids(bytes) {
+                    return Ok(Err(reason));
+                }
                 ids.push(Id::Text(String::from_utf8_lossy(id).into()));
             }
         }
-        Ok(ids)
+        Ok(Ok(ids))
     }
 
     /// Each filter's verdicts on each shard.

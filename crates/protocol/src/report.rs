@@ -1,6 +1,6 @@
 //! What a node tells its coordinator.
 
-use phantom_api::Process;
+use phantom_api::{MAX_SAMPLED_ID_BYTES, Process};
 use phantom_format::jobs::Id;
 use phantom_format::pass::PassReport;
 use phantom_ingest::Summary;
@@ -138,6 +138,25 @@ pub struct Answer {
     /// Whether it reached its tolerance, if it has one. Every node says the same.
     #[serde(default)]
     pub converged: Option<bool>,
+}
+
+impl Answer {
+    /// The length of each sampled id that is a string.
+    pub fn lengths_of_ids(&self) -> impl Iterator<Item = usize> {
+        self.sampled.iter().filter_map(|id| if let Id::Text(text) = id { Some(text.len()) } else { None })
+    }
+}
+
+/// Fails a job whose sampled ids have so many bytes of text, if that is too many to send and keep.
+pub fn check_sampled_ids(bytes: usize) -> Result<(), String> {
+    if bytes <= MAX_SAMPLED_ID_BYTES {
+        return Ok(());
+    }
+    let most = MAX_SAMPLED_ID_BYTES >> 20;
+    Err(format!(
+        "the ids of its sampled sources take more than the {most} MiB that a report may list; ask for fewer `samples`, or \
+         pick the sources with `sources_where`"
+    ))
 }
 
 /// Why a node gave up.

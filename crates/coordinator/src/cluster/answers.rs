@@ -77,13 +77,18 @@ impl Cluster {
             }
             has_committed = true;
             let output = run.output(lane);
-            if answer.is_ok() {
-                self.replication.add(output, snapshot, &replicas);
-            }
             let share = self.passes[id].record.lanes[lane].share;
             for job in jobs {
                 self.tables.jobs.note_superstep(job, share, supersteps);
-                match answer.clone() {
+                let allowed = answer.as_ref().map_err(String::clone).and_then(|answer| {
+                    let jobs = &self.tables.jobs;
+                    jobs.quotas().allow_answer(&jobs[job], answer, self.tables.room).map(|()| answer.clone())
+                });
+                // An output that no job takes is not listed, and so is swept away.
+                if allowed.is_ok() && !self.replication.lists(output) {
+                    self.replication.add(output, snapshot, &replicas);
+                }
+                match allowed {
                     Ok(answer) if share.is_whole() => self.end_job(job, End::Done(output, answer)),
                     Ok(answer) => {
                         self.tables.jobs.finish_piece(job, share, output, answer, &mut self.cx);

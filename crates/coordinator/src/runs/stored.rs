@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use phantom_protocol::{Answer, Answers, LaneSet, PassReport};
+use phantom_protocol::{Answer, Answers, LaneSet, PassReport, check_sampled_ids};
 
 use crate::ids::NodeId;
 
@@ -86,7 +86,7 @@ impl Stored {
 
 /// A lane fails if it fails on any member, with the reason of one that knows it.
 fn merge(merged: &mut Result<Answer, String>, answer: Result<Answer, String>) {
-    match (merged, answer) {
+    match (&mut *merged, answer) {
         (Ok(merged), Ok(answer)) => {
             merged.rows += answer.rows;
             merged.iterations = answer.iterations;
@@ -97,5 +97,8 @@ fn merge(merged: &mut Result<Answer, String>, answer: Result<Answer, String>) {
         (Err(known), Err(_)) if !known.is_empty() => {}
         (merged, Err(reason)) => *merged = Err(reason),
         (Err(_), Ok(_)) => {}
+    }
+    if let Err(reason) = check_sampled_ids(merged.iter().flat_map(Answer::lengths_of_ids).sum()) {
+        *merged = Err(reason);
     }
 }

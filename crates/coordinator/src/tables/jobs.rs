@@ -238,7 +238,11 @@ impl Jobs {
 
     /// The answer of a job whose pieces have been added up. The job must be ended next.
     pub fn take_answer_of_pieces(&mut self, id: JobId) -> Answer {
-        split_of(self.job_mut(id)).take_answer()
+        let job = self.jobs.get_mut(&id).expect("a job stays until it has ended");
+        self.quotas.release(job);
+        let answer = split_of(job).take_answer();
+        self.quotas.charge(job);
+        answer
     }
 
     /// Gives a job that has awaited a load the snapshot that this is making, or has made.

@@ -8,6 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use phantom_api::{Error, ErrorKind, Quota, QuotaChange, Resource, Result};
 use phantom_catalogue::Room;
+use phantom_format::jobs::Id;
+use phantom_protocol::{Answer, check_sampled_ids};
 
 use super::records::{JobRecord, QuotaRecord, Record};
 use crate::context::Context;
@@ -59,9 +61,18 @@ fn cost(job: &JobRecord) -> [(Resource, u64); 4] {
     [
         (Resource::QueuedJobs, job.end.is_none().into()),
         (Resource::KeptJobs, 1),
-        (Resource::JobBytes, job.line.bytes()),
+        (Resource::JobBytes, bytes_of(job)),
         (Resource::ResultRows, job.output().map_or(0, |(_, answer)| answer.rows)),
     ]
+}
+
+fn bytes_of(job: &JobRecord) -> u64 {
+    job.line.bytes() + job.answers().map(long_id_bytes).sum::<u64>()
+}
+
+/// What an answer's sampled ids take beyond what their job was charged for them when it was accepted.
+fn long_id_bytes(answer: &Answer) -> u64 {
+    answer.lengths_of_ids().map(|length| length.saturating_sub(size_of::<Id>()) as u64).sum()
 }
 
 impl Quotas {
@@ -73,7 +84,7 @@ impl Quotas {
     /// Counts a job. Before it changes or is removed, it must be [released](Self::release).
     pub(super) fn charge(&mut self, job: &JobRecord) {
         self.all_jobs += 1;
-        self.all_job_bytes += job.line.bytes();
+        self.all_job_bytes += bytes_of(job);
         let Some(user) = &job.line.user else { return };
         if job.output().is_some() {
             self.grown.insert(user.clone());
@@ -87,7 +98,7 @@ impl Quotas {
     /// Stops counting a job.
     pub(super) fn release(&mut self, job: &JobRecord) {
         self.all_jobs -= 1;
-        self.all_job_bytes -= job.line.bytes();
+        self.all_job_bytes -= bytes_of(job);
         let Some(user) = &job.line.user else { return };
         let Some(usage) = self.usage.get_mut(user) else { return };
         for (resource, amount) in cost(job) {
@@ -156,6 +167,22 @@ impl Quotas {
         let largest = added.iter().filter_map(|(&user, bytes)| Some(held(user?) + bytes)).max().unwrap_or(0);
         if added.values().sum::<u64>() + largest > room.bytes {
             return Err(no_room());
+        }
+        Ok(())
+    }
+
+    /// Refuses an answer to a job or to one of its pieces, if there is no room to keep the ids that it sampled.
+    pub fn allow_answer(&self, job: &JobRecord, answer: &Answer, room: Room) -> Result<(), String> {
+        check_sampled_ids(job.answers().chain([answer]).flat_map(Answer::lengths_of_ids).sum())?;
+        let added @ 1.. = long_id_bytes(answer) else { return Ok(()) };
+        let refusal =
+            |error: Error| format!("the ids of its sampled sources cannot be kept: {}", error.message);
+        if let Some(user) = &job.line.user {
+            self.allow(user, Resource::JobBytes, self.used(user, Resource::JobBytes) + added)
+                .map_err(refusal)?;
+        }
+        if added > room.bytes || self.all_job_bytes + added > MOST_JOB_BYTES {
+            return Err(refusal(no_room()));
         }
         Ok(())
     }

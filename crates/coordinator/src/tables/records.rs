@@ -278,6 +278,12 @@ impl JobRecord {
         }
     }
 
+    /// Its answer, and those of its pieces. A sampled source is in only one of them.
+    pub fn answers(&self) -> impl Iterator<Item = &Answer> {
+        let pieces = self.split.iter().flat_map(Split::pieces).filter_map(|piece| piece.output.as_ref());
+        pieces.map(|(_, answer)| answer).chain(self.output().map(|(_, answer)| answer))
+    }
+
     /// Its output, if it is done.
     pub fn output(&self) -> Option<(Object, &Answer)> {
         match &self.end {

@@ -14,6 +14,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::TryFutureExt;
 use futures::future::try_join_all;
+use phantom_api::MAX_SAMPLED_ID_BYTES;
 use phantom_format::jobs::Id;
 use phantom_protocol::{Answer, Answers, Event, Fault, PassReport, RouteVersion};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -119,10 +120,12 @@ impl Writer {
             }
             News::Answer { lane, answer, held } => {
                 let (answer, parts) = match answer {
-                    Ok(phantom_engine::Answer { parts, rows, sampled, iterations, converged }) => (
-                        Ok(Answer { rows, sampled: self.ids_of(sampled).await?, iterations, converged }),
-                        parts,
-                    ),
+                    Ok(phantom_engine::Answer { parts, rows, sampled, iterations, converged }) => {
+                        match self.ids_of(sampled).await? {
+                            Ok(sampled) => (Ok(Answer { rows, sampled, iterations, converged }), parts),
+                            Err(reason) => (Err(reason), Vec::new()),
+                        }
+                    }
                     Err(reason) => (Err(reason), Vec::new()),
                 };
                 self.kept.insert(lane, Kept { answer, parts: Parts::InMemory { parts, _held: Some(held) } });
@@ -160,11 +163,16 @@ impl Writer {
     }
 
     /// Stores the answers that are in memory, and lets their parts go. Returns them, and the routes that were used in the end.
+    /// Some are left for the next time if their sampled ids would make too long a report.
     async fn store(&mut self) -> Result<(Answers, RouteVersion), Fault> {
         let mut lanes = Vec::new();
         let mut outputs = Vec::new();
+        let mut id_bytes = 0;
         for (&lane, kept) in &self.kept {
-            if let Parts::InMemory { parts, .. } = &kept.parts {
+            if let Parts::InMemory { parts, .. } = &kept.parts
+                && id_bytes <= MAX_SAMPLED_ID_BYTES
+            {
+                id_bytes += kept.answer.iter().flat_map(Answer::lengths_of_ids).sum::<usize>();
                 lanes.push(lane);
                 outputs.extend(kept.answer.is_ok().then(|| (self.run.id.output(lane), parts.clone())));
             }
@@ -179,10 +187,10 @@ impl Writer {
         Ok((lanes.into_iter().map(let_go).collect(), version))
     }
 
-    /// The user's ids of those of these keys that are on this node.
-    async fn ids_of(&self, keys: Vec<i64>) -> Result<Vec<Id>, Fault> {
+    /// The user's ids of those of these keys that are on this node, or why they are too many to list.
+    async fn ids_of(&self, keys: Vec<i64>) -> Result<Result<Vec<Id>, String>, Fault> {
         if keys.is_empty() {
-            return Ok(Vec::new());
+            return Ok(Ok(Vec::new()));
         }
         let run = self.run.clone();
         let graph = self.graph.clone();

@@ -209,6 +209,32 @@ fn twins_share_their_pieces_and_either_can_end_without_the_other() {
 }
 
 #[test]
+fn the_long_ids_that_pieces_have_sampled_are_charged_once_and_given_back() {
+    let mut rig = Rig::new(2, None);
+    let mut job = sum_over("split", 100);
+    job["user"] = json!("ann");
+    submit_split(&mut rig, vec![job], 2);
+    let used = |rig: &Rig| rig.cluster.tables.jobs.quotas().used("ann", api::Resource::JobBytes);
+    let before = used(&rig);
+    while let Some((run, orders)) = rig.passes.pop_first() {
+        for (node, order) in orders {
+            let mut answers = rig.store_answers(run, &order, 0..order.jobs.len());
+            for (lane, answer) in answers.iter_mut().filter(|_| node == 0) {
+                let id = order.jobs[*lane].share.index.to_string().repeat(124);
+                answer.as_mut().unwrap().sampled = vec![Id::Text(id)];
+            }
+            let finished = Event::Finished(answers, rig.report.clone(), Default::default());
+            rig.tell(node, Report::Run(run, finished));
+        }
+    }
+    assert_eq!(used(&rig), before + 200);
+    add_up_on(&mut rig, |_| true);
+    assert_eq!((rig.job(1).state, used(&rig)), (JobState::Done, before + 200));
+    rig.act(|cluster| cluster.remove_job(JobId(1))).unwrap();
+    assert_eq!(used(&rig), 0);
+}
+
+#[test]
 fn the_report_of_a_split_job_has_all_its_passes_and_sampled_sources() {
     let mut rig = ten_pieces();
     rig.report.bytes_sent = 10;

@@ -216,3 +216,41 @@ fn an_outage_does_not_shrink_the_default_limit_on_storage() {
     rig.kill(3);
     assert_eq!(rig.cluster.quota(Some("analyst")).limits[&Resource::StoredBytes], 2000);
 }
+
+/// Every member of the oldest pass ends it, having sampled so many ids of its own with this length.
+fn finish_with_ids(rig: &mut Rig, count: usize, length: usize) {
+    let (run, orders) = rig.passes.pop_first().unwrap();
+    for (&node, order) in &orders {
+        let mut answers = rig.store_answers(run, order, [0]);
+        let id =
+            |number| phantom_format::jobs::Id::Text(format!("{node}{number:03}{}", "x".repeat(length - 4)));
+        answers[0].1.as_mut().unwrap().sampled = (0..count).map(id).collect();
+        rig.tell(node, Report::Run(run, Event::Finished(answers, rig.report.clone(), rig.version(run))));
+    }
+}
+
+fn sampling(name: &str) -> Value {
+    json!({"name": name, "user": "ann", "algorithm": "betweenness", "samples": 2})
+}
+
+#[test]
+fn long_sampled_ids_count_against_job_bytes_and_fail_the_jobs_that_have_no_room_for_them() {
+    let mut rig = Rig::new(2, None);
+    rig.limit(Some("ann"), Resource::JobBytes, Some(50_000));
+    rig.submit(["a", "b", "c"].map(sampling).into());
+    finish_with_ids(&mut rig, 1, 10_000);
+    assert_eq!([1, 2, 3].map(|id| rig.job(id).state), [JobState::Done, JobState::Done, JobState::Failed]);
+    assert!(rig.job(3).error.unwrap().contains("job_bytes"));
+    rig.hand_over();
+    assert!(rig.cluster.tables.jobs.quotas().used("ann", Resource::JobBytes) > 40_000);
+}
+
+#[test]
+fn a_job_fails_if_the_ids_that_its_nodes_have_sampled_are_too_long_together() {
+    let mut rig = Rig::new(2, None);
+    rig.submit(vec![sampling("a")]);
+    finish_with_ids(&mut rig, 1, api::MAX_SAMPLED_ID_BYTES / 2 + 1);
+    assert!(rig.job(1).error.unwrap().contains("sampled sources"));
+    rig.wait(30);
+    assert!(rig.disks.iter().flatten().all(|((object, _), _)| object.kind != Kind::Output));
+}
