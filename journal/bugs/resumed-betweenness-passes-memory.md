@@ -1,12 +1,16 @@
-# Resumed betweenness passes the memory limit
+# Resumed betweenness passed the memory limit
 
-**State:** open.
+**State:** mended.
 
-**How it showed.** At 9fc7536: a pass that ran in two thirds of the limit passed the limit when it resumed after a restart of the leader.
+**How it showed.** A pass that ran in two thirds of the limit passed the limit when it resumed after a restart of the leader.
 
-**Cause.** Suspected, from reading the code. Resuming lists and sorts the members of all levels, which the footprint does not count
-(`crates/engine/src/paths/persist.rs`).
+**Cause.** Resuming listed every member with its level, at twice its size, sorted that list, and held it while the levels were filled. The footprint has room for the members once.
 
-**What was tried.** No fix has been tried yet.
+**Fix.** Members are restored into a list for each level, at their own size. Each list is freed as soon as it is in its level, and the heap's free pages are given back along the way.
 
-**Test.** `tests/known_issues/test_resumed_betweenness_passes_memory.py`, which is marked as expected to fail.
+**Test.** `crates/algorithms/tests/footprints.rs`, `betweenness_resumes_in_the_memory_that_was_reserved_for_it`, by the kernel's count. Of 227 MB that were reserved it took 260 without
+the fix, and 156 with it. The reproduction says `held`: the peak is 2,162 MiB both before and after.
+
+**Cost.** None known.
+
+**Attempt to break it.** Not yet made.

@@ -145,6 +145,39 @@ async fn a_tail_that_needs_all_its_room_takes_it_from_the_record() {
 }
 
 #[tokio::test]
+async fn a_tail_goes_on_from_its_checkpoint_and_does_not_begin_again() {
+    // There are too many paths for the levels, and nearly every edge crosses between nodes.
+    let rig = Rig::new(&layers(6, 600), Shape { nodes: 2, threads: 1, ..USUAL });
+    let jobs = pass([from([0])]);
+    let (whole, saved) = rig.check(&jobs, Cadence::Every(100), None).await;
+    for (superstep, checkpoint) in &saved {
+        let (resumed, _) = rig.check(&jobs, Cadence::Adaptive, Some(checkpoint)).await;
+        let [resumed, whole] = [resumed.supersteps, whole.supersteps];
+        assert!(resumed <= whole + 5, "{resumed} supersteps by way of {superstep}, and else {whole}");
+    }
+}
+
+#[tokio::test]
+async fn tails_resume_from_every_stage_on_any_layout_and_with_less_room() {
+    let back = (9..2400).step_by(3).map(|v| (v, v - 9));
+    let shortcuts = (0..2300).step_by(97).map(|v| (v, v + 31));
+    let edges = Vec::from_iter(layers(4, 600).into_iter().chain(back).chain(shortcuts));
+    let mut filtered = from([0]);
+    filtered["where"] = json!("bucket < 9");
+    let jobs = pass([from([0, 5, 801]), filtered]);
+    let placed = SHAPES.map(|shape| Rig::placed(&edges, shape));
+    let roomy = Rig::placed(&edges, Shape { nodes: 2, spare_bytes: rig::MORE_THAN_ASKED, ..USUAL });
+    for spare_bytes in [0, rig::MORE_THAN_ASKED] {
+        let before = Rig::placed(&edges, Shape { nodes: 3, spare_bytes, ..USUAL });
+        let (_, saved) = before.check(&jobs, Cadence::Every(1), None).await;
+        for (checkpoint, after) in saved.values().zip(placed.iter().chain([&roomy]).cycle()) {
+            before.check(&jobs, Cadence::Adaptive, Some(checkpoint)).await;
+            after.check(&jobs, Cadence::Adaptive, Some(checkpoint)).await;
+        }
+    }
+}
+
+#[tokio::test]
 async fn roundings_do_not_add_up_with_depth() {
     // Nearly every edge crosses between nodes, and every level has inexact numbers to pass back.
     let rig = Rig::new(&layers(5, 330), Shape { spare_bytes: PLENTY, ..SHAPES[5] });

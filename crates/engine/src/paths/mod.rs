@@ -12,7 +12,7 @@
 //!   those in the forward pass's `record`.
 //! - `settle` applies the equation to a level whose sums are complete.
 //! - `tail` finishes a deep, thin search with far fewer barriers than it has levels. It keeps `visits` in place of
-//!   levels, and `tails` runs its supersteps.
+//!   levels, `tails` runs its supersteps, and `saved_tails` is what checkpoints hold of it.
 
 mod arrays;
 mod carry;
@@ -25,6 +25,7 @@ mod persist;
 mod record;
 mod remote;
 mod round;
+mod saved_tails;
 mod scan;
 mod settle;
 mod slots;

@@ -1,4 +1,5 @@
-//! What a checkpoint holds of the rounds: their course, the jobs' sums, and the levels with their numbers.
+//! What a checkpoint holds of the rounds: their course, the jobs' sums, the levels with their numbers, and
+//! the [tails](super::saved_tails).
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -6,13 +7,16 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use parking_lot::RwLock;
 use phantom_runtime::Workers;
 
-use super::arrays::{Lanes, Member, among};
+use super::arrays::{LIGHT_WORK, Lanes, Member, among};
 use super::course::{Course, Phase};
 use super::round::Rounds;
 use crate::cells::Words;
 use crate::checkpoint::Persist;
 use crate::lanes::ones;
 use crate::shard::{Shard, take};
+
+/// While a checkpoint's members move into their levels, the heap's free pages are given back at most so many times.
+const RELEASES: usize = 16;
 
 /// The rounds, while no superstep is using them.
 pub(super) struct Resting(pub RwLock<Option<Rounds>>);
@@ -67,6 +71,7 @@ impl Rounds {
             // No member is without a lane, so this ends the list.
             out.extend(Lanes::to_ne_bytes(0));
         }
+        self.save_tails(shard, out);
     }
 
     fn restore(&mut self, shard: Shard, saved: &mut &[u8]) -> Option<()> {
@@ -91,32 +96,46 @@ impl Rounds {
         masters_of(shard)
             .try_for_each(|master| take(saved).map(|lanes| self.arrays.targets.set(master, lanes)))?;
         let numbers = &self.arrays.numbers;
-        let restored = self.restored.get_or_insert_default();
-        for level in 0..self.course.steps.len() + 2 {
+        let lists = self.course.steps.len() + 2;
+        let restored = self.restored.get_or_insert_with(|| vec![Vec::new(); lists]);
+        (restored.len() == lists).then_some(())?;
+        for members in restored {
             while let lanes @ 1.. = take::<Lanes>(saved)? {
                 let master = shard
                     .master_at(take::<u32>(saved)? as usize)
                     .filter(|_| (lanes.ilog2() as usize) < self.width)?;
                 ones(lanes)
                     .try_for_each(|lane| take(saved).map(|number| numbers.set(master, lane, number)))?;
-                restored.push((level as u32, Member::new(master, lanes)));
+                if members.len() == members.capacity() {
+                    // Doubling would leave room for as many again as the levels will ever hold.
+                    members.reserve_exact(members.len() / 8 + 4);
+                }
+                members.push(Member::new(master, lanes));
             }
         }
-        Some(())
+        self.restore_tails(shard, saved)
     }
 
     /// Puts the members that the shards have given back into their levels.
-    pub fn finish_restoring(&mut self) {
-        let Some(mut restored) = self.restored.take() else { return };
+    ///
+    /// The footprint has room for the members only once. The levels take memory as they fill, so each list is given back
+    /// as soon as it has been copied.
+    pub fn finish_restoring(&mut self, mut restored: Vec<Vec<Member>>, workers: &Workers) {
         // Each shard's members of a level are in order already, which a stable sort makes use of.
-        restored.sort_by_key(|&(level, member)| (level, member.number));
-        let members_of = |level: usize| {
-            let position = |level: usize| restored.partition_point(|&(other, _)| (other as usize) < level);
-            Vec::from_iter(restored[position(level)..position(level + 1)].iter().map(|&(_, member)| member))
-        };
+        restored.iter_mut().for_each(|members| members.sort_by_key(|member| member.number));
+        self.levels.set_waiting(restored.pop().expect("the waiting members have a list"));
+        let worth_releasing = (restored.iter().map(Vec::len).sum::<usize>() / RELEASES).max(LIGHT_WORK);
+        let mut freed = 0;
+        for members in restored {
+            self.levels.push(&members);
+            freed += members.len();
+            drop(members);
+            if freed >= worth_releasing {
+                workers.release_memory();
+                freed = 0;
+            }
+        }
         let depth = self.course.steps.len();
-        (0..=depth).for_each(|level| self.levels.push(&members_of(level)));
-        self.levels.set_waiting(members_of(depth + 1));
         self.levels.top().iter().for_each(|member| self.arrays.senders.set(member.number(), member.lanes));
         self.record.restart(depth);
         // On this layout the last step may have crossed between nodes.

@@ -39,12 +39,12 @@ pub(super) struct Rounds {
     pub arrays: Arrays,
     pub levels: Levels,
     pub record: Record,
-    /// The tails that are being searched. A checkpoint does not hold them, so a pass that resumes begins them again.
+    /// The tails that are being searched.
     pub tails: Option<Tails>,
     /// It is halved whenever they turn out not to fit.
     pub tails_at_once: usize,
-    /// What a checkpoint has given back, until it has been put in order: each member with its level.
-    pub restored: Option<Vec<(u32, Member)>>,
+    /// What a checkpoint has given back, until it has been put in order: the members of each level, and then the waiting ones.
+    pub restored: Option<Vec<Vec<Member>>>,
     pub width: usize,
     /// How many of the message slots that end here lay on a shortest path in the last step forward.
     pub arrivals: usize,
@@ -60,7 +60,10 @@ impl Rounds {
     ) -> Result<Tally<Max<u64>>> {
         let context = engine.context.clone();
         let open_jobs = !engine.closed_jobs;
-        self.finish_restoring();
+        if let Some(restored) = self.restored.take() {
+            self.finish_restoring(restored, &context.workers);
+            self.finish_restoring_tails(engine).await?;
+        }
         ones(engine.closed_jobs)
             .take_while(|&job| job < searches.len())
             .for_each(|job| self.totals[job] = None);

@@ -15,6 +15,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytemuck::{Pod, Zeroable};
 use phantom_layout::{Cursor, Layout, Lists};
+use serde::{Deserialize, Serialize};
 
 use super::Dependency;
 use super::arrays::{Lanes, Member};
@@ -30,7 +31,7 @@ const BETWEEN_BARRIERS: usize = 1 << 18;
 /// A count is scaled down once it is 2^256.
 const SCALE: i32 = 256;
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) enum Stage {
     /// Each vertex also counts the neighbours that offer its final distance, for whose paths it must wait.
     Distances,
@@ -75,6 +76,9 @@ pub(super) struct Search {
     pub queue: VecDeque<(u32, u32)>,
     /// What the last superstep brought from other nodes.
     pub arrived: Vec<Letter<Message>>,
+    /// Whether every vertex sends receipts, within its node too. What [`Stage::Paths`] counts holds only on one layout, so a
+    /// tail that was restored counts afresh.
+    pub recounts: bool,
 }
 
 /// A visit that is sending.
@@ -93,7 +97,7 @@ impl Search {
             visits[position].distance = FRONTIER;
             visits[position].paths = arrays.numbers.get(member.number(), lane);
         }
-        let mut search = Self { lane, visits, queue: VecDeque::new(), arrived: Vec::new() };
+        let mut search = Self { lane, visits, queue: VecDeque::new(), arrived: Vec::new(), recounts: false };
         search.begin(Stage::Distances);
         search
     }
@@ -104,6 +108,12 @@ impl Search {
 
     /// Queues the vertices that wait for nothing.
     pub fn begin(&mut self, stage: Stage) {
+        if stage == Stage::Receipts && self.recounts {
+            for visit in self.visits.iter_mut() {
+                visit.awaited = 0;
+                visit.owes_receipts = visit.is_reached() && visit.distance > FRONTIER;
+            }
+        }
         let is_ready = |visit: &Visit| match stage {
             Stage::Distances | Stage::Paths => visit.distance == FRONTIER,
             Stage::Receipts => visit.owes_receipts,
@@ -157,7 +167,7 @@ impl Search {
                 for proxy in entries.map(|entry| entry.number()) {
                     if proxy >= first_mirror {
                         outgoing.push((proxy, senders[sender].message));
-                    } else if stage != Stage::Receipts {
+                    } else if stage != Stage::Receipts || self.recounts {
                         self.visits.prefetch(proxy);
                         edges.push((sender, proxy));
                     }

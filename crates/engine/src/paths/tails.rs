@@ -16,6 +16,9 @@ use crate::lanes::ones;
 use crate::merge::Merge;
 use crate::post::Post;
 
+/// Each letter misses the cache a few times.
+const LETTERS_WORTH_FORKING: usize = 256;
+
 impl Rounds {
     /// Runs one superstep of the tails that fit in memory, out of those of some lanes.
     pub async fn search_tails(
@@ -37,7 +40,6 @@ impl Rounds {
         let room = self.record.room_left() / searches.len().max(1);
         let is_last_of_room = self.record.is_empty();
         let run = |search: &mut Search| {
-            search.read_letters(stage, layout, &self.arrays);
             let (letters, is_wide) = search.run(stage, layout, &self.arrays, room, equation);
             let is_busy = !search.queue.is_empty() || (stage != Stage::Receipts && !letters.is_empty());
             let survey = Survey {
@@ -64,16 +66,19 @@ impl Rounds {
             }
         }
         searches.retain(|search| search.is_in(lanes));
+        // No letter is left unread between supersteps, since it would mean nothing on the layout that restores a checkpoint.
+        let read = |search: &mut Search| search.read_letters(stage, layout, &self.arrays);
+        match searches.iter().map(|search| search.arrived.len()).sum() {
+            0..LETTERS_WORTH_FORKING => searches.iter_mut().for_each(read),
+            _ => _ = context.workers.map(&mut searches, read),
+        }
         match stage.next() {
             _ if searches.is_empty() => {}
             _ if searches.iter().any(|search| search.is_in(busy)) => {
                 self.tails = Some(Tails { stage, searches })
             }
             Some(next) => {
-                context.workers.map(&mut searches, |search| {
-                    search.read_letters(stage, layout, &self.arrays);
-                    search.begin(next);
-                });
+                context.workers.map(&mut searches, |search| search.begin(next));
                 self.tails = Some(Tails { stage: next, searches });
             }
             None => {

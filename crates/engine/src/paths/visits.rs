@@ -33,6 +33,11 @@ pub(super) struct Visit {
 }
 
 impl Visit {
+    fn blank(master: usize, unseen: &Masks, lane: usize) -> Self {
+        let is_unseen = master < unseen.all().len() && unseen.get(master) >> lane & 1 == 1;
+        Self { distance: if is_unseen { UNREACHED } else { OUTSIDE }, ..Self::default() }
+    }
+
     pub fn is_reached(&self) -> bool {
         self.distance != OUTSIDE && self.distance != UNREACHED
     }
@@ -83,14 +88,21 @@ impl Visits {
     pub fn insert(&mut self, master: usize, unseen: &Masks, lane: usize) -> usize {
         self.position_of(master).unwrap_or_else(|| {
             let first = master - master % BLOCK;
-            self.visits.extend((first..first + BLOCK).map(|master| {
-                let is_unseen = master < unseen.all().len() && unseen.get(master) >> lane & 1 == 1;
-                Visit { distance: if is_unseen { UNREACHED } else { OUTSIDE }, ..Visit::default() }
-            }));
+            self.visits.extend((first..first + BLOCK).map(|master| Visit::blank(master, unseen, lane)));
             self.firsts.push(first as u32);
             self.ends[master / BLOCK] = self.len() as u32;
             self.len() - BLOCK + master % BLOCK
         })
+    }
+
+    /// Looks again at which of the masters that it has not reached are unseen. Their blocks may have been made before
+    /// that was known.
+    pub fn refresh(&mut self, unseen: &Masks, lane: usize) {
+        for position in 0..self.len() {
+            if !self[position].is_reached() {
+                self[position] = Visit::blank(self.master_at(position), unseen, lane);
+            }
+        }
     }
 }
 
