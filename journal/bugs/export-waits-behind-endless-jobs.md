@@ -1,13 +1,15 @@
-# An export waits for ever behind endless jobs
+# An export waited for ever for memory
 
-**State:** open.
+**State:** mended.
 
-**How it showed.** At 9fc7536: one user's endless jobs filled the memory. An export of under a second never started, while a job that was
-submitted after it ended.
+**How it showed.** An export of under a second never started beside another user's endless jobs.
 
-**Cause.** Suspected, from reading the code. An export holds no reservation, so no pass is suspended for it
-(`crates/coordinator/src/scheduler/exports.rs`).
+**Cause.** An export could not hold the reservation.
 
-**What was tried.** No fix has been tried yet.
+**Fix.** [The rule for every wait](every-wait-ends.md), under which an export ages like a job.
 
-**Test.** `tests/known_issues/test_export_waits_behind_endless_jobs.py`, which is marked as expected to fail.
+**Test.** `crates/coordinator/src/cluster/tests/waits.rs`, `a_pass_is_suspended_for_an_export`, which fails on the earlier scheduler. The reproduction says `held`.
+
+**Cost.** An export also waits while room is made for work that has waited longer.
+
+**Attempt to break it.** Not yet made.

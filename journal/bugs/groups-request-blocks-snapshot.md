@@ -1,13 +1,16 @@
-# One request for groups blocks a snapshot
+# One request for groups stopped every later job on its snapshot
 
-**State:** open.
+**State:** mended.
 
-**How it showed.** At 9fc7536: long jobs left no room to form a group, and one user submitted a job with `--groups 3`. Another user's small
-job, which had run beside the long ones before, no longer started.
+**How it showed.** While a long job left no room to form groups, one job with `--groups` kept all later ones from the layout that stood.
 
-**Cause.** Suspected, from reading the code. The oldest waiting job decides how the snapshot is divided, and nothing is backfilled around it
-(`crates/coordinator/src/scheduler/dispatch.rs`, `mod.rs`).
+**Cause.** The wait for room was the whole snapshot's, and no job could use the ring while the plan required groups.
 
-**What was tried.** No fix has been tried yet.
+**Fix.** It is that job's own wait if a layout over the ring stands, and other jobs run there. So does that job, once it has
+[a claim](every-wait-ends.md).
 
-**Test.** `tests/known_issues/test_groups_request_blocks_snapshot.py`, which is marked as expected to fail.
+**Test.** `crates/coordinator/src/cluster/tests/waits.rs`, `a_request_for_groups_that_cannot_be_formed_holds_up_no_other_job`, which fails on the earlier scheduler. The reproduction says `held`.
+
+**Cost.** Such a job may run in one group although it asked for more. A batch waits 52 s for its number of groups, not 60.
+
+**Attempt to break it.** Not yet made.

@@ -1,13 +1,15 @@
-# A job that runs alone shuts out all others
+# A job that ran alone shut out all others
 
-**State:** open.
+**State:** mended.
 
-**How it showed.** At 9fc7536: one node crashed twice under a long job. Another user's job of under a second then waited for as long as the
-long one ran.
+**How it showed.** After two crashes of one node, a long job ran alone for as long as it lasted, and nothing else started.
 
-**Cause.** Suspected, from reading the code. Jobs wait for one that "runs alone" with no reservation, so no time slice applies
-(`crates/coordinator/src/scheduler/passes.rs`, `crates/coordinator/src/membership/crashes.rs`).
+**Cause.** Waiting for such a job held no reservation, so nothing was ever suspended for it.
 
-**What was tried.** No fix has been tried yet.
+**Fix.** [The rule for every wait](every-wait-ends.md). The job still runs alone, in turns with the others.
 
-**Test.** `tests/known_issues/test_suspect_job_blocks_all.py`, which is marked as expected to fail.
+**Test.** `crates/coordinator/src/cluster/tests/waits.rs`, `a_job_that_must_run_alone_takes_turns_with_the_others`, which fails on the earlier scheduler. The reproduction says `held`.
+
+**Cost.** That of [the rule](every-wait-ends.md).
+
+**Attempt to break it.** Not yet made.

@@ -1,7 +1,9 @@
 //! A read-only view of all the state, for the scheduler and for answering clients.
 
+use std::collections::BTreeSet;
+
 use phantom_algorithms::Registry;
-use phantom_api::JobId;
+use phantom_api::{BatchId, JobId};
 use phantom_format::jobs::Job;
 use phantom_protocol::RunId;
 
@@ -10,7 +12,7 @@ use crate::membership::Membership;
 use crate::replication::Replication;
 use crate::runs::{Attempt, Runs, Work};
 use crate::tables::{MOST_PIECES, Tables};
-use crate::work::{Load, Loads, Pass, Passes};
+use crate::work::{Exports, Load, Loads, Pass, Passes};
 
 /// Each piece of a job carries the job's whole text, in its orders and in its pass's record. A long job has so few pieces
 /// that they carry this much in all.
@@ -25,6 +27,7 @@ pub struct View<'a> {
     pub replication: &'a Replication,
     pub loads: &'a Loads,
     pub passes: &'a Passes,
+    pub exports: &'a Exports,
     pub runs: &'a Runs,
 }
 
@@ -43,6 +46,12 @@ impl<'a> View<'a> {
     /// The passes that were interrupted, and have no attempt but perhaps a stalled one.
     pub fn waiting_passes(self) -> impl Iterator<Item = &'a Pass> {
         self.passes.iter().filter(move |pass| self.runs.attempt_at(&Work::Pass(pass.record.id)).is_none())
+    }
+
+    /// The batches that run one job at a time, and have one in a pass.
+    pub fn batches_with_their_one_pass(self) -> BTreeSet<BatchId> {
+        let passes = self.passes.iter().filter(|pass| !pass.record.options.sharing);
+        passes.flat_map(|pass| pass.jobs()).map(|job| self.tables.jobs[job].batch).collect()
     }
 
     pub fn attempt_at_load(self, load: &Load) -> Option<&'a Attempt> {

@@ -25,6 +25,9 @@ impl Cluster {
             Decision::BuildLayout { snapshot, assignment, memory } => {
                 self.start_build(snapshot, &assignment, memory)
             }
+            Decision::StartExport { export, assignment, writers, memory } => {
+                self.start_export(&export, &assignment, writers, memory)
+            }
             Decision::DropLayout(id) => {
                 self.runs.drop_layouts_where(|layout| layout.id == id, self.members.roster(), &mut self.cx);
             }
@@ -43,6 +46,7 @@ impl Cluster {
                 self.start_pass(id, grant);
             }
             Decision::ResumePass(id, grant) => self.start_pass(id, grant),
+            Decision::AskToSave(id) => self.ask_for_checkpoint(id),
             Decision::Suspend(id, run) => {
                 info!(%run, "a pass is suspended to make room");
                 self.passes.note_suspension(id);

@@ -104,8 +104,9 @@ impl Cluster {
 
     /// Lets the scheduler learn from an attempt that is complete.
     pub(super) fn measure(&mut self, run: RunId) {
-        let Self { algorithms, cx, tables, members, replication, loads, passes, runs, .. } = self;
-        let view = View { algorithms: *algorithms, cx, tables, members, replication, loads, passes, runs };
+        let Self { algorithms, cx, tables, members, replication, loads, passes, exports, runs, .. } = self;
+        let view =
+            View { algorithms: *algorithms, cx, tables, members, replication, loads, passes, exports, runs };
         self.scheduler.note_cost(view, runs.get(run).expect("it has just reported"));
     }
 }

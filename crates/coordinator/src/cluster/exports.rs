@@ -13,7 +13,7 @@ use super::Cluster;
 use crate::ids::{ExportKey, NodeId};
 use crate::queries::results;
 use crate::runs::{Group, Launch, Milestone, Progress, Work};
-use crate::scheduler::exports::{Step, next_step};
+use crate::scheduler::exports::{Step, next_step, waiting};
 use crate::work::{Export, Exports};
 
 /// How many exports one user may have under way. Further ones wait.
@@ -75,16 +75,14 @@ impl Cluster {
 /// Attempts.
 impl Cluster {
     pub(super) fn start_exports(&mut self) {
-        let is_idle = |key: &&ExportKey| {
-            self.exports.staging_outcome(key).is_none()
-                && self.runs.attempt_at(&Work::Export((*key).clone())).is_none()
-        };
-        let prepared = self.exports.iter().filter(|(_, export)| export.is_prepared).map(|(key, _)| key);
-        for key in prepared.filter(is_idle).cloned().collect::<Vec<_>>() {
+        for key in waiting(self.view()).cloned().collect::<Vec<_>>() {
             let waiting = loop {
                 match next_step(self.view(), self.exports.get(&key).expect("it is open")) {
+                    Step::MakeRoom(_) | Step::Start { .. } if self.scheduler.holds_exports() => {
+                        break Some("it waits while room is made for work that has waited longer".into());
+                    }
                     Step::MakeRoom(decision) => self.carry_out(decision),
-                    Step::Wait(reason) => break Some(reason),
+                    Step::Wait(reason, _) => break Some(reason),
                     Step::Fail(error) => {
                         self.fail_export(&key, error);
                         break None;
@@ -99,7 +97,13 @@ impl Cluster {
         }
     }
 
-    fn start_export(&mut self, key: &ExportKey, assignment: &[NodeId], writers: usize, memory: u64) {
+    pub(super) fn start_export(
+        &mut self,
+        key: &ExportKey,
+        assignment: &[NodeId],
+        writers: usize,
+        memory: u64,
+    ) {
         let export = self.exports.get(key).expect("it is open");
         let plan = &export.plan;
         let directory: Directory = match plan.snapshot.text_ids {
@@ -135,7 +139,9 @@ impl Cluster {
         };
         let run = self.runs.start(launch, order, &mut self.members, &mut self.cx);
         info!(%run, tables = plan.tables.len(), files = export.unstaged.len(), writers, "an export starts");
-        self.exports.get_mut(key).expect("it is open").fruitless_attempts += 1;
+        let export = self.exports.get_mut(key).expect("it is open");
+        export.fruitless_attempts += 1;
+        export.waiting = None;
     }
 
     /// A fault stops this attempt and no other work, and what it has staged stays.

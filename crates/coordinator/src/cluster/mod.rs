@@ -136,8 +136,8 @@ impl Cluster {
     }
 
     pub fn view(&self) -> View<'_> {
-        let Self { algorithms, cx, tables, members, replication, loads, passes, runs, .. } = self;
-        View { algorithms: *algorithms, cx, tables, members, replication, loads, passes, runs }
+        let Self { algorithms, cx, tables, members, replication, loads, passes, exports, runs, .. } = self;
+        View { algorithms: *algorithms, cx, tables, members, replication, loads, passes, exports, runs }
     }
 
     /// For the queries that say why work waits.
@@ -241,9 +241,20 @@ impl Cluster {
             self.act_restlessly();
             let mut round = Round::default();
             loop {
-                let Self { algorithms, cx, tables, members, replication, loads, passes, runs, .. } = self;
-                let view =
-                    View { algorithms: *algorithms, cx, tables, members, replication, loads, passes, runs };
+                let Self {
+                    algorithms, cx, tables, members, replication, loads, passes, exports, runs, ..
+                } = self;
+                let view = View {
+                    algorithms: *algorithms,
+                    cx,
+                    tables,
+                    members,
+                    replication,
+                    loads,
+                    passes,
+                    exports,
+                    runs,
+                };
                 let Some(decision) = self.scheduler.decide(view, &mut round) else { break };
                 self.carry_out(decision);
                 self.release_dependants();
@@ -266,8 +277,9 @@ impl Cluster {
 
     /// Brings the timelines up to date, and writes down those of the batches that have ended.
     fn record_activity(&mut self) {
-        let Self { algorithms, cx, tables, members, replication, loads, passes, runs, .. } = self;
-        let view = View { algorithms: *algorithms, cx, tables, members, replication, loads, passes, runs };
+        let Self { algorithms, cx, tables, members, replication, loads, passes, exports, runs, .. } = self;
+        let view =
+            View { algorithms: *algorithms, cx, tables, members, replication, loads, passes, exports, runs };
         self.activity.observe(view);
         for (batch, activity) in self.activity.take_ended_batches(view) {
             self.tables.jobs.note_activity(batch, activity, &mut self.cx);

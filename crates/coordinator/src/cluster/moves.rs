@@ -35,7 +35,7 @@ impl Cluster {
         moving.collect::<Vec<_>>().into_iter().for_each(|id| self.ask_for_checkpoint(id));
     }
 
-    fn ask_for_checkpoint(&mut self, id: PassId) {
+    pub(super) fn ask_for_checkpoint(&mut self, id: PassId) {
         let Some(attempt) = self.runs.attempt_at(&Work::Pass(id)) else { return };
         for &node in attempt.group.nodes() {
             self.members.roster().send(node, Order::Checkpoint(attempt.run), &mut self.cx);

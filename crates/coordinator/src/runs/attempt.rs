@@ -101,6 +101,8 @@ pub struct PassProgress {
     pub width: usize,
     /// The checkpoint at which it began.
     pub resumed_from: Option<Object>,
+    /// The latest superstep that it has reported.
+    pub reached: u64,
     /// The seconds that it has computed for, each divided among the passes on its layout at the time.
     pub served: f64,
     /// The share of the time for which the first member's cores have lately been busy, with whatever work.
@@ -235,7 +237,10 @@ impl Attempt {
                 load.early_summary = load.early_summary.take().or(summary);
                 return (load.topologies == members).then_some(Milestone::Topology(load.needed_memory));
             }
-            (Progress::Pass(_), Event::Reached(superstep)) => return Some(Milestone::Superstep(superstep)),
+            (Progress::Pass(pass), Event::Reached(superstep)) => {
+                pass.reached = superstep;
+                return Some(Milestone::Superstep(superstep));
+            }
             (Progress::Pass(pass), Event::Checkpointed(superstep, answered, _)) => {
                 let is_whole = pass.stored.note_checkpoint(node, superstep, answered, members);
                 return is_whole.then_some(Milestone::Stored);
@@ -289,7 +294,15 @@ impl Attempt {
             _ => return None,
         };
         let group = self.group.clone();
-        Some(Layout { id: LayoutId(self.run), snapshot, group, censuses, used_at: now, is_stalled: false })
+        Some(Layout {
+            id: LayoutId(self.run),
+            snapshot,
+            group,
+            censuses,
+            built_at: now,
+            used_at: now,
+            is_stalled: false,
+        })
     }
 }
 
@@ -307,6 +320,7 @@ impl PassProgress {
             demands,
             width,
             resumed_from,
+            reached: 0,
             served: 0.0,
             busy: 1.0,
             jobs,

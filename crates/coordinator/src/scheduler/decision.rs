@@ -7,7 +7,7 @@ use phantom_api::{Error, JobId};
 use phantom_format::jobs::{Job, Share};
 use phantom_protocol::RunId;
 
-use crate::ids::{LayoutId, LoadKey, NodeId, PassId};
+use crate::ids::{ExportKey, LayoutId, LoadKey, NodeId, PassId};
 use crate::placement::ByShard;
 use crate::tables::records::Options;
 
@@ -27,6 +27,13 @@ pub enum Decision {
         /// On each of them, at the peak.
         memory: u64,
     },
+    /// Starts an export that has a claim. Each shard is written by its node of the `assignment`.
+    StartExport {
+        export: ExportKey,
+        assignment: Vec<NodeId>,
+        writers: usize,
+        memory: u64,
+    },
     DropLayout(LayoutId),
     /// A job has not fitted in a group of so many nodes, so this snapshot's groups must be larger.
     EnlargeGroups(RunId, usize),
@@ -36,6 +43,8 @@ pub enum Decision {
     StartPass(NewPass, Grant),
     /// Starts another attempt at a pass, from its checkpoint if it has one.
     ResumePass(PassId, Grant),
+    /// Asks a running pass for a checkpoint, so that it can be suspended.
+    AskToSave(PassId),
     /// Stops this attempt at a pass to make room. The pass resumes later.
     Suspend(PassId, RunId),
     DropCheckpoint(PassId),
@@ -81,12 +90,15 @@ pub enum Candidate {
     Pass(PassId),
     /// A queued job, which would be the first of a new pass.
     Job(JobId),
+    /// An export, which is a candidate only once it has a claim.
+    Export(ExportKey),
 }
 
 impl fmt::Display for Candidate {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Load(_) => f.write_str("a load"),
+            Self::Export(_) => f.write_str("an export"),
             Self::Pass(_) => f.write_str("an interrupted pass"),
             Self::Job(id) => write!(f, "job {id}"),
         }
@@ -110,7 +122,10 @@ pub enum Obstacle {
 impl Obstacle {
     /// Whether a smaller pass might start.
     pub fn is_for_memory(&self) -> bool {
-        matches!(self, Self::Own(Wait { need: Some(Need { bytes: Some(_), .. }), .. }) | Self::Imminent)
+        matches!(
+            self,
+            Self::Own(Wait { need: Some(Need { lack: Lack::Memory(_), .. }), .. }) | Self::Imminent
+        )
     }
 }
 
@@ -130,10 +145,20 @@ impl Wait {
 /// What a candidate lacks because of running work.
 pub struct Need {
     pub nodes: Vec<NodeId>,
-    /// The bytes that it needs free on each, or `None` if it needs them to be running no pass at all.
-    pub bytes: Option<u64>,
+    pub lack: Lack,
     /// The layout that it will run on, which cannot be dropped to make room.
     pub layout: Option<LayoutId>,
+}
+
+/// What a candidate needs on each of some nodes.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Lack {
+    /// So many free bytes.
+    Memory(u64),
+    /// That no pass runs there at all.
+    Solitude,
+    /// That neither a pass which must run alone is there, nor the most passes that a node takes.
+    Place,
 }
 
 /// What a policy says instead of giving what it was asked for.

@@ -22,8 +22,9 @@ use crate::runs::Layout;
 use crate::view::View;
 use crate::work::Pass;
 
-/// How long a batch waits for the number of groups that it asked for. The jobs before it may never end.
-const PATIENCE_FOR_GROUPS: Duration = Duration::from_secs(60);
+/// How long a batch waits for the number of groups that it asked for. The jobs before it may never end, and it must
+/// still be possible to make room for it within a minute.
+const PATIENCE_FOR_GROUPS: Duration = Duration::from_secs(52);
 /// A job is held back for a less busy group only if that is expected to be free within so many seconds.
 const PATIENCE_FOR_A_GROUP: f64 = 60.0;
 
@@ -37,6 +38,8 @@ pub struct Dispatcher<'a> {
     pub queue: &'a Queue,
     pub snapshot: RunId,
     pub plan: &'a Plan,
+    /// Whether the work has waited too long to wait for room for the groups that it asked for.
+    pub has_claim: bool,
     /// Worked out at most once, however many jobs are tried.
     pub outlook: &'a OnceCell<Outlook>,
 }
@@ -204,10 +207,14 @@ impl<'a> Dispatcher<'a> {
             return layouts::whole(view, snapshot).map(Place::Ring);
         }
         let ring = view.runs.layouts_of(snapshot).find(|layout| layout.group.spans_ring());
-        let ring = ring.filter(|_| options.groups.is_none() && !plan.starts_together());
         match (layouts::form_groups(view, snapshot, plan.groups(), plan.starts_together()), ring) {
             // Running work leaves no room to form a group, and may go on for ever.
-            (Err(Verdict::Wait(Obstacle::Snapshot(_))), Some(ring)) => Ok(Place::Ring(ring)),
+            (Err(Verdict::Wait(Obstacle::Snapshot(wait))), Some(ring)) => {
+                match options.groups.is_none() || self.has_claim {
+                    true => Ok(Place::Ring(ring)),
+                    false => Err(Obstacle::Own(wait).into()),
+                }
+            }
             (outcome, _) => outcome.map(|()| Place::Groups),
         }
     }

@@ -8,11 +8,11 @@ use std::time::Duration;
 use phantom_api::{Error, ErrorKind};
 use phantom_protocol::{ExportPlan, Fault, ShardSize};
 
-use super::decision::Decision;
+use super::decision::{Decision, Lack, Need, Obstacle, Verdict, Wait};
 use super::layouts;
-use crate::ids::NodeId;
+use crate::ids::{ExportKey, NodeId};
 use crate::replication::Survey;
-use crate::runs::memory;
+use crate::runs::{Work, memory};
 use crate::view::View;
 use crate::work::Export;
 
@@ -34,14 +34,37 @@ pub enum Step {
     },
     /// Something must be done first.
     MakeRoom(Decision),
-    Wait(String),
+    /// With what running work would have to give up, if that would help.
+    Wait(String, Option<Need>),
     Fail(Error),
+}
+
+/// The exports that have files to stage, and no attempt.
+pub fn waiting(view: View<'_>) -> impl Iterator<Item = &ExportKey> {
+    let prepared = view.exports.iter().filter(|(_, export)| export.is_prepared).map(|(key, _)| key);
+    prepared.filter(move |&key| {
+        view.exports.staging_outcome(key).is_none()
+            && view.runs.attempt_at(&Work::Export(key.clone())).is_none()
+    })
+}
+
+/// Starts one of those that has a claim.
+pub(super) fn start(view: View, key: &ExportKey) -> Result<Decision, Verdict> {
+    match next_step(view, view.exports.get(key).expect("a candidate is open")) {
+        Step::Start { assignment, writers, memory } => {
+            Ok(Decision::StartExport { export: key.clone(), assignment, writers, memory })
+        }
+        Step::MakeRoom(decision) => Err(decision.into()),
+        Step::Wait(reason, need) => Err(Obstacle::Own(Wait { reason, need }).into()),
+        // The cluster fails it before the next round.
+        Step::Fail(error) => Err(Obstacle::Own(Wait::for_time(error.message)).into()),
+    }
 }
 
 /// What to do about an export that has files to stage, and no attempt.
 pub fn next_step(view: View, export: &Export) -> Step {
     match try_to_start(view, export) {
-        Step::Wait(reason) if view.cx.now() > export.asked_at + ABANDONED => {
+        Step::Wait(reason, _) if view.cx.now() > export.asked_at + ABANDONED => {
             Step::Fail(ErrorKind::Refused.because(format!("the export was given up, because {reason}")))
         }
         step => step,
@@ -59,7 +82,7 @@ fn try_to_start(view: View, export: &Export) -> Step {
         return Step::Fail(ErrorKind::Refused.because(format!("the export makes no progress: {fault}")));
     }
     if view.cx.now() < export.not_before {
-        return Step::Wait(format!("it will be tried again: {fault}"));
+        return Step::Wait(format!("it will be tried again: {fault}"), None);
     }
 
     let objects = export.objects();
@@ -74,10 +97,12 @@ fn try_to_start(view: View, export: &Export) -> Step {
         let reason = "both copies of a part of a result or its snapshot are lost or down";
         return match view.replication.is_lost(object, members) && !may_heal {
             true => Step::Fail(ErrorKind::Lost.because(reason)),
-            false => Step::Wait(reason.into()),
+            false => Step::Wait(reason.into(), None),
         };
     }
-    let Some(assignment) = assign(view, &export.plan) else { return Step::Wait("no node takes work".into()) };
+    let Some(assignment) = assign(view, &export.plan) else {
+        return Step::Wait("no node takes work".into(), None);
+    };
 
     let nodes = members.ring().nodes();
     let roster = members.roster();
@@ -85,7 +110,10 @@ fn try_to_start(view: View, export: &Export) -> Step {
     let each = writer_bytes(&export.plan).min(memory::budget(nodes, roster) / 2).max(1);
     match layouts::make_room(view, nodes, each, None) {
         Err(decision) => Step::MakeRoom(decision),
-        Ok(false) => Step::Wait("it waits for memory that running work holds".into()),
+        Ok(false) => {
+            let need = Need { nodes: nodes.to_vec(), lack: Lack::Memory(each), layout: None };
+            Step::Wait("it waits for memory that running work holds".into(), Some(need))
+        }
         Ok(true) => {
             let threads = nodes.iter().map(|&node| roster.threads(node)).max().unwrap_or(1);
             let has_run_short = matches!(export.last_fault, Some(Fault::OutOfMemory(_)));

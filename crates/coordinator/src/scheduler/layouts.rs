@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use phantom_protocol::RunId;
 use phantom_protocol::memory::mebibytes;
 
-use super::decision::{Decision, Need, Obstacle, Verdict, Wait};
+use super::decision::{Decision, Lack, Need, Obstacle, Verdict, Wait};
 use crate::ids::{LayoutId, NodeId};
 use crate::runs::{Layout, memory};
 use crate::view::View;
@@ -162,7 +162,7 @@ fn build(view: View, snapshot: RunId, nodes: &[NodeId]) -> Verdict {
         Ok(false) => {
             let reason =
                 format!("its snapshot's layout waits for {} of memory on each node", mebibytes(memory));
-            let need = Need { nodes: nodes.to_vec(), bytes: Some(memory), layout: None };
+            let need = Need { nodes: nodes.to_vec(), lack: Lack::Memory(memory), layout: None };
             Obstacle::Snapshot(Wait { reason, need: Some(need) }).into()
         }
     }

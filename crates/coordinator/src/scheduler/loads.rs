@@ -5,7 +5,7 @@
 
 use phantom_api::{ErrorKind, JobId};
 
-use super::decision::{Decision, Need, Obstacle, Verdict, Wait};
+use super::decision::{Decision, Lack, Need, Obstacle, Verdict, Wait};
 use super::layouts;
 use crate::runs::{Attempt, memory};
 use crate::view::View;
@@ -39,7 +39,7 @@ pub fn start(view: View, load: &Load) -> Result<Decision, Verdict> {
     let bytes = layouts::reclaimable(view, nodes, None).clamp(least, most);
     if !layouts::make_room(view, nodes, bytes, None)? {
         let reason = "it waits for memory that running work holds".into();
-        let need = Need { nodes: nodes.to_vec(), bytes: Some(least), layout: None };
+        let need = Need { nodes: nodes.to_vec(), lack: Lack::Memory(least), layout: None };
         return Err(Obstacle::Own(Wait { reason, need: Some(need) }).into());
     }
     // What the nodes have saved fits only the last attempt's shards. They are kept unless the ring has outgrown them.

@@ -1,9 +1,9 @@
 //! The scheduler: decides what runs next. It changes nothing but its own queue.
 //!
 //! In each [`Round`] the cluster asks for one [`Decision`], carries it out, and asks again until there is none. The
-//! scheduler reads the other parts through a [`View`], and goes through the waiting *candidates* in this order: the
-//! holder of the [reservation], loads, interrupted passes, and then each user's oldest job, with users taking turns.
-//! For each it consults a policy, which is a pure function that gives a decision or an obstacle:
+//! scheduler reads the other parts through a [`View`], and goes through the waiting *candidates* in this order: those
+//! that have waited long enough to have [`claims`], the holder of the [reservation], loads, interrupted passes, and then
+//! each user's oldest job, with users taking turns. For each it consults a policy, which is a pure function that gives a decision or an obstacle:
 //!
 //! - [`loads`]: when a load starts, and with how much memory;
 //! - [`grouping`]: which of the [`divisions`] of the ring a snapshot's work runs on. The answer is kept as a [`plan`];
@@ -16,10 +16,12 @@
 //!
 //! What work will take is known from [`drafts`] of its passes, and from [`measurements`] of those that have ended.
 //!
-//! [`exports`] take no turn, so the cluster consults that policy by itself before each round.
+//! [`exports`] take no turn until they have a claim, so the cluster consults that policy by itself before each round.
 //!
 //! Obstacles are kept until the next round, so that clients can be told why their work waits.
 
+mod ages;
+mod claims;
 mod decision;
 mod dispatch;
 mod divisions;
@@ -36,8 +38,11 @@ mod passes;
 mod plan;
 mod portions;
 mod queue;
+mod reasons;
 mod reservation;
+mod round;
 mod slots;
+mod suspension;
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -46,7 +51,9 @@ use phantom_api::{BatchId, JobId};
 use phantom_format::jobs::Job;
 use phantom_protocol::RunId;
 
-use self::decision::{Candidate, Obstacle, Verdict, Wait};
+use self::ages::Ages;
+use self::claims::Claims;
+use self::decision::{Candidate, Lack, Obstacle, Verdict, Wait};
 pub use self::decision::{Decision, Grant, NewPass};
 use self::dispatch::Dispatcher;
 use self::measurements::Shape;
@@ -55,11 +62,12 @@ use self::passes::Priority;
 use self::plan::{Plan, Plans};
 use self::queue::{Queue, Queued, User};
 use self::reservation::{Reservation, Ruling};
+pub use self::round::Round;
+use self::suspension::Suspensions;
 use crate::effort::Demand;
 use crate::runs::{Attempt, Work};
 use crate::tables::records::{BatchRecord, JobRecord};
 use crate::view::View;
-use crate::work::Load;
 
 /// Once a round has passed over so many candidates, each further job stands for all its user's jobs of its algorithm.
 const PASSED_OVER: usize = 32;
@@ -68,21 +76,14 @@ const PASSED_OVER: usize = 32;
 pub struct Scheduler {
     queue: Queue,
     plans: Plans,
+    ages: Ages,
+    claims: Claims,
     reservation: Option<Reservation>,
+    suspensions: Suspensions,
     /// Why the latest round passed over these candidates.
     reasons: BTreeMap<Candidate, String>,
     /// Why it started nothing on these snapshots.
     snapshot_reasons: BTreeMap<RunId, String>,
-}
-
-/// What has been found unable to start so far.
-#[derive(Default)]
-pub struct Round {
-    has_begun: bool,
-    passed_over: BTreeSet<Candidate>,
-    snapshots: BTreeSet<RunId>,
-    /// A user's jobs of one algorithm.
-    kinds: BTreeSet<(User, String)>,
 }
 
 /// By snapshot, how its groups and its queue stand. It holds until the next decision.
@@ -164,12 +165,17 @@ impl Scheduler {
             self.reasons.clear();
             self.snapshot_reasons.clear();
             self.plans.review(view, &self.queue);
+            self.ages.review(view, &self.queue);
+            self.claims.holds_exports = false;
         }
         if self.reservation.as_ref().is_some_and(|reservation| !self.is_waiting(view, &reservation.holder)) {
             self.reservation = None;
         }
-        // Expresses go first, except past work that has waited long for memory. That gets the first look whenever
-        // none of them runs, so that they cannot starve it.
+        // Expresses go first, except past work that has waited long. That gets the first look whenever none of them
+        // runs, so that they cannot starve it.
+        if let Next::End(decision) = self.serve_claims(view, round) {
+            return decision.or_else(|| slots::has_no_express(view).then(|| self.start_express(view))?);
+        }
         if !self.reservation.as_ref().is_some_and(|held| held.is_overdue(view.cx.now())) {
             return self.start_express(view).or_else(|| self.decide_in_turn(view, round));
         }
@@ -177,8 +183,14 @@ impl Scheduler {
             .or_else(|| slots::has_no_express(view).then(|| self.start_express(view))?)
     }
 
+    /// Whether exports must leave the memory that is free to work that has a claim.
+    pub fn holds_exports(&self) -> bool {
+        self.claims.holds_exports
+    }
+
     fn start_express(&mut self, view: View) -> Option<Decision> {
         let decision = dispatch::express(view, &self.queue).filter(|it| !loads::is_premature(view, it))?;
+        self.ages.note_start(view, &decision, false);
         self.take_jobs(view, &decision, None);
         Some(decision)
     }
@@ -187,12 +199,14 @@ impl Scheduler {
         let mut outlooks = Outlooks::new();
         loop {
             let Some(candidate) = self.next_candidate(view, round) else { return self.help(view) };
-            match loads::unless_premature(view, self.consider(view, &candidate, &mut outlooks)) {
-                Ok(decision) | Err(Verdict::Do(decision)) => {
+            let outcome = self.consider(view, &candidate, false, &mut outlooks);
+            match round.settle(view, &candidate, false, outcome) {
+                Ok(decision) => {
+                    self.ages.note_start(view, &decision, false);
                     self.take_jobs(view, &decision, Some(&candidate));
                     return Some(decision);
                 }
-                Err(Verdict::Wait(obstacle)) => match self.pass_over(view, round, candidate, obstacle) {
+                Err(obstacle) => match self.pass_over(view, round, candidate, obstacle) {
                     Next::Candidate => {}
                     Next::End(decision) => return decision,
                 },
@@ -212,46 +226,6 @@ impl Scheduler {
         })
     }
 
-    /// What keeps a job from starting, if that is more than its turn.
-    pub fn obstacle_to(&self, view: View, job: &JobRecord) -> Option<&String> {
-        let of_its_pass = self.reasons.iter().find(|(candidate, _)| match candidate {
-            Candidate::Pass(id) => {
-                view.passes.get(*id).is_some_and(|pass| pass.jobs().any(|other| other == job.id))
-            }
-            _ => false,
-        });
-        let own = self.reasons.get(&Candidate::Job(job.id)).or(of_its_pass.map(|(_, reason)| reason));
-        own.or_else(|| self.snapshot_reasons.get(&job.snapshot))
-    }
-
-    /// Why a job that is not running has not started.
-    pub fn why_job_waits(&self, view: View, job: &JobRecord) -> String {
-        if let Some(reason) = self.obstacle_to(view, job) {
-            reason.clone()
-        } else if view.runs.attempt_at(&Work::Layout(job.snapshot)).is_some() {
-            "its snapshot is being laid out".into()
-        } else if view.members.is_steady() && !view.tables.jobs.batch_of(job).options.sharing {
-            "its batch runs one job at a time".into()
-        } else {
-            self.why_nothing_starts(view)
-        }
-    }
-
-    pub fn why_load_waits(&self, view: View, load: &Load) -> String {
-        let reason = self.reasons.get(&Candidate::Load(load.key.clone()));
-        reason.cloned().unwrap_or_else(|| self.why_nothing_starts(view))
-    }
-
-    fn why_nothing_starts(&self, view: View) -> String {
-        match &self.reservation {
-            _ if !view.members.is_steady() => "the cluster is recovering from a failure".into(),
-            Some(reservation) => {
-                format!("it waits for its turn, and {} is first in line for memory", reservation.holder)
-            }
-            None => format!("it waits for its turn, with {} passes running", view.computing_passes().count()),
-        }
-    }
-
     fn is_waiting(&self, view: View, candidate: &Candidate) -> bool {
         match candidate {
             Candidate::Load(key) => {
@@ -261,6 +235,7 @@ impl Scheduler {
                 view.passes.get(*id).is_some() && view.runs.attempt_at(&Work::Pass(*id)).is_none()
             }
             Candidate::Job(id) => self.queued(view, *id).is_some(),
+            Candidate::Export(key) => exports::waiting(view).any(|other| other == key),
         }
     }
 
@@ -300,9 +275,7 @@ impl Scheduler {
 
     /// The batches that run one job at a time, and have one in a pass or holding the reservation.
     fn batches_in_progress(&self, view: View) -> BTreeSet<BatchId> {
-        let passes = view.passes.iter().filter(|pass| !pass.record.options.sharing);
-        let mut batches: BTreeSet<_> =
-            passes.flat_map(|pass| pass.jobs()).map(|job| view.tables.jobs[job].batch).collect();
+        let mut batches = view.batches_with_their_one_pass();
         if let Some(Reservation { holder: Candidate::Job(id), .. }) = &self.reservation {
             batches.extend(
                 self.queued(view, *id).filter(|queued| !queued.options.sharing).map(|queued| queued.batch),
@@ -315,25 +288,34 @@ impl Scheduler {
         &mut self,
         view: View,
         candidate: &Candidate,
+        has_claim: bool,
         outlooks: &mut Outlooks,
     ) -> Result<Decision, Verdict> {
-        if let Candidate::Load(key) = candidate {
-            return loads::start(view, &view.loads[key]);
+        match candidate {
+            Candidate::Load(key) => return loads::start(view, &view.loads[key]),
+            Candidate::Export(key) => return exports::start(view, key),
+            Candidate::Pass(_) | Candidate::Job(_) => {}
         }
         let snapshot = snapshot_of(view, candidate);
         let outlook = outlooks.entry(snapshot).or_insert_with(|| {
             self.plans.refresh(view, &self.queue, snapshot);
             OnceCell::new()
         });
-        let dispatcher =
-            Dispatcher { view, queue: &self.queue, snapshot, plan: self.plans.of(snapshot), outlook };
+        let dispatcher = Dispatcher {
+            view,
+            queue: &self.queue,
+            snapshot,
+            plan: self.plans.of(snapshot),
+            has_claim,
+            outlook,
+        };
         match *candidate {
-            Candidate::Load(_) => unreachable!("a load has been dealt with"),
+            Candidate::Load(_) | Candidate::Export(_) => unreachable!("those have been dealt with"),
             Candidate::Pass(id) => dispatcher.resume(&view.passes[id]),
             Candidate::Job(id) => {
                 let is_overdue =
                     |held: &Reservation| held.holder == *candidate && held.is_overdue(view.cx.now());
-                let is_overdue = self.reservation.as_ref().is_some_and(is_overdue);
+                let is_overdue = has_claim || self.reservation.as_ref().is_some_and(is_overdue);
                 let priority = if is_overdue { Priority::Overdue } else { Priority::Normal };
                 dispatcher.form(self.queued(view, id).expect("a candidate is queued"), priority)
             }
@@ -376,7 +358,10 @@ impl Scheduler {
             Obstacle::Snapshot(Wait { reason, need }) => {
                 round.snapshots.insert(snapshot_of(view, &candidate));
                 self.snapshot_reasons.insert(snapshot_of(view, &candidate), reason);
-                need
+                // A layout that is being built is for earlier work. As the holder, this would go first and drop it unused.
+                need.filter(|_| {
+                    held.is_some() || !view.runs.attempts().any(|it| matches!(it.work, Work::Layout(_)))
+                })
             }
             Obstacle::Own(Wait { reason, need }) => {
                 if let (Candidate::Job(id), true) = (&candidate, round.passed_over.len() >= PASSED_OVER) {
@@ -387,9 +372,12 @@ impl Scheduler {
                 need
             }
         };
-        let Some(need) = need.filter(|_| self.reservation.is_none()) else { return Next::Candidate };
+        // A place is never taken by work that comes later, so there is nothing to reserve.
+        let Some(need) = need.filter(|need| self.reservation.is_none() && need.lack != Lack::Place) else {
+            return Next::Candidate;
+        };
         let reservation = held.unwrap_or_else(|| Reservation::new(candidate.clone(), view.cx.now()));
-        match self.reservation.insert(reservation).rule(view, &need) {
+        match self.reservation.insert(reservation).rule(view, &need, &mut self.suspensions) {
             Ruling::Backfill => {
                 round.passed_over.insert(candidate);
                 Next::Candidate
@@ -412,6 +400,6 @@ fn snapshot_of(view: View, candidate: &Candidate) -> RunId {
     match candidate {
         Candidate::Job(id) => view.tables.jobs[*id].snapshot,
         Candidate::Pass(id) => view.passes[*id].record.snapshot,
-        Candidate::Load(_) => unreachable!("a load needs no layout"),
+        Candidate::Load(_) | Candidate::Export(_) => unreachable!("those need no layout"),
     }
 }

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use phantom_api::JobId;
 use phantom_protocol::memory::mebibytes;
 
-use super::decision::{Decision, Grant, Need, Obstacle, Verdict, Wait};
+use super::decision::{Decision, Grant, Lack, Need, Obstacle, Verdict, Wait};
 use super::lanes::{Lanes, Room};
 use super::measurements::Measurements;
 use super::portions::Share;
@@ -21,11 +21,14 @@ const NARROWING: usize = 2;
 /// Footprints are upper bounds, so a pass that needs so many times the room is worth a try before anything is given up.
 const LEEWAY: f64 = 1.25;
 
+/// A job of more sweeps than this is very long.
+const MANY_SWEEPS: f64 = 1000.0;
+
 /// Which free slots a new pass may take.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Priority {
     Normal,
-    /// Later work has been let past it, so it starts as soon as it fits.
+    /// It has a claim, or later work has been let past it, so it starts as soon as it fits.
     Overdue,
 }
 
@@ -84,6 +87,7 @@ pub fn resume(view: View, pass: &Pass, layout: &Layout) -> Result<Decision, Verd
         // Progress can be made again, so it is not worth waiting for a checkpoint's holders.
         return Ok(Decision::DropCheckpoint(record.id));
     }
+    wait_for_a_place(view, layout)?;
     wait_for_memory(view, layout, grant)?;
     Ok(Decision::ResumePass(
         record.id,
@@ -104,6 +108,7 @@ pub fn form(
     let room = Room::beside(view, layout);
     let alone = room.grant(&[&first.job]);
     check_fit(view, first, layout, alone)?;
+    wait_for_a_place(view, layout)?;
     // A job that is alone in the queue, or overdue, may be just as urgent as an express.
     let is_one_of_many = priority == Priority::Normal && queue.len_on(first.snapshot) > 1;
     let kept = if is_one_of_many { room.kept_for_an_express().min(room.bytes - alone.bytes) } else { 0 };
@@ -117,8 +122,19 @@ pub fn form(
         wait_for(alone)?;
     }
 
-    let companions = companions(view, queue, measured, first);
+    let mut companions = companions(view, queue, measured, first);
     let mut lanes = Lanes::fill(first, &companions, &room, usize::MAX);
+    // A very long job must keep neither the lane that another user's job waits for, nor a slot that was given to that user.
+    let may_shut_out = |other: &mut &Queued| {
+        other.job.user != first.job.user
+            && other.question != first.question
+            && other.demand.sweeps.max(first.demand.sweeps) > MANY_SWEEPS
+    };
+    if (lanes.count() > lanes.breadth() || !slots::has_slot_on(view, layout.group.nodes(), true))
+        && companions.extract_if(.., may_shut_out).count() > 0
+    {
+        lanes = Lanes::fill(first, &companions, &room, usize::MAX);
+    }
     let most = share.lanes(first, &lanes, measured, can_overlap(view, layout, &lanes));
     if most < lanes.count() {
         lanes = Lanes::fill(first, &companions, &room, most);
@@ -261,7 +277,7 @@ fn wait_for_running_passes(
 ) -> Result<(), Obstacle> {
     let is_isolated = |job| view.members.crashes().is_isolated(job);
     let until_idle = |reason: &str| {
-        let need = Need { nodes: layout.group.nodes().to_vec(), bytes: None, layout: None };
+        let need = Need { nodes: layout.group.nodes().to_vec(), lack: Lack::Solitude, layout: None };
         Err(Obstacle::Own(Wait { reason: reason.into(), need: Some(need) }))
     };
     let mut beside =
@@ -271,12 +287,25 @@ fn wait_for_running_passes(
     }
     if beside.any(|(pass, _)| pass.jobs().any(is_isolated)) {
         let reason = "a job under which nodes crashed or ran out of memory is running alone";
-        return Err(Obstacle::Own(Wait::for_time(reason)));
+        return Err(for_a_place(layout, reason));
     }
     if !fits && layout.group.spans_ring() && layouts::is_outgrown(view, layout) {
         return until_idle("it needs the nodes that have joined, which the running passes do not use");
     }
     Ok(())
+}
+
+/// Fails if any node of a layout has the most passes that it takes.
+fn wait_for_a_place(view: View, layout: &Layout) -> Result<(), Obstacle> {
+    match slots::has_place(layout.group.nodes(), view.runs.attempts()) {
+        true => Ok(()),
+        false => Err(for_a_place(layout, "its nodes run as many passes as they can")),
+    }
+}
+
+fn for_a_place(layout: &Layout, reason: &str) -> Obstacle {
+    let need = Need { nodes: layout.group.nodes().to_vec(), lack: Lack::Place, layout: None };
+    Obstacle::Own(Wait { reason: reason.into(), need: Some(need) })
 }
 
 /// Fails unless the memory of a grant is free.
@@ -290,7 +319,7 @@ fn wait_for_memory(view: View, layout: &Layout, grant: Grant) -> Result<(), Verd
         mebibytes(grant.bytes),
         mebibytes(free_memory(view, layout))
     );
-    let need = Need { nodes: nodes.to_vec(), bytes: Some(grant.bytes), layout: Some(layout.id) };
+    let need = Need { nodes: nodes.to_vec(), lack: Lack::Memory(grant.bytes), layout: Some(layout.id) };
     Err(Obstacle::Own(Wait { reason, need: Some(need) }).into())
 }
 

@@ -2,23 +2,19 @@
 //!
 //! There is one reservation, held by the first candidate that did not fit. While the attempts that were running
 //! when it was made keep the holder from starting anyway, later work may use what memory is left. Once only later
-//! work is in its way nothing more starts, and what has not ended after a grace period is suspended. An attempt that
-//! keeps the holder waiting for a whole time slice is suspended too, so nobody waits for ever.
+//! work is in its way nothing more starts, and what has not ended after a grace period is suspended. This only keeps
+//! memory in use without costing the holder its place. It is [`claims`](super::claims) that end every wait.
 
 use std::time::Duration;
 
 use super::decision::{Candidate, Decision, Need};
-use crate::runs::Attempt;
+use super::suspension::{self, Suspensions, TURN};
 use crate::view::View;
-use crate::work::Pass;
 
 /// Most waits are over by then, and backfilling would only lengthen them.
 const BACKFILL_AFTER: Duration = Duration::from_secs(3);
 /// How long backfilled passes may go on once they alone are in the holder's way.
 const GRACE: Duration = Duration::from_secs(30);
-/// How long a pass may keep the holder waiting. It doubles each time that the pass is suspended, so that even one
-/// that takes no checkpoints ends.
-const TIME_SLICE: Duration = Duration::from_secs(30 * 60);
 
 pub struct Reservation {
     pub holder: Candidate,
@@ -44,45 +40,22 @@ impl Reservation {
         now >= self.since + BACKFILL_AFTER
     }
 
+    /// Counts what runs now as earlier work. A pass that had a claim to start was not let past the holder as a favour.
+    pub fn give_way(&mut self, now: Duration) {
+        *self = Self::new(self.holder.clone(), now);
+    }
+
     /// Rules on other work, given what the holder still lacks.
-    pub fn rule(&mut self, view: View, need: &Need) -> Ruling {
+    pub fn rule(&mut self, view: View, need: &Need, suspensions: &mut Suspensions) -> Ruling {
         let now = view.cx.now();
-        let is_senior = |(pass, attempt): &(&Pass, &Attempt)| {
-            attempt.started_at <= self.since
-                && now < self.since + TIME_SLICE * (1 << pass.suspensions.min(10))
-        };
-        let in_the_way = view.running_passes().filter(|(_, attempt)| attempt.group.overlaps(&need.nodes));
-        let (seniors, juniors): (Vec<_>, Vec<_>) = in_the_way.partition(is_senior);
-        if !is_met_without(view, need, &seniors, &juniors) {
+        let mut juniors = suspension::in_the_way(view, need);
+        juniors.retain(|(_, attempt)| attempt.started_at > self.since);
+        if !suspension::is_met_without(view, need, &juniors) {
             self.draining_since = None;
             return if self.is_overdue(now) { Ruling::Backfill } else { Ruling::StartNothing };
         }
         let is_grace_over = now >= *self.draining_since.get_or_insert(now) + GRACE;
-        // A hedge lasts seconds, and the memory that it holds is about to be freed.
-        let is_hedging = !view.members.bypassed().is_empty();
-        match juniors.iter().rfind(|(_, attempt)| attempt.is_computing()) {
-            Some((pass, youngest)) if is_grace_over && !is_hedging => {
-                Ruling::Preempt(Decision::Suspend(pass.record.id, youngest.run))
-            }
-            _ => Ruling::StartNothing,
-        }
+        let youngest = juniors.into_iter().rfind(|(_, attempt)| is_grace_over && attempt.is_computing());
+        suspensions.next_step(view, youngest.as_slice(), TURN).map_or(Ruling::StartNothing, Ruling::Preempt)
     }
-}
-
-/// Whether a need would be met if the `juniors` ended, and the layouts that the `seniors` do not use were dropped.
-fn is_met_without(
-    view: View,
-    need: &Need,
-    seniors: &[(&Pass, &Attempt)],
-    juniors: &[(&Pass, &Attempt)],
-) -> bool {
-    let Some(bytes) = need.bytes else { return seniors.is_empty() };
-    let mut ledger = view.runs.ledger().clone();
-    juniors.iter().for_each(|(_, attempt)| ledger.release(&attempt.group, attempt.memory));
-    for layout in view.runs.layouts().filter(|layout| Some(layout.id) != need.layout) {
-        if !seniors.iter().any(|(_, attempt)| attempt.layout() == Some(layout.id)) {
-            ledger.release(&layout.group, layout.memory());
-        }
-    }
-    ledger.free(&need.nodes, view.members.roster()) >= bytes
 }

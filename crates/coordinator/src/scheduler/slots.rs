@@ -84,17 +84,18 @@ fn has_slot_among(view: View, nodes: &[NodeId], is_busy: bool, counts: impl Fn(&
         |(_, attempt): (&Pass, &Attempt)| (nodes.len() as f64 / attempt.group.nodes().len() as f64).min(1.0);
     let computing = passes.clone().map(part).sum::<f64>() as usize;
     let short = passes.clone().filter(|(_, attempt)| !is_long(view, attempt)).map(part).sum::<f64>() as usize;
-    // Passes in smaller groups do not all share one node's cores.
-    let most_on_a_node = || {
-        let mut counts = BTreeMap::from_iter(nodes.iter().map(|node| (node, 0)));
-        for node in passes.clone().flat_map(|(_, attempt)| attempt.group.nodes()) {
-            counts.entry(node).and_modify(|count| *count += 1);
-        }
-        counts.into_values().max().unwrap_or(0)
-    };
     computing < SLOTS
         || (computing < SLOTS_WHEN_IDLE && busy(view, nodes) < BUSY)
-        || (!is_busy && short < SLOTS && (computing < MOST_PASSES || most_on_a_node() < MOST_PASSES))
+        || (!is_busy && short < SLOTS && has_place(nodes, passes.map(|(_, attempt)| attempt)))
+}
+
+/// Whether each of these nodes takes another pass beside these attempts. Expresses do not count.
+pub fn has_place<'a>(nodes: &[NodeId], attempts: impl Iterator<Item = &'a Attempt>) -> bool {
+    let counts =
+        |attempt: &&Attempt| attempt.pass().is_some_and(|(_, pass)| pass.is_computing && !pass.is_express);
+    let passes: Vec<_> = attempts.filter(counts).collect();
+    let on = |node: &NodeId| passes.iter().filter(|attempt| attempt.group.overlaps(&[*node])).count();
+    passes.len() < MOST_PASSES || nodes.iter().all(|node| on(node) < MOST_PASSES)
 }
 
 /// Whether these nodes have idle cores, and may start a pass to use them.

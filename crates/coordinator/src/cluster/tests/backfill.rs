@@ -55,11 +55,11 @@ fn a_backfilled_job_that_does_not_end_makes_room_and_resumes_from_its_checkpoint
 }
 
 #[test]
-fn an_earlier_job_that_does_not_end_makes_room_after_its_time_slice() {
+fn an_earlier_job_that_neither_ends_nor_saves_makes_room_all_the_same() {
     let mut rig = backfilled();
-    rig.wait(29 * 60);
-    assert_eq!(rig.running(), [1, 3]);
     rig.wait(2 * 60);
+    assert_eq!(rig.running(), [1, 3]);
+    rig.wait(30);
     assert_eq!(rig.running(), [2]);
 }
 

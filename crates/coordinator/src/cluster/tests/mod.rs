@@ -33,7 +33,9 @@ mod sources;
 mod tally;
 mod turns;
 mod uses;
+mod waits;
 mod widths;
+mod working;
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
@@ -201,7 +203,7 @@ impl Rig {
     fn act<T>(&mut self, event: impl FnOnce(&mut Cluster) -> T) -> T {
         self.cluster.advance(self.now);
         let outcome = event(&mut self.cluster);
-        loop {
+        for _ in 0..1000 {
             let effects = self.cluster.reconcile();
             for change in effects.changes {
                 match change {
@@ -223,6 +225,7 @@ impl Rig {
                 }
             }
         }
+        panic!("the leader gives orders without end");
     }
 
     fn start(&mut self, node: usize) {
@@ -259,14 +262,16 @@ impl Rig {
     }
 
     fn wait(&mut self, seconds: u32) {
-        for _ in 0..seconds * 10 {
-            self.now += Duration::from_millis(100);
-            for node in (0..self.sessions.len()).filter(|node| !self.silent.contains(node)) {
-                let vitals = Vitals { cores: self.cores_of(node), ..Vitals::default() };
-                self.cluster.hear(self.sessions[node], Report::Heartbeat(vitals));
-            }
-            self.act(Cluster::tick);
+        (0..seconds * 10).for_each(|_| self.tick_after(Duration::from_millis(100)));
+    }
+
+    fn tick_after(&mut self, pause: Duration) {
+        self.now += pause;
+        for node in (0..self.sessions.len()).filter(|node| !self.silent.contains(node)) {
+            let vitals = Vitals { cores: self.cores_of(node), ..Vitals::default() };
+            self.cluster.hear(self.sessions[node], Report::Heartbeat(vitals));
         }
+        self.act(Cluster::tick);
     }
 
     fn tell(&mut self, node: usize, report: Report) {

@@ -1,0 +1,132 @@
+//! A rig whose passes go on by themselves: each takes a superstep a second, and saves only when it is asked to.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use phantom_protocol::ExportFile;
+
+use super::*;
+use crate::ids::ExportKey;
+use crate::runs::Work;
+
+/// The seconds from a request for a checkpoint until the checkpoint is stored.
+pub const SAVING: u64 = 2;
+pub const ENDLESS: u64 = u64::MAX;
+
+struct Attempt {
+    superstep: u64,
+    answered: LaneSet,
+    /// The checkpoint that is being stored, and the lanes that were answered before it.
+    saving: Option<(u64, LaneSet)>,
+}
+
+pub struct Working {
+    pub rig: Rig,
+    /// By name, how many supersteps each job takes.
+    lengths: BTreeMap<String, u64>,
+    attempts: BTreeMap<RunId, Attempt>,
+}
+
+impl Working {
+    pub fn new(rig: Rig) -> Self {
+        Self { rig, lengths: BTreeMap::new(), attempts: BTreeMap::new() }
+    }
+
+    /// Submits a batch of jobs that take so many supersteps, for so many groups. Returns the id of the last.
+    pub fn submit(&mut self, graph: &str, jobs: Vec<(Value, u64)>, groups: u32) -> u64 {
+        let name = |(mut job, length): (Value, u64)| {
+            let name = format!("j{}", self.lengths.len() + 1);
+            job["name"] = name.clone().into();
+            self.lengths.insert(name, length);
+            job
+        };
+        let jobs = jobs.into_iter().map(name).collect();
+        self.rig.submit_to(graph, jobs, groups);
+        self.lengths.len() as u64
+    }
+
+    /// Begins to export the result of job 1.
+    pub fn export(&mut self) -> ExportKey {
+        let to = format!("/out/{}", self.rig.now.as_secs());
+        let key = ExportKey(to.as_str().into());
+        let request = api::ExportRequest { jobs: vec![JobId(1)], to, ..Default::default() };
+        let subject = crate::queries::results::export_subject(self.rig.cluster.view(), &request).unwrap();
+        let plan = Arc::new(crate::export_plan::plan(&request, subject, config().algorithms).unwrap());
+        self.rig.act(|cluster| cluster.begin_export(&key, &request, plan)).unwrap();
+        self.rig.act(|cluster| cluster.note_export_prepared(&key, vec![ExportFile { table: 0, shard: 0 }]));
+        key
+    }
+
+    /// Ends an export if it has started, and says whether it had.
+    pub fn end_export(&mut self, key: &ExportKey) -> bool {
+        self.rig.act(|cluster| cluster.follow_export(key));
+        let has_started = self.rig.cluster.runs.attempt_at(&Work::Export(key.clone())).is_some();
+        if has_started {
+            self.rig.act(|cluster| cluster.end_export(key, Ok(())));
+        }
+        has_started
+    }
+
+    /// The seconds until a job is done, unless that takes more than `most`.
+    pub fn seconds_until_done(&mut self, job: u64, most: u64) -> Option<u64> {
+        self.seconds_until(most, |working| working.rig.job(job).state == JobState::Done)
+    }
+
+    pub fn seconds_until(&mut self, most: u64, mut holds: impl FnMut(&mut Self) -> bool) -> Option<u64> {
+        (0..=most).find(|_| {
+            let is_over = holds(self);
+            self.work(u64::from(!is_over));
+            is_over
+        })
+    }
+
+    pub fn work(&mut self, seconds: u64) {
+        for _ in 0..seconds {
+            let runs = Vec::from_iter(self.rig.passes.keys().copied());
+            (0..2).for_each(|_| self.rig.tick_after(Duration::from_millis(500)));
+            let asked = BTreeSet::from_iter(std::mem::take(&mut self.rig.asked_to_save));
+            runs.into_iter().for_each(|run| self.take_superstep(run, asked.contains(&run)));
+            self.attempts.retain(|run, _| self.rig.passes.contains_key(run));
+            while let Some((run, orders)) = self.rig.sums.pop_first() {
+                for (node, order) in orders {
+                    self.rig.store(run.output(0), 1, &order.routes);
+                    self.rig.tell(node, Report::Run(run, Event::Summed));
+                }
+            }
+        }
+    }
+
+    fn take_superstep(&mut self, run: RunId, is_asked_to_save: bool) {
+        let Self { rig, lengths, attempts } = self;
+        let Some(orders) = rig.passes.get(&run).cloned() else { return };
+        let (&first, order) = orders.first_key_value().unwrap();
+        let superstep = order.resume.map_or(0, |checkpoint| checkpoint.number);
+        let attempt =
+            attempts.entry(run).or_insert(Attempt { superstep, answered: LaneSet::default(), saving: None });
+        attempt.superstep += 1;
+        rig.tell(first, Report::Run(run, Event::Reached(attempt.superstep)));
+
+        let is_open = |&lane: &usize| !order.withdrawn.contains(lane) && !attempt.answered.contains(lane);
+        let open = (0..order.jobs.len()).filter(is_open);
+        let ended: Vec<_> =
+            open.filter(|&lane| lengths[&order.jobs[lane].name] <= attempt.superstep).collect();
+        ended.iter().for_each(|&lane| attempt.answered.insert(lane));
+        let saved = attempt.saving.take_if(|(superstep, _)| attempt.superstep >= *superstep + SAVING - 1);
+        if is_asked_to_save && attempt.saving.is_none() {
+            attempt.saving = Some((attempt.superstep, attempt.answered));
+        }
+        for (&node, order) in &orders {
+            if !ended.is_empty() {
+                let answers = rig.store_answers(run, order, ended.iter().copied());
+                rig.tell(
+                    node,
+                    Report::Run(run, Event::Answered(answers, rig.report.clone(), rig.version(run))),
+                );
+            }
+            if let Some((superstep, answered)) = saved {
+                rig.store(run.checkpoint(superstep), 1, &order.routes);
+                rig.tell(node, Report::Run(run, Event::Checkpointed(superstep, answered, rig.version(run))));
+            }
+        }
+    }
+}

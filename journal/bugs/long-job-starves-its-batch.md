@@ -1,0 +1,15 @@
+# On one host a long job starved another user of its batch
+
+**State:** mended.
+
+**How it showed.** A job of half a second never started beside another user's long one, with slots and memory free.
+
+**Cause.** `is_extravagant` holds a pass back while its batch keeps the cores busy, and had no limit in time.
+
+**Fix.** [The rule for every wait](every-wait-ends.md). A job with a claim is never extravagant.
+
+**Test.** `crates/coordinator/src/cluster/tests/waits.rs`, `a_long_job_does_not_starve_another_user_of_its_batch_on_one_host`, which fails on the earlier scheduler. The reproduction says `held`.
+
+**Cost.** That of [the rule](every-wait-ends.md).
+
+**Attempt to break it.** Not yet made.
