@@ -6,14 +6,14 @@
 
 **Cause.** The command cleared its folders before it knew whether it was a repeat.
 
-**Fix.** A download's label has its batch's key. Before it submits, the command removes only tables that it can show to be another
-run's: those with another key, or with no key and another snapshot. Once the batch is accepted it removes those that are neither
-its jobs' nor of its key and snapshot. The rest stay until they are replaced, or their job fails.
+**Fix.** With a key, the command first removes only tables of another snapshot. Once the batch is accepted it removes those that
+are not its jobs'. If the cluster knows neither key nor snapshot, it removes those whose jobs the cluster does know. A first
+version kept the key in the file's label; the audit showed that two downloads of one job then differed in their bytes.
 
 **Test.** `tests/cluster/downloads.rs`, `a_repeated_key_keeps_its_own_downloads_and_a_new_key_does_not`, found the folder empty
 with 9fc7536. The reproduction says `held`.
 
-**Cost.** Labels have new fields. A key that is wrongly used again on another night is refused as before, and now leaves the first
-night's tables.
+**Cost.** A keyed command that cannot reach the cluster, or is refused, leaves earlier tables on a snapshot of the same name. It
+exits with an error. One with such tables in its folder submits twice.
 
 **Attempt to break it.** Not yet made.

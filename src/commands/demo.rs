@@ -93,7 +93,7 @@ impl Args {
                 user: None,
             })
             .await?;
-        let batch = submit::follow(&client, batch, Some(&results), None, console).await?;
+        let batch = submit::follow(&client, batch, Some(&results), console).await?;
         file.report_failures(&batch)?;
         console.note(format!(
             "Ran {} jobs, stored each result on two machines, and downloaded it.",

@@ -27,17 +27,15 @@ pub fn local_destination(text: &str) -> Result<PathBuf> {
 }
 
 /// The text that tells a download from any other, and is stored with it.
-/// Two clusters may give the same id, so the time of submission is part of it. `key` is that of a `submit`.
-pub fn label(job: &JobStatus, rows: &RowsRequest, key: Option<&str>) -> String {
+/// Two clusters may give the same id, so the time of submission is part of it. Every download of the same rows
+/// has the same bytes, so nothing of the command may be.
+pub fn label(job: &JobStatus, rows: &RowsRequest) -> String {
     let JobStatus { id, name, graph, submitted_at, .. } = job;
     let RowsRequest { top, ids, path_to, with } = rows;
     let mut label = json!({ "job": id, "name": name, "graph": graph, "submitted_at": submitted_at, "with": with, "top": top });
     if ids.is_some() || path_to.is_some() {
         label["ids"] = json!(ids);
         label["path_to"] = json!(path_to);
-    }
-    if let Some(key) = key {
-        label["key"] = json!(key);
     }
     label.to_string()
 }

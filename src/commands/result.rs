@@ -56,7 +56,7 @@ impl Args {
             return Ok(());
         };
         let job = client.job(id).await?;
-        let label = label(&job, &request, None);
+        let label = label(&job, &request);
         let is_whole = matches!(request, RowsRequest { top: None, ids: None, path_to: None, .. });
         // An earlier table stays until its replacement is whole, unless there will be none.
         if has_no_result(&job) {

@@ -4,13 +4,14 @@
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use clap::value_parser;
 use futures::StreamExt;
 use futures::channel::mpsc;
-use phantom_api::{Batch, ErrorKind, JobState, JobStatus, Submission};
+use phantom_api::{Batch, ErrorKind, JobId, JobState, JobStatus, Submission};
 use phantom_client::{Client, fresh_key};
 use phantom_io::tables::output::{self, Origin};
 use tokio::runtime::Handle;
@@ -62,35 +63,27 @@ impl Args {
         let file = BatchFile::read(&self.file)?;
         let is_chosen_key = self.key.is_some();
         let key = self.key.unwrap_or_else(fresh_key);
-        if let Some(out) = &self.out {
-            in_folder(out, output::create_parent).await?;
-            // This comes before the batch is submitted, so that nothing stale remains wherever the command stops. But with
-            // a key this may be a repeat, and the tables in the folder the only copies of that batch's results.
-            let is_stale = |name| {
-                let key = key.clone();
-                let graph = self.graph.clone();
-                let may_be_own = move |origin: &Origin| match &origin.key {
-                    Some(earlier) => *earlier == key,
-                    None => is_chosen_key && origin.graph.as_ref() == Some(&graph),
-                };
-                (name, move |origin: &Origin| !may_be_own(origin))
-            };
-            withdraw_all(out, file.names().map(is_stale)).await?;
-        }
         let jobs = file.jobs();
         let Self { graph, loaded_by, checkpoint_every, no_sharing, groups, .. } = self;
         let submission =
             Submission { key, graph, loaded_by, jobs, checkpoint_every, no_sharing, groups, user: None };
+        if let Some(out) = &self.out {
+            in_folder(out, output::create_parent).await?;
+            // This comes before the batch is queued, so that nothing stale remains wherever the command stops.
+            match is_chosen_key {
+                true => withdraw_other_runs(client, &submission, out, &file).await?,
+                false => withdraw_all(out, file.names().map(|name| (name, |_: &Origin| true))).await?,
+            }
+        }
         let mut batch = submit(client, &submission, self.await_load.unwrap_or_default()).await?;
         let waits = self.wait || self.out.is_some();
         if waits {
             console.note(format!("Queued batch {}; it goes on if this command is stopped.", batch.id));
-            let key = submission.key.as_str();
             if let Some(out) = self.out.as_ref().filter(|_| is_chosen_key) {
-                let tests = batch.jobs.iter().map(|job| (job.name.as_str(), is_of_another_run(job, key)));
+                let tests = batch.jobs.iter().map(|job| (job.name.as_str(), is_of_another(job)));
                 withdraw_all(out, tests).await?;
             }
-            batch = follow(client, batch, self.out.as_deref(), Some(key), console).await?;
+            batch = follow(client, batch, self.out.as_deref(), console).await?;
             warn_of_unconverged_jobs(&batch, console);
         }
         let unfailed = batch.jobs.iter().filter(|job| !has_no_result(job)).count();
@@ -132,12 +125,37 @@ async fn submit(client: &Client, submission: &Submission, patience: Duration) ->
     }
 }
 
-/// Tells a table of another run from one of `job`, or of an earlier batch with its key and snapshot that the cluster has
-/// since forgotten. That stays until it is replaced, or the job fails.
-fn is_of_another_run(job: &JobStatus, key: &str) -> impl Fn(&Origin) -> bool + Send + use<> {
-    let is_of_another = is_of_another(job);
-    let run = (Some(key.to_owned()), Some(job.graph.clone()));
-    move |origin| is_of_another(origin) && (&origin.key, &origin.graph) != (&run.0, &run.1)
+/// A submission with a key may be a repeat, and the tables in `out` the only copies of its batch's results. So this removes
+/// only those that are sure to be another batch's. The rest are judged once the batch has been accepted.
+async fn withdraw_other_runs(
+    client: &Client,
+    submission: &Submission,
+    out: &Path,
+    file: &BatchFile,
+) -> Result<()> {
+    let (note_doubt, doubts) = std::sync::mpsc::channel();
+    let is_on_another_snapshot = |name| {
+        let graph = Some(submission.graph.clone());
+        let note_doubt = note_doubt.clone();
+        (name, move |origin: &Origin| origin.graph != graph || note_doubt.send(origin.job).is_err())
+    };
+    withdraw_all(out, file.names().map(is_on_another_snapshot)).await?;
+    let doubtful = BTreeSet::from_iter(doubts.try_iter().flatten());
+    if doubtful.is_empty()
+        || !client.submit(submission).await.is_err_and(|error| error.kind == ErrorKind::NotFound)
+    {
+        return Ok(());
+    }
+    // The cluster knows neither the snapshot nor the key, so any job that it does know is another batch's.
+    let mut known = BTreeSet::new();
+    for (id, submitted_at) in doubtful {
+        if client.job(JobId(id)).await.is_ok_and(|job| job.submitted_at == submitted_at) {
+            known.insert((id, submitted_at));
+        }
+    }
+    let known = Arc::new(known);
+    let is_known = move |origin: &Origin| origin.job.is_some_and(|job| known.contains(&job));
+    withdraw_all(out, file.names().map(|name| (name, is_known.clone()))).await
 }
 
 /// Removes the table under each job's name, if that job's test says that it is stale.
@@ -157,15 +175,8 @@ async fn withdraw_all(
     outcomes.into_iter().collect()
 }
 
-/// Waits for a batch behind a progress bar, downloading each result to `out` as soon as it is done. `key` is the
-/// batch's.
-pub async fn follow(
-    client: &Client,
-    batch: Batch,
-    out: Option<&Path>,
-    key: Option<&str>,
-    console: &Console,
-) -> Result<Batch> {
+/// Waits for a batch behind a progress bar, downloading each result to `out` as soon as it is done.
+pub async fn follow(client: &Client, batch: Batch, out: Option<&Path>, console: &Console) -> Result<Batch> {
     let bar = console.progress("Running", batch.jobs.len() as u64);
     let (send_done, done) = mpsc::unbounded();
     let bar = &bar;
@@ -186,7 +197,7 @@ pub async fn follow(
         }
     });
     let fetch = async |job: JobStatus| match out {
-        Some(out) if job.state == JobState::Done => download_job(client, &job, out, key).await,
+        Some(out) if job.state == JobState::Done => download_job(client, &job, out).await,
         Some(out) => withdraw_all(out, [(job.name.as_str(), is_of_another(&job))]).await,
         None => Ok(()),
     };
@@ -199,11 +210,11 @@ pub async fn follow(
 }
 
 /// Downloads a result to its folder in `out`. Decoding takes more time than fetching, so it gets a thread.
-async fn download_job(client: &Client, job: &JobStatus, out: &Path, key: Option<&str>) -> Result<()> {
+async fn download_job(client: &Client, job: &JobStatus, out: &Path) -> Result<()> {
     let client = client.clone();
     let id = job.id;
     let folder = out.join(&job.name);
-    let label = label(job, &Default::default(), key);
+    let label = label(job, &Default::default());
     let runtime = Handle::current();
     let thread = spawn_blocking(move || runtime.block_on(download(&client, id, &[], &folder, &label)));
     let outcome = thread.await.expect("a download does not panic");

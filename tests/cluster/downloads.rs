@@ -111,6 +111,22 @@ fn a_repeated_key_keeps_its_own_downloads_and_a_new_key_does_not() -> Result<()>
 }
 
 #[test]
+fn a_new_key_on_a_snapshot_of_the_same_name_leaves_nothing_stale_and_the_same_bytes() -> Result<()> {
+    let fixture = two_nights()?;
+    search(&fixture, "monday")?.words("--key first").succeed()?;
+    fixture.cluster.download(1, &fixture.path("again"))?;
+    assert_eq!(
+        fs::read(fixture.path("again/result.parquet"))?,
+        fs::read(fixture.path("out/near/result.parquet"))?
+    );
+
+    fixture.command("rm --graph monday").succeed()?;
+    search(&fixture, "monday")?.words("--key second").fail(&["monday"])?;
+    assert!(!fixture.path("out/near").exists());
+    Ok(())
+}
+
+#[test]
 fn a_table_that_is_exported_while_a_batch_waits_is_replaced_or_withdrawn() -> Result<()> {
     let fixture = two_nights()?;
     let folder = fixture.path("out/near");

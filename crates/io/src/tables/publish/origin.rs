@@ -26,8 +26,6 @@ pub struct Origin {
     pub job: Option<(u64, u64)>,
     /// The snapshot's name.
     pub graph: Option<String>,
-    /// The key of the `submit` that downloaded it.
-    pub key: Option<String>,
 }
 
 /// The kinds of table.
@@ -61,7 +59,6 @@ impl Origin {
     /// Reads the label of a file with these `columns`.
     pub(in crate::tables) fn from_label(label: &str, columns: &[String]) -> Self {
         let label: Value = serde_json::from_str(label).unwrap_or_default();
-        let text = |key: &str| label[key].as_str().map(str::to_owned);
         let (shape, job) = match label["jobs"].as_array().map(Vec::as_slice) {
             None if ["top", "ids", "path_to"].iter().all(|key| label[key].is_null()) => {
                 (Shape::Downloaded, &label)
@@ -73,7 +70,7 @@ impl Origin {
             Some(_) => (Shape::Joined, &Value::Null),
         };
         let job = job["job"].as_u64().zip(job["submitted_at"].as_u64());
-        Self { shape, job, graph: text("graph"), key: text("key") }
+        Self { shape, job, graph: label["graph"].as_str().map(str::to_owned) }
     }
 
     /// The origin of a file, if Phantom wrote it as a result. A file that cannot be read is an error, and proves nothing.
