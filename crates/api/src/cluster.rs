@@ -71,10 +71,10 @@ pub struct NodeStatus {
     pub process: Process,
     /// Whether it is serving.
     pub state: ProcessState,
-    /// Why work is being kept from it, if it is up but far slower than the nodes on other machines.
+    /// Why work is being kept from it, if it is far slower than the nodes on other machines or its disk hangs.
     #[serde(default)]
     pub slow: Option<String>,
-    /// Why it is given no work, if that is for its links or for failing again and again.
+    /// Why it is given no work, if that is for its links, for a disk that cannot store, or for failing again and again.
     #[serde(default)]
     pub left_out: Option<String>,
     /// Its resident memory at its latest heartbeat, in bytes.

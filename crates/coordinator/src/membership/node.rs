@@ -153,7 +153,7 @@ impl Node {
         })
     }
 
-    /// Why it is left out for its links or its failures, if it is.
+    /// Why it is left out for its links, its disk or its failures, if it is.
     fn exclusion(&self) -> Option<String> {
         let session = self.session.as_ref()?;
         let cut = session.cut_from.as_ref().map(|other| format!("it is cut off from {other}"));

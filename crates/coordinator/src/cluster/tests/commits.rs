@@ -136,7 +136,7 @@ fn one_end_of_a_cut_sits_out_until_a_probe_gets_through() {
 fn status_says_why_a_node_that_cannot_store_is_left_out_for_as_long_as_it_is() {
     let mut rig = one_job_running();
     rig.fail(0, Fault::Disk(address(1), "the disk is full".into()));
-    let why = |rig: &Rig| rig.cluster.members.roster().statuses()[1].slow.clone();
+    let why = |rig: &Rig| rig.cluster.members.roster().statuses()[1].left_out.clone();
     assert_eq!(why(&rig).as_deref(), Some("it cannot store data: the disk is full"));
     rig.wait(20);
     assert_eq!(why(&rig), None);
