@@ -30,6 +30,8 @@ sized by the width of the latest attempt to start, and not of the one that runs.
   With the leader's fix taken out, seeds 17 and 22 of the first 60 failed. CI runs 100, as
   `every_promise_holds_in_groups_of_unequal_room_and_no_checkpoint_is_refused`. The limits bind the leader's plans; no simulated node is stopped at its limit.
 
+The reproduction says `held`: its attempts ran at widths of 64, 4 and 64, and the last resumed from the checkpoint.
+
 **Cost.** 40 bytes in each part, and one hash of a pass's jobs on each node. The catalogue's record of a checkpoint has a new field.
 
 **Attempt to break it.** Not yet made.
