@@ -8,15 +8,17 @@ its jobs, which either standby could have run.
 **Cause.** Leadership depended on the catalogue alone.
 
 **Fix.** A node without a leader calls every coordinator, and standbys now tell the leader who is calling them. If a node that is down has
-called a standby for two failure timeouts and never the leader, or the leader has heard nobody for as long, and a snapshot lacks a shard or
-too few machines are up, the leader leaves out its heartbeats for a failure timeout and a second. If no standby takes over, its term goes
-on. A leader that is cut from the standbys and from only some of the nodes still keeps the lead, and so does one that lacks only memory.
+called a standby for two failure timeouts and never the leader, or the leader has for as long heard no standby and under half of the
+machines, and a snapshot lacks a shard or too few machines are up, the leader leaves out its heartbeats for a failure timeout and a second.
+If no standby takes over, its term goes on. A leader that is cut from the standbys and still has half of the machines keeps the lead, and so
+does one that lacks only memory.
 
 **Test.** `testing/simulation/tests/links.rs`, `a_leader_that_is_cut_off_from_both_copies_of_a_shard_gives_way` and
 `a_leader_that_reaches_only_the_catalogue_gives_way`. With the offer switched off, the cluster was stuck in both.
 `the_lead_is_offered_only_for_nodes_that_are_needed_and_that_call_a_standby_but_not_the_leader`, in
 `crates/coordinator/src/cluster/tests/absences.rs`, holds it to those cases. The reproduction says `held`.
 
-**Cost.** The protocol has a new report. A leader whose nodes and standbys are all down answers clients up to 9 s late, for 9 s in every 33.
+**Cost.** The protocol has a new report. A leader whose nodes and standbys are all down answers clients up to 9 s late, during offers that
+come 24 s apart at first and ten minutes apart in the end.
 
 **Attempt to break it.** Not yet made.

@@ -32,6 +32,8 @@ use crate::view::View;
 const TICK: Duration = Duration::from_millis(100);
 /// A standby takes over after half a failure timeout. The lead is offered for a whole one, and this much more.
 const OFFER_SLACK: Duration = Duration::from_secs(1);
+/// An offer holds up every write, so those that nobody takes grow rarer.
+const LONGEST_BETWEEN_OFFERS: Duration = Duration::from_secs(600);
 
 /// How long a client waits for nodes to write down a stamp. A node that is paused must not hold up every answer.
 const WITNESSING: Duration = Duration::from_secs(2);
@@ -264,6 +266,7 @@ impl Leadership {
             // The lead is offered by leaving out the catalogue's heartbeats. If no standby takes it, this term goes on.
             let mut offered_until = Instant::now();
             let mut next_offer = offered_until;
+            let mut between_offers = self.failure_timeout * STRETCH;
             while self.state.lock().cluster.check_history().is_ok() {
                 // A leader that is only slow keeps the lead for as long as its nodes wait for it.
                 let trust = self.failure_timeout * STRETCH;
@@ -277,7 +280,8 @@ impl Leadership {
                 if Instant::now() >= next_offer && self.state.lock().cluster.should_offer_lead() {
                     warn!("this leader seems cut off from nodes that it needs, and lets a standby take over");
                     offered_until = Instant::now() + self.failure_timeout + OFFER_SLACK;
-                    next_offer = offered_until + self.failure_timeout * STRETCH;
+                    next_offer = offered_until + between_offers;
+                    between_offers = LONGEST_BETWEEN_OFFERS.min(between_offers * 2);
                 }
             }
         };

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use super::node::Node;
 use super::{Coordinators, Membership};
 use crate::ids::NodeId;
 
@@ -30,8 +31,9 @@ impl Membership {
     /// Whether a job that lacks something must wait, and not fail. No time is too long while too few machines are up to
     /// run it anyway, or while this leader has yet to hear from most.
     pub fn awaits_nodes(&self) -> bool {
-        let machines = self.roster.count_machines(&Vec::from_iter(self.roster.iter().map(|(id, _)| id)));
-        self.expects_nodes() || self.too_few_machines().is_some() || 2 * self.heard_machines() < machines
+        let has_heard_few =
+            2 * self.machines_where(|node| !node.is_unheard()) < self.machines_where(|_| true);
+        self.expects_nodes() || self.too_few_machines().is_some() || has_heard_few
     }
 
     /// Whether the ring changed so lately that nodes which have never been seen may still be starting.
@@ -55,16 +57,15 @@ impl Membership {
     }
 
     /// Whether it seems to be this leader that is cut off, and not the nodes that it lacks: a standby has long been called
-    /// by one of those, or else this leader hears nobody at all.
+    /// by one of those, or else this leader hears no standby, and under half of the machines.
     pub fn suspects_own_links(&self, coordinators: &Coordinators) -> bool {
         let patience = SHORTEST_STRANDING.max(self.failure_timeout * 2);
         let Some(then) = self.now.checked_sub(patience) else { return false };
         let is_down =
             |name| self.roster.named(name).is_some_and(|node| self.roster.session_of(node).is_none());
-        let hears_nobody = self.roster.count() > 0
-            && self.roster.sessions().next().is_none()
-            && coordinators.are_all_others_silent();
-        coordinators.stranded_since(then).any(is_down) || (hears_nobody && self.ring_changed_at <= then)
+        let hears_few = coordinators.are_all_others_silent()
+            && 2 * self.machines_where(|node| node.session.is_some()) < self.machines_where(|_| true);
+        coordinators.stranded_since(then).any(is_down) || (hears_few && self.ring_changed_at <= then)
     }
 
     /// Whether this leader is new, and some nodes have yet to find it.
@@ -73,9 +74,9 @@ impl Membership {
             && self.roster.iter().any(|(_, node)| node.is_unheard())
     }
 
-    fn heard_machines(&self) -> usize {
-        let heard = self.roster.iter().filter(|(_, node)| !node.is_unheard());
-        self.roster.count_machines(&Vec::from_iter(heard.map(|(id, _)| id)))
+    fn machines_where(&self, counts: impl Fn(&Node) -> bool) -> usize {
+        let nodes = self.roster.iter().filter(|(_, node)| counts(node));
+        self.roster.count_machines(&Vec::from_iter(nodes.map(|(id, _)| id)))
     }
 
     fn patience(&self) -> Duration {

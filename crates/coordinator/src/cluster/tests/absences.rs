@@ -105,3 +105,16 @@ fn the_lead_is_offered_only_for_nodes_that_are_needed_and_that_call_a_standby_bu
     assert!(!offers(0..4, &["stranger"], false));
     assert!(!offers(0..2, &["n0"], true));
 }
+
+#[test]
+fn a_leader_that_hears_no_standby_offers_the_lead_if_it_has_lost_most_machines() {
+    for (dead, offers) in [(2, false), (3, true)] {
+        let mut rig = one_job_done(5);
+        let process = Process { id: "standby".into(), ..Process::default() };
+        rig.act(|cluster| cluster.hello(SessionId(1000), Hello::Standby(process)));
+        rig.act(|cluster| cluster.goodbye(SessionId(1000)));
+        (0..dead).for_each(|node| rig.kill(node));
+        rig.wait(20);
+        assert_eq!(rig.cluster.should_offer_lead(), offers);
+    }
+}
