@@ -2,7 +2,7 @@
 
 **State:** mended.
 
-**How it showed.** Reported once, and confirmed in the code: a download cleared every file that had Phantom's label.
+**How it showed.** With 9fc7536 the command exited with 0, and left one row where the joined table had been.
 
 **Cause.** Any table of Phantom's counted as an earlier version of any other.
 

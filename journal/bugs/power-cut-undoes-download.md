@@ -13,6 +13,8 @@ has none for folders.
 **Test.** `crates/io/src/tables/publish/tests.rs`, `each_step_is_durable_before_the_next_and_before_success_is_reported`, holds
 the order of the calls, and fails without the last sync. The reproduction says `held`. It cuts the power of a real file system.
 
-**Cost.** A download makes about five syncs where it made two, and removing an earlier table four where it made none.
+**Cost.** A download makes about five syncs where it made two, and removing an earlier table four where it made none. In one rough
+run, of a debug build against a release of 9fc7536 on a busy host, 200 tiny downloads over earlier ones took 0.7 s against 0.5,
+and their export 7.8 s against 6.4.
 
 **Attempt to break it.** Not yet made.
