@@ -16,7 +16,7 @@ earlier candidate waits on, is now kept (`round.rs`).
 
 Three choices limit the rule, and are documented. A batch whose passes keep starting gives its users no claims, or the 40 users of a night would suspend each
 other all the time. A pass that has been suspended eight times waits twice as long, because a checkpoint may lack some of the work
-([deep searches](deep-search-checkpoints-hold-nothing.md)) and short turns would then never end it. Loads and exports are not suspended, so work that
+([tails that find no room](deep-search-checkpoints-hold-nothing.md)) and short turns would then never end it. Loads and exports are not suspended, so work that
 needs their memory still waits for their end, as does a second user's load.
 
 **Test.** `crates/coordinator/src/cluster/tests/waits.rs`. `under_random_events_every_visitor_gets_a_turn_in_time_and_a_suspended_job_ends` holds both properties among greedy users,

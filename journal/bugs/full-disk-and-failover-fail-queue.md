@@ -1,13 +1,18 @@
-# A full disk and a change of leader fail the queue
+# A full disk and a new leader failed queued jobs
 
-**State:** open.
+**State:** mended.
 
-**How it showed.** At 9fc7536: while one disk of three was full, a new leader failed the queued jobs of a user who had a result, as over a
-`stored_bytes` quota of 0.
+**How it showed.** While one disk was full, a change of leader failed the queued jobs of every user who had a result, as over a quota of 0.
 
-**Cause.** Suspected, from reading the code. The default quota is the room on the disks, which is extrapolated from the first heartbeats,
-and those may be the full disk's alone (`crates/coordinator/src/membership/roster.rs`, `crates/coordinator/src/tables/quotas.rs`).
+**Cause.** The default of `stored_bytes` was extrapolated from whichever nodes had sent a heartbeat, and a new leader took every result that it read from
+the catalogue for a new one, and so enforced that default at once.
 
-**What was tried.** No fix has been tried yet.
+**Fix.** Results that are read from the catalogue are not new. The room on the disks is unknown until half of the nodes have told of theirs, and more
+than one of several.
 
-**Test.** `tests/known_issues/test_full_disk_and_failover_fail_queue.py`, which is marked as expected to fail.
+**Test.** `crates/coordinator/src/cluster/tests/quotas.rs`, `a_new_leader_that_has_heard_only_from_a_full_disk_fails_and_refuses_nothing`, which fails without the fix.
+The reproduction says `held`.
+
+**Cost.** While most nodes are down, the default of `stored_bytes` does not apply. A limit that the operator has set does.
+
+**Attempt to break it.** Not yet made.

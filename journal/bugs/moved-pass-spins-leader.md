@@ -9,7 +9,7 @@ was made again without end.
 
 **Fix.** The destination is used only if the pass resumes there at once. Otherwise it is placed like any other.
 
-**Test.** `crates/coordinator/src/cluster/tests/moves.rs`, `a_pass_that_does_not_fit_at_its_destination_goes_on_elsewhere`. Without the fix it never ends.
+**Test.** `crates/coordinator/src/cluster/tests/moves.rs`, `a_pass_that_does_not_fit_at_its_destination_goes_on_elsewhere`. Without the fix it never ends. Seed 1744 now returns.
 
 **Cost.** None known.
 

@@ -8,7 +8,8 @@
 
 **Fix.** [The rule for every wait](every-wait-ends.md).
 
-**Test.** `crates/coordinator/src/cluster/tests/waits.rs`, `passes_that_are_stacked_on_groups_of_every_size_do_not_shut_another_user_out`, which fails on the earlier scheduler. The reproduction says `held`.
+**Test.** `crates/coordinator/src/cluster/tests/waits.rs`, `a_pass_is_suspended_for_a_user_who_finds_every_slot_taken`, which fails on the earlier scheduler.
+It takes the twelve slots with twelve users. No test of the state machine stacks them in groups: one that tried passed without the fix too. The reproduction says `held`.
 
 **Cost.** That of [the rule](every-wait-ends.md).
 

@@ -59,8 +59,9 @@ impl Roster {
         self.nodes.keys().map(|&node| self.threads(node)).sum()
     }
 
-    /// The room on all nodes' disks, if any has said. A disk that several nodes share counts once. A node that is down
-    /// counts as an average one, so that an outage does not shrink anyone's quota.
+    /// The room on all nodes' disks, if half of them have said, and more than one of several. A disk that several nodes
+    /// share counts once. A node that is down counts as an average one, so that an outage does not shrink anyone's
+    /// quota.
     pub fn free_disk_bytes(&self) -> Option<u64> {
         let mut disks = BTreeMap::new();
         let mut heard = 0;
@@ -68,6 +69,10 @@ impl Roster {
             let Some(free) = session.free_space else { continue };
             disks.insert((session.address.host(), free.device), free.bytes);
             heard += 1;
+        }
+        // The few that have spoken may be the ones that are full.
+        if heard < self.nodes.len().div_ceil(2).max(self.nodes.len().min(2)) as u64 {
+            return None;
         }
         let bytes = disks.into_values().fold(0, u64::saturating_add);
         Some(bytes.checked_div(heard)?.saturating_mul(self.nodes.len() as u64))

@@ -6,6 +6,7 @@ use phantom_api::{Quota, Resource, Result};
 use phantom_protocol::Allowance;
 
 use crate::job_line::JobLine;
+use crate::tables::records::SnapshotRecord;
 use crate::view::View;
 
 /// What a row of a result counts as. Parts are packed and hold no ids, so most take less.
@@ -71,11 +72,18 @@ fn storage_limit(view: View, user: Option<&str>) -> u64 {
 }
 
 fn stored_bytes(view: View, user: &str) -> u64 {
-    let graphs = view.tables.snapshots.listed().map(|snapshot| &snapshot.graph);
-    let loaded = graphs.filter(|graph| graph.user.as_deref() == Some(user)).map(|graph| graph.bytes);
+    let snapshots =
+        view.tables.snapshots.iter().filter(|snapshot| snapshot.graph.user.as_deref() == Some(user));
+    let loaded = snapshots.map(bytes_kept_of);
     let loading = view.loads.of_user(user).map(|load| load.source.bytes());
     let rows = view.tables.jobs.quotas().used(user, Resource::ResultRows);
     loaded.chain(loading).fold(rows.saturating_mul(ROW_BYTES), u64::saturating_add)
+}
+
+/// A removed snapshot keeps its ids for as long as it has results. String ids may be nearly all that it stored.
+fn bytes_kept_of(snapshot: &SnapshotRecord) -> u64 {
+    let SnapshotRecord { shape, graph, removed, .. } = snapshot;
+    if *removed && !shape.text_ids { shape.vertices() * size_of::<i64>() as u64 } else { graph.bytes }
 }
 
 /// How many snapshots a user has loaded or is loading.

@@ -58,6 +58,8 @@ impl Jobs {
             results_by_snapshot: Counts(BTreeMap::new()),
         };
         jobs.values().for_each(|job| table.count_in(job));
+        // These results are not new. The leader that committed them has enforced their users' quotas.
+        table.quotas.take_grown();
         table.jobs = jobs;
         table
     }

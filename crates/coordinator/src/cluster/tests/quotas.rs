@@ -254,3 +254,34 @@ fn a_job_fails_if_the_ids_that_its_nodes_have_sampled_are_too_long_together() {
     rig.wait(30);
     assert!(rig.disks.iter().flatten().all(|((object, _), _)| object.kind != Kind::Output));
 }
+
+#[test]
+fn a_new_leader_that_has_heard_only_from_a_full_disk_fails_and_refuses_nothing() {
+    let mut rig = Rig::new(3, None);
+    rig.submit(vec![lone(0, "ann")]);
+    rig.finish();
+    rig.submit((1..10).map(|number| lone(number, "ann")).collect());
+    rig.change_leader();
+    rig.start(0);
+    let full = Vitals { free_space: Some(FreeSpace { device: 1, bytes: 0 }), ..Vitals::default() };
+    rig.tell(0, Report::Heartbeat(full));
+    (1..3).for_each(|node| rig.start(node));
+    assert!(rig.cluster.job_statuses().iter().all(|job| job.state != JobState::Failed));
+    rig.try_submit(vec![lone(10, "ann")]).unwrap();
+}
+
+#[test]
+fn the_ids_of_a_removed_snapshot_count_for_as_long_as_a_result_keeps_them() {
+    let mut rig = Rig::new(2, None);
+    rig.begin(&load_request("k", "own", 1000, Some("eve"))).unwrap();
+    let used = |rig: &Rig| rig.cluster.quota(Some("eve")).used[&Resource::StoredBytes];
+    let ids = 8 * rig.cluster.tables.snapshots.named("own").unwrap().shape.vertices();
+    let submission = rig.submission(vec![lone(0, "eve")]);
+    let submission = Submission { graph: "own".into(), user: Some("eve".into()), ..submission };
+    rig.act(|cluster| cluster.submit(submission)).unwrap();
+    rig.finish();
+    rig.act(|cluster| cluster.remove_graph("own", Some("eve"))).unwrap();
+    assert_eq!(used(&rig), ids + 8 * rig.job(1).rows.unwrap());
+    rig.act(|cluster| cluster.remove_job(JobId(1))).unwrap();
+    assert_eq!(used(&rig), 0);
+}

@@ -89,30 +89,6 @@ fn a_pass_is_suspended_for_a_user_who_finds_every_slot_taken() {
 }
 
 #[test]
-fn passes_that_are_stacked_on_groups_of_every_size_do_not_shut_another_user_out() {
-    let mut working = Working::new(Rig::new(32, None));
-    let mut number = 0;
-    for (groups, count) in [(32, 1), (1, 4), (2, 7), (4, 13), (8, 25), (16, 49), (32, 97), (2, 3)] {
-        let graph = format!("for-{groups}");
-        if working.rig.cluster.tables.snapshots.named(&graph).is_err() {
-            working.rig.begin(&load_request(&graph, &graph, 1000, None)).unwrap();
-        }
-        let queued =
-            working.rig.cluster.job_statuses().into_iter().filter(|job| job.state == JobState::Queued);
-        queued.for_each(|job| working.rig.act(|cluster| cluster.cancel(job.id)).unwrap());
-        working.submit(
-            &graph,
-            (number..number + count).map(|it| (small(it, "greedy"), ENDLESS)).collect(),
-            groups,
-        );
-        working.work(4);
-        number += count;
-    }
-    let job = working.submit("for-2", vec![(small(0, "analyst"), 1)], 0);
-    assert!(working.seconds_until_done(job, PROMISED).is_some());
-}
-
-#[test]
 fn a_request_for_groups_that_cannot_be_formed_holds_up_no_other_job() {
     let edges = 50_000_000;
     let on = |nodes| phantom_layout::estimate(edges / 20, edges, nodes, Mirroring::Partial);
