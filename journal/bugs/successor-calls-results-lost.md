@@ -10,11 +10,14 @@ failed.
 
 **Fix.** `membership/absences.rs` tells the two apart. While any node is unheard, a leader calls nothing lost for eight failure timeouts and
 at least 25 s, nor ever before it has heard one node. Clients are told `Unavailable`, and try again.
+So that `jobs` does not show done jobs on too few machines meanwhile, a leader with other coordinators on record also answers nobody for up to
+16 s while several machines are unheard (`a_successor_answers_nobody_for_as_long_as_a_leader_without_its_catalogue_keeps_the_nodes`).
 
 **Test.** `crates/coordinator/src/cluster/tests/absences.rs`, `a_new_leader_calls_nothing_lost_while_nodes_may_still_follow_the_last`.
 Without the fix the manifest was refused as `Lost`. The reproduction says `held`.
 
-**Cost.** After a change of leader with a machine down, a true loss is told after 64 s instead of 8 s, and a lost snapshot cannot be loaded
+**Cost.** With standbys and several machines down, a new leader answers clients after 16 s instead of 8 s.
+After a change of leader with a machine down, a true loss is told after 64 s instead of 8 s, and a lost snapshot cannot be loaded
 again under its name until then.
 
 **Attempt to break it.** Not yet made.

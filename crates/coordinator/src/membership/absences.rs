@@ -13,6 +13,8 @@ use crate::ids::NodeId;
 const PATIENCE: u32 = 8;
 /// However short that is, a new leader waits this long. One that cannot reach the catalogue keeps its nodes for 15 s.
 const LONGEST_HANDOVER: Duration = Duration::from_secs(25);
+/// For so long it also keeps clients waiting, if several machines may still follow another coordinator.
+const HANDOVER: Duration = Duration::from_secs(16);
 /// A node is not taken for stranded sooner, because one that is turned away calls the leader only every few seconds.
 const SHORTEST_STRANDING: Duration = Duration::from_secs(6);
 
@@ -66,6 +68,13 @@ impl Membership {
         let hears_few = coordinators.are_all_others_silent()
             && 2 * self.machines_where(|node| node.session.is_some()) < self.machines_where(|_| true);
         coordinators.stranded_since(then).any(is_down) || (hears_few && self.ring_changed_at <= then)
+    }
+
+    /// Whether several machines may still follow the last leader, so that outputs would seem to be on too few.
+    pub fn may_follow_another(&self, coordinators: &Coordinators) -> bool {
+        self.now < self.took_over_at + HANDOVER
+            && coordinators.has_others()
+            && self.machines_where(Node::is_unheard) > 1
     }
 
     /// Whether this leader is new, and some nodes have yet to find it.

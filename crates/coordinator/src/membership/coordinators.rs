@@ -61,9 +61,14 @@ impl Coordinators {
         callers.filter(move |&(_, &since)| since <= then).map(|(name, _)| name.as_str())
     }
 
+    /// Whether any other coordinator has ever stood for leader.
+    pub fn has_others(&self) -> bool {
+        self.by_name.len() > 1
+    }
+
     /// Whether there are other coordinators, and none of them is heard.
     pub fn are_all_others_silent(&self) -> bool {
-        self.by_name.len() > 1 && self.standbys.is_empty()
+        self.has_others() && self.standbys.is_empty()
     }
 
     pub fn statuses(&self) -> Vec<CoordinatorStatus> {

@@ -118,3 +118,15 @@ fn a_leader_that_hears_no_standby_offers_the_lead_if_it_has_lost_most_machines()
         assert_eq!(rig.cluster.should_offer_lead(), offers);
     }
 }
+
+#[test]
+fn a_successor_answers_nobody_for_as_long_as_a_leader_without_its_catalogue_keeps_the_nodes() {
+    let mut rig = one_job_done(4);
+    let process = Process { id: "other".into(), ..Process::default() };
+    rig.act(|cluster| cluster.hello(SessionId(1000), Hello::Standby(process)));
+    rig.change_leader();
+    rig.wait(15);
+    assert!(!rig.cluster.is_assembled());
+    rig.wait(2);
+    assert!(rig.cluster.is_assembled());
+}
