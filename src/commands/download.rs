@@ -41,16 +41,16 @@ pub fn label(job: &JobStatus, rows: &RowsRequest) -> String {
 }
 
 /// Makes a call on the folder `out` that blocks.
-pub async fn in_folder(
+pub async fn in_folder<T: Send + 'static>(
     out: &Path,
-    call: impl FnOnce(&str) -> Result<(), phantom_io::tables::Error> + Send + 'static,
-) -> Result<()> {
+    call: impl FnOnce(&str) -> Result<T, phantom_io::tables::Error> + Send + 'static,
+) -> Result<T> {
     let folder = out.to_str().with_context(|| format!("the path {} is not UTF-8", out.display()))?.to_owned();
     Ok(tokio::task::spawn_blocking(move || call(&folder)).await??)
 }
 
 /// Tells the tables of all other jobs from those of `job`. A copy of its own result may be the last one there is.
-pub fn is_of_another(job: &JobStatus) -> impl Fn(&Origin) -> bool + Send + use<> {
+pub fn is_of_another(job: &JobStatus) -> impl Fn(&Origin) -> bool + Copy + Send + use<> {
     let own = Some((job.id.0, job.submitted_at));
     move |origin| origin.job != own
 }

@@ -13,6 +13,7 @@ mod download;
 pub mod estimate;
 pub mod export;
 pub mod generate;
+mod job_folders;
 pub mod jobs;
 pub mod load;
 pub mod quota;

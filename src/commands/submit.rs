@@ -4,24 +4,21 @@
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use clap::value_parser;
 use futures::StreamExt;
 use futures::channel::mpsc;
-use phantom_api::{Batch, ErrorKind, JobId, JobState, JobStatus, Submission};
+use phantom_api::{Batch, ErrorKind, JobState, JobStatus, Submission};
 use phantom_client::{Client, fresh_key};
-use phantom_io::tables::output::{self, Origin};
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 
 use super::batch_file::{BatchFile, has_no_result};
-use super::download::{destination, download, in_folder, is_of_another, label};
+use super::download::{destination, download, is_of_another, label};
+use super::job_folders::{FOLDERS_AT_ONCE, JobFolders};
 use crate::console::Console;
-
-const DOWNLOADS_AT_ONCE: usize = 8;
 
 const LOAD_POLL: Duration = Duration::from_millis(100);
 
@@ -61,27 +58,31 @@ pub struct Args {
 impl Args {
     pub async fn run(self, client: &Client, console: &Console) -> Result<()> {
         let file = BatchFile::read(&self.file)?;
-        let is_chosen_key = self.key.is_some();
         let key = self.key.unwrap_or_else(fresh_key);
         let jobs = file.jobs();
         let Self { graph, loaded_by, checkpoint_every, no_sharing, groups, .. } = self;
         let submission =
             Submission { key, graph, loaded_by, jobs, checkpoint_every, no_sharing, groups, user: None };
-        if let Some(out) = &self.out {
-            in_folder(out, output::create_parent).await?;
-            // This comes before the batch is queued, so that nothing stale remains wherever the command stops.
-            match is_chosen_key {
-                true => withdraw_other_runs(client, &submission, out, &file).await?,
-                false => withdraw_all(out, file.names().map(|name| (name, |_: &Origin| true))).await?,
-            }
+        let folders = self.out.as_deref().map(JobFolders);
+        if let Some(folders) = folders {
+            folders.prepare(file.names()).await?;
         }
-        let mut batch = submit(client, &submission, self.await_load.unwrap_or_default()).await?;
+        let mut batch = match (client.submit(&submission).await, self.await_load) {
+            (Err(error), Some(patience)) if error.kind == ErrorKind::NotFound && !patience.is_zero() => {
+                let accepted = await_load(client, &submission, patience);
+                match folders {
+                    Some(folders) => folders.empty_pending(accepted, file.names(), console).await?,
+                    None => accepted.await?,
+                }
+            }
+            (outcome, _) => outcome?,
+        };
         let waits = self.wait || self.out.is_some();
         if waits {
             console.note(format!("Queued batch {}; it goes on if this command is stopped.", batch.id));
-            if let Some(out) = self.out.as_ref().filter(|_| is_chosen_key) {
+            if let Some(folders) = folders {
                 let tests = batch.jobs.iter().map(|job| (job.name.as_str(), is_of_another(job)));
-                withdraw_all(out, tests).await?;
+                folders.set_aside(tests, console).await;
             }
             batch = follow(client, batch, self.out.as_deref(), console).await?;
             warn_of_unconverged_jobs(&batch, console);
@@ -113,7 +114,7 @@ fn warn_of_unconverged_jobs(batch: &Batch, console: &Console) {
 }
 
 /// Submits a batch, and tries again for so much `patience` while the cluster has not heard of its snapshot.
-async fn submit(client: &Client, submission: &Submission, patience: Duration) -> Result<Batch> {
+async fn await_load(client: &Client, submission: &Submission, patience: Duration) -> Result<Batch> {
     let start = Instant::now();
     loop {
         match client.submit(submission).await {
@@ -123,56 +124,6 @@ async fn submit(client: &Client, submission: &Submission, patience: Duration) ->
             outcome => return Ok(outcome?),
         }
     }
-}
-
-/// A submission with a key may be a repeat, and the tables in `out` the only copies of its batch's results. So this removes
-/// only those that are sure to be another batch's. The rest are judged once the batch has been accepted.
-async fn withdraw_other_runs(
-    client: &Client,
-    submission: &Submission,
-    out: &Path,
-    file: &BatchFile,
-) -> Result<()> {
-    let (note_doubt, doubts) = std::sync::mpsc::channel();
-    let is_on_another_snapshot = |name| {
-        let graph = Some(submission.graph.clone());
-        let note_doubt = note_doubt.clone();
-        (name, move |origin: &Origin| origin.graph != graph || note_doubt.send(origin.job).is_err())
-    };
-    withdraw_all(out, file.names().map(is_on_another_snapshot)).await?;
-    let doubtful = BTreeSet::from_iter(doubts.try_iter().flatten());
-    if doubtful.is_empty()
-        || !client.submit(submission).await.is_err_and(|error| error.kind == ErrorKind::NotFound)
-    {
-        return Ok(());
-    }
-    // The cluster knows neither the snapshot nor the key, so any job that it does know is another batch's.
-    let mut known = BTreeSet::new();
-    for (id, submitted_at) in doubtful {
-        if client.job(JobId(id)).await.is_ok_and(|job| job.submitted_at == submitted_at) {
-            known.insert((id, submitted_at));
-        }
-    }
-    let known = Arc::new(known);
-    let is_known = move |origin: &Origin| origin.job.is_some_and(|job| known.contains(&job));
-    withdraw_all(out, file.names().map(|name| (name, is_known.clone()))).await
-}
-
-/// Removes the table under each job's name, if that job's test says that it is stale.
-async fn withdraw_all(
-    out: &Path,
-    tests: impl IntoIterator<Item = (&str, impl Fn(&Origin) -> bool + Send + 'static)>,
-) -> Result<()> {
-    let clearings = tests.into_iter().map(async |(name, is_stale)| {
-        let folder = out.join(name);
-        in_folder(&folder, move |folder| output::withdraw(folder, is_stale)).await?;
-        // A job without a result has no folder. This fails, as it should, if the folder holds anything.
-        let _ = std::fs::remove_dir(folder);
-        Ok(())
-    });
-    // One folder that cannot be cleared does not leave the others stale.
-    let outcomes: Vec<_> = futures::stream::iter(clearings).buffered(DOWNLOADS_AT_ONCE).collect().await;
-    outcomes.into_iter().collect()
 }
 
 /// Waits for a batch behind a progress bar, downloading each result to `out` as soon as it is done.
@@ -197,11 +148,14 @@ pub async fn follow(client: &Client, batch: Batch, out: Option<&Path>, console: 
         }
     });
     let fetch = async |job: JobStatus| match out {
-        Some(out) if job.state == JobState::Done => download_job(client, &job, out).await,
-        Some(out) => withdraw_all(out, [(job.name.as_str(), is_of_another(&job))]).await,
+        Some(out) if job.state == JobState::Done => {
+            download_job(client, &job, out).await?;
+            JobFolders(out).forget_earlier(&job).await
+        }
+        Some(out) => JobFolders(out).withdraw(&job).await,
         None => Ok(()),
     };
-    let downloads = done.map(fetch).buffer_unordered(DOWNLOADS_AT_ONCE).collect::<Vec<_>>();
+    let downloads = done.map(fetch).buffer_unordered(FOLDERS_AT_ONCE).collect::<Vec<_>>();
     // One download that fails stops neither the others nor the wait.
     let (batch, downloads) = tokio::join!(waiting, downloads);
     let batch = batch?;

@@ -1,5 +1,6 @@
 //! A result's folder holds the latest run's answer or nothing, and the user's own files are left alone.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 
@@ -33,19 +34,69 @@ fn a_night_that_gives_no_result_leaves_none_under_the_jobs_name() -> Result<()> 
     let fixture = two_nights()?;
     let folder = fixture.path("out/near");
     fixture.write("out/near/notes.txt", "mine")?;
-    for graph in ["tuesday", "never-loaded"] {
-        search(&fixture, "monday")?.succeed()?;
-        assert_eq!(names(&folder), ["_SUCCESS", "notes.txt", "result.parquet"]);
-        fixture.write("out/near/.draft-a1B2c3", "left by a download that was killed")?;
-        search(&fixture, graph)?.fail(&[])?;
-        assert_eq!(names(&folder), ["notes.txt"]);
-    }
+    search(&fixture, "monday")?.succeed()?;
+    assert_eq!(names(&folder), ["_SUCCESS", "notes.txt", "result.parquet"]);
+    fixture.write("out/near/.draft-a1B2c3", "left by a download that was killed")?;
+    search(&fixture, "tuesday")?.fail(&[])?;
+    assert_eq!(names(&folder), ["notes.txt"]);
+    assert_eq!(names(&fixture.path("out")), ["near"]);
 
     search(&fixture, "tuesday")?.fail(&[])?;
     let failed = fixture.job("near")?.id;
     search(&fixture, "monday")?.succeed()?;
     fixture.command(&format!("result {failed}")).path("--out", &folder).fail(&[])?;
     assert_eq!(names(&folder), ["notes.txt"]);
+    Ok(())
+}
+
+#[test]
+fn a_batch_that_is_refused_removes_nothing() -> Result<()> {
+    let fixture = two_nights()?;
+    let folder = fixture.path("out/near");
+    let contents = || {
+        let files = files_under(&fixture.path("out"))?.into_iter();
+        files.map(|file| Ok((fs::read(&file)?, file))).collect::<Result<BTreeSet<_>>>()
+    };
+    search(&fixture, "monday")?.succeed()?;
+    for earlier in ["result 1 --out", "export 1 --to"] {
+        let (command, flag) = earlier.rsplit_once(' ').context("it has a flag")?;
+        let destination = if flag == "--out" { folder.clone() } else { fixture.path("out") };
+        fixture.command(command).path(flag, destination).succeed()?;
+        let before = contents()?;
+        for (graph, flags) in [
+            ("mistyped", "--no-sharing"),
+            ("mistyped", "--key new"),
+            ("mistyped", "--await-load 100ms"),
+            ("tuesday", "--loaded-by another"),
+        ] {
+            search(&fixture, graph)?.words(flags).fail(&[graph])?;
+            assert!(contents()? == before, "{graph} {flags} left {:?}", names(&folder));
+            assert_eq!(names(&fixture.path("out")), ["near"]);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_command_that_is_killed_leaves_the_earlier_table_neither_lost_nor_under_the_jobs_name() -> Result<()> {
+    let fixture = two_nights()?;
+    let folder = fixture.path("out/near");
+    search(&fixture, "monday")?.succeed()?;
+    let copy = fs::read(folder.join("result.parquet"))?;
+    let endless = json!({"name": "near", "algorithm": "pagerank", "iterations": 1_000_000});
+    let mut waiting = fixture.submit("monday", &[endless])?.path("--out", fixture.path("out")).spawn()?;
+    let emptied =
+        eventually(|| names(&folder).is_empty().then_some(()).context("the folder is not empty yet"));
+    waiting.kill()?;
+    waiting.wait()?;
+    emptied?;
+    assert_eq!(fs::read(fixture.path("out/.earlier-near/result.parquet"))?, copy);
+
+    fixture.command("cancel 2").succeed()?;
+    search(&fixture, "mistyped")?.words("--await-load 100ms").fail(&["mistyped"])?;
+    assert!(names(&folder).is_empty());
+    search(&fixture, "monday")?.succeed()?;
+    assert_eq!(names(&fixture.path("out")), ["near"]);
     Ok(())
 }
 
@@ -105,7 +156,7 @@ fn a_repeated_key_keeps_its_own_downloads_and_a_new_key_does_not() -> Result<()>
         night("monday")?.fail(&[refusal])?;
         assert_eq!(names(&folder), ["_SUCCESS", "result.parquet"]);
     }
-    night("never-loaded")?.fail(&[])?;
+    night("tuesday")?.fail(&["no result"])?;
     assert!(!folder.exists());
     Ok(())
 }
@@ -122,6 +173,9 @@ fn a_new_key_on_a_snapshot_of_the_same_name_leaves_nothing_stale_and_the_same_by
 
     fixture.command("rm --graph monday").succeed()?;
     search(&fixture, "monday")?.words("--key second").fail(&["monday"])?;
+    assert_eq!(names(&fixture.path("out/near")), ["_SUCCESS", "result.parquet"]);
+    fixture.command("load monday").path("--edges", fixture.path("tuesday.csv")).succeed()?;
+    search(&fixture, "monday")?.words("--key second").fail(&["no result"])?;
     assert!(!fixture.path("out/near").exists());
     Ok(())
 }
@@ -136,7 +190,7 @@ fn a_table_that_is_exported_while_a_batch_waits_is_replaced_or_withdrawn() -> Re
         search(&fixture, "monday")?.succeed()?;
         let mut waiting = search(&fixture, graph)?.words("--await-load 10m").spawn()?;
         let overlap = || {
-            eventually(|| (!folder.exists()).then_some(()).context("the folder is not cleared yet"))?;
+            eventually(|| names(&folder).is_empty().then_some(()).context("the folder is not cleared yet"))?;
             fixture.command("export 1").path("--to", fixture.path("out")).succeed()?;
             fixture.command(&format!("load {graph}")).path("--edges", fixture.path(edges)).succeed()
         };

@@ -2,7 +2,8 @@
 //!
 //! A download is written as a draft, and then [published](publish) as [`RESULT_FILE`] in the place of whatever earlier
 //! download or export is there by then. [`withdraw`] removes an earlier table that has no replacement, so that a job that
-//! fails tonight does not seem to have last night's answer.
+//! fails tonight does not seem to have last night's answer. Until it is known whether there will be one, the table is
+//! only [set aside](set_aside).
 
 use std::path::Path;
 use std::{io, thread};
@@ -14,6 +15,9 @@ pub use crate::tables::publish::{
     DRAFT_PREFIX, DRAFT_SUFFIX_LENGTH, LABEL_KEY, Origin, RESULT_FILE, SUCCESS_FILE, Shape,
 };
 use crate::tables::{Error, s3};
+
+/// How the name of the hidden folder begins in which a job's earlier table waits, beside the job's own folder.
+const ASIDE_PREFIX: &str = ".earlier-";
 
 /// Fails if `path` is meant as a URL, but is not one of S3. It would otherwise be taken for a local folder.
 pub fn check_destination(path: &str) -> Result<(), Error> {
@@ -55,7 +59,7 @@ pub fn check(folder: &str, shape: Shape) -> Result<(), Error> {
 /// Makes `draft`, which is whole and has this `label`, the only table in `folder`. Unless that is in S3, the draft is in it.
 pub fn publish(folder: &str, draft: &Path, label: &str) -> Result<(), Error> {
     let place = Place::at(folder);
-    change(&place, |contents| {
+    change(&place, true, |_, contents| {
         contents.admit(&place, Origin::from_label(label, &[]).shape)?;
         let name =
             draft.file_name().filter(|_| !place.is_s3()).map(|name| name.to_string_lossy().into_owned());
@@ -84,12 +88,70 @@ pub fn withdraw(folder: &str, is_stale: impl Fn(&Origin) -> bool) -> Result<(), 
     };
     let contents = survey(&place)?;
     if decide(&contents).is_some() {
-        change(&place, |contents| Ok(decide(contents))).or_else(|error| match is_full(&place) {
+        change(&place, true, |_, contents| Ok(decide(contents))).or_else(|error| match is_full(&place) {
             true => withdraw_without_a_turn(&place, &contents).map_err(|error| cannot_write(folder, error)),
             false => Err(error),
         })?;
     }
     contents.admit(&place, Shape::Downloaded)
+}
+
+/// Where the earlier table of `folder` is once it has been [set aside](set_aside).
+pub fn aside(folder: &str) -> String {
+    let (parent, name) = folder.rsplit_once('/').unwrap_or((".", folder));
+    format!("{parent}/{ASIDE_PREFIX}{name}")
+}
+
+/// Moves the whole table of one job out of its readers' sight, if it `is_stale`, and says whether there was one. It is
+/// whole in at least one of the two places throughout.
+pub fn set_aside(folder: &str, is_stale: impl Fn(&Origin) -> bool) -> Result<bool, Error> {
+    let place = Place::at(folder);
+    let contents = survey(&place)?;
+    let origins = Vec::from_iter(contents.visible.iter().filter_map(|file| file.origin.as_ref()));
+    let may_go = |origin: &&Origin| origin.shape != Shape::Joined && is_stale(origin);
+    if !contents.has_marker || origins.is_empty() || !origins.iter().all(may_go) {
+        return Ok(false);
+    }
+    let aside = Place::at(&aside(folder));
+    aside.create().map_err(|error| cannot_write(&aside.path, error))?;
+    change(&aside, true, |turn, _| Ok(Some(copy_of(&place, &contents, turn))))?;
+    withdraw(folder, |origin| origins.contains(&origin)).map(|()| true)
+}
+
+/// Undoes [`set_aside`], unless another table has come since.
+pub fn bring_back(folder: &str) -> Result<(), Error> {
+    let aside = Place::at(&aside(folder));
+    let earlier = survey(&aside)?;
+    if !earlier.has_marker {
+        return Ok(());
+    }
+    let place = Place::at(folder);
+    place.create().map_err(|error| cannot_write(folder, error))?;
+    change(&place, false, |turn, contents| {
+        contents.admit(&place, Shape::Exported)?;
+        Ok((!contents.has_marker).then(|| copy_of(&aside, &earlier, turn)))
+    })?;
+    withdraw_with_folder(&aside.path, |_| true)
+}
+
+/// As [`withdraw`], and removes the folder too if that leaves it empty.
+pub fn withdraw_with_folder(folder: &str, is_stale: impl Fn(&Origin) -> bool) -> Result<(), Error> {
+    withdraw(folder, is_stale)?;
+    if !s3::is_s3(folder) {
+        // This fails, as it should, if the folder holds anything.
+        let _ = std::fs::remove_dir(folder);
+    }
+    Ok(())
+}
+
+/// The change by which a `turn` publishes the table that `place` holds.
+fn copy_of(place: &Place, contents: &Contents, turn: &Turn) -> Change {
+    let copy = |file: &OwnFile| {
+        let name =
+            file.part().map_or(RESULT_FILE.to_owned(), |(version, shard)| turn.name_part(version, shard));
+        (Source::Elsewhere(place.clone(), file.name.clone()), name)
+    };
+    Change { new: contents.visible.iter().map(copy).collect(), ..Change::default() }
 }
 
 /// Whether a disk has no room even for a turn. Nobody else can then publish there either.
@@ -112,11 +174,15 @@ fn survey(place: &Place) -> Result<Contents, Error> {
 }
 
 /// A command that still runs is entitled to its turn, however long it has been frozen.
-fn change(place: &Place, decide: impl Fn(&Contents) -> Result<Option<Change>, Error>) -> Result<(), Error> {
+fn change(
+    place: &Place,
+    is_private: bool,
+    decide: impl Fn(&Turn, &Contents) -> Result<Option<Change>, Error>,
+) -> Result<(), Error> {
     for attempt in 0..ATTEMPTS {
         thread::sleep(publish::pause_before(attempt));
-        let turn = Turn::open(place, true).map_err(|error| cannot_write(&place.path, error))?;
-        if turn.take(None, |_, contents| decide(contents))? == Outcome::Done {
+        let turn = Turn::open(place, is_private).map_err(|error| cannot_write(&place.path, error))?;
+        if turn.take(None, &decide)? == Outcome::Done {
             return Ok(());
         }
     }

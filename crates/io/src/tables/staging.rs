@@ -206,8 +206,7 @@ impl Publishing {
                     Error::at(&folder.path, reason)
                 };
                 let source = *sources.get(&shard).ok_or_else(missing)?;
-                let suffix = if turn.place.is_s3() { format!("-{}", turn.id) } else { String::new() };
-                let name = format!("part-{}-{shard:05}{suffix}.parquet", folder.version);
+                let name = turn.name_part(&folder.version, shard);
                 match source == name {
                     true => _ = change.kept.insert(name),
                     false => change.new.push((Source::Beside(source.to_owned()), name)),

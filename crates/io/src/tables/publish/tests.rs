@@ -268,6 +268,31 @@ fn each_step_is_durable_before_the_next_and_before_success_is_reported() {
 }
 
 #[test]
+fn a_table_that_is_set_aside_is_whole_somewhere_throughout_and_comes_back_unless_another_has_come() {
+    for earlier in [Act::Download(1), Act::Export(1)] {
+        on_both(|path| {
+            let aside = output::aside(path);
+            earlier.complete(path);
+            assert!(!output::set_aside(path, |_| false).unwrap());
+            let places = [path.to_owned(), aside.clone()];
+            watch(path, move |call| {
+                assert!(places.iter().rev().any(|it| seen(it) == (true, earlier.table())), "before `{call}`");
+            });
+            assert!(output::set_aside(path, |_| true).unwrap());
+            assert!(Place::at(path).entries().unwrap().is_empty());
+            output::bring_back(path).unwrap();
+            assert_only(path, earlier, "it is back");
+
+            assert!(output::set_aside(path, |_| true).unwrap());
+            Act::Export(2).complete(path);
+            output::bring_back(path).unwrap();
+            assert_only(path, Act::Export(2), "another has come");
+            assert!(Place::at(&aside).entries().unwrap().is_empty());
+        });
+    }
+}
+
+#[test]
 fn a_download_that_cannot_be_uploaded_leaves_the_earlier_table() {
     let path = "s3://memory/unuploaded/near";
     assert_eq!(Act::Download(1).run(path), Outcome::Done);

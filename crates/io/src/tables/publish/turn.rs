@@ -58,7 +58,7 @@ pub fn pause_before(attempt: u32) -> Duration {
 pub struct Turn {
     pub place: Place,
     /// Sixteen random hexadecimal digits.
-    pub id: String,
+    id: String,
     own: Place,
     /// When the turn was last seen in S3.
     seen_at: Mutex<Instant>,
@@ -83,6 +83,8 @@ pub struct Change {
 pub enum Source {
     /// In the folder, under this name.
     Beside(String),
+    /// In another folder on the same storage, under this name. It stays there.
+    Elsewhere(Place, String),
     /// On this machine, to be uploaded.
     Local(PathBuf),
 }
@@ -145,6 +147,12 @@ impl Turn {
             }
             outcome => outcome.map(|()| Outcome::Done),
         }
+    }
+
+    /// The name that this turn gives to one shard of an export.
+    pub fn name_part(&self, version: &str, shard: u32) -> String {
+        let suffix = if self.place.is_s3() { format!("-{}", self.id) } else { String::new() };
+        format!("part-{version}-{shard:05}{suffix}.parquet")
     }
 
     fn end_others(&mut self) -> io::Result<()> {
@@ -220,6 +228,19 @@ impl Turn {
                 let to = self.own.reach(&name);
                 // Not every file system has hard links.
                 fs::hard_link(&from, &to).or_else(|_| fs::rename(&from, &to))?;
+            }
+            Source::Elsewhere(other, source) if other.is_s3() => {
+                other.object(source)?.copy(self.own.object(&name)?)?;
+            }
+            Source::Elsewhere(other, source) => {
+                if fs::hard_link(other.reach(source), self.own.reach(&name)).is_err() {
+                    let mut original = other.open_file(source)?;
+                    let mut copy = self.own.create_file(&name, true)?;
+                    io::copy(&mut original, &mut copy)?;
+                    // Not every file system has modes either.
+                    let _ = copy.set_permissions(original.metadata()?.permissions());
+                    copy.sync_all()?;
+                }
             }
             Source::Local(path) if fs::metadata(path)?.len() > LARGEST_COPY => {
                 return Ok(Ready::Uploading(Box::new(

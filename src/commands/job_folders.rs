@@ -1,0 +1,95 @@
+//! The folders of `submit --out`, and the earlier tables in them.
+//!
+//! An earlier table may be the only copy of its result, and yet must not pass for this batch's, wherever the command stops.
+//! So it is set aside while its job is awaited, and removed only once that job has failed or its result is whole.
+
+use std::path::Path;
+
+use anyhow::Result;
+use futures::{StreamExt, stream};
+use phantom_api::JobStatus;
+use phantom_io::tables::output::{self, Origin, Shape};
+
+use super::download::{in_folder, is_of_another};
+use crate::console::Console;
+
+pub const FOLDERS_AT_ONCE: usize = 8;
+
+/// The folder that holds one for each job.
+#[derive(Clone, Copy)]
+pub struct JobFolders<'a>(pub &'a Path);
+
+impl JobFolders<'_> {
+    /// Fails if a job of one of these `names` could not be downloaded. It removes nothing.
+    pub async fn prepare(self, names: impl Iterator<Item = &str>) -> Result<()> {
+        in_folder(self.0, output::create_parent).await?;
+        let check = async |name| {
+            in_folder(&self.0.join(name), |folder| output::check(folder, Shape::Downloaded)).await
+        };
+        all(names.map(check)).await.into_iter().collect()
+    }
+
+    /// Sets aside the table under each job's name, if that job's test says that it is stale, and returns those names. A table
+    /// that cannot be moved stays until its job has ended.
+    pub async fn set_aside<'n>(
+        self,
+        tests: impl Iterator<Item = (&'n str, impl Fn(&Origin) -> bool + Send + 'static)>,
+        console: &Console,
+    ) -> Vec<&'n str> {
+        let set_aside = async |(name, is_stale)| match in_folder(&self.0.join(name), move |folder| {
+            output::set_aside(folder, is_stale)
+        })
+        .await
+        {
+            Ok(has_moved) => has_moved.then_some(name),
+            Err(error) => {
+                console.note(format!("warning: the earlier table of {name:?} stays for now: {error:#}"));
+                None
+            }
+        };
+        all(tests.map(set_aside)).await.into_iter().flatten().collect()
+    }
+
+    /// Keeps the earlier tables aside while a batch waits to be `accepted`, and brings them back if it is not.
+    pub async fn empty_pending<T>(
+        self,
+        accepted: impl Future<Output = Result<T>>,
+        names: impl Iterator<Item = &str>,
+        console: &Console,
+    ) -> Result<T> {
+        let moved = self.set_aside(names.map(|name| (name, |_: &Origin| true)), console).await;
+        let outcome = accepted.await;
+        let bring_back = async |name: &str| {
+            let folder = self.0.join(name);
+            if let Err(error) = in_folder(&folder, output::bring_back).await {
+                let aside = output::aside(&folder.to_string_lossy());
+                console.note(format!("warning: the earlier table of {name:?} is left in {aside}: {error:#}"));
+            }
+        };
+        if outcome.is_err() {
+            all(moved.into_iter().map(bring_back)).await;
+        }
+        outcome
+    }
+
+    /// Removes what was set aside for a job whose result is now in its folder.
+    pub async fn forget_earlier(self, job: &JobStatus) -> Result<()> {
+        let forget = |folder: &str| output::withdraw_with_folder(&output::aside(folder), |_| true);
+        in_folder(&self.0.join(&job.name), forget).await
+    }
+
+    /// Removes the earlier tables of a job that has no result. Such a job has no folder.
+    pub async fn withdraw(self, job: &JobStatus) -> Result<()> {
+        let is_stale = is_of_another(job);
+        let withdraw = move |folder: &str| {
+            output::withdraw_with_folder(folder, is_stale)?;
+            output::withdraw_with_folder(&output::aside(folder), is_stale)
+        };
+        in_folder(&self.0.join(&job.name), withdraw).await
+    }
+}
+
+/// Works on several folders at once. One that fails does not stop the others.
+async fn all<T>(calls: impl Iterator<Item = impl Future<Output = T>>) -> Vec<T> {
+    stream::iter(calls).buffered(FOLDERS_AT_ONCE).collect().await
+}
