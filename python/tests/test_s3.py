@@ -8,6 +8,7 @@ import boto3
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from moto.s3.responses import S3Response
 from moto.server import ThreadedMotoServer
 
 import phantom
@@ -146,6 +147,30 @@ def test_an_export_replaces_an_earlier_one_and_nothing_else(s3, cluster):
         graph.cc().save("s3://graphs/nightly")
     assert keys(s3, "nightly/") == ["nightly/notes.txt", "nightly/result.parquet"]
     assert s3.get_object(Bucket="graphs", Key="nightly/result.parquet")["Body"].read() == b"someone else's"
+
+
+def test_a_removal_that_is_served_late_spares_a_later_download(s3, cluster, monkeypatch):
+    graph = cluster.load("late", "s3://graphs/small.csv")
+    graph.cc().save("s3://graphs/late")
+    later = graph.pagerank()
+    later.save("s3://graphs/later")
+    serve = S3Response.delete_object
+    outcomes = []
+
+    def serve_late(request):
+        if request.parse_key_name() != "late/result.parquet" or outcomes:
+            return serve(request)
+        table = request.backend.get_object("graphs", "later/result.parquet").value
+        request.backend.put_object("graphs", "late/result.parquet", table)
+        try:
+            return serve(request)
+        finally:
+            outcomes.append(request.backend.get_object("graphs", "late/result.parquet") is not None)
+
+    monkeypatch.setattr(S3Response, "delete_object", serve_late)
+    with pytest.raises(phantom.PhantomError):
+        graph.bfs(-404).save("s3://graphs/late")
+    assert outcomes == [True]
 
 
 def test_a_delta_table_is_refused_at_its_root_and_from_inside(s3, cluster):

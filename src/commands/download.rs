@@ -50,7 +50,7 @@ pub async fn in_folder<T: Send + 'static>(
 }
 
 /// Tells the tables of all other jobs from those of `job`. A copy of its own result may be the last one there is.
-pub fn is_of_another(job: &JobStatus) -> impl Fn(&Origin) -> bool + Copy + Send + use<> {
+pub fn is_of_another(job: &JobStatus) -> impl Fn(&Origin) -> bool + Send + use<> {
     let own = Some((job.id.0, job.submitted_at));
     move |origin| origin.job != own
 }

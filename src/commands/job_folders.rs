@@ -10,7 +10,7 @@ use futures::{StreamExt, stream};
 use phantom_api::JobStatus;
 use phantom_io::tables::output::{self, Origin, Shape};
 
-use super::download::{in_folder, is_of_another};
+use super::download::in_folder;
 use crate::console::Console;
 
 pub const FOLDERS_AT_ONCE: usize = 8;
@@ -74,19 +74,27 @@ impl JobFolders<'_> {
 
     /// Removes what was set aside for a job whose result is now in its folder.
     pub async fn forget_earlier(self, job: &JobStatus) -> Result<()> {
-        let forget = |folder: &str| output::withdraw_with_folder(&output::aside(folder), |_| true);
+        let is_stale = is_superseded_by(job);
+        let forget = move |folder: &str| output::withdraw_with_folder(&output::aside(folder), is_stale);
         in_folder(&self.0.join(&job.name), forget).await
     }
 
     /// Removes the earlier tables of a job that has no result. Such a job has no folder.
     pub async fn withdraw(self, job: &JobStatus) -> Result<()> {
-        let is_stale = is_of_another(job);
+        let is_stale = is_superseded_by(job);
         let withdraw = move |folder: &str| {
             output::withdraw_with_folder(folder, is_stale)?;
             output::withdraw_with_folder(&output::aside(folder), is_stale)
         };
         in_folder(&self.0.join(&job.name), withdraw).await
     }
+}
+
+/// Tells the tables that `job` supersedes from its own, and from those of a later run that has overtaken it. A clock may be
+/// wrong, and another cluster may give lower ids, so a run is later only if both say so.
+pub fn is_superseded_by(job: &JobStatus) -> impl Fn(&Origin) -> bool + Copy + Send + use<> {
+    let own = (job.id.0, job.submitted_at);
+    move |origin| !origin.job.is_some_and(|other| other == own || (other.0 > own.0 && other.1 > own.1))
 }
 
 /// Works on several folders at once. One that fails does not stop the others.

@@ -16,8 +16,8 @@ use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 
 use super::batch_file::{BatchFile, has_no_result};
-use super::download::{destination, download, is_of_another, label};
-use super::job_folders::{FOLDERS_AT_ONCE, JobFolders};
+use super::download::{destination, download, label};
+use super::job_folders::{FOLDERS_AT_ONCE, JobFolders, is_superseded_by};
 use crate::console::Console;
 
 const LOAD_POLL: Duration = Duration::from_millis(100);
@@ -81,7 +81,7 @@ impl Args {
         if waits {
             console.note(format!("Queued batch {}; it goes on if this command is stopped.", batch.id));
             if let Some(folders) = folders {
-                let tests = batch.jobs.iter().map(|job| (job.name.as_str(), is_of_another(job)));
+                let tests = batch.jobs.iter().map(|job| (job.name.as_str(), is_superseded_by(job)));
                 folders.set_aside(tests, console).await;
             }
             batch = follow(client, batch, self.out.as_deref(), console).await?;

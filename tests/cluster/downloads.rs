@@ -101,6 +101,27 @@ fn a_command_that_is_killed_leaves_the_earlier_table_neither_lost_nor_under_the_
 }
 
 #[test]
+fn a_job_that_fails_late_leaves_the_table_of_a_later_run() -> Result<()> {
+    let fixture = two_nights()?;
+    let endless = json!({"name": "near", "algorithm": "pagerank", "iterations": 1_000_000});
+    let mut waiting = fixture.submit("monday", &[endless])?.path("--out", fixture.path("out")).spawn()?;
+    let overtake = || {
+        eventually(|| fixture.job("near"))?;
+        search(&fixture, "monday")?.succeed()?;
+        fixture.command("cancel 1").succeed()
+    };
+    let overtaken = overtake();
+    if overtaken.is_err() {
+        waiting.kill()?;
+    }
+    let status = waiting.wait()?;
+    overtaken?;
+    assert!(!status.success());
+    assert_eq!(names(&fixture.path("out/near")), ["_SUCCESS", "result.parquet"]);
+    Ok(())
+}
+
+#[test]
 fn a_table_that_phantom_did_not_write_is_neither_deleted_nor_mixed_with_a_result() -> Result<()> {
     let fixture = two_nights()?;
     for name in ["part-0.parquet", "result.parquet"] {

@@ -11,11 +11,12 @@ use std::{fs, io};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::buffered::BufWriter;
 use object_store::path::Path;
 use object_store::{
-    BackoffConfig, ClientConfigKey, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
+    BackoffConfig, ClientConfigKey, ClientOptions, GetOptions, HeaderMap, ObjectMeta, ObjectStore,
+    ObjectStoreExt, RetryConfig,
 };
 use tokio::io::AsyncWriteExt;
 
@@ -32,7 +33,7 @@ pub fn is_s3(path: &str) -> bool {
 
 /// The URL, size and version of the object at `url`, or else of all those below it.
 pub(crate) fn list(url: &str) -> io::Result<Vec<(String, u64, String)>> {
-    let Object { store, key } = Object::at(url)?;
+    let Object { store, key, .. } = Object::at(url)?;
     let url = url.trim_end_matches('/').to_owned();
     wait(async move {
         // Listing comes first because its errors say what is wrong, where those of HEAD have no body.
@@ -62,7 +63,7 @@ fn is_version(object: &ObjectMeta, listed: &str) -> bool {
 
 /// The name and size of each object directly below `url`, and the name alone of each folder there.
 pub(crate) fn children(url: &str) -> io::Result<Vec<(String, Option<u64>)>> {
-    let Object { store, key } = Object::at(url)?;
+    let Object { store, key, .. } = Object::at(url)?;
     let prefix = key.clone();
     let listing = wait(async move { store.list_with_delimiter(Some(&prefix)).await.map_err(explain) })?;
     let name = |path: &Path| path.filename().unwrap_or_default().to_owned();
@@ -74,7 +75,7 @@ pub(crate) fn children(url: &str) -> io::Result<Vec<(String, Option<u64>)>> {
 
 /// The last parts of the keys of the first `count` objects below `url`.
 pub(crate) fn first_names(url: &str, count: usize) -> io::Result<Vec<String>> {
-    let Object { store, key } = Object::at(url)?;
+    let Object { store, key, .. } = Object::at(url)?;
     wait(async move {
         let objects = store.list(Some(&key)).take(count);
         let names = objects.map_ok(|object| object.location.filename().unwrap_or_default().to_owned());
@@ -86,6 +87,7 @@ pub(crate) fn first_names(url: &str, count: usize) -> io::Result<Vec<String>> {
 pub(crate) struct Object {
     store: Arc<dyn ObjectStore>,
     key: Path,
+    bucket: String,
 }
 
 impl Object {
@@ -96,12 +98,13 @@ impl Object {
         if bucket.is_empty() || !bucket.chars().all(|c| c.is_ascii_alphanumeric() || ".-_".contains(c)) {
             return Err(io::Error::other(format!("{bucket:?} is not a bucket's name")));
         }
-        Ok(Self { store: connect(bucket)?, key: Path::parse(key).map_err(io::Error::other)? })
+        let key = Path::parse(key).map_err(io::Error::other)?;
+        Ok(Self { store: connect(bucket)?, key, bucket: bucket.to_owned() })
     }
 
     /// Exactly the bytes in `range`, of the version of the object that `file` describes.
     pub fn read(&self, range: Range<u64>, file: &File) -> io::Result<Bytes> {
-        let Self { store, key } = self.clone();
+        let Self { store, key, .. } = self.clone();
         let File { len, version, .. } = file.clone();
         wait(async move {
             let changed = || io::Error::other(CHANGED);
@@ -122,6 +125,35 @@ impl Object {
 
     pub fn delete(self) -> io::Result<()> {
         wait(async move { self.store.delete(&self.key).await.map_err(explain) })
+    }
+
+    /// The object's entity tag, if it is there and has one.
+    pub fn tag(self) -> io::Result<Option<String>> {
+        match wait(async move { self.store.head(&self.key).await }) {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            outcome => outcome.map(|object| object.e_tag).map_err(explain),
+        }
+    }
+
+    /// Removes the object, and fails if it no longer has this `tag`. A server that knows no such condition removes it anyway.
+    pub fn delete_tagged(self, tag: &str) -> io::Result<()> {
+        #[cfg(test)]
+        if self.bucket == "memory" {
+            let has_changed = self.clone().tag()?.is_some_and(|found| found != tag);
+            return if has_changed { Err(io::Error::other("it has another tag")) } else { self.delete() };
+        }
+        // The library has no such call, but a client of its own can send the header with every request.
+        let mut headers = HeaderMap::new();
+        headers.insert("if-match", tag.parse().map_err(io::Error::other)?);
+        let builder = configure(&self.bucket, ClientOptions::new().with_default_headers(headers));
+        let credentials = client_of(&self.bucket)?.credentials().clone();
+        let store = builder.with_credentials(credentials).with_disable_bulk_delete(true).build();
+        let key = self.key.clone();
+        match wait(async move { store?.delete(&key).await }) {
+            Err(object_store::Error::NotFound { .. }) => Ok(()),
+            Err(error) if error.to_string().contains("501 Not Implemented") => self.delete(),
+            outcome => outcome.map_err(explain),
+        }
     }
 
     /// Makes the object, with no bytes.
@@ -189,30 +221,46 @@ impl Drop for Writer {
     }
 }
 
-/// One client for each bucket, so that connections and credentials are reused.
 fn connect(bucket: &str) -> io::Result<Arc<dyn ObjectStore>> {
-    static STORES: Mutex<BTreeMap<String, Arc<dyn ObjectStore>>> = Mutex::new(BTreeMap::new());
-    let mut stores = STORES.lock().expect("no panic while connecting");
     #[cfg(test)]
-    stores.entry("memory".into()).or_insert_with(|| Arc::new(object_store::memory::InMemory::new()));
+    if bucket == "memory" {
+        static MEMORY: LazyLock<Arc<object_store::memory::InMemory>> = LazyLock::new(Arc::default);
+        return Ok(MEMORY.clone());
+    }
+    Ok(client_of(bucket)?)
+}
+
+/// One client for each bucket, so that connections and credentials are reused.
+fn client_of(bucket: &str) -> io::Result<Arc<AmazonS3>> {
+    static STORES: Mutex<BTreeMap<String, Arc<AmazonS3>>> = Mutex::new(BTreeMap::new());
+    let mut stores = STORES.lock().expect("no panic while connecting");
     if let Some(store) = stores.get(bucket) {
         return Ok(store.clone());
     }
+    let store = configure(bucket, ClientOptions::new()).build().map_err(explain)?;
+    Ok(stores.entry(bucket.to_owned()).or_insert(Arc::new(store)).clone())
+}
+
+/// The settings of a client: those of the environment, on top of these `options`.
+fn configure(bucket: &str, options: ClientOptions) -> AmazonS3Builder {
     // An error means that another part of the program has already chosen the same provider.
     #[allow(deprecated, reason = "ring is the provider that builds with nothing but a C compiler")]
     let _ = rustls::crypto::ring::default_provider().install_default();
     // Patient enough to ride out throttling, and quick enough that a wrong endpoint is reported in seconds.
     let backoff = BackoffConfig { max_backoff: Duration::from_secs(1), ..BackoffConfig::default() };
     let retry = RetryConfig { backoff, max_retries: 8, retry_timeout: Duration::from_secs(4) };
-    let store = AmazonS3Builder::from_env()
+    let settings = std::env::vars_os().filter_map(|(name, value)| {
+        let name = name.to_str().filter(|name| name.starts_with("AWS_"))?;
+        Some((name.to_ascii_lowercase().parse().ok()?, value.into_string().ok()?))
+    });
+    let builder = AmazonS3Builder::new().with_client_options(options);
+    settings
+        .fold(builder, |builder, (key, value)| builder.with_config(key, value))
         .with_bucket_name(bucket)
         .with_retry(retry)
         // Plain HTTP is used only if the operator's own endpoint asks for it.
         .with_allow_http(true)
         .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::ConnectTimeout), "3s")
-        .build()
-        .map_err(explain)?;
-    Ok(stores.entry(bucket.to_owned()).or_insert(Arc::new(store)).clone())
 }
 
 /// Runs `request` on a runtime of our own, since the caller may be inside another or none.
@@ -254,10 +302,9 @@ mod tests {
 
     #[test]
     fn an_object_is_read_only_in_the_version_that_was_listed() {
-        let object =
-            Object { store: Arc::new(object_store::memory::InMemory::new()), key: "edges.csv".into() };
+        let object = Object::at("s3://memory/versions/edges.csv").unwrap();
         let put = |text: &'static str| {
-            let Object { store, key } = object.clone();
+            let Object { store, key, .. } = object.clone();
             wait(async move {
                 store.put(&key, text.into()).await.unwrap();
                 store.head(&key).await.unwrap()

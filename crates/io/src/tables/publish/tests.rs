@@ -171,15 +171,30 @@ fn a_leader_that_wakes_at_any_step_leaves_a_later_table_whole() {
     let run = |(earlier, frozen, later): (Act, Act, &'static [Act])| {
         freeze_at_each_call(earlier, frozen, later, |path, context| {
             let last = *later.last().unwrap();
-            // The freeze comes after the last look at the lease, and S3 refuses no removal.
+            // The freeze comes after the last look at the lease, and S3 cannot tell one marker from another.
             match context.split('`').nth(1).filter(|_| Place::at(path).is_s3()) {
                 Some("remove _SUCCESS") => assert_eq!(seen(path).1, last.table(), "{context}"),
-                Some("remove result.parquet") => assert_eq!(seen(path), (false, Vec::new()), "{context}"),
                 _ => assert_only(path, last, context),
             }
         });
     };
     std::thread::scope(|scope| cases.into_iter().for_each(|case| _ = scope.spawn(move || run(case))));
+}
+
+/// An open bug: see `journal/bugs/late-removal-takes-marker.md`.
+#[test]
+#[should_panic = "the later table has lost its marker"]
+fn a_removal_that_reaches_s3_late_leaves_a_later_marker() {
+    let path = "s3://memory/late/near";
+    Act::Export(1).complete(path);
+    watch(path, move |call| {
+        if call == "remove _SUCCESS" {
+            WATCHERS.lock().remove(path);
+            Act::Export(3).complete(path);
+        }
+    });
+    assert_eq!(Act::Export(2).run(path), Outcome::Overtaken);
+    assert_only(path, Act::Export(3), "the later table has lost its marker");
 }
 
 #[test]

@@ -7,7 +7,8 @@
 //!
 //! On a disk a file is removed by moving it into the turn, which then fails too. S3 cannot make a removal depend on another
 //! object. So there each part of an export has a name that no later table has, and the two names that must recur, the
-//! marker's and a download's, are removed only within a [`LEASE`].
+//! marker's and a download's, are removed only within a [`LEASE`]. A download is also removed only if it has the bytes that
+//! it had during the turn. All markers have the same.
 
 use std::collections::BTreeSet;
 use std::hash::{BuildHasher, RandomState};
@@ -20,7 +21,7 @@ use parking_lot::Mutex;
 
 use super::contents::{Contents, is_hash, is_table_name};
 use super::place::{Kind, Place, for_each, if_there};
-use super::{SUCCESS_FILE, cannot_write};
+use super::{RESULT_FILE, SUCCESS_FILE, cannot_write};
 use crate::tables::{Error, s3};
 
 const TURN_PREFIX: &str = ".publishing-";
@@ -263,6 +264,15 @@ impl Turn {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
+        if self.place.is_s3()
+            && name == RESULT_FILE
+            && let Some(tag) = self.place.object(name)?.tag()?
+        {
+            // The turn is still held, so the tag is not that of a later download.
+            self.check()?;
+            self.place.about_to("remove", name);
+            return self.place.object(name)?.delete_tagged(&tag);
+        }
         self.renew()?;
         self.place.about_to("remove", name);
         if self.place.is_s3() {
