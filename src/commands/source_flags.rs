@@ -91,6 +91,7 @@ impl Tables {
             string_ids: self.string_ids,
             types,
             missing_header: self.missing_header,
+            roots: None,
         })
     }
 }

@@ -60,6 +60,9 @@ pub struct Files {
     /// other files, and `positions` has ids come first.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub missing_header: Option<String>,
+    /// The folders in which every file on a disk must lie, unless the operator asks. No client can send them.
+    #[serde(skip)]
+    pub roots: Option<Vec<String>>,
 }
 
 /// Reads a list of paths, a single path, or `null` for none.

@@ -76,6 +76,7 @@ pub fn input(files: Files) -> Result<Input, String> {
         string_ids,
         types,
         missing_header,
+        roots,
     } = files;
     let types = types.into_iter().map(|(column, kind)| match kind.parse() {
         Ok(kind) => Ok((column, kind)),
@@ -91,5 +92,6 @@ pub fn input(files: Files) -> Result<Input, String> {
         string_ids,
         types: types.collect::<Result<_, _>>()?,
         missing_header: missing_header.map(|choice| choice.parse()).transpose()?,
+        roots,
     })
 }

@@ -2,10 +2,12 @@
 //!
 //! A driver encodes into memory, and every call on the destination is made on a thread that waits for disks. Exports get
 //! only some of those threads, and one destination fewer still. So a destination that hangs holds up its own exports, and
-//! neither jobs nor the node's own disk.
+//! neither jobs nor the node's own disk. The folders of one mount hang together, so they count as one destination.
 
 use std::collections::BTreeMap;
+use std::fs;
 use std::io::{self, Write};
+use std::path::Path;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -20,6 +22,9 @@ const PIECE_BYTES: usize = 1 << 20;
 
 /// A call that takes longer fails its attempt, which gives its memory back to other work.
 const PATIENCE: Duration = Duration::from_secs(300);
+
+/// The kernel's list of mounts, which it gives without asking any of them.
+const MOUNTS: &str = "/proc/self/mounts";
 
 /// The calls that all of a node's exports may have under way.
 pub struct Destinations {
@@ -36,7 +41,7 @@ impl Destinations {
 
     /// Begins the file of one shard, as [`Folder::stage`] does.
     pub async fn stage(&self, folder: &Folder, shard: u32, writer: u64) -> io::Result<Outlet> {
-        let caller = self.caller_of(folder.destination());
+        let caller = self.caller_of(folder.destination(), &fs::read_to_string(MOUNTS).unwrap_or_default());
         let folder = folder.clone();
         let own_caller = caller.clone();
         let stage =
@@ -45,14 +50,21 @@ impl Destinations {
         Ok(Outlet { file: Some(file), pending: Pending::default() })
     }
 
-    fn caller_of(&self, destination: &str) -> Caller {
+    fn caller_of(&self, folder: &str, mounts: &str) -> Caller {
+        let destination = mount_of(folder, mounts).unwrap_or_else(|| folder.to_owned());
         let mut shares = self.shares.lock();
         shares.retain(|_, share| share.strong_count() > 0);
-        let share = shares.get(destination).and_then(Weak::upgrade);
+        let share = shares.get(&destination).and_then(Weak::upgrade);
         let share = share.unwrap_or_else(|| Semaphore::new(self.workers.threads().max(2) - 1).into());
-        shares.insert(destination.to_owned(), Arc::downgrade(&share));
+        shares.insert(destination, Arc::downgrade(&share));
         Caller { workers: self.workers.clone(), runtime: Handle::current(), turns: self.turns.clone(), share }
     }
+}
+
+/// The innermost of `mounts` that holds a folder on a disk.
+fn mount_of(folder: &str, mounts: &str) -> Option<String> {
+    let points = mounts.lines().filter_map(|line| Some(line.split(' ').nth(1)?.replace("\\040", " ")));
+    points.filter(|point| Path::new(folder).starts_with(point)).max_by_key(String::len)
 }
 
 /// Makes the calls on one destination.
@@ -148,5 +160,34 @@ impl Write for Pending {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a call on a sound folder gets a turn at once, while one on each of the `hung` folders holds all that it can.
+    fn goes_on_beside(hung: [&str; 2]) -> bool {
+        let mounts = "disk / ext4 rw 0 0\na:/ /mnt/a\\040b nfs rw 0 0\nc:/ /mnt/c nfs rw 0 0";
+        let destinations = Destinations::new(Workers::inline());
+        let turns_at = |folder| {
+            let Caller { share, turns, .. } = destinations.caller_of(folder, mounts);
+            Some((share.try_acquire_owned().ok()?, turns.try_acquire_owned().ok()?))
+        };
+        let _held = hung.map(turns_at);
+        turns_at("/mnt/cold").is_some()
+    }
+
+    #[tokio::test]
+    async fn two_folders_of_a_mount_that_hangs_hold_up_no_export_elsewhere() {
+        assert!(goes_on_beside(["/mnt/a b/monday", "/mnt/a b/tuesday"]));
+    }
+
+    /// An open bug: see `journal/bugs/two-hung-mounts-stall-exports.md`.
+    #[tokio::test]
+    #[should_panic = "they hold every turn"]
+    async fn two_mounts_that_hang_hold_up_no_export_elsewhere() {
+        assert!(goes_on_beside(["/mnt/a b/monday", "/mnt/c/monday"]), "they hold every turn");
     }
 }

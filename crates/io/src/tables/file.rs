@@ -4,6 +4,7 @@
 //! give a snapshot that is part old and part new.
 
 use std::ops::Range;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::{fmt, fs, io};
@@ -17,6 +18,9 @@ use crate::tables::{Error, s3};
 /// Why a file is not read further.
 pub const CHANGED: &str = "it changed during the load; load it again once it has been written";
 
+/// Why a user's load does not read a file at all.
+pub const OUTSIDE: &str = "a link there leads out of the roots that users may load from";
+
 /// A file as the plan found it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct File {
@@ -26,18 +30,26 @@ pub struct File {
     pub version: String,
     /// For an input file on a disk.
     pub stamp: Option<Stamp>,
+    /// The folder that it must lie in once its links are resolved, if a user loads it.
+    pub root: Option<String>,
 }
 
 impl File {
     /// The file at `path`, in whatever version it is when it is read.
     pub fn unpinned(path: String, len: u64) -> Self {
-        Self { path, len, version: String::new(), stamp: None }
+        Self { path, len, version: String::new(), stamp: None, root: None }
     }
 
     /// The version of the file at `path` that has this `metadata`.
     pub fn on_disk(path: &str, metadata: &fs::Metadata) -> Self {
         let version = stamp::modified(metadata);
-        Self { path: path.to_owned(), len: metadata.len(), version, stamp: Some(Stamp::of(path, metadata)) }
+        Self {
+            path: path.to_owned(),
+            len: metadata.len(),
+            version,
+            stamp: Some(Stamp::of(path, metadata)),
+            root: None,
+        }
     }
 
     pub fn open(&self) -> Result<Handle, Error> {
@@ -45,7 +57,7 @@ impl File {
             if s3::is_s3(&self.path) {
                 return Ok(Handle::S3(s3::Object::at(&self.path)?, Arc::new(self.clone())));
             }
-            let file = fs::File::open(&self.path)?;
+            let file = self.open_on_disk()?;
             self.check(&file.metadata()?)?;
             Ok(Handle::Disk(Arc::new(file), Arc::new(self.clone())))
         };
@@ -56,7 +68,7 @@ impl File {
     pub fn stamp_here(&self) -> Result<Option<Stamp>, Error> {
         let Some(planned) = self.stamp else { return Ok(None) };
         // Opening a file makes a network file system ask its server, where a look at the path may not.
-        let metadata = fs::File::open(&self.path).and_then(|file| file.metadata());
+        let metadata = self.open_on_disk().and_then(|file| file.metadata());
         let metadata = metadata.map_err(|error| Error::at(self, error))?;
         let here = Stamp::of(&self.path, &metadata);
         if planned.is_comparable(&here) {
@@ -70,6 +82,18 @@ impl File {
             return Err(Error::at(self, format!("{CHANGED}; {advice}")));
         }
         Ok(Some(here))
+    }
+
+    /// The kernel says where the open file lies, so no link that comes or goes meanwhile can mislead the check.
+    fn open_on_disk(&self) -> io::Result<fs::File> {
+        let file = fs::File::open(&self.path)?;
+        if let Some(root) = &self.root
+            && !fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()))?
+                .starts_with(fs::canonicalize(root)?)
+        {
+            return Err(io::Error::other(OUTSIDE));
+        }
+        Ok(file)
     }
 
     fn check(&self, metadata: &fs::Metadata) -> io::Result<()> {

@@ -8,22 +8,35 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use crate::tables::file::File;
+use crate::tables::file::{File, OUTSIDE};
 use crate::tables::{Error, lake, s3, unfinished};
 
 /// Symbolic links can form a loop, so a walk stops at this depth.
 const DEEPEST_FOLDER: usize = 32;
 
 /// The data files at or below each of `paths`. A file that several paths or links lead to is listed once.
-pub fn list(paths: &[String]) -> Result<Vec<File>, Error> {
+/// If `roots` are given, each file on a disk is bound to the one that holds it.
+pub fn list(paths: &[String], roots: Option<&[String]>) -> Result<Vec<File>, Error> {
     let mut seen = BTreeSet::new();
     let mut files = Vec::new();
     for path in paths {
         let mut found = list_one(path)?;
         found.retain(|file| seen.insert(identity(file)));
+        if let Some(roots) = roots.filter(|_| !s3::is_s3(path)) {
+            confine(&mut found, roots).ok_or_else(|| Error::at(path, OUTSIDE))?;
+        }
         files.append(&mut found);
     }
     Ok(files)
+}
+
+fn confine(files: &mut [File], roots: &[String]) -> Option<()> {
+    let roots = Vec::from_iter(roots.iter().flat_map(fs::canonicalize));
+    for file in files {
+        let resolved = fs::canonicalize(&file.path).ok()?;
+        file.root = Some(roots.iter().find(|root| resolved.starts_with(root))?.to_str()?.to_owned());
+    }
+    Some(())
 }
 
 /// Something that is equal for all spellings of one file's path.
@@ -41,6 +54,7 @@ fn list_one(path: &str) -> Result<Vec<File>, Error> {
             len,
             version,
             stamp: None,
+            root: None,
         }));
     } else {
         walk(path, 0, &mut BTreeSet::new(), &mut files)?;

@@ -68,6 +68,8 @@ pub struct Input {
     pub types: BTreeMap<String, Kind>,
     /// How to read a text file that has no header. Without this, one that could be read in two ways is refused.
     pub missing_header: Option<MissingHeader>,
+    /// If these are given, no file on a disk is read unless it lies in one of them, wherever links lead and whenever.
+    pub roots: Option<Vec<String>>,
 }
 
 /// How to read a text file that has no header.

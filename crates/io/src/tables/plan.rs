@@ -34,9 +34,9 @@ impl Input {
         let notes = Notes::default();
         let reading = |ids| Reading { ids, missing_header: self.missing_header, notes: &notes };
         let filtered = filter.as_ref().map(Filter::columns).unwrap_or_default();
-        let edges =
-            survey_table(&listing::list(&self.edges)?, &reading(&ends), |name| filtered.contains(&name))?;
-        let vertices = survey_table(&listing::list(&self.vertices)?, &reading(&id), |_| true)?;
+        let list = |paths| listing::list(paths, self.roots.as_deref());
+        let edges = survey_table(&list(&self.edges)?, &reading(&ends), |name| filtered.contains(&name))?;
+        let vertices = survey_table(&list(&self.vertices)?, &reading(&id), |_| true)?;
         if let Some(name) =
             self.types.keys().find(|name| found(&edges, name).chain(found(&vertices, name)).count() == 0)
         {

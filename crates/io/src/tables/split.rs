@@ -161,7 +161,10 @@ impl Plan {
     /// The plan as any machine would have made it, for comparing with another. It is not fit to be read.
     pub fn without_stamps(&self) -> Self {
         let mut plan = self.clone();
-        plan.edges.iter_mut().chain(&mut plan.vertices).for_each(|split| split.file.stamp = None);
+        plan.edges
+            .iter_mut()
+            .chain(&mut plan.vertices)
+            .for_each(|split| (split.file.stamp, split.file.root) = (None, None));
         plan
     }
 

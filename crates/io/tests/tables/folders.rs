@@ -112,3 +112,23 @@ fn a_plan_is_sent_with_its_filter_and_its_names_once() {
     assert!(sent.len() < 200_000, "{}", sent.len());
     assert_eq!(serde_json::from_slice::<phantom_io::tables::Plan>(&sent).unwrap(), plan);
 }
+
+#[test]
+fn a_link_that_is_planted_before_or_after_the_plan_leads_no_read_out_of_the_roots() {
+    let files = Files::new(&[("open/e/a.csv", b"1,2"), ("shared/b.csv", b"3,4"), ("private/a.csv", b"5,6")]);
+    let link = |target, name| std::os::unix::fs::symlink(files.path(target), files.path(name)).unwrap();
+    link("shared/b.csv", "open/e/b.csv");
+    let roots = Some(vec![files.path("open"), files.path("shared")]);
+    let input = Input { edges: vec![files.path("open/e")], roots, ..Input::default() };
+    let plan = input.plan().unwrap();
+    assert_eq!(rows_of(&plan).unwrap(), ["1 2", "3 4"]);
+
+    // It is the very file that was planned, so only its place can refuse it, as on a machine that cannot compare stamps.
+    std::fs::rename(files.path("open/e"), files.path("moved")).unwrap();
+    link("moved", "open/e");
+    assert!(rows_of(&plan).unwrap_err().to_string().contains("out of the roots"));
+
+    std::fs::remove_file(files.path("open/e")).unwrap();
+    link("private", "open/e");
+    assert_refused(&input, "out of the roots");
+}

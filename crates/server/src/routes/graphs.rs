@@ -50,11 +50,17 @@ pub(super) fn check_absolute(path: &str) -> Result<()> {
     (path.starts_with('/') || path.starts_with("s3://")).then_some(()).ok_or_else(refusal)
 }
 
-/// Refuses paths outside the roots that users may load from, and resolves the links in the others.
+/// Refuses paths outside the roots that users may load from, and resolves the links in the others. A link may be planted
+/// later, so the roots go with the load, and each file is checked again whenever it is opened.
 async fn confine(files: Files, roots: Roots) -> Result<Files> {
     let admit = move || {
         let admit_all = |paths: &[String]| paths.iter().map(|path| roots.admit(path)).collect::<Result<_>>();
-        Ok(Files { edges: admit_all(&files.edges)?, vertices: admit_all(&files.vertices)?, ..files })
+        Ok(Files {
+            edges: admit_all(&files.edges)?,
+            vertices: admit_all(&files.vertices)?,
+            roots: Some(roots.0.clone()),
+            ..files
+        })
     };
     tokio::task::spawn_blocking(admit).await.expect("resolving a path does not panic")
 }
