@@ -15,4 +15,4 @@ fails at an earlier step, and `crates/io/src/tables/publish/tests.rs`,
 
 **Cost.** Labels have a new field.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Only its test was run again, after the later changes to publishing. It passes.

@@ -16,4 +16,5 @@ each call. The reproduction says `held`.
 
 **Cost.** A download lists its folder a few more times.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Downloads, exports, refused batches and failed jobs followed one another in one prefix of S3, with and
+without a last slash and at a bucket's root. No files of two tables were left. The reproduction still says `held`.

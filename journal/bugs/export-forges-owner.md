@@ -15,4 +15,5 @@ already. The reproduction says `held`.
 
 **Cost.** None known.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** A job's name cannot begin with a dot, so it cannot forge the mark either. The reproduction still says
+`held`.

@@ -15,4 +15,5 @@ folder empty with 9fc7536. For S3 there is `crates/io/src/tables/publish/tests.r
 
 **Cost.** The disk needs room for both copies for a moment.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** On a full disk a `submit --out` failed, and the earlier copy stayed. But one that was refused or stopped
+[still lost it](refused-batch-deletes-downloads.md), which is mended.

@@ -14,4 +14,5 @@ succeeded. The reproduction says `held`.
 
 **Cost.** A download of release 0.1.0 must be removed by hand. Those of 9fc7536 all have the label.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The code was read for any removal of a visible file that no label or version proves to be Phantom's, and
+none was found. The reproduction still says `held`.

@@ -10,10 +10,8 @@ recurred whenever it was exported again.
 
 **Fix.** Downloads and exports now [publish in one way](../../docs/results.md#how-a-table-is-published). All that becomes visible,
 the marker too, is moved out of a hidden folder of the publisher's own, which the next publisher removes first. On a disk removals
-are moves into that folder. In S3 an export's names never recur. What remains: `_SUCCESS` and `result.parquet` must keep their
-names, and our S3 library has no conditional removal. They are removed only within half a second of seeing the turn, and a
-successor waits a second. A freeze between that look and the request can still cost a later marker, or a later download, whose
-marker the woken process then removes too.
+are moves into that folder. In S3 an export's names never recur. What remains is
+[a late removal in S3](late-removal-takes-marker.md).
 
 **Test.** `crates/io/src/tables/publish/tests.rs`, `a_leader_that_wakes_at_any_step_leaves_a_later_table_whole`, freezes a
 publisher before each of its calls, on a disk and in a bucket, in seven histories. It fails if other turns are not ended, and if
@@ -24,4 +22,5 @@ marker in a turn is called `part-last`.
 over 5 GB is uploaded straight to its name. Mending one damaged part there copies all. Taking over from a publisher that died
 waits a second. Parts in S3 have longer names, which 9fc7536 refuses to replace. An export's plan has two more fields.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The steps were read again for a freeze at each, and the reproduction still says `held`. The test excused
+two losses in S3. One of them, a later download, is mended where the server honours `If-Match`; the other is open.

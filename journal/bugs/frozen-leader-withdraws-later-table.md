@@ -15,4 +15,5 @@ if other turns are not ended.
 
 **Cost.** None beyond that fix's.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Only the order of turn and proof was read again, and the test run. A client had a like fault: a `submit
+--out` whose job failed late removed a later run's table. That is [mended](refused-batch-deletes-downloads.md).

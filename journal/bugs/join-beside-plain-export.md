@@ -13,4 +13,4 @@ the second export succeeded.
 
 **Cost.** The two need separate folders.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Only its test was run again, after the later changes to publishing. It passes.

@@ -14,4 +14,4 @@ succeeded.
 
 **Cost.** A batch has a field `removed` in the API. To export the rest of such a batch with success, name its jobs.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Only its test was run again, after the later changes to publishing. It passes.

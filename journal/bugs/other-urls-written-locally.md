@@ -13,4 +13,4 @@ reproduction says `held`.
 
 **Cost.** A folder whose name ends with a colon must be written `./name:/`.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The check was read, and its test and the reproduction were run again. Nothing was found.

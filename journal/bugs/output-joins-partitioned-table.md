@@ -17,4 +17,7 @@ for other tables finds nothing. The reproduction says `held`.
 **Cost.** One read for each of the user's other files. A folder with any Parquet file below it, a link to a folder, or over 10,000
 entries of the user's is refused.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Ordinary uses were tried for false refusals: `--out .`, a folder for each job beside the input or in
+`generate`'s folder, `day=N` as a destination, and a marker of the user's in `DIR`. All were accepted. Three that 9fc7536 accepted
+are refused: a result inside another result's folder, one beside a link to a folder, and a second night in a `DIR` that has a job
+called `_temporary`.

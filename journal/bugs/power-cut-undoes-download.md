@@ -17,4 +17,5 @@ the order of the calls, and fails without the last sync. The reproduction says `
 run, of a debug build against a release of 9fc7536 on a busy host, 200 tiny downloads over earlier ones took 0.7 s against 0.5,
 and their export 7.8 s against 6.4.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The reproduction still says `held` now that an earlier table is first set aside. On a disk with neither
+room nor inodes, a failed job's earlier table was still removed.

@@ -14,4 +14,4 @@ earlier night's table stayed under that job's name.
 
 **Cost.** None known.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Only its test was run again, after the later changes to publishing. It passes.

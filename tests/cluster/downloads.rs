@@ -83,7 +83,7 @@ fn a_command_that_is_killed_leaves_the_earlier_table_neither_lost_nor_under_the_
     let folder = fixture.path("out/near");
     search(&fixture, "monday")?.succeed()?;
     let copy = fs::read(folder.join("result.parquet"))?;
-    let endless = json!({"name": "near", "algorithm": "pagerank", "iterations": 1_000_000});
+    let endless = json!({"name": "near", "algorithm": "pagerank", "iterations": 1u64 << 40});
     let mut waiting = fixture.submit("monday", &[endless])?.path("--out", fixture.path("out")).spawn()?;
     let emptied =
         eventually(|| names(&folder).is_empty().then_some(()).context("the folder is not empty yet"));
@@ -103,7 +103,7 @@ fn a_command_that_is_killed_leaves_the_earlier_table_neither_lost_nor_under_the_
 #[test]
 fn a_job_that_fails_late_leaves_the_table_of_a_later_run() -> Result<()> {
     let fixture = two_nights()?;
-    let endless = json!({"name": "near", "algorithm": "pagerank", "iterations": 1_000_000});
+    let endless = json!({"name": "near", "algorithm": "pagerank", "iterations": 1u64 << 40});
     let mut waiting = fixture.submit("monday", &[endless])?.path("--out", fixture.path("out")).spawn()?;
     let overtake = || {
         eventually(|| fixture.job("near"))?;
