@@ -1,22 +1,25 @@
 //! `coordinator`: leads the cluster or stands by to, and serves the API and the dashboard.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use humantime::{format_duration, parse_duration};
 use phantom_algorithms::Registry;
-use phantom_catalogue::Catalogue;
+use phantom_catalogue::{Backup, Catalogue};
 use phantom_coordinator::Coordinator;
 use phantom_runtime::Workers;
 use phantom_server::{Limits, Roots, Server, serve};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle, Runtime};
+use tracing::warn;
 
 use super::catalogue::{EtcdFlags, open_embedded, refuse_passwords};
 use super::{CommonFlags, Endpoints, FAILURE_TIMEOUT, UseTls, host};
 use crate::credentials::{self, TOKEN};
+use crate::files::replace_durably;
 
 const API_THREADS: usize = 4;
 
@@ -107,7 +110,9 @@ impl Args {
     /// `command` is what would start this process again.
     pub async fn run(self, command: Vec<String>, algorithms: Registry) -> Result<()> {
         let _claim = self.common.claim()?;
+        let dir = self.common.dir.clone();
         let catalogue = self.catalogue()?.on_runtime(catalogue_runtime()?);
+        let catalogue = catalogue.with_rescue(move |backup| rescue(&dir, backup));
         refuse_other_format(&catalogue).await?;
         let operator_token = credentials::load(&self.common.credentials, TOKEN)?;
         let failure_timeout = self.policy.failure_timeout.unwrap_or(FAILURE_TIMEOUT);
@@ -165,6 +170,18 @@ impl Args {
         }
         self.store.open(Some(&self.common.credentials))
     }
+}
+
+/// Saves what may be the last copy of acknowledged writes, which cannot be written back over another leader's.
+fn rescue(dir: &Path, backup: Backup) {
+    let file = dir.join(format!("term-{}.backup", backup.term));
+    tokio::task::spawn_blocking(move || match replace_durably(&file, &backup.encode()) {
+        Ok(()) => warn!(
+            "the store no longer has the catalogue that this coordinator led, so that is saved as {}; see docs/etcd.md",
+            file.display()
+        ),
+        Err(error) => warn!("cannot save the catalogue that the store no longer has: {error:#}"),
+    });
 }
 
 /// Fails at once on a catalogue in another format, on which the coordinator would stand by for ever. A store

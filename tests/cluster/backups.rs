@@ -1,6 +1,8 @@
 //! The catalogue survives damage, and can be backed up and restored.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 
 use anyhow::{Context, Result, ensure};
 use phantom_harness::{Command, Etcd, eventually};
@@ -141,6 +143,42 @@ fn a_restore_brings_no_revoked_token_back() -> Result<()> {
     cluster.down()?;
     cluster.up()?;
     list(&new).succeed().map(drop)
+}
+
+#[test]
+fn a_restored_catalogue_takes_no_token_until_it_has_heard_a_node() -> Result<()> {
+    let fixture = Fixture::start("--nodes 2 --threads 1")?;
+    let cluster = &fixture.cluster;
+    let issued: Json = fixture.command("token issue ann").json()?;
+    let token = issued["token"].as_str().context("no token was issued")?;
+    fixture.command("catalogue backup").arg(fixture.path("monday")).succeed()?;
+    fixture.command("token revoke ann").succeed()?;
+    let coordinator = cluster.status()?.coordinators.remove(0);
+    cluster.down()?;
+    fs::remove_dir_all(cluster.dir().join("coordinator-0/catalogue"))?;
+    restore(&fixture, "monday").succeed()?;
+
+    let (binary, words) = coordinator.command.split_first().context("it has a command")?;
+    let mut alone = words.iter().fold(Command::new(binary, ""), Command::arg).spawn()?;
+    // The operator is answered once the leader has stopped waiting for its nodes.
+    let url = eventually(|| {
+        let status: Json = fixture.command("status").json()?;
+        status["coordinators"][0]["url"].as_str().map(String::from).context("the leader has no URL")
+    });
+    let answers = url.and_then(|url| Ok([get(&url, "/readyz", token)?, get(&url, "/v1/jobs", token)?]));
+    alone.kill()?;
+    alone.wait()?;
+    assert_eq!(answers?, ["HTTP/1.1 200", "HTTP/1.1 503"]);
+    Ok(())
+}
+
+/// The start of the answer to one request. A client would try again.
+fn get(url: &str, path: &str, token: &str) -> Result<String> {
+    let mut stream = TcpStream::connect(url.trim_start_matches("http://"))?;
+    write!(stream, "GET {path} HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer {token}\r\n\r\n")?;
+    let mut start = [0; 12];
+    stream.read_exact(&mut start)?;
+    Ok(String::from_utf8_lossy(&start).into())
 }
 
 #[test]

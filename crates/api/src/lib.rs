@@ -132,6 +132,11 @@ pub trait Service: Send + Sync {
     /// Changes limits durably, and returns the quota that results.
     async fn set_quota(&self, change: QuotaChange) -> Result<Quota>;
 
+    /// Fails on a standby. Anyone can cause this call, so it neither writes nor waits.
+    async fn check_lead(&self) -> Result<()> {
+        Ok(())
+    }
+
     /// The users' tokens. Called on every request by a user, so it should answer from memory.
     async fn tokens(&self) -> Result<Vec<Token>>;
 

@@ -1,8 +1,8 @@
 //! Leader election: a standby watches the head, and swaps it for its own once it has stopped changing.
 //!
 //! etcd can forget writes that it has acknowledged, if a member votes with an old or empty disk. A leader has the whole
-//! catalogue in memory, so it keeps that when its term ends. If it then finds an earlier head than its own, it writes
-//! the catalogue back.
+//! catalogue in memory, so it keeps that when its term ends. If it then finds a head from which its own descends, it
+//! writes the catalogue back. Any other head may have acknowledged writes of its own, whatever its term, and is left alone.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -34,6 +34,8 @@ pub struct Catalogue {
     kept: Arc<Mutex<Option<Kept>>>,
     /// Where a coordinator's calls to the store run, if not on the caller's runtime.
     runtime: Option<Handle>,
+    seed: u64,
+    rescue: Arc<dyn Fn(Backup) + Send + Sync>,
 }
 
 impl Catalogue {
@@ -45,6 +47,8 @@ impl Catalogue {
             spent_term: 0,
             kept: Arc::default(),
             runtime: None,
+            seed: 0,
+            rescue: Arc::new(drop),
         }
     }
 
@@ -56,6 +60,17 @@ impl Catalogue {
     /// Skips the terms up to this one, which a store that has gone back would otherwise hand out again.
     pub fn with_terms_after(self, spent_term: u64) -> Self {
         Self { spent_term, ..self }
+    }
+
+    /// Gives this process a random number, which tells its terms from those of an earlier process of the same name.
+    pub fn with_seed(self, seed: u64) -> Self {
+        Self { seed, ..self }
+    }
+
+    /// Says what to do with the catalogue as this process last led it, if the store has neither that nor an earlier state
+    /// of it. The function must not block.
+    pub fn with_rescue(self, rescue: impl Fn(Backup) + Send + Sync + 'static) -> Self {
+        Self { rescue: Arc::new(rescue), ..self }
     }
 
     /// The name of the latest leader, which may have died since.
@@ -93,7 +108,7 @@ impl Catalogue {
             Err(error) if error.is_unsupported() => return Err(error.into()),
             Err(_) => Head { is_damaged: true, ..Head::default() },
         };
-        let head = old.successor("restore", backup.spent_term(now));
+        let head = self.successor(&old, "restore", backup.spent_term(now));
         let mut log = Log::take_over(self.store.clone(), self.high_water.clone(), seen, head).await?;
         log.replace(&backup.into_restored(log.term())).await?;
         Ok(log.term())
@@ -118,23 +133,41 @@ impl Catalogue {
         task.join_all().await.pop().expect("one task was spawned")
     }
 
+    /// What this process puts in its heads under this name.
+    fn mark(&self, name: &str) -> u32 {
+        phantom_runtime::checksum(format!("{} {name}", self.seed).as_bytes())
+    }
+
+    fn successor(&self, head: &Head, name: &str, spent_term: u64) -> Head {
+        let mut successor = head.successor(name, self.mark(name), spent_term);
+        // A store that is not shared cannot go back under a running leader, and its room may be short.
+        if !self.store.is_shared() {
+            successor.ancestors.clear();
+        }
+        successor
+    }
+
     /// Makes `name` the leader if the head is still `seen`, and reads the log or writes it back.
     async fn take_over(&self, name: &str, seen: Option<Bytes>) -> Result<(Leader, Contents), Deposed> {
         let found = Head::decode_or_blank(seen.as_deref())?;
-        let mut head = found.successor(name, self.spent_term);
-        let forgotten = self.kept.lock().as_mut().map(|(last, contents)| {
-            head.term = head.term.max(last.term + 1);
-            head.sequence = head.sequence.max(self.high_water.load(Relaxed) + 1);
-            // If this attempt is cut short, any head that it leaves still counts as an earlier one.
-            *last = Head { sequence: u64::MAX, ..head.clone() };
-            contents.clone()
-        });
-        if forgotten.is_none() {
-            found.check_log()?;
-        }
+        let forgotten = self.kept.lock().clone();
+        let head = match &forgotten {
+            // The log stays the store's until the contents have been written.
+            Some((last, _)) => Head {
+                sequence: found.sequence.max(self.high_water.load(Relaxed)) + 1,
+                start: found.start,
+                end: found.end,
+                is_damaged: found.is_damaged,
+                ..self.successor(last, name, found.term.max(self.spent_term))
+            },
+            None => {
+                found.check_log()?;
+                self.successor(&found, name, self.spent_term)
+            }
+        };
         let mut log = Log::take_over(self.store.clone(), self.high_water.clone(), seen, head).await?;
         match forgotten {
-            Some(contents) => {
+            Some((_, contents)) => {
                 warn!("the store has forgotten writes, which are now written again; see docs/etcd.md");
                 log.replace(&contents).await?;
                 *self.kept.lock() = None;
@@ -158,7 +191,16 @@ impl Catalogue {
         let head = self.store.head().await?;
         let found = Head::decode_or_blank(head.as_deref())?;
         let mut kept = self.kept.lock();
-        kept.take_if(|(last, _)| head.is_none() || !found.precedes(last));
+        // A later term with this process's mark is an attempt to write back that was cut short.
+        let is_behind = |last: &Head| {
+            let is_unfinished = found.mark == last.mark && found.term > last.term;
+            is_unfinished || last.descends_from(&found) && !found.descends_from(last)
+        };
+        if let Some((last, contents)) = kept.take_if(|(last, _)| !is_behind(last))
+            && !found.may_descend_from(&last)
+        {
+            (self.rescue)(Backup { term: last.term, contents: Arc::unwrap_or_clone(contents) });
+        }
         let now = found.sequence;
         match self.high_water.fetch_max(now, Relaxed) {
             seen if seen > now && kept.is_none() => Err(Error::new(format_args!(

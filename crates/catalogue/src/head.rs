@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::store::Error;
 
+/// How many earlier terms a head names. It is written twice a second, so it must stay small.
+const ANCESTORS: usize = 8;
+
 /// Names the leader and the extent of the log. It is stored as JSON, so that operators can read it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Head {
@@ -22,6 +25,22 @@ pub(crate) struct Head {
     /// Set while a restore replaces a damaged head, so that the empty log is not taken for a new catalogue.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_damaged: bool,
+    /// Tells the leader's process from all others. A store that has gone back, or has been emptied, gives out terms again.
+    #[serde(default)]
+    pub mark: u32,
+    /// The terms that led to this one, the latest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ancestors: Vec<Position>,
+}
+
+/// A term, its leader's mark, and a sequence number that it had reached.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Position(u64, u32, u64);
+
+impl Position {
+    fn has_reached(self, other: Self) -> bool {
+        (self.0, self.1) == (other.0, other.1) && self.2 >= other.2
+    }
 }
 
 /// The one field that a head has in every format.
@@ -61,15 +80,27 @@ impl Head {
         }
     }
 
-    /// Whether a store that has this head has forgotten the `later` one. Another leader in the same term is a rival, which
-    /// took over after the store went back and may have writes of its own.
-    pub fn precedes(&self, later: &Self) -> bool {
-        let is_same_term = self.term == later.term && self.leader == later.leader;
-        self.term < later.term || is_same_term && self.sequence < later.sequence
+    /// Whether this head shows that it came from the `other`, or is the same.
+    pub fn descends_from(&self, other: &Self) -> bool {
+        self.lineage().any(|own| own.has_reached(other.position()))
+    }
+
+    /// As [`Self::descends_from`], where a term that is too old to be named gets the benefit of the doubt.
+    pub fn may_descend_from(&self, other: &Self) -> bool {
+        let is_too_old = self.ancestors.get(ANCESTORS - 1).is_some_and(|oldest| oldest.0 > other.term);
+        is_too_old || self.descends_from(other)
+    }
+
+    fn position(&self) -> Position {
+        Position(self.term, self.mark, self.sequence)
+    }
+
+    fn lineage(&self) -> impl Iterator<Item = Position> {
+        std::iter::once(self.position()).chain(self.ancestors.iter().copied())
     }
 
     /// The head with which `leader` takes over from this one, in a term after `spent_term`.
-    pub fn successor(&self, leader: &str, spent_term: u64) -> Self {
+    pub fn successor(&self, leader: &str, mark: u32, spent_term: u64) -> Self {
         Self {
             format: CATALOGUE.current,
             leader: leader.into(),
@@ -78,6 +109,8 @@ impl Head {
             start: self.start,
             end: self.end,
             is_damaged: self.is_damaged,
+            mark,
+            ancestors: self.lineage().filter(|position| position.0 > 0).take(ANCESTORS).collect(),
         }
     }
 }

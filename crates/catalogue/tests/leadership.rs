@@ -230,6 +230,87 @@ async fn a_leader_does_not_write_over_a_rival_that_took_over_after_the_store_wen
     rival.write(vec![put("b", "")]).await.unwrap();
 }
 
+/// Has other coordinators lead for so many terms, and returns the head that the first of them left.
+async fn pass_terms(store: &Memory, terms: usize) -> Bytes {
+    succeed(store).await;
+    let first = store.head().await.unwrap().unwrap();
+    for _ in 1..terms {
+        succeed(store).await;
+    }
+    first
+}
+
+async fn put_head(store: &Memory, head: Bytes) {
+    let expected = store.head().await.unwrap();
+    store.swap(Swap { expected, head, record: None, discard_below: None }).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_writes_back_after_the_store_has_gone_back_by_several_terms_each_time() {
+    let store = Memory::default();
+    let old = pass_terms(&store, 4).await;
+    let catalogue = Catalogue::new(store.clone());
+    let (mut leader, _) = catalogue.campaign("leader", PATIENCE).await;
+    leader.write(vec![put("a", "1")]).await.unwrap();
+    for _ in 0..2 {
+        put_head(&store, old.clone()).await;
+        leader.deposed().await;
+        let (next, contents) = timeout(PATIENCE, catalogue.campaign("leader", PATIENCE)).await.unwrap();
+        assert!(next.term() > leader.term() && contents["a"] == "1");
+        leader = next;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_does_not_write_over_a_rival_or_a_new_cluster_in_a_lower_term() {
+    for is_new_cluster in [false, true] {
+        let store = Memory::default();
+        let old = pass_terms(&store, 4).await;
+        let link = Link::to(&store);
+        let rescued = Arc::new(Mutex::new(Vec::new()));
+        let sink = rescued.clone();
+        let catalogue = Catalogue::new(link.clone()).with_rescue(move |backup| sink.lock().push(backup));
+        let (leader, _) = catalogue.campaign("leader", PATIENCE).await;
+        leader.write(vec![put("a", "1")]).await.unwrap();
+        link.state.lock().swaps_until_cut = Some(0);
+
+        // The new cluster's first leader has the name that the old one's had.
+        let blank = r#"{"leader": "", "term": 0, "sequence": 0, "start": 0, "end": 0}"#;
+        put_head(&store, if is_new_cluster { blank.into() } else { old }).await;
+        let (rival, _) = Catalogue::new(store.clone()).with_seed(1).campaign("successor", PATIENCE).await;
+        assert!(rival.term() < leader.term());
+        rival.write(vec![put("b", "2")]).await.unwrap();
+
+        link.state.lock().swaps_until_cut = None;
+        leader.deposed().await;
+        assert!(timeout(100 * PATIENCE, catalogue.campaign("leader", PATIENCE)).await.is_err());
+        drop(rival);
+        assert_eq!(succeed(&store).await, Contents::from([("b".into(), "2".into())]));
+        let contents = Contents::from([("a".into(), "1".into())]);
+        assert_eq!(*rescued.lock(), [Backup { term: leader.term(), contents }]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_was_only_succeeded_or_restored_over_writes_nothing_back_and_rescues_nothing() {
+    for terms in [0, 1, 2, 20] {
+        let store = Memory::default();
+        let link = Link::to(&store);
+        let catalogue = Catalogue::new(link.clone()).with_rescue(|_| panic!("nothing was forgotten"));
+        let (leader, _) = catalogue.campaign("leader", PATIENCE).await;
+        leader.write(vec![put("a", "1")]).await.unwrap();
+        link.state.lock().swaps_until_cut = Some(0);
+        let backup = Backup { term: 0, contents: Contents::new() };
+        Catalogue::new(store.clone()).restore(backup, SystemTime::UNIX_EPOCH).await.unwrap();
+        for _ in 0..terms {
+            succeed(&store).await;
+        }
+        link.state.lock().swaps_until_cut = None;
+        leader.deposed().await;
+        assert!(!catalogue.campaign("leader", PATIENCE).await.1.contains_key("a"));
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_leader_whose_coordinator_is_slow_stays_and_one_whose_coordinator_is_stuck_is_replaced() {
     let store = Memory::default();

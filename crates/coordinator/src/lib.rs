@@ -143,7 +143,7 @@ pub fn start(
     let server = Server::new().sessions(move |orders, reports| {
         sessions::serve(answering.leadership().ok(), noted_callers.clone(), orders, reports, failure_timeout)
     });
-    let catalogue = catalogue.with_terms_after(config.abandoned_term);
+    let catalogue = catalogue.with_terms_after(config.abandoned_term).with_seed(config.seed);
     let campaign = async move {
         let candidate = format!("{} {}", config.address, config.process.url);
         loop {

@@ -206,11 +206,19 @@ impl Service for Coordinator {
         self.leadership()?.change(set).await
     }
 
+    async fn check_lead(&self) -> Result<()> {
+        self.leadership().map(drop)
+    }
+
     async fn tokens(&self) -> Result<Vec<Token>> {
         let leadership = self.leadership()?;
         // The nodes may know of a revocation that a restored catalogue has forgotten.
         if leadership.peek(|view| view.tables.root.has_forgiven_a_loss() && !view.members.is_assembled()) {
             leadership.ask(|_| Ok(())).await?;
+        }
+        if leadership.peek(|view| view.tables.root.may_lack_revocation()) {
+            let reason = "the catalogue was restored, and tokens cannot be checked until a node has joined";
+            return Err(ErrorKind::Unavailable.because(reason));
         }
         // Anyone can cause this call, so it must not cost a write.
         Ok(leadership.peek(|view| view.tables.tokens.iter().cloned().collect()))

@@ -156,7 +156,8 @@ impl Cluster {
                 info!(job = %id, "removed an old result");
             }
         }
-        if jobs.is_empty() {
+        // Sweeps would otherwise use up the last of a full disk's reserve, which is for removals.
+        if jobs.is_empty() && !self.tables.room.is_exhausted {
             self.tables.root.note_uptime(&mut self.cx);
         }
         jobs.last().map(|&(id, _)| id)

@@ -35,6 +35,8 @@ pub struct Root {
     restored_in: Option<Term>,
     /// Why the catalogue cannot be trusted, once that is known.
     gone_back: Option<String>,
+    /// Whether the catalogue was restored or has abandoned a term, and no node has joined this leader yet.
+    may_lack_revocation: bool,
 }
 
 impl Root {
@@ -70,7 +72,12 @@ impl Root {
             record.batches = record.batches.max(restored.0 * IDS_PER_TERM);
         }
         cx.write(record.put());
-        Ok(Self { record, restored_in: restored_in.filter(|&term| term > abandoned), gone_back: None })
+        Ok(Self {
+            record,
+            restored_in: restored_in.filter(|&term| term > abandoned),
+            gone_back: None,
+            may_lack_revocation: restored_in.is_some() || abandoned > Term(0),
+        })
     }
 
     pub fn cluster(&self) -> ClusterId {
@@ -121,8 +128,14 @@ impl Root {
         self.record.history.closed > Term(0)
     }
 
+    /// Whether a token may have been revoked for all that this leader knows, since it has no node to ask.
+    pub fn may_lack_revocation(&self) -> bool {
+        self.may_lack_revocation
+    }
+
     /// Whether a joining node remembers a revocation that this catalogue has forgotten. It says so only once.
     pub fn learn_of_revocation(&mut self, hello: &NodeHello, cx: &mut Context) -> bool {
+        self.may_lack_revocation = false;
         let is_news =
             hello.cluster == Some(self.record.cluster) && hello.revocation > self.record.history.revocation;
         if is_news {

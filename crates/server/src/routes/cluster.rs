@@ -19,8 +19,7 @@ pub async fn alive() -> &'static str {
 /// Whether this coordinator leads. A standby answers 503.
 #[utoipa::path(get, path = "/readyz", security(()), responses((status = OK, body = String)))]
 pub async fn ready(State(server): Shared) -> Result<&'static str, Failure> {
-    // The cheapest call that only a leader answers.
-    server.service.tokens().await?;
+    server.service.check_lead().await?;
     Ok("ok\n")
 }
 

@@ -19,6 +19,7 @@ use crate::store::{Error, Space, Swap};
 pub(super) const COPIES: [&str; 2] = ["first.journal", "second.journal"];
 const DRAFTS: [&str; 2] = ["journal.draft", "journal.second-draft"];
 const SEAL_BYTES: u64 = HEADER_BYTES as u64;
+const BLOCK_BYTES: u64 = 4096;
 
 /// The reserve of a real journal, which holds some thousands of removals.
 pub(super) const RESERVE_BYTES: u64 = 1 << 20;
@@ -48,14 +49,20 @@ impl OpenFiles {
         self.limit - self.end
     }
 
-    /// Makes sure of so much room, and takes a quarter more so that this is seldom needed.
+    /// Makes sure of so much room, and takes a quarter more so that this is seldom needed. The copies grow a block at a
+    /// time, so that they share the last of a disk, and what they have gained is kept if it fails.
     fn make_spare(&mut self, bytes: u64) -> io::Result<()> {
-        if self.spare() < bytes {
-            let limit = self.end + bytes + self.spare() / 4;
-            let zeros = vec![0; (limit - self.limit) as usize];
+        if self.spare() >= bytes {
+            return Ok(());
+        }
+        let limit = self.end + bytes + self.spare() / 4;
+        while self.limit < limit {
             // The seal stays where it is until the next entry has a new one.
-            self.copies.iter().try_for_each(|copy| copy.write_at(self.limit + SEAL_BYTES, &zeros))?;
-            self.limit = limit;
+            let size = self.limit + SEAL_BYTES;
+            let step = (BLOCK_BYTES - size % BLOCK_BYTES).min(limit - self.limit);
+            let zeros = &[0; BLOCK_BYTES as usize][..step as usize];
+            self.copies.iter().try_for_each(|copy| copy.write_at(size, zeros))?;
+            self.limit += step;
         }
         Ok(())
     }
@@ -118,6 +125,12 @@ impl Journal {
             match self.draft(&next) {
                 // The discarded records stay in the files until those are next written anew.
                 Err(error) if is_full(&error) && self.files.is_some() => self.append(&swap)?,
+                // The failed write may have reached the files, so they are read again.
+                Err(error) if is_full(&error) => {
+                    let gone = || Err(Error::new(error));
+                    *self = Self::open(self.disk.clone(), self.reserve, gone).map_err(io::Error::other)?;
+                    return self.swap(swap);
+                }
                 drafts => self.files = Some(self.adopt(drafts?)?),
             }
         }
@@ -191,11 +204,15 @@ impl Journal {
         Ok(drafts)
     }
 
-    /// Writes the entries that were read over both copies, which needs no new space. It changes no byte that was read,
-    /// so a crash meanwhile loses nothing.
+    /// Writes the entries that were read over both copies, which needs no new space unless one is missing. It changes no
+    /// byte that was read, so a crash meanwhile loses nothing.
     fn overwrite(&self, bytes: &[u8]) -> io::Result<OpenFiles> {
+        let open = |name| match self.disk.open(name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => self.disk.create(name),
+            file => file,
+        };
+        let copies = COPIES.into_iter().map(open).collect::<io::Result<Vec<_>>>()?;
         self.disk.sync()?;
-        let copies = COPIES.iter().map(|name| self.disk.open(name)).collect::<io::Result<Vec<_>>>()?;
         let shortest = copies.iter().try_fold(u64::MAX, |size, copy| copy.size().map(|own| own.min(size)))?;
         let end = bytes.len() as u64;
         let files = OpenFiles { copies, end, limit: shortest.saturating_sub(SEAL_BYTES).max(end) };

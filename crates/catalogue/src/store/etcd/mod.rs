@@ -80,7 +80,8 @@ impl Etcd {
     }
 
     async fn trim_history(&self, swap: &Swap, reply: &Value) {
-        let bytes = REVISION_BYTES + swap.record.as_ref().map_or(0, |(_, record)| record.len() as u64);
+        let record_bytes = swap.record.as_ref().map_or(0, |(_, record)| record.len());
+        let bytes = REVISION_BYTES + (swap.head.len() + record_bytes) as u64;
         if self.written.fetch_add(bytes, Relaxed) < HISTORY_BYTES.min(self.quota.bytes() / 64) {
             return;
         }

@@ -68,6 +68,16 @@ fn nothing_starts_on_the_last_of_the_catalogues_reserve_but_removals_go_on() {
 }
 
 #[test]
+fn sweeps_that_remove_nothing_leave_the_last_of_the_catalogues_reserve_alone() {
+    let mut rig = Rig::new(2, None);
+    rig.cluster.note_room(Room { bytes: 0, is_exhausted: true });
+    rig.wait(2);
+    let before = rig.catalogue.clone();
+    rig.act(|cluster| cluster.expire_results(Duration::from_secs(10), JobId::default()));
+    assert_eq!(rig.catalogue, before);
+}
+
+#[test]
 fn a_batch_that_would_overfill_its_users_queue_is_refused_whole_and_others_go_on() {
     let mut rig = Rig::new(2, None);
     rig.limit(None, Resource::QueuedJobs, Some(2));

@@ -1,0 +1,134 @@
+//! The embedded store on a disk that is full, or nearly, before its journal has a reserve in both copies.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use phantom_catalogue::{Catalogue, Change, Contents, Embedded, Leader};
+use phantom_storage::disk::{Fault, File};
+use phantom_storage::{Disk, MemoryDisk};
+use tokio::time::timeout;
+
+const RESERVE: u64 = 1 << 20;
+const JOBS: usize = 20;
+
+/// A disk of so many bytes. As on a real one, a write that does not fit takes all that there is.
+#[derive(Clone)]
+struct Small(MemoryDisk, u64);
+
+struct SmallFile(Box<dyn File>, Small);
+
+impl Disk for Small {
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
+        Ok(Box::new(SmallFile(self.0.create(name)?, self.clone())))
+    }
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
+        Ok(Box::new(SmallFile(self.0.open(name)?, self.clone())))
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.0.list()
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync()
+    }
+}
+
+impl File for SmallFile {
+    fn size(&self) -> io::Result<u64> {
+        self.0.size()
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.0.read_at(offset, buffer)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let Small(disk, capacity) = &self.1;
+        let fitting = (self.size()? + capacity - disk.used()).saturating_sub(offset) as usize;
+        if fitting > 0 {
+            self.0.write_at(offset, &bytes[..fitting.min(bytes.len())])?;
+        }
+        if fitting < bytes.len() { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync()
+    }
+}
+
+async fn lead(catalogue: &Catalogue) -> (Leader, Contents) {
+    let campaign = catalogue.campaign("leader", Duration::ZERO);
+    timeout(Duration::from_secs(60), campaign).await.expect("nobody can lead")
+}
+
+fn open(disk: impl Disk, reserve: u64) -> Catalogue {
+    Catalogue::new(Embedded::with_reserve(Arc::new(disk), reserve).expect("nobody can lead"))
+}
+
+async fn disk_with_jobs(reserve: u64) -> MemoryDisk {
+    let disk = MemoryDisk::default();
+    let (leader, _) = lead(&open(disk.clone(), reserve)).await;
+    leader.write((0..JOBS).map(|job| Change::Put(job.to_string(), "done".into())).collect()).await.unwrap();
+    disk.after_power_loss(0)
+}
+
+/// Removes every job with so many bytes free, and checks that each copy has all the removals.
+async fn remove_all(disk: MemoryDisk, free: u64) {
+    let (leader, contents) = lead(&open(Small(disk.clone(), disk.used() + free), RESERVE)).await;
+    assert_eq!(contents.len(), JOBS);
+    for name in contents.into_keys() {
+        leader.write(vec![Change::Delete(name)]).await.unwrap();
+    }
+    for lost in ["first.journal", "second.journal"] {
+        let survivor = disk.after_power_loss(0);
+        survivor.remove(lost).unwrap();
+        assert_eq!(lead(&open(survivor, RESERVE)).await.1, Contents::new());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_journal_without_a_reserve_makes_do_with_what_little_is_free() {
+    for free in [16 << 10, RESERVE / 2] {
+        remove_all(disk_with_jobs(0).await, free).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_missing_copy_is_made_again_in_what_little_is_free() {
+    for lost in ["first.journal", "second.journal"] {
+        let disk = disk_with_jobs(RESERVE).await;
+        disk.remove(lost).unwrap();
+        remove_all(disk, 16 << 10).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn removals_go_on_after_a_write_has_failed_on_a_full_disk() {
+    let disk = disk_with_jobs(RESERVE).await;
+    let catalogue = open(disk.clone(), RESERVE);
+    let (leader, _) = lead(&catalogue).await;
+    disk.set_fault(Some(Fault::FailedSync));
+    assert!(leader.write(vec![Change::Delete("0".into())]).await.is_err());
+    disk.set_fault(Some(Fault::Full));
+    let (leader, _) = lead(&catalogue).await;
+    leader.write(vec![Change::Delete("0".into()), Change::Delete("1".into())]).await.unwrap();
+    assert_eq!(lead(&open(disk.after_power_loss(0), RESERVE)).await.1.len(), JOBS - 2);
+}
+
+/// This is an open bug: journal/bugs/no-reserve-and-no-byte-left.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "nobody can lead")]
+async fn a_journal_without_a_reserve_takes_removals_with_no_byte_left() {
+    remove_all(disk_with_jobs(0).await, 0).await;
+}
