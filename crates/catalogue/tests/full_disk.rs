@@ -114,6 +114,39 @@ async fn a_missing_copy_is_made_again_in_what_little_is_free() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_power_loss_at_any_step_in_that_room_keeps_every_acknowledged_removal() {
+    for (reserve, lost) in [(0, None), (8000, Some("first.journal")), (8000, Some("second.journal"))] {
+        let original = disk_with_jobs(reserve).await;
+        lost.into_iter().for_each(|name| original.remove(name).unwrap());
+        original.sync().unwrap();
+        for steps in 0.. {
+            let disk = original.after_power_loss(0);
+            disk.set_fault(Some(Fault::StopAfter(steps)));
+            let mut left = JOBS;
+            let remove = async {
+                let small = Small(disk.clone(), disk.used() + 10_000);
+                let store = Embedded::with_reserve(Arc::new(small), RESERVE).ok()?;
+                let (leader, _) = Catalogue::new(store).campaign("leader", Duration::ZERO).await;
+                for job in 0..2 {
+                    leader.write(vec![Change::Delete(job.to_string())]).await.ok()?;
+                    left -= 1;
+                }
+                Some(())
+            };
+            let is_finished = timeout(Duration::from_secs(1), remove).await == Ok(Some(()));
+            for luck in 0..10 {
+                let found = lead(&open(disk.after_power_loss(luck), 0)).await.1.len();
+                assert!(found == left || found == left - 1, "after {steps} steps");
+            }
+            if is_finished {
+                break;
+            }
+            assert!(steps < 1000, "the removals never finish");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn removals_go_on_after_a_write_has_failed_on_a_full_disk() {
     let disk = disk_with_jobs(RESERVE).await;
     let catalogue = open(disk.clone(), RESERVE);
