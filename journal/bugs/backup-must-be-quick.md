@@ -13,4 +13,5 @@ after 120 s.
 
 **Cost.** None known.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** By reading. The client's wait relies on `/readyz`, which could hang for 8 s under a new leader of a
+restored catalogue, and now answers at once.

@@ -18,4 +18,4 @@ heartbeats between frames depend on real time, and have no test of their own.
 
 **Cost.** One thread. A leader whose state machine is stuck, while its process runs, is replaced after 28 s instead of 4.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** By reading and by its tests only. Nothing was found.

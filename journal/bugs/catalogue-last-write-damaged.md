@@ -18,4 +18,7 @@ from the end of a file now skip the seal.
 
 **Cost.** Four fsyncs for a commit of the embedded store instead of two.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The power was cut at each step of opening and writing a journal with no reserve, or with a copy
+missing, on a disk with little room (`crates/catalogue/tests/full_disk.rs`). No torn write was called damage, and no
+acknowledged one was lost. A journal and a backup that 9fc7536 wrote open. The changed tests are as strict: one covers more
+bytes, and two aim at the same byte as before.

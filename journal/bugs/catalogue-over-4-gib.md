@@ -17,4 +17,5 @@ for CI.
 
 **Cost.** A backup of format 4 may have several frames. Nothing else is known.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** A backup and a journal that 9fc7536 wrote were read back on a running cluster. Reading the encoder
+found no other size that is cut to 32 bits. The large reproduction was not run again.

@@ -21,4 +21,6 @@ reproduction says `held`.
 so results may live longer. Results of earlier builds live for a whole period from the upgrade. There are two new fields in
 the catalogue, and a write for each sweep. The times that `jobs` shows still follow the leader's clock at its start.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** With `--keep-results 20s`, a cluster's coordinator was killed and the cluster restarted every 3 s.
+A new result, and one from a restored backup of 9fc7536, each went after 35 s. The reproduction still says `held`. A
+coordinator that never lives for a tenth of the period, or ten minutes, never sweeps, as in earlier builds.

@@ -6,8 +6,7 @@
 votes with an old disk, and the coordinator that led is lost at the same time.
 
 **Cause.** The write is then only on the disk of the one member that was neither behind nor put back, and etcd overwrites it
-there when that member rejoins. The same holds if a coordinator that has just started takes over before the last leader
-reaches etcd again.
+there when that member rejoins. If no node was up when the write was acknowledged, its loss is not even noticed.
 
 **What was tried.** [etcd-forgets-last-write](etcd-forgets-last-write.md) mends it while the leader lives, and otherwise has
 the loss noticed, so that nothing is deleted and the operator can rebuild etcd from that member or restore a backup. Recovery
@@ -19,4 +18,14 @@ which is expected to fail.
 
 **Cost.** None.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Half of it could be mended. The write was also lost if the leader was only cut off, and a
+coordinator that had just started took over before it came back, as happens when a whole machine returns with an old disk.
+Such a successor stops at the nodes' stamps. If it has answered no client, it now marks its head as disowned first, and the
+old leader writes back over it. On real machines the result was lost before this and is there after it. If the successor has
+answered a client, the old leader saves a backup instead. See `leadership.rs`,
+`a_leader_writes_back_over_rivals_only_if_all_disowned_their_terms_and_else_rescues_its_catalogue`.
+
+For a leader that dies, no small and sound mend was found. The write must be somewhere else before it is acknowledged.
+Waiting for all three members of etcd would stop the cluster whenever one is down, which is just when this happens. A copy
+on the leader's own disk helps only if that machine returns, and then needs a second journal with its own rules for a full,
+old or hung disk. Standbys hold no contents, and one that did would have to acknowledge every write.

@@ -9,8 +9,8 @@ of it, the next coordinator carried on without it.
 **Cause.** Raft trusts a member's disk, and etcd lets a member vote with an old one. Phantom does not start etcd's members,
 so it cannot stop that vote. Its nodes were told of a write only as its client was.
 
-**Fix.** Two things. A leader keeps the catalogue in memory when its term ends, and writes it back if it finds an earlier
-head than its own, so nothing is lost while that process lives. And a client is answered only once two machines have synced
+**Fix.** Two things. A leader keeps the catalogue in memory when its term ends, and writes it back if it finds a head
+from which its own descends. And a client is answered only once two machines have synced
 the write's stamp, which every request that changes something now draws. If the leader is lost too, its successor therefore
 stops and deletes nothing. What is left is in [etcd-and-leader-lost-together](etcd-and-leader-lost-together.md).
 
@@ -24,4 +24,13 @@ of a standby.
 answer. There is one new report from each node for each stamp. A deposed leader holds its catalogue until it has read the
 head again.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The write-back could itself lose data, because it took any head of a lower term for its own past.
+On real machines, a leader that was paused while etcd was emptied and a new cluster started woke up and replaced the new
+cluster's catalogue. A rival that had taken over in a lower term fared the same in a test. A head now has a mark of its
+leader's process and names the eight terms that led to it, and only such a head is written over. A leader that finds any
+other saves its catalogue as a backup in its folder; on real machines, a wiped etcd was restored from that. See
+`leadership.rs`, `a_leader_does_not_write_over_a_rival_or_a_new_cluster_in_a_lower_term`, which failed before. It costs
+about 200 bytes in etcd's head.
+
+With one of four machines paused, commands took no longer. With three paused, the first took 2 s and the next ones did not.
+The changed test is as strict, since it now asks of the last leader that nothing be lost, and of a standby that it refuse.

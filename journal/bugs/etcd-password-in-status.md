@@ -13,4 +13,5 @@ the fix.
 
 **Cost.** A proxy in front of etcd cannot ask for a password. Client certificates work.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** `up` refused, without repeating it, a password in a second URL, in a URL with no scheme, and one
+with a slash in it.

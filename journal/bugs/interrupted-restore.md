@@ -16,4 +16,5 @@ store passed for an empty one without the fix.
 
 **Cost.** One more field in the head.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** By reading and by its test only. A new test restores over a leader that is cut off, and that leader
+writes nothing back. For a restore into an emptied etcd, see [etcd-forgets-last-write](etcd-forgets-last-write.md).

@@ -18,4 +18,9 @@ fix.
 leader's nodes. There is a new field in the root, in a node's values and in two messages. A revocation by an earlier build
 left no trace.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** A restored coordinator whose nodes were all down accepted a revoked token once it had waited 8 s
+for them, and `/readyz` hung for as long. Users are now told to try again until a node has joined, and `/readyz` never
+waits. See `a_restored_catalogue_takes_no_token_until_it_has_heard_a_node` in the same file; the same steps by hand showed
+both faults before. If the only nodes that have joined have old or empty disks, the token still works until another joins.
+No token was revoked by mistake when a node came back with an old disk during a failover, or by two restores over a readable
+etcd.

@@ -16,4 +16,6 @@ the fix. The reproduction says `held`.
 
 **Cost.** The ids of a snapshot from before a restore take disk until `--abandon-term`.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** On four machines, an older backup was restored and its snapshot removed. Then one machine was
+killed, one was drained, and the disks of the other two were emptied in turn. `under_replicated` came back to 0 each time,
+the drain took 9 s, and with the newer backup restored both unlisted results could be downloaded.

@@ -16,4 +16,7 @@ any shard that is on too few machines copied. Such an object counts as one in `u
 **Cost.** No such copy is ever dropped, so a machine that returns leaves a third until `--abandon-term`. The fullest copy of
 a shard counts as whole, so two copies that rot in equally many pieces are joined only once the record can be read again.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** On four machines, an older backup was restored and its snapshot removed. Then one machine was
+killed, one was drained, and the disks of the other two were emptied in turn. `under_replicated` came back to 0 each time,
+the drain took 9 s, and with the newer backup restored both unlisted results could be downloaded. An unreadable record was
+not tried on real machines.

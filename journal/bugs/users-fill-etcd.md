@@ -20,4 +20,7 @@ disarmed. Records of a write that was never committed are deleted by the next.
 **Cost.** A default etcd takes 640 MiB of catalogue, counted before compression, so a second user can be refused before their
 256 MiB. A catalogue near that size is compacted more often.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The reproduction still says `held`. The rest is by reading. Room is made only once etcd refuses
+everybody's writes, and no key is deleted, but other programs lose their history then, and are held up by a defragmentation
+every 30 s for as long as etcd stays full. The quota is counted as if one catalogue had it all, so clusters that share an
+etcd need a larger one than they will ever fill together.

@@ -17,4 +17,4 @@ By hand, with a real coordinator a day behind its nodes, `result --out` failed b
 **Cost.** One new order. After a failover between clocks that differ by an hour or more, a download fetches its manifest
 again.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** By reading only. Nothing was found.

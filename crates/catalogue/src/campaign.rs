@@ -20,7 +20,14 @@ use crate::log::Log;
 use crate::term::HEARTBEAT;
 use crate::{Backup, Contents, Deposed, Error, Leader, Store};
 
-type Kept = (Head, Arc<Contents>);
+/// How this process's last term ended.
+#[derive(Clone)]
+struct Kept {
+    last: Head,
+    contents: Arc<Contents>,
+    /// Whether the store has been seen to lack some of the contents.
+    is_forgotten: bool,
+}
 
 /// A coordinator's handle on the catalogue.
 #[derive(Clone)]
@@ -30,7 +37,7 @@ pub struct Catalogue {
     high_water: Arc<AtomicU64>,
     /// Every term that is won through this handle is higher than this one.
     spent_term: u64,
-    /// The head and the contents with which this process's last term ended, until the store is seen to have them.
+    /// It is held for as long as the store may need it written back.
     kept: Arc<Mutex<Option<Kept>>>,
     /// Where a coordinator's calls to the store run, if not on the caller's runtime.
     runtime: Option<Handle>,
@@ -153,7 +160,7 @@ impl Catalogue {
         let forgotten = self.kept.lock().clone();
         let head = match &forgotten {
             // The log stays the store's until the contents have been written.
-            Some((last, _)) => Head {
+            Some(Kept { last, .. }) => Head {
                 sequence: found.sequence.max(self.high_water.load(Relaxed)) + 1,
                 start: found.start,
                 end: found.end,
@@ -167,7 +174,7 @@ impl Catalogue {
         };
         let mut log = Log::take_over(self.store.clone(), self.high_water.clone(), seen, head).await?;
         match forgotten {
-            Some((_, contents)) => {
+            Some(Kept { contents, .. }) => {
                 warn!("the store has forgotten writes, which are now written again; see docs/etcd.md");
                 log.replace(&contents).await?;
                 *self.kept.lock() = None;
@@ -178,8 +185,8 @@ impl Catalogue {
         info!(term = log.term(), "leading");
         let kept = self.kept.clone();
         let bequeath = move |log: Log| {
-            let (head, contents) = log.into_parts();
-            *kept.lock() = Some((head, contents.into()));
+            let (last, contents) = log.into_parts();
+            *kept.lock() = Some(Kept { last, contents: contents.into(), is_forgotten: false });
         };
         Ok((Leader::start(log, self.store.is_shared(), bequeath), contents))
     }
@@ -191,16 +198,12 @@ impl Catalogue {
         let head = self.store.head().await?;
         let found = Head::decode_or_blank(head.as_deref())?;
         let mut kept = self.kept.lock();
-        // A later term with this process's mark is an attempt to write back that was cut short.
-        let is_behind = |last: &Head| {
-            let is_unfinished = found.mark == last.mark && found.term > last.term;
-            is_unfinished || last.descends_from(&found) && !found.descends_from(last)
-        };
-        if let Some((last, contents)) = kept.take_if(|(last, _)| !is_behind(last))
-            && !found.may_descend_from(&last)
+        if let Some(Kept { last, contents, is_forgotten }) = kept.take_if(|kept| !found.is_behind(&kept.last))
+            && (is_forgotten || !found.may_descend_from(&last))
         {
             (self.rescue)(Backup { term: last.term, contents: Arc::unwrap_or_clone(contents) });
         }
+        kept.iter_mut().for_each(|kept| kept.is_forgotten = true);
         let now = found.sequence;
         match self.high_water.fetch_max(now, Relaxed) {
             seen if seen > now && kept.is_none() => Err(Error::new(format_args!(

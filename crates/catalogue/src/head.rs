@@ -31,6 +31,9 @@ pub(crate) struct Head {
     /// The terms that led to this one, the latest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub ancestors: Vec<Position>,
+    /// Set by a leader that gives up having told no client anything. The head then counts as the one that it took over.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_disowned: bool,
 }
 
 /// A term, its leader's mark, and a sequence number that it had reached.
@@ -81,8 +84,16 @@ impl Head {
     }
 
     /// Whether this head shows that it came from the `other`, or is the same.
-    pub fn descends_from(&self, other: &Self) -> bool {
-        self.lineage().any(|own| own.has_reached(other.position()))
+    fn descends_from(&self, other: &Self) -> bool {
+        other.lineage().next().is_some_and(|other| self.lineage().any(|own| own.has_reached(other)))
+    }
+
+    /// Whether a store with this head has forgotten writes of the leader that ended at `last`, and has none of another's.
+    pub fn is_behind(&self, last: &Self) -> bool {
+        // A later term of the same process is an attempt to write back that was cut short.
+        let is_unfinished = |Position(term, mark, _)| mark == last.mark && term > last.term;
+        self.lineage().next().is_some_and(is_unfinished)
+            || last.descends_from(self) && !self.descends_from(last)
     }
 
     /// As [`Self::descends_from`], where a term that is too old to be named gets the benefit of the doubt.
@@ -91,12 +102,10 @@ impl Head {
         is_too_old || self.descends_from(other)
     }
 
-    fn position(&self) -> Position {
-        Position(self.term, self.mark, self.sequence)
-    }
-
+    /// The terms that count, the latest first.
     fn lineage(&self) -> impl Iterator<Item = Position> {
-        std::iter::once(self.position()).chain(self.ancestors.iter().copied())
+        let own = Position(self.term, self.mark, self.sequence);
+        (!self.is_disowned).then_some(own).into_iter().chain(self.ancestors.iter().copied())
     }
 
     /// The head with which `leader` takes over from this one, in a term after `spent_term`.
@@ -110,6 +119,7 @@ impl Head {
             end: self.end,
             is_damaged: self.is_damaged,
             mark,
+            is_disowned: false,
             ancestors: self.lineage().filter(|position| position.0 > 0).take(ANCESTORS).collect(),
         }
     }

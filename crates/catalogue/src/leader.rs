@@ -38,9 +38,17 @@ struct Gauges {
 
 struct Write {
     changes: Vec<Change>,
-    wants_backup: bool,
+    sequel: Sequel,
     /// Receives the backup, if one was wanted.
     committed: oneshot::Sender<Option<Backup>>,
+}
+
+/// What is done once a write has been committed.
+#[derive(PartialEq)]
+enum Sequel {
+    Nothing,
+    Backup,
+    Disown,
 }
 
 impl Leader {
@@ -92,23 +100,29 @@ impl Leader {
     /// Commits the changes atomically, after those of all earlier calls, whether or not the future is
     /// awaited. With no changes, success proves that this was still the leader after the call began.
     pub fn write(&self, changes: Vec<Change>) -> impl Future<Output = Result<(), Deposed>> + Send + use<> {
-        self.enqueue(changes, false).map(|outcome| outcome.map(drop))
+        self.enqueue(changes, Sequel::Nothing).map(|outcome| outcome.map(drop))
     }
 
     /// The catalogue with at least the writes of all earlier calls in it, and nothing that is not committed.
     pub async fn backup(&self) -> Result<Backup, Deposed> {
-        Ok(self.enqueue(Vec::new(), true).await?.expect("a backup was asked for"))
+        Ok(self.enqueue(Vec::new(), Sequel::Backup).await?.expect("a backup was asked for"))
+    }
+
+    /// Says that no client was or will be told of anything in this term. A leader whose writes the store had forgotten
+    /// before this one took over may then still write them back.
+    pub async fn disown(&self) -> Result<(), Deposed> {
+        self.enqueue(Vec::new(), Sequel::Disown).await.map(drop)
     }
 
     fn enqueue(
         &self,
         changes: Vec<Change>,
-        wants_backup: bool,
+        sequel: Sequel,
     ) -> impl Future<Output = Result<Option<Backup>, Deposed>> + Send + use<> {
         let (committed, outcome) = oneshot::channel();
         self.gauges.lock().queued_bytes += bytes_of(&changes);
         // If the term is over, the write is dropped and `outcome` says so.
-        let _ = self.writes.send(Write { changes, wants_backup, committed });
+        let _ = self.writes.send(Write { changes, sequel, committed });
         let leader = self.clone();
         async move {
             match outcome.await {
@@ -158,8 +172,11 @@ async fn lead(
             gauges.room = room;
             gauges.queued_bytes -= bytes;
         }
-        for Write { wants_backup, committed, .. } in writes {
-            let contents = if wants_backup { Some(log.copy_contents().await?) } else { None };
+        for Write { sequel, committed, .. } in writes {
+            if sequel == Sequel::Disown {
+                log.disown().await?;
+            }
+            let contents = if sequel == Sequel::Backup { Some(log.copy_contents().await?) } else { None };
             let _ = committed.send(contents.map(|contents| Backup { term: log.term(), contents }));
         }
         // A longer round means that the store was slow or the whole process paused, which is no fault of the coordinator.

@@ -138,6 +138,11 @@ impl Log {
         self.compact().await
     }
 
+    /// Marks this term as one that an earlier leader may write over.
+    pub async fn disown(&mut self) -> Result<(), Deposed> {
+        self.advance(Head { is_disowned: true, ..self.head.clone() }, None).await
+    }
+
     /// Asks the store how much it can hold.
     pub async fn measure_room(&mut self) -> Room {
         self.space = self.store.space().await;

@@ -292,6 +292,35 @@ async fn a_leader_does_not_write_over_a_rival_or_a_new_cluster_in_a_lower_term()
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_leader_writes_back_over_rivals_only_if_all_disowned_their_terms_and_else_rescues_its_catalogue() {
+    // With one swap, the leader has begun to write back when it is cut off.
+    for (swaps, first_disowns) in [(0, true), (1, true), (0, false), (1, false)] {
+        let store = Memory::default();
+        let link = Link::to(&store);
+        let rescued = Arc::new(Mutex::new(Contents::new()));
+        let sink = rescued.clone();
+        let catalogue =
+            Catalogue::new(link.clone()).with_rescue(move |backup| *sink.lock() = backup.contents);
+        let (leader, _) = catalogue.campaign("leader", PATIENCE).await;
+        forget_a_write(&store, &leader, async || ()).await;
+        link.state.lock().swaps_until_cut = Some(swaps);
+        assert!(timeout(PATIENCE, catalogue.campaign("leader", PATIENCE)).await.is_err());
+        for disowns in [first_disowns, true] {
+            let (rival, _) = Catalogue::new(store.clone()).campaign("rival", PATIENCE).await;
+            rival.write(vec![put("b", "")]).await.unwrap();
+            if disowns {
+                rival.disown().await.unwrap();
+            }
+        }
+        link.state.lock().swaps_until_cut = None;
+        drop(timeout(10 * PATIENCE, catalogue.campaign("leader", PATIENCE)).await);
+        let names = Vec::from_iter(succeed(&store).await.into_keys());
+        assert_eq!(names, [if first_disowns { "a" } else { "b" }]);
+        assert_eq!(rescued.lock().contains_key("a"), !first_disowns);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_leader_that_was_only_succeeded_or_restored_over_writes_nothing_back_and_rescues_nothing() {
     for terms in [0, 1, 2, 20] {
         let store = Memory::default();

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -54,6 +55,8 @@ pub struct Leadership {
     news: Notify,
     /// Tells when a node has written down a stamp.
     testimony: Notify,
+    /// Whether a client may have been answered in this term. It changes only under the state's lock.
+    has_answered: AtomicBool,
 }
 
 struct State {
@@ -112,6 +115,7 @@ impl Leadership {
             deferred,
             news: Notify::new(),
             testimony: Notify::new(),
+            has_answered: AtomicBool::default(),
         });
         leadership.act(|_| {});
         Ok((leadership.clone(), leadership.serve(pending)))
@@ -150,8 +154,10 @@ impl Leadership {
             self.confirm().await?;
             sleep(TICK / 10).await;
         }
-        let (outcome, stamp) =
-            self.act(|cluster| (request(cluster), cluster.view().tables.root.latest_stamp()));
+        let (outcome, stamp) = self.act(|cluster| {
+            self.has_answered.fetch_or(cluster.check_history().is_ok(), Relaxed);
+            (request(cluster), cluster.view().tables.root.latest_stamp())
+        });
         self.confirm().await?;
         // The embedded store forgets nothing that it has acknowledged.
         if self.leader.has_shared_store() {
@@ -295,7 +301,13 @@ impl Leadership {
             () = release => {}
             () = tick => {}
         }
-        self.state.lock().cluster.check_history()
+        let history = self.state.lock().cluster.check_history();
+        if history.is_err() && self.leader.has_shared_store() && !self.has_answered.load(Relaxed) {
+            // The leader whose writes were forgotten may only be cut off. An offer of the lead would hold this up.
+            self.leader.show_progress(Duration::MAX);
+            let _ = self.leader.disown().await;
+        }
+        history
     }
 }
 

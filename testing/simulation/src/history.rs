@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use futures::FutureExt;
 use phantom_api::{Service, Submission};
+use phantom_catalogue::Store;
 use phantom_io::generate::{Model, Spec};
 use phantom_transport::Routing;
 use rand::rngs::SmallRng;
@@ -98,6 +100,12 @@ pub fn store_forgets_a_batch(seed: u64, cuts_power: bool) -> Result<usize> {
         client.world.hosts().for_each(|host| client.world.cut_power(host));
         client.world.hosts().for_each(|host| client.world.start(host));
     }
-    let page = client.call(|service| async move { service.job_page(None, Default::default()).await })??;
-    Ok(page.jobs.len())
+    let page = client.call(|service| async move { service.job_page(None, Default::default()).await });
+    let head = client.world.backend.lock().memory.head().now_or_never().transpose()?.flatten();
+    let is_disowned = String::from_utf8_lossy(&head.unwrap_or_default()).contains("is_disowned");
+    ensure!(
+        page.is_ok() || is_disowned,
+        "a leader that was only cut off could not have written the batch back"
+    );
+    Ok(page??.jobs.len())
 }
