@@ -19,4 +19,6 @@ already did for the outer one. Its limits are unchanged.
 **Cost.** A node that has allocated more than its limit, and is within 256 MB of that limit, reads `/proc/self/statm` more often.
 Not measured.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The file's tests passed 12 times in a row on a busy host. The change was read for a look that is skipped
+or a lock that is taken twice, and neither was found. The test of a nested driver checks the same error, peak and freed memory as
+before, at the moment when the inner driver has ended.

@@ -15,4 +15,6 @@ session had ended. Meanwhile another leader could have a replica dropped on the 
 
 **Cost.** None known. A drop that was called off is ordered again if the copy is still spare.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** A node whose folder was hidden by a mount still vouched for its copy, so another dropped one that a
+restart would have found. It now refuses. `no_copy_is_dropped_on_the_strength_of_one_that_a_mount_hides`, in the same file, failed
+without that. No race was found in reading the order of a drop and a read-back.

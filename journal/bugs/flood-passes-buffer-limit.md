@@ -17,4 +17,6 @@ sender held 1,705,808 bytes where 589,824 are allowed.
 
 **Cost.** A node stops producing sooner when its sockets are full. Not measured.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** 570 random floods ran over real sockets, with 2 to 10 nodes, direct and grid routing, one to four
+exchanges on a pool, limits from 1 byte to 64 MiB, and nodes whose socket threads stopped for up to 150 ms. The failure detector's
+timer was put off, so that it could not make up for a lost wake-up. Every batch arrived in order, and none of the floods stuck.

@@ -14,4 +14,5 @@ undone. `crates/node/src/meter.rs`, `every_kind_of_call_has_a_deadline`, covers 
 
 **Cost.** Two more short locks for each call to the disk.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** A node's log was put on its frozen disk. The batch ended, the node was shown down with the reason, and a
+result was fetched with another node killed. See also [two disks at once](hung-disk-copies-still-count.md).

@@ -14,4 +14,5 @@ with "a scratch file failed". The reproduction says `held`.
 
 **Cost.** A load too large for every disk now fails after eight attempts and not one, and each leaves a node out for a while.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** A load that was too large for each of three disks failed in 5 s with "cannot store data: the disk is
+full". A small load succeeded at once after it, and no node was left out 12 s later.

@@ -19,4 +19,6 @@ reproduction says `held`.
 **Cost.** While the folder is not at its path its node acknowledges no write, and is left out for 15 s or more. Each pack costs a
 `stat` more.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The reproduction held again. The coordinator's own folder was renamed while a job ran and ended, and then
+put back: both jobs' results were there after a restart. 300 new seeds of `--sick` passed. That scenario's oracle excused one
+machine's copies, and jobs that could not store, from the start of each run. It now does so only once such a fault has begun.

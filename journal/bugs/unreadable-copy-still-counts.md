@@ -18,4 +18,5 @@ staying until a restart. They are now tried again.
 
 **Cost.** One small read for each pack. A copy that nobody reads is found unreadable only by the scrub, as rot is.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The reproduction held again, as did 300 new seeds of `--sick`. Revival, compaction and repair were read
+for races, and none was found: revival and compaction hold one lock, and revival and a new pack another.

@@ -145,6 +145,39 @@ fn nodes_that_start_before_their_disks_are_mounted_move_to_them_and_lose_nothing
 }
 
 #[test]
+fn blank_disks_that_are_mounted_late_are_given_all_that_was_stored_beneath_them() -> Result<()> {
+    let fixture = Fixture::start("--nodes 2 --threads 1")?;
+    let reference = sample().reference();
+    let nodes = fixture.cluster.status()?.nodes;
+    let disk = |node: &Process| PathBuf::from(format!("{}-disk", node.dir.display()));
+    nodes.iter().try_for_each(kill)?;
+    for node in &nodes {
+        fs::create_dir_all(disk(node).join("data/lost+found"))?;
+        restart(&fixture, node, BEFORE_ITS_DISK_IS_MOUNTED)?;
+    }
+    fixture.load("g", &sample(), "")?;
+    fixture.check("g", &reference, &[job()], "")?;
+    nodes.iter().try_for_each(|node| fs::write(disk(node).join("ready"), ""))?;
+
+    for node in fixture.cluster.status()?.nodes {
+        // A node holds the lock of the disk's folder for as long as it copies.
+        let copy = disk(&node).join("data");
+        eventually(|| {
+            let folder = fs::File::open(&copy)?;
+            ensure!(!packs(&copy)?.is_empty(), "nothing has been copied");
+            folder.try_lock()?;
+            kill(&node)
+        })?;
+    }
+    for node in &nodes {
+        fs::remove_dir_all(data(node))?;
+        fs::rename(disk(node).join("data"), data(node))?;
+        restart(&fixture, node, r#"exec "$@""#)?;
+    }
+    fixture.check_result("ranks", &reference, &job())
+}
+
+#[test]
 fn bit_rot_is_never_served_and_is_found_and_repaired() -> Result<()> {
     let fixture = Fixture::start("--nodes 2 --threads 1")?;
     let reference = sample().reference();

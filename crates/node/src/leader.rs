@@ -73,6 +73,17 @@ pub async fn find(node: &Context, except: Option<&Address>) -> Connection {
     connection
 }
 
+/// Waits until the disk has said whose it is. Any leader would adopt a node that cannot say, and delete its data.
+pub async fn await_numbers(node: &Context) {
+    for attempt in 0u64.. {
+        let Err(error) = node.store.read_numbers().await else { return };
+        if attempt.is_multiple_of(60) {
+            warn!(%error, "this node cannot join yet; if the file is lost for good, remove it from the data folder");
+        }
+        sleep(Duration::from_secs(1)).await;
+    }
+}
+
 /// Writes down whose disk this is, so that no other cluster can adopt it.
 pub async fn record_cluster(node: &Context, cluster: ClusterId) {
     if let Err(error) = node.store.raise(CLUSTER, cluster.0).await {

@@ -103,6 +103,7 @@ pub async fn start(
         }
     };
     let life = async move {
+        leader::await_numbers(&node).await;
         tokio::select! {
             biased;
             () = work => {}
@@ -126,11 +127,15 @@ async fn follow_leaders(node: &Arc<Context>, mut connection: leader::Connection)
 }
 
 impl Node {
-    /// Copies all that it has stored to a disk of the same cluster, from which it can then be started instead.
+    /// Copies all that it has stored to a disk that is unused or of the same cluster. It can then be started from that.
     pub async fn copy_to(&self, disk: Arc<dyn Disk>) -> phantom_storage::Result<()> {
         let Context { store, workers, .. } = &*self.0;
         let other = Store::open(disk, workers.clone()).await?;
-        if store.number(leader::CLUSTER).is_some_and(|ours| other.number(leader::CLUSTER) != Some(ours)) {
+        other.read_numbers().await?;
+        let theirs = other.number(leader::CLUSTER);
+        let stock = other.stock();
+        let is_unused = theirs.is_none() && stock.is_empty() && !stock.is_withholding;
+        if !is_unused && store.number(leader::CLUSTER).is_some_and(|ours| theirs != Some(ours)) {
             return Err(phantom_storage::Error::Unsupported("it is not of this cluster".into()));
         }
         store.copy_to(&other).await

@@ -35,7 +35,7 @@ mod values;
 mod version;
 mod withheld;
 
-pub use disk::{Disk, File, Folder, FreeSpace, MemoryDisk};
+pub use disk::{Cover, Disk, File, Folder, FreeSpace, MemoryDisk};
 pub use error::{Error, Failure, Result};
 pub use extent::Extent;
 pub use id::{BlobId, Holding, Kind, Object};

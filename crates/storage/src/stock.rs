@@ -24,6 +24,9 @@ pub struct ShardCopy {
 pub struct Stock {
     shard_lists: Vec<Vec<ShardCopy>>,
     spans: Vec<Span>,
+    /// Whether the disk has more, which it fails to read at present.
+    #[serde(default)]
+    pub is_withholding: bool,
 }
 
 /// Objects of one run that have consecutive numbers and the same shards.

@@ -23,6 +23,8 @@ const EPOCH: &str = "epoch";
 /// What a scrub counts for a smaller blob, which costs as much to open and read. Tiny outputs would otherwise keep a
 /// core busy.
 const LEAST_READ: usize = 16 << 10;
+/// A copy of a store is synced after about this many blobs. Each may keep a file open until then.
+const BLOBS_PER_SYNC: usize = 256;
 
 /// One node's blobs and small values. Clones share them.
 ///
@@ -36,7 +38,8 @@ pub struct Store {
 
 struct Inner {
     pack_store: PackStore,
-    values: Mutex<Values>,
+    /// Absent until the disk has delivered them.
+    values: Mutex<Option<Values>>,
     epoch: AtomicU64,
     scratch: Scratch,
     spares: Spares,
@@ -47,6 +50,21 @@ struct Inner {
     is_given_up: watch::Sender<bool>,
 }
 
+impl Inner {
+    /// Calls `change` on the values, after reading them if that has not succeeded yet.
+    fn with_values(&self, change: impl FnOnce(&mut Values) -> std::io::Result<()>) -> Result<()> {
+        let mut values = self.values.lock();
+        if values.is_none() {
+            *values = crate::version::open_values(&*self.pack_store.disk)?;
+        }
+        let values = values.as_mut().ok_or_else(|| Error::Disk("the file `values` cannot be read".into()))?;
+        let changed = change(values);
+        self.epoch.fetch_max(values.number(EPOCH).unwrap_or(0), SeqCst);
+        *self.numbers.lock() = values.numbers();
+        Ok(changed?)
+    }
+}
+
 impl Store {
     /// Opens whatever is on the disk, leaving out anything unfinished or unreadable. A folder in another
     /// format is refused with [`Error::Unsupported`].
@@ -54,10 +72,11 @@ impl Store {
         let open = move || -> Result<Inner> {
             let values = crate::version::open_values(&*disk)?;
             let pack_store = PackStore::open(disk.clone())?;
-            let epoch = AtomicU64::new(values.number(EPOCH).unwrap_or(0));
+            let numbers = values.as_ref().map(Values::numbers).unwrap_or_default();
+            let epoch = AtomicU64::new(numbers.get(EPOCH).copied().unwrap_or(0));
             Ok(Inner {
                 pack_store,
-                numbers: Mutex::new(values.numbers()),
+                numbers: Mutex::new(numbers),
                 values: Mutex::new(values),
                 epoch,
                 scratch: Scratch::new(disk),
@@ -112,8 +131,13 @@ impl Store {
 
     /// All that is here. It touches no disk, but takes a millisecond for every few thousand objects.
     pub fn stock(&self) -> Stock {
-        let parts = self.inner.pack_store.index.lock().stocks();
-        Stock::sum(parts.iter().map(|part| &**part))
+        let index = self.inner.pack_store.index.lock();
+        let parts = index.stocks();
+        let is_withholding = index.packs().any(|(_, pack)| !pack.withheld.is_empty());
+        drop(index);
+        let mut stock = Stock::sum(parts.iter().map(|part| &**part));
+        stock.is_withholding = is_withholding;
+        stock
     }
 
     /// Deletes whole objects, as [`retain`](Self::retain) would but without looking at the others.
@@ -141,6 +165,9 @@ impl Store {
                     Err(error) => return Err(error),
                 }
                 written.push(id);
+            }
+            if written.len() >= BLOBS_PER_SYNC {
+                other.sync(other.epoch(), std::mem::take(&mut written)).await?;
             }
         }
         other.sync(other.epoch(), written).await
@@ -207,6 +234,14 @@ impl Store {
         self.inner.pack_store.changed.notified().await;
     }
 
+    /// Reads the numbers, if the disk failed to deliver them at the start. Until this succeeds, none is known.
+    pub async fn read_numbers(&self) -> Result<()> {
+        if !self.inner.numbers.lock().is_empty() {
+            return Ok(());
+        }
+        self.blocking(|inner| inner.with_values(|_| Ok(()))).await
+    }
+
     /// One of a few named numbers, unless it was never set or has been damaged.
     pub fn number(&self, name: &str) -> Option<u64> {
         self.inner.numbers.lock().get(name).copied()
@@ -218,13 +253,7 @@ impl Store {
             return Ok(());
         }
         let name = name.to_owned();
-        self.blocking(move |inner| {
-            let mut values = inner.values.lock();
-            values.raise(&name, number)?;
-            *inner.numbers.lock() = values.numbers();
-            Ok(())
-        })
-        .await
+        self.blocking(move |inner| inner.with_values(|values| values.raise(&name, number))).await
     }
 
     /// The highest epoch that this node has seen.
@@ -241,6 +270,11 @@ impl Store {
     /// Temporary space on the same disk.
     pub fn scratch(&self) -> Scratch {
         self.inner.scratch.clone()
+    }
+
+    /// Fails if a restart would not find this store.
+    pub(crate) async fn check_place(&self) -> Result<()> {
+        self.blocking(|inner| Ok(inner.pack_store.disk.check_place()?)).await
     }
 
     pub(crate) fn spares(&self) -> &Spares {

@@ -10,7 +10,6 @@ use std::io;
 use bytes::Bytes;
 
 use crate::disk::{Disk, File};
-use crate::extent::{is_damage, is_out_of_reach};
 
 pub(crate) const FILE: &str = "values";
 const SLOT_BYTES: usize = 4096;
@@ -25,21 +24,36 @@ pub(crate) struct Values {
 }
 
 impl Values {
-    /// Reads the newest slot that passes its checksum. A missing or unreadable file is replaced by an empty one.
+    /// Reads the newest slot that passes its checksum, and makes the file if there is none.
+    ///
+    /// It fails, and changes nothing, if a slot cannot be read and the other is of no use. These values keep the wrong
+    /// catalogue from deleting the node's data, and the disk may yet deliver them.
     pub fn open(disk: &dyn Disk) -> io::Result<Self> {
-        let mut slots = [0; 2 * SLOT_BYTES];
-        let file = match disk.open(FILE).and_then(|file| file.read_at(0, &mut slots).map(|()| file)) {
-            Err(error) if is_damage(&error) || is_out_of_reach(&error) => {
-                slots.fill(0);
-                let file = disk.create(FILE)?;
-                file.write_at(0, &slots)?;
-                file.sync()?;
-                disk.sync()?;
-                file
-            }
+        let file = match disk.open(FILE) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => disk.create(FILE)?,
             file => file?,
         };
-        let (generation, values) = slots.chunks(SLOT_BYTES).filter_map(decode).max().unwrap_or_default();
+        let size = file.size()?;
+        let mut newest = None;
+        let mut failure = None;
+        let mut missing = Vec::new();
+        for offset in [0, SLOT_BYTES as u64] {
+            let mut bytes = [0; SLOT_BYTES];
+            match file.read_at(offset, &mut bytes) {
+                _ if size < offset + SLOT_BYTES as u64 => missing.push(offset),
+                Ok(()) => newest = newest.max(decode(&bytes)),
+                Err(error) => failure = Some(error),
+            }
+        }
+        if let Some(error) = failure.filter(|_| newest.is_none()) {
+            return Err(error);
+        }
+        if !missing.is_empty() {
+            missing.into_iter().try_for_each(|offset| file.write_at(offset, &[0; SLOT_BYTES]))?;
+            file.sync()?;
+            disk.sync()?;
+        }
+        let (generation, values) = newest.unwrap_or_default();
         Ok(Self { file, generation, values })
     }
 

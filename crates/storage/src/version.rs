@@ -6,6 +6,7 @@
 
 use phantom_runtime::version::NODE_FOLDER;
 
+use crate::extent::is_out_of_reach;
 use crate::pack::{self, PackId};
 use crate::values::Values;
 use crate::{Disk, Error, Result};
@@ -13,10 +14,13 @@ use crate::{Disk, Error, Result};
 const FORMAT: &str = "format";
 
 /// Opens the values of a folder that this build can read, and marks the folder with this build's format.
-/// Any other folder is refused, and nothing in it is changed.
-pub(crate) fn open_values(disk: &dyn Disk) -> Result<Values> {
+/// Any other folder is refused, and nothing in it is changed. There are no values while the disk fails to deliver them.
+pub(crate) fn open_values(disk: &dyn Disk) -> Result<Option<Values>> {
     check_packs(disk)?;
-    let mut values = Values::open(disk)?;
+    let mut values = match Values::open(disk) {
+        Err(error) if is_out_of_reach(&error) => return Ok(None),
+        values => values?,
+    };
     // A folder without the number is new, or is from before the number was stored.
     let found = values.number(FORMAT);
     if let Some(found) = found {
@@ -26,7 +30,7 @@ pub(crate) fn open_values(disk: &dyn Disk) -> Result<Values> {
     if found != Some(NODE_FOLDER.current.into()) {
         values.raise_in_both_slots(FORMAT, NODE_FOLDER.current.into())?;
     }
-    Ok(values)
+    Ok(Some(values))
 }
 
 /// Fails if a pack is of another version. No checksum covers a pack's version, so a single pack whose version

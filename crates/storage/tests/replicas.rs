@@ -153,6 +153,16 @@ async fn two_nodes_never_both_drop_a_copy_on_the_strength_of_the_others() {
 }
 
 #[tokio::test]
+async fn no_copy_is_dropped_on_the_strength_of_one_that_a_mount_hides() {
+    let spare = node().await;
+    let replica = node().await;
+    upload(&spare, &[&spare, &replica]).await.unwrap();
+    replica.disk.set_fault(Some(Fault::Covered));
+    assert!(spare.replicas.release(&whole_at(&replica)).await.is_err());
+    assert_whole_after_power_loss(&spare).await;
+}
+
+#[tokio::test]
 async fn a_drop_that_waits_for_the_disk_ends_with_the_task_that_ordered_it() {
     let spare = node().await;
     let replica = node().await;

@@ -136,6 +136,21 @@ async fn a_pack_that_could_not_be_read_at_the_start_counts_once_it_can() {
 }
 
 #[tokio::test]
+async fn numbers_that_could_not_be_read_at_the_start_are_not_replaced() {
+    let disk = MemoryDisk::default();
+    let before = open(disk.clone()).await;
+    before.raise("cluster", 7).await.unwrap();
+    before.raise_epoch(5).await.unwrap();
+    disk.set_fault(Some(Fault::FailedRead));
+    let store = open(disk.clone()).await;
+    assert!(store.read_numbers().await.is_err() && store.raise("stamp", 1).await.is_err());
+    disk.set_fault(None);
+    assert_eq!(open(disk.after_power_loss(0)).await.number("cluster"), Some(7));
+    store.read_numbers().await.unwrap();
+    assert_eq!((store.number("cluster"), store.epoch()), (Some(7), 5));
+}
+
+#[tokio::test]
 async fn a_blob_that_was_deleted_or_replaced_while_unreadable_does_not_return_and_its_space_does() {
     let disk = MemoryDisk::default();
     let store = open(disk.clone()).await;

@@ -28,6 +28,11 @@ pub trait Adversary {
         None
     }
 
+    /// Whether no disk can be read, so that the copies cannot be counted at present.
+    fn hides_every_copy(&self) -> bool {
+        false
+    }
+
     /// Whether a disk has refused to store something, for which work may rightly fail.
     fn has_failed_disks(&self) -> bool {
         false

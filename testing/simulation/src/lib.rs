@@ -42,7 +42,7 @@ pub use scenario::{
     Crash, crash_during_commits, crash_during_dependent_search, crash_during_split_jobs, dependent_storm,
     grouped_storm, restless_storm, sick_storm, sparse_storm, storm, structure_storm,
 };
-pub use sickness::{Sickness, every_disk_sickens, one_disk_sickens};
+pub use sickness::{Sickness, every_disk_sickens, jobs_while_no_disk_can_be_read, one_disk_sickens};
 pub use slowness::{Ailment, slow_nodes_during};
 pub use starvation::setbacks_when_starved;
 pub use tally::Tally;

@@ -97,6 +97,34 @@ pub fn every_disk_sickens(sickness: Sickness, seed: u64) -> Result<()> {
     workload.end(0).map(drop)
 }
 
+/// No disk can be read for a while, and jobs are submitted meanwhile. They must wait, and not fail. A node that starts
+/// in that time must stay away until it knows whose disk it has.
+pub fn jobs_while_no_disk_can_be_read(seed: u64) -> Result<()> {
+    let random = &mut SmallRng::seed_from_u64(seed);
+    let nodes = random.random_range(2..=5);
+    let (mut workload, course) =
+        begin(Sickness::Unreadable, nodes, 0..nodes, Course::DueAfter(u64::MAX), random)?;
+    workload.run(&jobs()?, None, true, false, None)?;
+    course.set(Course::DueAfter(0));
+    workload.client.wait(Duration::from_secs(25))?;
+    if seed.is_multiple_of(2) {
+        workload.client.world.kill(0);
+        workload.client.world.start(0);
+        workload.client.wait(Duration::from_secs(3))?;
+        ensure!(
+            workload.status()?.nodes[0].state == ProcessState::Down,
+            "it joined without its cluster's id"
+        );
+    }
+    course.set(Course::RecoversAt(
+        workload.client.world.now() + Duration::from_secs(random.random_range(1..30)),
+    ));
+    workload.run(&jobs()?, None, true, false, None)?;
+    course.set(Course::Over);
+    workload.client.wait(NOTICE)?;
+    workload.end(0).map(drop)
+}
+
 fn jobs() -> Result<Vec<Job>> {
     let jobs = json!([
         {"name": "ranks", "algorithm": "pagerank", "iterations": 8},
@@ -134,6 +162,8 @@ enum Course {
     /// The disks fall sick once the network has delivered so many frames of work.
     DueAfter(u64),
     Sick,
+    /// The disks recover at this time, and their nodes take a while to notice.
+    RecoversAt(Duration),
     Over,
 }
 
@@ -194,7 +224,8 @@ impl Adversary for SickDisks {
                     .iter()
                     .for_each(|disk| _ = disk.set_fault(Some(Fault::Covered)));
             }
-            (Course::Over, Some(_)) => {
+            (Course::RecoversAt(end), _) if now < end => {}
+            (Course::RecoversAt(_) | Course::Over, Some(_)) => {
                 info!(at = ?now, "REPAIR DISKS");
                 self.nodes.clone().for_each(|node| self.heal(world, node));
                 self.since = None;
@@ -205,6 +236,10 @@ impl Adversary for SickDisks {
 
     fn is_finished(&self) -> bool {
         self.course.get() == Course::Over && self.since.is_none()
+    }
+
+    fn hides_every_copy(&self) -> bool {
+        matches!(self.course.get(), Course::RecoversAt(_))
     }
 
     /// Copies on these disks are durable, but their node rightly offers none.
@@ -222,6 +257,8 @@ pub(crate) struct SickStorm {
     planned: Vec<(Duration, Duration, HostId)>,
     /// When each bout that has begun ends, and its disk.
     sick: Vec<(Duration, HostId)>,
+    /// The faults so far, other than hangs. The oracle makes allowance for no other.
+    faults: Vec<Fault>,
 }
 
 impl SickStorm {
@@ -234,7 +271,7 @@ impl SickStorm {
         let random = &mut world.random;
         let bout = |_| (time(random), time(random), nodes[random.random_range(0..nodes.len())]);
         let planned = (0..4).map(bout).collect();
-        Self { machine: world.machine_of(nodes[0]), storm, planned, sick: Vec::new() }
+        Self { machine: world.machine_of(nodes[0]), storm, planned, sick: Vec::new(), faults: Vec::new() }
     }
 }
 
@@ -258,6 +295,7 @@ impl Adversary for SickStorm {
                 Some(_) => _ = world.disks[node].set_fault(fault),
                 None => _ = world.disk_gates[node].forget_permits(usize::MAX),
             }
+            self.faults.extend(fault);
             self.sick.push((now + length, node));
         }
     }
@@ -267,10 +305,11 @@ impl Adversary for SickStorm {
     }
 
     fn damaged_machine(&self) -> Option<usize> {
-        Some(self.machine)
+        let has_hidden_copies = self.faults.iter().any(|&fault| fault != Fault::ReadOnly);
+        self.storm.damaged_machine().or(has_hidden_copies.then_some(self.machine))
     }
 
     fn has_failed_disks(&self) -> bool {
-        true
+        self.storm.has_failed_disks() || !self.faults.is_empty()
     }
 }

@@ -309,6 +309,9 @@ impl Workload {
     }
 
     fn check_disks(&self) -> Result<()> {
+        if self.client.adversary.hides_every_copy() {
+            return Ok(());
+        }
         self.oracle.check_disks(&self.client.world, self.client.adversary.damaged_machine())
     }
 

@@ -1,6 +1,8 @@
 //! Disks that are read-only, hung, absent, unreadable or late, in simulation.
 
-use phantom_simulation::{Sickness, every_disk_sickens, one_disk_sickens, sick_storm};
+use phantom_simulation::{
+    Sickness, every_disk_sickens, jobs_while_no_disk_can_be_read, one_disk_sickens, sick_storm,
+};
 use rayon::prelude::*;
 
 fn check(sickness: Sickness) {
@@ -31,6 +33,14 @@ fn disks_that_are_away_for_a_while_cost_only_time() {
 #[test]
 fn disks_that_fail_every_read_for_a_while_cost_only_time() {
     check(Sickness::Unreadable);
+}
+
+#[test]
+fn jobs_wait_while_no_disk_can_be_read() {
+    let run =
+        |seed| jobs_while_no_disk_can_be_read(seed).err().map(|error| format!("seed {seed}: {error:#}"));
+    let failures: Vec<_> = (0..8).into_par_iter().filter_map(run).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
 #[test]

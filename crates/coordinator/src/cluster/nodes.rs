@@ -219,6 +219,7 @@ impl Cluster {
     }
 
     fn on_repair_done(&mut self, node: NodeId, stock: &Stock, fault: Option<Fault>) {
+        self.members.note_withholding(node, stock.is_withholding);
         let fault = self.replication.finish_task(node, stock, fault, &mut self.cx);
         self.sweep(node, stock);
         let Some(fault) = fault else { return };

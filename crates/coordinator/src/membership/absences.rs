@@ -17,6 +17,8 @@ const LONGEST_HANDOVER: Duration = Duration::from_secs(25);
 const HANDOVER: Duration = Duration::from_secs(16);
 /// A node is not taken for stranded sooner, because one that is turned away calls the leader only every few seconds.
 const SHORTEST_STRANDING: Duration = Duration::from_secs(6);
+/// For how long copies that a disk fails to read are expected back. Its node may take 20 s to notice that they are.
+const READ_ERRORS_PASS_WITHIN: Duration = Duration::from_secs(90);
 
 impl Membership {
     /// Whether waiting might bring more nodes, and with them their memory and their copies.
@@ -27,7 +29,20 @@ impl Membership {
                 node.address().is_none()
                     || !(node.record.draining || node.is_shunned() || self.ring.contains(id))
             });
-        has_lately_lost_some || self.is_taking_over()
+        has_lately_lost_some || self.is_taking_over() || self.expects_copies()
+    }
+
+    /// Whether a disk began to fail reads so lately that its copies may yet come back.
+    fn expects_copies(&self) -> bool {
+        let mut onsets = self.roster.iter().filter_map(|(_, node)| node.session.as_ref()?.withholds_since);
+        onsets.any(|since| self.now < since + READ_ERRORS_PASS_WITHIN)
+    }
+
+    /// Takes a node's word on whether it has copies that its disk fails to read.
+    pub fn note_withholding(&mut self, id: NodeId, is_withholding: bool) {
+        if let Some(session) = &mut self.roster.node_mut(id).session {
+            session.withholds_since = session.withholds_since.or(Some(self.now)).filter(|_| is_withholding);
+        }
     }
 
     /// Whether a job that lacks something must wait, and not fail. No time is too long while too few machines are up to

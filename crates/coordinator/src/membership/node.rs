@@ -46,6 +46,8 @@ pub(super) struct Session {
     pub threads: usize,
     /// As of its last heartbeat.
     pub free_space: Option<FreeSpace>,
+    /// Since when its disk has failed to read some of its copies, if it does.
+    pub withholds_since: Option<Duration>,
     /// Whether a run of this epoch has depended on it, so that its failure may interrupt work.
     pub is_engaged: bool,
     /// The name of a node that it cannot reach or be reached by, if it is left out for that.
@@ -83,6 +85,7 @@ impl Node {
             address: hello.address.clone(),
             threads: hello.threads,
             free_space: None,
+            withholds_since: hello.stock.is_withholding.then_some(now),
             is_engaged: false,
             cut_from: None,
             slow: None,

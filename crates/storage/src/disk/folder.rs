@@ -4,7 +4,7 @@ use std::fs::{self, TryLockError};
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use phantom_runtime::private;
@@ -19,6 +19,15 @@ use super::{Disk, File, FreeSpace};
 pub struct Folder {
     path: PathBuf,
     handle: fs::File,
+}
+
+/// What has been mounted over a [`Folder`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cover {
+    /// A folder that a node has used.
+    Used,
+    /// An empty folder, or a disk on which the folder has yet to be made.
+    Blank,
 }
 
 impl Folder {
@@ -45,14 +54,32 @@ impl Folder {
         Ok(Self { path, handle })
     }
 
-    /// The node's folder that a mount has put in this one's place, if there is one. A folder that was renamed or unmounted
-    /// has none, and neither has one that is covered by something that no node has used.
-    pub fn mounted_over(&self) -> Option<io::Result<Self>> {
+    /// What a mount has put in this folder's place, if a node could start on it. A folder that was renamed or unmounted
+    /// has no cover.
+    pub fn cover(&self) -> Option<Cover> {
         self.check_place().err()?;
         // The kernel knows the handle's path, which only a mount can make lead elsewhere.
         let held = fs::read_link(format!("/proc/self/fd/{}", self.handle.as_raw_fd())).ok()?;
-        let is_covered = fs::canonicalize(&self.path).ok()? == held;
-        (is_covered && self.path.join(crate::values::FILE).is_file()).then(|| Self::open(&self.path))
+        let resolve =
+            |part: &Path| Some(fs::canonicalize(part).ok()?.join(self.path.strip_prefix(part).ok()?));
+        if self.path.ancestors().find_map(resolve)? != held {
+            return None;
+        }
+        if self.path.join(crate::values::FILE).is_file() {
+            return Some(Cover::Used);
+        }
+        let is_blank = match fs::read_dir(&self.path) {
+            Ok(mut entries) => {
+                entries.all(|entry| entry.is_ok_and(|entry| entry.file_name() == "lost+found"))
+            }
+            Err(error) => error.kind() == io::ErrorKind::NotFound,
+        };
+        is_blank.then_some(Cover::Blank)
+    }
+
+    /// Opens the folder to which this one's path leads now.
+    pub fn open_cover(&self) -> io::Result<Self> {
+        Self::open(&self.path)
     }
 
     fn file(&self, name: &str, flags: OFlags) -> io::Result<Box<dyn File>> {

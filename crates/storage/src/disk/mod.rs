@@ -5,7 +5,7 @@ mod memory;
 
 use std::io;
 
-pub use folder::Folder;
+pub use folder::{Cover, Folder};
 pub use memory::{Fault, MemoryDisk};
 use serde::{Deserialize, Serialize};
 
