@@ -15,4 +15,5 @@ failed with the limit undone. The reproduction says `held`: 310 MiB at most, of 
 
 **Cost.** With little memory, fewer blobs leave a node at once. That was not timed.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The reproduction was run with seven of the new nodes paused four times, for 6 s each, while they fetched.
+The three old nodes peaked at 300 MiB of 340.
