@@ -135,14 +135,16 @@ class Job:
         vertex from a source. `with_columns` adds vertex properties.
         `_SUCCESS` is written last, and an earlier download in `out` is removed even if this job fails.
         """
+        if isinstance(top, bool | list) or isinstance(path_to, bool | list):
+            # False, or a list with nothing in it, would leave the flag out and fetch every row.
+            raise InvalidInput("`top` is a number and `path_to` an id, and neither is a boolean or a list")
         if ids is not None:
+            if top is not None or path_to is not None:
+                raise InvalidInput("`ids` cannot be used with `top` or `path_to`")
             ids = _ids(ids)
-            if not ids and top is None:
+            if not ids:
                 # Without any flag, the command would fetch every row.
                 top = 0
-        if isinstance(top, bool) or isinstance(path_to, bool):
-            # It would be taken for a switch, and False would fetch every row.
-            raise InvalidInput("`top` is a number and `path_to` an id, and neither is a boolean")
         options = {"out": out, "top": top, "id": ids, "path_to": path_to, "with": _names(with_columns)}
         try:
             self.wait()
@@ -188,7 +190,9 @@ def _ids(given: Iterable[Any]) -> list[Id]:
     for value in [given] if isinstance(given, str | bytes) else given:
         if hasattr(value, "as_py"):
             value = value.as_py()
-        if value is None or type(value).__name__ == "NAType":
+        # Among strings, pandas marks a missing value with NaN.
+        is_nan = isinstance(value, float) and math.isnan(value)
+        if value is None or is_nan or type(value).__name__ == "NAType":
             continue
         if isinstance(value, bool) or not isinstance(value, str | numbers.Integral):
             raise InvalidInput(f"an id is an integer or a string, and {value!r} is a {type(value).__name__}")

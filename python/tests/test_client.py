@@ -114,8 +114,9 @@ def test_an_id_that_is_missing_matches_no_row(cluster, name):
     parents = search.to_arrow()["parent"]
     for ids in [parents, parents.to_pylist(), search.to_pandas()["parent"]]:
         assert sorted(search.to_arrow(ids=ids)["id"].to_pylist()) == [1, 2]
-    assert search.to_arrow(ids=[None]).num_rows == 0
-    for mistake in [{"ids": [False]}, {"ids": [1.0]}, {"top": False}, {"path_to": False}]:
+    assert search.to_arrow(ids=[None, float("nan")]).num_rows == 0
+    mixed = [{"ids": [None], "top": 2}, {"path_to": [None]}, {"top": []}]
+    for mistake in [{"ids": [False]}, {"ids": [1.0]}, {"top": False}, {"path_to": False}, *mixed]:
         with pytest.raises(phantom.InvalidInput):
             search.to_arrow(**mistake)
 
