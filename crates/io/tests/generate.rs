@@ -245,3 +245,12 @@ fn a_batch_file_that_the_user_wrote_or_changed_is_never_replaced() {
         }
     }
 }
+
+#[test]
+fn a_batch_file_that_the_user_writes_while_the_graph_is_generated_is_not_replaced() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("jobs.jsonl");
+    let write_own = |_, _| std::fs::write(&path, "own").unwrap();
+    assert!(Spec::new(Model::Payments, 5000).write(folder.path(), write_own).is_err());
+    assert_eq!(std::fs::read_to_string(&path).unwrap(), "own");
+}

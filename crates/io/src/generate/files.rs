@@ -20,7 +20,8 @@ impl Spec {
     /// `progress` hears how many of how many pieces are done.
     pub fn write(&self, folder: &Path, progress: impl Fn(u64, u64) + Sync) -> Result<(), Error> {
         let plan = self.plan()?;
-        let nights = NightFiles::prepare(self, folder)?;
+        // This is checked again at the end, since the tables may take hours.
+        NightFiles::prepare(self, folder)?;
         let edge_fields = ["src", "dst"].map(|name| Field::new(name, Kind::Int));
         let vertex_fields = [&[Field::new("id", Kind::Int)], &plan.fields[..]].concat();
         let tables = [("vertices", &vertex_fields[..], &plan.vertices), ("edges", &edge_fields, &plan.edges)];
@@ -48,7 +49,7 @@ impl Spec {
             fs::rename(draft(table), folder.join(table))
                 .map_err(|error| Error::at(folder.display(), error))?;
         }
-        nights.write()
+        self.write_nights(folder)
     }
 
     /// Writes only the two nights into `folder`, for a graph that is generated inside a cluster.
