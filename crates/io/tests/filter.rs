@@ -180,6 +180,17 @@ fn a_uuid_that_is_spelled_in_another_way_is_not_missed_in_silence() {
 }
 
 #[test]
+fn a_uuid_is_not_put_on_the_wrong_side_of_one_that_is_spelled_in_another_way() {
+    let [low, middle, high] =
+        ["5", "a", "f"].map(|digit| format!("{digit}50e8400-e29b-41d4-a716-446655440000"));
+    let limit = "F0000000-0000-0000-0000-000000000000";
+    for text in [format!("day < '{limit}'"), format!("day NOT BETWEEN '0' AND '{limit}'")] {
+        assert!(select_days(&[&low, &middle], &text).unwrap_err().to_string().contains(&middle), "{text}");
+    }
+    assert_eq!(select_days(&[&low, &high, "a"], &format!("day < '{limit}'")), Ok(vec![0]));
+}
+
+#[test]
 fn long_but_flat_filters_work() {
     let list: Vec<_> = (-20_000..20_000).map(|n| n.to_string()).collect();
     let chain: Vec<_> = (0..900).map(|n| format!("n = {n}")).collect();

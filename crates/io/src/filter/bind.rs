@@ -2,6 +2,8 @@
 //!
 //! This happens once for a table, and also before a job is queued, so that a mistake is reported at once.
 
+use std::ops::RangeInclusive;
+
 use phantom_format::columns::{Field, Kind, Strings, time};
 
 use super::error::Error;
@@ -32,6 +34,8 @@ pub enum Test {
     In(String, Members, Vec<i64>),
     /// A test that fails if its column has one of these sorted UUIDs, which its literals spell in another way.
     Unless(String, Strings, Box<Test>),
+    /// A test of order that fails if its column has a UUID between these two spellings of its literal.
+    UnlessBetween(String, RangeInclusive<Vec<u8>>, Box<Test>),
 }
 
 pub fn bind(condition: &Condition, fields: &[Field]) -> Result<Test, Error> {
@@ -88,7 +92,10 @@ fn with_literal(name: &str, kind: Kind, operator: Operator, literal: &Literal) -
                 return Err(text_dates::misleading(&name, text));
             }
             let test = Test::CompareString(name.clone(), operator, text.to_vec(), time);
-            unless(name, uuids::respelled([text].into_iter()), test)
+            match uuids::spellings(text).filter(|_| operator.orders()) {
+                Some(spellings) => Test::UnlessBetween(name, spellings, Box::new(test)),
+                None => unless(name, uuids::respelled([text].into_iter()), test),
+            }
         }
         Some(number) if kind == Kind::Float => {
             let (pivot, tie) = number.nearest_float();

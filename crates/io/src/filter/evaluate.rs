@@ -69,6 +69,14 @@ impl Chunk<'_, '_> {
                 }
                 self.evaluate(test)?
             }
+            Test::UnlessBetween(name, spellings, test) => {
+                if let Some(value) =
+                    strings_of(column(name)).find(|value| uuids::is_between(value, spellings))
+                {
+                    return Err(uuids::misordered(name, value));
+                }
+                self.evaluate(test)?
+            }
             Test::In(name, members, times) => {
                 let found = is_in(column(name), members);
                 if !times.is_empty() {

@@ -1,7 +1,10 @@
 //! Stops a filter from missing a UUID because the literal spells it in another way.
 //!
 //! A column of UUIDs is text, in small letters and with hyphens. SQL would find `'550E8400-…'` in it, and a comparison
-//! of bytes does not. So a filter that meets the very UUID that one of its literals spells otherwise fails.
+//! of bytes does not. So a filter that meets the very UUID that one of its literals spells otherwise fails, as
+//! does one that meets a UUID which the usual spelling would put on its other side.
+
+use std::ops::RangeInclusive;
 
 use phantom_format::columns::Strings;
 
@@ -19,6 +22,18 @@ pub fn respelled<'a>(literals: impl Iterator<Item = &'a [u8]>) -> Strings {
     usual.iter().map(Vec::as_slice).collect()
 }
 
+/// `literal` and its usual spelling, in order, if it is a UUID in an unusual one.
+pub fn spellings(literal: &[u8]) -> Option<RangeInclusive<Vec<u8>>> {
+    let usual = usual_spelling(literal).filter(|usual| usual != literal)?;
+    Some(if literal < &usual[..] { literal.to_vec()..=usual } else { usual..=literal.to_vec() })
+}
+
+/// Whether `value` is a UUID in the usual spelling, and lies between two `spellings` of another.
+pub fn is_between(value: &[u8], spellings: &RangeInclusive<Vec<u8>>) -> bool {
+    (&spellings.start()[..]..=&spellings.end()[..]).contains(&value)
+        && usual_spelling(value).is_some_and(|usual| usual == value)
+}
+
 fn usual_spelling(text: &[u8]) -> Option<Vec<u8>> {
     let text = Some(text).filter(|text| (DIGITS..=LONGEST).contains(&text.len()))?;
     let mut digits: Vec<_> =
@@ -34,5 +49,12 @@ pub fn misspelled(column: &str, value: &[u8]) -> Error {
     let value = String::from_utf8_lossy(value);
     Error(format!(
         "`{column}` is compared as text, and has '{value}', which the filter spells in another way; write it so"
+    ))
+}
+
+pub fn misordered(column: &str, value: &[u8]) -> Error {
+    let value = String::from_utf8_lossy(value);
+    Error(format!(
+        "`{column}` is compared as text, and has '{value}'; write the filter's UUID in the same way"
     ))
 }
