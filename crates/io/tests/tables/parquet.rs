@@ -203,6 +203,16 @@ fn a_small_footer_that_would_be_vast_once_parsed_is_refused() {
 }
 
 #[test]
+fn a_large_footer_leaves_less_room_for_its_schema() {
+    // In Thrift: a root of 2^16 columns, which would take over 50 MiB. The rest of the footer is never reached.
+    let start = b"\x15\x02\x19\xfc\x81\x80\x04\x48\x01s\x15\x80\x80\x08\x00";
+    let columns = b"\x15\x04\x25\x00\x18\x03any\x00".repeat(1 << 16);
+    let footer = [&start[..], &columns, b"\x16\x00\x19\x0c\x00", &vec![0; 80 << 20]].concat();
+    let file = [&b"PAR1"[..], &footer, &tail(footer.len())].concat();
+    assert_refused(&Files::new(&[("e", &file)]).input(), "its schema would take more than");
+}
+
+#[test]
 fn a_footer_of_gigabytes_is_refused_unread() {
     use std::os::unix::fs::FileExt;
 

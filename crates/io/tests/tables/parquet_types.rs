@@ -67,6 +67,12 @@ fn an_int96_is_right_in_any_year() {
 }
 
 #[test]
+fn an_int96_is_read_from_a_page_that_its_writer_has_padded() {
+    let files = Files::new(&[("e", b""), ("v", include_bytes!("fastparquet-int96.parquet"))]);
+    assert_holds(&files.input(), [86_400_000_000i64, 1_767_225_600_000_000]);
+}
+
+#[test]
 fn a_day_that_spark_counted_in_the_julian_calendar_is_refused() {
     let marked = |key: &str, value: &str| {
         let pair = KeyValue::new(format!("org.apache.spark.{key}"), value.to_owned());

@@ -20,7 +20,7 @@ pub fn has_honest_counts(page: &Page, is_nullable: bool) -> bool {
 }
 
 /// What follows the levels in a page of a flat column.
-fn values_of(page: &Page, is_nullable: bool) -> Option<&[u8]> {
+pub fn values_of(page: &Page, is_nullable: bool) -> Option<&[u8]> {
     let levels_bytes = match page {
         Page::DataPageV2 { def_levels_byte_len, rep_levels_byte_len, .. } => {
             *def_levels_byte_len as usize + *rep_levels_byte_len as usize

@@ -36,6 +36,8 @@ const LARGEST_SCHEMA: usize = 64 << 20;
 const LIGHT_BYTES: usize = 2 << 20;
 /// A coordinator parses footers too, and has no memory limit that would stop it. Java's readers stop here as well.
 const LARGEST_FOOTER: usize = 100 << 20;
+/// A survey holds both, and must stay inside the 128 MiB that a load's request may take.
+const LARGEST_FOOTER_WITH_SCHEMA: usize = 108 << 20;
 
 pub struct Footer {
     pub metadata: Arc<ParquetMetaData>,
@@ -88,9 +90,10 @@ fn locate(file: &File, handle: &Handle) -> Result<Range<u64>, Error> {
 
 fn outline<'a>(file: &File, footer: &'a Bytes) -> Result<Outline<'a>, Error> {
     let outline = contain(file, || Outline::read(footer))?;
-    if outline.schema_bytes > LARGEST_SCHEMA {
+    let room = LARGEST_SCHEMA.min(LARGEST_FOOTER_WITH_SCHEMA.saturating_sub(footer.len()));
+    if outline.schema_bytes > room {
         let reason = format!(
-            "its schema would take more than {LARGEST_SCHEMA} bytes of memory; write it with fewer columns or shorter names"
+            "its schema would take more than {room} bytes of memory; write it with fewer columns or shorter names"
         );
         return Err(Error::at(file, reason));
     }

@@ -4,7 +4,12 @@
 //! recursion, and a stack overflow ends the process where a panic could be contained. It also gives each column its own
 //! copy of the names above it, and some hundred bytes in each row group.
 
+use std::cell::Cell;
+use std::io::{self, Read};
+use std::rc::Rc;
+
 use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
+use phantom_runtime::varint;
 use polars_parquet_format::thrift::protocol::{TCompactInputProtocol, TInputProtocol, TType};
 
 type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
@@ -29,9 +34,31 @@ const CHILDREN: i16 = 5;
 const LOGICAL_TYPE: i16 = 10;
 const GROUP_BYTES: i16 = 2;
 
+/// The bytes of a footer that have yet to be read. Clones share them.
+#[derive(Clone)]
+struct Unread<'a>(Rc<Cell<&'a [u8]>>);
+
+impl Read for Unread<'_> {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        let mut rest = self.0.get();
+        rest.read(into).inspect(|_| self.0.set(rest))
+    }
+}
+
+impl Unread<'_> {
+    /// Passes over a string, and returns its length. The library would copy it, though it may be most of the footer.
+    fn skip_string(&self) -> Result<usize> {
+        let mut rest = self.0.get();
+        let length = varint::read(&mut rest).ok_or("a string in it has no length")?.try_into()?;
+        self.0.set(rest.get(length..).ok_or("a string in it is cut short")?);
+        Ok(length)
+    }
+}
+
 /// A footer that has been read as far as its first row group.
 pub struct Outline<'a> {
-    input: TCompactInputProtocol<&'a [u8]>,
+    input: TCompactInputProtocol<Unread<'a>>,
+    unread: Unread<'a>,
     /// About how much memory its schema takes once it is parsed.
     pub schema_bytes: usize,
     columns: usize,
@@ -41,7 +68,8 @@ pub struct Outline<'a> {
 impl<'a> Outline<'a> {
     /// Fails unless the footer begins as every writer's does, with a version and a schema of moderate depth.
     pub fn read(footer: &'a [u8]) -> Result<Self> {
-        let mut input = TCompactInputProtocol::new(footer, 16 * footer.len());
+        let unread = Unread(Rc::new(Cell::new(footer)));
+        let mut input = TCompactInputProtocol::new(unread.clone(), 16 * footer.len());
         input.read_struct_begin()?;
         expect_field(&mut input, VERSION)?;
         input.read_i32()?;
@@ -55,7 +83,7 @@ impl<'a> Outline<'a> {
                 *left -= 1;
                 *path_bytes
             });
-            let (children, name_bytes) = next_element(&mut input)?;
+            let (children, name_bytes) = next_element(&mut input, &unread)?;
             let path_bytes = above + size_of::<String>() + name_bytes;
             let own_path = if children > 0 { 0 } else { path_bytes };
             schema_bytes = schema_bytes.saturating_add(ELEMENT_BYTES + NAME_COPIES * name_bytes + own_path);
@@ -76,7 +104,7 @@ impl<'a> Outline<'a> {
         if groups.saturating_mul(columns) > footer.len() {
             return Err("it is too short for its row groups".into());
         }
-        Ok(Self { input, schema_bytes, columns, groups })
+        Ok(Self { input, unread, schema_bytes, columns, groups })
     }
 
     /// About how much memory the row groups take once they are parsed.
@@ -86,7 +114,7 @@ impl<'a> Outline<'a> {
 
     /// Reads the rest, and keeps nothing of it. `visit` gets the rows and the uncompressed bytes of each row group.
     pub fn visit_groups(self, mut visit: impl FnMut(u64, u64)) -> Result<()> {
-        let Self { mut input, groups, .. } = self;
+        let Self { mut input, unread, groups, .. } = self;
         for _ in 0..groups {
             let mut rows = 0;
             let mut bytes = 0;
@@ -100,7 +128,7 @@ impl<'a> Outline<'a> {
                     (Some(ROWS | GROUP_BYTES), _) => {
                         return Err("a row group's size has the wrong type".into());
                     }
-                    (_, other) => skip(&mut input, other)?,
+                    (_, other) => skip(&mut input, &unread, other)?,
                 }
             }
             input.read_struct_end()?;
@@ -115,9 +143,9 @@ impl<'a> Outline<'a> {
                     if list.size as usize > MOST_PAIRS {
                         return Err(format!("it has more than {MOST_PAIRS} keys").into());
                     }
-                    (0..list.size).try_for_each(|_| skip(&mut input, list.element_type))?;
+                    (0..list.size).try_for_each(|_| skip(&mut input, &unread, list.element_type))?;
                 }
-                (Some(id), other) if id > PAIRS => skip(&mut input, other)?,
+                (Some(id), other) if id > PAIRS => skip(&mut input, &unread, other)?,
                 // The crate would take a second list of row groups in place of the one that was measured.
                 _ => return Err("a part of it is out of place".into()),
             }
@@ -130,7 +158,7 @@ fn expect_field(input: &mut impl TInputProtocol, id: i16) -> Result<()> {
 }
 
 /// Reads one element of the schema, and returns its number of children and the length of its name.
-fn next_element(input: &mut impl TInputProtocol) -> Result<(i32, usize)> {
+fn next_element(input: &mut impl TInputProtocol, unread: &Unread) -> Result<(i32, usize)> {
     let mut children = 0;
     let mut name_bytes = 0;
     input.read_struct_begin()?;
@@ -140,10 +168,10 @@ fn next_element(input: &mut impl TInputProtocol) -> Result<(i32, usize)> {
         match (field.id, field.field_type) {
             (_, TType::Stop) => break,
             (Some(CHILDREN), TType::I32) => children = input.read_i32()?,
-            (Some(NAME), TType::String) => name_bytes = input.read_bytes()?.len(),
-            (Some(LOGICAL_TYPE), TType::Struct) => skip(input, TType::Struct)?,
-            (Some(id), TType::I32) if id != NAME && id != LOGICAL_TYPE => skip(input, TType::I32)?,
-            (Some(id), other) if id > LOGICAL_TYPE => skip(input, other)?,
+            (Some(NAME), TType::String) => name_bytes = unread.skip_string()?,
+            (Some(LOGICAL_TYPE), TType::Struct) => skip(input, unread, TType::Struct)?,
+            (Some(id), TType::I32) if id != NAME && id != LOGICAL_TYPE => skip(input, unread, TType::I32)?,
+            (Some(id), other) if id > LOGICAL_TYPE => skip(input, unread, other)?,
             _ => return Err("a field of its schema has the wrong type".into()),
         }
     }
@@ -151,25 +179,26 @@ fn next_element(input: &mut impl TInputProtocol) -> Result<(i32, usize)> {
     Ok((children, name_bytes))
 }
 
-fn skip(input: &mut impl TInputProtocol, kind: TType) -> Result<()> {
-    skip_within(input, kind, DEEPEST)
+fn skip(input: &mut impl TInputProtocol, unread: &Unread, kind: TType) -> Result<()> {
+    skip_within(input, unread, kind, DEEPEST)
 }
 
 /// Passes over a value. The library's own way refuses bytes that are not UTF-8, as those of statistics are.
-fn skip_within(input: &mut impl TInputProtocol, kind: TType, depth: usize) -> Result<()> {
+fn skip_within(input: &mut impl TInputProtocol, unread: &Unread, kind: TType, depth: usize) -> Result<()> {
     let depth = depth.checked_sub(1).ok_or("a part of it is nested too deeply")?;
     match kind {
-        TType::String => drop(input.read_bytes()?),
+        TType::String => _ = unread.skip_string()?,
+        TType::Set | TType::Map => return Err("a part of it has a type that Parquet does not use".into()),
         TType::List => {
             let list = input.read_list_begin()?;
-            (0..list.size).try_for_each(|_| skip_within(input, list.element_type, depth))?;
+            (0..list.size).try_for_each(|_| skip_within(input, unread, list.element_type, depth))?;
         }
         TType::Struct => {
             input.read_struct_begin()?;
             loop {
                 match input.read_field_begin()?.field_type {
                     TType::Stop => break,
-                    field => skip_within(input, field, depth)?,
+                    field => skip_within(input, unread, field, depth)?,
                 }
             }
             input.read_struct_end()?;

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, RowGroups, RowSelector};
 use parquet::arrow::{ProjectionMask, parquet_to_arrow_field_levels};
-use parquet::basic::{Compression, CompressionCodec, Type as PhysicalType};
+use parquet::basic::{Compression, CompressionCodec, Encoding, Type as PhysicalType};
 use parquet::column::page::{Page, PageIterator, PageMetadata, PageReader};
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
@@ -21,6 +21,7 @@ use crate::tables::{Error, memory};
 
 /// How an LZ4 frame begins. The `parquet` crate would inflate one without bound.
 const LZ4_FRAME: [u8; 4] = [0x04, 0x22, 0x4d, 0x18];
+const INT96_BYTES: usize = 12;
 
 /// One column of one row group, and all that is needed to decode it.
 pub struct ColumnChunk {
@@ -59,8 +60,8 @@ impl ColumnChunk {
         // The decoder would make 64 bits of nanoseconds of an INT96, which wrap around in 2262. As twelve bytes, it is
         // stored in the same way.
         if column.get_physical_type() == PhysicalType::INT96 {
-            let bytes =
-                Type::primitive_type_builder(self.name(), PhysicalType::FIXED_LEN_BYTE_ARRAY).with_length(12);
+            let bytes = Type::primitive_type_builder(self.name(), PhysicalType::FIXED_LEN_BYTE_ARRAY)
+                .with_length(INT96_BYTES as i32);
             column = Arc::new(bytes.with_repetition(column.get_basic_info().repetition()).build()?);
         }
         Ok(SchemaDescriptor::new(Arc::new(
@@ -93,8 +94,12 @@ impl ColumnChunk {
         if is_unbounded {
             inflate_page(&mut read, codec, page.uncompressed)?;
         }
-        if !delta::has_honest_counts(&read, self.layout.chunk.column_descr().max_def_level() > 0) {
+        let is_nullable = self.layout.chunk.column_descr().max_def_level() > 0;
+        if !delta::has_honest_counts(&read, is_nullable) {
             return Err(ParquetError::General("a page lists more strings than it has rows".into()));
+        }
+        if self.layout.chunk.column_type() == PhysicalType::INT96 {
+            drop_padding(&mut read, is_nullable);
         }
         Ok(read)
     }
@@ -105,6 +110,17 @@ impl ColumnChunk {
             self.shortage.get_or_init(|| error);
             io::ErrorKind::OutOfMemory.into()
         })
+    }
+}
+
+/// Cuts off what follows the last whole value in a page of INT96s. fastparquet adds eight bytes to each page, which the
+/// decoder allows after any values but the plain bytes that these are shown as.
+fn drop_padding(page: &mut Page, is_nullable: bool) {
+    if page.is_dictionary_page() || page.encoding() == Encoding::PLAIN {
+        let padding = delta::values_of(page, is_nullable).map_or(0, |values| values.len() % INT96_BYTES);
+        let (Page::DataPage { buf, .. } | Page::DataPageV2 { buf, .. } | Page::DictionaryPage { buf, .. }) =
+            page;
+        buf.truncate(buf.len() - padding);
     }
 }
 
