@@ -74,6 +74,11 @@ impl File {
         if planned.is_comparable(&here) {
             return Ok(Some(planned));
         }
+        if here.contradicts(&planned) {
+            let advice =
+                "if each machine has its own copy, they must be the same, and in place before the load";
+            return Err(Error::at(self, format!("{CHANGED}; {advice}")));
+        }
         if !stamp::is_same_time(&self.version, &stamp::modified(&metadata))
             && !here.is_untouched_copy(&planned)
         {

@@ -73,6 +73,49 @@ mod tests {
         assert!(read(&Notes::default()).unwrap_err().to_string().contains("changed during the load"));
     }
 
+    /// A file that holds `text`, and a plan of it that another machine made `delay` seconds from now.
+    fn planned_elsewhere(text: &str, delay: i64) -> (tempfile::NamedTempFile, File) {
+        let file = tempfile::NamedTempFile::new_in("/dev/shm").unwrap();
+        fs::write(&file, text).unwrap();
+        let mut planned = File::on_disk(file.path().to_str().unwrap(), &fs::metadata(&file).unwrap());
+        planned.stamp = planned.stamp.map(|stamp| stamp.taken_elsewhere(delay));
+        (file, planned)
+    }
+
+    fn with_middle(row: &str) -> String {
+        format!("{0}{row}\n{0}", "1,2\n".repeat(10_000))
+    }
+
+    #[test]
+    fn another_machine_refuses_a_replacement_of_the_same_age_that_came_before_its_first_read() {
+        let (file, planned) = planned_elsewhere(&with_middle("3,4"), -60);
+        let age = fs::metadata(&file).unwrap().modified().unwrap();
+        // The kernel's clock for files moves in ticks.
+        std::thread::sleep(Duration::from_millis(30));
+        fs::write(&file, with_middle("5,6")).unwrap();
+        file.as_file().set_modified(age).unwrap();
+        assert!(Notes::default().pin(&planned).is_err());
+    }
+
+    #[test]
+    fn another_machine_refuses_a_copy_of_the_same_length_that_begins_or_ends_in_another_way() {
+        let rows = with_middle("3,4");
+        for other in [format!("5,6\n{rows}1,2\n"), format!("1,2\n{rows}5,6\n")] {
+            let (file, planned) = planned_elsewhere(&format!("1,2\n{rows}1,2\n"), 60);
+            fs::write(&file, other).unwrap();
+            assert!(Notes::default().pin(&planned).is_err());
+        }
+    }
+
+    /// An open bug: `journal/bugs/copies-differ-in-the-middle.md`.
+    #[test]
+    #[should_panic(expected = "the copy was accepted")]
+    fn another_machine_refuses_a_copy_of_the_same_length_that_differs_in_the_middle() {
+        let (file, planned) = planned_elsewhere(&with_middle("3,4"), 60);
+        fs::write(&file, with_middle("5,6")).unwrap();
+        assert!(Notes::default().pin(&planned).is_err(), "the copy was accepted");
+    }
+
     #[test]
     fn another_machine_reads_its_own_copy_of_any_age_if_it_was_there_before_the_plan() {
         let file = tempfile::NamedTempFile::new_in("/dev/shm").unwrap();

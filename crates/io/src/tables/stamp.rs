@@ -2,10 +2,11 @@
 //!
 //! Its length and its time of modification are not enough, since `cp -p` and `rsync` set the time. But a file that is
 //! put in another's place has another inode, and no program can set the time at which an inode last changed. Those two
-//! can be compared only on one machine: another may have its own copy of the file, or a mount that makes them up.
+//! can be compared only on one machine: another may have its own copy of the file, or a mount that makes them up. It
+//! checks what it can instead: that its file has not changed since the plan, and that a copy begins and ends alike.
 
 use std::fs::{self, Metadata};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::LazyLock;
 use std::time::SystemTime;
 
@@ -17,6 +18,12 @@ static BOOT: LazyLock<Option<u64>> = LazyLock::new(|| {
     u64::from_str_radix(id.replace('-', "").get(..16)?, 16).ok()
 });
 
+/// Differs between containers, in which one path may lead to different copies.
+static MOUNTS: LazyLock<Option<u64>> = LazyLock::new(|| Some(fs::metadata("/proc/self/ns/mnt").ok()?.ino()));
+
+/// How many bytes at each end of a file are compared between copies.
+const END_BYTES: u64 = 16 << 10;
+
 /// The magic numbers of ext4, XFS, Btrfs, ZFS, tmpfs and overlayfs, which no other machine can write to.
 const LOCAL_FILE_SYSTEMS: [u32; 6] =
     [0xef53, 0x5846_5342, 0x9123_683e, 0x2fc1_2fc1, 0x0102_1994, 0x794c_7630];
@@ -25,26 +32,32 @@ const LOCAL_FILE_SYSTEMS: [u32; 6] =
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Stamp {
     boot: Option<u64>,
+    mounts: Option<u64>,
     device: u64,
     inode: u64,
     /// In seconds and nanoseconds, as `taken_at` is.
     changed_at: (i64, i64),
     taken_at: (i64, i64),
     is_local: bool,
+    /// A checksum of its first and last bytes, if it is local and can be read.
+    ends: Option<u32>,
 }
 
 impl Stamp {
     /// The stamp of the file at `path`, which has this `metadata`.
     pub fn of(path: &str, metadata: &Metadata) -> Self {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let is_local =
+            rustix::fs::statfs(path).is_ok_and(|system| LOCAL_FILE_SYSTEMS.contains(&(system.f_type as u32)));
         Self {
             boot: *BOOT,
+            mounts: *MOUNTS,
             device: metadata.dev(),
             inode: metadata.ino(),
             changed_at: (metadata.ctime(), metadata.ctime_nsec()),
             taken_at: (now.as_secs() as i64, now.subsec_nanos().into()),
-            is_local: rustix::fs::statfs(path)
-                .is_ok_and(|system| LOCAL_FILE_SYSTEMS.contains(&(system.f_type as u32))),
+            is_local,
+            ends: is_local.then(|| checksum_of_ends(path, metadata.len())).flatten(),
         }
     }
 
@@ -55,7 +68,15 @@ impl Stamp {
 
     /// Whether both were taken from one file system by one kernel, so that they differ only if the file does.
     pub fn is_comparable(&self, other: &Self) -> bool {
-        self.boot.is_some() && self.boot == other.boot && self.device == other.device
+        let has_same_view = self.mounts == other.mounts || self.inode == other.inode;
+        self.boot.is_some() && self.boot == other.boot && self.device == other.device && has_same_view
+    }
+
+    /// Whether this, which another machine took, shows other contents than the `planned` file's, or a change since the
+    /// plan. A file that both share has the same time of change on each, whatever their clocks say.
+    pub fn contradicts(&self, planned: &Self) -> bool {
+        let has_other_ends = self.ends.zip(planned.ends).is_some_and(|(own, other)| own != other);
+        has_other_ends || self.changed_at > planned.changed_at.max(planned.taken_at)
     }
 
     /// Whether this is of another machine's own copy of the `planned` file, and has not changed since the plan.
@@ -68,6 +89,15 @@ impl Stamp {
     pub fn taken_elsewhere(self, delay: i64) -> Self {
         Self { boot: Some(0), inode: !self.inode, taken_at: (self.taken_at.0 + delay, 0), ..self }
     }
+}
+
+fn checksum_of_ends(path: &str, len: u64) -> Option<u32> {
+    let file = fs::File::open(path).ok()?;
+    let count = len.min(END_BYTES);
+    let mut bytes = vec![0; 2 * count as usize];
+    let (first, last) = bytes.split_at_mut(count as usize);
+    file.read_exact_at(first, 0).and_then(|()| file.read_exact_at(last, len - count)).ok()?;
+    Some(phantom_runtime::checksum(&bytes))
 }
 
 /// A file's time of modification, which all machines that share it agree on.

@@ -11,6 +11,7 @@ use crate::tables::file::File;
 use crate::tables::{Error, lake};
 
 const DRAFTS: &str = "_temporary";
+const STAGED_DRAFTS: &str = ".spark-staging-";
 /// A job's drafts are this deep at most, unless the table has very many levels of partitions.
 const DEEPEST_DRAFT: usize = 16;
 
@@ -27,7 +28,7 @@ pub fn refuse(path: &str, files: &[File]) -> Result<(), Error> {
                 None if name == DRAFTS => !is_left_over(Path::new(folder), files),
                 // The first two are the drafts of other committers, and the last is a file that `hdfs dfs -put` is writing.
                 None => {
-                    name.starts_with(".spark-staging-")
+                    name.starts_with(STAGED_DRAFTS)
                         || name.starts_with("__magic")
                         || name.ends_with("._COPYING_")
                 }
@@ -45,13 +46,27 @@ pub fn refuse(path: &str, files: &[File]) -> Result<(), Error> {
 fn refuse_unfinished_partition(path: &str, files: &[File]) -> Result<(), Error> {
     let is_partition =
         |folder: &&Path| folder.file_name().is_some_and(|name| name.to_string_lossy().contains('='));
-    for root in Path::new(path).ancestors().take_while(is_partition).filter_map(Path::parent) {
+    // A link such as `latest` may lead to a partition, and so may a partition to another disk.
+    let target = fs::canonicalize(path).ok().filter(|target| target != Path::new(path));
+    let spellings = [Some(Path::new(path)), target.as_deref()].into_iter().flatten();
+    for root in spellings.flat_map(|path| path.ancestors().take_while(is_partition).filter_map(Path::parent))
+    {
         // A write to other partitions does no harm to one that was whole before it began.
-        if !lake::names_in(&root.join(DRAFTS)).is_empty() && success_after(root, files).is_none() {
-            return Err(refusal(&root.to_string_lossy(), DRAFTS));
+        if let Some(drafts) = drafts_in(root)
+            && success_after(root, files.iter()).is_none()
+        {
+            return Err(refusal(&root.to_string_lossy(), &drafts));
         }
     }
     Ok(())
+}
+
+/// The name of a folder of drafts at the `root` of a table.
+fn drafts_in(root: &Path) -> Option<String> {
+    match lake::names_in(&root.join(DRAFTS)).is_empty() {
+        true => lake::names_in(root).into_iter().find(|name| name.starts_with(STAGED_DRAFTS)),
+        false => Some(DRAFTS.to_owned()),
+    }
 }
 
 fn refusal(folder: &str, name: &str) -> Error {
@@ -64,15 +79,15 @@ fn refusal(folder: &str, name: &str) -> Error {
 
 /// Whether the drafts in `folder` are only empty folders, which a job that has since succeeded could not remove.
 fn is_left_over(folder: &Path, files: &[File]) -> bool {
-    success_after(folder, files).is_some_and(|success| is_empty_since(&folder.join(DRAFTS), success, 0))
+    let inside = files.iter().filter(|file| Path::new(&file.path).starts_with(folder));
+    success_after(folder, inside).is_some_and(|success| is_empty_since(&folder.join(DRAFTS), success, 0))
 }
 
-/// When the `_SUCCESS` of a `folder` on a disk was written, if none of those data `files` that are in it is newer.
-fn success_after(folder: &Path, files: &[File]) -> Option<SystemTime> {
+/// When the `_SUCCESS` of a `folder` on a disk was written, if none of the data among `files` is newer.
+fn success_after<'a>(folder: &Path, files: impl Iterator<Item = &'a File>) -> Option<SystemTime> {
     let success = modified(&folder.join("_SUCCESS"))?;
-    let data = files.iter().filter(|file| !file.version.is_empty()).map(|file| Path::new(&file.path));
-    let mut inside = data.filter(|path| path.starts_with(folder));
-    inside.all(|path| modified(path).is_some_and(|time| time <= success)).then_some(success)
+    let mut data = files.filter(|file| !file.version.is_empty()).map(|file| Path::new(&file.path));
+    data.all(|path| modified(path).is_some_and(|time| time <= success)).then_some(success)
 }
 
 /// Whether there are only folders at and below `path`, all of which last changed before `time`.

@@ -92,6 +92,19 @@ fn empty_draft_folders_are_harmless_only_if_the_marker_came_after_them() {
 }
 
 #[test]
+fn an_unfinished_partition_is_refused_behind_a_link_and_under_any_committer() {
+    for draft in ["t/_temporary/0/b", "t/.spark-staging-5f2c/b"] {
+        let files = aged(&[("t/day=1/a", 101), ("t/_SUCCESS", 100), ("t/day=2/h=0/a", 5), (draft, 0)]);
+        std::os::unix::fs::symlink("t/day=1", files.path("first")).unwrap();
+        std::os::unix::fs::symlink("t/day=2", files.path("latest")).unwrap();
+        let partition = |name| Input { edges: vec![files.path(name)], ..Input::default() };
+        assert_eq!(rows(&partition("first")).unwrap(), ["1 2"]);
+        assert_refused(&partition("latest"), "still writing");
+        assert_refused(&partition("t/day=2"), "still writing");
+    }
+}
+
+#[test]
 fn a_partition_is_refused_while_the_write_that_added_to_it_is_unfinished() {
     let files =
         aged(&[("t/day=1/a", 101), ("t/_SUCCESS", 100), ("t/day=2/h=0/a", 5), ("t/_temporary/0/b", 0)]);
