@@ -29,7 +29,9 @@ struct PackedPlan {
 #[derive(Default, Serialize, Deserialize)]
 struct PackedSplits {
     tables: Vec<Arc<Table>>,
-    formats: Vec<Format>,
+    names: Vec<Arc<Vec<String>>>,
+    /// Those of text have the number of their names, in place of the names.
+    formats: Vec<(Format, Option<usize>)>,
     /// Each has the number of its table and that of its format.
     splits: Vec<(File, Range<u64>, usize, usize)>,
 }
@@ -38,12 +40,20 @@ impl PackedSplits {
     fn new(splits: &[Split]) -> Self {
         let mut packed = Self::default();
         let mut numbers = BTreeMap::new();
+        let mut numbers_of_names = BTreeMap::new();
         for Split { file, format, range, table } in splits {
             if packed.tables.last().is_none_or(|last| !Arc::ptr_eq(last, table)) {
                 packed.tables.push(table.clone());
             }
             let format = *numbers.entry(format).or_insert_with(|| {
-                packed.formats.push(format.clone());
+                let mut bare = format.clone();
+                let names = names_of(&mut bare).map(std::mem::take).map(|names| {
+                    *numbers_of_names.entry(names.clone()).or_insert_with(|| {
+                        packed.names.push(names);
+                        packed.names.len() - 1
+                    })
+                });
+                packed.formats.push((bare, names));
                 packed.formats.len() - 1
             });
             packed.splits.push((file.clone(), range.clone(), packed.tables.len() - 1, format));
@@ -52,13 +62,20 @@ impl PackedSplits {
     }
 
     fn unpack<E: de::Error>(self) -> Result<Vec<Split>, E> {
-        let Self { tables, formats, splits } = self;
+        let Self { tables, names, formats, splits } = self;
+        let with_names = |(mut format, number): (Format, Option<usize>)| {
+            if let Some(own) = names_of(&mut format) {
+                *own = names.get(number?)?.clone();
+            }
+            Some(format)
+        };
+        let formats: Vec<_> = formats.into_iter().map(with_names).collect();
         let unpack = |(file, range, table, format): (_, _, usize, usize)| {
             Some(Split {
                 file,
                 range,
                 table: tables.get(table)?.clone(),
-                format: formats.get(format)?.clone(),
+                format: formats.get(format)?.clone()?,
             })
         };
         splits
@@ -66,6 +83,13 @@ impl PackedSplits {
             .map(unpack)
             .collect::<Option<_>>()
             .ok_or_else(|| E::custom("a split refers to nothing"))
+    }
+}
+
+fn names_of(format: &mut Format) -> Option<&mut Arc<Vec<String>>> {
+    match format {
+        Format::Csv(dialect) => Some(&mut Arc::make_mut(dialect).names),
+        Format::Parquet => None,
     }
 }
 

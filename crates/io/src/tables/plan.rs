@@ -9,7 +9,7 @@ use phantom_format::columns::{Field, Kind};
 use crate::filter::Filter;
 use crate::tables::csv::value::{Sample, wider};
 use crate::tables::file::File;
-use crate::tables::split::Table;
+use crate::tables::split::{Format, Table};
 use crate::tables::survey::{Evidence, Found, IdColumn, Reading, Survey, found, names, sampled};
 use crate::tables::warnings::Warning;
 use crate::tables::{Error, IdKind, Input, Notes, Plan, Split, csv, listing, parquet, warnings};
@@ -207,6 +207,7 @@ fn survey_table(
         outcomes.filter_map(Result::transpose).collect::<Result<Vec<_>, _>>()
     });
     let mut surveys = surveys?;
+    csv::agree_on_nulls(&mut surveys);
     csv::headers::settle(&mut surveys, reading, is_read)?;
     surveys.iter().try_for_each(|survey| check_names(survey, reading.ids))?;
     Ok(surveys)
@@ -234,7 +235,13 @@ fn total(surveys: &[Survey], amount: impl Fn(&Survey) -> u64) -> u64 {
 fn splits(surveys: Vec<Survey>, table: Table) -> Vec<Split> {
     let table = Arc::new(table);
     let mut splits = Vec::new();
-    for Survey { file, format, ranges, .. } in surveys {
+    let read: BTreeSet<_> = table.fields.iter().map(|field| &field.name).collect();
+    for Survey { file, mut format, ranges, .. } in surveys {
+        if let Format::Csv(dialect) = &mut format {
+            // Every node is sent these, and each file may have others.
+            let names = Arc::make_mut(&mut Arc::make_mut(dialect).names);
+            names.iter_mut().filter(|name| !read.contains(&**name)).for_each(|name| *name = String::new());
+        }
         let split = |range| Split { file: file.clone(), format: format.clone(), range, table: table.clone() };
         splits.extend(ranges.into_iter().map(split));
     }

@@ -32,6 +32,8 @@ pub enum Topic {
     Comment,
     /// A string spells NULL in the id column with this number.
     NullId(usize),
+    /// `""` is read as NULL in a column of text.
+    QuotedNull,
 }
 
 /// A doubt about one line. They are ordered by their doubt and then by their place, whoever read them first.
@@ -72,6 +74,14 @@ impl Warning {
     pub(crate) fn comment(ids: usize, file: impl Display, offset: u64, line: &str) -> Self {
         let text = format!("{line:?} is read as a comment; if it is a row, quote its first field");
         Self::at(ids, Topic::Comment, file, offset, text)
+    }
+
+    pub(crate) fn quoted_null(ids: usize, file: impl Display, offset: u64, name: &str) -> Self {
+        let text = format!(
+            "\"\" in `{name}` is read as NULL, since the file shows no other way to write that; if it is the empty \
+             string, write the first line without quotes"
+        );
+        Self::at(ids, Topic::QuotedNull, file, offset, text)
     }
 
     /// `column` has the number and the name of an id column.

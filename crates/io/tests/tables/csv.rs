@@ -208,6 +208,14 @@ fn a_split_that_starts_inside_quotes_fails_the_load() {
     assert_refused(&files.input(), "cannot be told from rows");
 }
 
+/// An open bug: `journal/bugs/long-field-of-rows-fails-load.md`.
+#[test]
+#[should_panic(expected = "cannot be told from rows")]
+fn a_long_quoted_field_whose_lines_look_like_rows_may_lie_across_two_splits() {
+    let (files, others) = with_field_across_splits(&"3,4,x\n".repeat(20_000), 100_000, '\n');
+    assert_eq!(rows(&files.input()).unwrap().len(), others + 1);
+}
+
 proptest! {
     #[test]
     fn no_text_panics(text in "(src|dst|id|[-0-9]{1,3}|[a\",,\t #\r\n\n.]|\u{feff}){0,30}") {

@@ -132,3 +132,17 @@ fn a_link_that_is_planted_before_or_after_the_plan_leads_no_read_out_of_the_root
     link("private", "open/e");
     assert_refused(&input, "out of the roots");
 }
+
+#[test]
+fn a_plan_does_not_grow_with_the_names_in_files_that_differ() {
+    let long = "n".repeat(10_000);
+    let edges = (0..100).map(|number| (format!("e/{number}"), format!("src,dst,{long}{number}\n1,2,3")));
+    let vertices = (0..100).map(|number| (format!("v/{number}"), format!("#{:number$}\nid,{long}\n1,2", "")));
+    let texts = Vec::from_iter(edges.chain(vertices));
+    let files =
+        Files::new(&Vec::from_iter(texts.iter().map(|(name, text)| (name.as_str(), text.as_bytes()))));
+    let plan = files.input().plan().unwrap();
+    let sent = serde_json::to_vec(&plan).unwrap();
+    assert!(sent.len() < 200_000, "{}", sent.len());
+    assert_eq!(serde_json::from_slice::<phantom_io::tables::Plan>(&sent).unwrap(), plan);
+}

@@ -57,6 +57,25 @@ fn an_empty_property_in_quotes_is_null_where_the_writer_shows_no_other_null() {
 }
 
 #[test]
+fn an_empty_property_in_quotes_means_one_thing_in_all_files_of_a_writer() {
+    let parts = [("e", &b""[..]), ("v/a", b"\"id\",\"land\"\n1,\"\"\n"), ("v/b", b"\"id\",\"land\"\n2,\n")];
+    assert_eq!(rows(&Files::new(&parts).input()).unwrap(), ["1 ''", "2 NULL"]);
+}
+
+#[test]
+fn an_empty_property_in_quotes_is_not_taken_for_null_without_a_warning() {
+    assert_warned(&vertices("\"id\",\"land\"\n1,\"\"\n").input(), "in `land` is read as NULL");
+    assert_eq!(warnings(&vertices("\"id\",\"risk\"\n1,\"\"\n2,0.5\n").input()), [""; 0]);
+}
+
+#[test]
+fn a_remark_above_two_columns_of_integers_is_not_warned_of() {
+    assert_eq!(warnings(&edges("#FromNodeId\tToNodeId\n1\t2\n").input()), [""; 0]);
+    assert_warned(&edges("#3\t4\n1\t2\n").input(), "is read as a comment");
+    assert_warned(&edges("#,payer,payee\n0,1,2\n").input(), "is read as a comment");
+}
+
+#[test]
 fn a_code_in_the_samples_makes_text() {
     for code in ["+15550100", "-007", "007"] {
         assert_eq!(rows(&edges(format!("7,{code}")).input()).unwrap(), [format!("'7' '{code}'")]);

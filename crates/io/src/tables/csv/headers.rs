@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::comments::Comment;
-use super::records::{Records, excerpt};
+use super::records::{Cell, Records, excerpt};
+use super::value;
 use crate::tables::file::File;
 use crate::tables::split::Format;
 use crate::tables::survey::{IdColumn, Reading, Survey};
@@ -53,11 +54,18 @@ pub fn in_comments(
                 );
                 return Err(Error::at(file, reason));
             }
-        } else if comment.looks_like_row(numeric) {
+        } else if comment.looks_like_row(numeric) && !is_caption(&comment, numeric) {
             reading.notes.add(Warning::comment(ids.len(), file, offset, &excerpt(line)));
         }
     }
     Ok(header)
+}
+
+/// Whether `comment` has two words above two columns of numbers, as `#FromNodeId ToNodeId` has. It is no row, and
+/// there is no other column that it could put the ids in.
+fn is_caption(comment: &Comment, numeric: &[bool]) -> bool {
+    let is_word = |text| !value::may_be_number(Cell { text, quoted: false });
+    numeric == [true; 2] && comment.names().len() == 2 && comment.names().into_iter().all(is_word)
 }
 
 /// Where each id is among `names`, if all are there.
@@ -78,7 +86,7 @@ pub fn settle(
             && dialect.has_header
         {
             let of_width = headers.entry(dialect.names.len()).or_default();
-            of_width.entry(dialect.names.clone()).or_insert_with(|| survey.file.path.clone());
+            of_width.entry(dialect.names.to_vec()).or_insert_with(|| survey.file.path.clone());
         }
     }
     for Survey { file, format, columns, .. } in surveys {
@@ -86,7 +94,7 @@ pub fn settle(
         let Some(headers) = headers.get(&dialect.names.len()).filter(|_| !dialect.has_header) else {
             continue;
         };
-        let mut own = dialect.names.clone();
+        let mut own = dialect.names.to_vec();
         if positions(&own, reading.ids).is_none() {
             // The ids were named for the files that have a header.
             own.iter_mut().zip(reading.ids).for_each(|(name, id)| id.name.clone_into(name));
@@ -119,7 +127,7 @@ pub fn settle(
             },
         };
         columns.iter_mut().zip(&names).for_each(|(column, name)| column.name.clone_from(name));
-        Arc::make_mut(dialect).names = names;
+        Arc::make_mut(dialect).names = Arc::new(names);
     }
     Ok(())
 }

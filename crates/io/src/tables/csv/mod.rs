@@ -15,10 +15,12 @@ mod records;
 mod survey;
 pub mod value;
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 pub use read::Reader;
-pub use survey::survey;
+pub use survey::{agree_on_nulls, survey};
 
 /// How one file is written.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -30,9 +32,12 @@ pub struct Dialect {
     has_header: bool,
     /// The offset just past the header, or of the first row if there is none.
     first_row: u64,
-    names: Vec<String>,
+    /// In a split, that of a column which is not read is empty.
+    pub(super) names: Arc<Vec<String>>,
     /// Which columns had only numbers in the samples.
     numeric: Vec<bool>,
-    /// Whether `""` is NULL: its first line has every field in quotes, and no sampled field is empty without them.
+    /// Whether its first line has every field in quotes.
+    quotes_all: bool,
+    /// Whether `""` is NULL: it `quotes_all`, and no such file of its table has a sampled field that is empty without them.
     quotes_nulls: bool,
 }

@@ -76,8 +76,8 @@ impl Reader {
             else {
                 continue;
             };
-            let is_header =
-                || records.cells().map(|cell| cell.text).eq(dialect.names.iter().map(String::as_bytes));
+            let is_name = |(cell, name): (Cell, &String)| name.is_empty() || cell.text == name.as_bytes();
+            let is_header = || records.cells().zip(dialect.names.iter()).all(is_name);
             if !text.is_empty() && value::spells_null(text) {
                 if self.raised.insert(Doubt { ids, topic: Topic::NullId(number) }) {
                     self.notes.add(Warning::null_id(
@@ -94,6 +94,21 @@ impl Reader {
             {
                 self.notes.add(Warning::repeated_header(ids, &file, records.start));
             }
+        }
+    }
+
+    /// Looks for `""` in the current record where it is read as NULL, and may have been meant as the empty string.
+    fn doubt_nulls(&mut self) {
+        let ids = self.table.ids;
+        let is_doubtful = |(field, position): &(&Field, &Option<usize>)| {
+            let is_quoted_empty = |cell: Cell| cell.quoted && cell.text.is_empty();
+            matches!(field.kind, Kind::Text | Kind::Bytes)
+                && position.is_some_and(|position| is_quoted_empty(self.records.cell(position)))
+        };
+        if let Some((field, _)) = self.table.fields.iter().zip(&self.positions).skip(ids).find(is_doubtful)
+            && self.raised.insert(Doubt { ids, topic: Topic::QuotedNull })
+        {
+            self.notes.add(Warning::quoted_null(ids, &self.file, self.records.start, &field.name));
         }
     }
 
@@ -132,6 +147,9 @@ impl Batches for Reader {
             self.push_record(&mut columns).map_err(|reason| self.records.error(reason))?;
             if self.table.fields[0].kind == Kind::Text {
                 self.doubt_ids();
+            }
+            if self.dialect.quotes_nulls {
+                self.doubt_nulls();
             }
             rows += 1;
             // A field of one digit, or one that this file lacks, still takes eight bytes in its column.

@@ -80,8 +80,29 @@ pub fn survey(file: &File, reading: &Reading, sample_bytes: u64) -> Result<Optio
         None => headers::by_position(numeric.len(), ids),
     };
     let quotes_nulls = quotes_all && !sampler.saw_bare_null;
-    let dialect = Dialect { delimiter, gzip, has_header, first_row, names, numeric, quotes_nulls };
+    let dialect = Dialect {
+        delimiter,
+        gzip,
+        has_header,
+        first_row,
+        names: Arc::new(names),
+        numeric,
+        quotes_all,
+        quotes_nulls,
+    };
     Ok(Some(sampler.into_survey(file, dialect)))
+}
+
+/// Makes `""` the empty string in all of a table's files if one of them shows that their writer has another NULL.
+pub fn agree_on_nulls(surveys: &mut [Survey]) {
+    let dialects = surveys.iter_mut().filter_map(|survey| match &mut survey.format {
+        Format::Csv(dialect) => Some(dialect),
+        Format::Parquet => None,
+    });
+    let quoting: Vec<_> = dialects.filter(|dialect| dialect.quotes_all).collect();
+    if quoting.iter().any(|dialect| !dialect.quotes_nulls) {
+        quoting.into_iter().for_each(|dialect| Arc::make_mut(dialect).quotes_nulls = false);
+    }
 }
 
 /// Whether a column has only numbers, judging by its first field only if it has no other.
