@@ -13,4 +13,5 @@
 
 **Cost.** A stray CR inside an unquoted field now ends its row, which is then usually refused for its width.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** CR alone, `CR CR LF`, `LF CR`, comments and headers that end in CR, and files of 135 MiB with CR inside
+and outside quotes all gave the right edges. A form feed or U+0085 is still no line end.

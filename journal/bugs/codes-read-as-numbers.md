@@ -19,4 +19,6 @@ is in `crates/io/tests` was seen to fail with the readers of 9fc7536. The reprod
 
 **Cost.** Whole numbers that are written with a plus need `--type COLUMN=integer` to be numbers.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Ids and properties such as `+1`, `00`, `1e3`, `0x10`, `1.0`, `00.5` and the limits of an int64 were
+loaded beside 9fc7536. No two ids were merged. A column of `+1` and `-1` is now text, as the cost says. `12E3` among numbers is
+still a float.

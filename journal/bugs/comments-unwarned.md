@@ -19,4 +19,6 @@ of.
 
 **Cost.** A load's summary and its last barrier have a new field. A remark that happens to have the shape of a row is warned of.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Thirty files with comments were loaded beside 9fc7536, SNAP's usual preambles among them. Each row after
+the header that starts with `#` was warned of. So was the ordinary `#FromNodeId ToNodeId` above two columns of integers, which no
+longer is (`a_remark_above_two_columns_of_integers_is_not_warned_of`, which failed before).

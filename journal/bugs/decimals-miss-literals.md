@@ -17,4 +17,7 @@ reproduction now says `held`.
 
 **Cost.** A wide decimal is printed and parsed, which is slower than a division. It was not measured.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** About 10,000 random decimals of four precisions and scales, from pyarrow, DuckDB, Polars, pandas and
+Spark, came back as their nearest floats, and those from pyarrow all matched their own literals. They are still floats, as
+`docs/input.md` says: a whole amount above 2^53 may equal `9007199254740993.0` and not the integer `9007199254740993`, which is
+compared exactly. A 32-bit `0.1` does not equal the literal `0.1`, and in Spark it does not either.

@@ -16,4 +16,5 @@ the check taken out. The reproduction now says `held`.
 **Cost.** Such a load fails late, and until then each node may store up to the whole allowance. A load's order has a new field,
 and there is a new fault.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Gzipped text and 600 constant columns were refused for the quota, and delta-encoded long ids for memory.
+Nothing stayed charged to the user, whose next small load worked.

@@ -13,4 +13,6 @@ without the fix. The reproduction says `held`.
 
 **Cost.** None known.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** `status`, `graphs`, `jobs`, `result`, `report`, `token issue`, `estimate` and `submit --wait` all failed
+with their output sent to `/dev/full`. No command writes to stdout in another way. `--help` and `--version`, which the argument
+parser prints, still exit with 0.

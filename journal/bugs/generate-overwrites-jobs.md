@@ -14,4 +14,6 @@ the fix. The reproduction says `held`.
 
 **Cost.** A batch file that an earlier build generated with other settings must be removed by hand.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** A batch file that the user wrote while the tables were being generated was still replaced, since it was
+checked only at the start. It is now checked again before it is written
+(`a_batch_file_that_the_user_writes_while_the_graph_is_generated_is_not_replaced`, which failed before).

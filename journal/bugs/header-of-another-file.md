@@ -16,4 +16,5 @@ warning.
 
 **Cost.** A file that was cut up with one header may need the flag. The request for a load has the new field `missing_header`.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Twelve folders that mix headers, orders and widths were loaded beside 9fc7536. Each gave the same rows or
+was refused with the flag. A vertex table that was cut up with one header always needs the flag, since all its columns are read.

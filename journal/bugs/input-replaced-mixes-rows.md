@@ -17,8 +17,12 @@ and then holds itself to the version that it first saw (`notes.rs`).
 `a_later_attempt_does_not_add_the_edges_of_a_file_that_has_been_replaced`; and two tests of other machines in `notes.rs`. What is
 in `crates/io/tests` was seen to fail with the readers of 9fc7536. The reproduction now says `held`.
 
-**Cost.** One `fstat` for each read. `chmod`, `touch` or a new hard link during a load fails it. A plan's files have a new field.
-The rule for other machines was run only with pretended stamps, and not on NFS. On a network file system, a replacement of the
-same length and age that comes before a machine's first read is not noticed by that machine.
+**Cost.** One `fstat` for each read, and 32 KiB of a local file for the plan and for each split. `chmod`, `touch` or a new hard
+link during a load fails it. So does a fresh copy on a machine whose clock is further ahead than the copy is old. A plan's files
+have a new field.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** With pretended stamps, another machine accepted a replacement of the same length and age that came before
+its first read, and any older copy of the same length. It now refuses a file that has changed since the plan, and a copy whose
+first or last 16 KiB differ (two more tests in `notes.rs`, which failed before). A copy that differs only in between is
+[open](copies-differ-in-the-middle.md). A container on the coordinator's host now counts as another machine, where its own copy
+has another inode: a node in a mount namespace of its own loaded an equal copy, and refused a different one. NFS was not tried.

@@ -17,4 +17,7 @@ accepts it (`calendar.rs`).
 
 **Cost.** Spark's legacy files that have such early dates need a flag.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Random times of the years 1 to 9999, with NULLs, were loaded from files of pyarrow (both page versions,
+with and without a dictionary) and of Spark, and came back equal. Spark's legacy calendar was refused. The fix had broken
+fastparquet's INT96 files, which 9fc7536 read: that writer pads each page with eight bytes, which the decoder does not allow after
+plain bytes. The padding is now cut off (`an_int96_is_read_from_a_page_that_its_writer_has_padded`, which failed before).

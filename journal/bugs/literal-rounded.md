@@ -14,4 +14,5 @@ with the filters of 9fc7536.
 
 **Cost.** None known.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** 190 random comparisons, `IN` lists and `BETWEEN`s of an integer column with literals near 0, 2^53 and the
+limits of an int64, with points and exponents, all agreed with exact arithmetic.

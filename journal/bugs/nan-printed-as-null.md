@@ -12,4 +12,5 @@
 
 **Cost.** A reader of `--json` may meet a string in a column of floats.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** NaN, infinity and NULL stay apart in the rows that the Python client fetches with `top`. Nothing was
+found.

@@ -16,4 +16,5 @@ in the reference too.
 
 **Cost.** A table with true nanoseconds needs a flag. One that is only stored in nanoseconds, as pandas does, needs none.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Times with nine digits that end in three zeros, in text and as INT96, load without a flag. Nothing was
+found.

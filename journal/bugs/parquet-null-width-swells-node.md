@@ -15,4 +15,5 @@ The reproduction now says `held`.
 
 **Cost.** None known.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Widths from 1 MiB to 2 GiB, in up to 200 columns and 3,000 rows, with and without a dictionary, were
+loaded or refused at once. No node passed 53 MiB of its 128.

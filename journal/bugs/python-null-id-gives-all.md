@@ -14,4 +14,6 @@ reproduction says `held`.
 
 **Cost.** None known.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** `ids=[None]` with `top` still gave the leading rows of the whole result, and `path_to=[None]` or `top=[]`
+gave every row. These are now refused. A missing string in pandas is NaN, which was refused as a float, and now matches no row.
+The test has these cases, and failed before.

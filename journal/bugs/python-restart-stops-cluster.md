@@ -15,4 +15,5 @@ reproduction says `held`.
 
 **Cost.** A cluster that nobody closes keeps its memory and disk until Python exits.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The code was read for any other finalizer, and the client's tests were run. Nothing was found. Ray was
+not run.

@@ -18,4 +18,7 @@ readers of 9fc7536. The reproduction now says `held`.
 **Cost.** A text file can no longer name a vertex whose id is the empty string. Parquet still can. In a file of pyarrow's that has
 no NULL in its samples, an empty string is read as NULL, as DuckDB and pandas read it.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Empty ids were refused in edge and vertex files, with commas and with spaces. Two faults were found in
+properties. Each file decided for itself, so in a folder of one writer `""` was NULL in one file and the empty string in the next.
+And a string that 9fc7536 read as empty became NULL without a word. Now the files of a table decide together, and the guess is
+warned of (`an_empty_property_in_quotes_means_one_thing_in_all_files_of_a_writer` and the test after it, which failed before).

@@ -17,4 +17,6 @@ has a field of the kind that is left.
 
 **Cost.** Each split of 8 MiB cuts 128 KiB more into fields, and makes a few more requests to S3.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Twelve files of 135 MiB had quoted fields of up to 9,000 lines (prose, blank lines, comments, rows and
+quotes) across their boundaries and across the starts of their run-ups, with each line end and three delimiters. All gave the
+right numbers of edges and vertices. The case that is left is [open](long-field-of-rows-fails-load.md).

@@ -14,4 +14,5 @@ out. The reproduction now says `held`.
 
 **Cost.** None known.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** A Parquet vertex table was replaced by one of the same length, with its rows reversed, before each of a
+load's requests in turn. Every such load failed and said that the object had changed.

@@ -18,4 +18,7 @@ does.
 **Cost.** Drafts that a finished job left behind must be removed by hand. On S3 times are not compared, so any draft in a table
 refuses each of its partitions. An append that failed and then removed its own drafts leaves no sign, and is still loaded.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** A table with drafts was refused through a link, with a trailing slash or dot, and by a nested partition.
+A partition was still loaded through a link such as `latest`, or if the table's drafts were in `.spark-staging-`. Both are now
+refused (`an_unfinished_partition_is_refused_behind_a_link_and_under_any_committer`, which failed before). A file that is named by
+its own path is read whatever lies beside it.

@@ -17,4 +17,6 @@ user who did with `--loaded-by`. The check is made where the batch is accepted, 
 **Cost.** A script that submits to another user's snapshot needs the flag. A user who takes a name still makes the operator's load
 and batch fail, loudly, until the operator removes that snapshot.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** A user took the name while the operator's `submit --await-load` was already waiting. That was refused, as
+were a job that gave that user as its `user`, a third user's batch, an empty `--loaded-by`, and a `rerun` after the name had
+passed to the user. The user's own batch, one with `--loaded-by`, and one on the operator's snapshot ran.

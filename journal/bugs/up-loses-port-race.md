@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The test passed three times of three on a busy host. Nothing was found.

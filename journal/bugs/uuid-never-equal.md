@@ -15,4 +15,7 @@ geometries, and types that the decoder does not know) are left out with the usua
 **Cost.** A UUID takes 36 bytes instead of 16. It compares as text, so a filter that meets a UUID which its literal spells in
 capitals, or without hyphens, fails and gives the spelling (`filter/uuids.rs`).
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Random UUIDs from pyarrow, in three encodings, and from DuckDB came back right, and pyarrow's matched
+their literals. But `u < 'F0000000-…'` silently kept 1,606 rows of the right 2,411, since only the very UUID of the literal
+stopped the filter. Now any UUID between the two spellings does
+(`a_uuid_is_not_put_on_the_wrong_side_of_one_that_is_spelled_in_another_way` in `crates/io/tests/filter.rs`, which failed before).
