@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use phantom_format::columns::{Field, Kind};
@@ -18,6 +19,10 @@ use crate::tables::{Error, IdKind, Input, Notes, Plan, Split, csv, listing, parq
 const SAMPLE_BYTES: u64 = 32 << 20;
 /// How many files are surveyed at once. Most of the time goes to waiting for a disk or for S3.
 const SURVEY_THREADS: usize = 16;
+/// The memory that any file's list of columns may take, which is enough for some hundreds.
+const USUAL_COLUMN_BYTES: usize = 64 << 10;
+/// What the lists of a table's files may take beyond that. A gzipped header can be a thousand times its file's size.
+const MOST_EXCESS: usize = 256 << 20;
 
 impl Input {
     /// Finds the files, settles their schema, and cuts them into splits. It reads little of a large file.
@@ -192,12 +197,23 @@ fn survey_table(
     let share = (SAMPLE_BYTES / files.len().max(1) as u64).max(64 << 10);
     let is_small = files.iter().map(|file| file.len).fold(0, u64::saturating_add) <= SAMPLE_BYTES;
     let turn = Mutex::new(());
+    let excess = AtomicUsize::new(0);
+    let add_excess = |file: &File, bytes| match excess.fetch_add(bytes, Relaxed) + bytes {
+        ..=MOST_EXCESS => Ok(()),
+        _ => Err(Error::at(
+            file,
+            "the table's files list too many or too long columns in all; write it as fewer files",
+        )),
+    };
     let survey = |file: &File| {
-        if file.path.ends_with(".parquet") || file.head(4)?[..] == *b"PAR1" {
-            parquet::survey(file, &turn).map(Some)
+        add_excess(file, 0)?;
+        let survey = if file.path.ends_with(".parquet") || file.head(4)?[..] == *b"PAR1" {
+            Some(parquet::survey(file, &turn)?)
         } else {
-            csv::survey(file, reading, if is_small { share.max(file.len) } else { share })
-        }
+            csv::survey(file, reading, if is_small { share.max(file.len) } else { share })?
+        };
+        let bytes = survey.as_ref().map_or(0, Survey::column_bytes);
+        add_excess(file, bytes.saturating_sub(USUAL_COLUMN_BYTES)).map(|()| survey)
     };
     let surveys = std::thread::scope(|scope| {
         let shares = files.chunks(files.len().div_ceil(SURVEY_THREADS).max(1));

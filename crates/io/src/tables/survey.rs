@@ -20,6 +20,13 @@ pub struct Survey {
     pub bytes: u64,
 }
 
+impl Survey {
+    /// About how much memory its list of columns takes. Text has each name in its dialect too.
+    pub fn column_bytes(&self) -> usize {
+        self.columns.iter().map(|column| size_of::<Found>() + 2 * column.name.len()).sum()
+    }
+}
+
 /// What the surveys of one table's files share.
 pub struct Reading<'a> {
     pub ids: &'a [IdColumn<'a>],
