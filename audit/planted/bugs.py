@@ -103,11 +103,11 @@ SKIP_FSYNC = Edit("crates/storage", ".sync_data()", ".metadata().map(drop)")
 # A pass that is rerouted while it stores its outputs stores nothing on the new routes, and reports them.
 SKIP_STORING_AGAIN = Edit(
     "crates/node",
-    "let ((), $version) = self.routes.attempt(&self.run, |$latest| self.run.store(&$outputs, $latest))",
+    "let $store = |$routes: Routes| self.run.store(&$outputs, $routes.clone())",
     """let is_first = std::sync::atomic::AtomicBool::new(true);
     let order = std::sync::atomic::Ordering::Relaxed;
     let unstored = || if is_first.swap(false, order) { &$outputs[..] } else { &[] };
-    let ((), $version) = self.routes.attempt(&self.run, |$latest| self.run.store(unstored(), $latest))""",
+    let $store = |$routes: Routes| self.run.store(unstored(), $routes.clone())""",
 )
 
 # A job's first source is in its second piece as well as in its first.
