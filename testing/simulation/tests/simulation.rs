@@ -106,11 +106,17 @@ fn every_promise_holds_for_the_jobs_that_the_standard_night_does_not_have() {
 #[test]
 fn every_promise_holds_in_groups_of_unequal_room_and_no_checkpoint_is_refused() {
     let run = |seed| cramped_storm(seed).unwrap_or_else(|error| panic!("seed {seed}, --cramped: {error:#}"));
-    let tally = (0..100).into_par_iter().map(run).reduce(Tally::default, Tally::merge);
-    // The jobs of a batch resume together, and only a few batches of each other algorithm do, so those are counted as one.
-    let resumed = |algorithm| tally.get(&format!("resumed from a checkpoint: {algorithm}"));
-    assert!(resumed("betweenness") >= 10, "{tally}");
-    assert!(["bfs", "cc", "kcore", "pagerank"].map(resumed).iter().sum::<u64>() >= 24, "{tally}");
+    // Only a batch or two of some algorithms resume in a hundred seeds, so more are run until every algorithm has.
+    let mut tally = Tally::default();
+    for first in (0..600).step_by(100) {
+        tally =
+            tally.merge((first..first + 100).into_par_iter().map(run).reduce(Tally::default, Tally::merge));
+        let has_resumed = |algorithm| tally.get(&format!("resumed from a checkpoint: {algorithm}")) > 0;
+        if ["bfs", "cc", "kcore", "pagerank", "betweenness"].into_iter().all(has_resumed) {
+            return;
+        }
+    }
+    panic!("some algorithm never resumed: {tally}");
 }
 
 #[test]
