@@ -7,27 +7,37 @@ use std::process::Command;
 use std::{env, fs, io};
 
 fn main() -> io::Result<()> {
-    let mut roots = ["Cargo.toml", "Cargo.lock", "src"].map(PathBuf::from).to_vec();
-    for entry in fs::read_dir("crates")? {
-        let folder = entry?.path();
-        roots.extend([folder.join("Cargo.toml"), folder.join("src")].into_iter().filter(|it| it.exists()));
-    }
-    let mut files = Vec::new();
-    for root in roots {
-        println!("cargo::rerun-if-changed={}", root.display());
-        list(&root, &mut files)?;
-    }
-    files.sort();
-
+    let workspace = Path::new(".");
+    roots(workspace)?.iter().for_each(|root| println!("cargo::rerun-if-changed={}", root.display()));
     let setting = |name| env::var(name).unwrap_or_default();
     let compiler = Command::new(setting("RUSTC")).arg("--version").output()?.stdout;
     let mut hasher = DefaultHasher::new();
     (compiler, setting("TARGET"), setting("CARGO_CFG_TARGET_FEATURE")).hash(&mut hasher);
-    for file in files {
-        (fs::read(&file)?, file).hash(&mut hasher);
-    }
+    hash_of_source(workspace)?.hash(&mut hasher);
     println!("cargo::rustc-env=PHANTOM_SOURCE={:016x}", hasher.finish());
     Ok(())
+}
+
+/// The same wherever the workspace lies.
+pub(crate) fn hash_of_source(workspace: &Path) -> io::Result<u64> {
+    let mut files = Vec::new();
+    roots(workspace)?.iter().try_for_each(|root| list(root, &mut files))?;
+    files.sort();
+    let mut hasher = DefaultHasher::new();
+    for file in files {
+        (fs::read(&file)?, file.strip_prefix(workspace).ok()).hash(&mut hasher);
+    }
+    Ok(hasher.finish())
+}
+
+/// The files and folders that the executable is made from.
+fn roots(workspace: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut roots = ["Cargo.toml", "Cargo.lock", "src"].map(|name| workspace.join(name)).to_vec();
+    for entry in fs::read_dir(workspace.join("crates"))? {
+        let folder = entry?.path();
+        roots.extend([folder.join("Cargo.toml"), folder.join("src")].into_iter().filter(|it| it.exists()));
+    }
+    Ok(roots)
 }
 
 /// Adds a file, or all that are under a folder.

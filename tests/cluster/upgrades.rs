@@ -13,6 +13,10 @@ use tempfile::TempDir;
 
 use crate::fixture::{BINARY, files_under};
 
+#[allow(dead_code, reason = "only cargo runs the rest")]
+#[path = "../../build.rs"]
+mod build;
+
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 /// A fixture is named after its version of each of these, such as `node1-shard1-output1-catalogue1-local1`.
 const FORMATS: [(&str, Format); 5] = [
@@ -199,4 +203,26 @@ fn a_node_with_packs_from_a_newer_build_refuses_them_untouched() -> Result<()> {
         }
     }
     check_refused_untouched(&root.path().join("cluster"), &data)
+}
+
+/// [`check_opens`] trusts this hash to tell builds apart.
+#[test]
+fn a_build_is_known_by_all_of_its_source_and_not_by_its_folder() -> Result<()> {
+    const FILES: [&str; 5] =
+        ["Cargo.toml", "Cargo.lock", "src/lib.rs", "crates/a/Cargo.toml", "crates/a/src/deep/mod.rs"];
+    let hash_with_changed = |changed: &str| -> Result<u64> {
+        let workspace = TempDir::new()?;
+        for name in FILES {
+            let path = workspace.path().join(name);
+            fs::create_dir_all(path.parent().context("it has no folder")?)?;
+            fs::write(path, if name == changed { "new" } else { "old" })?;
+        }
+        Ok(build::hash_of_source(workspace.path())?)
+    };
+    let unchanged = hash_with_changed("")?;
+    ensure!(hash_with_changed("")? == unchanged);
+    for name in FILES {
+        ensure!(hash_with_changed(name)? != unchanged, "a change to {name} goes unnoticed");
+    }
+    Ok(())
 }
