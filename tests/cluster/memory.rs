@@ -95,3 +95,23 @@ fn a_batch_that_would_take_more_stays_within_the_limit() -> Result<()> {
     ensure!(limited < 128, "a node reached {limited} MiB");
     Ok(())
 }
+
+#[test]
+fn an_export_whose_rows_all_name_a_long_id_interrupts_no_pass() -> Result<()> {
+    let fixture =
+        Fixture::start(&format!("--nodes 2 --threads 2 --memory {LIMIT_MIB}MiB --failure-timeout 60s"))?;
+    // Every row names its component by one long id.
+    let star: String = (1..20_000).map(|v| format!("v0,v{v}\n")).collect();
+    let edges = fixture.write("edges.csv", format!("src,dst\n{},v0\n{star}", "a".repeat(100_000)))?;
+    fixture.command("load wide").path("--edges", edges).succeed()?;
+    fixture.submit("wide", &[json!({"algorithm": "cc"})])?.arg("--wait").succeed()?;
+    fixture.command("load g --model rmat --edges 200000").succeed()?;
+    let endless = json!({"name": "endless", "algorithm": "pagerank", "iterations": 1_000_000_000});
+    fixture.submit("g", &[endless])?.succeed()?;
+    fixture.await_job("endless", |job| job.superstep > 0)?;
+
+    fixture.command("export 1").path("--to", fixture.path("out")).succeed()?;
+    let job = fixture.job("endless")?;
+    ensure!(job.resumed_from.is_empty(), "{job:?}");
+    Ok(())
+}

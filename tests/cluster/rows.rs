@@ -150,3 +150,19 @@ fn rows_that_would_not_fit_in_memory_are_refused_before_they_are_gathered() -> R
     }
     Ok(())
 }
+
+#[test]
+fn a_column_that_is_wider_than_memory_is_refused_before_it_is_gathered() -> Result<()> {
+    const LIMIT_MIB: u64 = 128;
+    let fixture = Fixture::start(&format!("--nodes 2 --threads 1 --memory {LIMIT_MIB}MiB"))?;
+    let load = "load wide --model chung-lu --edges 6000 --vertex-count 6000 --pad-bytes 150000";
+    fixture.command(load).succeed()?;
+    fixture.submit("wide", &[json!({"algorithm": "degree"})])?.arg("--wait").succeed()?;
+    let ids = Vec::from_iter(rows(&fixture, "1 --top 6000")?.iter().map(|row| row["id"].to_string()));
+    fixture.command("result 1 --with padding --ids").arg(ids.join(",")).fail(&["more than 4 MiB"])?;
+    for node in fixture.cluster.status()?.nodes {
+        let peak = node.peak_memory()? >> 20;
+        ensure!(peak < LIMIT_MIB * 3 / 4, "{} reached {peak} MiB", node.id);
+    }
+    Ok(())
+}

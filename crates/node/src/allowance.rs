@@ -17,6 +17,11 @@ impl Allowance {
     /// For work that only the memory limit bounds.
     pub const UNLIMITED: Self = Self(usize::MAX);
 
+    /// For the string ids that an export shows at once, of a row group of so many rows. Its grant has room for these.
+    pub fn of_exported_ids(rows: usize) -> Self {
+        Self(MAX_ROWS_BYTES + 256 * rows)
+    }
+
     /// Takes so many bytes from it, or refuses the request.
     pub fn spend(&mut self, bytes: usize) -> Result<(), Fault> {
         let most = MAX_ROWS_BYTES >> 20;

@@ -165,18 +165,41 @@ impl Rows<'_> {
                 self.write_column(&mut group, Column::Bool(is_member.into())).await?;
                 continue;
             }
-            let rows = indices.iter().map(|&index| result.row_of(index)).collect();
-            for &ResultColumn { ref column, holds_keys } in &result.columns {
-                let taken = ResultColumn { column: column.take_rows(&rows), holds_keys };
-                let shown =
-                    directory::show(&self.shard, &self.order.directory, taken, Allowance::UNLIMITED).await?;
-                self.write_column(&mut group, shown).await?;
+            for column in &result.columns {
+                self.write_shown(&mut group, &result, column, indices).await?;
             }
         }
         for column in properties {
             self.write_column(&mut group, column).await?;
         }
         group.finish().map_err(|error| self.cannot_write(error))
+    }
+
+    /// Writes a column of a result as its user sees it. Every row may name a long string id, so if they take too much
+    /// they are shown fewer at a time.
+    async fn write_shown(
+        &mut self,
+        group: &mut RowGroup<'_, Pending>,
+        result: &ShardResult,
+        &ResultColumn { ref column, holds_keys }: &ResultColumn,
+        mut indices: &[u32],
+    ) -> Result<(), Fault> {
+        let allowance = Allowance::of_exported_ids(indices.len());
+        let mut at_once = indices.len();
+        loop {
+            let (next, rest) = indices.split_at(at_once.min(indices.len()));
+            let rows = next.iter().map(|&index| result.row_of(index)).collect();
+            let taken = ResultColumn { column: column.take_rows(&rows), holds_keys };
+            let allowance = if next.len() > 1 { allowance } else { Allowance::UNLIMITED };
+            match directory::show(&self.shard, &self.order.directory, taken, allowance).await {
+                Err(Fault::Input(_)) if next.len() > 1 => at_once = next.len() / 2,
+                shown if rest.is_empty() => return self.write_column(group, shown?).await,
+                shown => {
+                    group.encode(shown?).map_err(|error| self.cannot_write(error))?;
+                    indices = rest;
+                }
+            }
+        }
     }
 
     async fn write_column(&mut self, group: &mut RowGroup<'_, Pending>, column: Column) -> Result<(), Fault> {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use phantom_protocol::Fault;
+use phantom_runtime::memory::Precedence;
 use phantom_runtime::{Workers, memory};
 use tokio::time::sleep;
 
@@ -27,9 +28,10 @@ pub fn shed_caches_under_pressure(node: &Arc<Context>) {
     });
 }
 
-/// Runs a load, a build or a pass on a driver of its own.
+/// Runs a load, a build, a pass or an export on a driver of its own.
 pub async fn run_within_budget<T: Send + 'static>(
     node: &Context,
+    precedence: Precedence,
     work: impl Future<Output = Result<T, Fault>> + Send + 'static,
 ) -> Result<T, Fault> {
     node.stopped_runs.wait_until_gone().await;
@@ -46,7 +48,7 @@ pub async fn run_within_budget<T: Send + 'static>(
         let _afterwards = ReleaseOnDrop(workers);
         work.await
     };
-    node.workers.drive_within_budget(driver).await.unwrap_or_else(|error| {
+    node.workers.drive_in_spare_memory(precedence, driver).await.unwrap_or_else(|error| {
         let name = &node.config.process.id;
         Err(Fault::OutOfMemory(format!("on {name} {error}; raise --memory or add nodes")))
     })

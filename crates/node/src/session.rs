@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use phantom_protocol::{Event, Fault, Order, RepairTask, Report, RunId, STRETCH, heartbeat};
+use phantom_runtime::memory::Precedence;
 use phantom_storage::{Kind, Object};
 use phantom_transport::Epoch;
 use tokio::sync::{mpsc, watch};
@@ -195,7 +196,10 @@ impl Session {
                 self.start(id, |run| async move { pass::run(&run, graph, order, routes, latest).await });
             }
             Order::Sum(id, order) => self.start(id, |run| async move { sum::run(&run, order).await }),
-            Order::Export(id, order) => self.start(id, |run| async move { export::run(&run, order).await }),
+            // Its grant takes no account of how wide its rows are, so it must not cost a pass its own.
+            Order::Export(id, order) => {
+                self.start_as(Precedence::Export, id, |run| async move { export::run(&run, order).await })
+            }
             Order::Reroute(id, version, routes) => {
                 if let Some(pass) = self.passes.get(&id) {
                     pass.routes.replace(version, routes.into());
@@ -267,8 +271,15 @@ impl Session {
         });
     }
 
-    /// Starts a run on a driver of its own, and reports how it ends.
     fn start<F>(&mut self, id: RunId, work: impl FnOnce(Run) -> F)
+    where
+        F: Future<Output = Result<Event, Fault>> + Send + 'static,
+    {
+        self.start_as(Precedence::Promised, id, work);
+    }
+
+    /// Starts a run on a driver of its own, and reports how it ends.
+    fn start_as<F>(&mut self, precedence: Precedence, id: RunId, work: impl FnOnce(Run) -> F)
     where
         F: Future<Output = Result<Event, Fault>> + Send + 'static,
     {
@@ -278,7 +289,7 @@ impl Session {
         let (run, holders) = Run::new(id, self.epoch, node.clone(), reports.clone());
         let work = work(run);
         let task = self.tasks.spawn(async move {
-            let fault = match memory::run_within_budget(&node, work).await {
+            let fault = match memory::run_within_budget(&node, precedence, work).await {
                 Ok(event) => return reports.send(Report::Run(id, event)),
                 Err(fault) => fault,
             };

@@ -2,7 +2,8 @@
 //!
 //! A future has a thread only while it is polled, so one that waits at a barrier or for a disk has none. A thread is
 //! started when a future is ready and all the others are busy, up to a fixed number. Beyond that, futures take turns.
-//! No poll may therefore block until another future has been polled.
+//! No poll may therefore block until another future has been polled. The one exception is the wait for
+//! [spare memory](spare), during which every future that is ready has a thread.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,6 +12,7 @@ use std::time::Duration;
 use async_task::{Runnable, ScheduleInfo, WithInfo};
 use parking_lot::Mutex;
 
+use crate::memory::spare;
 use crate::sleepers::Sleepers;
 
 /// A thread that has been idle for so long ends.
@@ -54,13 +56,23 @@ impl Drivers {
         if let Some(thread) = state.sleepers.take() {
             drop(state);
             thread.unpark();
-        } else if state.threads < self.most_threads {
-            let drivers = self.clone();
-            match std::thread::Builder::new().name("driver".into()).spawn(move || drivers.serve()) {
-                Ok(_) => state.threads += 1,
-                // If the host has run out of threads, the future waits for one of ours.
-                Err(error) => assert!(state.threads > 0, "a thread cannot be started: {error}"),
-            }
+        } else if state.threads < self.most_threads || spare::is_awaited() {
+            self.add_thread(&mut state);
+        }
+    }
+
+    /// Starts a thread for each future that is waiting for its turn.
+    pub fn poll_all_now(self: &Arc<Self>) {
+        let mut state = self.state.lock();
+        (0..state.ready.len()).for_each(|_| self.add_thread(&mut state));
+    }
+
+    fn add_thread(self: &Arc<Self>, state: &mut State) {
+        let drivers = self.clone();
+        match std::thread::Builder::new().name("driver".into()).spawn(move || drivers.serve()) {
+            Ok(_) => state.threads += 1,
+            // If the host has run out of threads, the future waits for one of ours.
+            Err(error) => assert!(state.threads > 0, "a thread cannot be started: {error}"),
         }
     }
 
@@ -69,7 +81,9 @@ impl Drivers {
         loop {
             if let Some(runnable) = state.ready.pop_front() {
                 parking_lot::MutexGuard::unlocked(&mut state, || runnable.run());
-            } else if !Sleepers::sleep(&mut state, |state| &mut state.sleepers, 0, Some(IDLE_LIFE)) {
+            } else if state.threads > self.most_threads
+                || !Sleepers::sleep(&mut state, |state| &mut state.sleepers, 0, Some(IDLE_LIFE))
+            {
                 state.threads -= 1;
                 return;
             }

@@ -172,10 +172,17 @@ impl Workers {
         driver: impl Future<Output = T> + Send + 'static,
     ) -> Result<T, OutOfMemory> {
         let signal = StopSignal::default();
-        if !self.is_simulated() {
+        if precedence < Precedence::Promised && !self.is_simulated() {
             memory::spare::admit(&signal, precedence)?;
         }
-        self.drive_until_stopped(signal, driver).await
+        let outcome = self.drive_until_stopped(signal, driver).await;
+        // Its memory is freed by its next poll, and every thread may be waiting for that.
+        if let (Err(_), Some(drivers)) = (&outcome, &self.drivers)
+            && memory::spare::is_awaited()
+        {
+            drivers.poll_all_now();
+        }
+        outcome
     }
 
     async fn drive_until_stopped<T: Send + 'static>(

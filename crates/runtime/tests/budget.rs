@@ -215,3 +215,35 @@ fn work_in_spare_memory_is_stopped_in_place_of_work_that_fits_without_it() {
         workers.release_memory();
     }
 }
+
+#[test]
+fn work_in_spare_memory_gives_way_although_more_passes_wait_for_it_than_there_are_threads() {
+    const PASSES: usize = 12;
+    let _turn = take_turn();
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    let workers = Workers::new(1);
+    let (holding, is_holding) = tokio::sync::oneshot::channel();
+    let request = workers.drive_in_spare_memory(memory::Precedence::ForClient, async move {
+        let _held = black_box(vec![1u8; LIMIT * 3 / 4]);
+        holding.send(()).unwrap();
+        std::future::pending::<()>().await;
+    });
+    let mut passes = tokio::task::JoinSet::new();
+    let pass = |workers: Workers| async move {
+        // One at a time they fit, though not beside the request. Each takes a thread while it waits for its turn.
+        static TURN: Mutex<()> = Mutex::new(());
+        let work = async {
+            let _turn = TURN.lock();
+            memory::with_room(LIMIT / 2, || {});
+        };
+        workers.drive_within_budget(work).await
+    };
+    let passes = async {
+        is_holding.await.unwrap();
+        (0..PASSES).for_each(|_| _ = passes.spawn(pass(workers.clone())));
+        passes.join_all().await
+    };
+    let (request, passes) = runtime.block_on(async { tokio::join!(request, passes) });
+    assert!(request.is_err() && passes.iter().all(Result::is_ok), "{passes:?}");
+    workers.release_memory();
+}

@@ -87,7 +87,7 @@ impl Cluster {
     }
 
     /// A node stopped a pass at its memory limit, so some estimate was too low. Each of its jobs runs again with
-    /// nothing beside it, and one that reaches the limit even then fails.
+    /// nothing beside it, and one that reaches the limit even then fails. Repair is no attempt, but counts as beside it.
     fn narrow_pass(&mut self, run: RunId, id: PassId, reason: &str) {
         let pass = &self.passes[id];
         let lanes = pass.record.lanes.len();
@@ -96,7 +96,7 @@ impl Cluster {
             was_narrowed |= self.members.crashes_mut().note_over_memory(job);
         }
         let attempt = self.runs.get(run).expect("it has just reported");
-        if lanes == 1 && was_narrowed && attempt.has_run_alone {
+        if lanes == 1 && was_narrowed && attempt.has_run_alone && !self.replication.is_copying() {
             if !attempt.group.spans_ring() {
                 return self.enlarge_groups(run, pass.record.snapshot);
             }

@@ -131,6 +131,11 @@ impl Replication {
         listed + self.unlisted.count_unsettled() as u64
     }
 
+    /// Whether some node is fetching copies, which takes memory there and at their holders.
+    pub fn is_copying(&self) -> bool {
+        self.workers.values().any(|worker| !worker.sought.is_empty())
+    }
+
     pub fn is_repair_due(&self, now: Duration) -> bool {
         now >= self.next_round_at
     }

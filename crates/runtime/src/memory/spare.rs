@@ -1,4 +1,5 @@
-//! Work that runs in memory which nobody promised it, such as a user's request for rows.
+//! Work that runs in memory which nobody promised it, such as a user's request for rows, or that may take more than it was
+//! promised, as an export of wide rows does.
 //!
 //! The limit stops whatever comes to a safe point next, and that is most often a pass that is well within its grant. So
 //! before promised work is stopped, all work in spare memory is, and the promised work waits to see whether that makes room.
@@ -12,7 +13,7 @@ use tokio::sync::watch;
 use super::budget::{self, OutOfMemory, Reservation};
 use super::stop::StopSignal;
 
-/// Stopped work needs a thread to free its memory on, and all of those may be waiting here. So the wait has an end.
+/// Stopped work may need a lock that a waiting thread holds before it can free its memory. So the wait has an end.
 const PATIENCE: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(1);
 
@@ -21,6 +22,8 @@ const POLL: Duration = Duration::from_millis(1);
 pub enum Precedence {
     /// Only a client waits for it.
     ForClient,
+    /// It keeps the files that it has staged, so little is lost when it is stopped.
+    Export,
     /// A run on another node waits for it.
     ForRun,
     /// Its memory was promised to it.
@@ -47,6 +50,11 @@ pub(crate) fn admit(signal: &StopSignal, precedence: Precedence) -> Result<(), O
     spare.work.retain(|(work, _)| work.strong_count() > 0);
     spare.work.push((Arc::downgrade(signal), precedence));
     Ok(())
+}
+
+/// Whether some thread is waiting for stopped work to free its memory.
+pub(crate) fn is_awaited() -> bool {
+    !SPARE.lock().waiting.is_empty()
 }
 
 /// Tries again to reserve `bytes` for the work with this signal, once all that gives way to it has been stopped.

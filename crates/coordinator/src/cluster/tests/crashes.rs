@@ -173,6 +173,26 @@ fn a_job_that_reached_the_memory_limit_beside_others_runs_again_from_its_checkpo
 }
 
 #[test]
+fn a_job_does_not_fail_for_reaching_the_memory_limit_while_repair_is_copying() {
+    let mut rig = Rig::new(4, None);
+    rig.submit(vec![bfs(1)]);
+    rig.held_repairs = Some(Vec::new());
+    rig.disks[0].pop_first();
+    rig.tell(0, Report::Damage);
+    rig.wait(2);
+    for _ in 0..5 {
+        rig.fail(0, Fault::OutOfMemory("too much".into()));
+        assert_eq!(rig.running(), [1]);
+    }
+    for (node, task) in rig.held_repairs.take().unwrap() {
+        let report = rig.obey(node, Order::Repair(task)).unwrap();
+        rig.tell(node, report);
+    }
+    rig.fail(0, Fault::OutOfMemory("too much".into()));
+    assert_eq!(rig.job(1).error.unwrap(), "the job does not fit: too much");
+}
+
+#[test]
 fn a_load_that_reaches_the_memory_limit_is_refused_only_if_it_ran_alone() {
     let mut rig = Rig::new(2, None);
     rig.submit(vec![bfs(1)]);

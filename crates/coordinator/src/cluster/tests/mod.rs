@@ -125,6 +125,8 @@ struct Rig {
     /// What they say of the passes that they finish from now on.
     report: PassReport,
     loads_hang: bool,
+    /// While this is set, the tasks that fetch something are kept in it, each with its node.
+    held_repairs: Option<Vec<(usize, RepairTask)>>,
     /// While this is set, the reports of layouts that are built are kept in it.
     held_builds: Option<Vec<(usize, Report)>>,
     /// What they say that their links carry, in bytes a second.
@@ -171,6 +173,7 @@ impl Rig {
             share_of_slots: 1.0,
             report: PassReport::default(),
             loads_hang: false,
+            held_repairs: None,
             held_builds: None,
             link_speed: None,
             loads: BTreeMap::new(),

@@ -48,6 +48,9 @@ impl Rig {
                 self.sums.remove(&run);
             }
             Order::Delete(objects) => self.disks[node].retain(|(object, _), _| !objects.contains(object)),
+            Order::Repair(task) if !task.fetch.is_empty() && self.held_repairs.is_some() => {
+                self.held_repairs.as_mut()?.push((node, task));
+            }
             Order::Repair(task) => {
                 self.tasks.push(task.clone());
                 self.disks[node].retain(|copy, _| task.drop.iter().all(|it| (it.object, it.shard) != *copy));

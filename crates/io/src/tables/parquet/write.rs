@@ -126,15 +126,21 @@ impl<W: Write + Send> ColumnwiseWriter<W> {
 }
 
 impl<W: Write + Send> RowGroup<'_, W> {
-    /// Encodes the next field's column, and writes it out.
-    pub fn write(&mut self, column: Column) -> io::Result<()> {
-        let next = self.fields.next().zip(self.encoders.next());
-        let (field, mut encoder) =
-            next.ok_or_else(|| io::Error::other("a row group has too many columns"))?;
-        let array = convert::to_arrow(column).map_err(io::Error::other)?;
+    /// Encodes some rows of the next field's column. The last are given to [`write`](Self::write).
+    pub fn encode(&mut self, rows: Column) -> io::Result<()> {
+        let next = self.fields.as_slice().first().zip(self.encoders.as_mut_slice().first_mut());
+        let (field, encoder) = next.ok_or_else(|| io::Error::other("a row group has too many columns"))?;
+        let array = convert::to_arrow(rows).map_err(io::Error::other)?;
         for leaf in compute_leaves(field, &array)? {
             encoder.write(&leaf)?;
         }
+        Ok(())
+    }
+
+    /// Encodes the next field's column, or the rest of it, and writes it out.
+    pub fn write(&mut self, column: Column) -> io::Result<()> {
+        self.encode(column)?;
+        let (_, encoder) = self.fields.next().zip(self.encoders.next()).expect("it has just encoded");
         Ok(encoder.close()?.append_to_row_group(&mut self.group)?)
     }
 
