@@ -14,4 +14,9 @@ without the fix and 154 to 168 with it. The reproduction says `held`, with a pea
 
 **Cost.** More supersteps, where a node has more than 32,768 links. The time was not measured.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Nothing was found. With portions as small as one link, 95,000 answers on 268 random graphs equalled the reference. Most of
+those graphs had sparse bands, many with random edges beside them, and many ran on two nodes. The reproduction was varied to 24 and 32 nodes and to
+four sizes of graph, and the fullest node stayed at least 10 MiB below the limit.
+
+The bound is still not strict, but no case is known that passes it. With portions of a sixteenth, the most that any node was sent in one round was
+0.37 of its own links on 12 nodes, 0.48 on 32, 0.53 on 64 and 0.50 on 128. Joining took 190 to 280 supersteps in those runs.

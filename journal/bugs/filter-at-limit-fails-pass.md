@@ -15,4 +15,5 @@ error on a row already was, and fails only the lanes that have it. The reason is
 
 **Cost.** None known.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Nothing was found. Jobs with `uses` ran with 1 MiB in `where`, in `sources_where` and in both, and with a filter that ends in
+a comment. Two jobs of the same batch, whose filters could not be parsed or bound, failed alone.

@@ -14,4 +14,5 @@ merges those of nodes and of pieces. A report takes no further answer once it ha
 
 **Cost.** A new limit, four times what a job may list as its `sources`. The job fails only after it has been computed.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Nothing was found. The reproduction was run again. The code was read for answers that a report leaves for the next one, and a
+node does not say that it has finished while it has any.

@@ -14,4 +14,5 @@ catalogue's store, the job fails instead, and can be rerun.
 
 **Cost.** A job that was accepted can fail at its end for want of quota. Jobs that earlier builds finished are now charged in full too.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Nothing was found. Both tests fail if long ids are charged nothing. The changes to a job's pieces and answers were read, and
+each gives back what it had charged.

@@ -27,11 +27,15 @@ sized by the width of the latest attempt to start, and not of the one that runs.
   `an_attempt_that_refuses_its_checkpoint_does_not_cost_the_pass_a_later_one` started again from 0.
 - `crates/algorithms/tests/passes/resuming.rs`: with no label, a pass at another width answered a job twice, and one with its jobs swapped ran to its end.
 - The simulation has a scenario with memory limits and groups of unequal room, `--cramped`, and in every scenario a refused checkpoint now fails the run.
-  With the leader's fix taken out, seeds 17 and 22 of the first 60 failed. CI runs 100, as
+  With the leader's fix taken out, seeds 17 and 22 of the first 60 failed. CI runs at least 100, as
   `every_promise_holds_in_groups_of_unequal_room_and_no_checkpoint_is_refused`. The limits bind the leader's plans; no simulated node is stopped at its limit.
 
 The reproduction says `held`: its attempts ran at widths of 64, 4 and 64, and the last resumed from the checkpoint.
 
 **Cost.** 40 bytes in each part, and one hash of a pass's jobs on each node. The catalogue's record of a checkpoint has a new field.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Nothing was found. The paths by which a hedge, a move, a suspension or a lane that is taken back reaches a checkpoint were
+read, and each takes the width from the checkpoint or from its own attempt. On about 1,900 random graphs, passes of every algorithm but PageRank were
+resumed up to twice in a row, on other layouts and with lanes withdrawn. No answer was wrong, and no checkpoint was refused. The cramped storm had
+stopped demanding that each of five algorithms resumes, after one of them failed to by chance. It demands that again, and runs further seeds until
+each has.

@@ -13,4 +13,5 @@ the fix, and 156 with it. The reproduction says `held`: the peak is 2,162 MiB bo
 
 **Cost.** None known.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Its answers were attacked together with [those of tails](deep-search-checkpoints-hold-nothing.md), and none was wrong. Its
+memory was not measured again.

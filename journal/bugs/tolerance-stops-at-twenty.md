@@ -15,4 +15,5 @@ build queued runs with the new default; its checkpoint is refused, as after any 
 
 **Cost.** Such jobs run for longer. An answer has a new field, in the protocol and the catalogue, and the benchmarks' archives of answers are computed again.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Nothing was found. One batch had tolerances that are met at once, late or never, `iterations` of 0, 20 and null, sources, an
+empty graph and two identical jobs. Each job's `converged` was as expected, and exactly the three that ran out of iterations were warned of.
