@@ -1,12 +1,17 @@
-# A standby refuses a user's scrape of its metrics
+# A standby refused Prometheus, so the alert for no leader could not fire
 
-**State:** open.
+**State:** mended.
 
-**How it showed.** At 9fc7536: a standby answered a scrape with a user's token with 503. So `phantom_leader` is never 0, only absent, and
-the alert in docs/operations.md cannot fire.
+**How it showed.** A coordinator that did not lead answered `/metrics` with 503 to a user's token, so `phantom_leader` was absent
+and never 0.
 
-**Cause.** Suspected, from reading the code. Only the leader can check a user's token (`crates/server/src/access.rs`).
+**Cause.** Only the leader can check a user's token.
 
-**What was tried.** No fix has been tried yet.
+**Fix.** A standby answers any bearer of a token with `phantom_leader 0` and nothing else, which its refusal told them anyway.
 
-**Test.** `tests/known_issues/test_standby_refuses_metrics.py`, which is marked as expected to fail.
+**Test.** `tests/known_issues/test_standby_refuses_metrics.py`, which failed before the fix and is no longer expected to. The
+reproduction says `held`.
+
+**Cost.** None known.
+
+**Attempt to break it.** Not yet made.

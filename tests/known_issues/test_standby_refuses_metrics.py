@@ -8,7 +8,6 @@ import pytest
 from .rigs import SCRATCH, Cluster, http, until
 
 
-@pytest.mark.xfail(reason="only the leader can check a user's token")
 @pytest.mark.needs("etcd", "etcdctl")
 def test_a_standby_gives_its_metrics_to_a_user():
     subprocess.Popen(["etcd", "--data-dir", SCRATCH / "etcd"], stderr=subprocess.DEVNULL)

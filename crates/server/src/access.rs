@@ -8,13 +8,13 @@ use std::sync::Arc;
 use axum::extract::{Request, State};
 use axum::http::header::AUTHORIZATION;
 use axum::middleware::Next;
-use axum::response::Response;
-use phantom_api::ErrorKind::{Forbidden, Unauthenticated};
+use axum::response::{IntoResponse, Response};
+use phantom_api::ErrorKind::{Forbidden, NotLeader, Unauthenticated};
 use phantom_api::{JobStatus, Result};
 
-use crate::Server;
 use crate::failure::Failure;
 use crate::listen::Connection;
+use crate::{Server, metrics};
 
 /// A fresh random token of 256 bits.
 pub fn new_token() -> String {
@@ -92,7 +92,13 @@ pub(crate) async fn authenticate(
     let caller = if shown == hash(&server.operator_token) {
         Caller::Operator
     } else {
-        let tokens = server.service.tokens().await?;
+        let tokens = match server.service.tokens().await {
+            // A standby cannot check the token. It says only that it does not lead, as its refusal would.
+            Err(error) if error.kind == NotLeader && request.uri().path() == "/metrics" => {
+                return Ok(metrics::respond(metrics::of_standby()).into_response());
+            }
+            tokens => tokens?,
+        };
         let known = tokens.into_iter().find(|token| blake3::Hash::from_hex(&token.hash).ok() == Some(shown));
         let refusal =
             "the token is wrong or was revoked; the operator can issue one with `phantom token issue`";

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
 use phantom_api::{ErrorKind, JobId, JobState, JobStatus, NodeStatus, ProcessState, Result, Service};
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::family::Family;
@@ -37,10 +39,23 @@ pub(crate) async fn scrape(service: &dyn Service) -> Result<String> {
         Err(error) if error.kind == ErrorKind::NotLeader => false,
         outcome => outcome.map(|()| true)?,
     };
+    Ok(finish(gauges, leads))
+}
+
+/// All that a standby reports.
+pub(crate) fn of_standby() -> String {
+    finish(Gauges(Registry::with_prefix("phantom")), false)
+}
+
+pub(crate) fn respond(text: String) -> impl IntoResponse {
+    ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
+}
+
+fn finish(mut gauges: Gauges, leads: bool) -> String {
     gauges.one("leader", "Whether this coordinator leads; a standby reports nothing else", leads.into());
     let mut text = String::new();
     encode(&mut text, &gauges.0).expect("a string can be written to");
-    Ok(text)
+    text
 }
 
 async fn add_cluster(gauges: &mut Gauges, service: &dyn Service) -> Result<()> {

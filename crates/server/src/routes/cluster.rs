@@ -1,7 +1,6 @@
 //! The routes about the cluster itself: its health, its nodes, its catalogue and its users' tokens.
 
 use axum::extract::{Path, State};
-use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use phantom_api::{IssuedToken, Status, Token};
@@ -29,7 +28,7 @@ pub async fn ready(State(server): Shared) -> Result<&'static str, Failure> {
 pub async fn metrics(State(server): Shared, caller: Extension<Caller>) -> Result<impl IntoResponse, Failure> {
     let _turn = server.limits.listing(&caller).await;
     let text = crate::metrics::scrape(&*server.service).await?;
-    Ok(([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text))
+    Ok(crate::metrics::respond(text))
 }
 
 /// The cluster's processes and their health.
