@@ -1,13 +1,17 @@
-# `verify --subgraph` refuses a right sampled answer
+# `verify --subgraph` called a right answer wrong
 
-**State:** open.
+**State:** mended.
 
-**How it showed.** At 9fc7536: `verify` accepted a sampled, filtered betweenness on string ids. With `--subgraph` it named a vertex whose
-score differed.
+**How it showed.** For sampled betweenness with a filter on string ids, it named vertices whose scores differed.
 
-**Cause.** Suspected, from reading the code. The reference ranks only the vertices that it kept, and so samples other sources
-(`testing/reference/src/algorithms/betweenness.rs`).
+**Cause.** A string id is hashed by its rank among all the snapshot's ids, and the reference ranked only those that it had kept.
 
-**What was tried.** No fix has been tried yet.
+**Fix.** The ranks cannot be had without holding every id, which is what `--subgraph` is there to avoid. It now says that it
+cannot check such a job, and how to: without the flag, or with the sources that the report lists.
 
-**Test.** `tests/known_issues/test_verify_subgraph_refuses_samples.py`, which is marked as expected to fail.
+**Test.** `tests/known_issues/test_verify_subgraph_refuses_samples.py`, which failed before the fix and is no longer expected to.
+The reproduction says `held`.
+
+**Cost.** Such a job still cannot be checked with `--subgraph` as it was submitted.
+
+**Attempt to break it.** Not yet made.

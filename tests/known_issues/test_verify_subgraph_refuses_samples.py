@@ -2,14 +2,11 @@
 
 import random
 
-import pytest
-
 from .rigs import SCRATCH, Cluster, write_file
 
 VERTICES = 1000
 
 
-@pytest.mark.xfail(reason="the reference samples by rank among the vertices that it kept")
 def test_verifying_a_subgraph_finds_no_fault_in_right_sampled_betweenness():
     dice = random.Random(1)
     edges = "".join(f"a{dice.randrange(VERTICES)},a{dice.randrange(VERTICES)}\n" for _ in range(8 * VERTICES))

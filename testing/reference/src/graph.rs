@@ -16,6 +16,8 @@ pub struct Graph {
     pub(crate) successors: Adjacency,
     pub(crate) predecessors: Adjacency,
     pub(crate) columns: BTreeMap<String, Property>,
+    /// Whether it has only the vertices that one filter keeps.
+    pub(crate) is_partial: bool,
 }
 
 impl Graph {
@@ -45,7 +47,7 @@ impl Graph {
         let successors = Adjacency::from_sorted(numbering.len(), &edges);
         drop(edges);
         let predecessors = successors.reversed();
-        Self { numbering, successors, predecessors, columns: BTreeMap::new() }
+        Self { numbering, successors, predecessors, columns: BTreeMap::new(), is_partial: false }
     }
 
     /// Adds a property that filters can name.

@@ -37,7 +37,7 @@ pub(crate) fn build_within<S: Sync>(
     let chunks = plan.vertices.par_iter().chain(&plan.edges).flat_map_iter(&read);
     let chunks = chunks.map(|chunk| Ok(keep_rows(chunk?, &kept))).collect::<Result<_>>()?;
     drop(kept);
-    from_chunks(plan, chunks)
+    Ok(Graph { is_partial: true, ..from_chunks(plan, chunks)? })
 }
 
 /// The rows of a chunk whose vertices are all in `kept`.

@@ -27,6 +27,13 @@ pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Result<Answer<
     let sources = match parameters {
         Parameters { sources: Some(ids), samples: None, seed: None } => graph.sources(&ids)?,
         Parameters { sources: None, samples: Some(n), seed } => {
+            // Ranks in byte order are among all the snapshot's ids, which is more than a subgraph knows.
+            if graph.graph.is_partial && matches!(graph.graph.ids().first(), Some(Id::Text(_))) {
+                bail!(
+                    "--subgraph cannot tell which string ids were sampled; check without it, or give the \
+                     sources that `phantom report` lists as the job's `sources`"
+                );
+            }
             sample(graph, n.get(), seed.unwrap_or(0) as u64)
         }
         _ => bail!("betweenness takes `sources`, or `samples` and `seed`"),
