@@ -1,11 +1,17 @@
-# Without AVX2 every command dies unexplained
+# Without AVX2 every command died and said nothing
 
-**State:** open.
+**State:** mended.
 
-**How it showed.** At 9fc7536: on an emulated Westmere, `generate` died of an illegal instruction with no message.
+**How it showed.** On an emulated Westmere, `generate` ended with an illegal instruction.
 
-**Cause.** Suspected, from reading the code. The whole binary is compiled for x86-64-v3, and nothing checks the processor.
+**Cause.** The binary is compiled for x86-64-v3, and nothing checked the processor.
 
-**What was tried.** No fix has been tried yet.
+**Fix.** The program's first call asks the processor, and otherwise exits with a message that says what to do
+(`src/processor.rs`).
 
-**Test.** `tests/known_issues/test_no_avx2_dies_unexplained.py`, which is marked as expected to fail.
+**Test.** `tests/known_issues/test_no_avx2_dies_unexplained.py`, which failed before the fix and is no longer expected to. The
+reproduction says `held`.
+
+**Cost.** None known.
+
+**Attempt to break it.** Not yet made.

@@ -14,7 +14,6 @@ def generate_on(processor: str) -> tuple[int, str]:
     return ran.returncode, "".join(line for line in ran.stderr.splitlines() if not line.startswith("qemu"))
 
 
-@pytest.mark.xfail(reason="nothing checks for AVX2")
 @pytest.mark.needs("qemu-x86_64")
 def test_a_processor_without_avx2_gets_an_answer_or_a_message():
     status, _ = generate_on("Haswell")

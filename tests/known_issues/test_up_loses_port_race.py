@@ -6,8 +6,6 @@ import subprocess
 from contextlib import suppress
 from pathlib import Path
 
-import pytest
-
 from .rigs import SCRATCH, Client, require, until, wait_for
 
 
@@ -24,7 +22,6 @@ def up_after_a_lost_race(folder: Path) -> subprocess.Popen | None:
     return None
 
 
-@pytest.mark.xfail(reason="`up` tries again only if its port is still taken")
 def test_up_succeeds_when_its_port_was_taken_for_a_moment():
     races = 0
     for attempt in range(5):
