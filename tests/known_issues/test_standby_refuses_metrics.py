@@ -19,4 +19,4 @@ def test_a_standby_gives_its_metrics_to_a_user():
 
     standby = next(process for process in cluster.status()["coordinators"] if not process["leader"])
     status, text = http(f"{standby['url']}/metrics", token)
-    assert "phantom_leader 0" in text.splitlines(), f"the standby answers {status}: {text[:120]}"
+    assert "phantom_leader 0.0" in text.splitlines(), f"the standby answers {status}: {text[:120]}"
