@@ -14,4 +14,5 @@ reproduction says `held`.
 
 **Cost.** None known.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An emulated Westmere, Sandy Bridge, Opteron and `qemu64` got the message from a debug build. A Haswell
+whose BMI2, MOVBE or XSAVE was hidden still died unexplained. Those are now checked too, and are in the test.

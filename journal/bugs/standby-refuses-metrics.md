@@ -14,4 +14,5 @@ reproduction says `held`.
 
 **Cost.** None known.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** A standby gave a wrong token that one gauge and no other route, and refused a request with no token. With
+etcd killed, both coordinators reported 0 for the half minute that they were watched. Nothing was found.

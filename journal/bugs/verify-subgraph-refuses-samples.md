@@ -14,4 +14,5 @@ The reproduction says `held`.
 
 **Cost.** Such a job still cannot be checked with `--subgraph` as it was submitted.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Integer ids, and string ids with listed sources, are still checked. A job whose `samples` take every
+vertex was refused too, though no rank matters to it. It is checked again, and the test has that case.

@@ -19,5 +19,6 @@ def test_a_processor_without_avx2_gets_an_answer_or_a_message():
     status, _ = generate_on("Haswell")
     require(status == 0, "it does not run on an emulated Haswell either")
 
-    status, said = generate_on("Westmere")
-    assert status == 0 or said, f"`generate` exits with {status}, and says nothing"
+    for processor in ["Westmere", "Haswell,-bmi2", "Haswell,-movbe", "Haswell,-xsave"]:
+        status, said = generate_on(processor)
+        assert status == 0 or said, f"on {processor}, `generate` exits with {status}, and says nothing"

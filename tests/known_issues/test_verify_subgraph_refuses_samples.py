@@ -22,3 +22,9 @@ def test_verifying_a_subgraph_finds_no_fault_in_right_sampled_betweenness():
 
     partial = cluster.attempt(*verify, "--subgraph")
     assert partial.returncode == 0 or 'vertex "' not in partial.stderr, partial.stderr[-200:]
+
+    # The ranks do not matter if every vertex is sampled.
+    batch = cluster.batch({**job, "samples": VERTICES})
+    cluster.run("submit", "g", batch, "--out", SCRATCH / "all")
+    partial = cluster.attempt("verify", batch, "--results", SCRATCH / "all", *tables, "--subgraph")
+    assert partial.returncode == 0, partial.stderr[-200:]

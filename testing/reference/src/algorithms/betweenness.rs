@@ -28,7 +28,9 @@ pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Result<Answer<
         Parameters { sources: Some(ids), samples: None, seed: None } => graph.sources(&ids)?,
         Parameters { sources: None, samples: Some(n), seed } => {
             // Ranks in byte order are among all the snapshot's ids, which is more than a subgraph knows.
-            if graph.graph.is_partial && matches!(graph.graph.ids().first(), Some(Id::Text(_))) {
+            let takes_all = graph.vertices().count() <= n.get();
+            if graph.graph.is_partial && !takes_all && matches!(graph.graph.ids().first(), Some(Id::Text(_)))
+            {
                 bail!(
                     "--subgraph cannot tell which string ids were sampled; check without it, or give the \
                      sources that `phantom report` lists as the job's `sources`"
