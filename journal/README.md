@@ -92,6 +92,141 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [The baseline](baseline.md)
 - [Making the peers as fast as we could](peer-baselines.md)
 
+## Bugs
+
+One file for each: how it showed, its cause, its fix and its test, what the fix cost, and what the attempt to break it found.
+
+**Open**
+- [Machines' own copies of an input file may differ unnoticed](bugs/copies-differ-in-the-middle.md)
+- [Crashes cost a shared pass its checkpoint](bugs/crashes-cost-shared-checkpoint.md)
+- [The memory that `estimate` gives does not admit the job](bugs/estimate-does-not-admit.md)
+- [A write that etcd forgets is lost if the leader dies before it can write it back](bugs/etcd-and-leader-lost-together.md)
+- [In S3 a removal that comes late can take a later table's `_SUCCESS`](bugs/late-removal-takes-marker.md)
+- [A long quoted field whose lines look like rows fails a load](bugs/long-field-of-rows-fails-load.md)
+- [Long headers in many files take more of the coordinator than a request may](bugs/long-headers-swell-coordinator.md)
+- [A lost machine costs jobs their checkpoint](bugs/lost-machine-costs-checkpoint.md)
+- [While most disks hang, their copies count](bugs/most-disks-hang-and-count.md)
+- [A journal without a reserve takes no removal on a disk with no byte left](bugs/no-reserve-and-no-byte-left.md)
+- [A host on which Ray restarts never gets its node back](bugs/ray-host-never-returns.md)
+- [Nodes that are stopped before their disks are mounted leave their data beneath the mounts](bugs/stop-before-mount-hides-data.md)
+- [A stranger's health checks slow every job](bugs/stranger-slows-supersteps.md)
+- [Two destinations that hang hold up exports to all others](bugs/two-hung-mounts-stall-exports.md)
+
+**Mended**
+- [A backup that took over 12 s to build was never received](bugs/backup-must-be-quick.md)
+- [A blank disk that was mounted late hid both copies](bugs/blank-mount-hides-data.md)
+- [The memory limit was passed between two looks at it](bugs/budget-passed-between-looks.md)
+- [Lines that end in CR loaded as one row or none](bugs/carriage-returns-drop-rows.md)
+- [The catalogue's heartbeat waited for the leader's lock, and for a large catalogue](bugs/catalogue-heartbeat-waits.md)
+- [Damage to the embedded catalogue's last write was taken for a torn write](bugs/catalogue-last-write-damaged.md)
+- [A catalogue of over 4 GiB could not be read after its compaction](bugs/catalogue-over-4-gib.md)
+- [`result --top 1 --out DIR` replaced a joined export](bugs/chosen-rows-replace-export.md)
+- [After a step of the clock, `--keep-results` deleted each new result](bugs/clock-step-deletes-results.md)
+- [Codes lost a leading zero or a plus](bugs/codes-read-as-numbers.md)
+- [Rows that start with `#` vanished without the promised warning](bugs/comments-unwarned.md)
+- [Components outgrew their footprint](bugs/components-outgrow-their-footprint.md)
+- [`verify --conditions` accepted core numbers that were all zero](bugs/conditions-pass-low-cores.md)
+- [A leader that was cut off from its nodes kept the lead](bugs/cut-off-leader-never-yields.md)
+- [One dead machine and one cut link stranded a last copy](bugs/cut-strands-last-copy.md)
+- [Wide decimals differed from their own literals](bugs/decimals-miss-literals.md)
+- [The checkpoints of a deep betweenness search held nothing](bugs/deep-search-checkpoints-hold-nothing.md)
+- [Dictionary-encoded properties escaped the quotas](bugs/dictionary-escapes-load-quota.md)
+- [One `_SUCCESS` marked a download and an export](bugs/download-joins-export.md)
+- [A drain never ended if its node died](bugs/drain-waits-for-dead-node.md)
+- [A drop that waited for the disk could delete a copy that another node relied on](bugs/drop-outlives-its-leader.md)
+- [An edge filter was copied for each split](bugs/edge-filter-copied-per-split.md)
+- [Endless jobs rode into the slots that other users were given](bugs/endless-riders-take-every-slot.md)
+- [etcd could forget an acknowledged write, and nobody noticed](bugs/etcd-forgets-last-write.md)
+- [A password in an `--etcd` URL showed in `status`](bugs/etcd-password-in-status.md)
+- [Each reason to wait had a rule of its own, and some had none](bugs/every-wait-ends.md)
+- [A user could forge the owner of an export folder](bugs/export-forges-owner.md)
+- [A link that was planted after the check could lead an export out of its root](bugs/export-root-link-race.md)
+- [An export waited for ever for memory](bugs/export-waits-behind-endless-jobs.md)
+- [A `result` that failed deleted the earlier copy](bugs/failed-result-deletes-copy.md)
+- [A failure during a drain stopped two sound machines](bugs/failure-during-drain-stops-cluster.md)
+- [One job's filter of exactly 1 MiB failed every job in its pass](bugs/filter-at-limit-fails-pass.md)
+- [A node in a crash loop restarted a load for ever](bugs/flapping-node-restarts-load.md)
+- [An exchange held more buffers than its limit](bugs/flood-passes-buffer-limit.md)
+- [Another program's `result.parquet` was deleted](bugs/foreign-result-file-deleted.md)
+- [A leader that woke left `_SUCCESS` beside part of a table, or beside none](bugs/frozen-leader-guts-table.md)
+- [A leader that woke could delete a later export's whole table](bugs/frozen-leader-withdraws-later-table.md)
+- [A full disk and a new leader failed queued jobs](bugs/full-disk-and-failover-fail-queue.md)
+- [A full disk stopped the removals that would have freed it](bugs/full-disk-locks-out-rm.md)
+- [A command whose answer could not be written exited with 0](bugs/full-stdout-succeeds.md)
+- [`generate` overwrote the user's `jobs.jsonl`](bugs/generate-overwrites-jobs.md)
+- [One request for groups stopped every later job on its snapshot](bugs/groups-request-blocks-snapshot.md)
+- [A file without a header took another file's](bugs/header-of-another-file.md)
+- [Copies on a disk that hung went on counting](bugs/hung-disk-copies-still-count.md)
+- [One frozen disk hung a job for ever, and nobody was named](bugs/hung-disk-stalls-night.md)
+- [A hung export folder stalled everybody's jobs](bugs/hung-export-folder-stalls-jobs.md)
+- [A file that was replaced during a load gave properties to the wrong vertices](bugs/input-replaced-mixes-rows.md)
+- [INT96 timestamps outside 1677 to 2262 wrapped around](bugs/int96-dates-wrap.md)
+- [An interrupted restore left a catalogue that was neither the old nor the new](bugs/interrupted-restore.md)
+- [A plain export and a joined one in one folder read as both tables](bugs/join-beside-plain-export.md)
+- [`export --batch --join` left out the columns of removed jobs](bugs/join-omits-removed-jobs.md)
+- [With many results kept, one failure stalled leader after leader](bugs/kept-results-depose-leaders.md)
+- [A link that lost large packets restarted a pass for ever](bugs/large-packets-lost-stalls-night.md)
+- [A disk that was mounted late had its packs overwritten](bugs/late-mount-overwrites-packs.md)
+- [Nodes that booted late cost the jobs that use other results](bugs/late-nodes-fail-dependent-jobs.md)
+- [The literal `9007199254740993.0` was rounded](bugs/literal-rounded.md)
+- [A link that was planted after the check could lead a user's load out of its root](bugs/load-root-link-race.md)
+- [On one host a long job starved another user of its batch](bugs/long-job-starves-its-batch.md)
+- [Long sampled ids evicted nodes without end](bugs/long-sampled-ids-evict-nodes.md)
+- [Long sampled ids took 1.7 GiB of the leader](bugs/long-sampled-ids-fill-leader.md)
+- [One snapshot that was beyond repair kept every later one at a single copy](bugs/lost-snapshot-blocks-repair.md)
+- [Forming a pass walked a job's sources once for each job that might join it](bugs/many-sources-stall-scheduler.md)
+- [The leader spun for ever over a pass that did not fit where it was moved to](bugs/moved-pass-spins-leader.md)
+- [`result` printed NaN and infinity as null](bugs/nan-printed-as-null.md)
+- [Nanoseconds were dropped in silence](bugs/nanoseconds-truncated.md)
+- [Without AVX2 every command died and said nothing](bugs/no-avx2-dies-unexplained.md)
+- [One full disk failed every load that spilled](bugs/one-full-disk-fails-loads.md)
+- [`gs://` and `s3a://` were written as local folders](bugs/other-urls-written-locally.md)
+- [Another program's out-of-memory kill made a rolling restart fail a job](bugs/others-oom-blames-job.md)
+- [Output landed inside another program's table](bugs/output-joins-partitioned-table.md)
+- [Machines with builds of their own lost checkpoints](bugs/own-builds-lose-checkpoints.md)
+- [A small Parquet footer took gigabytes of the coordinator](bugs/parquet-footer-swells-coordinator.md)
+- [Wide NULLs in a Parquet file took a node past its limit](bugs/parquet-null-width-swells-node.md)
+- [A checkpoint was resumed at another width, and jobs got each other's answers](bugs/pause-then-crash-swaps-searches.md)
+- [A power cut undid a download, or the removal of a stale one](bugs/power-cut-undoes-download.md)
+- [`ids=[None]` returned every row](bugs/python-null-id-gives-all.md)
+- [Dropping a Python object stopped or deleted its cluster](bugs/python-restart-stops-cluster.md)
+- [Every missing end that was written `""` was one vertex](bugs/quoted-empty-id-joins-all.md)
+- [A rare quoted line break failed a load](bugs/rare-line-break-fails-load.md)
+- [A read error at the start made a node forget its cluster](bugs/read-error-replaces-values.md)
+- [Jobs failed while no copy could be read for a few seconds](bugs/read-errors-fail-jobs.md)
+- [Data stayed lost after read errors had passed](bugs/read-errors-lose-data-until-restart.md)
+- [A `submit --out` that was refused deleted the earlier tables](bugs/refused-batch-deletes-downloads.md)
+- [An export that was refused one folder left a failed job's earlier table in another](bugs/refused-export-keeps-failed-table.md)
+- [The ids of removed snapshots counted against no quota](bugs/removed-snapshots-escape-quota.md)
+- [A folder that was away for a second cost both copies](bugs/renamed-folder-deletes-data.md)
+- [Repair took nodes past their memory limit](bugs/repair-passes-memory-limit.md)
+- [A repeated `submit --out --key` deleted its own downloads](bugs/repeated-key-deletes-downloads.md)
+- [A restore brought revoked tokens back](bugs/restore-brings-tokens-back.md)
+- [Removing a snapshot after a restore destroyed results that the backup did not list](bugs/restore-then-rm-loses-results.md)
+- [Resumed betweenness passed the memory limit](bugs/resumed-betweenness-passes-memory.md)
+- [A request for wide rows took nodes past their limit, and failed another user's job](bugs/row-query-fails-others-jobs.md)
+- [An object that was overwritten during a load gave a mixed snapshot](bugs/s3-input-replaced.md)
+- [What only a set-aside record or a newer backup referred to was not repaired](bugs/set-aside-not-repaired.md)
+- [An old `_SUCCESS` excused an unfinished append](bugs/spark-append-half-loaded.md)
+- [Splitting a job with millions of sources deposed leader after leader](bugs/split-job-deposes-leaders.md)
+- [A user could have the night answered from their own graph](bugs/squatted-name-answers-night.md)
+- [Passes on many groups took every slot](bugs/stacked-groups-take-every-slot.md)
+- [A stale host name put both copies of an output on one machine](bugs/stale-name-stores-one-copy.md)
+- [A standby refused Prometheus, so the alert for no leader could not fire](bugs/standby-refuses-metrics.md)
+- [A machine that paused for seconds at a time was never found](bugs/stuttering-machine-never-found.md)
+- [A new leader called every result lost before its nodes had found it](bugs/successor-calls-results-lost.md)
+- [A job that ran alone shut out all others](bugs/suspect-job-blocks-all.md)
+- [PageRank with a tolerance stopped at twenty iterations, in silence](bugs/tolerance-stops-at-twenty.md)
+- [Copies on a read-only disk could not be read, and went on counting](bugs/unreadable-copy-still-counts.md)
+- [`up` failed if another program held its port for a moment](bugs/up-loses-port-race.md)
+- [Two users within their quotas filled etcd, and nobody could lead](bugs/users-fill-etcd.md)
+- [A UUID column equalled no literal](bugs/uuid-never-equal.md)
+- [`verify --subgraph` called a right answer wrong](bugs/verify-subgraph-refuses-samples.md)
+- [A coordinator whose clock was behind failed every download](bugs/wrong-clock-fails-downloads.md)
+
+**Reported, and cleared**
+- [A flipped bit made a pack's magic another version's](bugs/flipped-bit-in-a-packs-version.md)
+
 ## Words that have changed
 
 Entries keep the words, crates and paths of their day. [The architecture](../docs/architecture.md#words) has today's.

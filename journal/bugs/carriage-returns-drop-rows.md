@@ -1,6 +1,6 @@
 # Lines that end in CR loaded as one row or none
 
-**State.** mended.
+**State:** mended.
 
 **How it showed.** A file of three edges with the line ends of old Macintosh programs loaded with at most one, and no warning.
 

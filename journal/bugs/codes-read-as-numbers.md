@@ -1,6 +1,6 @@
 # Codes lost a leading zero or a plus
 
-**State.** mended.
+**State:** mended.
 
 **How it showed.** `02134` outside the samples became 2134, and `+15550100` was one vertex with `15550100`, even under `--type
 src=text`.

@@ -1,6 +1,6 @@
 # Rows that start with `#` vanished without the promised warning
 
-**State.** mended.
+**State:** mended.
 
 **How it showed.** There was no warning for a first line, for a row with a quoted comma, or for any line outside the samples.
 `#,src,dst` shifted the ids.

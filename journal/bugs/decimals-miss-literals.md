@@ -1,6 +1,6 @@
 # Wide decimals differed from their own literals
 
-**State.** mended.
+**State:** mended.
 
 **How it showed.** 294 of 1,000 amounts of type DECIMAL(38,18) were not equal to the same number in a filter.
 

@@ -1,6 +1,6 @@
 # Dictionary-encoded properties escaped the quotas
 
-**State.** mended.
+**State:** mended.
 
 **How it showed.** A file of 120 kB passed a `load_bytes` of 1 MiB and a `stored_bytes` of 100 MiB, and stored 400 MB.
 

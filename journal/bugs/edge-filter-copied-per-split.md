@@ -1,6 +1,6 @@
 # An edge filter was copied for each split
 
-**State.** mended.
+**State:** mended.
 
 **How it showed.** A filter of 1 MB over 600 tiny files took each node to three times its limit, and the load was refused.
 

@@ -1,6 +1,6 @@
 # A file without a header took another file's
 
-**State.** mended.
+**State:** mended.
 
 **How it showed.** Beside `amount,src,dst`, the row `3,4,500` gave the edge from 4 to 500. An unrecognised header also lost its
 warning.

@@ -1,6 +1,6 @@
 # A file that was replaced during a load gave properties to the wrong vertices
 
-**State.** mended.
+**State:** mended.
 
 **How it showed.** A vertex file was put in place again with its rows in another order. Ids came from one version and properties
 from the other.

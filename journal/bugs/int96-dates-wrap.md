@@ -1,6 +1,6 @@
 # INT96 timestamps outside 1677 to 2262 wrapped around
 
-**State.** mended.
+**State:** mended.
 
 **How it showed.** Spark's 9999-12-31 was loaded as 1816-03-29, so filters left out every open account.
 

@@ -1,6 +1,6 @@
 # The literal `9007199254740993.0` was rounded
 
-**State.** mended.
+**State:** mended.
 
 **How it showed.** `n = 9007199254740993.0` kept the row with 9007199254740992, and not its own.
 

@@ -1,6 +1,6 @@
 # Nanoseconds were dropped in silence
 
-**State.** mended.
+**State:** mended.
 
 **How it showed.** By reading: a time with nanoseconds, in Parquet, in text or in a filter, became the microsecond before it, so
 that distinct times compared as equal.

@@ -1,6 +1,6 @@
 # A small Parquet footer took gigabytes of the coordinator
 
-**State.** mended.
+**State:** mended.
 
 **How it showed.** A file of 360 kB, whose one struct has a long name and 15,000 fields, took 2.9 GB of the coordinator.
 

@@ -1,6 +1,6 @@
 # Wide NULLs in a Parquet file took a node past its limit
 
-**State.** mended.
+**State:** mended.
 
 **How it showed.** A file of 574 bytes, with 40 NULLs in a column that declares 512 MiB a value, took a node to 530 MiB under a
 limit of 128.

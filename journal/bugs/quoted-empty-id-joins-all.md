@@ -1,6 +1,6 @@
 # Every missing end that was written `""` was one vertex
 
-**State.** mended.
+**State:** mended.
 
 **How it showed.** In a file that quotes every field, edges that lacked an end all met in one vertex, and `dst IS NOT NULL` kept
 them.

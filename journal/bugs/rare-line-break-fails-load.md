@@ -1,6 +1,6 @@
 # A rare quoted line break failed a load
 
-**State.** mended.
+**State:** mended.
 
 **How it showed.** A valid file with one quoted line break, which lay across a multiple of 8 MiB, was refused.
 

@@ -1,6 +1,6 @@
 # An object that was overwritten during a load gave a mixed snapshot
 
-**State.** mended.
+**State:** mended.
 
 **How it showed.** The load succeeded with some vertices of each version.
 

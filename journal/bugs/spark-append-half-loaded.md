@@ -1,6 +1,6 @@
 # An old `_SUCCESS` excused an unfinished append
 
-**State.** mended.
+**State:** mended.
 
 **How it showed.** A folder with half of an append was loaded as if it were whole.
 

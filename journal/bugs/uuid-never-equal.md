@@ -1,6 +1,6 @@
 # A UUID column equalled no literal
 
-**State.** mended.
+**State:** mended.
 
 **How it showed.** `bank = '550e8400-…'` kept no vertex, and `NOT IN` kept all.
 
