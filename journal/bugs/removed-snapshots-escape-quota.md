@@ -6,11 +6,12 @@
 
 **Cause.** A removed snapshot keeps its ids for as long as it has results, and `stored_bytes` counted only the listed snapshots.
 
-**Fix.** It counts against its owner until it is gone: at 8 bytes a vertex, or in full if its ids are strings, whose size the catalogue does not have.
+**Fix.** A user's removed snapshot counts against each user who has a result on it: at 8 bytes a vertex, or in full if its ids are strings, whose size the catalogue does not have.
 
 **Test.** `crates/coordinator/src/cluster/tests/quotas.rs`, `the_ids_of_a_removed_snapshot_count_for_as_long_as_a_result_keeps_them`, which fails without the fix.
 The reproduction says `held`.
 
-**Cost.** The owner is charged even if it is another user's result that keeps the ids, and string ids are overcharged.
+**Cost.** String ids are overcharged. A user's count can rise when another removes a snapshot on which she has a result.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The first fix charged the owner. So one job of another user kept a removed snapshot on the owner's quota, and the owner could not free it.
+Now those pay who can. `another_users_result_does_not_keep_a_removed_snapshot_on_its_owners_quota` failed before that.

@@ -72,9 +72,12 @@ fn storage_limit(view: View, user: Option<&str>) -> u64 {
 }
 
 fn stored_bytes(view: View, user: &str) -> u64 {
-    let snapshots =
-        view.tables.snapshots.iter().filter(|snapshot| snapshot.graph.user.as_deref() == Some(user));
-    let loaded = snapshots.map(bytes_kept_of);
+    // Only those whose results keep a removed snapshot can free it, so it is they who pay for it.
+    let is_theirs = |snapshot: &&SnapshotRecord| match &snapshot.graph.user {
+        Some(_) if snapshot.removed => view.tables.jobs.user_has_results_on(user, snapshot.id()),
+        owner => owner.as_deref() == Some(user),
+    };
+    let loaded = view.tables.snapshots.iter().filter(is_theirs).map(bytes_kept_of);
     let loading = view.loads.of_user(user).map(|load| load.source.bytes());
     let rows = view.tables.jobs.quotas().used(user, Resource::ResultRows);
     loaded.chain(loading).fold(rows.saturating_mul(ROW_BYTES), u64::saturating_add)

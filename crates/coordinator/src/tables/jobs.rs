@@ -34,7 +34,8 @@ pub struct Jobs {
     answers_by_run: Counts<RunId>,
     /// How many jobs have each output as their result, or as a piece of it. Identical jobs share one.
     results_by_output: Counts<Object>,
-    results_by_snapshot: Counts<RunId>,
+    /// How many results each user has on each snapshot.
+    results_by_snapshot: Counts<(RunId, Option<String>)>,
 }
 
 impl Jobs {
@@ -139,7 +140,15 @@ impl Jobs {
     }
 
     pub fn has_results_on(&self, snapshot: RunId) -> bool {
-        self.results_by_snapshot.0.contains_key(&snapshot)
+        self.results_by_snapshot
+            .0
+            .range((snapshot, None)..)
+            .next()
+            .is_some_and(|((on, _), _)| *on == snapshot)
+    }
+
+    pub fn user_has_results_on(&self, user: &str, snapshot: RunId) -> bool {
+        self.results_by_snapshot.0.contains_key(&(snapshot, Some(user.into())))
     }
 
     pub fn quotas(&self) -> &Quotas {
@@ -322,7 +331,7 @@ impl Jobs {
         job.runs().into_iter().for_each(|run| self.answers_by_run.increment(run));
         job.stored_objects().for_each(|object| self.results_by_output.increment(object));
         if job.output().is_some() {
-            self.results_by_snapshot.increment(job.snapshot);
+            self.results_by_snapshot.increment((job.snapshot, job.line.user.clone()));
         }
     }
 
@@ -336,7 +345,7 @@ impl Jobs {
         job.runs().into_iter().for_each(|run| self.answers_by_run.decrement(run));
         job.stored_objects().for_each(|object| self.results_by_output.decrement(object));
         if job.output().is_some() {
-            self.results_by_snapshot.decrement(job.snapshot);
+            self.results_by_snapshot.decrement((job.snapshot, job.line.user.clone()));
         }
     }
 }

@@ -295,3 +295,21 @@ fn the_ids_of_a_removed_snapshot_count_for_as_long_as_a_result_keeps_them() {
     rig.act(|cluster| cluster.remove_job(JobId(1))).unwrap();
     assert_eq!(used(&rig), 0);
 }
+
+#[test]
+fn another_users_result_does_not_keep_a_removed_snapshot_on_its_owners_quota() {
+    let mut rig = Rig::new(2, None);
+    rig.begin(&load_request("k", "own", 1000, Some("ann"))).unwrap();
+    let used = |rig: &Rig, user| rig.cluster.quota(Some(user)).used[&Resource::StoredBytes];
+    let ids = 8 * rig.cluster.tables.snapshots.named("own").unwrap().shape.vertices();
+    let submission = Submission {
+        graph: "own".into(),
+        loaded_by: Some("ann".into()),
+        user: Some("eve".into()),
+        ..rig.submission(vec![lone(0, "eve")])
+    };
+    rig.act(|cluster| cluster.submit(submission)).unwrap();
+    rig.finish();
+    rig.act(|cluster| cluster.remove_graph("own", Some("ann"))).unwrap();
+    assert_eq!((used(&rig, "ann"), used(&rig, "eve")), (0, ids + 8 * rig.job(1).rows.unwrap()));
+}
