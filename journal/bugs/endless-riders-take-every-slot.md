@@ -15,4 +15,4 @@ on the earlier scheduler. The reproduction says `held`.
 
 **Cost.** Very long jobs of different users share fewer passes.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The reproduction was run again and says `held`. [The attempt on the rule](every-wait-ends.md) covers the rest.

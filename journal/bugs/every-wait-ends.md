@@ -14,7 +14,7 @@ passes on a node is now a limit for every way of starting one but an express.
 The random test also found two snapshots' jobs building and dropping each other's layouts while neither could start. A layout that is new, or that an
 earlier candidate waits on, is now kept (`round.rs`).
 
-Three choices limit the rule, and are documented. A batch whose passes keep starting gives its users no claims, or the 40 users of a night would suspend each
+Three choices limit the rule, and are open bugs (see below). A batch whose users keep getting passes in turn gives them no claims, or the 40 users of a night would suspend each
 other all the time. A pass that has been suspended eight times waits twice as long, because a checkpoint may lack some of the work
 ([tails that find no room](deep-search-checkpoints-hold-nothing.md)) and short turns would then never end it. Loads and exports are not suspended, so work that
 needs their memory still waits for their end, as does a second user's load.
@@ -24,6 +24,15 @@ groups, two snapshots, exports, cancellations and passes that overrun their memo
 has the two reports that had no script. Both fail on the earlier scheduler.
 
 **Cost.** Where memory is scarce and a batch starts no pass for 30 s, its idle users now suspend each other, at a checkpoint and a restore each time.
-On one host such users start passes beyond the usual memory, within `--memory`. Neither has been measured on a large night.
+On one host such users start passes beyond the usual memory, within `--memory`. In the state machine, a night of 200 jobs and 40 users had no suspension
+with jobs of about 25 s, and 178 resumptions with jobs of about 45 s.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Four limits were confirmed, and three of them narrowed. What is left of each is open: [loads and exports](loads-and-exports-never-yield.md),
+[the line within a batch](batch-users-wait-in-line.md), [often suspended passes](suspended-pass-waits-ever-longer.md) and [passes that do not save](pass-that-does-not-save-holds-on.md).
+
+A fuzzer of the state machine ran some 570 seeds in scarce memory, with checkpoints of up to 9 s, pauses, moves and changes of leader, and in 230 of them with
+kills, cuts and drains too. Half had suspensions among the faults. No leader panicked or spun, and no new user waited too long once the faults were over.
+Under pauses and changes of leader alone, checkpoints were lost only where the fuzzer gave nodes unequal memory or rebuilt layouts of random sizes.
+On four real nodes of 64 MiB, 20 users' jobs ran beside three users' endless ones, through 20 suspensions, three pauses and three restarts of the leader.
+All 20 answers equalled the reference's. A new leader counts every wait from zero, and there one job waited 151 s.
+A night of 200 jobs on 30 million edges, in three nodes of 160 MiB, took 75 s and 16 passes both before the rule and under it, with no suspension.

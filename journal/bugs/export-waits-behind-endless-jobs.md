@@ -12,4 +12,4 @@
 
 **Cost.** An export also waits while room is made for work that has waited longer.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The reproduction was run again, and the export was done after 31 s. [Loads and other exports](loads-and-exports-never-yield.md) are not suspended for it.

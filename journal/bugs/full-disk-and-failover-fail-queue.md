@@ -15,4 +15,4 @@ The reproduction says `held`.
 
 **Cost.** While most nodes are down, the default of `stored_bytes` does not apply. A limit that the operator has set does.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The reproduction was run again and says `held`. Nothing else was tried.

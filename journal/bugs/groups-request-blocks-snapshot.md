@@ -13,4 +13,6 @@
 
 **Cost.** Such a job may run in one group although it asked for more. A batch waits 52 s for its number of groups, not 60.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The reproduction was run again and says `held`. In the state machine, 100 older batches asked in turn for 2, 3 and 6 groups, and the oldest
+was cancelled every 1 to 7 s, with builds of 3 and 10 s. Another user's job always started within a minute plus one build.
+`requests_for_ever_other_numbers_of_groups_hold_up_no_other_user`, in `holdups.rs`, keeps one such case.

@@ -12,4 +12,5 @@
 
 **Cost.** That of [the rule](every-wait-ends.md).
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The reproduction was run again and says `held`. A variant broke the fix: while the other user's short jobs of the same batch
+kept starting, the job never got a claim. [That is mended](batch-users-wait-in-line.md).

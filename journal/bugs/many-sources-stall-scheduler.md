@@ -14,4 +14,5 @@ when one of the walks was put back. The reproduction says `held`.
 
 **Cost.** Parsing a list hashes it twice.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The reproduction was run again: no leader was deposed, and a job of 0.1 s took up to 2 s on a busy host.
+[Batches of several large jobs](split-job-deposes-leaders.md) found nothing either.

@@ -13,4 +13,4 @@ was made again without end.
 
 **Cost.** None known.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Some 570 further seeds of that fuzzer, with [suspensions among the faults](every-wait-ends.md), all returned.

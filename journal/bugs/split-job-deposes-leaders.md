@@ -17,4 +17,5 @@ no leader was deposed, and the peak was 227 MiB.
 
 **Cost.** A job of more than 256 KiB has fewer than 64 pieces, and so spreads over fewer groups. No format changes.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The reproduction was run again and says `held`. A job's whole record is written whenever a piece starts or ends, so three jobs of a million
+sources and twelve of 125,000 were run in four groups. All were done, the coordinator wrote 47 and 24 MiB and stayed within 222 MiB, and another user's job took at most 0.7 s.

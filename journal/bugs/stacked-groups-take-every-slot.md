@@ -9,8 +9,9 @@
 **Fix.** [The rule for every wait](every-wait-ends.md).
 
 **Test.** `crates/coordinator/src/cluster/tests/waits.rs`, `a_pass_is_suspended_for_a_user_who_finds_every_slot_taken`, which fails on the earlier scheduler.
-It takes the twelve slots with twelve users. No test of the state machine stacks them in groups: one that tried passed without the fix too. The reproduction says `held`.
+It takes the twelve slots with twelve users. `one_users_passes_in_groups_of_every_size_leave_another_user_a_turn`, in `holdups.rs`, stacks them
+as the reproduction does, and fails when claims are taken out. The reproduction says `held`.
 
 **Cost.** That of [the rule](every-wait-ends.md).
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The second test was written for this, and found nothing more.

@@ -12,4 +12,4 @@
 
 **Cost.** That of [the rule](every-wait-ends.md).
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The reproduction was run again and says `held`. [The attempt on the rule](every-wait-ends.md) covers the rest.

@@ -34,7 +34,7 @@ const REVIEW: Duration = Duration::from_millis(200);
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Waiter {
-    /// A user who has no pass, with the jobs that they have in one batch.
+    /// A user who has nothing running, with the jobs that they have in a batch in which they have no pass.
     User(User, BatchId),
     Work(Candidate),
 }
@@ -47,6 +47,8 @@ pub struct Age {
     pub is_first: bool,
     /// Whether a pass has been suspended for it.
     pub has_made_room: bool,
+    /// When it joined the line.
+    since: Duration,
     waited: Duration,
     patience: Duration,
 }
@@ -86,11 +88,19 @@ impl Ages {
                 Waiter::Work(Candidate::Job(_) | Candidate::Pass(_)) => false,
                 Waiter::Work(Candidate::Load(_) | Candidate::Export(_)) | Waiter::User(..) => true,
             };
-            let mut age = Age { candidate, is_first, has_made_room: false, waited: Duration::ZERO, patience };
+            let mut age = Age {
+                candidate,
+                is_first,
+                has_made_room: false,
+                since: now,
+                waited: Duration::ZERO,
+                patience,
+            };
             if let Some(earlier) = earlier.get(&waiter) {
                 let ages = is_working && !(is_loading && matches!(age.candidate, Candidate::Load(_)));
                 age.waited = earlier.waited + if ages { elapsed } else { Duration::ZERO };
                 age.has_made_room = earlier.has_made_room;
+                age.since = earlier.since;
             }
             self.waiters.insert(waiter, age);
         }
@@ -111,8 +121,8 @@ impl Ages {
     /// Ends the waits of all that a decision starts.
     ///
     /// A night is one batch of many users, most of whom have nothing running. They take turns in it anyway, and
-    /// suspending its passes for each other would only slow it. So a pass that starts without a claim ends the waits of
-    /// everyone in its batches.
+    /// suspending its passes for each other would only slow it. So a pass that starts without a claim, for a user
+    /// who stood in its batch's line, starts afresh the waits of those behind her. Whom it overtakes goes on ageing.
     pub fn note_start(&mut self, view: View, decision: &Decision, is_claimed: bool) {
         let started = match decision {
             Decision::StartPass(pass, _) => {
@@ -121,8 +131,9 @@ impl Ages {
                 let batches: BTreeSet<_> =
                     jobs.clone().map(|job| job.batch).filter(|_| !is_claimed).collect();
                 let ids: BTreeSet<_> = jobs.map(|job| job.id).collect();
+                batches.into_iter().for_each(|batch| self.advance_line(batch, &users));
                 return self.waiters.retain(|waiter, _| match waiter {
-                    Waiter::User(user, batch) => !users.contains(user) && !batches.contains(batch),
+                    Waiter::User(user, _) => !users.contains(user),
                     Waiter::Work(Candidate::Job(id)) => !ids.contains(id),
                     Waiter::Work(_) => true,
                 });
@@ -134,13 +145,24 @@ impl Ages {
         };
         self.waiters.remove(&Waiter::Work(started));
     }
+
+    fn advance_line(&mut self, batch: BatchId, served: &BTreeSet<&User>) {
+        let places = served.iter().filter_map(|&user| self.waiters.get(&Waiter::User(user.clone(), batch)));
+        let Some(foremost) = places.map(|age| age.since).min() else { return };
+        for (waiter, age) in &mut self.waiters {
+            if matches!(waiter, Waiter::User(_, other) if *other == batch) && age.since >= foremost {
+                (age.waited, age.has_made_room) = (Duration::ZERO, false);
+            }
+        }
+    }
 }
 
 /// Everything that waits, with what is to start for it and with its patience.
 fn waiting(view: View, queue: &Queue) -> Vec<(Waiter, Candidate, Duration)> {
     let users_of = |pass: &Pass| Vec::from_iter(pass.jobs().map(|job| &view.tables.jobs[job].line.user));
     let running: BTreeSet<_> = view.running_passes().flat_map(|(pass, _)| users_of(pass)).collect();
-    let in_passes: BTreeSet<_> = view.passes.iter().flat_map(users_of).collect();
+    let suspended = view.waiting_passes().flat_map(Pass::jobs).map(|job| &view.tables.jobs[job]);
+    let suspended: BTreeSet<_> = suspended.map(|job| (&job.line.user, job.batch)).collect();
     let work = |candidate: Candidate, patience| (Waiter::Work(candidate.clone()), candidate, patience);
 
     let loads = loads::waiting(view).into_iter().map(|load| Candidate::Load(load.key.clone()));
@@ -156,7 +178,8 @@ fn waiting(view: View, queue: &Queue) -> Vec<(Waiter, Candidate, Duration)> {
     for (user, jobs) in queue.in_turn(&BTreeSet::new()) {
         let mut jobs = jobs.front().filter(|queued| !taken.contains(&queued.batch)).peekable();
         all.extend(jobs.peek().map(|oldest| work(Candidate::Job(oldest.id), PATIENCE_OF_A_FURTHER_JOB)));
-        if !in_passes.contains(user) {
+        if !running.contains(user) {
+            let jobs = jobs.filter(|queued| !suspended.contains(&(user, queued.batch)));
             let mut batches = BTreeSet::new();
             for first in jobs.filter(|queued| batches.insert(queued.batch)).take(BATCHES_A_USER) {
                 all.push((Waiter::User(user.clone(), first.batch), Candidate::Job(first.id), PATIENCE));

@@ -11,6 +11,7 @@ use phantom_protocol::RunId;
 
 use super::decision::{Decision, Lack, Need};
 use super::slots;
+use crate::ids::PassId;
 use crate::runs::Attempt;
 use crate::view::View;
 use crate::work::Pass;
@@ -23,8 +24,8 @@ pub const SHORTEST_TURN: Duration = Duration::from_secs(2);
 const ASK_AGAIN: Duration = Duration::from_secs(1);
 /// A request that has not been repeated for so long is no longer meant.
 const LAPSE: Duration = Duration::from_secs(5);
-/// A pass that has not saved by then is stopped all the same, and keeps the checkpoint that it had. This doubles with each
-/// of its suspensions, so that even one that cannot save ends.
+/// A pass that has not saved by then is stopped all the same, and keeps the checkpoint that it had. This doubles each
+/// time that it happens, so that even one that cannot save ends.
 const TIME_TO_SAVE: Duration = Duration::from_secs(2 * 60);
 
 pub type Running<'a> = (&'a Pass, &'a Attempt);
@@ -38,6 +39,8 @@ struct Request {
 #[derive(Default)]
 pub struct Suspensions {
     requests: BTreeMap<RunId, Request>,
+    /// How often each pass has been stopped without having saved.
+    overruns: BTreeMap<PassId, u32>,
     /// How long the pass that was suspended last took to save.
     pub latest_save: Duration,
 }
@@ -74,6 +77,7 @@ impl Suspensions {
     pub fn next_step(&mut self, view: View, victims: &[Running], turn: Duration) -> Option<Decision> {
         let now = view.cx.now();
         self.requests.retain(|_, request| now < request.latest + LAPSE);
+        self.overruns.retain(|&id, _| view.passes.get(id).is_some());
         let is_express = |attempt: &Attempt| attempt.pass().is_some_and(|(_, progress)| progress.is_express);
         let (early, due): (Vec<Running>, Vec<_>) =
             victims.iter().partition(|(_, attempt)| has_its_turn(view, attempt, turn));
@@ -95,9 +99,10 @@ impl Suspensions {
         });
         let saving_for = now - asked_at.unwrap_or(now);
         // One that only stores its outputs would have to compute them again.
-        if (has_saved && progress.is_computing)
-            || saving_for >= TIME_TO_SAVE * (1 << pass.suspensions.min(10))
-        {
+        let overruns = self.overruns.entry(id).or_default();
+        let has_overrun = saving_for >= TIME_TO_SAVE * (1 << (*overruns).min(10));
+        if (has_saved && progress.is_computing) || has_overrun {
+            *overruns += u32::from(has_overrun);
             self.requests.remove(&attempt.run);
             self.latest_save = saving_for;
             return Some(Decision::Suspend(id, attempt.run));

@@ -18,6 +18,7 @@ mod groups;
 mod hedge;
 mod helping;
 mod history;
+mod holdups;
 mod identity;
 mod moves;
 mod pieces;

@@ -9,14 +9,14 @@ use super::working::{ENDLESS, SAVING, Working};
 use super::*;
 
 /// The seconds within which a user who has nothing running gets a turn.
-const PROMISED: u64 = 60 + SAVING;
+pub(super) const PROMISED: u64 = 60 + SAVING;
 
 /// Each of these is told from others of its kind by its `number`. This one shares no pass, and needs little memory.
-fn small(number: usize, user: &str) -> Value {
+pub(super) fn small(number: usize, user: &str) -> Value {
     lone(number, user)
 }
 
-fn large(number: usize, user: &str) -> Value {
+pub(super) fn large(number: usize, user: &str) -> Value {
     json!({"user": user, "algorithm": "betweenness", "samples": 16, "seed": number})
 }
 
@@ -24,22 +24,22 @@ fn ranks(number: usize, user: &str, iterations: u64) -> Value {
     json!({"user": user, "algorithm": "pagerank", "iterations": iterations, "sources": [number]})
 }
 
-fn endless(number: usize, user: &str) -> (Value, u64) {
+pub(super) fn endless(number: usize, user: &str) -> (Value, u64) {
     (ranks(number, user, 1_000_000_000), ENDLESS)
 }
 
-fn need(mut line: Value) -> u64 {
+pub(super) fn need(mut line: Value) -> u64 {
     line["name"] = "any".into();
     let job = phantom_format::jobs::parse_job(&line).unwrap();
     config().algorithms.memory(&[&job], &census(), Default::default())
 }
 
 /// A cluster with so many bytes for passes beside one layout.
-fn with_room(nodes: usize, bytes: u64) -> Working {
+pub(super) fn with_room(nodes: usize, bytes: u64) -> Working {
     Working::new(Rig::new(nodes, Some(Shares::limit_for(census().bytes + bytes))))
 }
 
-fn with_room_for_one_large_job() -> Working {
+pub(super) fn with_room_for_one_large_job() -> Working {
     with_room(2, need(large(0, "a")))
 }
 
@@ -53,7 +53,7 @@ fn a_long_job_does_not_starve_another_user_of_its_batch_on_one_host() {
 }
 
 #[test]
-fn endless_jobs_do_not_ride_into_the_slots_that_another_user_is_given() {
+pub(super) fn endless_jobs_do_not_ride_into_the_slots_that_another_user_is_given() {
     let mut working = Working::new(Rig::new(2, None));
     working.submit("g", (0..300).map(|number| endless(number, "greedy")).collect(), 1);
     working.work(4);

@@ -22,6 +22,8 @@ struct Attempt {
 
 pub struct Working {
     pub rig: Rig,
+    /// Whether passes are deaf to requests for checkpoints, as they are within one long superstep.
+    pub saves_nothing: bool,
     /// By name, how many supersteps each job takes.
     lengths: BTreeMap<String, u64>,
     attempts: BTreeMap<RunId, Attempt>,
@@ -29,7 +31,7 @@ pub struct Working {
 
 impl Working {
     pub fn new(rig: Rig) -> Self {
-        Self { rig, lengths: BTreeMap::new(), attempts: BTreeMap::new() }
+        Self { rig, saves_nothing: false, lengths: BTreeMap::new(), attempts: BTreeMap::new() }
     }
 
     /// Submits a batch of jobs that take so many supersteps, for so many groups. Returns the id of the last.
@@ -97,7 +99,7 @@ impl Working {
     }
 
     fn take_superstep(&mut self, run: RunId, is_asked_to_save: bool) {
-        let Self { rig, lengths, attempts } = self;
+        let Self { rig, saves_nothing, lengths, attempts } = self;
         let Some(orders) = rig.passes.get(&run).cloned() else { return };
         let (&first, order) = orders.first_key_value().unwrap();
         let superstep = order.resume.map_or(0, |checkpoint| checkpoint.number);
@@ -112,7 +114,7 @@ impl Working {
             open.filter(|&lane| lengths[&order.jobs[lane].name] <= attempt.superstep).collect();
         ended.iter().for_each(|&lane| attempt.answered.insert(lane));
         let saved = attempt.saving.take_if(|(superstep, _)| attempt.superstep >= *superstep + SAVING - 1);
-        if is_asked_to_save && attempt.saving.is_none() {
+        if is_asked_to_save && !*saves_nothing && attempt.saving.is_none() {
             attempt.saving = Some((attempt.superstep, attempt.answered));
         }
         for (&node, order) in &orders {

@@ -1,0 +1,175 @@
+//! Waits that the rule of [`waits`](super::waits) once missed, and those that it still lets last too long.
+
+use super::waits::{PROMISED, endless, large, need, small, with_room, with_room_for_one_large_job};
+use super::working::{ENDLESS, Working};
+use super::*;
+
+fn assert_starts_in_time(working: &mut Working, job: u64) {
+    let waited = working.seconds_until(PROMISED, |working| working.rig.job(job).started_at.is_some());
+    assert!(waited.is_some(), "the turn is late: {:?}", working.rig.job(job).waiting);
+}
+
+/// Ann and Bob have endless jobs, 1 and 2, which have suspended each other many times. Ann's has just been suspended.
+fn after_many_suspensions() -> Working {
+    let mut working = with_room_for_one_large_job();
+    working.submit("g", vec![(large(0, "ann"), ENDLESS)], 0);
+    working.submit("g", vec![(large(1, "bob"), ENDLESS)], 0);
+    let is_due =
+        |working: &mut Working| working.rig.job(2).resumed_from.len() >= 24 && working.rig.running() == [2];
+    working.seconds_until(10_000, is_due).unwrap();
+    working
+}
+
+#[test]
+fn one_users_passes_in_groups_of_every_size_leave_another_user_a_turn() {
+    let mut working = Working::new(Rig::new(32, None));
+    let sizes = [1, 2, 4, 8, 16, 32];
+    let graph = |groups| if groups == 2 { "g".into() } else { format!("own{groups}") };
+    for groups in sizes.into_iter().filter(|&groups| groups != 2) {
+        working.rig.begin(&load_request(&graph(groups), &graph(groups), 1000, None)).unwrap();
+    }
+    let mut numbers = 1..;
+    let mut stack = |working: &mut Working, groups: u32, count| {
+        for number in numbers.by_ref().take(count) {
+            working.submit(&graph(groups), vec![(small(number, "greedy"), ENDLESS)], groups);
+        }
+    };
+    // A group that stands with a free slot keeps the scheduler looking at this user's jobs.
+    stack(&mut working, 32, 1);
+    for groups in sizes {
+        stack(&mut working, groups, 3 * groups as usize + 1);
+        working.work(4);
+        for job in working.rig.cluster.job_statuses().into_iter().filter(|job| job.state == JobState::Queued)
+        {
+            working.rig.act(|cluster| cluster.cancel(job.id)).unwrap();
+        }
+    }
+    stack(&mut working, 2, 3);
+    let job = working.submit("g", vec![(small(0, "analyst"), 1)], 0);
+    working.work(10);
+    assert_eq!(working.rig.job(job).state, JobState::Queued, "every slot should be taken");
+    assert!(working.seconds_until_done(job, PROMISED - 10).is_some());
+}
+
+#[test]
+fn the_short_jobs_of_a_user_who_keeps_overtaking_another_in_their_batch_do_not_put_off_her_turn() {
+    let mut working = with_room(2, need(large(0, "a")) + need(small(0, "a")) / 2);
+    working.submit("g", vec![(small(0, "researcher"), ENDLESS)], 0);
+    let mut jobs = vec![(large(0, "analyst"), 1)];
+    jobs.extend((1..200).map(|number| (small(number, "researcher"), 10)));
+    working.submit("g", jobs, 0);
+    assert_eq!(working.rig.job(2).state, JobState::Queued);
+    assert_starts_in_time(&mut working, 2);
+}
+
+#[test]
+fn a_user_whose_only_pass_is_suspended_gets_a_turn_for_a_new_job() {
+    let mut working = after_many_suspensions();
+    let job = working.submit("g", vec![(large(2, "ann"), 1)], 0);
+    assert_starts_in_time(&mut working, job);
+}
+
+#[test]
+fn a_pass_that_has_always_saved_in_time_gets_no_longer_for_that_than_any_other() {
+    let mut working = after_many_suspensions();
+    working.saves_nothing = true;
+    let job = working.submit("g", vec![(large(2, "analyst"), 1)], 0);
+    assert!(working.seconds_until_done(job, PROMISED + 120).is_some());
+}
+
+#[test]
+fn a_pass_that_never_saves_ends_all_the_same() {
+    let mut working = with_room_for_one_large_job();
+    working.saves_nothing = true;
+    working.submit("g", vec![(large(0, "ann"), 400)], 0);
+    working.submit("g", vec![(large(1, "bob"), ENDLESS)], 0);
+    assert!(working.seconds_until_done(1, 2000).is_some());
+}
+
+#[test]
+fn requests_for_ever_other_numbers_of_groups_hold_up_no_other_user() {
+    const BUILDING: u64 = 3;
+    for groups in 0..3 {
+        let mut working = with_room(6, need(large(0, "a")));
+        working.rig.held_builds = Some(Vec::new());
+        for number in 0..70 {
+            working.submit("g", vec![endless(number, "greedy")], [2, 3, 6][number % 3]);
+        }
+        let job = working.submit("g", vec![(small(0, "analyst"), 1)], groups);
+        // The oldest job decides how the ring is divided, and it is cancelled before its groups stand.
+        for second in 1..=PROMISED + BUILDING {
+            working.rig.act(|cluster| cluster.cancel(JobId(second))).unwrap();
+            if second % BUILDING == 0 {
+                let built = working.rig.held_builds.replace(Vec::new()).unwrap();
+                built.into_iter().for_each(|(node, report)| working.rig.tell(node, report));
+            }
+            working.work(1);
+        }
+        assert_eq!(working.rig.job(job).state, JobState::Done, "it asked for {groups} groups");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the turn is late")]
+fn a_job_gets_a_turn_beside_a_long_load() {
+    // This is expected to fail. See journal/bugs/loads-and-exports-never-yield.md.
+    let mut working = with_room_for_one_large_job();
+    working.rig.loads_hang = true;
+    working.rig.begin(&load_request("second", "h", 1000, Some("greedy"))).unwrap();
+    let job = working.submit("g", vec![(large(0, "analyst"), 1)], 0);
+    assert_starts_in_time(&mut working, job);
+}
+
+#[test]
+#[should_panic(expected = "the turn is late")]
+fn a_load_gets_a_turn_beside_another_users_long_load() {
+    // This is expected to fail. See journal/bugs/loads-and-exports-never-yield.md.
+    let mut working = Working::new(Rig::new(2, None));
+    working.rig.loads_hang = true;
+    working.rig.begin(&load_request("second", "h", 1000, Some("greedy"))).unwrap();
+    working.rig.begin(&load_request("third", "i", 1000, Some("analyst"))).unwrap();
+    working.work(PROMISED);
+    assert!(working.rig.loads.len() > 1, "the turn is late");
+}
+
+#[test]
+#[should_panic(expected = "the turn is late")]
+fn a_job_gets_a_turn_beside_a_long_export() {
+    // This is expected to fail. See journal/bugs/loads-and-exports-never-yield.md.
+    let mut working = with_room_for_one_large_job();
+    working.submit("g", vec![(small(0, "greedy"), 1)], 0);
+    working.work(2);
+    working.export();
+    let job = working.submit("g", vec![(large(0, "analyst"), 1)], 0);
+    assert_starts_in_time(&mut working, job);
+}
+
+#[test]
+#[should_panic(expected = "the turn is late")]
+fn the_last_of_a_batchs_users_gets_a_turn_in_time() {
+    // This is expected to fail. See journal/bugs/batch-users-wait-in-line.md.
+    let mut working = with_room_for_one_large_job();
+    let jobs = (0..30).map(|number| (small(number, &format!("user{number}")), 25));
+    let last = working.submit("g", jobs.collect(), 0);
+    assert_starts_in_time(&mut working, last);
+}
+
+#[test]
+#[should_panic(expected = "the turn is late")]
+fn a_user_whose_pass_has_often_been_suspended_gets_a_turn_in_time() {
+    // This is expected to fail. See journal/bugs/suspended-pass-waits-ever-longer.md.
+    let mut working = after_many_suspensions();
+    let waited = working.seconds_until(PROMISED, |working| working.rig.running() == [1]);
+    assert!(waited.is_some(), "the turn is late");
+}
+
+#[test]
+#[should_panic(expected = "the turn is late")]
+fn a_job_gets_a_turn_beside_a_pass_that_does_not_save() {
+    // This is expected to fail. See journal/bugs/pass-that-does-not-save-holds-on.md.
+    let mut working = with_room_for_one_large_job();
+    working.saves_nothing = true;
+    working.submit("g", vec![(large(0, "greedy"), ENDLESS)], 0);
+    let job = working.submit("g", vec![(large(1, "analyst"), 1)], 0);
+    assert_starts_in_time(&mut working, job);
+}
