@@ -67,8 +67,8 @@ impl Args {
         let workers = Workers::of_node(threads);
         let unusable = format!("cannot use {}", process.dir);
         let config = phantom_node::Config {
+            address: address.owned_by(&process.id),
             process,
-            address,
             coordinators: self.join,
             memory: Some(limit),
             routing: self.routing,

@@ -1,5 +1,6 @@
 //! Black-box tests: real processes, driven through the command line and checked against the reference.
 
+mod addresses;
 mod answers;
 mod backpressure;
 mod backups;

@@ -1,11 +1,17 @@
 //! Where a process listens.
 
 use std::fmt;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+/// What follows this in an address stands for its owner.
+const OWNER_MARK: char = '#';
+
 /// A `host:port`. The host is resolved at each connection, so a name may outlive its IP address.
+///
+/// It may also say whose it is. Two processes that claim one `host:port` then have addresses that are not equal.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Address(Arc<str>);
@@ -17,14 +23,20 @@ impl Address {
         if bare_ipv6 { format!("[{host}]:{port}") } else { format!("{host}:{port}") }.into()
     }
 
+    /// The same place, as the address of the process called `name` and of no other.
+    pub fn owned_by(&self, name: &str) -> Self {
+        let owner = BuildHasherDefault::<DefaultHasher>::new().hash_one(name);
+        format!("{self}{OWNER_MARK}{owner:x}").into()
+    }
+
     /// The text `host:port`.
     pub fn as_str(&self) -> &str {
-        &self.0
+        self.0.split_once(OWNER_MARK).map_or(&self.0, |(place, _)| place)
     }
 
     /// The name or IP address, without the port.
     pub fn host(&self) -> &str {
-        self.0.rsplit_once(':').map_or(&*self.0, |(host, _)| host).trim_matches(['[', ']'])
+        self.as_str().rsplit_once(':').map_or(self.as_str(), |(host, _)| host).trim_matches(['[', ']'])
     }
 
     /// Whether it can be reached only from the same host, and so over no link.
@@ -47,6 +59,6 @@ impl From<String> for Address {
 
 impl fmt::Display for Address {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(&self.0)
+        f.pad(self.as_str())
     }
 }
