@@ -19,4 +19,8 @@ still fell there. `FULL=1` has not been run.
 
 **Cost.** None known.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The rewritten inventory and plan were compared with the old ones line by line, and no copy is dropped or counted
+otherwise. But the bounded rounds could starve an object for ever. With a snapshot beyond repair and 30,000 lost results, each node was busy
+with that snapshot whenever the round with a sound result came, and the result stayed at one copy. A node whose task brought nothing now
+sits through a whole sweep for objects that have been sought less often.
+`what_is_beyond_repair_does_not_starve_a_result_that_only_a_later_round_reaches` had 32 copies of 64 without that.

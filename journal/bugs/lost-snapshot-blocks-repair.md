@@ -15,4 +15,5 @@ Without the fix the later snapshot was missing after the second failure. The rep
 
 **Cost.** None known.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The order held only within one round, so with over 30,000 unsettled objects the same starvation came back. That is
+mended: see [kept-results-depose-leaders](kept-results-depose-leaders.md).

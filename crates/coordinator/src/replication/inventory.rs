@@ -207,10 +207,11 @@ impl Inventory {
         self.entries.entry(object).and_modify(|entry| entry.is_unjoinable = true);
     }
 
-    /// Notes that a task has sought a shard of the object. That is forgotten if it brings any piece.
-    pub fn note_sought(&mut self, object: Object) {
-        let count = |entry: &mut Entry| entry.fruitless_tasks = entry.fruitless_tasks.saturating_add(1);
-        self.entries.entry(object).and_modify(count);
+    /// Notes that a task has sought a shard of the object. That is forgotten if it brings any piece. Returns how many have.
+    pub fn note_sought(&mut self, object: Object) -> Option<u32> {
+        let entry = self.entries.get_mut(&object)?;
+        entry.fruitless_tasks = entry.fruitless_tasks.saturating_add(1);
+        Some(entry.fruitless_tasks)
     }
 
     pub fn unsettled(&self) -> impl Iterator<Item = (Object, &Entry)> {

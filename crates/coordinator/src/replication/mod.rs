@@ -69,8 +69,19 @@ struct RepairWorker {
     sought: BTreeSet<Object>,
     /// Those of which it seeks one that is whole nowhere.
     joining: BTreeSet<Object>,
+    /// Its last task, if that brought nothing and the node has not seen every other object since.
+    failure: Option<Failure>,
     backoff_until: Duration,
     next_listing_at: Duration,
+}
+
+/// If a sweep over the objects takes several rounds, a node that seeks the same things in vain could be busy with them
+/// whenever the turn of the others comes. So it first sits through a whole sweep for those.
+struct Failure {
+    /// How often the task's objects had been sought in vain, at least.
+    fruitless_tasks: u32,
+    /// How many sweeps have yet to end while it is idle. It may have missed most of the first.
+    sweeps_left: u8,
 }
 
 /// Questions.
@@ -218,6 +229,7 @@ impl Replication {
             busy_since: None,
             sought: BTreeSet::new(),
             joining: BTreeSet::new(),
+            failure: None,
             backoff_until: now,
             next_listing_at: now + LISTING_INTERVAL,
         };
@@ -255,7 +267,9 @@ impl Replication {
             .filter(|(_, worker)| worker.busy_since.is_none() && now >= worker.backoff_until);
         let mut plan = RepairPlan::new(idle.map(|(&node, _)| node));
         if members.too_few_machines().is_none() {
+            let begins_sweep = self.planned_up_to.is_none();
             self.plan_repairs(&mut plan, members);
+            self.put_off_failures(&mut plan, begins_sweep);
             plan.add_unlisted(self.unlisted.plan(members));
         }
         let planning = PAUSE_PER_STEP * plan.steps() as u32;
@@ -289,8 +303,12 @@ impl Replication {
         let worker = self.workers.get_mut(&node)?;
         let asked = worker.busy_since.take()?;
         let joining = std::mem::take(&mut worker.joining);
-        std::mem::take(&mut worker.sought).into_iter().for_each(|object| self.inventory.note_sought(object));
+        let sought = std::mem::take(&mut worker.sought);
+        let least = sought.into_iter().filter_map(|object| self.inventory.note_sought(object)).min();
         let made_progress = self.inventory.update(node, stock, asked);
+        worker.failure = least
+            .filter(|_| !made_progress)
+            .map(|fruitless_tasks| Failure { fruitless_tasks, sweeps_left: 2 });
         if made_progress {
             cx.wake_scheduler();
         } else if matches!(fault, Some(Fault::Unreadable(_))) {
@@ -322,9 +340,22 @@ impl Replication {
         }
     }
 
+    /// Keeps each idle node from what it has just failed at, unless this round has looked at everything.
+    fn put_off_failures(&mut self, plan: &mut RepairPlan, begins_sweep: bool) {
+        let ends_sweep = self.planned_up_to.is_none();
+        for (node, worker) in &mut self.workers {
+            let (Some(failure), Some(planned)) = (&mut worker.failure, plan.task_of(*node)) else { continue };
+            if !(begins_sweep && ends_sweep) {
+                planned.too_fruitless = Some(failure.fruitless_tasks);
+            }
+            failure.sweeps_left -= u8::from(ends_sweep);
+            worker.failure.take_if(|failure| failure.sweeps_left == 0);
+        }
+    }
+
     /// Says whether there was anything to order.
     fn assign(&mut self, node: NodeId, planned: PlannedTask, roster: &Roster, cx: &mut Context) -> bool {
-        let PlannedTask { task, joining } = planned;
+        let PlannedTask { task, joining, .. } = planned;
         let worker = self.workers.get_mut(&node).expect("the node is up");
         if task.drop.is_empty() && task.fetch.is_empty() && cx.now() < worker.next_listing_at {
             return false;

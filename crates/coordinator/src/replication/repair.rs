@@ -60,6 +60,8 @@ pub struct PlannedTask {
     pub task: RepairTask,
     /// The objects of which it seeks a shard that is whole nowhere.
     pub joining: BTreeSet<Object>,
+    /// It seeks nothing that has been sought in vain so often.
+    pub too_fruitless: Option<u32>,
 }
 
 impl PlannedTask {
@@ -115,6 +117,11 @@ impl RepairPlan {
         self.steps
     }
 
+    /// A node's share, if it is idle.
+    pub fn task_of(&mut self, node: NodeId) -> Option<&mut PlannedTask> {
+        self.tasks.get_mut(&node)
+    }
+
     pub fn is_full(&self) -> bool {
         self.steps >= STEPS_PER_ROUND
     }
@@ -148,15 +155,16 @@ impl RepairPlan {
         // Outputs and their ids have been acknowledged and are small, so they go before the bodies. What has been sought
         // in vain goes behind the rest, or what is beyond repair would fill every task for ever.
         self.objects.sort_by_key(|&(object, fruitless_tasks, _)| (is_body(object), fruitless_tasks));
-        for &(object, _, ref remedies) in &self.objects {
+        for &(object, fruitless_tasks, ref remedies) in &self.objects {
             for &Remedy { node, action, shard, pieces, ref holders } in remedies.iter() {
                 let planned = self.tasks.get_mut(&node).expect("the node is idle");
                 let want = || Want { object, shard, pieces, holders: holders.clone() };
+                let is_put_off = planned.too_fruitless.is_some_and(|limit| fruitless_tasks >= limit);
                 match action {
                     Action::Drop if planned.task.drop.len() < DROPS_PER_TASK => {
                         planned.task.drop.push(want())
                     }
-                    Action::Copy | Action::Join if planned.can_fetch(object) => {
+                    Action::Copy | Action::Join if !is_put_off && planned.can_fetch(object) => {
                         planned.task.fetch.push(want());
                         planned.joining.extend((action == Action::Join).then_some(object));
                     }

@@ -89,3 +89,29 @@ fn no_event_looks_at_every_shard_of_every_kept_result() {
     let shards = RESULTS * holders.len() as u64;
     assert!(heaviest.0 < shards / 10, "{} allocations in one event, with {shards} shards kept", heaviest.0);
 }
+
+#[test]
+fn what_is_beyond_repair_does_not_starve_a_result_that_only_a_later_round_reaches() {
+    for rounds in [1, 2, 4] {
+        let mut rig = Rig::new(4, None);
+        let old = rig.cluster.tables.snapshots.named("g").unwrap().id();
+        for node in 0..4 {
+            let rotten = rig.disks[node].iter_mut().filter(|((object, _), _)| *object == old.body());
+            rotten.for_each(|(_, pieces)| *pieces = 1);
+            rig.tell(node, Report::Damage);
+        }
+        // Results that are lost stay unsettled, and take several rounds to get past.
+        let lost = (0..rounds * 30_000).map(|lane| old.output(lane));
+        lost.for_each(|output| rig.cluster.replication.add(output, old, &[]));
+        rig.wait(3);
+
+        let sound = old.output(rounds * 15_000 + 15_000);
+        let replicas = rig.cluster.replication.replicas(old, &rig.cluster.members);
+        let single: Vec<_> = replicas.iter().map(|nodes| vec![nodes[0]]).collect();
+        (0..).zip(&single).for_each(|(shard, nodes)| _ = rig.disks[nodes[0].0].insert((sound, shard), 1));
+        rig.cluster.replication.add(sound, old, &single);
+        rig.wait(15);
+        let copies = rig.disks.iter().flat_map(|disk| disk.keys()).filter(|(object, _)| *object == sound);
+        assert_eq!(copies.count(), 2 * single.len(), "behind {rounds} rounds of lost results");
+    }
+}
