@@ -14,6 +14,7 @@ use phantom_storage::{Disk, FreeSpace, Replicas, Store};
 use phantom_transport::{Address, Client, Mesh, MeshConfig, Network, Routing};
 
 use crate::cache::Cache;
+use crate::health::LongestStall;
 use crate::meter::MeteredDisk;
 use crate::open_loads::OpenLoads;
 use crate::outlet::Destinations;
@@ -67,6 +68,7 @@ pub struct Context {
     pub destinations: Destinations,
     pub computing_runs: ComputingRuns,
     pub stopped_runs: StoppedRuns,
+    pub longest_stall: LongestStall,
     /// Held while the pieces of a job are added up for one shard.
     pub summing: tokio::sync::Mutex<()>,
     /// The highest stamp that a leader has given, which may not be on the disk yet.
@@ -110,6 +112,7 @@ impl Context {
             destinations: Destinations::new(workers.clone()),
             computing_runs: ComputingRuns::default(),
             stopped_runs: StoppedRuns::default(),
+            longest_stall: LongestStall::default(),
             summing: tokio::sync::Mutex::default(),
             latest_stamp: AtomicU64::default(),
             leaders_time: Mutex::default(),

@@ -15,6 +15,7 @@ use phantom_protocol::{Measurement, Report, Resource, Vitals};
 use tokio::time::Instant;
 
 pub use self::link::serve;
+pub use self::processor::LongestStall;
 use self::processor::StallDetector;
 use crate::context::Context;
 use crate::reports::ReportQueue;
@@ -24,7 +25,7 @@ pub async fn measure(node: Arc<Context>, reports: ReportQueue, order: Measuremen
     let Measurement { resource, round, enough, partners } = order;
     let enough = enough.unwrap_or(f64::INFINITY);
     let speed = match resource {
-        Resource::Processor => Some(processor::measure(&node.workers).await),
+        Resource::Processor => Some(processor::measure(&node.workers, &node.longest_stall).await),
         Resource::Link => link::measure(&node, &partners, enough).await,
         Resource::Disk => disk::measure(&node.disk, &node.workers, enough).await,
     };
@@ -67,7 +68,7 @@ impl<'a> Monitor<'a> {
 
     /// Sleeps, and watches meanwhile whether the process is stopped.
     pub async fn sleep(&mut self, time: Duration) {
-        self.stalls.sleep(time).await;
+        self.stalls.sleep(time, &self.node.longest_stall).await;
     }
 
     /// The vitals since the last call.

@@ -5,22 +5,44 @@
 
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use phantom_protocol::Speed;
 use phantom_runtime::Workers;
 use tokio::time::{Instant, sleep_until};
 
 /// A measurement spans several periods of a cgroup's quota.
 const WINDOW: Duration = Duration::from_millis(300);
+const LONGEST_WINDOW: Duration = Duration::from_secs(3);
+/// For so long a stall lengthens the measurements.
+const STALL_MEMORY: Duration = Duration::from_secs(15);
 const TICK: Duration = Duration::from_millis(2);
 /// Tokio rounds every timer up to this.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 /// A shorter delay of one timer is not worth a measurement.
 const STALL: Duration = Duration::from_millis(15);
 
-pub async fn measure(workers: &Workers) -> Speed {
+/// The longest of the recent stalls, and when it ended.
+#[derive(Default)]
+pub struct LongestStall(Mutex<Option<(Duration, Instant)>>);
+
+impl LongestStall {
+    fn length(&self) -> Duration {
+        self.0.lock().filter(|(_, ended)| ended.elapsed() < STALL_MEMORY).map_or(Duration::ZERO, |it| it.0)
+    }
+
+    fn note(&self, length: Duration) {
+        if length > self.length() {
+            *self.0.lock() = Some((length, Instant::now()));
+        }
+    }
+}
+
+/// It lasts as long as a recent stall did. A shorter one could fit between two, and always begins just after one.
+pub async fn measure(workers: &Workers, stall: &LongestStall) -> Speed {
+    let window = stall.length().clamp(WINDOW, LONGEST_WINDOW);
     let start = Instant::now();
     let mut stopped = Duration::ZERO;
-    while start.elapsed() < WINDOW {
+    while start.elapsed() < window {
         stopped += unexplained_delay(workers, Instant::now() + TICK).await;
     }
     let running = 1.0 - stopped.div_duration_f64(start.elapsed());
@@ -51,7 +73,7 @@ pub struct StallDetector {
 
 impl StallDetector {
     /// Sleeps for `time`, and samples the delay of its timers on the way.
-    pub async fn sleep(&mut self, time: Duration) {
+    pub async fn sleep(&mut self, time: Duration, longest: &LongestStall) {
         // A process that is stopped periodically begins each sleep just after it was let run. With regular samples
         // it could wake in step with that period for ever, and never be late.
         const GOLDEN_RATIO: f64 = 0.618_033_988_749_895;
@@ -61,11 +83,34 @@ impl StallDetector {
             let due = start + time.mul_f64(share);
             sleep_until(due).await;
             self.has_stalled |= due.elapsed() >= STALL;
+            longest.note(due.elapsed());
         }
     }
 
     /// Whether there has been a stall since the last call.
     pub fn take_finding(&mut self) -> bool {
         std::mem::take(&mut self.has_stalled)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::{advance, sleep};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_measurement_does_not_fit_between_two_long_pauses() {
+        let longest = LongestStall::default();
+        let measuring_time = async || {
+            let start = Instant::now();
+            measure(&Workers::inline(), &longest).await;
+            start.elapsed()
+        };
+        let mut detector = StallDetector::default();
+        tokio::join!(detector.sleep(Duration::from_secs(1), &longest), advance(Duration::from_secs(3)));
+        assert!(measuring_time().await >= Duration::from_secs(2));
+        sleep(STALL_MEMORY).await;
+        assert!(measuring_time().await < WINDOW * 2);
     }
 }
