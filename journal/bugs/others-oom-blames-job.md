@@ -7,12 +7,14 @@ crashing them.
 
 **Cause.** A node took its last process for one that ran out of memory if the count had risen at any time since that process started.
 
-**Fix.** A process reads the count twice a second, and writes down each value that it has outlived. A kill of another program in the second
-before a node's death, or while it is down, is still taken for its own.
+**Fix.** A process reads the count twice a second, and writes down each value that it has outlived. A node that dies of `SIGKILL` cannot
+mark its record, so another program's kill between the second before and its restart is still taken for its own.
 
 **Test.** `src/daemon/crash_record.rs`, `a_kill_that_the_process_has_outlived_is_not_taken_for_its_own`. It calls the new code, so it was
 not run without the fix. The reproduction says `held`.
 
 **Cost.** One more thread in each node.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** With the count rising while each node was down, a rolling restart still failed the job. A node now marks its record
+when it is sent `SIGTERM`, and the same restart leaves the job running
+(`a_process_that_was_told_to_stop_has_not_crashed_whatever_is_killed_while_it_is_down`).

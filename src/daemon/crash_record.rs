@@ -2,7 +2,8 @@
 //!
 //! The record is a file that begins with how many processes the kernel had killed for their memory. A process
 //! that aborts adds a mark. One that is killed for its memory cannot, but the kernel's count has then risen. The count is
-//! the whole host's, so a process keeps it up to date: a kill that it has outlived was another's.
+//! the whole host's, so a process keeps it up to date: a kill that it has outlived was another's. So is any kill
+//! after it was told to stop, which it marks too.
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -16,6 +17,7 @@ use std::time::Duration;
 use libc::c_int;
 
 const ABORTED: &str = "aborted";
+const STOPPED: &str = "stopped";
 /// How often the kernel's count is read.
 const INTERVAL: Duration = Duration::from_millis(500);
 
@@ -51,6 +53,7 @@ pub fn open(dir: &Path) -> Option<String> {
             thread::Builder::new().name("crash-record".into()).spawn(move || follow(file, kills, readings));
     }
     FATAL_SIGNALS.into_iter().for_each(|(signal, _)| mark_on_signal(signal));
+    mark_on_signal(libc::SIGTERM);
     crash.map(String::from)
 }
 
@@ -75,9 +78,9 @@ fn crash_in(record: &str, kills_now: &str) -> Option<&'static str> {
     let (kills_then, mark) = record.split_once('\n')?;
     let (boot_then, count_then) = kills_then.split_once(' ')?;
     let (boot_now, count_now) = kills_now.split_once(' ')?;
-    if mark.starts_with(ABORTED) {
+    if mark.contains(ABORTED) {
         Some("it aborted, and its log says why")
-    } else if boot_then == boot_now && count_then.trim_end() != count_now {
+    } else if !mark.contains(STOPPED) && boot_then == boot_now && count_then.trim_end() != count_now {
         Some("its machine ran out of memory; set a --memory that the machine can give")
     } else {
         None
@@ -97,9 +100,10 @@ fn mark_on_signal(signal: c_int) {
     extern "C" fn mark_and_die(signal: c_int) {
         let reason =
             FATAL_SIGNALS.iter().find(|(fatal, _)| *fatal == signal).map_or("", |(_, reason)| reason);
+        let mark = if signal == libc::SIGTERM { STOPPED } else { ABORTED };
         // SAFETY: these calls are allowed in a signal handler, and neither descriptor is ever closed.
         unsafe {
-            libc::write(RECORD.load(Relaxed), ABORTED.as_ptr().cast(), ABORTED.len());
+            libc::write(RECORD.load(Relaxed), mark.as_ptr().cast(), mark.len());
             libc::write(libc::STDERR_FILENO, reason.as_ptr().cast(), reason.len());
             libc::raise(signal);
         }
@@ -121,6 +125,11 @@ mod tests {
     fn a_kill_is_put_down_to_memory_only_if_the_kernel_has_counted_one_since() {
         let verdicts = ["boot 3", "boot 4", "reboot 0"].map(|now| crash_in("boot 3\n", now).is_some());
         assert_eq!(verdicts, [false, true, false]);
+    }
+
+    #[test]
+    fn a_process_that_was_told_to_stop_has_not_crashed_whatever_is_killed_while_it_is_down() {
+        assert_eq!(crash_in("boot 3\nstopped", "boot 4"), None);
     }
 
     #[test]
