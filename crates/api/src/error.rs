@@ -39,7 +39,7 @@ pub enum ErrorKind {
     Refused,
     /// The request would take its user over a quota.
     OverQuota,
-    /// Too many requests are under way. Clients wait a little and repeat this one.
+    /// Too many requests are under way, or a load that this one needs. Clients wait a little and repeat this one.
     Busy,
     /// This coordinator is a standby. Clients try another.
     NotLeader,

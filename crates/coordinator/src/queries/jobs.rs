@@ -131,7 +131,14 @@ pub fn prepare_rerun(view: View, id: JobId, ended_at: Option<u64>) -> Result<Opt
         return Ok(None);
     }
     let batch = view.tables.jobs.batch_of(job);
-    let snapshot = view.tables.snapshots.named(&batch.graph)?;
+    let snapshot = view.tables.snapshots.named(&batch.graph);
+    let is_of_use = snapshot.as_ref().is_ok_and(|snapshot| !view.replication.lacks_shards(snapshot.id()));
+    if !is_of_use && view.loads.named(&batch.graph).is_some() {
+        let reason =
+            format!("the snapshot {} is being loaded; rerun the job when that has ended", batch.graph);
+        return Err(ErrorKind::Busy.because(reason));
+    }
+    let snapshot = snapshot?;
     let has_same_input = batch.input.is_some() && batch.input == snapshot.input;
     if snapshot.id() != job.snapshot && !has_same_input {
         return Err(ErrorKind::Conflict.because(format!(

@@ -367,3 +367,15 @@ fn a_short_search_starts_at_once_while_groups_that_began_to_form_during_the_load
     rig.submit_to("h", vec![json!({"name": "now", "algorithm": "bfs", "sources": [1], "max_depth": 2})], 0);
     assert_eq!(rig.running(), [49]);
 }
+
+#[test]
+fn a_rerun_is_put_off_while_its_snapshot_loads() {
+    let mut rig = Rig::loading(3);
+    rig.submit_to("h", vec![lone(0, "ann")], 1);
+    rig.act(|cluster| cluster.cancel(JobId(1))).unwrap();
+    assert_eq!(rig.act(|cluster| cluster.rerun(JobId(1))).unwrap_err().kind, api::ErrorKind::Busy);
+    rig.end_load(0..3);
+    rig.act(|cluster| cluster.rerun(JobId(1))).unwrap();
+    rig.wait(1);
+    assert_eq!(rig.running(), [1]);
+}
