@@ -21,4 +21,6 @@ The audit's `--kinds half_links` has the fault, and a run with three of them kep
 **Cost.** A probe is a new request, and costs a handshake and 32 KiB each second for each cut. Three resets on one node under one pass, with
 no checkpoint between, cost that node 15 s of work.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Large packets were dropped both ways between the leader and one node of five, under a batch of 24 jobs. The node
+was left out after its third failure, `status` said why, and the batch ended in 85 s. Two faults of `half_links` kept every promise in 40 s,
+and `scripts/test` now runs them.
