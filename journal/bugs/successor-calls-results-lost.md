@@ -20,4 +20,9 @@ Without the fix the manifest was refused as `Lost`. The reproduction says `held`
 After a change of leader with a machine down, a true loss is told after 64 s instead of 8 s, and a lost snapshot cannot be loaded
 again under its name until then.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** With the leader cut from etcd, its standbys were asked for `jobs` without a break for 40 s. All 382 answers had the
+job on four machines and no error, and the first came after 15.5 s. The old leader had the same fault, though: with its port for members
+closed, it told 8 of 23 downloads that their results were lost before it gave way. A leader that hears no standby, or whose missing nodes
+call one, now calls nothing lost for 32 s after it has lost a node
+(`a_leader_that_hears_no_standby_calls_nothing_lost_until_one_could_have_taken_over`). A true loss is told that much later while every
+standby is down.

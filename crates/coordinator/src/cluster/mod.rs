@@ -187,6 +187,7 @@ impl Cluster {
 
     /// Does what is due. Called a few times a second.
     pub fn tick(&mut self) {
+        self.members.review_own_links(&self.coordinators);
         let now = self.cx.now();
         self.cx.wake_scheduler();
         for node in self.members.tick(&mut self.cx) {

@@ -58,10 +58,11 @@ impl Membership {
         self.now < self.ring_changed_at + self.failure_timeout
     }
 
-    /// Whether nodes left so lately that they may only be reconnecting or restarting, or have yet to find this leader.
+    /// Whether nodes left so lately that they may only be reconnecting or restarting, or may be sound and only not reach this leader.
     pub fn is_in_flux(&self) -> bool {
         (self.is_forming() && self.expects_nodes())
             || self.is_taking_over()
+            || self.may_be_cut_off
             || self.roster.iter().all(|(_, node)| node.is_unheard())
     }
 
@@ -74,15 +75,27 @@ impl Membership {
     }
 
     /// Whether it seems to be this leader that is cut off, and not the nodes that it lacks: a standby has long been called
-    /// by one of those, or else this leader hears no standby, and under half of the machines.
+    /// by one of those, or else this leader hears no standby, and has lost enough machines to lose a shard or hears under
+    /// half. A successor that has never heard those machines does not pass the lead on for the first of those reasons.
     pub fn suspects_own_links(&self, coordinators: &Coordinators) -> bool {
-        let patience = SHORTEST_STRANDING.max(self.failure_timeout * 2);
-        let Some(then) = self.now.checked_sub(patience) else { return false };
-        let is_down =
-            |name| self.roster.named(name).is_some_and(|node| self.roster.session_of(node).is_none());
+        let Some(then) = self.now.checked_sub(self.stranding()) else { return false };
         let hears_few = coordinators.are_all_others_silent()
             && 2 * self.machines_where(|node| node.session.is_some()) < self.machines_where(|_| true);
-        coordinators.stranded_since(then).any(is_down) || (hears_few && self.ring_changed_at <= then)
+        let is_long_lost =
+            |node: &Node| node.session.is_none() && node.failed_at.is_some_and(|at| at <= then);
+        let has_lost_several =
+            coordinators.are_all_others_silent() && self.machines_where(is_long_lost) >= self.copies;
+        coordinators.stranded_since(then).any(|name| self.is_down(name))
+            || has_lost_several
+            || (hears_few && self.ring_changed_at <= then)
+    }
+
+    /// Notes any sign that this leader is the one that is cut off. It counts until a standby would have taken over.
+    pub fn review_own_links(&mut self, coordinators: &Coordinators) {
+        let has_sign = coordinators.are_all_others_silent()
+            || coordinators.stranded_since(self.now).any(|name| self.is_down(name));
+        let handed_over_at = self.ring_changed_at + self.stranding() + self.failure_timeout * 2;
+        self.may_be_cut_off = has_sign && self.now < handed_over_at && self.expects_nodes();
     }
 
     /// Whether several machines may still follow the last leader, so that outputs would seem to be on too few.
@@ -101,6 +114,15 @@ impl Membership {
     fn machines_where(&self, counts: impl Fn(&Node) -> bool) -> usize {
         let nodes = self.roster.iter().filter(|(_, node)| counts(node));
         self.roster.count_machines(&Vec::from_iter(nodes.map(|(id, _)| id)))
+    }
+
+    fn is_down(&self, name: &str) -> bool {
+        self.roster.named(name).is_some_and(|node| self.roster.session_of(node).is_none())
+    }
+
+    /// For how long a sign that this leader is cut off must last before it offers the lead.
+    fn stranding(&self) -> Duration {
+        SHORTEST_STRANDING.max(self.failure_timeout * 2)
     }
 
     fn patience(&self) -> Duration {

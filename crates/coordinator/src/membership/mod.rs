@@ -64,6 +64,8 @@ pub struct Membership {
     bypassed: BTreeSet<NodeId>,
     /// Whether the nodes have had their chance to find this leader. Until then nothing counts as lost.
     is_assembled: bool,
+    /// Whether the nodes that have lately failed may only have lost their way to this leader.
+    may_be_cut_off: bool,
     /// Nothing starts before this.
     paused_until: Duration,
 }
@@ -187,6 +189,7 @@ impl Membership {
             ring_changed_at: now,
             bypassed: BTreeSet::new(),
             is_assembled: false,
+            may_be_cut_off: false,
             paused_until: now + failure_timeout.max(ASSEMBLY * 2),
         }
     }

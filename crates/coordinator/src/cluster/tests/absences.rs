@@ -107,8 +107,8 @@ fn the_lead_is_offered_only_for_nodes_that_are_needed_and_that_call_a_standby_bu
 }
 
 #[test]
-fn a_leader_that_hears_no_standby_offers_the_lead_if_it_has_lost_most_machines() {
-    for (dead, offers) in [(2, false), (3, true)] {
+fn a_leader_that_hears_no_standby_offers_the_lead_for_a_shard_and_its_successor_only_for_most_machines() {
+    for (dead, offers, successor_offers) in [(1, false, false), (2, true, false), (3, true, true)] {
         let mut rig = one_job_done(5);
         let process = Process { id: "standby".into(), ..Process::default() };
         rig.act(|cluster| cluster.hello(SessionId(1000), Hello::Standby(process)));
@@ -116,6 +116,10 @@ fn a_leader_that_hears_no_standby_offers_the_lead_if_it_has_lost_most_machines()
         (0..dead).for_each(|node| rig.kill(node));
         rig.wait(20);
         assert_eq!(rig.cluster.should_offer_lead(), offers);
+        rig.change_leader();
+        (dead..5).for_each(|node| rig.start(node));
+        rig.wait(100);
+        assert_eq!(rig.cluster.should_offer_lead(), successor_offers);
     }
 }
 
@@ -129,4 +133,17 @@ fn a_successor_answers_nobody_for_as_long_as_a_leader_without_its_catalogue_keep
     assert!(!rig.cluster.is_assembled());
     rig.wait(2);
     assert!(rig.cluster.is_assembled());
+}
+
+#[test]
+fn a_leader_that_hears_no_standby_calls_nothing_lost_until_one_could_have_taken_over() {
+    let mut rig = one_job_done(4);
+    let process = Process { id: "standby".into(), ..Process::default() };
+    rig.act(|cluster| cluster.hello(SessionId(1000), Hello::Standby(process)));
+    rig.act(|cluster| cluster.goodbye(SessionId(1000)));
+    (0..4).for_each(|node| rig.kill(node));
+    for (seconds, kind) in [(25, ErrorKind::Unavailable), (10, ErrorKind::Lost)] {
+        rig.wait(seconds);
+        assert_eq!(rig.cluster.manifest(JobId(1), &[], &[]).unwrap_err().kind, kind);
+    }
 }
