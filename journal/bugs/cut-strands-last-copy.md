@@ -11,8 +11,8 @@ machines were running and held every shard.
 The other replica then copies from that one, and jobs go on.
 
 **Test.** `crates/coordinator/src/cluster/tests/repair.rs`, `the_last_copy_of_a_shard_is_fetched_from_a_node_that_sits_out_for_a_cut`.
-Without the fix it failed at its first check, of the reason in `status`. The reproduction says `held`.
+Without the fetch no job ran, and 16 shards stayed under-replicated. The reproduction says `held`.
 
 **Cost.** None known.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The new rule was read for copies that it might drop, and it only adds sources. The reproduction holds. No other case was run.

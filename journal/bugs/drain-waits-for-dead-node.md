@@ -14,4 +14,4 @@ fix the node stayed listed. The test beside it shows that one with a last copy s
 
 **Cost.** None known.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The rule was read for a node that might be forgotten with a last copy, and none was found. The reproduction holds.

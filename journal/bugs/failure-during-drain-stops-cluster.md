@@ -13,4 +13,4 @@ Without the fix no pass started. The reproduction says `held`.
 
 **Cost.** None known.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The rule was read, and the reproduction holds. So do 340 new seeds of the simulation, which drains nodes.

@@ -16,4 +16,4 @@ The reproduction says `held`.
 
 **Cost.** None known.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** On a starved host, a load of 76 s ended after 82 s while its node was killed 75 times. No other case was run.

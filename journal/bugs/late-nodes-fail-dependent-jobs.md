@@ -16,4 +16,4 @@ job was not running once the nodes were back. The reproduction says `held`.
 **Cost.** If most machines are gone for good and the leader has changed since, jobs wait with the reason until they are cancelled or their
 snapshot is replaced.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The rule was read, and the reproduction holds. No other case was run.

@@ -8,10 +8,11 @@ crashing them.
 **Cause.** A node took its last process for one that ran out of memory if the count had risen at any time since that process started.
 
 **Fix.** A process reads the count twice a second, and writes down each value that it has outlived. A node that dies of `SIGKILL` cannot
-mark its record, so another program's kill between the second before and its restart is still taken for its own.
+mark its record, so another program's kill between the second before and its restart is still taken for its own:
+[oom-after-sigkill-blames-job](oom-after-sigkill-blames-job.md).
 
-**Test.** `src/daemon/crash_record.rs`, `a_kill_that_the_process_has_outlived_is_not_taken_for_its_own`. It calls the new code, so it was
-not run without the fix. The reproduction says `held`.
+**Test.** `src/daemon/crash_record.rs`, `a_kill_that_the_process_has_outlived_is_not_taken_for_its_own`. It fails if no new count is
+written down. The reproduction says `held`.
 
 **Cost.** One more thread in each node.
 

@@ -9,7 +9,8 @@
 **Fix.** While a load of that name is under way, and no whole snapshot has it, the answer is `busy` and says why. Clients repeat such a
 request, the command line for two minutes, and the job is queued once the load has ended.
 
-**Test.** `crates/coordinator/src/cluster/tests/early_jobs.rs`, `a_rerun_is_put_off_while_its_snapshot_loads`.
+**Test.** `crates/coordinator/src/cluster/tests/early_jobs.rs`, `a_rerun_is_put_off_while_its_snapshot_loads`. Without the fix
+the answer was `NotFound`. On a running cluster the command now exits 0, and the job is done.
 
 **Cost.** None known.
 
