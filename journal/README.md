@@ -97,19 +97,23 @@ One file for each decision: the problem, the options with their numbers, the cho
 One file for each: how it showed, its cause, its fix and its test, what the fix cost, and what the attempt to break it found.
 
 **Open**
+- [A user far back in a batch waits for more than a minute](bugs/batch-users-wait-in-line.md)
 - [Machines' own copies of an input file may differ unnoticed](bugs/copies-differ-in-the-middle.md)
 - [Crashes cost a shared pass its checkpoint](bugs/crashes-cost-shared-checkpoint.md)
 - [The memory that `estimate` gives does not admit the job](bugs/estimate-does-not-admit.md)
 - [A write that etcd forgets is lost if the leader dies before it can write it back](bugs/etcd-and-leader-lost-together.md)
 - [In S3 a removal that comes late can take a later table's `_SUCCESS`](bugs/late-removal-takes-marker.md)
+- [Work waits for as long as another user's load or export lasts](bugs/loads-and-exports-never-yield.md)
 - [A long quoted field whose lines look like rows fails a load](bugs/long-field-of-rows-fails-load.md)
 - [Long headers in many files take more of the coordinator than a request may](bugs/long-headers-swell-coordinator.md)
 - [A lost machine costs jobs their checkpoint](bugs/lost-machine-costs-checkpoint.md)
 - [While most disks hang, their copies count](bugs/most-disks-hang-and-count.md)
 - [A journal without a reserve takes no removal on a disk with no byte left](bugs/no-reserve-and-no-byte-left.md)
+- [A pass that does not save keeps others waiting for minutes](bugs/pass-that-does-not-save-holds-on.md)
 - [A host on which Ray restarts never gets its node back](bugs/ray-host-never-returns.md)
 - [Nodes that are stopped before their disks are mounted leave their data beneath the mounts](bugs/stop-before-mount-hides-data.md)
 - [A stranger's health checks slow every job](bugs/stranger-slows-supersteps.md)
+- [A pass that has often been suspended waits for many minutes](bugs/suspended-pass-waits-ever-longer.md)
 - [Two destinations that hang hold up exports to all others](bugs/two-hung-mounts-stall-exports.md)
 
 **Mended**

@@ -14,4 +14,5 @@ even at the shortest turn of 2 s, 40 users do not fit in a minute. Only the oper
 **Test.** `crates/coordinator/src/cluster/tests/holdups.rs`, `the_last_of_a_batchs_users_gets_a_turn_in_time`, which is expected to fail.
 `the_short_jobs_of_a_user_who_keeps_overtaking_another_in_their_batch_do_not_put_off_her_turn` failed under the earlier rule.
 
-**Cost.** A user who is overtaken for 30 s now has passes of her own batch suspended.
+**Cost.** A user who is overtaken for 30 s now has passes of her own batch suspended. In the state machine, a night of 200 jobs of about 25 s
+and 40 users, in scarce memory, went from no resumption to 64, and from 778 s to 830 s. With jobs of about 45 s it went from 178 to 197, and from 1,537 s to 1,553 s.

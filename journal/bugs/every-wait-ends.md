@@ -24,8 +24,9 @@ groups, two snapshots, exports, cancellations and passes that overrun their memo
 has the two reports that had no script. Both fail on the earlier scheduler.
 
 **Cost.** Where memory is scarce and a batch starts no pass for 30 s, its idle users now suspend each other, at a checkpoint and a restore each time.
-On one host such users start passes beyond the usual memory, within `--memory`. In the state machine, a night of 200 jobs and 40 users had no suspension
-with jobs of about 25 s, and 178 resumptions with jobs of about 45 s.
+On one host such users start passes beyond the usual memory, within `--memory`. A night of 40 users on 60 million edges, with three nodes of 270 MiB on one
+busy core, had 26 suspensions and took 5% more processor time. Its last user began after 55 s, and not after 371 s. That was measured before
+[overtaking was mended](batch-users-wait-in-line.md), as was the night below.
 
 **Attempt to break it.** Four limits were confirmed, and three of them narrowed. What is left of each is open: [loads and exports](loads-and-exports-never-yield.md),
 [the line within a batch](batch-users-wait-in-line.md), [often suspended passes](suspended-pass-waits-ever-longer.md) and [passes that do not save](pass-that-does-not-save-holds-on.md).

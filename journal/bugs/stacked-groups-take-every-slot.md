@@ -14,4 +14,4 @@ as the reproduction does, and fails when claims are taken out. The reproduction 
 
 **Cost.** That of [the rule](every-wait-ends.md).
 
-**Attempt to break it.** The second test was written for this, and found nothing more.
+**Attempt to break it.** The reproduction was run again and says `held`. The second test was written for this, and found nothing more.
