@@ -29,3 +29,8 @@ For a leader that dies, no small and sound mend was found. The write must be som
 Waiting for all three members of etcd would stop the cluster whenever one is down, which is just when this happens. A copy
 on the leader's own disk helps only if that machine returns, and then needs a second journal with its own rules for a full,
 old or hung disk. Standbys hold no contents, and one that did would have to acknowledge every write.
+
+That half had a gap. A leader that came back after the successor had taken over, but before it had disowned its term, saved its
+backup and let the catalogue go, so the cluster stood still until somebody restored it. It now keeps the catalogue for as long as
+a disowning could still let it write back. See `crates/catalogue/tests/model.rs`,
+`a_leader_writes_back_over_a_rival_that_it_saw_lead_before_that_disowned_its_term`, which failed before.

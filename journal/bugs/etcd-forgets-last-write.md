@@ -34,3 +34,12 @@ about 200 bytes in etcd's head.
 
 With one of four machines paused, commands took no longer. With three paused, the first took 2 s and the next ones did not.
 The changed test is as strict, since it now asks of the last leader that nothing be lost, and of a standby that it refuse.
+
+A second attempt ran three coordinators through random cuts, lost replies, restarts, restores and disowned terms, over a store
+that comes back in any state that it ever had (`crates/catalogue/tests/model.rs`). On a sound store nothing was lost and a
+leader was always found. On the other, 27 of 1,500 seeds had a write-back replace acknowledged writes. Two things were mended
+together. A write-back that was cut short left a head that claimed writes which its log lacked, so its successor could take the
+true catalogue for its own past; the head now names those terms only once the contents are written, which costs one more swap.
+And a process had one mark for all its terms, so it took a term that it had led on another branch for an unfinished write-back;
+it now has a new mark for each log that it reads. None of 4,000 seeds fails now. The model has no coordinator of an earlier
+build. Such heads have no mark, so two of them with the same term cannot be told apart.

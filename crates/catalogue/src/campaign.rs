@@ -27,6 +27,7 @@ struct Kept {
     contents: Arc<Contents>,
     /// Whether the store has been seen to lack some of the contents.
     is_forgotten: bool,
+    is_rescued: bool,
 }
 
 /// A coordinator's handle on the catalogue.
@@ -140,13 +141,10 @@ impl Catalogue {
         task.join_all().await.pop().expect("one task was spawned")
     }
 
-    /// What this process puts in its heads under this name.
-    fn mark(&self, name: &str) -> u32 {
-        phantom_runtime::checksum(format!("{} {name}", self.seed).as_bytes())
-    }
-
+    /// One process may lead two catalogues that have parted, so it has a new mark for each log that it reads.
     fn successor(&self, head: &Head, name: &str, spent_term: u64) -> Head {
-        let mut successor = head.successor(name, self.mark(name), spent_term);
+        let mark = phantom_runtime::checksum(format!("{} {name} {}", self.seed, head.sequence).as_bytes());
+        let mut successor = head.successor(name, mark, spent_term);
         // A store that is not shared cannot go back under a running leader, and its room may be short.
         if !self.store.is_shared() {
             successor.ancestors.clear();
@@ -157,15 +155,13 @@ impl Catalogue {
     /// Makes `name` the leader if the head is still `seen`, and reads the log or writes it back.
     async fn take_over(&self, name: &str, seen: Option<Bytes>) -> Result<(Leader, Contents), Deposed> {
         let found = Head::decode_or_blank(seen.as_deref())?;
-        let forgotten = self.kept.lock().clone();
+        let forgotten = self.forgotten_by(&found);
         let head = match &forgotten {
-            // The log stays the store's until the contents have been written.
+            // The log stays the store's until the contents have been written, and so do the ancestors.
             Some(Kept { last, .. }) => Head {
                 sequence: found.sequence.max(self.high_water.load(Relaxed)) + 1,
-                start: found.start,
-                end: found.end,
-                is_damaged: found.is_damaged,
-                ..self.successor(last, name, found.term.max(self.spent_term))
+                mark: last.mark,
+                ..self.successor(&found, name, last.term.max(self.spent_term))
             },
             None => {
                 found.check_log()?;
@@ -174,19 +170,21 @@ impl Catalogue {
         };
         let mut log = Log::take_over(self.store.clone(), self.high_water.clone(), seen, head).await?;
         match forgotten {
-            Some(Kept { contents, .. }) => {
+            Some(Kept { last, contents, .. }) => {
                 warn!("the store has forgotten writes, which are now written again; see docs/etcd.md");
                 log.replace(&contents).await?;
-                *self.kept.lock() = None;
+                log.descend_from(&last).await?;
             }
             None => log.replay().await?,
         }
         let contents = log.copy_contents().await?;
+        *self.kept.lock() = None;
         info!(term = log.term(), "leading");
         let kept = self.kept.clone();
         let bequeath = move |log: Log| {
             let (last, contents) = log.into_parts();
-            *kept.lock() = Some(Kept { last, contents: contents.into(), is_forgotten: false });
+            *kept.lock() =
+                Some(Kept { last, contents: contents.into(), is_forgotten: false, is_rescued: false });
         };
         Ok((Leader::start(log, self.store.is_shared(), bequeath), contents))
     }
@@ -197,20 +195,35 @@ impl Catalogue {
     async fn head(&self) -> Result<Option<Bytes>, Error> {
         let head = self.store.head().await?;
         let found = Head::decode_or_blank(head.as_deref())?;
-        let mut kept = self.kept.lock();
-        if let Some(Kept { last, contents, is_forgotten }) = kept.take_if(|kept| !found.is_behind(&kept.last))
-            && (is_forgotten || !found.may_descend_from(&last))
-        {
-            (self.rescue)(Backup { term: last.term, contents: Arc::unwrap_or_clone(contents) });
-        }
-        kept.iter_mut().for_each(|kept| kept.is_forgotten = true);
+        self.review_kept(&found);
         let now = found.sequence;
         match self.high_water.fetch_max(now, Relaxed) {
-            seen if seen > now && kept.is_none() => Err(Error::new(format_args!(
+            seen if seen > now && self.forgotten_by(&found).is_none() => Err(Error::new(format_args!(
                 "the catalogue has gone back from write {seen} to write {now}; see docs/etcd.md"
             ))),
             _ => Ok(head),
         }
+    }
+
+    /// What must be written back over a store with this head.
+    fn forgotten_by(&self, found: &Head) -> Option<Kept> {
+        self.kept.lock().clone().filter(|kept| found.is_behind(&kept.last))
+    }
+
+    /// Rescues the kept catalogue if it is needed and may not be written back, and lets it go unless that can still change.
+    fn review_kept(&self, found: &Head) {
+        let mut slot = self.kept.lock();
+        let Some(kept) = slot.as_mut() else { return };
+        if found.is_behind(&kept.last) {
+            kept.is_forgotten = true;
+            return;
+        }
+        if !kept.is_rescued && (kept.is_forgotten || !found.may_descend_from(&kept.last)) {
+            kept.is_rescued = true;
+            (self.rescue)(Backup { term: kept.last.term, contents: Contents::clone(&kept.contents) });
+        }
+        // A rival that took over on the old catalogue may yet disown its term.
+        slot.take_if(|kept| !Head { is_disowned: true, ..found.clone() }.is_behind(&kept.last));
     }
 
     /// Waits until the leader seems to be gone, and returns the head as it then is.
@@ -220,11 +233,11 @@ impl Catalogue {
             match self.head().await {
                 Ok(None) => return None,
                 Ok(Some(head)) => {
-                    let was_ours = Head::decode(&head).is_ok_and(|head| head.leader == name);
+                    let is_ours_to_take = Head::decode(&head)
+                        .is_ok_and(|head| head.leader == name || self.forgotten_by(&head).is_some());
                     watched.take_if(|(seen, _)| *seen != head);
                     let (_, since) = watched.get_or_insert_with(|| (head.clone(), Instant::now()));
-                    let is_behind = self.kept.lock().is_some();
-                    if was_ours || is_behind || !self.store.is_shared() || since.elapsed() >= patience {
+                    if is_ours_to_take || !self.store.is_shared() || since.elapsed() >= patience {
                         return Some(head);
                     }
                 }

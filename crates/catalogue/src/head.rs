@@ -25,7 +25,8 @@ pub(crate) struct Head {
     /// Set while a restore replaces a damaged head, so that the empty log is not taken for a new catalogue.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_damaged: bool,
-    /// Tells the leader's process from all others. A store that has gone back, or has been emptied, gives out terms again.
+    /// Tells this term, and those in which its leader wrote it back, from all others. A store that has gone back, or has
+    /// been emptied, gives out terms again.
     #[serde(default)]
     pub mark: u32,
     /// The terms that led to this one, the latest first.
@@ -90,7 +91,7 @@ impl Head {
 
     /// Whether a store with this head has forgotten writes of the leader that ended at `last`, and has none of another's.
     pub fn is_behind(&self, last: &Self) -> bool {
-        // A later term of the same process is an attempt to write back that was cut short.
+        // A later term with the same mark is an attempt to write back that was cut short.
         let is_unfinished = |Position(term, mark, _)| mark == last.mark && term > last.term;
         self.lineage().next().is_some_and(is_unfinished)
             || last.descends_from(self) && !self.descends_from(last)
@@ -108,6 +109,11 @@ impl Head {
         (!self.is_disowned).then_some(own).into_iter().chain(self.ancestors.iter().copied())
     }
 
+    /// The ancestors of a head that descends directly from this one.
+    pub fn as_ancestors(&self) -> Vec<Position> {
+        self.lineage().filter(|position| position.0 > 0).take(ANCESTORS).collect()
+    }
+
     /// The head with which `leader` takes over from this one, in a term after `spent_term`.
     pub fn successor(&self, leader: &str, mark: u32, spent_term: u64) -> Self {
         Self {
@@ -120,7 +126,7 @@ impl Head {
             is_damaged: self.is_damaged,
             mark,
             is_disowned: false,
-            ancestors: self.lineage().filter(|position| position.0 > 0).take(ANCESTORS).collect(),
+            ancestors: self.as_ancestors(),
         }
     }
 }

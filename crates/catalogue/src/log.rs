@@ -138,6 +138,11 @@ impl Log {
         self.compact().await
     }
 
+    /// Records that the log now has all the writes of the term that ended at `last`.
+    pub async fn descend_from(&mut self, last: &Head) -> Result<(), Deposed> {
+        self.advance(Head { ancestors: last.as_ancestors(), ..self.head.clone() }, None).await
+    }
+
     /// Marks this term as one that an earlier leader may write over.
     pub async fn disown(&mut self) -> Result<(), Deposed> {
         self.advance(Head { is_disowned: true, ..self.head.clone() }, None).await
