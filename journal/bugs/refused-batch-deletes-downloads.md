@@ -24,4 +24,16 @@ folder until the next `submit --out` of that name. After a refusal the earlier t
 status.
 
 **Attempt to break it.** Its author tried `--out .`, a bucket's root, a job's folder that is a link, a full disk, and a process
-that cannot make hard links. All held. Nobody else has tried yet.
+that cannot make hard links. All held.
+
+A second attempt found three faults, now mended. DuckDB looks into hidden folders, so `DIR/*/*.parquet` read the earlier table
+as if it were tonight's; files that are aside now end in `.phantom-aside`. A user's own `result.parquet` in a folder called
+`.earlier-NAME` was overwritten, a copy that a link of that name led to was deleted, and a file of that name failed the command;
+all are now left alone, and the earlier table then stays until its job has ended
+(`a_users_own_folder_link_or_file_in_the_place_for_an_earlier_table_is_left_alone`). And of two commands at once, one could fail
+because the other had removed the hidden folder (`a_table_that_is_set_aside_may_be_removed_by_two_commands_at_once`).
+Commands were killed at random 150 times on a disk and 15 times in a mock of S3: a whole table was always in one of the two
+places, and the next command cleared up. A name of 200 bytes, the longest, works. Spark was not tried.
+
+The changed tests are as strict for a job that fails. For a batch that is refused they now demand the opposite of what they did,
+since nothing may be removed before its replacement is whole unless its job has failed.

@@ -75,7 +75,7 @@ impl JobFolders<'_> {
     /// Removes what was set aside for a job whose result is now in its folder.
     pub async fn forget_earlier(self, job: &JobStatus) -> Result<()> {
         let is_stale = is_superseded_by(job);
-        let forget = move |folder: &str| output::withdraw_with_folder(&output::aside(folder), is_stale);
+        let forget = move |folder: &str| output::forget_aside(folder, is_stale);
         in_folder(&self.0.join(&job.name), forget).await
     }
 
@@ -84,7 +84,7 @@ impl JobFolders<'_> {
         let is_stale = is_superseded_by(job);
         let withdraw = move |folder: &str| {
             output::withdraw_with_folder(folder, is_stale)?;
-            output::withdraw_with_folder(&output::aside(folder), is_stale)
+            output::forget_aside(folder, is_stale)
         };
         in_folder(&self.0.join(&job.name), withdraw).await
     }

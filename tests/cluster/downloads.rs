@@ -90,7 +90,9 @@ fn a_command_that_is_killed_leaves_the_earlier_table_neither_lost_nor_under_the_
     waiting.kill()?;
     waiting.wait()?;
     emptied?;
-    assert_eq!(fs::read(fixture.path("out/.earlier-near/result.parquet"))?, copy);
+    assert_eq!(fs::read(fixture.path("out/.earlier-near/result.parquet.phantom-aside"))?, copy);
+    // DuckDB's `out/*/*.parquet` would match a file in a hidden folder too.
+    assert_eq!(names(&fixture.path("out/.earlier-near")), ["_SUCCESS", "result.parquet.phantom-aside"]);
 
     fixture.command("cancel 2").succeed()?;
     search(&fixture, "mistyped")?.words("--await-load 100ms").fail(&["mistyped"])?;
@@ -119,6 +121,32 @@ fn a_job_that_fails_late_leaves_the_table_of_a_later_run() -> Result<()> {
     assert!(!status.success());
     assert_eq!(names(&fixture.path("out/near")), ["_SUCCESS", "result.parquet"]);
     Ok(())
+}
+
+#[test]
+fn a_users_own_folder_link_or_file_in_the_place_for_an_earlier_table_is_left_alone() -> Result<()> {
+    let fixture = two_nights()?;
+    let aside = fixture.path("out/.earlier-near");
+    let kept = fixture.path("kept");
+    search(&fixture, "monday")?.succeed()?;
+    fixture.command("result 1").path("--out", &kept).succeed()?;
+    let survives_two_nights = |file: &Path| {
+        let before = fs::read(file)?;
+        search(&fixture, "monday")?.succeed()?;
+        assert_eq!(names(&fixture.path("out/near")), ["_SUCCESS", "result.parquet"]);
+        search(&fixture, "tuesday")?.fail(&["no result"])?;
+        assert!(!fixture.path("out/near").exists());
+        assert_eq!(fs::read(file)?, before);
+        search(&fixture, "monday")?.succeed().map(drop)
+    };
+    std::os::unix::fs::symlink(&kept, &aside)?;
+    survives_two_nights(&kept.join("result.parquet"))?;
+    fs::remove_file(&aside)?;
+    fs::rename(&kept, &aside)?;
+    survives_two_nights(&aside.join("result.parquet"))?;
+    survives_two_nights(&fixture.write("out/.earlier-near/result.parquet", "mine")?)?;
+    fs::remove_dir_all(&aside)?;
+    survives_two_nights(&fixture.write("out/.earlier-near", "mine")?)
 }
 
 #[test]

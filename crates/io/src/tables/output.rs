@@ -9,7 +9,8 @@ use std::path::Path;
 use std::{io, thread};
 
 use crate::tables::publish::{
-    self, ATTEMPTS, Change, Contents, Outcome, OwnFile, Place, Source, Turn, cannot_write, contested,
+    self, ASIDE_SUFFIX, ATTEMPTS, Change, Contents, Outcome, OwnFile, Place, Source, Turn, cannot_write,
+    contested,
 };
 pub use crate::tables::publish::{
     DRAFT_PREFIX, DRAFT_SUFFIX_LENGTH, LABEL_KEY, Origin, RESULT_FILE, SUCCESS_FILE, Shape,
@@ -102,6 +103,18 @@ pub fn aside(folder: &str) -> String {
     format!("{parent}/{ASIDE_PREFIX}{name}")
 }
 
+/// That place and its contents, unless it is a link, a file, or a folder with a table that was not set aside there.
+fn own_aside(folder: &str) -> Result<Option<(Place, Contents)>, Error> {
+    let place = Place::at(&aside(folder));
+    if !place.is_s3() && std::fs::symlink_metadata(&place.path).is_ok_and(|it| !it.is_dir()) {
+        return Ok(None);
+    }
+    let contents = survey(&place)?;
+    let is_own =
+        contents.obstacle.is_none() && contents.visible.iter().all(|file| file.name.ends_with(ASIDE_SUFFIX));
+    Ok(is_own.then_some((place, contents)))
+}
+
 /// Moves the whole table of one job out of its readers' sight, if it `is_stale`, and says whether there was one. It is
 /// whole in at least one of the two places throughout.
 pub fn set_aside(folder: &str, is_stale: impl Fn(&Origin) -> bool) -> Result<bool, Error> {
@@ -112,31 +125,36 @@ pub fn set_aside(folder: &str, is_stale: impl Fn(&Origin) -> bool) -> Result<boo
     if !contents.has_marker || origins.is_empty() || !origins.iter().all(may_go) {
         return Ok(false);
     }
-    let aside = Place::at(&aside(folder));
+    let taken = || Error::at(aside(folder), "this is not a folder that Phantom made");
+    let (aside, _) = own_aside(folder)?.ok_or_else(taken)?;
     aside.create().map_err(|error| cannot_write(&aside.path, error))?;
-    change(&aside, true, |turn, _| Ok(Some(copy_of(&place, &contents, turn))))?;
+    change(&aside, true, |turn, _| Ok(Some(copy_of(&place, &contents, turn, ASIDE_SUFFIX))))?;
     withdraw(folder, |origin| origins.contains(&origin)).map(|()| true)
 }
 
 /// Undoes [`set_aside`], unless another table has come since.
 pub fn bring_back(folder: &str) -> Result<(), Error> {
-    let aside = Place::at(&aside(folder));
-    let earlier = survey(&aside)?;
-    if !earlier.has_marker {
+    let Some((aside, earlier)) = own_aside(folder)?.filter(|(_, earlier)| earlier.has_marker) else {
         return Ok(());
-    }
+    };
     let place = Place::at(folder);
     place.create().map_err(|error| cannot_write(folder, error))?;
     change(&place, false, |turn, contents| {
         contents.admit(&place, Shape::Exported)?;
-        Ok((!contents.has_marker).then(|| copy_of(&aside, &earlier, turn)))
+        Ok((!contents.has_marker).then(|| copy_of(&aside, &earlier, turn, "")))
     })?;
     withdraw_with_folder(&aside.path, |_| true)
 }
 
+/// Removes the table that was set aside from `folder`, if it `is_stale`.
+pub fn forget_aside(folder: &str, is_stale: impl Fn(&Origin) -> bool) -> Result<(), Error> {
+    own_aside(folder)?.map_or(Ok(()), |(aside, _)| withdraw_with_folder(&aside.path, is_stale))
+}
+
 /// As [`withdraw`], and removes the folder too if that leaves it empty.
 pub fn withdraw_with_folder(folder: &str, is_stale: impl Fn(&Origin) -> bool) -> Result<(), Error> {
-    withdraw(folder, is_stale)?;
+    // Another command may remove the folder meanwhile, and a second look then finds nothing to do.
+    withdraw(folder, &is_stale).or_else(|_| withdraw(folder, &is_stale))?;
     if !s3::is_s3(folder) {
         // This fails, as it should, if the folder holds anything.
         let _ = std::fs::remove_dir(folder);
@@ -144,12 +162,12 @@ pub fn withdraw_with_folder(folder: &str, is_stale: impl Fn(&Origin) -> bool) ->
     Ok(())
 }
 
-/// The change by which a `turn` publishes the table that `place` holds.
-fn copy_of(place: &Place, contents: &Contents, turn: &Turn) -> Change {
+/// The change by which a `turn` publishes the table that `place` holds, with this `suffix` after each name.
+fn copy_of(place: &Place, contents: &Contents, turn: &Turn, suffix: &str) -> Change {
     let copy = |file: &OwnFile| {
         let name =
             file.part().map_or(RESULT_FILE.to_owned(), |(version, shard)| turn.name_part(version, shard));
-        (Source::Elsewhere(place.clone(), file.name.clone()), name)
+        (Source::Elsewhere(place.clone(), file.name.clone()), name + suffix)
     };
     Change { new: contents.visible.iter().map(copy).collect(), ..Change::default() }
 }

@@ -9,6 +9,9 @@ use super::{
 };
 use crate::tables::{Error, owners};
 
+/// What follows the name of a file that is set aside. DuckDB looks into hidden folders, and would read `*.parquet` there.
+pub const ASIDE_SUFFIX: &str = ".phantom-aside";
+
 /// How often a folder is listed again, if it changes while its files are read.
 const RELISTINGS: usize = 8;
 
@@ -122,12 +125,16 @@ impl Contents {
 
 /// Whether Phantom gives this name to a file of a table.
 pub(super) fn is_table_name(name: &str) -> bool {
-    name == RESULT_FILE || exported_part(name).is_some()
+    without_aside_suffix(name) == RESULT_FILE || exported_part(name).is_some()
+}
+
+fn without_aside_suffix(name: &str) -> &str {
+    name.strip_suffix(ASIDE_SUFFIX).unwrap_or(name)
 }
 
 /// Reads `part-VERSION-SHARD.parquet`, or `part-VERSION-SHARD-TURN.parquet`.
 fn exported_part(name: &str) -> Option<(&str, u32)> {
-    let stem = name.strip_prefix("part-")?.strip_suffix(".parquet")?;
+    let stem = without_aside_suffix(name).strip_prefix("part-")?.strip_suffix(".parquet")?;
     let before_turn = || stem.rsplit_once('-').filter(|(_, turn)| is_hash(turn)).map(|(rest, _)| rest);
     version_and_shard(stem).or_else(|| version_and_shard(before_turn()?))
 }

@@ -15,7 +15,7 @@ mod turn;
 
 use std::io;
 
-pub(super) use contents::{Contents, OwnFile, version_and_shard};
+pub(super) use contents::{ASIDE_SUFFIX, Contents, OwnFile, version_and_shard};
 pub use origin::{LABEL_KEY, Origin, Shape};
 pub(super) use place::{Kind, Place, for_each};
 pub(super) use surroundings::{refuse_enclosing_table, refuse_partitions};

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use phantom_format::columns::{Column, Field, Kind};
 use serde_json::json;
 
-use super::{LABEL_KEY, Origin, Outcome, Place, SUCCESS_FILE};
+use super::{ASIDE_SUFFIX, LABEL_KEY, Origin, Outcome, Place, SUCCESS_FILE};
 use crate::tables::staging::Folder;
 use crate::tables::{ParquetWriter, output};
 
@@ -105,7 +105,8 @@ impl Act {
 fn seen(path: &str) -> (bool, Vec<u64>) {
     let place = Place::at(path);
     let entries = place.entries().unwrap();
-    let files = entries.iter().filter(|entry| entry.name.ends_with(".parquet"));
+    let files =
+        entries.iter().filter(|entry| entry.name.trim_end_matches(ASIDE_SUFFIX).ends_with(".parquet"));
     let jobs = files.map(|entry| Origin::of(&place, entry).unwrap().unwrap().job.unwrap().0).collect();
     (place.has(SUCCESS_FILE).unwrap(), jobs)
 }
@@ -305,6 +306,23 @@ fn a_table_that_is_set_aside_is_whole_somewhere_throughout_and_comes_back_unless
             assert!(Place::at(&aside).entries().unwrap().is_empty());
         });
     }
+}
+
+#[test]
+fn a_table_that_is_set_aside_may_be_removed_by_two_commands_at_once() {
+    let root = tempfile::tempdir().unwrap();
+    let path = format!("{}/near", root.path().display());
+    Act::Download(1).complete(&path);
+    assert!(output::set_aside(&path, |_| true).unwrap());
+    let has_raced = std::cell::Cell::new(false);
+    let race = |_: &Origin| {
+        if !has_raced.replace(true) {
+            output::forget_aside(&path, |_| true).unwrap();
+        }
+        true
+    };
+    output::forget_aside(&path, race).unwrap();
+    assert!(has_raced.get() && !std::fs::exists(output::aside(&path)).unwrap());
 }
 
 #[test]
