@@ -109,6 +109,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A lost machine costs jobs their checkpoint](bugs/lost-machine-costs-checkpoint.md)
 - [While most disks hang, their copies count](bugs/most-disks-hang-and-count.md)
 - [A journal without a reserve takes no removal on a disk with no byte left](bugs/no-reserve-and-no-byte-left.md)
+- [A node that was killed outright takes another program's out-of-memory kill for its own](bugs/oom-after-sigkill-blames-job.md)
 - [A pass that does not save keeps others waiting for minutes](bugs/pass-that-does-not-save-holds-on.md)
 - [A host on which Ray restarts never gets its node back](bugs/ray-host-never-returns.md)
 - [Nodes that are stopped before their disks are mounted leave their data beneath the mounts](bugs/stop-before-mount-hides-data.md)
@@ -205,6 +206,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A folder that was away for a second cost both copies](bugs/renamed-folder-deletes-data.md)
 - [Repair took nodes past their memory limit](bugs/repair-passes-memory-limit.md)
 - [A repeated `submit --out --key` deleted its own downloads](bugs/repeated-key-deletes-downloads.md)
+- [A rerun during its snapshot's load said that there is no such snapshot](bugs/rerun-during-load-finds-no-snapshot.md)
 - [A restore brought revoked tokens back](bugs/restore-brings-tokens-back.md)
 - [Removing a snapshot after a restore destroyed results that the backup did not list](bugs/restore-then-rm-loses-results.md)
 - [Resumed betweenness passed the memory limit](bugs/resumed-betweenness-passes-memory.md)
