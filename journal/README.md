@@ -89,7 +89,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [A rough graph, and random nights that look for cliffs](rough-night.md), and [hunting for those cliffs](cliffs.md)
 - [A reference that can be believed](reference.md)
 - [Checking every answer at the real size](lifted-graph.md), and [rehearsing that size](real-size.md)
-- [The baseline](baseline.md)
+- [The baseline](baseline.md), and [what the mends cost a night](cost-of-the-mends.md)
 - [Making the peers as fast as we could](peer-baselines.md)
 
 ## Bugs
@@ -104,6 +104,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A write that etcd forgets is lost if the leader dies before it can write it back](bugs/etcd-and-leader-lost-together.md)
 - [In S3 a removal that comes late can take a later table's `_SUCCESS`](bugs/late-removal-takes-marker.md)
 - [Work waits for as long as another user's load or export lasts](bugs/loads-and-exports-never-yield.md)
+- [A decimal of more than 15 digits is rounded](bugs/long-decimals-are-rounded.md)
 - [A long quoted field whose lines look like rows fails a load](bugs/long-field-of-rows-fails-load.md)
 - [Long headers in many files take more of the coordinator than a request may](bugs/long-headers-swell-coordinator.md)
 - [A lost machine costs jobs their checkpoint](bugs/lost-machine-costs-checkpoint.md)

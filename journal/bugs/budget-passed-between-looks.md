@@ -15,6 +15,7 @@ already did for the outer one. Its limits are unchanged.
 
 **Test.** `work_that_touches_a_huge_page_between_safe_points_is_stopped_in_time` in that file. Without the fix it peaked at
 269,574,144 bytes of 268,435,456.
+With the fix its whole file passed 200 times in a row on a busy host, and 200 more at `c63bd89`.
 
 **Cost.** A node that has allocated more than its limit, and is within 256 MB of that limit, reads `/proc/self/statm` more often.
 Not measured.

@@ -14,6 +14,7 @@ a relay, and spares are freed before the limit is passed. The bound is unchanged
 
 **Test.** `bundles_that_wait_for_a_socket_count_against_the_backlog` in `crates/transport/tests/exchange.rs`. Without the fix a
 sender held 1,705,808 bytes where 589,824 are allowed.
+With the fix its whole file passed 200 times in a row on a busy host, and 200 more at `c63bd89`.
 
 **Cost.** A node stops producing sooner when its sockets are full. Not measured.
 

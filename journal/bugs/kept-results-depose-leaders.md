@@ -25,4 +25,4 @@ with that snapshot whenever the round with a sound result came, and the result s
 sits through a whole sweep for objects that have been sought less often.
 `what_is_beyond_repair_does_not_starve_a_result_that_only_a_later_round_reaches` had 32 copies of 64 without that.
 The reproduction, which leaves the leader a 40th of a core and asks for a quiet host, was run twice more. At a load average near 200 on 32
-cores one leader fell, with no heavy event in its log, and the cause was not found. Near 90 none fell. It has yet to run on a quiet host.
+cores one leader fell, with no heavy event in its log, and the cause was not found. Near 90 none fell. On a quiet host, at `09327ee`, it says `held`.
