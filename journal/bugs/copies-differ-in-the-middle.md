@@ -1,16 +1,24 @@
-# Machines' own copies of an input file may differ unnoticed
+# Machines' own copies of an input file could differ unnoticed
 
-**State:** open.
+**State:** mended.
 
-**How it showed.** With a pretended stamp, a machine accepted its own copy of a file, which had the planned length and the same
-first and last 16 KiB, and another row in between. Its splits would come from that copy, and the snapshot would mix the two.
+**How it showed.** A machine accepted its own copy of a file, which had the planned length and the same first and last 16 KiB, and
+another row in between. Its splits came from that copy, and the snapshot mixed the two.
 
-**Cause.** No machine reads more than its own splits, and files on different machines have no identity in common. The same holds
-on a shared file system if a folder is swapped for an older one whose files have the same lengths and times, before a machine's
-first read.
+**Cause.** No machine read more than its own splits, and files on different machines have no identity in common.
 
-**What was tried.** Lengths, times of change and both ends of each copy are [now compared](input-replaced-mixes-rows.md), which
-catches a copy that is stale in the usual ways. To be certain, every machine would have to read and hash all of every file.
+**Fix.** Before anything is read, each node tries to prove that it has the planned file itself: the same inode and time of change,
+under one kernel or on a file system whose server numbers the inodes. A file of which any node cannot prove that is hashed whole
+by every node that reads any of it, and by one witness for all files, and the load fails unless the digests agree
+(`crates/ingest/src/copies.rs`). The witness is a node that has the planned files, if there is one. Every read is held to the
+stamp under which the file was hashed. A copy must also have the footer or the first line that the plan was made from, so the
+snapshot is a right reading of the witness's copies even if only the coordinator has the planned ones.
 
-**Test.** `crates/io/src/tables/notes.rs`, `another_machine_refuses_a_copy_of_the_same_length_that_differs_in_the_middle`, which
-is expected to fail.
+**Test.** `tests/cluster/input.rs`, `a_machines_own_copies_are_read_only_if_they_are_the_same_throughout`, in which a node has its
+own copies in a mount namespace. The proof on a shared file system is tested with pretended stamps in `stamp.rs`; NFS was not tried.
+
+**Cost.** One host, S3 and shared file systems hash only footers and first lines, and a load has two more barriers. With copies, or
+a mount that makes up inodes such as s3fs, each node first reads all of every file of which it has a split, and the witness reads
+all of the input. A stamp has two new fields.
+
+**Attempt to break it.** Not yet made.

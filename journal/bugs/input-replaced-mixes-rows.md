@@ -23,6 +23,6 @@ have a new field.
 
 **Attempt to break it.** With pretended stamps, another machine accepted a replacement of the same length and age that came before
 its first read, and any older copy of the same length. It now refuses a file that has changed since the plan, and a copy whose
-first or last 16 KiB differ (two more tests in `notes.rs`, which failed before). A copy that differs only in between is
-[open](copies-differ-in-the-middle.md). A container on the coordinator's host now counts as another machine, where its own copy
+first or last 16 KiB differ (two more tests in `notes.rs`, which failed before). A copy that differs only in between was
+[mended later](copies-differ-in-the-middle.md). A container on the coordinator's host now counts as another machine, where its own copy
 has another inode: a node in a mount namespace of its own loaded an equal copy, and refused a different one. NFS was not tried.

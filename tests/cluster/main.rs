@@ -16,6 +16,7 @@ mod exports;
 mod fixture;
 mod groups;
 mod hung_destination;
+mod input;
 mod large_values;
 mod lifted;
 mod memory;

@@ -3,7 +3,7 @@
 //! Every node calls [`load_topology`] and stores the [`NumberedRows`] that it hands out, reads its share of the input, and goes
 //! through the same bulk-synchronous rounds. `pipeline` has them in order:
 //!
-//! 1. `string_ids`: string ids, if there are any, are sorted to give each an integer key.
+//! 1. The nodes' `copies` of the files are compared, and `string_ids`, if there are any, are sorted to give each an integer key.
 //! 2. `edges`: each node reads its edges, and keeps them.
 //! 3. `ghosts`: it tells the hash shards of their distinct ends how many of its edges name them.
 //! 4. `vertex_ids`: the ids of the vertex table go to their hash shards too, which then rank their `vertices`.
@@ -36,6 +36,7 @@
 mod blocks;
 mod budget;
 mod columns;
+mod copies;
 mod edges;
 mod ends;
 mod ghosts;

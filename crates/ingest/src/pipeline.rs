@@ -20,7 +20,7 @@ use crate::string_ids::StringIds;
 use crate::summary::{ShardSummary, Summary};
 use crate::vertex_ids;
 use crate::vertices::VertexTables;
-use crate::{blocks, ghosts};
+use crate::{blocks, copies, ghosts};
 
 /// Does this node's part of a load, except for the properties: all that a layout is built from. As soon as the edges
 /// have been shuffled, it gives `numbered` the rest of the load, which may run beside this or after it.
@@ -66,6 +66,7 @@ async fn store_topology(
     numbered: oneshot::Sender<NumberedRows>,
 ) -> Result<Summary> {
     let SavedWork { edges, placement: backup } = saved;
+    copies::compare(loader, rounds).await?;
     let mut string_ids =
         if loader.source.has_text_ids() { Some(StringIds::assign_keys(loader, rounds).await?) } else { None };
     edges.read(loader, rounds, string_ids.as_ref()).await?;

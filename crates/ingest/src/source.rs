@@ -2,11 +2,12 @@
 //!
 //! Splits are numbered through both tables, those of the vertex table first. Each is read by one node.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use phantom_bsp::Error;
 use phantom_format::columns::Field;
-use phantom_io::tables::{Chunks, IdKind, Notes, Plan};
+use phantom_io::tables::{Chunks, IdKind, Notes, Original, Plan};
 use serde::{Deserialize, Serialize};
 
 /// The planned input of a load.
@@ -149,6 +150,12 @@ impl Source {
             }
             Self::Generated(plan) => nth(plan, index).expect(IN_PLAN).read_with_properties(properties),
         }
+    }
+
+    /// The files on disks that some of this node's `splits` are in, unless the graph is generated.
+    pub(crate) fn originals(&self, splits: &[usize]) -> Option<BTreeSet<Original>> {
+        let (Self::Files(plan) | Self::Share(Share { plan, .. })) = self else { return None };
+        Some(splits.iter().filter_map(|&split| nth(plan, self.index_in_plan(split))?.original()).collect())
     }
 
     /// Where one of this node's splits is among those of the plan that it has.

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::tables::stamp::{self, Stamp};
-use crate::tables::{Error, s3};
+use crate::tables::{Digest, Error, s3};
 
 /// Why a file is not read further.
 pub const CHANGED: &str = "it changed during the load; load it again once it has been written";
@@ -74,7 +74,13 @@ impl File {
         if planned.is_comparable(&here) {
             return Ok(Some(planned));
         }
-        if here.contradicts(&planned) {
+        let has_other_basis = || match planned.basis.filter(|_| !here.is_of_same_file(&planned)) {
+            Some((start, end, digest)) => {
+                Ok::<_, Error>(Self { stamp: Some(here), ..self.clone() }.digest(start..end)? != digest)
+            }
+            None => Ok(false),
+        };
+        if here.contradicts(&planned) || metadata.len() != self.len || has_other_basis()? {
             let advice =
                 "if each machine has its own copy, they must be the same, and in place before the load";
             return Err(Error::at(self, format!("{CHANGED}; {advice}")));
@@ -87,6 +93,25 @@ impl File {
             return Err(Error::at(self, format!("{CHANGED}; {advice}")));
         }
         Ok(Some(here))
+    }
+
+    /// The same file, of which no copy is read unless it has the same bytes in `range`.
+    pub fn based_on(&self, range: Range<u64>) -> Result<Self, Error> {
+        let mut based = self.clone();
+        if let Some(stamp) = &mut based.stamp {
+            stamp.basis = Some((range.start, range.end, self.digest(range)?));
+        }
+        Ok(based)
+    }
+
+    /// A hash of the bytes in `range`, and of where they start.
+    pub fn digest(&self, range: Range<u64>) -> Result<Digest, Error> {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&range.start.to_le_bytes());
+        hasher.update_reader(Reader::new(self.open()?, range)).map_err(|error| Error::at(self, error))?;
+        let hash = hasher.finalize();
+        let (words, _) = hash.as_bytes().as_chunks();
+        Ok(Digest([words[0], words[1]].map(u64::from_le_bytes)))
     }
 
     /// The kernel says where the open file lies, so no link that comes or goes meanwhile can mislead the check.

@@ -8,7 +8,8 @@
 //!    into [`Split`]s, and `warnings` says which of its guesses may be wrong.
 //! 2. Any process then streams any split as [`Chunk`]s, with the same rows every time. `parquet` and `csv` decode,
 //!    `file` and `s3` fetch the bytes, and `memory` refuses what cannot fit. A file's `stamp` holds it to the version
-//!    that was planned, and [`Notes`] gather the doubts that only a whole reading can raise.
+//!    that was planned, and [`Notes`] gather the doubts that only a whole reading can raise. Machines that may have
+//!    their own copies of a file compare them as an [`Original`]'s [`Digest`]s.
 //!
 //! Downloads reach a user's folder through [`output`], and exports through [`staging`]. Both `publish` in the same way, and
 //! [`owners`] says which user may export where.
@@ -20,6 +21,7 @@ mod lake;
 mod listing;
 mod memory;
 mod notes;
+mod original;
 pub mod output;
 pub mod owners;
 mod packed;
@@ -42,6 +44,7 @@ use serde::{Deserialize, Serialize};
 pub use self::parquet::{ColumnwiseWriter, ParquetWriter, RowGroup};
 pub use error::Error;
 pub use notes::Notes;
+pub use original::{Digest, Original};
 pub use s3::is_s3;
 pub use split::Split;
 pub use warnings::Warning;

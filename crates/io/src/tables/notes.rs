@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use crate::tables::Error;
 use crate::tables::file::File;
 use crate::tables::stamp::Stamp;
 use crate::tables::warnings::{Doubt, Warning};
+use crate::tables::{Digest, Error, Original};
 
 /// The versions of the files that a process has read for one plan, and its doubts about their lines. Clones share them.
 #[derive(Clone, Default)]
@@ -18,6 +18,8 @@ pub struct Notes(Arc<Mutex<Noted>>);
 struct Noted {
     /// By path.
     stamps: BTreeMap<String, Stamp>,
+    /// By path, for the files that have been hashed whole.
+    digests: BTreeMap<String, Digest>,
     /// The first line, by file and offset, that has raised each doubt.
     doubts: BTreeMap<Doubt, Warning>,
 }
@@ -26,6 +28,16 @@ impl Notes {
     /// What the lines that have been read give cause to warn of, beyond [`Plan::warnings`](super::Plan::warnings).
     pub fn warnings(&self) -> Vec<Warning> {
         self.0.lock().doubts.values().cloned().collect()
+    }
+
+    /// The digest of this process's copy of a `file`, if it has been [kept](Self::keep_digest).
+    pub fn digest_of(&self, file: &Original) -> Option<Digest> {
+        self.0.lock().digests.get(&file.to_string()).copied()
+    }
+
+    /// Keeps the `digest` of all blocks of a `file`. It stays true, since no other version is read with these notes.
+    pub fn keep_digest(&self, file: &Original, digest: Digest) {
+        self.0.lock().digests.insert(file.to_string(), digest);
     }
 
     pub(crate) fn add(&self, warning: Warning) {
@@ -37,7 +49,10 @@ impl Notes {
 
     /// `file`, with the stamp that it had when this process first read it. The plan's may be of another machine.
     pub(crate) fn pin(&self, file: &File) -> Result<File, Error> {
-        let Some(now) = file.stamp_here()? else { return Ok(file.clone()) };
+        let known = self.0.lock().stamps.get(&file.path).copied();
+        let Some(now) = (if known.is_some() { known } else { file.stamp_here()? }) else {
+            return Ok(file.clone());
+        };
         let first = *self.0.lock().stamps.entry(file.path.clone()).or_insert(now);
         Ok(File { stamp: Some(first), ..file.clone() })
     }
@@ -107,13 +122,16 @@ mod tests {
         }
     }
 
-    /// An open bug: `journal/bugs/copies-differ-in-the-middle.md`.
     #[test]
-    #[should_panic(expected = "the copy was accepted")]
-    fn another_machine_refuses_a_copy_of_the_same_length_that_differs_in_the_middle() {
-        let (file, planned) = planned_elsewhere(&with_middle("3,4"), 60);
+    fn another_machine_refuses_a_copy_that_differs_in_what_the_plan_was_made_from() {
+        let file = tempfile::NamedTempFile::new_in("/dev/shm").unwrap();
+        fs::write(&file, with_middle("3,4")).unwrap();
+        let planned = File::on_disk(file.path().to_str().unwrap(), &fs::metadata(&file).unwrap());
+        let mut planned = planned.based_on(0..50_000).unwrap();
+        planned.stamp = planned.stamp.map(|stamp| stamp.taken_elsewhere(60));
+        assert!(Notes::default().pin(&planned).is_ok());
         fs::write(&file, with_middle("5,6")).unwrap();
-        assert!(Notes::default().pin(&planned).is_err(), "the copy was accepted");
+        assert!(Notes::default().pin(&planned).is_err());
     }
 
     #[test]

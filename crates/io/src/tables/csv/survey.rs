@@ -18,6 +18,8 @@ use crate::tables::warnings::Warning;
 const SPLIT_BYTES: u64 = 8 << 20;
 /// A large file is sampled in this many places, because files are often sorted by time and change along their length.
 const PLACES_SAMPLED: u64 = 16;
+/// More than gzip puts before the first of a file's text.
+const GZIP_SLACK: u64 = 128 << 10;
 /// Names that are a header's, not a vertex's, even above a column of string ids.
 const USUAL_NAMES: [&str; 9] = ["src", "dst", "id", "source", "target", "from", "to", "sender", "receiver"];
 
@@ -90,7 +92,8 @@ pub fn survey(file: &File, reading: &Reading, sample_bytes: u64) -> Result<Optio
         quotes_all,
         quotes_nulls,
     };
-    Ok(Some(sampler.into_survey(file, dialect)))
+    let basis = 0..if gzip { file.len.min(2 * first_end + GZIP_SLACK) } else { first_end };
+    Ok(Some(sampler.into_survey(&file.based_on(basis)?, dialect)))
 }
 
 /// Makes `""` the empty string in all of a table's files if one of them shows that their writer has another NULL.

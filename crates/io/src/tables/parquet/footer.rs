@@ -106,6 +106,7 @@ pub fn survey(file: &File, turn: &Mutex<()>) -> Result<Survey, Error> {
     let handle = file.open()?;
     let place = locate(file, &handle)?;
     let turn_for_footer = (place.end - place.start > LIGHT_BYTES as u64).then(|| turn.lock());
+    let file = &file.based_on(place.start..file.len)?;
     let footer = handle.read(place).map_err(|error| Error::at(file, error))?;
     let outline = outline(file, &footer)?;
     let _turn_for_schema =

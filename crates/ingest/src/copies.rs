@@ -1,0 +1,96 @@
+//! Makes sure, before anything is read, that all nodes have the same bytes in each file of the input.
+//!
+//! Usually every node can prove that it has the very files that were planned, and this takes one look at each. A file of
+//! which some node cannot prove that is *in doubt*. It is hashed whole by every node that reads any of it, and by one
+//! *witness*, which is the same node for all files. So the snapshot is of the witness's copies, or the load fails.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use parking_lot::Mutex;
+use phantom_bsp::{Error, Gathered, Outbox, Result};
+use phantom_io::tables::{self, Digest, Original};
+
+use crate::loader::{Loader, Rounds};
+
+/// How many files one node puts in doubt at a time. All nodes hear of them.
+const FILES_AT_ONCE: usize = 128;
+
+/// Fails if two nodes' copies of a file differ.
+pub async fn compare(loader: &Loader, rounds: &mut Rounds) -> Result<()> {
+    let Some(own) = loader.source.originals(&loader.splits) else { return Ok(()) };
+    let unproven = Mutex::new(BTreeSet::new());
+    let listed = Vec::from_iter(&own);
+    let look = |&file: &&Original| {
+        if !file.is_here(&loader.notes)? {
+            unproven.lock().insert(file.clone());
+        }
+        Ok(())
+    };
+    for_each(rounds, &listed, look).await?;
+
+    let mut unproven = unproven.into_inner();
+    let mut chosen_witness = None;
+    loop {
+        let some = unproven.iter().take(FILES_AT_ONCE).cloned().collect();
+        let Gathered(doubted) = rounds.reduce(Gathered(some)).await?;
+        let doubted = BTreeSet::<Original>::from_iter(doubted);
+        let Some(first) = doubted.first() else { return Ok(()) };
+        let witness = match chosen_witness {
+            Some(witness) => witness,
+            None => *chosen_witness.insert(choose_witness(loader, rounds, first).await?),
+        };
+        let is_hashed_here = |file: &Original| loader.rank == witness || own.contains(file);
+        let hashed = Vec::from_iter(doubted.iter().enumerate().filter(|(_, file)| is_hashed_here(file)));
+        let digests = digests(loader, rounds, &hashed).await?;
+
+        let Gathered(mut all) = rounds.reduce(Gathered(digests)).await?;
+        all.sort_unstable();
+        all.dedup();
+        if let Some(pair) = all.windows(2).find(|pair| pair[0].0 == pair[1].0) {
+            let file = doubted.iter().nth(pair[0].0).ok_or_else(Error::malformed)?;
+            return Err(Error::Input(format!(
+                "{file}: the machines' copies of it differ; if each has its own, they must be the same, and in place \
+                 before the load"
+            )));
+        }
+        unproven.retain(|file| !doubted.contains(file));
+    }
+}
+
+/// The first rank that has the planned `file` itself, or failing that a copy of it.
+async fn choose_witness(loader: &Loader, rounds: &mut Rounds, file: &Original) -> Result<usize> {
+    let offer = file.is_here(&loader.notes).ok().map(|is_here| (!is_here, loader.rank));
+    let Gathered(offers) = rounds.reduce(Gathered(Vec::from_iter(offer))).await?;
+    offers.into_iter().min().map(|(_, rank)| rank).ok_or_else(Error::malformed)
+}
+
+/// The digests of this node's copies of some numbered `files`. A later attempt does not hash them again.
+async fn digests(
+    loader: &Loader,
+    rounds: &mut Rounds,
+    files: &[(usize, &Original)],
+) -> Result<Vec<(usize, Digest)>> {
+    let notes = &loader.notes;
+    let new = files.iter().filter(|(_, file)| notes.digest_of(file).is_none());
+    let blocks =
+        Vec::from_iter(new.flat_map(|&(_, file)| (0..file.blocks()).map(move |block| (file, block))));
+    let joined = Mutex::new(BTreeMap::<&Original, Digest>::new());
+    for_each(rounds, &blocks, |&(file, block)| {
+        let digest = file.digest(block, notes)?;
+        *joined.lock().entry(file).or_default() ^= digest;
+        Ok(())
+    })
+    .await?;
+    joined.into_inner().into_iter().for_each(|(file, digest)| notes.keep_digest(file, digest));
+    Ok(files.iter().map(|&(number, file)| (number, notes.digest_of(file).unwrap_or_default())).collect())
+}
+
+/// Works on all threads, in a round so that it can be stopped.
+async fn for_each<'a, T: Sync>(
+    rounds: &mut Rounds,
+    items: &'a [T],
+    work: impl Fn(&'a T) -> Result<(), tables::Error> + Sync,
+) -> Result<()> {
+    let task = |item: usize, _: &Outbox| work(&items[item]).map_err(|error| Error::Input(error.to_string()));
+    rounds.exchange(items.len(), (), task, |_, _| Err(Error::malformed())).await
+}
