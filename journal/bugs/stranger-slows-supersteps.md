@@ -1,11 +1,17 @@
-# A stranger's health checks slow every job
+# A stranger's health checks slowed every job
 
-**State:** open.
+**State:** mended.
 
 **How it showed.** At 9fc7536: pipelined `GET /healthz` on 1,000 connections to one node, with no token, made a PageRank 55 times slower.
 
-**Cause.** Suspected, from reading the code. HTTP is served on the thread that carries the supersteps' messages (`src/daemon/node.rs`).
+**Cause.** HTTP was served on the thread that carries the supersteps' messages, so each message waited for a turn of every connection.
 
-**What was tried.** No fix has been tried yet.
+**Fix.** A node's HTTP port has a thread of its own (`serve_apart` in `crates/server/src/listen.rs`). That holds for any request, with a token or
+without. All that still reaches the other thread is the reading of blobs, at most six at a time.
 
-**Test.** `tests/known_issues/test_stranger_slows_supersteps.py`, which is marked as expected to fail.
+**Test.** `tests/cluster/threads.rs`, `a_strangers_requests_take_no_time_from_the_thread_that_carries_supersteps`, which counts processor time and not
+seconds. Without the fix that thread had nearly all of it. The reproduction says `held`: 0.5 s without the flood and 1.0 s with it, on a busy host.
+
+**Cost.** To stay within 3T + 8 threads, a node polls T + 2 drivers at once instead of T + 3. A flood can still keep one core busy.
+
+**Attempt to break it.** Not yet made.

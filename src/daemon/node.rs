@@ -8,7 +8,7 @@ use clap::value_parser;
 use phantom_algorithms::Registry;
 use phantom_runtime::version::BuildId;
 use phantom_runtime::{Workers, memory};
-use phantom_server::{node_routes, serve};
+use phantom_server::{node_routes, serve_apart};
 use phantom_storage::Folder;
 use phantom_transport::{Address, Routing};
 
@@ -84,7 +84,7 @@ impl Args {
         let timekeeper = node.clone();
         let signer = signer.with_clock(move || timekeeper.leaders_time());
         let routes = node_routes(Arc::new(node.clone()), signer, limit / DOWNLOAD_SHARE);
-        tokio::spawn(serve(clients, client_tls, routes, max_strangers));
+        serve_apart(clients, client_tls, routes, max_strangers).context("cannot serve clients")?;
         let late_disk = tokio::select! {
             () = running => None,
             disk = late_mount::await_disk(&node, &disk, &workers) => Some(disk),

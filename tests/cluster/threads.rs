@@ -1,6 +1,8 @@
-//! A node's threads stay within the number in `docs/limits.md`, however much is asked of it at once.
+//! A node's threads stay within the number and the roles in `docs/limits.md`, however much is asked of it at once.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 
 use anyhow::{Result, ensure};
 use serde_json::{Value as Json, json};
@@ -48,5 +50,38 @@ fn many_peers_passes_loads_and_downloads_at_once_take_few_threads() -> Result<()
 
     let report: Json = fixture.command("report").json()?;
     ensure!(report["busy"].as_f64() > Some(0.0), "the nodes have reported no processor time: {report}");
+    Ok(())
+}
+
+/// The processor time that a process or one of its threads has had, in ticks.
+fn ticks_of(folder: &str) -> Result<u64> {
+    let stat = fs::read_to_string(format!("{folder}/stat"))?;
+    let fields = stat.rsplit(')').next().unwrap_or_default().split_whitespace();
+    fields.skip(11).take(2).map(|ticks| Ok(ticks.parse::<u64>()?)).sum()
+}
+
+#[test]
+fn a_strangers_requests_take_no_time_from_the_thread_that_carries_supersteps() -> Result<()> {
+    const REQUESTS: usize = 500;
+    const TICKS: u64 = 100;
+    let fixture = &Fixture::start("--nodes 2 --threads 1")?;
+    let status: Json = fixture.command("status").json()?;
+    let node = &status["nodes"][0];
+    let address = node["url"].as_str().unwrap_or_default().trim_start_matches("http://");
+    let process = format!("/proc/{}", node["pid"]);
+    let socket_thread = format!("{process}/task/{}", node["pid"]);
+    let requests = "GET /healthz HTTP/1.1\r\n\r\n".repeat(REQUESTS) + "GET /healthz HTTP/1.0\r\n\r\n";
+
+    let before = ticks_of(&socket_thread)?;
+    let end = ticks_of(&process)? + TICKS;
+    while ticks_of(&process)? < end {
+        let mut connection = TcpStream::connect(address)?;
+        connection.write_all(requests.as_bytes())?;
+        let mut answers = String::new();
+        connection.read_to_string(&mut answers)?;
+        ensure!(answers.matches("200 OK").count() == REQUESTS + 1, "not every request was answered");
+    }
+    let taken = ticks_of(&socket_thread)? - before;
+    ensure!(taken < TICKS / 2, "it spent {taken} of the node's {TICKS} ticks");
     Ok(())
 }

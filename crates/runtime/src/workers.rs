@@ -25,7 +25,7 @@ use crate::memory::{self, OutOfMemory, Precedence};
 
 /// A node polls so many more drivers at once than it has compute threads, and makes so many more blocking calls. A
 /// few long ones then do not keep a short one waiting.
-const SPARE_THREADS: usize = 3;
+const SPARE_THREADS: usize = 2;
 
 /// A node's compute threads, shared by all of its passes and loads.
 #[derive(Clone)]
@@ -53,18 +53,14 @@ impl Workers {
     /// [`node_runtime`](Self::node_runtime).
     pub fn of_node(threads: usize) -> Self {
         let turns = |count| Some(Arc::new(Semaphore::new(count)));
-        Self {
-            blocking_turns: turns(threads + SPARE_THREADS - 1),
-            reserved_turn: turns(1),
-            ..Self::new(threads)
-        }
+        Self { blocking_turns: turns(threads + SPARE_THREADS), reserved_turn: turns(1), ..Self::new(threads) }
     }
 
     /// The runtime of a node with so many compute threads. One thread serves its sockets. Tokio looks up hosts' names
     /// on its blocking threads, so there is one more of those than a disk that hangs can hold.
     pub fn node_runtime(threads: usize) -> tokio::runtime::Builder {
         let mut builder = tokio::runtime::Builder::new_current_thread();
-        builder.max_blocking_threads(threads + SPARE_THREADS + 1).thread_name("disk");
+        builder.max_blocking_threads(threads + SPARE_THREADS + 2).thread_name("disk");
         builder
     }
 

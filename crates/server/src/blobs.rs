@@ -13,6 +13,7 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Extension, Router};
 use phantom_api::{Blobs, CHECKSUM_HEADER, ErrorKind, Result};
+use tokio::runtime::Handle;
 
 use crate::access::Caller;
 use crate::budget::Budget;
@@ -29,9 +30,6 @@ const SHARES: usize = 3;
 
 /// How many blobs one user may be reading from the disk at once.
 const READS_PER_USER: u32 = 2;
-
-/// A larger blob is checksummed on another thread, because this one also sends the node's heartbeats.
-const QUICK_CHECKSUM_BYTES: usize = 1 << 20;
 
 /// Signs blobs' names, and checks them.
 #[derive(Clone)]
@@ -89,6 +87,8 @@ impl Signer {
 
 struct BlobServer {
     blobs: Arc<dyn Blobs>,
+    /// Where `blobs` are read.
+    node_runtime: Handle,
     signer: Signer,
     /// In blobs that have been asked of the disk and are not yet counted in `sending`. A blob's size is not
     /// known until it has been read.
@@ -98,7 +98,7 @@ struct BlobServer {
 }
 
 /// The routes of a node. The blobs that it is sending take at most `buffer_bytes`, or one blob for each user if
-/// that is more, beside the few that are being read.
+/// that is more, beside the few that are being read. They are read on the caller's runtime, wherever the routes are served.
 pub fn node_routes(blobs: Arc<dyn Blobs>, signer: Signer, buffer_bytes: u64) -> Router {
     let share = (buffer_bytes / SHARES as u64).clamp(1, 1 << 30) as u32;
     let reading = Budget::new(SHARES, READS_PER_USER);
@@ -107,7 +107,7 @@ pub fn node_routes(blobs: Arc<dyn Blobs>, signer: Signer, buffer_bytes: u64) -> 
         .route("/v1/blobs/{name}", get(blob))
         .route("/healthz", get(async || "ok\n"))
         .layer(map_response(failure::as_json))
-        .with_state(Arc::new(BlobServer { blobs, signer, reading, sending }))
+        .with_state(Arc::new(BlobServer { blobs, node_runtime: Handle::current(), signer, reading, sending }))
 }
 
 async fn blob(
@@ -122,20 +122,13 @@ async fn blob(
     let turn = server.reading.take(reader, 1).await;
     let blobs = server.blobs.clone();
     let blob = blob.to_owned();
-    let read = tokio::spawn(async move { (blobs.read(&blob).await, turn) });
-    let (bytes, turn) = read.await.expect("reading a blob does not panic");
+    let read = server.node_runtime.spawn(async move { (blobs.read(&blob).await, turn) });
+    let (bytes, turn) = read.await.map_err(|_| ErrorKind::Unavailable.because("the node is stopping"))?;
     let bytes = bytes?;
     let bytes = server.sending.take(reader, bytes.len()).await.attach(bytes);
     drop(turn);
 
-    let checksum = if bytes.len() <= QUICK_CHECKSUM_BYTES {
-        phantom_runtime::checksum(&bytes)
-    } else {
-        let bytes = bytes.clone();
-        tokio::task::spawn_blocking(move || phantom_runtime::checksum(&bytes))
-            .await
-            .expect("a checksum does not panic")
-    };
+    let checksum = phantom_runtime::checksum(&bytes);
     Ok(([(CHECKSUM_HEADER, checksum.to_string())], bytes))
 }
 

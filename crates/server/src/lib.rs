@@ -28,7 +28,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 pub use access::new_token;
 pub use blobs::{Signer, node_routes};
 pub use limits::Limits;
-pub use listen::serve;
+pub use listen::{serve, serve_apart};
 use phantom_api::Service;
 pub use roots::Roots;
 pub use routes::openapi;

@@ -65,6 +65,30 @@ pub async fn serve(
     }
 }
 
+/// As [`serve`], on a thread of its own that lasts as long as the process. However many requests come, none then stands in
+/// line before a task of the caller's runtime.
+pub fn serve_apart(
+    listener: TcpListener,
+    tls: Option<Arc<ServerConfig>>,
+    routes: Router,
+    max_strangers: usize,
+) -> std::io::Result<()> {
+    let listener = listener.into_std()?;
+    let (started, outcome) = std::sync::mpsc::channel();
+    std::thread::Builder::new().name("http".into()).spawn(move || {
+        let run = || {
+            tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+                let listener = TcpListener::from_std(listener)?;
+                let _ = started.send(Ok(()));
+                serve(listener, tls, routes, max_strangers).await;
+                Ok(())
+            })
+        };
+        let _ = started.send(run());
+    })?;
+    outcome.recv().expect("the thread tells whether it has started")
+}
+
 /// The connection that a request came on. Routes find it among the request's extensions.
 #[derive(Clone)]
 pub(crate) struct Connection {
