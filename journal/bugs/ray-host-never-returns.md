@@ -1,13 +1,18 @@
-# A host on which Ray restarts never gets its node back
+# A host on which Ray restarted never got its node back
 
-**State:** open.
+**State:** mended.
 
 **How it showed.** At 9fc7536: Ray was stopped and started on one of three hosts. Its node stayed down, and `close` left its data on the
 disk.
 
-**Cause.** Suspected, from reading the code. Each actor is pinned to the id of a Ray node, and a restarted Ray takes a new one
-(`python/phantom/ray.py`).
+**Cause.** Each actor was pinned to the id of a Ray node, and a restarted Ray takes a new one.
 
-**What was tried.** No fix has been tried yet.
+**Fix.** An actor asks for the resource that Ray names after the host's address, so Ray starts it again there, and it finds its folder. `close` waits for
+the actor of a host that has just returned, and not for a host that is away (`python/phantom/ray.py`).
 
-**Test.** `tests/known_issues/test_ray_host_never_returns.py`, which is marked as expected to fail.
+**Test.** `tests/known_issues/test_ray_host_never_returns.py`, which was an expected failure until this fix. It now also closes the cluster just after a second
+restart. The reproduction says `held`.
+
+**Cost.** None known. A host that is away when the cluster is closed still keeps its data.
+
+**Attempt to break it.** Not yet made.

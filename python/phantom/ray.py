@@ -19,7 +19,6 @@ from pathlib import Path
 from typing import Any
 
 import ray
-from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 from ._command import Command, StrPath, at_exit, binary, flags
 from .cluster import Cluster, _aimed_at
@@ -33,7 +32,7 @@ _TETHER = "import ctypes, os, sys; ctypes.CDLL(None).prctl(1, 9); os.execv(sys.a
 class RayCluster(Cluster):
     """A cluster on Ray. It stops when it is closed, or when the Ray job that started it ends."""
 
-    def __init__(self, url: str, credentials: Path, hosts: list[Any], staging: StrPath | None) -> None:
+    def __init__(self, url: str, credentials: Path, hosts: dict[str, Any], staging: StrPath | None) -> None:
         super().__init__(_aimed_at(url, (credentials / "token").read_text(), credentials / "ca.pem"), staging)
         self.url = url
         """With the `token` and `ca.pem` in `credentials`, what the command line needs to reach it."""
@@ -61,7 +60,7 @@ def start(
     if not ray.is_initialized():
         ray.init(address="auto")
     # Two Ray nodes at one address fail together, so they are one machine.
-    alive = (host for host in ray.nodes() if host["Alive"] and host["Resources"].get("CPU", 0) >= (cpus or 1))  # type: ignore[no-untyped-call]
+    alive = (host for host in _live_hosts() if host["Resources"].get("CPU", 0) >= (cpus or 1))
     hosts = {host["NodeManagerAddress"]: host for host in alive}
     if len(hosts) < 2:
         raise Refused(
@@ -69,22 +68,22 @@ def start(
         )
 
     credentials = Path(tempfile.mkdtemp(prefix="phantom-"))
-    actors: list[Any] = []
+    actors: dict[str, Any] = {}
     try:
         Command()("credentials", out=credentials)
         files = {file.name: file.read_bytes() for file in credentials.iterdir()}
         first = next(iter(hosts))
-        port, http_port = ray.get(_on(hosts[first], _free_ports, num_cpus=0).remote(first), timeout=timeout)
+        port, http_port = ray.get(_on(first, _free_ports, num_cpus=0).remote(first), timeout=timeout)
         for address, host in hosts.items():
             threads = cpus or int(host["Resources"]["CPU"])
             limit = memory or int(host["Resources"]["memory"])
             processes = {"node": flags(join=_endpoint(first, port), threads=threads, memory=limit)}
             if address == first:
                 processes["coordinator"] = flags(port=port, http_port=http_port)
-            actor = _on(host, _Host, num_cpus=threads, max_restarts=-1)
-            actors.append(actor.remote(dir, f"{credentials.name}-{address}", address, files, processes))
+            actor = _on(address, _Host, num_cpus=threads, max_restarts=-1)
+            actors[address] = actor.remote(dir, f"{credentials.name}-{address}", address, files, processes)
         cluster = RayCluster(f"https://{_endpoint(first, http_port)}", credentials, actors, staging)
-        _await_nodes(cluster, actors, timeout)
+        _await_nodes(cluster, list(actors.values()), timeout)
         return cluster
     except BaseException:
         _stop(actors, credentials)
@@ -135,9 +134,14 @@ class _Host:
         process.wait()
 
 
-def _on(host: Mapping[str, Any], code: Any, **options: Any) -> Any:
-    placement = NodeAffinitySchedulingStrategy(host["NodeID"], soft=False)
-    return ray.remote(code).options(scheduling_strategy=placement, **options)
+def _on(address: str, code: Any, **options: Any) -> Any:
+    # Ray gives each host a resource that is named after its address. Its id changes whenever Ray restarts there.
+    placement = {"resources": {f"node:{address}": 0.001}, "scheduling_strategy": "DEFAULT"}
+    return ray.remote(code).options(**placement, **options)
+
+
+def _live_hosts() -> list[dict[str, Any]]:
+    return [host for host in ray.nodes() if host["Alive"]]  # type: ignore[no-untyped-call]
 
 
 def _free_ports(address: str) -> tuple[int, int]:
@@ -168,10 +172,12 @@ def _await_nodes(cluster: Cluster, actors: list[Any], timeout: float) -> None:
     raise Unavailable(f"not every node came up in {timeout} seconds:\n{logs}")
 
 
-def _stop(actors: list[Any], credentials: Path) -> None:
+def _stop(actors: dict[str, Any], credentials: Path) -> None:
     if credentials.exists() and ray.is_initialized():
-        # A host that is gone cannot answer, and must not keep the others running.
-        ray.wait([actor.stop.remote() for actor in actors], num_returns=len(actors), timeout=30)
-        for actor in actors:
+        # A host that is gone cannot answer. One that has just returned does once its actor has started again.
+        live = actors.keys() & {host["NodeManagerAddress"] for host in _live_hosts()}
+        stops = [actors[address].stop.options(max_task_retries=-1).remote() for address in live]
+        ray.wait(stops, num_returns=len(stops), timeout=30)
+        for actor in actors.values():
             ray.kill(actor)
     shutil.rmtree(credentials, ignore_errors=True)

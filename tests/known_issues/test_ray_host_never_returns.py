@@ -27,7 +27,6 @@ def stop_ray(host: str):
                 os.kill(int(process.name), signal.SIGTERM)
 
 
-@pytest.mark.xfail(reason="a node's actor is pinned to an id that changes when Ray restarts")
 @pytest.mark.needs("ray")
 @pytest.mark.slow
 def test_a_host_gets_its_node_back_when_ray_restarts_on_it():
@@ -57,3 +56,10 @@ def test_a_host_gets_its_node_back_when_ray_restarts_on_it():
     until("Ray to return", lambda: host in ray_hosts())
 
     assert wait_for(lambda: nodes_up() == 3, 45, step=1), "the node is still down 45 s after Ray came back"
+
+    stop_ray(host)
+    until("the host to stop again", lambda: host not in ray_hosts())
+    start_ray(host, f"--address={HEAD}:6379")
+    until("Ray to return again", lambda: host in ray_hosts())
+    cluster.close()
+    assert not os.listdir(SCRATCH / "data"), "`close` has left data behind"
