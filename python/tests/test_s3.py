@@ -173,6 +173,33 @@ def test_a_removal_that_is_served_late_spares_a_later_download(s3, cluster, monk
     assert outcomes == [True]
 
 
+@pytest.mark.parametrize("name", ["_SUCCESS", "result.parquet"])
+def test_a_removal_that_is_served_late_spares_a_later_file_with_the_same_bytes(
+    s3, cluster, monkeypatch, name
+):
+    folder = f"same{len(name)}"
+    graph = cluster.load(folder, "s3://graphs/small.csv")
+    graph.cc().save(f"s3://graphs/{folder}")
+    key = f"{folder}/{name}"
+    earlier = s3.get_object(Bucket="graphs", Key=key)["Body"].read()
+    serve = S3Response.delete_object
+    outcomes = []
+
+    def serve_late(request):
+        if request.parse_key_name() != key or outcomes:
+            return serve(request)
+        request.backend.put_object("graphs", key, earlier)
+        try:
+            return serve(request)
+        finally:
+            outcomes.append(request.backend.get_object("graphs", key) is not None)
+
+    monkeypatch.setattr(S3Response, "delete_object", serve_late)
+    with pytest.raises(phantom.PhantomError):
+        graph.bfs(-404).save(f"s3://graphs/{folder}")
+    assert outcomes == [True]
+
+
 def test_a_delta_table_is_refused_at_its_root_and_from_inside(s3, cluster):
     s3.put_object(Bucket="graphs", Key="lake/_delta_log/00000000000000000000.json", Body=b"{}")
     s3.put_object(Bucket="graphs", Key="lake/day=1/part.csv", Body=b"1,2")

@@ -129,6 +129,12 @@ impl Object {
 
     /// The object's entity tag, if it is there and has one.
     pub fn tag(self) -> io::Result<Option<String>> {
+        // In S3 objects with the same bytes have one tag, whereas the store in memory numbers them.
+        #[cfg(test)]
+        if self.bucket == "memory" {
+            let bytes = wait(async move { self.store.get(&self.key).await?.bytes().await });
+            return Ok(bytes.ok().map(|bytes| phantom_runtime::checksum(&bytes).to_string()));
+        }
         match wait(async move { self.store.head(&self.key).await }) {
             Err(object_store::Error::NotFound { .. }) => Ok(None),
             outcome => outcome.map(|object| object.e_tag).map_err(explain),
@@ -156,9 +162,9 @@ impl Object {
         }
     }
 
-    /// Makes the object, with no bytes.
-    pub fn create_empty(self) -> io::Result<()> {
-        wait(async move { self.store.put(&self.key, Bytes::new().into()).await.map(drop).map_err(explain) })
+    /// Makes the object, with one request.
+    pub fn create(self, bytes: Bytes) -> io::Result<()> {
+        wait(async move { self.store.put(&self.key, bytes.into()).await.map(drop).map_err(explain) })
     }
 
     pub fn exists(self) -> io::Result<bool> {

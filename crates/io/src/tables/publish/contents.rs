@@ -19,6 +19,8 @@ const RELISTINGS: usize = 8;
 #[derive(Default)]
 pub struct Contents {
     pub has_marker: bool,
+    /// Whether a publisher has begun to remove that marker, and may yet finish.
+    pub is_marker_buried: bool,
     /// The files that readers see.
     pub visible: Vec<OwnFile>,
     /// The hidden files of exports, whole or not.
@@ -33,7 +35,7 @@ pub struct Contents {
 
 pub struct OwnFile {
     pub name: String,
-    /// Absent if the file is damaged.
+    /// Absent if the file is damaged, or half removed.
     pub origin: Option<Origin>,
 }
 
@@ -95,8 +97,9 @@ impl Contents {
         for (entry, origin) in entries.iter().zip(for_each(place, entries, origin)?) {
             let name = entry.name.clone();
             let has_version = exported_part(&name).is_some_and(|(named, _)| Some(named) == version);
+            let is_buried = is_download(&name) && turn::is_tombstone(place, entry)?;
             match entry.kind {
-                Kind::File if origin.is_some() || has_version => {
+                Kind::File if origin.is_some() || has_version || is_buried => {
                     contents.visible.push(OwnFile { name, origin })
                 }
                 Kind::File if is_staged(&name) => contents.staged.push(name),
@@ -113,7 +116,9 @@ impl Contents {
         if let Some(marker) = marker {
             // A marker that stands alone was left when someone moved the result away.
             let marks_ours = !contents.visible.is_empty() || others.is_empty();
-            contents.has_marker = marks_ours && marker.kind == Kind::File && marker.len == 0;
+            let is_empty = marker.kind == Kind::File && marker.len == 0;
+            contents.is_marker_buried = marks_ours && turn::is_tombstone(place, marker)?;
+            contents.has_marker = (marks_ours && is_empty) || contents.is_marker_buried;
             if !contents.has_marker {
                 let reason = "this marks files that Phantom did not write; choose another folder";
                 contents.obstacle.get_or_insert(Error::at(place.show(SUCCESS_FILE), reason));
@@ -125,7 +130,11 @@ impl Contents {
 
 /// Whether Phantom gives this name to a file of a table.
 pub(super) fn is_table_name(name: &str) -> bool {
-    without_aside_suffix(name) == RESULT_FILE || exported_part(name).is_some()
+    is_download(name) || exported_part(name).is_some()
+}
+
+pub(super) fn is_download(name: &str) -> bool {
+    without_aside_suffix(name) == RESULT_FILE
 }
 
 fn without_aside_suffix(name: &str) -> &str {

@@ -169,7 +169,7 @@ impl Place {
     /// Makes a file with no bytes. It is durable once the folder is [synced](Self::sync).
     pub fn create_empty(&self, name: &str, is_private: bool) -> io::Result<()> {
         match self.is_s3() {
-            true => self.object(name)?.create_empty(),
+            true => self.object(name)?.create(Bytes::new()),
             false => self.create_file(name, is_private)?.sync_all(),
         }
     }

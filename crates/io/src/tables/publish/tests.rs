@@ -125,7 +125,7 @@ fn on_both(test: impl Fn(&str)) {
 /// In a folder that has had an `earlier` act, freezes another before each of its calls in turn while the `later` ones run.
 /// `check` is then given the folder, and a text that quotes the call.
 fn freeze_at_each_call(earlier: Act, frozen: Act, later: &'static [Act], check: impl Fn(&str, &str) + Sync) {
-    const MORE_THAN_ITS_CALLS: usize = 16;
+    const MORE_THAN_ITS_CALLS: usize = 18;
     let freeze_at = |number: usize| {
         on_both(|path| {
             assert_eq!(earlier.run(path), Outcome::Done);
@@ -160,7 +160,7 @@ fn freeze_at_each_call(earlier: Act, frozen: Act, later: &'static [Act], check: 
 
 #[test]
 fn a_leader_that_wakes_at_any_step_leaves_a_later_table_whole() {
-    let cases: [(_, _, &[_]); 7] = [
+    let cases: [(_, _, &[_]); 8] = [
         (Act::Export(1), Act::Export(2), &[Act::Export(2), Act::Export(1)]),
         (Act::Export(1), Act::Export(2), &[Act::Export(1)]),
         (Act::Export(1), Act::Export(2), &[Act::Export(2), Act::ExportFailed]),
@@ -168,23 +168,17 @@ fn a_leader_that_wakes_at_any_step_leaves_a_later_table_whole() {
         (Act::Export(1), Act::ExportFailed, &[Act::Export(1)]),
         (Act::Download(1), Act::Export(2), &[Act::Download(3)]),
         (Act::Download(1), Act::ExportFailed, &[Act::Download(3)]),
+        (Act::Download(1), Act::Export(2), &[Act::Download(1)]),
     ];
     let run = |(earlier, frozen, later): (Act, Act, &'static [Act])| {
         freeze_at_each_call(earlier, frozen, later, |path, context| {
-            let last = *later.last().unwrap();
-            // The freeze comes after the last look at the lease, and S3 cannot tell one marker from another.
-            match context.split('`').nth(1).filter(|_| Place::at(path).is_s3()) {
-                Some("remove _SUCCESS") => assert_eq!(seen(path).1, last.table(), "{context}"),
-                _ => assert_only(path, last, context),
-            }
+            assert_only(path, *later.last().unwrap(), context);
         });
     };
     std::thread::scope(|scope| cases.into_iter().for_each(|case| _ = scope.spawn(move || run(case))));
 }
 
-/// An open bug: see `journal/bugs/late-removal-takes-marker.md`.
 #[test]
-#[should_panic = "the later table has lost its marker"]
 fn a_removal_that_reaches_s3_late_leaves_a_later_marker() {
     let path = "s3://memory/late/near";
     Act::Export(1).complete(path);
@@ -196,6 +190,21 @@ fn a_removal_that_reaches_s3_late_leaves_a_later_marker() {
     });
     assert_eq!(Act::Export(2).run(path), Outcome::Overtaken);
     assert_only(path, Act::Export(3), "the later table has lost its marker");
+}
+
+#[test]
+fn a_table_that_stays_gets_back_the_marker_that_another_had_begun_to_remove() {
+    let path = "s3://memory/buried/near";
+    Act::Download(1).complete(path);
+    watch(path, move |call| {
+        if call == "remove _SUCCESS" {
+            WATCHERS.lock().remove(path);
+            let turn = super::Turn::open(&Place::at(path), true).unwrap();
+            assert_eq!(turn.take(None, |_, _| Ok(None)), Ok(Outcome::Done));
+        }
+    });
+    assert_eq!(Act::Export(2).run(path), Outcome::Overtaken);
+    assert_only(path, Act::Download(1), path);
 }
 
 #[test]

@@ -6,9 +6,10 @@
 //! nothing left to move.
 //!
 //! On a disk a file is removed by moving it into the turn, which then fails too. S3 cannot make a removal depend on another
-//! object. So there each part of an export has a name that no later table has, and the two names that must recur, the
-//! marker's and a download's, are removed only within a [`LEASE`]. A download is also removed only if it has the bytes that
-//! it had during the turn. All markers have the same.
+//! object. So there each part of an export has a name that no later table has. Two names must recur, the marker's and a
+//! download's. Such a file is first replaced with a tombstone, which is copied out of the turn like anything else and holds the
+//! turn's name. It is then removed on condition that it is still that tombstone. For servers that ignore the condition, requests
+//! are also sent only within a [`LEASE`].
 
 use std::collections::BTreeSet;
 use std::hash::{BuildHasher, RandomState};
@@ -19,16 +20,18 @@ use std::{fs, thread};
 
 use parking_lot::Mutex;
 
-use super::contents::{Contents, is_hash, is_table_name};
-use super::place::{Kind, Place, for_each, if_there};
-use super::{RESULT_FILE, SUCCESS_FILE, cannot_write};
+use super::contents::{Contents, is_download, is_hash, is_table_name};
+use super::place::{Entry, Kind, Place, for_each, if_there};
+use super::{SUCCESS_FILE, cannot_write};
 use crate::tables::{Error, s3};
 
 const TURN_PREFIX: &str = ".publishing-";
+const ID_DIGITS: usize = 16;
 /// A turn holds the new table's files, of which the marker is the last, and on a disk those of the earlier table.
 const NEW_PREFIX: &str = "part-";
 const MARKER: &str = "part-last";
 const OLD_PREFIX: &str = "old-";
+const TOMBSTONE: &str = "old-tombstone";
 
 /// In S3 a request is sent only so long after the turn was last seen, and whoever ends a turn waits so long.
 const LEASE: Duration = Duration::from_secs(1);
@@ -102,7 +105,7 @@ impl Turn {
     pub fn open(place: &Place, is_private: bool) -> io::Result<Self> {
         let mut attempt = 0;
         loop {
-            let id = format!("{:016x}", random());
+            let id = format!("{:0ID_DIGITS$x}", random());
             let name = format!("{TURN_PREFIX}{id}");
             let seen_at = Instant::now().into();
             if !place.is_s3() {
@@ -138,6 +141,9 @@ impl Turn {
             let contents = Contents::of(&self.place, version).map_err(failure)?;
             match decide(&self, &contents)? {
                 Some(change) => self.apply(&contents, change).map_err(failure),
+                None if contents.is_marker_buried => {
+                    self.reveal(&Ready::InTurn(MARKER.to_owned()), SUCCESS_FILE).map_err(failure)
+                }
                 None => Ok(()),
             }
         })();
@@ -178,6 +184,11 @@ impl Turn {
         let ready = for_each(&self.place, &numbered, |&(number, (source, name))| {
             Ok((self.prepare(number, source, name)?, name))
         })?;
+        if self.place.is_s3()
+            && (contents.has_marker || contents.names().iter().any(|name| is_download(name)))
+        {
+            self.own.object(TOMBSTONE)?.create(format!("{TURN_PREFIX}{}", self.id).into())?;
+        }
         // Whoever ends the turn from now on finds all that is in it.
         self.check()?;
 
@@ -264,14 +275,16 @@ impl Turn {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        if self.place.is_s3()
-            && name == RESULT_FILE
-            && let Some(tag) = self.place.object(name)?.tag()?
-        {
-            // The turn is still held, so the tag is not that of a later download.
-            self.check()?;
-            self.place.about_to("remove", name);
-            return self.place.object(name)?.delete_tagged(&tag);
+        if self.place.is_s3() && (name == SUCCESS_FILE || is_download(name)) {
+            self.renew()?;
+            self.place.about_to("bury", name);
+            self.own.object(TOMBSTONE)?.copy(self.place.object(name)?)?;
+            if let Some(tag) = self.place.object(name)?.tag()? {
+                // The turn is still held, so the tag is not that of a later file.
+                self.check()?;
+                self.place.about_to("remove", name);
+                return self.place.object(name)?.delete_tagged(&tag);
+            }
         }
         self.renew()?;
         self.place.about_to("remove", name);
@@ -312,7 +325,7 @@ impl Turn {
         Ok(())
     }
 
-    /// A removal that was on its way to S3 as this process froze may have hit a later download, whose marker must then go.
+    /// On a server that ignores conditions, a removal that came late may have hit a later download, whose marker must then go.
     fn withdraw_lone_marker(&self) {
         let names = self.place.entries().unwrap_or_default().into_iter().map(|entry| entry.name);
         let names = Vec::from_iter(names.filter(|name| name == SUCCESS_FILE || is_table_name(name)));
@@ -334,6 +347,13 @@ impl Drop for Turn {
 
 pub(super) fn is_turn(name: &str) -> bool {
     name.strip_prefix(TURN_PREFIX).is_some_and(is_hash)
+}
+
+/// Whether a file is what a publisher left that stopped halfway through removing it.
+pub(super) fn is_tombstone(place: &Place, entry: &Entry) -> io::Result<bool> {
+    let could_be =
+        place.is_s3() && entry.kind == Kind::File && entry.len == (TURN_PREFIX.len() + ID_DIGITS) as u64;
+    Ok(could_be && str::from_utf8(&place.read(entry, 0..entry.len)?).is_ok_and(is_turn))
 }
 
 /// Removes the turn called `name`, beginning with its marker. Its publisher may still be moving files in.
