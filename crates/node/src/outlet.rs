@@ -1,8 +1,9 @@
 //! Carries an export's bytes to its destination, which may hang as a network file system does.
 //!
 //! A driver encodes into memory, and every call on the destination is made on a thread that waits for disks. Exports get
-//! only some of those threads, and one destination fewer still. So a destination that hangs holds up its own exports, and
-//! neither jobs nor the node's own disk. The folders of one mount hang together, so they count as one destination.
+//! only some of those threads, and over half of theirs are kept for destinations that have no call under way. So a destination
+//! that hangs holds up its own exports, and neither jobs, the node's own disk nor other destinations. The folders of one mount
+//! hang together, so they count as one destination.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -30,13 +31,17 @@ const MOUNTS: &str = "/proc/self/mounts";
 pub struct Destinations {
     workers: Workers,
     turns: Arc<Semaphore>,
-    /// The turns of each destination that is in use.
-    shares: Mutex<BTreeMap<String, Weak<Semaphore>>>,
+    /// Leave to make a call on a destination that already has one under way.
+    further: Arc<Semaphore>,
+    /// Leave to make the first call, for each destination that is in use.
+    firsts: Mutex<BTreeMap<String, Weak<Semaphore>>>,
 }
 
 impl Destinations {
     pub fn new(workers: Workers) -> Self {
-        Self { turns: Semaphore::new(workers.threads().max(2)).into(), shares: Mutex::default(), workers }
+        let turns = workers.threads() + 1;
+        let further = Semaphore::new(turns / 2 - 1).into();
+        Self { workers, turns: Semaphore::new(turns).into(), further, firsts: Mutex::default() }
     }
 
     /// Begins the file of one shard, as [`Folder::stage`] does.
@@ -52,12 +57,18 @@ impl Destinations {
 
     fn caller_of(&self, folder: &str, mounts: &str) -> Caller {
         let destination = mount_of(folder, mounts).unwrap_or_else(|| folder.to_owned());
-        let mut shares = self.shares.lock();
-        shares.retain(|_, share| share.strong_count() > 0);
-        let share = shares.get(&destination).and_then(Weak::upgrade);
-        let share = share.unwrap_or_else(|| Semaphore::new(self.workers.threads().max(2) - 1).into());
-        shares.insert(destination, Arc::downgrade(&share));
-        Caller { workers: self.workers.clone(), runtime: Handle::current(), turns: self.turns.clone(), share }
+        let mut firsts = self.firsts.lock();
+        firsts.retain(|_, first| first.strong_count() > 0);
+        let first =
+            firsts.get(&destination).and_then(Weak::upgrade).unwrap_or_else(|| Semaphore::new(1).into());
+        firsts.insert(destination, Arc::downgrade(&first));
+        Caller {
+            workers: self.workers.clone(),
+            runtime: Handle::current(),
+            turns: self.turns.clone(),
+            further: self.further.clone(),
+            first,
+        }
     }
 }
 
@@ -73,7 +84,8 @@ struct Caller {
     workers: Workers,
     runtime: Handle,
     turns: Arc<Semaphore>,
-    share: Arc<Semaphore>,
+    further: Arc<Semaphore>,
+    first: Arc<Semaphore>,
 }
 
 impl Caller {
@@ -87,12 +99,21 @@ impl Caller {
 
     /// A call keeps its turns until it returns, even if nobody waits for it any more.
     async fn in_turn<T: Send + 'static>(&self, call: impl FnOnce() -> T + Send + 'static) -> T {
-        let turns = (self.share.clone().acquire_owned().await, self.turns.clone().acquire_owned().await);
+        let turns = self.take_turn().await;
         let call = move || {
             let _turns = turns;
             call()
         };
         self.workers.blocking(call).await
+    }
+
+    async fn take_turn(&self) -> impl Send + use<> {
+        let leave = tokio::select! {
+            biased;
+            leave = self.first.clone().acquire_owned() => leave,
+            leave = self.further.clone().acquire_owned() => leave,
+        };
+        (leave, self.turns.clone().acquire_owned().await)
     }
 }
 
@@ -165,29 +186,38 @@ impl Write for Pending {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
 
-    /// Whether a call on a sound folder gets a turn at once, while one on each of the `hung` folders holds all that it can.
-    fn goes_on_beside(hung: [&str; 2]) -> bool {
-        let mounts = "disk / ext4 rw 0 0\na:/ /mnt/a\\040b nfs rw 0 0\nc:/ /mnt/c nfs rw 0 0";
-        let destinations = Destinations::new(Workers::inline());
-        let turns_at = |folder| {
-            let Caller { share, turns, .. } = destinations.caller_of(folder, mounts);
-            Some((share.try_acquire_owned().ok()?, turns.try_acquire_owned().ok()?))
-        };
-        let _held = hung.map(turns_at);
-        turns_at("/mnt/cold").is_some()
+    /// Whether a call on a sound folder gets a turn at once, on a node of so many `threads`, while calls on the `hung` folders
+    /// hold all that they can.
+    fn goes_on_beside(threads: usize, hung: &[&str]) -> bool {
+        let mounts =
+            "disk / ext4 rw 0 0\na:/ /mnt/a\\040b nfs rw 0 0\nc:/ /mnt/c nfs rw 0 0\nd:/ /mnt/d nfs rw 0 0";
+        let destinations = Destinations::new(Workers::new(threads));
+        let turn_at = |folder| destinations.caller_of(folder, mounts).take_turn().now_or_never();
+        let _held = Vec::from_iter(hung.iter().flat_map(|folder| std::iter::from_fn(|| turn_at(*folder))));
+        turn_at("/mnt/cold").is_some()
     }
 
     #[tokio::test]
     async fn two_folders_of_a_mount_that_hangs_hold_up_no_export_elsewhere() {
-        assert!(goes_on_beside(["/mnt/a b/monday", "/mnt/a b/tuesday"]));
+        assert!(goes_on_beside(1, &["/mnt/a b/monday", "/mnt/a b/tuesday"]));
+    }
+
+    #[tokio::test]
+    async fn several_mounts_that_hang_hold_up_no_export_elsewhere() {
+        assert!((2..=8).all(|threads| goes_on_beside(threads, &["/mnt/a b/monday", "/mnt/c/monday"])));
+        assert!(
+            (4..=8).all(|threads| goes_on_beside(threads, &["/mnt/a b/monday", "/mnt/c/monday", "/mnt/d"]))
+        );
     }
 
     /// An open bug: see `journal/bugs/two-hung-mounts-stall-exports.md`.
     #[tokio::test]
     #[should_panic = "they hold every turn"]
-    async fn two_mounts_that_hang_hold_up_no_export_elsewhere() {
-        assert!(goes_on_beside(["/mnt/a b/monday", "/mnt/c/monday"]), "they hold every turn");
+    async fn more_hung_mounts_than_threads_hold_up_no_export_elsewhere() {
+        assert!(goes_on_beside(1, &["/mnt/a b/monday", "/mnt/c/monday"]), "they hold every turn");
     }
 }
