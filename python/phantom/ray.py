@@ -135,7 +135,7 @@ class _Host:
 
 
 def _on(address: str, code: Any, **options: Any) -> Any:
-    # Ray gives each host a resource that is named after its address. Its id changes whenever Ray restarts there.
+    # Ray names a resource after each host's address. A host's id changes whenever Ray restarts there.
     placement = {"resources": {f"node:{address}": 0.001}, "scheduling_strategy": "DEFAULT"}
     return ray.remote(code).options(**placement, **options)
 
