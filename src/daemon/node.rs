@@ -81,6 +81,8 @@ impl Args {
         let (node, running) = phantom_node::start(config, network, peers, disk.clone(), workers.clone())
             .await
             .context(unusable)?;
+        let watched = node.clone();
+        super::logging::hold_while(move || watched.is_disk_stalled());
         let timekeeper = node.clone();
         let signer = signer.with_clock(move || timekeeper.leaders_time());
         let routes = node_routes(Arc::new(node.clone()), signer, limit / DOWNLOAD_SHARE);

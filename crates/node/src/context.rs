@@ -80,8 +80,6 @@ pub struct Context {
     pub has_refused_a_checkpoint: AtomicBool,
     /// How the last process crashed, until a leader has been told.
     pub unreported_crash: Mutex<Option<String>>,
-    /// Whether it is following a leader.
-    pub has_session: AtomicBool,
 }
 
 impl Context {
@@ -119,7 +117,6 @@ impl Context {
             stamping: tokio::sync::Mutex::default(),
             has_refused_a_checkpoint: AtomicBool::default(),
             unreported_crash: Mutex::new(config.last_crash.clone()),
-            has_session: AtomicBool::new(false),
             padding_client: Client::new(network.clone()),
             free_space: Mutex::default(),
             disk,

@@ -45,7 +45,6 @@ pub enum Ending {
 pub async fn follow(node: &Arc<Context>, connection: Connection) -> Ending {
     let Connection { coordinator, mut reports, mut orders, cluster, epoch } = connection;
     let (queue, mut unsent) = ReportQueue::new(&node.workers);
-    node.has_session.store(true, Relaxed);
     let receive_orders = async {
         leader::record_cluster(node, cluster).await;
         let mut session = Session::new(node.clone(), queue.clone(), epoch);
@@ -77,7 +76,6 @@ pub async fn follow(node: &Arc<Context>, connection: Connection) -> Ending {
         never = send_heartbeats(node, &queue, heartbeat(node.config.failure_timeout)) => never,
         never = report_damage(node, &queue) => never,
     };
-    node.has_session.store(false, Relaxed);
     node.open_loads.clear();
     if !matches!(ending, Ending::Retired) {
         warn!("lost the coordinator");

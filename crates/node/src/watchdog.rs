@@ -1,18 +1,18 @@
 //! Finds out that the node's disk hangs, which its heartbeats would otherwise hide.
 //!
-//! Every call to the disk has a deadline. While one is overdue the disk is *hung*: the heartbeats say so, the leader
-//! ends the session, and the node is turned away until the call has returned.
+//! Every call to the disk has a deadline. While one is overdue the disk is *hung*: the heartbeats say so, the store
+//! refuses its callers, and the leader does without the node until the call has returned.
 //!
 //! A sound disk must not be blamed for its host. So time is counted in ticks, which a process that is paused or starved
 //! misses, the deadline stretches while the cluster is strained, and all that was queued before a call counts in its favour.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use phantom_protocol::{DiskState, STRETCH};
 use tokio::time::sleep;
+use tracing::info;
 
 use crate::context::Context;
 
@@ -92,15 +92,18 @@ impl Watchdog {
     }
 }
 
-/// Watches the disk for as long as it is polled. It logs nothing, because the log may be on that disk.
+/// Watches the disk for as long as it is polled. It logs nothing while the disk stalls, because the log may be on it.
 pub async fn run(node: &Context) {
     let timeout = node.config.failure_timeout;
     loop {
         sleep(TICK).await;
         let stretch = if node.network.silence_timeout() > timeout { STRETCH } else { 1 };
+        let earlier = node.disk.watchdog().verdict();
         let verdict = node.disk.watchdog().tick(LEAST_PATIENCE.max(timeout * TIMEOUTS) * stretch);
-        // A leader that keeps the node has chosen to wait for the disk.
-        node.store.give_up_waiting(verdict == DiskState::Hung && !node.has_session.load(Relaxed));
+        node.store.give_up_waiting(verdict == DiskState::Hung);
+        if verdict == DiskState::Answering && earlier != verdict {
+            info!(was = ?earlier, "the disk answers again");
+        }
     }
 }
 

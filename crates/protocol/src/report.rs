@@ -181,6 +181,11 @@ pub enum Fault {
 }
 
 impl Fault {
+    /// Whether a disk had no room.
+    pub fn is_full_disk(&self) -> bool {
+        matches!(self, Self::Disk(_, reason) if *reason == Error::Full.to_string())
+    }
+
     /// The node whose link or disk is to blame, if that is known.
     pub fn culprit(&self) -> Option<&Address> {
         match self {

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -25,6 +25,9 @@ const EPOCH: &str = "epoch";
 const LEAST_READ: usize = 16 << 10;
 /// A copy of a store is synced after about this many blobs. Each may keep a file open until then.
 const BLOBS_PER_SYNC: usize = 256;
+
+/// For how long a read is waited for on a disk that hangs.
+const LAST_READ: Duration = Duration::from_secs(5);
 
 /// One node's blobs and small values. Clones share them.
 ///
@@ -48,6 +51,8 @@ struct Inner {
     numbers: Mutex<BTreeMap<String, u64>>,
     /// Whether calls fail instead of waiting for the disk.
     is_given_up: watch::Sender<bool>,
+    /// Whether a read has not returned since then.
+    has_stuck_read: AtomicBool,
 }
 
 impl Inner {
@@ -83,6 +88,7 @@ impl Store {
                 spares: Spares::default(),
                 send_limit: Mutex::default(),
                 is_given_up: watch::Sender::new(false),
+                has_stuck_read: AtomicBool::new(false),
             })
         };
         Ok(Self { inner: Arc::new(workers.blocking(open).await?), workers })
@@ -105,7 +111,7 @@ impl Store {
 
     /// Reads a blob and checks it.
     pub async fn get(&self, id: BlobId) -> Result<Bytes> {
-        self.blocking(move |inner| inner.pack_store.read(id)).await
+        self.reading(move |inner| inner.pack_store.read(id)).await
     }
 
     /// As [`get`](Self::get), for a blob that is to be sent to another node. It first waits for room within the
@@ -113,7 +119,7 @@ impl Store {
     pub async fn get_to_send(&self, id: BlobId) -> Result<(Bytes, Room)> {
         let limit = self.inner.send_limit.lock().clone();
         let room = match limit {
-            Some(limit) => limit.reserve(self.blocking(move |inner| inner.pack_store.size(id)).await?).await,
+            Some(limit) => limit.reserve(self.reading(move |inner| inner.pack_store.size(id)).await?).await,
             None => Room::default(),
         };
         Ok((self.get(id).await?, room))
@@ -126,7 +132,7 @@ impl Store {
 
     /// The pieces that are here of one shard, in order.
     pub async fn pieces(&self, object: Object, shard: u32) -> Result<Vec<u64>> {
-        self.blocking(move |inner| Ok(inner.pack_store.pieces(object, shard)?)).await
+        self.reading(move |inner| Ok(inner.pack_store.pieces(object, shard)?)).await
     }
 
     /// All that is here. It touches no disk, but takes a millisecond for every few thousand objects.
@@ -224,8 +230,10 @@ impl Store {
     }
 
     /// While this is set, every call that needs the disk fails, and so do those that are waiting for it. Other nodes
-    /// would otherwise wait for as long as the disk hangs.
+    /// would otherwise wait for as long as the disk hangs. Reads are still tried, until one of them hangs too: a disk that
+    /// only takes no writes may have the last copy of something.
     pub fn give_up_waiting(&self, is_given_up: bool) {
+        self.inner.has_stuck_read.fetch_and(is_given_up, SeqCst);
         self.inner.is_given_up.send_if_modified(|was| std::mem::replace(was, is_given_up) != is_given_up);
     }
 
@@ -295,8 +303,34 @@ impl Store {
         let mut is_given_up = self.inner.is_given_up.subscribe();
         tokio::select! {
             biased;
-            _ = is_given_up.wait_for(|&is_given_up| is_given_up) => Err(Error::Unreachable("its disk hangs".into())),
+            _ = is_given_up.wait_for(|&is_given_up| is_given_up) => Err(hangs()),
             outcome = self.workers.blocking(move || call(&inner)) => outcome,
         }
     }
+
+    /// As [`Self::blocking`], for a call that changes nothing.
+    async fn reading<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&Inner) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let inner = self.inner.clone();
+        let mut is_given_up = self.inner.is_given_up.subscribe();
+        let give_up = async {
+            while is_given_up.wait_for(|&is_given_up| is_given_up).await.is_ok()
+                && !self.inner.has_stuck_read.load(SeqCst)
+            {
+                tokio::time::sleep(LAST_READ).await;
+                self.inner.has_stuck_read.store(*is_given_up.borrow(), SeqCst);
+            }
+        };
+        tokio::select! {
+            biased;
+            () = give_up => Err(hangs()),
+            outcome = self.workers.blocking(move || call(&inner)) => outcome,
+        }
+    }
+}
+
+fn hangs() -> Error {
+    Error::Unreachable("its disk hangs".into())
 }

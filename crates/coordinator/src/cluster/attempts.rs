@@ -186,7 +186,7 @@ impl Cluster {
             let snapshot = record.snapshot;
             // New routes do not replace a directory.
             let cannot_read = self.lacks_used_output(record) || !self.directory_for(record).is_empty();
-            if self.members.too_few_machines().is_some()
+            if self.members.obstacle_to_storing(false).is_some()
                 || self.replication.lacks_shards(snapshot)
                 || cannot_read
             {

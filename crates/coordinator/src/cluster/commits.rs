@@ -63,6 +63,7 @@ impl Cluster {
             self.update_ring();
         }
         if let Some((address, reason)) = bad_disk {
+            self.members.rest_disk(&address, &reason);
             self.on_disk_fault(&address, &reason);
         }
     }

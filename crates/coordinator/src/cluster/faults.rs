@@ -23,10 +23,7 @@ impl Cluster {
             (&Work::Layout(snapshot), Fault::OutOfMemory(_) | Fault::NoRoom(_)) if !group.spans_ring() => {
                 self.enlarge_groups(run, snapshot);
             }
-            // This is not counted: the copy that can be read may be on a node that is about to return.
-            (_, Fault::Unreadable(_)) if self.members.expects_nodes() => {
-                self.recover_from(fault, node, &group)
-            }
+            _ if self.is_excused(&work, fault) => self.recover_from(fault, node, &group),
             (&Work::Pass(id), Fault::RefusedCheckpoint(_)) => {
                 // Another attempt may have committed a checkpoint of its own since this one began.
                 let refused = attempt.pass().and_then(|(_, progress)| progress.resumed_from);
@@ -52,6 +49,25 @@ impl Cluster {
         }
     }
 
+    /// Whether a fault is not counted against its work, because waiting for a machine or a disk may end it.
+    pub(super) fn is_excused(&self, work: &Work, fault: &Fault) -> bool {
+        let Fault::Unreadable(_) = fault else {
+            return self.members.excuses(fault, matches!(work, Work::Load(_)));
+        };
+        let snapshot = match *work {
+            Work::Layout(snapshot) => Some(snapshot),
+            Work::Pass(id) => Some(self.passes[id].record.snapshot),
+            _ => None,
+        };
+        let is_out_of_reach = |object| {
+            self.replication.lists(object) && !self.replication.is_reachable(object, self.members.roster())
+        };
+        // The copy that can be read may be on a node that is about to return, or that sits out.
+        self.members.expects_nodes()
+            || (self.members.may_regain_a_machine()
+                && snapshot.is_some_and(|id| is_out_of_reach(id.ids()) || is_out_of_reach(id.body())))
+    }
+
     /// Counts a fault of the network against the nodes at its ends. Says whether one of them must now leave the ring.
     pub(super) fn judge_link(&mut self, work: &Work, reporter: NodeId, fault: &Fault) -> bool {
         let Fault::Network(Some(peer), reason) = fault else { return false };
@@ -59,6 +75,10 @@ impl Cluster {
         let Some(peer) = self.members.roster().at(peer).filter(|_| !self.members.is_strained()) else {
             return false;
         };
+        // A node whose disk hangs refuses its callers, which says nothing of their links.
+        if self.members.roster().is_hung(peer) {
+            return false;
+        }
         let (node, times) = self.runs.count_link_fault(work, reporter, peer);
         self.members.note_setbacks(node, times, reason)
     }
@@ -71,7 +91,7 @@ impl Cluster {
     /// A node outside a pass's group has failed to store for it, or to answer it.
     pub(super) fn on_hindrance(&mut self, run: RunId, work: Work, fault: &Fault) {
         warn!(%run, %fault, "a pass needs other replicas");
-        if self.runs.count_fault(run, fault) {
+        if !self.is_excused(&work, fault) && self.runs.count_fault(run, fault) {
             return self.give_up(work, fault);
         }
         self.runs.invalidate_routes_where(|attempt| attempt.run == run, &mut self.cx);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use phantom_protocol::{Fault, Hello, NodeHello, Order, Report, RunId, Term};
+use phantom_protocol::{DiskState, Fault, Hello, NodeHello, Order, Report, RunId, Term};
 use phantom_storage::{Kind, Object, Stock};
 use phantom_transport::Address;
 use tracing::{info, warn};
@@ -51,9 +51,7 @@ impl Cluster {
         match report {
             Report::Heartbeat(vitals) => {
                 self.members.note_vitals(node, vitals);
-                if self.members.note_disk_state(node, vitals.disk) {
-                    self.fail_node(node);
-                }
+                self.on_disk_state(node, vitals.disk);
             }
             Report::Processor { used, period } => self.activity.usage.add(used, period),
             Report::Measured(resource, round, speed) => self.members.note_speed(node, resource, round, speed),
@@ -194,6 +192,18 @@ impl Cluster {
             // Now, for a tick may never find the cluster steady between one such fault and the next.
             self.repair();
             self.members.pause(MENDING);
+        }
+    }
+
+    fn on_disk_state(&mut self, node: NodeId, state: DiskState) {
+        let was_hung = self.members.roster().is_hung(node);
+        if self.members.note_disk_state(node, state) {
+            self.fail_node(node);
+        } else if was_hung != self.members.roster().is_hung(node) {
+            // Other copies count now, even if the node was out of the ring already.
+            self.replication.note_ring_change();
+            self.replication.request_listing(node);
+            self.update_ring();
         }
     }
 

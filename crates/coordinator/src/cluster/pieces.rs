@@ -64,7 +64,7 @@ impl Cluster {
 
     /// Starts adding up the jobs whose pieces have all ended. That needs no layout and takes no turn.
     pub(super) fn start_sums(&mut self) {
-        if self.members.too_few_machines().is_some() {
+        if self.members.obstacle_to_storing(false).is_some() {
             return;
         }
         let running = self.runs.attempts().filter(|attempt| matches!(attempt.work, Work::Sum(_))).count();
@@ -122,9 +122,7 @@ impl Cluster {
     /// A fault stops this attempt and no other work.
     pub(super) fn on_sum_fault(&mut self, run: RunId, id: JobId, fault: &Fault) {
         warn!(%run, %fault, "a sum has met a fault");
-        // The copy that can be read may be on a node that is about to return.
-        let may_pass = matches!(fault, Fault::Unreadable(_)) && self.members.expects_nodes();
-        if !may_pass && self.runs.count_fault(run, fault) {
+        if !self.is_excused(&Work::Sum(id), fault) && self.runs.count_fault(run, fault) {
             return self.withdraw(id, End::Failed(fault.to_string()));
         }
         self.runs.stop(run, self.members.roster(), &mut self.cx);

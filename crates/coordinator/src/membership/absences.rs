@@ -29,7 +29,7 @@ impl Membership {
                 node.address().is_none()
                     || !(node.record.draining || node.is_shunned() || self.ring.contains(id))
             });
-        has_lately_lost_some || self.is_taking_over() || self.expects_copies()
+        has_lately_lost_some || self.is_taking_over() || self.expects_copies() || self.keeps_hung_disks()
     }
 
     /// Whether a disk began to fail reads so lately that its copies may yet come back.
@@ -92,8 +92,8 @@ impl Membership {
 
     /// Notes any sign that this leader is the one that is cut off. It counts until a standby would have taken over.
     pub fn review_own_links(&mut self, coordinators: &Coordinators) {
-        let has_sign = coordinators.are_all_others_silent()
-            || coordinators.stranded_since(self.now).any(|name| self.is_down(name));
+        self.has_stranded_node = coordinators.stranded_since(self.now).any(|name| self.is_down(name));
+        let has_sign = coordinators.are_all_others_silent() || self.has_stranded_node;
         let handed_over_at = self.ring_changed_at + self.stranding() + self.failure_timeout * 2;
         self.may_be_cut_off = has_sign && self.now < handed_over_at && self.expects_nodes();
     }
@@ -111,7 +111,7 @@ impl Membership {
             && self.roster.iter().any(|(_, node)| node.is_unheard())
     }
 
-    fn machines_where(&self, counts: impl Fn(&Node) -> bool) -> usize {
+    pub(super) fn machines_where(&self, counts: impl Fn(&Node) -> bool) -> usize {
         let nodes = self.roster.iter().filter(|(_, node)| counts(node));
         self.roster.count_machines(&Vec::from_iter(nodes.map(|(id, _)| id)))
     }
@@ -125,7 +125,7 @@ impl Membership {
         SHORTEST_STRANDING.max(self.failure_timeout * 2)
     }
 
-    fn patience(&self) -> Duration {
+    pub(super) fn patience(&self) -> Duration {
         self.failure_timeout * PATIENCE
     }
 }

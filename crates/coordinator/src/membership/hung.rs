@@ -1,4 +1,8 @@
-//! Nodes whose disks hang. Such a node can neither store nor deliver, so it counts as failed, whatever its heartbeats say.
+//! Nodes whose disks hang. Such a node can neither store nor be relied on to deliver, so it counts as failed, whatever its
+//! heartbeats say.
+//!
+//! While the disks of most machines stall it keeps its session instead, and *sits out*. Its copies then count for nothing,
+//! and work waits for them. But they are not lost, and clients and repair try to read those that are the last.
 
 use phantom_protocol::{DiskState, NodeHello};
 use tracing::warn;
@@ -28,10 +32,20 @@ impl Membership {
         has_failed
     }
 
+    /// Whether some node keeps its session although its disk hangs.
+    pub fn keeps_hung_disks(&self) -> bool {
+        self.roster.up().any(|node| self.roster.is_hung(node))
+    }
+
     /// Remembers why a node stays away, in case it was an earlier leader that ended its session.
     pub fn note_refusal(&mut self, hello: &NodeHello) {
         if let Some(id) = self.roster.named(&hello.process.id).filter(|_| hello.is_disk_hung) {
-            self.roster.node_mut(id).disk = DiskState::Hung;
+            let node = self.roster.node_mut(id);
+            node.hung_call_at = Some(self.now);
+            // One that has a session is somebody else of the same name, or will be heard in it.
+            if node.session.is_none() {
+                node.disk = DiskState::Hung;
+            }
         }
     }
 }

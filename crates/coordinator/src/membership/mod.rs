@@ -3,7 +3,7 @@
 //! The [`Roster`] lists the nodes. The *ring* is those that take work and new copies, and [`Membership::update_ring`]
 //! is the one place that decides it, from the [failure detector](detector), the [cuts](cuts) between nodes, drains,
 //! quarantines and the nodes' [`health`]. [`crashes`] finds out when it is the work that makes nodes fail, and [`absences`]
-//! says for how long those that are down are waited for.
+//! says for how long those that are down are waited for. [`outages`] says the same of those that run but cannot be used.
 //!
 //! The *epoch* fences runs. It ends when a failure interrupts every run, and otherwise once the runs that were spared
 //! have ended. Nodes and their disks then refuse anything from the old epoch.
@@ -16,6 +16,7 @@ mod detector;
 mod health;
 mod hung;
 mod node;
+mod outages;
 mod ring;
 mod roster;
 mod slow;
@@ -66,6 +67,8 @@ pub struct Membership {
     is_assembled: bool,
     /// Whether the nodes that have lately failed may only have lost their way to this leader.
     may_be_cut_off: bool,
+    /// Whether a node that is down is calling a standby.
+    has_stranded_node: bool,
     /// Nothing starts before this.
     paused_until: Duration,
 }
@@ -115,7 +118,7 @@ impl Membership {
         self.detector.is_strained()
     }
 
-    /// The addresses of those of `nodes` that `reader` may reach, even if they sit out for a cut from another node.
+    /// The addresses of those of `nodes` that `reader` may reach, even if they sit out for another cut or a disk.
     pub fn addresses_from(&self, reader: NodeId, nodes: &[NodeId]) -> Vec<Address> {
         let uncut = nodes.iter().filter(|&&node| !self.cuts.contains(reader, node));
         uncut.filter_map(|&node| Some(self.roster.get(node)?.session.as_ref()?.address.clone())).collect()
@@ -190,6 +193,7 @@ impl Membership {
             bypassed: BTreeSet::new(),
             is_assembled: false,
             may_be_cut_off: false,
+            has_stranded_node: false,
             paused_until: now + failure_timeout.max(ASSEMBLY * 2),
         }
     }
@@ -291,11 +295,6 @@ impl Membership {
     /// Forgives nodes their failures, because they have stayed up for long enough to commit something.
     pub fn note_commit(&mut self, nodes: &[NodeId]) {
         nodes.iter().for_each(|&node| self.roster.node_mut(node).interruptions = 0);
-    }
-
-    /// Quarantines a node, so that what it would have stored goes elsewhere.
-    pub fn note_disk_fault(&mut self, node: NodeId, reason: &str) {
-        self.roster.node_mut(node).quarantine(Some(format!("it cannot store data: {reason}")), self.now);
     }
 
     /// Quarantines a node if its connections have interrupted one piece of work too many `times`, and says whether so.

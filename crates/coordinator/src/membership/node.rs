@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use phantom_api::{NodeStatus, ProcessState};
 use phantom_protocol::memory::Usage;
-use phantom_protocol::{DiskState, NodeHello};
+use phantom_protocol::{DiskState, Fault, NodeHello};
 use phantom_storage::FreeSpace;
 use phantom_transport::Address;
 
@@ -36,6 +36,8 @@ pub(super) struct Node {
     pub memory: Usage,
     /// As it last said, which may be why it is down.
     pub disk: DiskState,
+    /// When it was last turned away for that, unless it has joined since.
+    pub hung_call_at: Option<Duration>,
 }
 
 /// What is known of a node only while it is connected.
@@ -56,7 +58,9 @@ pub(super) struct Session {
     pub slow: Option<Finding>,
     /// Whether that alone keeps it out of the ring.
     pub is_shunned: bool,
-    quarantines: u32,
+    /// The last fault of its disk, and until when work that needs that disk does not try again.
+    pub disk_fault: Option<(Fault, Duration)>,
+    pub quarantines: u32,
     quarantined_until: Duration,
     /// What to tell the operator of its quarantine, while that keeps it out of the ring.
     pub quarantined_for: Option<String>,
@@ -73,6 +77,7 @@ impl Node {
             interruptions: 0,
             memory: Usage::default(),
             disk: DiskState::Answering,
+            hung_call_at: None,
         }
     }
 
@@ -80,6 +85,7 @@ impl Node {
         let penalty = self.interruptions.checked_sub(INTERRUPTIONS).map_or(Duration::ZERO, quarantine);
         self.memory = Usage::default();
         self.disk = DiskState::Answering;
+        self.hung_call_at = None;
         self.session = Some(Session {
             id,
             address: hello.address.clone(),
@@ -90,6 +96,7 @@ impl Node {
             cut_from: None,
             slow: None,
             is_shunned: false,
+            disk_fault: None,
             quarantines: 0,
             quarantined_until: now + penalty,
             quarantined_for: (!penalty.is_zero())
@@ -105,9 +112,17 @@ impl Node {
         &self.record.process.machine
     }
 
-    /// Where other nodes can reach it, if they can.
+    /// Where other nodes can work with it, if they can.
     pub fn address(&self) -> Option<&Address> {
-        self.session.as_ref().filter(|session| session.cut_from.is_none()).map(|session| &session.address)
+        self.uncut_session().filter(|_| !self.is_hung()).map(|session| &session.address)
+    }
+
+    fn uncut_session(&self) -> Option<&Session> {
+        self.session.as_ref().filter(|session| session.cut_from.is_none())
+    }
+
+    pub fn is_hung(&self) -> bool {
+        self.disk == DiskState::Hung
     }
 
     /// Whether this leader has yet to learn what is on its disk.
@@ -147,7 +162,7 @@ impl Node {
     }
 
     fn slowness(&self) -> Option<String> {
-        if self.disk == DiskState::Hung {
+        if self.is_hung() {
             return Some(DISK_HANGS.into());
         }
         self.slow().map(|finding| match self.is_shunned() || self.record.draining {
@@ -166,7 +181,7 @@ impl Node {
     pub fn status(&self) -> NodeStatus {
         NodeStatus {
             process: self.record.process.clone(),
-            state: match self.address() {
+            state: match self.uncut_session() {
                 None => ProcessState::Down,
                 Some(_) if self.record.draining => ProcessState::Draining,
                 Some(_) => ProcessState::Up,

@@ -45,11 +45,15 @@ impl Membership {
         let shunned = self.choose_shunned(&sound);
         let mut ring = self.roster.ring_of(sound.into_iter().filter(|id| !shunned.contains(id)));
         if ring.machines() < self.copies {
-            // Trying the bad disks again ends in success or in their error; waiting would end in neither.
+            // A drain could not end now, so it waits until the others can do without the node.
+            let sound = reachable.clone().filter(|(_, node)| !node.is_quarantined(self.now));
+            ring = self.roster.ring_of(sound.map(|(id, _)| id));
+        }
+        if ring.machines() < self.copies {
+            // Only trying the bad disks again can show that they have recovered.
             ring = self.roster.ring_of(able.map(|(id, _)| id));
         }
         if ring.machines() < self.copies {
-            // A drain could not end now, so it waits until the others can do without the node.
             ring = self.roster.ring_of(reachable.map(|(id, _)| id));
         }
         (ring, shunned)

@@ -98,6 +98,11 @@ impl Roster {
         self.nodes.get(&node).is_some_and(|node| node.slow().is_some())
     }
 
+    /// Whether a node's disk hangs, so that its copies do not count.
+    pub fn is_hung(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(Node::is_hung)
+    }
+
     /// Whether a node is out of the ring only because it is slow. Its copies are as sound as any.
     pub fn is_shunned(&self, node: NodeId) -> bool {
         self.nodes.get(&node).is_some_and(Node::is_shunned)
@@ -139,7 +144,7 @@ impl Roster {
         self.sessions.keys().copied()
     }
 
-    /// The addresses of those of `nodes` that other nodes can reach.
+    /// The addresses of those of `nodes` that other nodes can reach, and whose disks answer.
     pub fn addresses(&self, nodes: &[NodeId]) -> Vec<Address> {
         nodes.iter().filter_map(|node| self.nodes.get(node)?.address().cloned()).collect()
     }

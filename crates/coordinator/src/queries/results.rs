@@ -71,7 +71,7 @@ pub fn manifest(view: View, id: JobId, columns: &[&str], with: &[String]) -> Res
         let roster = view.members.roster();
         let mut nodes = holders[id.shard as usize].clone();
         // Clients ask the first holder first.
-        nodes.sort_by_key(|&node| roster.is_slow(node));
+        nodes.sort_by_key(|&node| (roster.is_hung(node), roster.is_slow(node)));
         let urls = nodes.into_iter().map(|node| roster.process(node).url.clone());
         Blob { name: blob_name(id), holders: urls.collect() }
     };

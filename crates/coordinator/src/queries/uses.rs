@@ -70,7 +70,11 @@ fn output_of(view: View, survey: &mut Survey, dependant: &JobRecord, used: &Use)
         None => Err(Cause::Unfinished),
         Some((_, End::Failed(_))) => Err(Cause::Permanent("which failed")),
         Some((_, End::Cancelled)) => Err(Cause::Permanent("which was cancelled")),
-        Some(_) if results::is_lost(view, job) && !view.members.awaits_nodes() => {
+        Some(_)
+            if results::is_lost(view, job)
+                && !view.members.awaits_nodes()
+                && !view.members.has_live_absentee() =>
+        {
             Err(Cause::Permanent("whose result is lost; rerun that job, and then this one"))
         }
         Some((_, End::Done(output, _))) => {

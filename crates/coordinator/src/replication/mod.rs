@@ -204,15 +204,15 @@ impl Replication {
         self.unlisted.update(node, objects.iter().map(|&object| (object, stock.shards_of(object))).collect());
     }
 
-    /// Where a snapshot's shards belong. The ring must have enough machines.
+    /// Where a snapshot's shards belong. A ring with too few machines, which must not be empty, has one copy of each.
     pub fn replicas(&mut self, snapshot: RunId, members: &Membership) -> Arc<ByShard> {
         if let Some(known) =
             self.previews.get(&snapshot).or_else(|| self.snapshots[&snapshot].replicas.as_ref())
         {
             return known.clone();
         }
-        let replicas =
-            placement::replicas(&self.snapshot_holders(snapshot), members.ring(), members.copies());
+        let copies = members.copies().min(members.ring().machines());
+        let replicas = placement::replicas(&self.snapshot_holders(snapshot), members.ring(), copies);
         let sharding = self.snapshots.get_mut(&snapshot).expect("the snapshot is listed");
         sharding.replicas.insert(Arc::new(replicas)).clone()
     }
@@ -265,11 +265,15 @@ impl Replication {
             .workers
             .iter()
             .filter(|(_, worker)| worker.busy_since.is_none() && now >= worker.backoff_until);
-        let mut plan = RepairPlan::new(idle.map(|(&node, _)| node));
-        if members.too_few_machines().is_none() {
+        let mut plan = RepairPlan::new(idle.map(|(&node, _)| node).filter(|&node| !roster.is_hung(node)));
+        let has_enough_machines = members.too_few_machines().is_none();
+        // Even one machine can save what is only on disks that hang.
+        if has_enough_machines || (members.keeps_hung_disks() && members.ring().machines() > 0) {
             let begins_sweep = self.planned_up_to.is_none();
             self.plan_repairs(&mut plan, members);
             self.put_off_failures(&mut plan, begins_sweep);
+        }
+        if has_enough_machines {
             plan.add_unlisted(self.unlisted.plan(members));
         }
         let planning = PAUSE_PER_STEP * plan.steps() as u32;

@@ -65,7 +65,7 @@ pub struct PlannedTask {
 }
 
 impl PlannedTask {
-    /// Bodies are planned last, so they are at the end of the list.
+    /// Bodies are planned after the other objects, so they are at the end of the list.
     fn can_fetch(&self, object: Object) -> bool {
         let fetches = &self.task.fetch;
         if is_body(object) {
@@ -92,6 +92,8 @@ enum Action {
     Copy,
     /// Fetch a shard that is whole nowhere, which may well fail.
     Join,
+    /// Fetch a shard that is only on disks that hang. A task ends at the first holder that does not answer, so these go last.
+    Salvage,
 }
 
 /// What idle nodes can do for an arrangement. It is `None` if the copies are where they belong.
@@ -155,6 +157,7 @@ impl RepairPlan {
         // Outputs and their ids have been acknowledged and are small, so they go before the bodies. What has been sought
         // in vain goes behind the rest, or what is beyond repair would fill every task for ever.
         self.objects.sort_by_key(|&(object, fruitless_tasks, _)| (is_body(object), fruitless_tasks));
+        let mut salvage = Vec::new();
         for &(object, fruitless_tasks, ref remedies) in &self.objects {
             for &Remedy { node, action, shard, pieces, ref holders } in remedies.iter() {
                 let planned = self.tasks.get_mut(&node).expect("the node is idle");
@@ -168,12 +171,13 @@ impl RepairPlan {
                         planned.task.fetch.push(want());
                         planned.joining.extend((action == Action::Join).then_some(object));
                     }
+                    Action::Salvage => salvage.push((node, want())),
                     _ => {}
                 }
             }
         }
         self.unlisted.sort_by_key(|(_, want)| is_body(want.object));
-        for (node, want) in self.unlisted {
+        for (node, want) in self.unlisted.into_iter().chain(salvage) {
             if let Some(planned) = self.tasks.get_mut(&node).filter(|planned| planned.can_fetch(want.object))
             {
                 planned.task.fetch.push(want);
@@ -196,28 +200,38 @@ fn find_remedies(
     let whole = arrangement.whole();
     let present = arrangement.whole_or_damaged();
     let mut remedies = Vec::new();
-    let mut is_settled = true;
+    let has_enough_machines = members.too_few_machines().is_none();
+    let mut is_settled = has_enough_machines;
     for (shard, replicas) in replicas.iter().enumerate() {
         let pieces = arrangement.pieces[shard];
         let remedy = |node, action, holders| Remedy { node, action, shard: shard as u32, pieces, holders };
         let replicas = &keeping_slow_copies(replicas, &whole[shard], roster);
         let lacking: Vec<_> = replicas.iter().copied().filter(|node| !whole[shard].contains(node)).collect();
         is_settled &= lacking.is_empty() && present[shard].len() == replicas.len();
-        if lacking.is_empty() {
+        if lacking.is_empty() && has_enough_machines {
             let spares = present[shard].iter().filter(|&node| !replicas.contains(node) && is_idle(*node));
             remedies.extend(spares.map(|&node| remedy(node, Action::Drop, roster.addresses(replicas))));
         }
         for node in lacking.into_iter().filter(|&node| is_idle(node)) {
             // Damaged copies are sources too: between them they may have every piece.
-            let sources: Vec<_> = present[shard].iter().copied().filter(|&other| other != node).collect();
-            let sources = if roster.addresses(&whole[shard]).is_empty() {
+            let others = present[shard].iter().copied().filter(|&other| other != node);
+            let (hung, sources): (Vec<_>, Vec<_>) = others.partition(|&other| roster.is_hung(other));
+            let needs_hung_disks =
+                !hung.is_empty() && whole[shard].iter().all(|&other| roster.is_hung(other));
+            let sources = if needs_hung_disks {
+                members.addresses_from(node, &[sources, hung].concat())
+            } else if roster.addresses(&whole[shard]).is_empty() {
                 // A node that sits out for a cut may have the last copy, and most nodes can still reach it.
                 members.addresses_from(node, &sources)
             } else {
                 roster.addresses(&sources)
             };
             if !sources.is_empty() {
-                let action = if whole[shard].is_empty() { Action::Join } else { Action::Copy };
+                let action = match whole[shard][..] {
+                    _ if needs_hung_disks => Action::Salvage,
+                    [] => Action::Join,
+                    _ => Action::Copy,
+                };
                 remedies.push(remedy(node, action, sources));
             }
         }

@@ -42,14 +42,17 @@ impl Survey {
         let still_count = departed.peek().is_some() && self.short_shards(entry, members) > 0;
         let holders = entry.arrangement.holders().chain(departed.filter(|_| still_count));
         let roster = members.roster();
-        let machines: BTreeSet<_> =
-            holders.filter(|&node| roster.contains(node)).map(|node| &roster.process(node).machine).collect();
+        let counted = holders.filter(|&node| roster.contains(node) && !roster.is_hung(node));
+        let machines: BTreeSet<_> = counted.map(|node| &roster.process(node).machine).collect();
         machines.into_iter().cloned().collect()
     }
 
-    /// How many of an object's shards are on too few machines.
+    /// How many of an object's shards are on too few machines whose disks answer.
     pub(super) fn short_shards(&mut self, entry: &Entry, members: &Membership) -> usize {
-        let is_short = |nodes: &&Vec<_>| members.roster().count_machines(*nodes) < members.copies();
+        let roster = members.roster();
+        let is_short = |nodes: &&Vec<_>| {
+            roster.count_machines(nodes.iter().filter(|&&node| !roster.is_hung(node))) < members.copies()
+        };
         let count = || entry.arrangement.whole().iter().filter(is_short).count();
         *self.short_shards.entry(entry.arrangement.id()).or_insert_with(count)
     }

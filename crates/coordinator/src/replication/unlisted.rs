@@ -113,7 +113,9 @@ fn mend(
 ) -> Option<(NodeId, Want)> {
     let roster = members.roster();
     let pieces = copies.iter().map(|&(_, pieces)| pieces).max()?;
-    let kept = copies.iter().filter(|&&(node, own)| own == pieces && !roster.is_draining(node));
+    let kept = copies
+        .iter()
+        .filter(|&&(node, own)| own == pieces && !roster.is_draining(node) && !roster.is_hung(node));
     let machines: BTreeSet<_> = kept.map(|&(node, _)| &roster.process(node).machine).collect();
     if machines.len() >= members.copies() {
         return None;

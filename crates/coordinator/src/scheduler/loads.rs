@@ -21,8 +21,8 @@ pub fn waiting(view: View<'_>) -> Vec<&Load> {
 
 pub fn start(view: View, load: &Load) -> Result<Decision, Verdict> {
     let members = view.members;
-    if let Some(reason) = members.too_few_machines() {
-        if members.expects_nodes() || members.is_forming() {
+    if let Some(reason) = members.obstacle_to_storing(true) {
+        if members.expects_nodes() || members.is_forming() || members.may_regain_a_machine() {
             return Err(Obstacle::Own(Wait::for_time(reason)).into());
         }
         return Ok(Decision::FailLoad(load.key.clone(), ErrorKind::Refused.because(reason)));

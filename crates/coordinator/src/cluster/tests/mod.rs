@@ -21,6 +21,7 @@ mod history;
 mod holdups;
 mod identity;
 mod moves;
+mod outages;
 mod pieces;
 mod pretended;
 mod quotas;
@@ -138,6 +139,8 @@ struct Rig {
     cores: Vec<usize>,
     /// The nodes that neither hear nor speak.
     silent: Range<usize>,
+    /// The nodes whose disks hang.
+    hung: Range<usize>,
     /// The passes that nodes are running, with each member's order.
     passes: BTreeMap<RunId, BTreeMap<usize, Pass>>,
     /// The sums that nodes are working on, with each member's order.
@@ -180,6 +183,7 @@ impl Rig {
             loads: BTreeMap::new(),
             cores: vec![8; nodes],
             silent: 0..0,
+            hung: 0..0,
             sums: BTreeMap::new(),
             asked_to_save: Vec::new(),
             versions: BTreeMap::new(),
@@ -272,8 +276,7 @@ impl Rig {
     fn tick_after(&mut self, pause: Duration) {
         self.now += pause;
         for node in (0..self.sessions.len()).filter(|node| !self.silent.contains(node)) {
-            let vitals = Vitals { cores: self.cores_of(node), ..Vitals::default() };
-            self.cluster.hear(self.sessions[node], Report::Heartbeat(vitals));
+            self.cluster.hear(self.sessions[node], Report::Heartbeat(self.vitals(node)));
         }
         self.act(Cluster::tick);
     }

@@ -1,5 +1,7 @@
 //! What the rig's nodes do when they are given an order, and what they say of themselves.
 
+use phantom_protocol::DiskState;
+
 use super::*;
 
 impl Rig {
@@ -100,6 +102,11 @@ impl Rig {
             let here = routes.iter().filter(|route| route.replicas.contains(&address(node)));
             disk.extend(here.map(|route| ((object, route.shard), pieces)));
         }
+    }
+
+    pub(super) fn vitals(&self, node: usize) -> Vitals {
+        let disk = if self.hung.contains(&node) { DiskState::Hung } else { DiskState::Answering };
+        Vitals { cores: self.cores_of(node), disk, ..Vitals::default() }
     }
 
     pub(super) fn cores_of(&self, node: usize) -> usize {
