@@ -11,6 +11,7 @@ pub mod host;
 mod late_mount;
 mod log_file;
 pub mod logging;
+mod memory_kills;
 pub mod node;
 pub mod pid_file;
 

@@ -75,7 +75,7 @@ impl Args {
             most_peers: host::most_peers(),
             failure_timeout,
             algorithms,
-            last_crash: crash_record::open(&self.common.dir),
+            last_crash: crash_record::open(&self.common.dir, &workers),
             build_id,
         };
         let (node, running) = phantom_node::start(config, network, peers, disk.clone(), workers.clone())
