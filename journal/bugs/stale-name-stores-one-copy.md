@@ -22,4 +22,4 @@ own. Without the fix a part "was acknowledged, but is durable only on machines {
 advertised the same address evicted each other over 3,000 times in a minute, and no job ended. Each also answered for the other. A node's
 address now stands for its name too (`Address::owned_by`), so the one that the address does not lead to sits out as for a cut, and the same
 jobs ended in 3 s. `tests/cluster/addresses.rs` shows it. With that, a node that takes over another's address refuses its calls whether or
-not it waits for the welcome.
+not it waits for the welcome. Two nodes that shared their name as well still evicted each other, which is [mended](clones-evict-each-other.md).

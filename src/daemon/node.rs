@@ -66,8 +66,10 @@ impl Args {
             .with_context(|| format!("cannot use {}", process.dir))?;
         let workers = Workers::of_node(threads);
         let unusable = format!("cannot use {}", process.dir);
+        // A cloned or replaced machine may have the same name and address, and must not answer for this one.
+        let identity = [&process.id, &process.machine, &process.dir, &super::memory_kills::boot()];
         let config = phantom_node::Config {
-            address: address.owned_by(&process.id),
+            address: address.owned_by(&format!("{identity:?}")),
             process,
             coordinators: self.join,
             memory: Some(limit),

@@ -23,9 +23,9 @@ impl Address {
         if bare_ipv6 { format!("[{host}]:{port}") } else { format!("{host}:{port}") }.into()
     }
 
-    /// The same place, as the address of the process called `name` and of no other.
-    pub fn owned_by(&self, name: &str) -> Self {
-        let owner = BuildHasherDefault::<DefaultHasher>::new().hash_one(name);
+    /// The same place, as the address of the process with this `identity` and of no other.
+    pub fn owned_by(&self, identity: &str) -> Self {
+        let owner = BuildHasherDefault::<DefaultHasher>::new().hash_one(identity);
         format!("{self}{OWNER_MARK}{owner:x}").into()
     }
 
