@@ -31,7 +31,7 @@ For the link we also thought of giving no verdict when no handshake ends in time
 
 **Not mended.**
 
-- **Sound disks were called slow twice,** for 14 s each, on 18 nodes. The audit's disks are loop devices in memory, which are as slow as the kernel's threads are starved. So the verdicts may have been right.
+- **Sound disks were called slow twice,** for 14 s each, on 18 nodes. The audit's disks are loop devices in memory, which are as slow as the kernel's threads are starved. So the verdicts may have been right. One way for them to be wrong has been [mended](bugs/starved-host-slows-disks.md) since.
 - **In the same run an export took over five minutes,** which the audit counts as stuck. One user held about 72 endless passes on 18 nodes, which shared 16 cores with two other audits and Miri.
   The job took its turns and was done after 280 s. We stopped the run there. With the mends above, and a quieter host, the same seed kept every rule, but honest jobs still waited for two minutes or more.
   A user who is first takes every ordinary slot, and the others then get one pass at a time.

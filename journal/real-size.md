@@ -41,7 +41,7 @@ All had TLS, three members of etcd, `--slow-after 60` and `--lose-after 120`. A 
 | After a loss, no pass ran for 60 s | The ring was divided into groups too small for the passes, and then joined again | mended in the scheduler |
 | PageRanks ran one or two at a time | A pass was cut to the jobs that fit at its full width | mended in the scheduler. In the tenth they still ran four at a time beside a long pass |
 | (by reading) A client would fetch every large blob twice | It asked the second holder after 0.5 s, however much had come | mended |
-| A slowed machine with eight nodes held up the night for 200 s | Nodes of one thread have one core each either way, so only their links were found slow, one node at a time | open. The real night has one node a machine |
+| A slowed machine with eight nodes held up the night for 200 s | Nodes of one thread have one core each either way, so only their links were found slow, one node at a time | [mended](bugs/slow-machine-judged-by-node.md) for its link, and not rehearsed again |
 | No pass started in the load's last 98 s | One pass had a single superstep, and yet ended only with the load. Passes kept their answers and their memory until their jobs could be committed | [mended](early-commits.md#answers-that-wait-for-a-load), and not rehearsed again |
 | Storing 256 bytes of padding took 150 s, and about 7 GB of scratch files on a machine | Not profiled | open |
 | A fault undoes every pass that is running, up to 100 s of work here | The first checkpoint of a state of gigabytes is due after twenty minutes | as [intended](checkpoints-by-replay.md) |

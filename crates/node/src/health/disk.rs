@@ -2,6 +2,9 @@
 //!
 //! A sync may wait behind everything else that the node has written. So the lower bound counts only the bytes of this
 //! file, and the upper bound supposes that the disk also wrote the whole queue in that time.
+//!
+//! A starved host must not make a sound disk look slow. So the upper bound counts only the time in which the disk was
+//! waited for, less that in which the writing thread ran or stood in a run queue.
 
 use std::io;
 use std::sync::Arc;
@@ -27,18 +30,22 @@ const STUCK: Duration = Duration::from_millis(400);
 /// The disk's speed, unless it refuses to write.
 pub async fn measure(disk: &Arc<MeteredDisk>, workers: &Workers, enough: f64) -> Option<Speed> {
     if let Some(call) = disk.oldest_call().filter(|call| call.at.elapsed() >= STUCK) {
-        return Some(Speed { at_least: 0.0, at_most: most_since(disk, call) });
+        return Some(Speed { at_least: 0.0, at_most: most_since(disk, call, call.at.elapsed()) });
     }
     let workers = &workers.without_queueing();
     // One for the start of each step, of which all but the last are complete.
     let mut marks = vec![disk.mark()];
+    // By each of those, for how long the disk had been waited for, and the steps had been runnable.
+    let mut times = vec![(disk.totals().wait, Duration::ZERO)];
     let write = async {
         let file = create(disk.clone(), workers).await?;
         while marks.len() <= MOST_STEPS {
             let started = marks[marks.len() - 1];
             let file = file.clone();
-            workers.blocking(move || write_and_sync(&*file)).await?;
+            let clock = workers.clone();
+            let runnable = workers.blocking(move || timed_step(&*file, &clock)).await?;
             marks.push(disk.mark());
+            times.push((disk.totals().wait, times[times.len() - 1].1 + runnable));
             if rate_since(started, STEP_BYTES) >= enough {
                 break;
             }
@@ -55,7 +62,9 @@ pub async fn measure(disk: &Arc<MeteredDisk>, workers: &Workers, enough: f64) ->
     let steps = marks.len() - 1;
     let from = marks[steps / 2];
     let at_least = rate_since(from, (steps - steps / 2) as u64 * STEP_BYTES);
-    Some(Speed { at_least, at_most: most_since(disk, from).max(at_least) })
+    let (waited_before, runnable_before) = times[steps / 2];
+    let waited = (disk.totals().wait - waited_before).saturating_sub(times[steps].1 - runnable_before);
+    Some(Speed { at_least, at_most: most_since(disk, from, waited).max(at_least) })
 }
 
 async fn create(disk: Arc<MeteredDisk>, workers: &Workers) -> io::Result<Arc<dyn File>> {
@@ -67,6 +76,14 @@ async fn create(disk: Arc<MeteredDisk>, workers: &Workers) -> io::Result<Arc<dyn
     workers.blocking(create).await
 }
 
+/// Returns for how long the thread was runnable meanwhile.
+fn timed_step(file: &dyn File, workers: &Workers) -> io::Result<Duration> {
+    let before = workers.runnable_time();
+    write_and_sync(file)?;
+    let times = workers.runnable_time().zip(before);
+    Ok(times.map_or(Duration::ZERO, |(after, before)| after.saturating_sub(before)))
+}
+
 fn write_and_sync(file: &dyn File) -> io::Result<()> {
     // Some disks do not write what they can compress.
     let mut noise = blake3::Hasher::new().finalize_xof();
@@ -76,9 +93,9 @@ fn write_and_sync(file: &dyn File) -> io::Result<()> {
     file.sync()
 }
 
-/// The speed at which the disk would by now have written all that was queued at `mark`, and all that came since.
-fn most_since(disk: &MeteredDisk, mark: Mark) -> f64 {
-    rate_since(mark, (disk.totals().written - mark.settled).max(STEP_BYTES))
+/// The speed at which the disk would in this `time` have written all that was queued at `mark`, and all that came since.
+fn most_since(disk: &MeteredDisk, mark: Mark, time: Duration) -> f64 {
+    (disk.totals().written - mark.settled).max(STEP_BYTES) as f64 / time.as_secs_f64().max(1e-6)
 }
 
 fn rate_since(mark: Mark, bytes: u64) -> f64 {
@@ -91,6 +108,24 @@ mod tests {
     use tokio::time::{Instant, sleep};
 
     use super::*;
+
+    #[test]
+    fn a_disk_is_not_blamed_for_a_thread_that_does_not_get_to_call_it() {
+        Workers::node_runtime(1).enable_all().build().unwrap().block_on(async {
+            let workers = Workers::of_node(1);
+            let (_sender, receiver) = std::sync::mpsc::channel::<()>();
+            let (has_begun, beginning) = tokio::sync::oneshot::channel();
+            let reserved = workers.without_queueing();
+            tokio::spawn(
+                async move { reserved.blocking(move || (has_begun.send(()), receiver.recv())).await },
+            );
+            beginning.await.unwrap();
+
+            let disk = Arc::new(MeteredDisk::new(Arc::new(MemoryDisk::default())));
+            let speed = measure(&disk, &workers, f64::INFINITY).await.unwrap();
+            assert!(speed.at_most > 1e9, "{speed:?}");
+        });
+    }
 
     #[test]
     fn a_disk_is_measured_while_other_calls_hold_every_thread_that_they_may() {

@@ -48,6 +48,8 @@ pub struct Health {
     watches: [Watch; 3],
     /// For each node that is up.
     activity: BTreeMap<NodeId, Activity>,
+    /// For each node on a machine whose link has been found slow, what was found.
+    slow_links: BTreeMap<NodeId, Finding>,
     median_cores: usize,
     next_check_up_at: Duration,
     is_check_up_wanted: bool,
@@ -65,6 +67,7 @@ impl Default for Health {
         Self {
             watches: [Resource::Processor, Resource::Link, Resource::Disk].map(Watch::new),
             activity: BTreeMap::new(),
+            slow_links: BTreeMap::new(),
             median_cores: 0,
             next_check_up_at: Duration::ZERO,
             is_check_up_wanted: false,
@@ -75,7 +78,7 @@ impl Default for Health {
 impl Health {
     /// Why a node counts as slow, if it does.
     pub fn finding(&self, node: NodeId) -> Option<Finding> {
-        self.watches.iter().find_map(|watch| watch.finding(node))
+        self.watches.iter().find_map(|watch| watch.finding(node)).or(self.slow_links.get(&node).copied())
     }
 
     /// The speed of a typical node's link, in bytes a second, once links have been measured.
@@ -123,6 +126,7 @@ impl Health {
     /// Forgets a node whose session has ended.
     pub fn forget(&mut self, node: NodeId) {
         self.activity.remove(&node);
+        self.slow_links.remove(&node);
         self.watches.iter_mut().for_each(|watch| watch.forget(node));
     }
 
@@ -154,7 +158,33 @@ impl Health {
                 orders.push((peers[position].id, order));
             }
         }
+        self.judge_machines(peers, now);
         orders
+    }
+
+    /// The nodes of a machine share its link, so one verdict on that holds for them all. Each may have a disk and cores of its
+    /// own, so one verdict on those only has the others measured.
+    fn judge_machines(&mut self, peers: &[Peer], now: Duration) {
+        self.slow_links.clear();
+        for watch in &mut self.watches {
+            let finding_of = |peer: &Peer| watch.finding(peer.id);
+            let slow: BTreeMap<_, _> = peers
+                .iter()
+                .filter_map(|peer| Some(((peer.machine, peer.address.host()), finding_of(peer)?)))
+                .collect();
+            if slow.is_empty() {
+                continue;
+            }
+            for peer in peers {
+                match slow.get(&(peer.machine, peer.address.host())) {
+                    Some(&finding) if finding.resource == Resource::Link => {
+                        _ = self.slow_links.insert(peer.id, finding)
+                    }
+                    Some(_) => _ = watch.suspect(peer.id, now),
+                    None => {}
+                }
+            }
+        }
     }
 
     /// Some nodes on other machines that are well, and others in each round.

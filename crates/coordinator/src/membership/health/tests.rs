@@ -259,3 +259,27 @@ fn a_thousand_suspects_are_measured_a_few_at_a_time_and_the_slow_ones_are_found(
     assert_eq!(rig.slow(), Vec::from_iter(500..520));
     assert!(rig.measurements < 40 * 3 * 60, "{}", rig.measurements);
 }
+
+#[test]
+fn the_nodes_of_a_slow_machine_are_found_together_although_only_one_raises_a_suspicion() {
+    for resource in RESOURCES {
+        let mut rig = Rig::new(24);
+        rig.is_busy = false;
+        for node in 0..4 {
+            rig.machines[node] = "crowded".into();
+            rig.addresses[node] = Address::new("crowded", node as u16);
+            rig.set(node, resource, 0.02);
+        }
+        // The last has a disk and cores of its own.
+        if resource != Resource::Link {
+            rig.set(3, resource, 1.0);
+        }
+        rig.wait(1.0);
+        rig.health.watches[resource as usize].suspect(NodeId(0), rig.now);
+        rig.wait(5.0);
+        assert_eq!(rig.slow(), Vec::from_iter(0..if resource == Resource::Link { 4 } else { 3 }));
+        rig.speeds.clear();
+        rig.wait(30.0);
+        assert!(rig.slow().is_empty());
+    }
+}
