@@ -26,3 +26,10 @@ sits through a whole sweep for objects that have been sought less often.
 `what_is_beyond_repair_does_not_starve_a_result_that_only_a_later_round_reaches` had 32 copies of 64 without that.
 The reproduction, which leaves the leader a 40th of a core and asks for a quiet host, was run twice more. At a load average near 200 on 32
 cores one leader fell, with no heavy event in its log, and the cause was not found. Near 90 none fell. On a quiet host, at `09327ee`, it says `held`.
+
+The state machine was then timed by itself, with 140,000 results of 192 shards on 24 nodes, leaving out time in a run queue. The longest event, a node's
+failure, took 62 ms. A page of jobs took 52, `status` 42, a listing 28, a node's hello 21, a tick 19 and a heartbeat under 1. The failure, `status`, listings and hellos still grow with the
+results, by under 0.5 µs each. At the reproduction's 5,000 that is 2 ms, or 0.1 s on a 40th of a core, which cannot explain a silence of 2 s.
+The heartbeat did wait for one thing: every so often it had etcd compact its history, for up to 2 s a member. That now runs beside it
+(`a_heartbeat_does_not_wait_for_the_compaction_of_history_that_it_sets_off`, which failed before). The reproduction is unlikely to write the 64 MiB
+that set it off, so its falls on an overloaded host remain unexplained, other than by the starving of the heartbeat's thread or of etcd.

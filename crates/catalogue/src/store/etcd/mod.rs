@@ -79,7 +79,8 @@ impl Etcd {
         json!({"compare": [compare], "success": success, "failure": [{"request_range": {"key": head}}]})
     }
 
-    async fn trim_history(&self, swap: &Swap, reply: &Value) {
+    /// It waits for nothing, because the leader's next heartbeat comes after it.
+    fn trim_history(&self, swap: &Swap, reply: &Value) {
         let record_bytes = swap.record.as_ref().map_or(0, |(_, record)| record.len());
         let bytes = REVISION_BYTES + (swap.head.len() + record_bytes) as u64;
         if self.written.fetch_add(bytes, Relaxed) < HISTORY_BYTES.min(self.quota.bytes() / 64) {
@@ -90,7 +91,9 @@ impl Etcd {
         let revision = self.marked_revision.swap(now, Relaxed);
         if revision > 0 {
             // It fails if someone else has compacted further, and otherwise the next one makes up for it.
-            let _ = self.gateway.post("/v3/kv/compaction", &json!({"revision": revision.to_string()})).await;
+            let gateway = self.gateway.clone();
+            let request = json!({"revision": revision.to_string()});
+            tokio::spawn(async move { gateway.post("/v3/kv/compaction", &request).await });
         }
     }
 }
@@ -115,7 +118,7 @@ impl Store for Etcd {
             if reply["succeeded"] != true {
                 return Ok(values(&reply["responses"][0]["response_range"])?.pop());
             }
-            self.trim_history(&swap, &reply).await;
+            self.trim_history(&swap, &reply);
             Ok(Some(swap.head))
         }
         .boxed()
@@ -138,4 +141,43 @@ fn values(reply: &Value) -> Result<Vec<Bytes>, Error> {
     let decode = |pair: &Value| BASE64_STANDARD.decode(pair["value"].as_str().unwrap_or_default());
     let pairs = reply["kvs"].as_array().into_iter().flatten();
     pairs.map(|pair| decode(pair).map(Bytes::from).map_err(Error::new)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    /// Accepts a request, and reads its first line.
+    async fn accept(member: &TcpListener, path: &str) -> TcpStream {
+        let (mut caller, _) = member.accept().await.unwrap();
+        let expected = format!("POST {path} ");
+        let mut line = vec![0; expected.len()];
+        caller.read_exact(&mut line).await.unwrap();
+        assert_eq!(line, expected.as_bytes());
+        caller
+    }
+
+    #[tokio::test]
+    async fn a_heartbeat_does_not_wait_for_the_compaction_of_history_that_it_sets_off() {
+        let member = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let store = Etcd::new(&[format!("http://{}", member.local_addr().unwrap())], "test", None).unwrap();
+        store.written.store(HISTORY_BYTES, Relaxed);
+        store.marked_revision.store(1, Relaxed);
+        let answer_only_the_swap = async {
+            let mut swap = accept(&member, "/v3/kv/txn").await;
+            let body = r#"{"succeeded": true}"#;
+            let head = format!("HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: {}", body.len());
+            swap.write_all(format!("{head}\r\n\r\n{body}").as_bytes()).await.unwrap();
+            let _compaction = accept(&member, "/v3/kv/compaction").await;
+        };
+        let heartbeat = Swap { expected: None, head: Bytes::new(), record: None, discard_below: None };
+        tokio::select! {
+            biased;
+            swapped = store.swap(heartbeat) => drop(swapped.unwrap()),
+            () = answer_only_the_swap => panic!("the swap waits for the compaction"),
+        }
+    }
 }
