@@ -18,10 +18,10 @@ checks that nobody is evicted when all disks hang. `crates/storage/tests/replica
 `a_node_that_has_given_up_its_disk_answers_those_who_wait_for_it`, never ended without it. The audit has `hang_disk`. The
 reproduction says `held`.
 
-**Cost.** Heartbeats and hellos each have a new field. The copies count for the 32 s of the deadline, and for as long as the disks
-of most machines stall. A sound disk that keeps one call waiting for longer costs its node's passes a restart.
+**Cost.** Heartbeats and hellos each have a new field. The copies count for the 32 s of the deadline.
+A sound disk that keeps one call waiting for longer costs its node's passes a restart.
 
 **Attempt to break it.** Two disks of six were frozen during a batch, and the coordinator was killed and restarted meanwhile. The
-batch ended, an earlier result was fetched, and both nodes returned after the thaw. That the copies count [while most disks
-hang](most-disks-hang-and-count.md) is open. The simulation's client now passes over a holder whose disk does not answer, and
+batch ended, an earlier result was fetched, and both nodes returned after the thaw. That the copies counted [while most disks
+hang](most-disks-hang-and-count.md) has been mended since. The simulation's client now passes over a holder whose disk does not answer, and
 still fails if a result is never read.

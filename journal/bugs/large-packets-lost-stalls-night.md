@@ -14,7 +14,7 @@ cannot open a file for lack of descriptors. Faults that a node's death explains 
 **Test.** `testing/simulation/tests/links.rs`, `jobs_end_while_a_link_loses_every_large_packet`, whose batch did not end without the fix.
 `crates/coordinator/src/cluster/tests/setbacks.rs`, `a_node_whose_connections_stop_a_pass_again_and_again_is_left_out_for_a_while`, in which
 nobody was left out without it. `jobs_end_while_a_node_can_open_no_connection` also passes with the old probe and no count, because
-its old connections have expired. So it does not show this bug, and for descriptors only the test of the count does.
+its old connections have expired. `jobs_end_while_a_node_answers_calls_on_old_connections_and_can_open_none_for_work` keeps those fresh, and fails with the old probe and no count.
 The reproduction says `held`.
 A real node whose limit was lowered to leave 0, 1 or 3 descriptors sat out, and a job ended within 2 s.
 The audit's `--kinds half_links` has the fault, and a run with three of them kept every promise.

@@ -19,7 +19,8 @@ is [stopped before the mount](stop-before-mount-hides-data.md).
 `a_folder_that_takes_the_place_of_the_open_one_is_not_touched_and_nothing_is_acknowledged` and
 `a_pack_that_is_copied_into_an_open_folder_is_not_replaced`; `tests/cluster/disks.rs`,
 `nodes_that_start_before_their_disks_are_mounted_move_to_them_and_lose_nothing`. All three failed with the fix undone. The
-simulation has late disks too, but no paths, so its test passes either way. The reproduction says `held`, and its load succeeds.
+simulation has no paths, and so cannot overwrite a pack. Its `no_job_is_done_on_a_folder_that_a_late_disk_hides` fails if a covered folder acknowledges anything.
+The reproduction says `held`, and its load succeeds.
 
 **Cost.** A failed `open` for each pack, and five `stat`s a second. The folder beneath the mount is not emptied.
 

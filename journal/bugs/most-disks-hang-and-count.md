@@ -1,13 +1,23 @@
-# While most disks hang, their copies count
+# While most disks hung, their copies counted
 
-**State:** open.
+**State:** mended.
 
 **How it showed.** The disks of two nodes of three were frozen. `status` named both, and `under_replicated` stayed 0.
 
-**Cause.** No node is failed for its disk while the disks of most machines stall. They then probably share a cause, and jobs wait
-for them. If the nodes were failed, those jobs would fail for data that is not lost.
+**Cause.** No node is failed for its disk while the disks of most machines stall, since its data would then look lost. But a node was either
+failed or counted in full.
 
-**What was tried.** Nothing was changed. The count comes from the objects that repair has yet to settle, and also decides when a
-drain may end. To count the copies on a node that is kept needs a state between up and failed, for which there was no time.
+**Fix.** Such a node keeps its session and sits out, much as for a cut. It leaves the ring, so nothing is committed on it and no copy is dropped for
+one of its own, and neither `under_replicated` nor `stored_on` counts it. Its copies are not missing, so jobs wait. It refuses those who wait for its
+disk, or a sound node's repair would hang with it, but tries reads until one hangs too. Repair copies to whatever sound machines are left, even one, and asks
+the disks that hang last. A node keeps its log in memory while its disk stalls, because the log may be on that disk.
 
-**Test.** `tests/known_issues/test_most_disks_hang_and_count.py`, which is expected to fail.
+**Test.** `crates/coordinator/src/cluster/tests/outages.rs` has four, for the counts, repair, commits and drains. `testing/simulation/tests/sick_disks.rs` has
+`jobs_wait_and_copies_are_missing_while_all_disks_but_one_hang` and `the_sound_disks_copy_each_others_shards_while_most_disks_hang`. All six failed with the
+leader's part of the fix undone. `tests/known_issues/test_most_disks_hang_and_count.py` is now an ordinary test, with the logs on the frozen disk too.
+
+**Cost.** When most disks stall past their deadline, passes resume from their checkpoints and loads start again, where they used to wait in place. An export or
+`--top` waits for a shard that is only on such disks until repair has copied it. A line that is logged to a frozen disk in the 4 s before it counts as stalled still silences
+its node.
+
+**Attempt to break it.** Not yet made.

@@ -10,7 +10,6 @@ def is_hung(node: dict) -> bool:
 
 
 @pytest.mark.needs("root", "mkfs.ext4", "fsfreeze")
-@pytest.mark.xfail(reason="no node fails while the disks of most machines stall, so its copies count")
 def test_status_admits_that_copies_are_missing_while_most_disks_hang():
     cluster = Cluster(3)
     cluster.run("down", "--dir", cluster.folder)
@@ -18,6 +17,8 @@ def test_status_admits_that_copies_are_missing_while_most_disks_hang():
     for name in ["node-0", "node-1"]:
         run("cp", "-a", cluster.folder / name, disk)
         run("mount", "--bind", disk / name, cluster.folder / name)
+        (disk / f"{name}.log").touch(mode=0o600)
+        run("mount", "--bind", disk / f"{name}.log", cluster.folder / f"logs/{name}.log")
     cluster.run("up", "--dir", cluster.folder)
     cluster.run("load", "g", "--model", "rmat", "--edges", "1e4")
 
@@ -25,4 +26,11 @@ def test_status_admits_that_copies_are_missing_while_most_disks_hang():
         cluster.run("submit", "g", cluster.batch({"name": "components", "algorithm": "cc"}))
         until("two disks to be found hung", lambda: sum(map(is_hung, cluster.nodes())) == 2, seconds=120)
         is_admitted = wait_for(lambda: cluster.status()["under_replicated"] > 0, 5)
+        # The nodes' logs are on the frozen disk too.
+        is_any_down = wait_for(lambda: any(node["state"] != "up" for node in cluster.nodes()), 30)
+        early = cluster.ended("components")
     assert is_admitted, "two disks of three hang, and `under_replicated` is 0"
+    assert not is_any_down, "a node fell silent while its disk hung"
+    assert not early, f"the job is {early['state']} with one sound disk: {early['error']}"
+    job = wait_for(lambda: cluster.ended("components"), 60)
+    assert job and job["state"] == "done", f"after the thaw the job is {job}"

@@ -188,3 +188,13 @@ async fn a_node_that_has_given_up_its_disk_answers_those_who_wait_for_it() {
     let (repaired, ()) = tokio::join!(reader.replicas.repair(0, &wants), give_up);
     assert!(matches!(repaired, Err(Failure { error: Error::Unreachable(_), .. })), "{repaired:?}");
 }
+
+#[tokio::test]
+async fn a_disk_that_has_been_given_up_takes_no_writes_but_delivers_what_it_can_read() {
+    let hung = node().await;
+    let reader = node().await;
+    upload(&hung, &[&hung]).await.unwrap();
+    hung.store.give_up_waiting(true);
+    assert!(upload(&reader, &[&hung]).await.is_err());
+    reader.replicas.repair(0, &whole_at(&hung)).await.unwrap();
+}

@@ -42,7 +42,10 @@ pub use scenario::{
     Crash, crash_during_commits, crash_during_dependent_search, crash_during_split_jobs, dependent_storm,
     grouped_storm, restless_storm, sick_storm, sparse_storm, storm, structure_storm,
 };
-pub use sickness::{Sickness, every_disk_sickens, jobs_while_no_disk_can_be_read, one_disk_sickens};
+pub use sickness::{
+    Sickness, every_disk_sickens, jobs_while_no_disk_can_be_read, jobs_while_too_few_disks_can_store,
+    one_disk_sickens, repair_while_most_disks_hang,
+};
 pub use slowness::{Ailment, slow_nodes_during};
 pub use starvation::setbacks_when_starved;
 pub use tally::Tally;

@@ -34,6 +34,8 @@ pub enum LinkFault {
     LargePacketsLost,
     /// The first keeps the connections that it has, and can have no more.
     NoDescriptors,
+    /// The same, but it has only its connections for calls, and those are fresh enough to be used again.
+    NoDescriptorsForWork,
     /// Of two coordinators, the one that has led cannot reach the first or its neighbour in the ring.
     LeaderCutFromPartners,
     /// That coordinator reaches nothing but the catalogue.
@@ -68,8 +70,12 @@ pub fn batches_despite(fault: LinkFault, seed: u64) -> Result<Tally> {
     let mut workload = Workload::begin(client, Spec::new(Model::ChungLu, 40_000), "partial", &jobs)?;
 
     lasts.set(true);
-    // The connections that the load has left open grow too old to be used again.
-    workload.client.wait(Duration::from_secs(130))?;
+    if fault == LinkFault::NoDescriptorsForWork {
+        workload.client.world.network.lock().break_work_connections(first);
+    } else {
+        // The connections that the load has left open grow too old to be used again.
+        workload.client.wait(Duration::from_secs(130))?;
+    }
     let mut groups = [1, nodes as u32];
     groups.rotate_left(seed as usize % 2);
     for groups in groups {
@@ -106,7 +112,9 @@ impl Adversary for BadLink {
         match self.fault {
             LinkFault::StaleAddress => network.stale_addresses = pair.collect(),
             LinkFault::LargePacketsLost => network.narrow_paths = pair.collect(),
-            LinkFault::NoDescriptors => network.exhausted = pair.map(|(first, _)| first).collect(),
+            LinkFault::NoDescriptors | LinkFault::NoDescriptorsForWork => {
+                network.exhausted = pair.map(|(first, _)| first).collect();
+            }
             LinkFault::LeaderCutFromPartners => {
                 network.cuts = cuts_from(vec![self.first, (self.first + 1) % world.shape.nodes]);
             }

@@ -4,14 +4,17 @@ use std::cell::Cell;
 use std::num::NonZeroU32;
 use std::ops::Range;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures::FutureExt;
 use phantom_api::ProcessState;
 use phantom_format::jobs::Job;
 use phantom_io::generate::{Model, Spec};
-use phantom_storage::MemoryDisk;
+use phantom_runtime::Workers;
 use phantom_storage::disk::Fault;
+use phantom_storage::{MemoryDisk, Store};
 use phantom_transport::Routing;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -120,6 +123,47 @@ pub fn jobs_while_no_disk_can_be_read(seed: u64) -> Result<()> {
         workload.client.world.now() + Duration::from_secs(random.random_range(1..30)),
     ));
     workload.run(&jobs()?, None, true, false, None)?;
+    course.set(Course::Over);
+    workload.client.wait(NOTICE)?;
+    workload.end(0).map(drop)
+}
+
+/// Too few disks can store for longer than anything lost is waited for, and jobs are submitted meanwhile. They must neither
+/// fail nor be done before the disks recover. One disk of two is late, or else most disks have the sickness.
+pub fn jobs_while_too_few_disks_can_store(sickness: Sickness, seed: u64) -> Result<()> {
+    let random = &mut SmallRng::seed_from_u64(seed);
+    let nodes = if sickness == Sickness::Late { 2 } else { random.random_range(3..=5) };
+    let (mut workload, course) = begin(sickness, nodes, 0..nodes - 1, Course::DueAfter(u64::MAX), random)?;
+    workload.run(&jobs()?, None, true, false, None)?;
+    course.set(Course::DueAfter(0));
+    workload.client.wait(NOTICE)?;
+    let status = workload.status()?;
+    ensure!((status.under_replicated > 0) == (sickness == Sickness::Hung), "{status:?}");
+    let recovery = workload.client.world.now() + 2 * NOTICE;
+    course.set(Course::RecoversAt(recovery));
+    workload.run(&jobs()?, None, true, false, None)?;
+    ensure!(workload.client.world.now() >= recovery, "jobs ended while only one machine could store");
+    course.set(Course::Over);
+    workload.client.wait(NOTICE)?;
+    workload.end(0).map(drop)
+}
+
+/// The disks of three machines of five hang. Every shard that is on one of the other two must get a copy on both.
+pub fn repair_while_most_disks_hang(seed: u64) -> Result<()> {
+    let random = &mut SmallRng::seed_from_u64(seed);
+    let (mut workload, course) = begin(Sickness::Hung, 5, 0..3, Course::DueAfter(u64::MAX), random)?;
+    workload.run(&jobs()?, None, true, false, None)?;
+    course.set(Course::DueAfter(0));
+    workload.client.wait(2 * NOTICE)?;
+    let status = workload.status()?;
+    ensure!(status.under_replicated > 0 && status.nodes.iter().all(|node| node.failures == 0), "{status:?}");
+    let holdings = |node: HostId| {
+        let store =
+            Store::open(Arc::new(workload.client.world.disks[node].after_power_loss(0)), Workers::inline());
+        let stock = store.now_or_never().expect("the disk is in memory")?.stock();
+        anyhow::Ok(Vec::from_iter(stock.holdings().map(|held| (held.object, held.shard, held.pieces))))
+    };
+    ensure!(holdings(3)? == holdings(4)?, "a shard is on only one of the sound disks");
     course.set(Course::Over);
     workload.client.wait(NOTICE)?;
     workload.end(0).map(drop)

@@ -25,6 +25,11 @@ fn jobs_end_while_a_node_can_open_no_connection() {
 }
 
 #[test]
+fn jobs_end_while_a_node_answers_calls_on_old_connections_and_can_open_none_for_work() {
+    run_seeds(LinkFault::NoDescriptorsForWork);
+}
+
+#[test]
 fn a_leader_that_is_cut_off_from_both_copies_of_a_shard_gives_way() {
     run_seeds(LinkFault::LeaderCutFromPartners);
 }

@@ -1,7 +1,8 @@
 //! Disks that are read-only, hung, absent, unreadable or late, in simulation.
 
 use phantom_simulation::{
-    Sickness, every_disk_sickens, jobs_while_no_disk_can_be_read, one_disk_sickens, sick_storm,
+    Sickness, every_disk_sickens, jobs_while_no_disk_can_be_read, jobs_while_too_few_disks_can_store,
+    one_disk_sickens, repair_while_most_disks_hang, sick_storm,
 };
 use rayon::prelude::*;
 
@@ -46,6 +47,35 @@ fn jobs_wait_while_no_disk_can_be_read() {
 #[test]
 fn disks_that_are_mounted_late_cost_only_time() {
     check(Sickness::Late);
+}
+
+fn check_that_jobs_wait(sickness: Sickness) {
+    (0..3).into_par_iter().for_each(|seed| {
+        jobs_while_too_few_disks_can_store(sickness, seed)
+            .unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+    });
+}
+
+#[test]
+fn no_job_is_done_on_a_folder_that_a_late_disk_hides() {
+    check_that_jobs_wait(Sickness::Late);
+}
+
+#[test]
+fn jobs_wait_while_all_disks_but_one_are_read_only() {
+    check_that_jobs_wait(Sickness::ReadOnly);
+}
+
+#[test]
+fn jobs_wait_and_copies_are_missing_while_all_disks_but_one_hang() {
+    check_that_jobs_wait(Sickness::Hung);
+}
+
+#[test]
+fn the_sound_disks_copy_each_others_shards_while_most_disks_hang() {
+    (0..3).into_par_iter().for_each(|seed| {
+        repair_while_most_disks_hang(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+    });
 }
 
 #[test]

@@ -198,6 +198,17 @@ impl State {
         let open = self.pipes.iter().filter(|(_, pipe)| pipe.from == host && !pipe.writer_gone);
         let open: Vec<_> = open.map(|(&id, _)| id).collect();
         let Some(&id) = open.get(self.random.random_range(0..open.len().max(1))) else { return };
+        self.reset(id);
+    }
+
+    /// Breaks the connections over which a host works with others, and leaves those for calls.
+    pub fn break_work_connections(&mut self, host: HostId) {
+        let open = self.pipes.iter().filter(|(_, pipe)| pipe.from == host && !pipe.writer_gone);
+        let open: Vec<_> = open.map(|(&id, _)| id).filter(|&id| self.carries_work(id)).collect();
+        open.into_iter().for_each(|id| self.reset(id));
+    }
+
+    fn reset(&mut self, id: PipeId) {
         for id in [id, id ^ 1] {
             self.pipe(id).in_flight.clear();
             self.send(id, Packet::End(End::Reset));
