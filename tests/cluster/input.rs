@@ -59,3 +59,31 @@ fn a_machines_own_copies_are_read_only_if_they_are_the_same_throughout() -> Resu
     }
     Ok(())
 }
+
+#[test]
+fn a_long_quoted_field_whose_lines_look_like_rows_may_lie_across_two_splits() -> Result<()> {
+    let fixture = Fixture::start("--nodes 2 --threads 1")?;
+    // Rows have 1 KiB, so the field lies across the first cut, at 8 MiB, and between the samples. Were its lines rows, they
+    // would be edges in one table, and a repeated id in the other.
+    let table = |header: &str| {
+        let row = |id| format!("{id:9},1,{:1011}\n", "");
+        let field = format!("1,2,\"{}\"\n", "3,4,x\n".repeat(20_000));
+        format!(
+            "{header}\n{}{field}{}",
+            String::from_iter((10..8100).map(row)),
+            String::from_iter((8100..45_000).map(row))
+        )
+    };
+    let edges = fixture.write("edges.csv", table("src,dst,note"))?;
+    let vertices = fixture.write("vertices.csv", table("id,n,note"))?;
+    let few_edges = fixture.write("few.csv", "src,dst\n1,2\n")?;
+    let graph: Json = fixture.command("load e").path("--edges", edges).json()?;
+    ensure!(graph["edges"] == 44_991 && graph["vertices"] == 44_992, "{graph}");
+    let graph: Json =
+        fixture.command("load v").path("--edges", few_edges).path("--vertices", vertices).json()?;
+    ensure!(graph["edges"] == 1 && graph["vertices"] == 44_992, "{graph}");
+
+    let bad = fixture.write("bad.csv", table("src,dst,note") + "1,2\n")?;
+    fixture.command("load bad").path("--edges", bad).fail(&["bad.csv, line 64993", "expected 3 fields"])?;
+    Ok(())
+}

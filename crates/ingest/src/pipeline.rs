@@ -65,7 +65,7 @@ async fn store_topology(
     saved: &mut SavedWork,
     numbered: oneshot::Sender<NumberedRows>,
 ) -> Result<Summary> {
-    let SavedWork { edges, placement: backup } = saved;
+    let SavedWork { edges, placement: backup, .. } = saved;
     copies::compare(loader, rounds).await?;
     let mut string_ids =
         if loader.source.has_text_ids() { Some(StringIds::assign_keys(loader, rounds).await?) } else { None };

@@ -23,6 +23,8 @@ pub struct Saved {
 pub(crate) struct SavedWork {
     pub edges: Edges,
     pub placement: Backup,
+    /// How many splits the input had. It has fewer once it is [uncut](crate::Source::uncut).
+    split_count: usize,
 }
 
 impl Saved {
@@ -49,8 +51,15 @@ impl Saved {
     /// Waits until the last attempt has let go, and leaves only work that `loader` can go on from.
     pub(crate) async fn resume(self, loader: &Loader) -> OwnedMutexGuard<Option<SavedWork>> {
         let mut guard = self.work.lock_owned().await;
-        let work = guard
-            .get_or_insert_with(|| SavedWork { edges: Edges::new(loader), placement: Backup::default() });
+        let split_count = loader.source.split_count();
+        if guard.take_if(|work| work.split_count != split_count).is_some() {
+            self.notes.forget_warnings();
+        }
+        let work = guard.get_or_insert_with(|| SavedWork {
+            edges: Edges::new(loader),
+            placement: Backup::default(),
+            split_count,
+        });
         if !work.edges.has_shards_of(loader) {
             work.placement = Backup::default();
         }

@@ -84,6 +84,11 @@ impl Source {
         Arc::new(Self::Share(Share { plan, splits, vertex_splits, edge_splits, vertex_files }))
     }
 
+    /// The same input in splits whose bounds are [certain](Plan::uncut), unless they are so already.
+    pub fn uncut(&self) -> Option<Self> {
+        if let Self::Files(plan) = self { plan.uncut().map(Self::Files) } else { None }
+    }
+
     /// How many splits both tables have.
     pub fn split_count(&self) -> usize {
         self.splits(Table::Both).len()

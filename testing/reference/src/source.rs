@@ -40,7 +40,7 @@ impl Graph {
             Source::Files(input) => {
                 let mut plan = input.plan()?;
                 plan.keep_columns(is_named);
-                from_plan(&plan, |split| split.read(), within)
+                or_uncut(&plan, |plan| from_plan(plan, |split| split.read(), within))
             }
             Source::Generated(spec) => {
                 let pad_bytes = if is_named("padding") { spec.pad_bytes } else { 0 };
@@ -48,6 +48,11 @@ impl Graph {
             }
         }
     }
+}
+
+/// Reads a plan, and if that fails reads it again with its text files whole, in case one was cut inside quotes.
+pub(crate) fn or_uncut<T>(plan: &Plan, read: impl Fn(&Plan) -> Result<T>) -> Result<T> {
+    read(plan).or_else(|error| read(&plan.uncut().ok_or(error)?))
 }
 
 fn from_plan<S: Sync>(

@@ -15,6 +15,10 @@ impl Cluster {
         let attempt = self.runs.get(run).expect("it has just reported");
         let group = attempt.group.clone();
         match (&work, fault) {
+            (Work::Load(key), Fault::Input(reason)) if self.loads.get_mut(key).uncut() => {
+                warn!(%run, reason, "a load is tried again with each text file in one piece, in case one was cut inside quotes");
+                self.runs.stop(run, self.members.roster(), &mut self.cx);
+            }
             // The nodes do this in only one attempt at a load.
             (Work::Load(_), Fault::OutOfMemory(reason)) if attempt.has_divided_columns() => {
                 warn!(%run, reason, "a load is tried again, with all its columns together");

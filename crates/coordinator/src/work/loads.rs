@@ -114,6 +114,14 @@ impl Load {
         self.division.insert(Division { shards, readers }).deal(nodes)
     }
 
+    /// Makes each of its text files one split from now on. Returns false if that changes nothing.
+    pub fn uncut(&mut self) -> bool {
+        let Some(source) = self.source.uncut() else { return false };
+        self.source = Arc::new(source);
+        self.division = None;
+        true
+    }
+
     /// Enough of the snapshot to check jobs against. Its one shard has about the most vertices that the input can name.
     pub fn expected_shape(&self) -> Snapshot {
         let vertices = self.source.rows().saturating_mul(2).min(u32::MAX.into()) as u32;

@@ -30,6 +30,11 @@ impl Notes {
         self.0.lock().doubts.values().cloned().collect()
     }
 
+    /// Forgets the doubts, because the lines that raised them may not have been rows at all.
+    pub fn forget_warnings(&self) {
+        self.0.lock().doubts.clear();
+    }
+
     /// The digest of this process's copy of a `file`, if it has been [kept](Self::keep_digest).
     pub fn digest_of(&self, file: &Original) -> Option<Digest> {
         self.0.lock().digests.get(&file.to_string()).copied()

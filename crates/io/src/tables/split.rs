@@ -168,6 +168,22 @@ impl Plan {
         plan
     }
 
+    /// The same plan with each text file as one split, unless it is so already. Where a later split's first row starts is a
+    /// guess, and a wrong one can show as any mistake in the rows. So a reading that fails is repeated with this.
+    pub fn uncut(&self) -> Option<Self> {
+        let mut plan = self.clone();
+        for splits in [&mut plan.edges, &mut plan.vertices] {
+            splits.dedup_by(|later, first| {
+                let is_joined = first.format != Format::Parquet && first.file == later.file;
+                if is_joined {
+                    first.range.end = later.range.end;
+                }
+                is_joined
+            });
+        }
+        (plan.edges.len() + plan.vertices.len() < self.edges.len() + self.vertices.len()).then_some(plan)
+    }
+
     /// Leaves out the properties whose names are not `wanted`, so that they are never read.
     pub fn keep_columns(&mut self, wanted: impl Fn(&str) -> bool) {
         self.fields.retain(|field| wanted(&field.name));

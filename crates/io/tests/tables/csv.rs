@@ -202,18 +202,18 @@ fn a_rare_quoted_line_break_may_lie_across_two_splits() {
 }
 
 #[test]
-fn a_split_that_starts_inside_quotes_fails_the_load() {
+fn a_split_that_starts_inside_quotes_is_an_error() {
     // So many of the field's lines look like rows that the second split takes them for rows.
     let (files, _) = with_field_across_splits(&"3,4,x\n".repeat(20_000), 100_000, '\n');
     assert_refused(&files.input(), "cannot be told from rows");
 }
 
-/// An open bug: `journal/bugs/long-field-of-rows-fails-load.md`.
 #[test]
-#[should_panic(expected = "cannot be told from rows")]
-fn a_long_quoted_field_whose_lines_look_like_rows_may_lie_across_two_splits() {
+fn a_long_quoted_field_whose_lines_look_like_rows_is_read_once_its_file_is_uncut() {
     let (files, others) = with_field_across_splits(&"3,4,x\n".repeat(20_000), 100_000, '\n');
-    assert_eq!(rows(&files.input()).unwrap().len(), others + 1);
+    let uncut = files.input().plan().unwrap().uncut().unwrap();
+    assert_eq!(rows_of(&uncut).unwrap().len(), others + 1);
+    assert!(uncut.uncut().is_none());
 }
 
 proptest! {

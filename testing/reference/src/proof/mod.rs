@@ -22,6 +22,7 @@ use self::conditions::{Conditions, NO_ROW, OUTSIDE};
 use self::slots::Slots;
 use crate::partial::from_chunks;
 use crate::results::files_in;
+use crate::source::or_uncut;
 use crate::{Source, filter};
 
 /// Gives a verdict on each job's result in `folder/<name>/`. Ids must be integers, and all in the vertex table.
@@ -30,7 +31,9 @@ pub fn prove(source: &Source, jobs: &[Job], folder: &Path) -> Result<Vec<Result<
         bail!("job {:?} has `uses` or `sources_where`, which only the whole reference can check", job.name);
     }
     match source {
-        Source::Files(input) => sweep(&input.plan()?, |split| split.read(), jobs, folder),
+        Source::Files(input) => {
+            or_uncut(&input.plan()?, |plan| sweep(plan, |split| split.read(), jobs, folder))
+        }
         Source::Generated(spec) => sweep(&spec.plan()?, |split| split.read(), jobs, folder),
     }
 }

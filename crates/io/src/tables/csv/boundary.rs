@@ -2,7 +2,8 @@
 //!
 //! Only reading a file from its start could tell for certain. But a reader that starts anywhere falls into step at the
 //! end of the record that it is in, so it is enough to start somewhat early. The reader of the split before checks that
-//! it has ended at the same place, so a wrong guess fails the load, and never loses or repeats a row.
+//! it has ended at the same place, so a wrong guess never loses or repeats a row. It is an error, after which the file
+//! is read [in one piece](crate::tables::Plan::uncut).
 
 use super::Dialect;
 use super::records::{LONGEST_RECORD, Records};

@@ -125,8 +125,7 @@ impl Reader {
             && boundary::records_from(&self.file, &self.dialect, self.end)?.end != self.records.end
         {
             return Err(self.records.error(
-                "a quoted field near here has lines that cannot be told from rows, so the file cannot be read in \
-                 pieces; gzip it, so that it is read in one, or convert it to Parquet",
+                "a quoted field near here has lines that cannot be told from rows, so the file must be read in one piece",
             ));
         }
         Ok(())
