@@ -1,14 +1,25 @@
-# A decimal of more than 15 digits is rounded
+# A decimal of more than 15 digits was rounded
 
-**State:** open.
+**State:** mended.
 
 **How it showed.** In the attempt to break [the mend of wide decimals](decimals-miss-literals.md), the amount 9007199254740993.00
-did not equal the integer literal `9007199254740993`, which is compared exactly. Two amounts that differ only past the 15th digit can
-likewise compare as equal.
+did not equal the integer literal `9007199254740993`. Two amounts that differ only past the 15th digit could likewise compare as equal.
 
-**Cause.** A decimal with a scale is stored as its nearest float, as [the documents](../../docs/input.md) say.
+**Cause.** A decimal with a scale was stored only as its nearest float.
 
-**What was tried.** Nothing yet. A load could refuse such a value unless `--type` asks for floats, as it does for integers and
-nanoseconds, but the quotients that Spark writes would then all need the flag. Keeping the digits needs a new kind of column.
+**Fix.** A decimal has a second, hidden column of text, with the digits of those values that have more than 15
+(`crates/format/src/columns/decimal.rs`). Rounding keeps order, so a filter looks at digits only where two floats are equal, and
+is then exact: against literals of any length, in `IN`, against integers and other decimals, in a job and in `--edge-where`. Nothing
+is refused. Beside a float or a literal with an exponent a decimal is a float, as in DuckDB and Spark. Those two also infer floats
+from text, and so does Phantom, but it now refuses a number with over 15 digits before its point that a float would change, and
+warns of a fraction with over 17. Recording which values were rounded was weighed instead; it would have refused `x >= 1` on any
+table with a sum of thirds.
 
-**Test.** `crates/io/tests/tables/parquet_types.rs`, `a_decimal_with_more_digits_than_a_float_keeps_them`, which is expected to fail.
+**Test.** `crates/io/tests/tables/decimals.rs`, `a_decimal_with_more_digits_than_a_float_keeps_them` and three more, which replace
+the expected failure; and `python/tests/test_decimals.py`, which holds a cluster's jobs and `verify` against DuckDB.
+
+**Cost.** A decimal of precision over 15 is decoded twice, and each long value stores its text too. `--type COLUMN=float` spares
+both. A snapshot that an earlier build loaded has no digits, and compares floats until it is loaded again. An earlier build takes
+the hidden column for a property with an odd name. Results and exports still show the floats.
+
+**Attempt to break it.** Not yet made.

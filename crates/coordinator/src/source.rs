@@ -43,7 +43,8 @@ pub fn plan(source: api::Source) -> Result<Planned, String> {
             spec(generated)?.plan().map(Source::Generated).map_err(|error| error.to_string())?
         }
     };
-    let name_bytes: usize = source.fields().iter().map(|field| field.name.len()).sum();
+    let visible = source.fields().iter().filter(|field| field.is_visible());
+    let name_bytes: usize = visible.map(|field| field.name.len()).sum();
     if name_bytes > MOST_NAME_BYTES {
         return Err(format!(
             "the names of the vertices' columns take {name_bytes} bytes, and may take {MOST_NAME_BYTES}"

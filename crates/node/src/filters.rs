@@ -72,7 +72,7 @@ impl Filters {
                 return Ok(Prepared::OnResults(filter));
             }
             let predicate = filter.bind(&fields)?;
-            columns.extend(filter.columns().into_iter().map(str::to_owned));
+            columns.extend(filter.columns_in(&fields));
             Ok(Prepared::OnSnapshot(predicate))
         };
         let or_refused = |it| prepare(it).unwrap_or_else(|error| Prepared::Refused(reason_of(&error)));
@@ -114,7 +114,7 @@ impl Filters {
         filter: &Filter,
         used: &[UsedResult],
     ) -> Result<Verdicts, Fault> {
-        let names: BTreeSet<_> = filter.columns().into_iter().map(str::to_owned).collect();
+        let names = filter.columns_in(&shard.snapshot.fields);
         let mut whole = WholeColumns::new();
         for result in used {
             whole.extend(self.read_result(shard, result, &names).await?);

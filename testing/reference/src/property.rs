@@ -52,7 +52,9 @@ impl PropertyBuilder {
             Value::Int(number) | Value::Time(number) => Bits::Number(*number as u64),
             Value::Float(number) => Bits::Number(number.to_bits()),
             Value::Text(bytes) => Bits::Text(bytes.clone()),
-            Value::Decimal(..) | Value::Instant(..) => unreachable!("only a filter has literals"),
+            Value::Decimal(..) | Value::Exact(..) | Value::Instant(..) => {
+                unreachable!("only a filter makes these")
+            }
         };
         let Property { values, places } = &mut self.property;
         places[vertex] = *self.places.entry(bits).or_insert_with(|| {

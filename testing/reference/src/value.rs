@@ -23,6 +23,8 @@ pub enum Value {
     Time(i64),
     /// A literal that is no int64: the nearest float, and its text, boxed so that a value stays small.
     Decimal(f64, Box<String>),
+    /// A value of a decimal column: its nearest float, and its text unless that is the float's shortest.
+    Exact(f64, Option<Box<String>>),
     /// A literal time, in microseconds since 1970, and whether it is a little later than that.
     Instant(i64, bool),
 }
@@ -51,6 +53,17 @@ impl Value {
             (Self::Int(a), Self::Decimal(b, text)) => {
                 compare_floats(*a as f64, *b).then_with(|| compare_digits(&a.to_string(), text))
             }
+            (Self::Exact(a, _), Self::Float(b)) => compare_floats(*a, *b),
+            // An exponent makes a literal a float.
+            (Self::Exact(a, _), Self::Decimal(b, text)) if text.contains(['e', 'E']) => {
+                compare_floats(*a, *b)
+            }
+            (Self::Exact(a, _), Self::Decimal(b, _) | Self::Exact(b, _)) => {
+                compare_floats(*a, *b).then_with(|| compare_digits(&self.digits(), &other.digits()))
+            }
+            (Self::Exact(a, _), Self::Int(b)) => {
+                compare_floats(*a, *b as f64).then_with(|| compare_digits(&self.digits(), &b.to_string()))
+            }
             (Self::Time(a), Self::Instant(b, is_later)) => (a, &false).cmp(&(b, is_later)),
             (Self::Instant(a, a_is_later), Self::Instant(b, b_is_later)) => {
                 (a, a_is_later).cmp(&(b, b_is_later))
@@ -59,10 +72,20 @@ impl Value {
                 return self.compare(&parse_time(str::from_utf8(b)?)?);
             }
             (Self::Decimal(..), Self::Int(_) | Self::Float(_))
+            | (Self::Int(_) | Self::Float(_) | Self::Decimal(..), Self::Exact(..))
             | (Self::Instant(..) | Self::Text(_), Self::Time(_))
             | (Self::Text(_), Self::Instant(..)) => return Ok(other.compare(self)?.map(Ordering::reverse)),
             _ => bail!("values of different kinds cannot be compared"),
         }))
+    }
+
+    /// The text of a decimal.
+    fn digits(&self) -> String {
+        match self {
+            Self::Decimal(_, text) | Self::Exact(_, Some(text)) => text.to_string(),
+            Self::Exact(float, None) => float.to_string(),
+            _ => unreachable!("only decimals are asked"),
+        }
     }
 }
 
@@ -103,7 +126,7 @@ fn compare_digits(a: &str, b: &str) -> Ordering {
         let power = i64::from(exponent.parse::<i32>().unwrap_or(i32::MIN)) + point as i64 - first as i64;
         Some((power, digits.trim_matches('0').to_owned()))
     };
-    if b.starts_with('-') { size(b).cmp(&size(a)) } else { size(a).cmp(&size(b)) }
+    if a.starts_with('-') || b.starts_with('-') { size(b).cmp(&size(a)) } else { size(a).cmp(&size(b)) }
 }
 
 /// A time without a zone is UTC, and a date alone is its midnight.

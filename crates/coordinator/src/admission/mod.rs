@@ -110,7 +110,7 @@ pub fn check_batch(
 
 fn columns_named_by(job: &Job, snapshot: &Snapshot) -> Option<Vec<usize>> {
     let filters = job.filters().map(|text| Filter::parse(text).ok()).collect::<Option<Vec<_>>>()?;
-    let names = BTreeSet::from_iter(filters.iter().flat_map(Filter::columns));
+    let names = BTreeSet::from_iter(filters.iter().flat_map(|filter| filter.columns_in(&snapshot.fields)));
     let named = snapshot.fields.iter().enumerate().filter(|(_, field)| names.contains(field.name.as_str()));
     (!filters.is_empty()).then(|| named.map(|(number, _)| number).collect())
 }

@@ -138,7 +138,7 @@ pub fn check_filter(text: &str, uses: &[Use], snapshot: &Snapshot) -> Result<(),
     let mut reads_a_result = false;
     let mut unknown = None;
     for name in filter.columns() {
-        let is_property = fields.iter().any(|field| field.name == name);
+        let is_property = fields.iter().any(|field| field.name == name && field.is_visible());
         let (alias, column) = name.split_once('.').unwrap_or_default();
         let Some(used) = uses.iter().find(|used| used.alias == alias) else {
             unknown = unknown.or((!is_property).then_some(name));

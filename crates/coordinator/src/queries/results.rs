@@ -190,7 +190,7 @@ fn properties(view: View, snapshot: &SnapshotRecord, names: &[String]) -> Result
     if view.replication.lacks_shards(id) {
         return Err(absence(view.is_lost(id)).because(view.describe_loss(id)));
     }
-    let fields = snapshot.shape.fields.iter().enumerate();
+    let fields = snapshot.shape.fields.iter().enumerate().filter(|(_, field)| field.is_visible());
     let positions: BTreeMap<_, _> = fields.map(|(position, field)| (&field.name, position)).collect();
     let unknown = |name| {
         ErrorKind::Invalid

@@ -146,7 +146,7 @@ impl Load {
             edges: summary.edges,
             repeated_edges: summary.repeated_edges,
             self_loops: summary.self_loops,
-            columns: shape.fields.iter().map(property).collect(),
+            columns: shape.fields.iter().filter(|field| field.is_visible()).map(property).collect(),
             warnings: [self.source.warnings(), &summary.warnings].concat(),
             mirroring: self.mirroring.to_string(),
             shards: summary.shards.len() as u32,

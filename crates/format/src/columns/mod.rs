@@ -2,12 +2,14 @@
 //!
 //! Arrow has dozens of types, and Phantom has seven [`Kind`]s: readers of files convert to these, so nothing else
 //! has to know the rest. A [`Column`] is immutable, and a [`ColumnBuilder`] makes one. A [`Bitmap`] is a set of rows.
-//! `codec` gives a column its stored form, and [`time`] reads and prints dates. Nothing here does I/O.
+//! `codec` gives a column its stored form, [`time`] reads and prints dates, and a [`decimal`] is two columns.
+//! Nothing here does I/O.
 
 mod bitmap;
 mod builder;
 mod codec;
 mod column;
+pub mod decimal;
 mod json;
 mod strings;
 pub mod time;
@@ -82,5 +84,10 @@ impl Field {
     /// A field called `name`.
     pub fn new(name: impl Into<String>, kind: Kind) -> Self {
         Self { name: name.into(), kind }
+    }
+
+    /// Whether users know of it, as they do not of a [`decimal`]'s digits.
+    pub fn is_visible(&self) -> bool {
+        decimal::owner(&self.name).is_none()
     }
 }

@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 
 use phantom_format::columns::{Field, Kind, Strings, time};
 
+use super::decimals::{Number, is_decimal};
 use super::error::Error;
 use super::members::{Members, has_string};
 use super::operand::{List, Literal, Operand};
@@ -30,6 +31,11 @@ pub enum Test {
     /// Compares text or bytes. If the string is a date, its time is given too.
     CompareString(String, Operator, Vec<u8>, Option<i64>),
     CompareColumns(String, Operator, String),
+    CompareDecimal(String, Operator, Number),
+    /// Compares two columns, each of which is a decimal if it says so, and otherwise has integers.
+    CompareNumbers((String, bool), Operator, (String, bool)),
+    /// Looks a decimal up among some numbers, whose floats and plain forms are each sorted.
+    InDecimals(String, Vec<f64>, Strings),
     /// Looks a column up in a set. If some of its strings are dates, their times are given too, in order.
     In(String, Members, Vec<i64>),
     /// A test that fails if its column has one of these sorted UUIDs, which its literals spell in another way.
@@ -66,8 +72,22 @@ fn comparison(left: &Operand, operator: Operator, right: &Operand, fields: &[Fie
         return Ok(Test::Constant(None));
     };
     check_comparable(left, left_kind, right, right_kind)?;
+    let with_literal = |name: &str, kind, operator, literal| match Number::of(literal) {
+        Some(number) if is_decimal(name, fields) => {
+            Ok(Test::CompareDecimal(name.to_owned(), operator, number))
+        }
+        _ => with_literal(name, kind, operator, literal),
+    };
     match (left, right) {
-        (Operand::Column(a), Operand::Column(b)) => Ok(Test::CompareColumns(a.clone(), operator, b.clone())),
+        (Operand::Column(a), Operand::Column(b)) => {
+            let sides = [(is_decimal(a, fields), left_kind), (is_decimal(b, fields), right_kind)];
+            Ok(match sides {
+                [(true, _), (true, _) | (_, Kind::Int)] | [(_, Kind::Int), (true, _)] => {
+                    Test::CompareNumbers((a.clone(), sides[0].0), operator, (b.clone(), sides[1].0))
+                }
+                _ => Test::CompareColumns(a.clone(), operator, b.clone()),
+            })
+        }
         (Operand::Column(name), Operand::Literal(literal)) => {
             with_literal(name, left_kind, operator, literal)
         }
@@ -111,6 +131,9 @@ fn with_literal(name: &str, kind: Kind, operator: Operator, literal: &Literal) -
 fn membership(operand: &Operand, list: &List, fields: &[Field]) -> Result<Test, Error> {
     let Some(kind) = kind_of(operand, fields)? else { return Ok(Test::Constant(None)) };
     let mut members = Members::new(kind);
+    let is_decimal = matches!(operand, Operand::Column(name) if is_decimal(name, fields));
+    let mut nearest = Members::new(Kind::Float);
+    let mut decimals = Members::new(Kind::Text);
     let mut has_null = false;
     let mut has_constant = false;
     list.try_for_each(|literal| {
@@ -120,6 +143,10 @@ fn membership(operand: &Operand, list: &List, fields: &[Field]) -> Result<Test, 
         };
         let item = Operand::Literal(literal);
         match (operand, &item) {
+            (_, Operand::Literal(literal)) if is_decimal && let Some(number) = Number::of(literal) => {
+                nearest.add(Scalar::Float(number.float), Kind::Float);
+                decimals.add(Scalar::String(number.plain.as_bytes()), Kind::Text);
+            }
             (Operand::Column(_), Operand::Literal(literal)) => {
                 check_comparable(operand, kind, &item, item_kind)?;
                 Scalar::of_literal(literal, Some(kind)).into_iter().for_each(|item| members.add(item, kind));
@@ -144,7 +171,13 @@ fn membership(operand: &Operand, list: &List, fields: &[Field]) -> Result<Test, 
                 }
                 _ => Strings::default(),
             };
-            unless(name.clone(), respelled, Test::In(name.clone(), members, times))
+            let found = unless(name.clone(), respelled, Test::In(name.clone(), members, times));
+            match (nearest.sorted(), decimals.sorted()) {
+                (Members::Floats(nearest), Members::Strings(decimals)) if is_decimal => {
+                    Test::Any(vec![found, Test::InDecimals(name.clone(), nearest, decimals)])
+                }
+                _ => found,
+            }
         }
     };
     // A NULL in the list might be any value, so a row that is not found is unknown.
@@ -196,12 +229,15 @@ fn family(kind: Kind) -> Kind {
 fn kind_of(operand: &Operand, fields: &[Field]) -> Result<Option<Kind>, Error> {
     match operand {
         Operand::Literal(literal) => Ok(literal.kind()),
-        Operand::Column(name) => match fields.iter().find(|field| field.name == *name) {
-            Some(field) => Ok(Some(field.kind)),
-            None => {
-                let names: Vec<_> = fields.iter().map(|field| field.name.as_str()).collect();
-                Err(Error(format!("unknown column {operand}; the columns are: {}", names.join(", "))))
+        Operand::Column(name) => {
+            match fields.iter().find(|field| field.name == *name && field.is_visible()) {
+                Some(field) => Ok(Some(field.kind)),
+                None => {
+                    let visible = fields.iter().filter(|field| field.is_visible());
+                    let names: Vec<_> = visible.map(|field| field.name.as_str()).collect();
+                    Err(Error(format!("unknown column {operand}; the columns are: {}", names.join(", "))))
+                }
             }
-        },
+        }
     }
 }

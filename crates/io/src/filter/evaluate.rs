@@ -7,9 +7,10 @@
 use arrow_arith::boolean::{and_kleene, is_null, not, or_kleene};
 use arrow_array::{Array, ArrayAccessor, BooleanArray, UInt64Array};
 use arrow_buffer::{BooleanBuffer, BooleanBufferBuilder, NullBuffer};
-use phantom_format::columns::{Bitmap, Column, Value};
+use phantom_format::columns::{Bitmap, Column, Value, decimal};
 
 use super::bind::Test;
+use super::decimals::Numbers;
 use super::error::Error;
 use super::members::{self, Members};
 use super::scalar::{Operator, Scalar};
@@ -37,6 +38,10 @@ impl Chunk<'_, '_> {
 
     fn evaluate(&self, test: &Test) -> Result<BooleanArray, Error> {
         let column = self.column;
+        let numbers = |name: &str, is_decimal: bool| Numbers {
+            values: column(name),
+            digits: is_decimal.then(|| column(&decimal::digits_name(name))),
+        };
         Ok(match test {
             Test::All(parts) => self.combine(parts, |a, b| and_kleene(a, b).expect(SAME_LENGTH))?,
             Test::Any(parts) => self.combine(parts, |a, b| or_kleene(a, b).expect(SAME_LENGTH))?,
@@ -61,6 +66,13 @@ impl Chunk<'_, '_> {
             Test::CompareColumns(left, operator, right) => {
                 compare_columns(left, column(left), *operator, column(right))?
             }
+            Test::CompareDecimal(name, operator, literal) => {
+                numbers(name, true).compare_with(*operator, literal)
+            }
+            Test::CompareNumbers(left, operator, right) => {
+                numbers(&left.0, left.1).compare(*operator, numbers(&right.0, right.1))
+            }
+            Test::InDecimals(name, nearest, members) => numbers(name, true).is_in(nearest, members),
             Test::Unless(name, respelled, test) => {
                 if let Some(value) =
                     strings_of(column(name)).find(|value| members::has_string(respelled, value))

@@ -2,7 +2,7 @@
 //!
 //! The language is comparisons, `AND`, `OR`, `NOT`, `IN`, `BETWEEN`, `IS [NOT] NULL | TRUE | FALSE` and
 //! boolean columns, under SQL's three-valued logic: a row is selected only where the filter is true.
-//! Integers and floats compare exactly, text compares by bytes, and NaN is above every number, as in
+//! Integers, `decimals` and floats compare exactly, text compares by bytes, and NaN is above every number, as in
 //! PostgreSQL, DuckDB and Spark. A quoted ISO 8601 string compares with a date or a timestamp.
 //!
 //! Text becomes a [`Filter`] through `tokens`, `operand` and `parse`. `bind` checks it against a table's fields
@@ -19,6 +19,7 @@
 //! ```
 
 mod bind;
+mod decimals;
 mod error;
 mod evaluate;
 mod exact;
@@ -32,7 +33,7 @@ mod uuids;
 
 use std::collections::BTreeSet;
 
-use phantom_format::columns::{Bitmap, Column, Field};
+use phantom_format::columns::{Bitmap, Column, Field, decimal};
 
 pub use error::Error;
 
@@ -53,6 +54,16 @@ impl Filter {
         names.into_iter().collect()
     }
 
+    /// The columns that it reads in a table with these `fields`: [those that it names](Self::columns), and the digits
+    /// of the decimals among them.
+    pub fn columns_in(&self, fields: &[Field]) -> BTreeSet<String> {
+        let named = self.columns();
+        let is_wanted =
+            |name: &&str| decimal::owner(name).is_some_and(|owner| named.binary_search(&owner).is_ok());
+        let digits = fields.iter().map(|field| field.name.as_str()).filter(is_wanted);
+        named.iter().copied().chain(digits).map(str::to_owned).collect()
+    }
+
     /// Checks that every column named is among `fields`, and is compared with something of its own kind.
     pub fn check(&self, fields: &[Field]) -> Result<(), Error> {
         self.bind(fields).map(drop)
@@ -69,7 +80,7 @@ impl Filter {
 pub struct Predicate(bind::Test);
 
 impl Predicate {
-    /// The rows for which the filter is true. `column` gives each of the filter's [columns](Filter::columns), with
+    /// The rows for which the filter is true. `column` gives each of the filter's [columns](Filter::columns_in), with
     /// `rows` rows and the kind that it was bound to.
     ///
     /// It fails only if a column of text holds dates whose letters do not compare as the dates do, or a UUID that

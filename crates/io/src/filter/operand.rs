@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use phantom_format::columns::{Kind, time};
+use phantom_format::columns::{Kind, decimal, time};
 
 use super::error::Error;
 use super::exact::Exact;
@@ -26,8 +26,9 @@ pub enum Literal {
     Bool(bool),
     /// This is wider than a column's integers, so that a literal just past their range stays exact.
     Int(i128),
-    /// A number with a point or an exponent: the nearest float, and its place among the integers unless it is vast.
-    Float(f64, Option<Exact>),
+    /// A number with a point or an exponent: the nearest float, its place among the integers unless it is vast, and
+    /// its plain form unless it has an exponent.
+    Float(f64, Option<Exact>, Option<String>),
     Text(String),
     /// Microseconds since 1970.
     Time(Exact),
@@ -66,8 +67,12 @@ impl Operand {
             }
             Token::Symbol(sign @ ("-" | "+")) => match (sign, Self::parse(tokens, depth + 1)?) {
                 ("-", Self::Literal(Literal::Int(value))) => Literal::Int(-value),
-                ("-", Self::Literal(Literal::Float(value, exact))) => {
-                    Literal::Float(-value, exact.map(Exact::negated))
+                ("-", Self::Literal(Literal::Float(value, exact, plain))) => {
+                    let negated = |plain: String| match plain.strip_prefix('-') {
+                        Some(unsigned) => Some(unsigned.to_owned()),
+                        None => decimal::plain(&format!("-{plain}")),
+                    };
+                    Literal::Float(-value, exact.map(Exact::negated), plain.and_then(negated))
                 }
                 (_, Self::Literal(number @ (Literal::Int(_) | Literal::Float(..)))) => number,
                 _ => return Err(Error::unsupported()),
@@ -98,6 +103,7 @@ fn parse_number(text: &str) -> Literal {
         Err(_) => Literal::Float(
             text.parse().expect("a number token has the form of a float"),
             Exact::of_number(text),
+            decimal::plain(text),
         ),
     }
 }
@@ -159,7 +165,7 @@ impl fmt::Display for Operand {
             Self::Literal(Literal::Null) => f.write_str("NULL"),
             Self::Literal(Literal::Bool(value)) => value.fmt(f),
             Self::Literal(Literal::Int(value)) => value.fmt(f),
-            Self::Literal(Literal::Float(value, _)) => value.fmt(f),
+            Self::Literal(Literal::Float(value, ..)) => value.fmt(f),
             Self::Literal(Literal::Text(text)) => write!(f, "'{text:.60}'"),
             Self::Literal(Literal::Time(micros)) => {
                 write!(f, "'{}'", time::format_timestamp(micros.floor as i64))

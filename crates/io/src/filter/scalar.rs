@@ -90,9 +90,9 @@ impl<'a> Scalar<'a> {
             Literal::Null => return None,
             Literal::Bool(value) => Self::Int((*value).into()),
             Literal::Int(value) => Self::Int(*value),
-            Literal::Float(_, Some(exact)) if other == Some(Kind::Int) => (*exact).into(),
+            Literal::Float(_, Some(exact), _) if other == Some(Kind::Int) => (*exact).into(),
             // A column of floats has rounded its own values in the same way.
-            Literal::Float(value, _) => Self::Float(*value),
+            Literal::Float(value, ..) => Self::Float(*value),
             Literal::Time(micros) => (*micros).into(),
             Literal::Text(text) if matches!(other, Some(Kind::Date | Kind::Timestamp)) => {
                 Exact::of_time(text)?.into()

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use phantom_format::columns::{Field, Kind};
+use phantom_format::columns::{Field, Kind, decimal};
 
 use crate::filter::Filter;
 use crate::tables::csv::value::{Sample, wider};
@@ -56,14 +56,15 @@ impl Input {
         if let Some(filter) = filter.filter(|_| !edges.is_empty()) {
             let (all, _) = self.fields(&edges, &ends, ids)?;
             filter.check(&all)?;
-            edge_fields
-                .extend(all.into_iter().skip(2).filter(|field| filter.columns().contains(&&*field.name)));
+            let read = filter.columns_in(&all);
+            edge_fields.extend(all.into_iter().skip(2).filter(|field| read.contains(&field.name)));
         }
         let (mut vertex_fields, skipped) = self.fields(&vertices, &id, ids)?;
         let left_out = |name| format!("the column `{name}` was left out; a property cannot have its type");
         let mut warnings: Vec<_> = skipped.iter().map(left_out).collect();
         // In filters and results, `id` is the vertex's id, whatever the file calls that column.
-        if vertex_fields.extract_if(1.., |field| field.name == "id").count() > 0 {
+        let is_called_id = |field: &mut Field| decimal::owner(&field.name).unwrap_or(&field.name) == "id";
+        if vertex_fields.extract_if(1.., is_called_id).count() > 0 {
             let ids = id[0].name;
             warnings.push(format!(
                 "the column `id` was left out, because `id` stands for `{ids}` in filters and results; rename it to keep it"
@@ -113,7 +114,7 @@ impl Input {
         Ok(chosen)
     }
 
-    /// The id fields followed by the others, and the names of those that cannot be held.
+    /// The id fields, the others and then the decimals' digits, and the names of those that cannot be held.
     fn fields(
         &self,
         surveys: &[Survey],
@@ -131,16 +132,32 @@ impl Input {
                 }
             }
         }
+        let floats = fields[id_columns.len()..].iter().filter(|field| field.kind == Kind::Float);
+        let decimals = floats.filter(|field| self.is_decimal(surveys, &field.name));
+        let digits = decimals.map(|field| Field::new(decimal::digits_name(&field.name), Kind::Text));
+        fields.extend(Vec::from_iter(digits));
         Ok((fields, skipped))
+    }
+
+    /// Whether some file has decimals in a column, and neither another nor the user says that it has floats.
+    fn is_decimal(&self, surveys: &[Survey], name: &str) -> bool {
+        let evidence = || found(surveys, name).map(|(_, found)| &found.kind);
+        !self.types.contains_key(name)
+            && evidence().any(|evidence| matches!(evidence, Evidence::Decimal))
+            && !evidence().any(|evidence| matches!(evidence, Evidence::Declared(Kind::Float)))
     }
 
     /// The narrowest kind that holds the column's values in every file.
     fn kind(&self, surveys: &[Survey], name: &str) -> Result<Option<Kind>, Error> {
+        if decimal::owner(name).is_some() {
+            return Ok(None);
+        }
         let mut kinds = Vec::new();
         let sampled = sampled(surveys, name);
         for (file, found) in found(surveys, name) {
             match &found.kind {
                 Evidence::Declared(kind) => kinds.push((file, *kind)),
+                Evidence::Decimal => kinds.push((file, Kind::Float)),
                 Evidence::Sampled(_) => {}
                 Evidence::Unsupported => return Ok(None),
             }

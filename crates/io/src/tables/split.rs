@@ -5,7 +5,7 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 
-use phantom_format::columns::{Column, Field};
+use phantom_format::columns::{Column, Field, decimal};
 use serde::{Deserialize, Serialize};
 
 use crate::filter::{Filter, Predicate};
@@ -186,7 +186,7 @@ impl Plan {
 
     /// Leaves out the properties whose names are not `wanted`, so that they are never read.
     pub fn keep_columns(&mut self, wanted: impl Fn(&str) -> bool) {
-        self.fields.retain(|field| wanted(&field.name));
+        self.fields.retain(|field| wanted(decimal::owner(&field.name).unwrap_or(&field.name)));
         let Some(first) = self.vertices.first() else { return };
         let fields = [&first.table.fields[..1], &self.fields].concat();
         let table = Arc::new(first.table.with_fields(fields));

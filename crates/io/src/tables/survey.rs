@@ -45,6 +45,8 @@ pub struct Found {
 pub enum Evidence {
     /// The file says so.
     Declared(Kind),
+    /// The file declares decimals that have a fraction.
+    Decimal,
     /// Values were sampled; there may have been none.
     Sampled(Sample),
     /// The file declares a type that no [`Kind`] holds.

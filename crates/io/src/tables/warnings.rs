@@ -34,6 +34,8 @@ pub enum Topic {
     NullId(usize),
     /// `""` is read as NULL in a column of text.
     QuotedNull,
+    /// A number in a column of floats has more digits than those keep.
+    LongNumber,
 }
 
 /// A doubt about one line. They are ordered by their doubt and then by their place, whoever read them first.
@@ -82,6 +84,14 @@ impl Warning {
              string, write the first line without quotes"
         );
         Self::at(ids, Topic::QuotedNull, file, offset, text)
+    }
+
+    pub(crate) fn long_number(ids: usize, file: impl Display, offset: u64, name: &str, number: &str) -> Self {
+        let text = format!(
+            "{number} in `{name:.200}` is rounded to a float, and so are the column's other values; to keep their digits, \
+             write it to Parquet as a decimal"
+        );
+        Self::at(ids, Topic::LongNumber, file, offset, text)
     }
 
     /// `column` has the number and the name of an id column.

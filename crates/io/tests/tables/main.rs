@@ -1,6 +1,7 @@
 //! Files are read as their authors meant them, and a bad one is an error that says where.
 
 mod csv;
+mod decimals;
 mod folders;
 mod guesses;
 mod parquet;
@@ -48,7 +49,10 @@ fn rows_of(plan: &Plan) -> Result<Vec<String>, Error> {
     for chunk in plan.edges.iter().chain(&plan.vertices).flat_map(Split::read) {
         let columns: Vec<Column> = match chunk? {
             Chunk::Edges { src, dst } => vec![src.into(), dst.into()],
-            Chunk::Vertices { ids, columns } => std::iter::once(ids.into()).chain(columns).collect(),
+            Chunk::Vertices { ids, columns } => {
+                let visible = columns.into_iter().zip(&plan.fields).filter(|(_, field)| field.is_visible());
+                std::iter::once(ids.into()).chain(visible.map(|(column, _)| column)).collect()
+            }
         };
         let row = |row| columns.iter().map(|column| show(column.get(row))).collect::<Vec<_>>().join(" ");
         rows.extend((0..columns[0].len()).map(row));

@@ -138,14 +138,6 @@ fn a_decimal_of_any_width_is_the_float_that_its_digits_spell() {
     assert_refused(&wide(i256::from_parts(5, 1)).input(), "not an int64");
 }
 
-/// An open bug: `journal/bugs/long-decimals-are-rounded.md`.
-#[test]
-#[should_panic(expected = "9007199254740992")]
-fn a_decimal_with_more_digits_than_a_float_keeps_them() {
-    let files = table::<Int64Type>("int64 x (DECIMAL(18,2))", &[900_719_925_474_099_300], false);
-    assert_holds(&files.input(), ["9007199254740993.0"]);
-}
-
 #[test]
 fn a_uuid_is_text_and_other_encoded_values_are_left_out() {
     let bytes = 0x050e8400_e29b_41d4_a716_446655440000u128.to_be_bytes().to_vec();

@@ -22,6 +22,8 @@ type Comparison = fn(Ordering) -> bool;
 enum Expression<'g> {
     Literal(Value),
     Property(&'g Property),
+    /// The floats and the digits of a decimal column.
+    Decimal(&'g Property, &'g Property),
     /// A column of another job's result.
     Used(&'g [Value]),
     Id(&'g [Id]),
@@ -64,7 +66,7 @@ impl Expression<'_> {
             Self::Not(operand) => Ok(operand.truth(v)?.map(|truth| !truth)),
             Self::All(terms) => Self::decide(terms, v, false),
             Self::Any(terms) => Self::decide(terms, v, true),
-            Self::Literal(_) | Self::Property(_) | Self::Used(_) | Self::Id(_) => {
+            Self::Literal(_) | Self::Property(_) | Self::Decimal(..) | Self::Used(_) | Self::Id(_) => {
                 self.with_value(v, Value::truth)
             }
         }
@@ -87,6 +89,13 @@ impl Expression<'_> {
         match self {
             Self::Literal(value) => visit(value),
             Self::Property(property) => visit(property.of(v)),
+            Self::Decimal(floats, digits) => visit(&match (floats.of(v), digits.of(v)) {
+                (Value::Float(float), Value::Text(text)) => {
+                    Value::Exact(*float, Some(Box::new(String::from_utf8(text.to_vec())?)))
+                }
+                (Value::Float(float), _) => Value::Exact(*float, None),
+                _ => Value::Null,
+            }),
             Self::Used(values) => visit(&values[v]),
             Self::Id(ids) => visit(&Value::from(&ids[v])),
             condition => visit(&condition.truth(v)?.map_or(Value::Null, Value::Bool)),

@@ -121,7 +121,11 @@ impl<'g> Parser<'g> {
             };
             return self.column(&format!("{name}.{column}"));
         }
-        let property = self.graph.columns.get(name).map(Expression::Property);
+        let digits = self.graph.columns.get(&phantom_format::columns::decimal::digits_name(name));
+        let property = self.graph.columns.get(name).map(|values| match digits {
+            Some(digits) => Expression::Decimal(values, digits),
+            None => Expression::Property(values),
+        });
         match property.or(self.used.0.get(name).map(|values| Expression::Used(values))) {
             Some(column) => Ok(column),
             None if name == "id" => Ok(Expression::Id(self.graph.ids())),

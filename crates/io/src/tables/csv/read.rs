@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use phantom_format::columns::{Column, ColumnBuilder, Field, Kind, Value};
+use phantom_format::columns::{Column, ColumnBuilder, Field, Kind, Value, decimal};
 
 use super::records::{Cell, Records, excerpt};
 use super::{Dialect, boundary, value};
@@ -21,6 +21,10 @@ pub struct Reader {
     positions: Vec<Option<usize>>,
     /// Whether the user chose the kind of each field.
     chosen: Vec<bool>,
+    /// How many fields come before the first that is a decimal's digits.
+    visible: usize,
+    /// The fields of floats that might round a value unasked.
+    rounding: Vec<usize>,
     end: u64,
     is_finished: bool,
     notes: Notes,
@@ -36,7 +40,15 @@ impl Reader {
             false => Records::open(file, dialect.gzip, dialect.delimiter, range.start)?,
         };
         records.numeric = Some(dialect.numeric.clone());
-        let position = |field: &Field| dialect.names.iter().position(|name| *name == field.name);
+        let position = |field: &Field| {
+            let wanted = decimal::owner(&field.name).unwrap_or(&field.name);
+            dialect.names.iter().position(|name| name == wanted)
+        };
+        let decimals =
+            BTreeSet::from_iter(table.fields.iter().filter_map(|field| decimal::owner(&field.name)));
+        let may_round = |Field { name, kind }: &Field| {
+            *kind == Kind::Float && !table.chosen.contains(name) && !decimals.contains(name.as_str())
+        };
         Ok(Self {
             records,
             file: file.clone(),
@@ -44,6 +56,8 @@ impl Reader {
             table: table.clone(),
             positions: table.fields.iter().map(position).collect(),
             chosen: table.fields.iter().map(|field| table.chosen.contains(&field.name)).collect(),
+            visible: table.fields.len() - decimals.len(),
+            rounding: (0..table.fields.len()).filter(|&number| may_round(&table.fields[number])).collect(),
             end: range.end,
             is_finished: false,
             notes: notes.clone(),
@@ -57,7 +71,13 @@ impl Reader {
             return Err(format!("expected {width} fields, found {}", self.records.width()));
         }
         for (i, (field, column)) in self.table.fields.iter().zip(columns).enumerate() {
-            column.push(match self.positions[i].map(|position| self.records.cell(position)) {
+            let cell = self.positions[i].map(|position| self.records.cell(position));
+            if i >= self.visible {
+                let digits = cell.and_then(|cell| decimal::digits(str::from_utf8(cell.text).ok()?));
+                column.push(digits.as_ref().map_or(Value::Null, |digits| Value::String(digits.as_bytes())));
+                continue;
+            }
+            column.push(match cell {
                 Some(cell) if i < self.table.ids => id(cell, field, self.chosen[i], &self.table)?,
                 Some(cell) if self.dialect.quotes_nulls && cell.text.is_empty() => Value::Null,
                 Some(cell) => property(cell, field, self.chosen[i])?,
@@ -103,12 +123,28 @@ impl Reader {
         let is_doubtful = |(field, position): &(&Field, &Option<usize>)| {
             let is_quoted_empty = |cell: Cell| cell.quoted && cell.text.is_empty();
             matches!(field.kind, Kind::Text | Kind::Bytes)
+                && field.is_visible()
                 && position.is_some_and(|position| is_quoted_empty(self.records.cell(position)))
         };
         if let Some((field, _)) = self.table.fields.iter().zip(&self.positions).skip(ids).find(is_doubtful)
             && self.raised.insert(Doubt { ids, topic: Topic::QuotedNull })
         {
             self.notes.add(Warning::quoted_null(ids, &self.file, self.records.start, &field.name));
+        }
+    }
+
+    /// Looks for a number in the current record that has more digits than any float needs.
+    fn doubt_floats(&mut self) {
+        let ids = self.table.ids;
+        let long = |&number: &usize| {
+            let text = self.records.cell(self.positions[number]?).text;
+            value::is_longer_than_a_float(text).then(|| (number, excerpt(text)))
+        };
+        let Some((number, text)) = self.rounding.iter().find_map(long) else { return };
+        self.rounding.clear();
+        if self.raised.insert(Doubt { ids, topic: Topic::LongNumber }) {
+            let name = &self.table.fields[number].name;
+            self.notes.add(Warning::long_number(ids, &self.file, self.records.start, name, &text));
         }
     }
 
@@ -150,6 +186,7 @@ impl Batches for Reader {
             if self.dialect.quotes_nulls {
                 self.doubt_nulls();
             }
+            self.doubt_floats();
             rows += 1;
             // A field of one digit, or one that this file lacks, still takes eight bytes in its column.
             bytes += (self.records.end - self.records.start).max(8 * columns.len() as u64);

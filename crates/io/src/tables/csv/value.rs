@@ -1,6 +1,6 @@
 //! From a field's text to its value, and from sampled fields to a column's kind.
 
-use phantom_format::columns::{Kind, Value, time};
+use phantom_format::columns::{Kind, Value, decimal, time};
 
 use super::records::{Cell, excerpt};
 use crate::tables::IdKind;
@@ -97,11 +97,43 @@ pub fn loss(text: &[u8], kind: Kind) -> Option<&'static str> {
         Kind::Int | Kind::Float if is_zero_padded(text) => Some("its leading zero"),
         Kind::Int if text.starts_with(b"+") => Some("its plus sign"),
         Kind::Float if text.len() > EXACT_DIGITS && is_whole(text) && !is_exact() => Some("its last digits"),
+        Kind::Float if unsigned(text).len() > EXACT_DIGITS && is_vast_and_rounded(text) => {
+            Some("its last digits")
+        }
         Kind::Date | Kind::Timestamp if str::from_utf8(text).is_ok_and(time::is_finer_than_micros) => {
             Some("what is finer than a microsecond")
         }
         _ => None,
     }
+}
+
+/// Whether the number `text` has more digits before its point than a float keeps, and is not how a float is printed.
+fn is_vast_and_rounded(text: &[u8]) -> bool {
+    let digits = unsigned(text);
+    let Some(point) =
+        digits.iter().position(|&byte| byte == b'.').filter(|&point| point > decimal::FLOAT_DIGITS)
+    else {
+        return false;
+    };
+    let Some(plain) = str::from_utf8(text).ok().and_then(decimal::plain) else { return false };
+    let float: f64 = plain.parse().unwrap_or_default();
+    // A float of this size has three binary places at most, so three decimal ones print it exactly.
+    let places = (digits.len() - point - 1).min(3);
+    plain != decimal::spelling(float) && decimal::plain(&format!("{float:.places$}")) != Some(plain)
+}
+
+/// Whether the number `text` has no exponent, and more significant digits than it takes to print any float.
+#[inline]
+pub fn is_longer_than_a_float(text: &[u8]) -> bool {
+    const PRINTED_DIGITS: usize = 17;
+    let significant = || {
+        let is_significant = |byte: &u8| (b'1'..=b'9').contains(byte);
+        let digits = &text[text.iter().position(is_significant)?..=text.iter().rposition(is_significant)?];
+        Some(digits.len() - usize::from(digits.contains(&b'.')))
+    };
+    text.len() > PRINTED_DIGITS
+        && !text.iter().any(u8::is_ascii_alphabetic)
+        && significant() > Some(PRINTED_DIGITS)
 }
 
 /// What the sampled fields of a column looked like.

@@ -73,6 +73,12 @@ impl Widths {
             layout.pages.iter().any(|page| page.is_sliced || page.encoding == Encoding::DELTA_BYTE_ARRAY);
         Ok(Self { usual: ROW_BYTES + total / chunk.rows().max(1), widest: ROW_BYTES + widest, is_uncertain })
     }
+
+    /// The widths of the same chunk of numbers when it is read as their digits, a sign, a zero and a point.
+    pub fn with_digits(self, chunk: &ColumnChunk) -> Self {
+        let letters = convert::most_digits(chunk.layout.chunk.column_descr()) + 3;
+        Self { usual: self.usual + letters, widest: self.widest + letters, ..self }
+    }
 }
 
 /// The mean and the greatest length of the strings in a chunk's dictionary.

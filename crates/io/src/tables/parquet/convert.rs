@@ -15,7 +15,7 @@ use arrow_buffer::{OffsetBuffer, i256};
 use arrow_schema::{ArrowError, DataType, TimeUnit};
 use parquet::basic::{ConvertedType, LogicalType, Type as PhysicalType};
 use parquet::schema::types::ColumnDescriptor;
-use phantom_format::columns::{Column, ColumnBuilder, Kind, Value, time};
+use phantom_format::columns::{Column, ColumnBuilder, Kind, Value, decimal, time};
 
 use crate::tables::csv::value::parse_text;
 
@@ -60,6 +60,8 @@ pub struct Target {
     pub kind: Kind,
     /// Whether the user chose the kind. Only then is a value rounded that it could not otherwise hold.
     pub is_chosen: bool,
+    /// Whether it is to be the [digits](decimal) of the file's column.
+    pub is_digits: bool,
 }
 
 /// `array`, which was decoded from `column`, as a column of the target's kind.
@@ -69,6 +71,7 @@ pub fn from_arrow(array: &dyn Array, column: &ColumnDescriptor, target: Target) 
     let name = column.name();
     Ok(match (array.data_type(), kind) {
         _ if array.logical_null_count() == array.len() => Column::nulls(kind, array.len()),
+        _ if target.is_digits => digits(array),
         (Type::FixedSizeBinary(_), _) if column.physical_type() == PhysicalType::INT96 => {
             let times = array.as_fixed_size_binary().iter().map(|bytes| bytes.map(int96_nanos));
             nanoseconds(times, name, target)?
@@ -197,6 +200,41 @@ fn nearest_float(digits: i128, scale: i8) -> f64 {
     }
 }
 
+/// The most digits that a value has in a column of decimals or of integers.
+pub fn most_digits(column: &ColumnDescriptor) -> usize {
+    const OF_AN_INTEGER: usize = 20;
+    const OF_A_DECIMAL: usize = 76;
+    match usize::try_from(column.type_precision()) {
+        Ok(precision @ 1..) => precision.min(OF_A_DECIMAL),
+        _ => OF_AN_INTEGER,
+    }
+}
+
+/// The [digits](decimal) of an array of decimals or of integers.
+fn digits(array: &dyn Array) -> Column {
+    fn of<T: ArrowPrimitiveType<Native: Display>>(array: &dyn Array, scale: i8) -> Column {
+        let scale = scale.max(0) as usize;
+        let with_point = |number: T::Native| {
+            let mut text = number.to_string();
+            let first = usize::from(text.starts_with('-'));
+            text.insert_str(first, &"0".repeat(scale.saturating_sub(text.len() - first)));
+            text.insert(text.len() - scale, '.');
+            text
+        };
+        Column::Text(
+            array.as_primitive::<T>().iter().map(|number| decimal::digits(&with_point(number?))).collect(),
+        )
+    }
+
+    match *array.data_type() {
+        DataType::Decimal128(_, scale) => of::<Decimal128Type>(array, scale),
+        DataType::Decimal256(_, scale) => of::<Decimal256Type>(array, scale),
+        DataType::Int64 => of::<Int64Type>(array, 0),
+        DataType::UInt64 => of::<UInt64Type>(array, 0),
+        _ => Column::nulls(Kind::Text, array.len()),
+    }
+}
+
 fn parse_decimal(digits: impl Display, scale: i8) -> f64 {
     format!("{digits}e{}", -i32::from(scale)).parse().expect("this is the form of a float")
 }
@@ -216,7 +254,7 @@ fn nanoseconds(
     name: &str,
     target: Target,
 ) -> Result<Column, Misfit> {
-    let Target { kind, is_chosen } = target;
+    let Target { kind, is_chosen, .. } = target;
     let convert = |nanos: i128| {
         let value = match kind {
             Kind::Int => nanos,

@@ -121,6 +121,7 @@ pub fn survey(file: &File, turn: &Mutex<()>) -> Result<Survey, Error> {
         kind: match field.data_type() {
             // Writers give this type to a column that has nothing in it to judge by.
             DataType::Null => Evidence::Sampled(Sample::default()),
+            DataType::Decimal128(_, 1..) | DataType::Decimal256(_, 1..) => Evidence::Decimal,
             other => flat
                 .get(field.name().as_str())
                 .and_then(|leaf| convert::kind_of_column(leaf, other))

@@ -4,11 +4,11 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use parquet::file::metadata::ColumnChunkMetaData;
-use phantom_format::columns::{Column, Value};
+use phantom_format::columns::{Column, Field, Value, decimal};
 
 use super::column::{ColumnReader, Grant, ROW_BYTES, Residence, Widths};
 use super::contain::{contain, damaged};
-use super::convert::Target;
+use super::convert::{self, Target};
 use super::footer::Footer;
 use super::layout::Layout;
 use super::pages::ColumnChunk;
@@ -47,7 +47,14 @@ impl Reader {
         }
         let earlier = footer.metadata.row_groups()[..groups.start].iter();
         let row = earlier.map(|group| group.num_rows() as usize).fold(0, usize::saturating_add);
-        let positions = split.table.fields.iter().map(|field| footer.column(&field.name)).collect();
+        let schema = footer.metadata.file_metadata().schema_descr();
+        let position = |field: &Field| match decimal::owner(&field.name) {
+            Some(owner) => footer
+                .column(owner)
+                .filter(|&at| convert::most_digits(&schema.column(at)) > decimal::FLOAT_DIGITS),
+            None => footer.column(&field.name),
+        };
+        let positions = split.table.fields.iter().map(position).collect();
         let split = split.clone();
         Ok(Self {
             split,
@@ -74,7 +81,13 @@ impl Reader {
         if chunks.is_empty() {
             return Err(damaged(&self.split.file, "its ids are missing"));
         }
-        let widths = chunks.iter().map(Widths::of).collect::<Result<Vec<_>, _>>()?;
+        let present =
+            self.split.table.fields.iter().zip(&self.positions).filter(|(_, position)| position.is_some());
+        let widths = chunks.iter().zip(present).map(|(chunk, (field, _))| match field.is_visible() {
+            true => Widths::of(chunk),
+            false => Ok(Widths::of(chunk)?.with_digits(chunk)),
+        });
+        let widths = widths.collect::<Result<Vec<_>, Error>>()?;
         let missing_columns = self.positions.len() - chunks.len();
         let row_bytes = widths.iter().map(|widths| widths.usual).sum::<usize>() + missing_columns * ROW_BYTES;
         self.chunk_rows = (CHUNK_BYTES / row_bytes).clamp(1, CHUNK_ROWS);
@@ -91,8 +104,8 @@ impl Reader {
             let rows = if residence == Residence::Open { 2 * self.chunk_rows } else { rows_in_turn };
             let grant =
                 Grant { residence, quota: rows.saturating_mul(widths.usual), chunk_rows: self.chunk_rows };
-            let target =
-                Target { kind: field.kind, is_chosen: self.split.table.chosen.contains(&field.name) };
+            let is_chosen = self.split.table.chosen.contains(&field.name);
+            let target = Target { kind: field.kind, is_chosen, is_digits: !field.is_visible() };
             Some(ColumnReader::new(Arc::new(chunk), target, widths, self.row, grant))
         });
         self.columns = readers.collect();
