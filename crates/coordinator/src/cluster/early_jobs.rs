@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use phantom_api::{Error, JobId};
+use phantom_api::{Error, ErrorKind, JobId};
 use phantom_layout::Mirroring;
 use phantom_protocol::{Event, Order, RunId};
 use tracing::info;
@@ -200,9 +200,13 @@ impl Cluster {
 
     pub(super) fn fail_early_jobs(&mut self, key: &LoadKey, error: &Error) {
         self.drop_preview(key);
-        let reason = format!("its snapshot could not be loaded: {}", error.message);
         for id in self.early_jobs(&self.loads[key]) {
-            self.withdraw(id, End::Failed(reason.clone()));
+            // Any other error may quote paths and cells of files that the job's user cannot read.
+            let user = &self.tables.jobs[id].line.user;
+            let is_told =
+                error.kind == ErrorKind::Conflict || user.is_none() || *user == self.loads[key].user;
+            let why = if is_told { &error.message } else { "only whoever asked for that load is told why" };
+            self.withdraw(id, End::Failed(format!("its snapshot could not be loaded: {why}")));
         }
     }
 

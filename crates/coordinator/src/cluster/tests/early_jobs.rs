@@ -379,3 +379,20 @@ fn a_rerun_is_put_off_while_its_snapshot_loads() {
     rig.wait(1);
     assert_eq!(rig.running(), [1]);
 }
+
+#[test]
+fn only_the_loader_and_the_operator_are_told_why_an_awaited_load_failed() {
+    for loader in [None, Some("ann")] {
+        let mut rig = Rig::new(2, None);
+        rig.loads_hang = true;
+        rig.begin(&load_request("k", "h", 1000, loader)).unwrap();
+        let jobs = vec![json!({"name": "own", "algorithm": "cc"}), lone(0, "ann"), lone(0, "eve")];
+        let submission =
+            Submission { graph: "h".into(), loaded_by: loader.map(String::from), ..rig.submission(jobs) };
+        rig.act(|cluster| cluster.submit(submission)).unwrap();
+        let fault = Fault::Input("/private/cards.csv, line 2: `n` is secret".into());
+        rig.tell(0, Report::Run(rig.latest_load().0, Event::Failed(fault)));
+        let is_told = |id| rig.job(id).error.unwrap().contains("/private");
+        assert_eq!([1, 2, 3].map(is_told), [true, loader.is_some(), false]);
+    }
+}
