@@ -14,15 +14,21 @@ const MARK_PREFIX: &str = ".owner-";
 pub struct Roots(pub Vec<String>);
 
 impl Roots {
-    /// The path with its links resolved, if it and everything in it lie under a root. Blocks on the disk.
+    /// The paths with their links resolved, if they and everything in them lie under a root. Blocks on the disk, and
+    /// reads no folder twice.
     ///
     /// A path that is missing gets the same answer as one that is forbidden, so users cannot probe the disk.
-    pub(crate) fn admit(&self, path: &str) -> Result<String> {
+    pub(crate) fn admit_all(&self, paths: &[String]) -> Result<Vec<String>> {
+        let mut folders = BTreeSet::new();
+        paths.iter().map(|path| self.admit_beside(path, &mut folders)).collect()
+    }
+
+    fn admit_beside(&self, path: &str, folders: &mut BTreeSet<PathBuf>) -> Result<String> {
         let admitted = match path.starts_with("s3://") {
             true => self.holds_object(path).then(|| path.to_owned()),
-            false => self
-                .resolve(Path::new(path), 0, &mut BTreeSet::new())
-                .and_then(|path| path.to_str().map(str::to_owned)),
+            false => {
+                self.resolve(Path::new(path), 0, folders).and_then(|path| path.to_str().map(str::to_owned))
+            }
         };
         admitted.ok_or_else(|| {
             let allowed = self.describe();
@@ -108,6 +114,20 @@ fn resolve_new(path: &Path) -> Option<PathBuf> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    impl Roots {
+        fn admit(&self, path: &str) -> Result<Vec<String>> {
+            self.admit_all(&[path.to_owned()])
+        }
+    }
+
+    #[test]
+    fn a_folder_that_is_named_countless_times_is_admitted() {
+        let dir = tempfile::tempdir().unwrap();
+        (0..2000).for_each(|number| fs::write(dir.path().join(number.to_string()), "").unwrap());
+        let path = dir.path().display().to_string();
+        assert!(Roots(vec![path.clone()]).admit_all(&vec![path; 100_000]).is_ok());
+    }
 
     #[test]
     fn no_path_or_link_leads_out_of_a_root() {

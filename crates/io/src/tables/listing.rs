@@ -3,7 +3,7 @@
 //! A listing first gathers every file below a path, hidden ones included, so that [`lake`] can see the logs
 //! that mark a folder as more than a set of files. Only then are the hidden names left out.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -14,13 +14,28 @@ use crate::tables::{Error, lake, s3, unfinished};
 /// Symbolic links can form a loop, so a walk stops at this depth.
 const DEEPEST_FOLDER: usize = 32;
 
+/// How many of a table's paths may lead to one folder, which is listed for each. Paths that nest need fewer.
+const MOST_WALKS: usize = 2 * DEEPEST_FOLDER;
+
+/// The folders that have been listed, by their inodes.
+#[derive(Default)]
+struct Walked {
+    /// For the current path.
+    now: BTreeSet<(u64, u64)>,
+    /// For how many paths in all.
+    times: BTreeMap<(u64, u64), usize>,
+}
+
 /// The data files at or below each of `paths`. A file that several paths or links lead to is listed once.
 /// If `roots` are given, each file on a disk is bound to the one that holds it.
 pub fn list(paths: &[String], roots: Option<&[String]>) -> Result<Vec<File>, Error> {
     let mut seen = BTreeSet::new();
     let mut files = Vec::new();
-    for path in paths {
-        let mut found = list_one(path)?;
+    let mut walked = Walked::default();
+    // As a `Path`, each is the same with more slashes and dots.
+    let mut listed = BTreeSet::new();
+    for path in paths.iter().filter(|&path| listed.insert(Path::new(path))) {
+        let mut found = list_one(path, &mut walked)?;
         found.retain(|file| seen.insert(identity(file)));
         if let Some(roots) = roots.filter(|_| !s3::is_s3(path)) {
             confine(&mut found, roots).ok_or_else(|| Error::at(path, OUTSIDE))?;
@@ -45,7 +60,7 @@ fn identity(file: &File) -> PathBuf {
 }
 
 /// The file at `path`, or the data files anywhere below it, sorted.
-fn list_one(path: &str) -> Result<Vec<File>, Error> {
+fn list_one(path: &str, walked: &mut Walked) -> Result<Vec<File>, Error> {
     let mut files = Vec::new();
     if s3::is_s3(path) {
         let objects = s3::list(path).map_err(|error| Error::at(path, error))?;
@@ -57,7 +72,8 @@ fn list_one(path: &str) -> Result<Vec<File>, Error> {
             root: None,
         }));
     } else {
-        walk(path, 0, &mut BTreeSet::new(), &mut files)?;
+        walked.now.clear();
+        walk(path, 0, walked, &mut files)?;
     }
     files.sort();
     lake::refuse_tables(path, &files)?;
@@ -82,12 +98,7 @@ fn is_hidden(name: &str) -> bool {
 /// Adds the files at or below `path`. A hidden entry is added by its name alone, and is never opened.
 ///
 /// Links can lead to one folder in exponentially many ways, so those that have been `walked` are known by their inodes.
-fn walk(
-    path: &str,
-    depth: usize,
-    walked: &mut BTreeSet<(u64, u64)>,
-    files: &mut Vec<File>,
-) -> Result<(), Error> {
+fn walk(path: &str, depth: usize, walked: &mut Walked, files: &mut Vec<File>) -> Result<(), Error> {
     let failed = |error| Error::at(path, error);
     let metadata = fs::metadata(path).map_err(failed)?;
     if metadata.is_file() {
@@ -98,7 +109,7 @@ fn walk(
         return Err(Error::at(path, "it is neither a file nor a folder"));
     }
     let inode = (metadata.dev(), metadata.ino());
-    if walked.contains(&inode) {
+    if walked.now.contains(&inode) {
         return Ok(());
     }
     if depth == DEEPEST_FOLDER {
@@ -114,6 +125,14 @@ fn walk(
             walk(&child, depth + 1, walked, files)?;
         }
     }
-    walked.insert(inode);
+    walked.now.insert(inode);
+    let times = walked.times.entry(inode).or_default();
+    *times += 1;
+    if *times > MOST_WALKS {
+        return Err(Error::at(
+            path,
+            format!("more than {MOST_WALKS} of the paths lead here; name each folder once"),
+        ));
+    }
     Ok(())
 }

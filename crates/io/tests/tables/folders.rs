@@ -165,3 +165,20 @@ fn small_files_whose_headers_would_be_vast_together_are_refused() {
 fn headers_that_would_take_more_than_a_request_may_are_refused() {
     assert!(with_long_headers(80).input().plan().is_err(), "it was planned");
 }
+
+#[test]
+fn a_folder_is_not_listed_for_each_of_countless_paths_that_lead_to_it() {
+    let files = Files::new(&[("e/a", b"1,2")]);
+    let load = |edges| Input { edges, ..Input::default() };
+    let spellings = (0..20_000).map(|number| files.path("e") + &"/.".repeat(number % 100));
+    assert_eq!(rows(&load(spellings.collect())).unwrap(), ["1 2"]);
+
+    let link = |number: usize| {
+        let path = files.path(&number.to_string());
+        std::os::unix::fs::symlink(files.path("e"), &path).unwrap();
+        path
+    };
+    let links = Vec::from_iter((0..100).map(link));
+    assert_eq!(rows(&load(links[..10].to_vec())).unwrap(), ["1 2"]);
+    assert_refused(&load(links), "name each folder once");
+}

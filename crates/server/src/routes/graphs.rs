@@ -54,10 +54,9 @@ pub(super) fn check_absolute(path: &str) -> Result<()> {
 /// later, so the roots go with the load, and each file is checked again whenever it is opened.
 async fn confine(files: Files, roots: Roots) -> Result<Files> {
     let admit = move || {
-        let admit_all = |paths: &[String]| paths.iter().map(|path| roots.admit(path)).collect::<Result<_>>();
         Ok(Files {
-            edges: admit_all(&files.edges)?,
-            vertices: admit_all(&files.vertices)?,
+            edges: roots.admit_all(&files.edges)?,
+            vertices: roots.admit_all(&files.vertices)?,
             roots: Some(roots.0.clone()),
             ..files
         })

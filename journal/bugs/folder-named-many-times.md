@@ -1,0 +1,17 @@
+# A load that named one folder 20,000 times had no answer
+
+**State:** mended.
+
+**How it showed.** TIMING
+
+**Cause.** The folder was walked once for each time that it was named: by the server, to confine a user's load, and again by the plan.
+
+**Fix.** The server reads no folder twice for a table. The plan lists a path once, however it is spelled with slashes and dots, and
+refuses a table of which more than 64 different paths lead to one folder, as links can.
+
+**Test.** `crates/io/tests/tables/folders.rs`, `a_folder_is_not_listed_for_each_of_countless_paths_that_lead_to_it`, and
+`crates/server/src/roots.rs`, `a_folder_that_is_named_countless_times_is_admitted`, which would walk 200 million entries without the fix.
+
+**Cost.** That refusal.
+
+**Attempt to break it.** Not yet made.
