@@ -60,8 +60,7 @@ impl Input {
             edge_fields.extend(all.into_iter().skip(2).filter(|field| read.contains(&field.name)));
         }
         let (mut vertex_fields, skipped) = self.fields(&vertices, &id, ids)?;
-        let left_out = |name| format!("the column `{name}` was left out; a property cannot have its type");
-        let mut warnings: Vec<_> = skipped.iter().map(left_out).collect();
+        let mut warnings = warnings::about_left_out(&skipped);
         // In filters and results, `id` is the vertex's id, whatever the file calls that column.
         let is_called_id = |field: &mut Field| decimal::owner(&field.name).unwrap_or(&field.name) == "id";
         if vertex_fields.extract_if(1.., is_called_id).count() > 0 {

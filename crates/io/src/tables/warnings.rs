@@ -14,6 +14,10 @@ use crate::tables::{IdKind, Input, Notes};
 /// A column of text with at least this many numbers for each other value was probably meant to hold numbers.
 const NUMBERS_FOR_A_STRAY: u64 = 9;
 
+/// How many columns of a table are named in warnings of one kind. A snapshot's warnings are in the catalogue and in every
+/// list of snapshots, so each quotes only the start of a name too.
+const MOST_COLUMNS_NAMED: usize = 50;
+
 /// Something that is warned of once for a table, however many lines raise it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Doubt {
@@ -80,7 +84,7 @@ impl Warning {
 
     pub(crate) fn quoted_null(ids: usize, file: impl Display, offset: u64, name: &str) -> Self {
         let text = format!(
-            "\"\" in `{name}` is read as NULL, since the file shows no other way to write that; if it is the empty \
+            "\"\" in `{name:.200}` is read as NULL, since the file shows no other way to write that; if it is the empty \
              string, write the first line without quotes"
         );
         Self::at(ids, Topic::QuotedNull, file, offset, text)
@@ -103,7 +107,7 @@ impl Warning {
         id: &str,
     ) -> Self {
         let (number, name) = column;
-        let text = format!("{id:?} in `{name}` is read as an id like any other, not as a missing one");
+        let text = format!("{id:?} in `{name:.200}` is read as an id like any other, not as a missing one");
         Self::at(ids, Topic::NullId(number), file, offset, text)
     }
 }
@@ -119,16 +123,34 @@ pub fn note_null_ids(surveys: &[Survey], id_columns: &[IdColumn], ids: IdKind, n
     }
 }
 
+/// Names the columns that no property can hold.
+pub fn about_left_out(names: &[String]) -> Vec<String> {
+    let warn = |name| format!("the column `{name:.200}` was left out; a property cannot have its type");
+    first_few(names.iter().map(warn), "were left out, since a property cannot have their types")
+}
+
+/// The first of some `warnings` about columns, and then how many others `suffered` the same.
+fn first_few(mut warnings: impl Iterator<Item = String>, suffered: &str) -> Vec<String> {
+    let mut few = Vec::from_iter(warnings.by_ref().take(MOST_COLUMNS_NAMED));
+    let others = warnings.count();
+    few.extend((others > 0).then(|| format!("{others} more columns {suffered}")));
+    few
+}
+
 /// Names those of a table's `properties` that a few words have made text of.
 pub fn about_strays(input: &Input, surveys: &[Survey], properties: &[Field]) -> Vec<String> {
     let warn = |Field { name, kind }: &Field| {
         let Sample { numbers, others, stray, spelled_null, .. } = survey::sampled(surveys, name);
         if let Some(null) = spelled_null.filter(|_| numbers + others == 0 && *kind == Kind::Text) {
-            let advice = format!("if that means NULL, give its kind with --type {name}=float or the like");
-            return Some(format!("`{name}` is read as text, since its samples have only {null:?}; {advice}"));
+            let advice =
+                format!("if that means NULL, give its kind with --type {name:.200}=float or the like");
+            return Some(format!(
+                "`{name:.200}` is read as text, since its samples have only {null:?}; {advice}"
+            ));
         }
         let stray = stray.filter(|_| numbers >= others * NUMBERS_FOR_A_STRAY)?;
-        Some(format!("`{name}` is read as text, since it has {stray:?} among its numbers"))
+        Some(format!("`{name:.200}` is read as text, since it has {stray:?} among its numbers"))
     };
-    properties.iter().filter(|field| !input.types.contains_key(&field.name)).filter_map(warn).collect()
+    let inferred = properties.iter().filter(|field| !input.types.contains_key(&field.name));
+    first_few(inferred.filter_map(warn), "are read as text for such reasons")
 }

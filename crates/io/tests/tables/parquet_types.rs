@@ -156,3 +156,13 @@ fn an_integer_is_not_rounded_to_suit_another_file() {
     assert_refused(&files.input(), "--type x=float");
     assert_eq!(rows(&typed(&files, Kind::Float)).unwrap(), ["1 9007199254740992.0", "2 0.5"]);
 }
+
+#[test]
+fn the_warnings_of_a_table_are_short_however_many_columns_are_left_out() {
+    let names = Vec::from_iter((0..300).map(|number| format!("{number}{}", "x".repeat(10_000))));
+    let time = || Arc::new(arrow_array::Time32MillisecondArray::from(vec![1])) as arrow_array::ArrayRef;
+    let columns = names.iter().map(|name| (name.as_str(), time())).chain([("id", ints([1]))]);
+    let warnings =
+        Files::new(&[("e", b""), ("v", &write(columns.collect()))]).input().plan().unwrap().warnings;
+    assert!(warnings.concat().len() < 20_000 && warnings[50].starts_with("250 more columns were left out"));
+}

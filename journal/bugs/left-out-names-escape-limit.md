@@ -1,0 +1,16 @@
+# The names of left-out columns escaped their limit
+
+**State:** mended.
+
+**How it showed.** LEFT
+
+**Cause.** The names of a snapshot's columns are bounded because they are in the catalogue and in every list of snapshots. So are its
+warnings, which quoted in full the name of each column that was left out, or was read as text for a stray word.
+
+**Fix.** A warning quotes 200 characters of a name. Those of one kind name 50 columns of a table, and count the rest.
+
+**Test.** `crates/io/tests/tables/parquet_types.rs`, `the_warnings_of_a_table_are_short_however_many_columns_are_left_out`.
+
+**Cost.** None known.
+
+**Attempt to break it.** Not yet made.
