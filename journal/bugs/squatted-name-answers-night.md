@@ -14,8 +14,8 @@ user who did with `--loaded-by`. The check is made where the batch is accepted, 
 `crates/coordinator/src/cluster/tests/identity.rs`, and `test_another_users_snapshot_is_used_only_on_purpose` in
 `python/tests/test_client.py`, which fails on 9fc7536. The reproduction says `held`.
 
-**Cost.** A script that submits to another user's snapshot needs the flag. A user who takes a name still makes the operator's load
-and batch fail, loudly, until the operator removes that snapshot.
+**Cost.** A script that submits to another user's snapshot needs the flag. A user who took a name could still
+[make the operator's load fail](squatted-name-fails-load.md).
 
 **Attempt to break it.** A user took the name while the operator's `submit --await-load` was already waiting. That was refused, as
 were a job that gave that user as its `user`, a third user's batch, an empty `--loaded-by`, and a `rerun` after the name had

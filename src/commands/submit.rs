@@ -68,7 +68,7 @@ impl Args {
             folders.prepare(file.names()).await?;
         }
         let mut batch = match (client.submit(&submission).await, self.await_load) {
-            (Err(error), Some(patience)) if error.kind == ErrorKind::NotFound && !patience.is_zero() => {
+            (Err(error), Some(patience)) if may_await_load(&error) && !patience.is_zero() => {
                 let accepted = await_load(client, &submission, patience);
                 match folders {
                     Some(folders) => folders.empty_pending(accepted, file.names(), console).await?,
@@ -113,12 +113,18 @@ fn warn_of_unconverged_jobs(batch: &Batch, console: &Console) {
     }
 }
 
+/// Whether a batch that is refused so may be accepted once a load has begun.
+fn may_await_load(error: &phantom_api::Error) -> bool {
+    error.kind == ErrorKind::NotFound
+        || (error.kind == ErrorKind::Conflict && error.message.contains(phantom_api::NOT_YOURS))
+}
+
 /// Submits a batch, and tries again for so much `patience` while the cluster has not heard of its snapshot.
 async fn await_load(client: &Client, submission: &Submission, patience: Duration) -> Result<Batch> {
     let start = Instant::now();
     loop {
         match client.submit(submission).await {
-            Err(error) if error.kind == ErrorKind::NotFound && start.elapsed() < patience => {
+            Err(error) if may_await_load(&error) && start.elapsed() < patience => {
                 tokio::time::sleep(LOAD_POLL.max(start.elapsed() / 10)).await;
             }
             outcome => return Ok(outcome?),

@@ -40,6 +40,9 @@ id! {
     BatchId
 }
 
+/// What the refusal of a batch says if some other user has the snapshot's name. The operator's load may yet take it.
+pub const NOT_YOURS: &str = "not by you or the operator";
+
 /// Asks for a batch to be run.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

@@ -268,6 +268,9 @@ impl Cluster {
             users::allow_load(self.view(), user, planned.source.bytes())?;
             snapshots::check_may_fit(self.view(), &planned.source, mirroring)?;
         }
+        if request.load.user.is_none() {
+            self.take_name_from_users(&request.load.name);
+        }
         let load = Load::new(request, planned, mirroring, self.cx.fresh_run(), self.cx.now());
         let awaited = (!self.early_jobs(&load).is_empty()).then(Awaited::default);
         // What the last leader knew of those jobs is gone.
@@ -275,6 +278,31 @@ impl Cluster {
         self.loads.insert(Load { awaited, sweeps, ..load });
         self.cx.wake_scheduler();
         Ok(())
+    }
+
+    /// Frees a name for the operator, whose load could otherwise be stopped by anyone who guessed it. A user's load of that
+    /// name fails. A user's snapshot is renamed, and keeps its data and its jobs.
+    fn take_name_from_users(&mut self, name: &str) {
+        /// This leaves room for the ending in the longest name that the server takes.
+        const STEM_BYTES: usize = 100;
+        if let Some(key) = self.loads.named(name).map(|load| load.key.clone()) {
+            let reason = format!("the operator has taken the name {name}; load yours under another");
+            self.fail_load(&key, ErrorKind::Conflict.because(reason));
+        }
+        while let Some(id) =
+            self.tables.snapshots.named(name).ok().filter(|it| it.graph.user.is_some()).map(|it| it.id())
+        {
+            let stem = &name[..name.floor_char_boundary(STEM_BYTES)];
+            let is_free = |name: &String| {
+                self.tables.snapshots.named(name).is_err() && self.loads.named(name).is_none()
+            };
+            let renamed = (1..)
+                .map(|number| format!("{stem}-moved-{number}"))
+                .find(is_free)
+                .expect("some name is free");
+            tracing::warn!(name, renamed, "a user's snapshot gives up its name to the operator's load");
+            self.tables.snapshots.rename(id, renamed, &mut self.cx);
+        }
     }
 
     pub fn cancel_load(&mut self, name: &str, user: Option<&str>) -> Result<()> {

@@ -94,7 +94,14 @@ pub fn repeated_batch(view: View, submitted: &CheckedBatch) -> Result<Option<Bat
         None => snapshot.is_none(),
     };
     let is_same = |job: &JobRecord| {
-        let is_on_it = if job.awaits_load { is_its_load } else { Some(job.snapshot) == snapshot };
+        let is_on_it = match job.awaits_load {
+            true => is_its_load,
+            false => view
+                .tables
+                .snapshots
+                .meant_by(job.snapshot, &submitted.graph)
+                .is_ok_and(|it| it.id() == job.snapshot),
+        };
         is_on_it && job.line == submitted.jobs[(job.id.0 - first) as usize]
     };
     let is_repeat = batch.graph == submitted.graph
@@ -131,7 +138,7 @@ pub fn prepare_rerun(view: View, id: JobId, ended_at: Option<u64>) -> Result<Opt
         return Ok(None);
     }
     let batch = view.tables.jobs.batch_of(job);
-    let snapshot = view.tables.snapshots.named(&batch.graph);
+    let snapshot = view.tables.snapshots.meant_by(job.snapshot, &batch.graph);
     let is_of_use = snapshot.as_ref().is_ok_and(|snapshot| !view.replication.lacks_shards(snapshot.id()));
     if !is_of_use && view.loads.named(&batch.graph).is_some() {
         let reason =

@@ -1,6 +1,6 @@
 //! How snapshots and loads stand, and whether a load may go ahead.
 
-use phantom_api::{self as api, ErrorKind, Graph, LoadRequest, LoadStatus, Result};
+use phantom_api::{self as api, ErrorKind, Graph, LoadRequest, LoadStatus, NOT_YOURS, Result};
 use phantom_ingest::Source;
 use phantom_layout::Mirroring;
 
@@ -61,10 +61,16 @@ pub fn load_status(view: View, request: &Request) -> Result<Option<api::Load>> {
         check_is_repeat(Some(&failure.request), &failure.name)?;
         return Err(failure.error.clone());
     }
-    if view.loads.named(name).is_some() {
+    // The operator takes a name from any user.
+    let is_in_the_way = |holder: &Option<String>| user.is_some() || holder.is_none();
+    if view.loads.named(name).is_some_and(|load| is_in_the_way(&load.user)) {
         return Err(ErrorKind::Conflict.because(format!("snapshot {name} is already being loaded")));
     }
-    check_name_is_free(view, name, user.as_deref()).map(|()| None)
+    let mut namesakes = view.tables.snapshots.listed().filter(|snapshot| snapshot.graph.name == *name);
+    if namesakes.any(|snapshot| is_in_the_way(&snapshot.graph.user)) {
+        check_name_is_free(view, name, user.as_deref())?;
+    }
+    Ok(None)
 }
 
 /// A name is free if no snapshot has it, or if that one is lost and the user could remove it.
@@ -87,9 +93,15 @@ pub fn check_loader(view: View, batch: &CheckedBatch) -> Result<()> {
         Some(load) => &load.user,
         None => &view.tables.snapshots.named(name)?.graph.user,
     };
+    let own = view.tables.snapshots.once_named(name).find(|snapshot| snapshot.graph.user == batch.user);
     let reason = match (loader, &batch.loaded_by) {
+        _ if let Some(own) = own.filter(|_| *loader != batch.user) => format!(
+            "the operator has taken the name {name}, and your snapshot is now called {}; submit to that, or remove it \
+             if you mean the one that has the name now",
+            own.graph.name
+        ),
         (Some(loader), None) if batch.user.as_ref() != Some(loader) => format!(
-            "snapshot {name} was loaded by the user {loader}, not by you or the operator; if you mean theirs, say \
+            "snapshot {name} was loaded by the user {loader}, {NOT_YOURS}; if you mean theirs, say \
              `--loaded-by {loader}`, and otherwise load yours under another name or have theirs removed"
         ),
         (_, Some(expected)) if loader.as_ref() != Some(expected) => {

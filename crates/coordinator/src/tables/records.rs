@@ -135,6 +135,9 @@ pub struct SnapshotRecord {
     #[serde(default)]
     pub input: Option<Fingerprint>,
     pub graph: Graph,
+    /// The names that it has had to give up to the operator's loads.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_names: Vec<String>,
     /// Only its ids are left, for the results that need them.
     pub removed: bool,
 }

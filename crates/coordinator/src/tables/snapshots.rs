@@ -53,6 +53,22 @@ impl Snapshots {
         })
     }
 
+    /// Those that have had to give up this name, and have not been removed.
+    pub fn once_named(&self, name: &str) -> impl Iterator<Item = &SnapshotRecord> {
+        self.listed().filter(move |snapshot| snapshot.former_names.iter().any(|former| former == name))
+    }
+
+    /// The snapshot that a job on the snapshot `id` means by `name`.
+    pub fn meant_by(&self, id: RunId, name: &str) -> Result<&SnapshotRecord> {
+        self.once_named(name).find(|snapshot| snapshot.id() == id).map_or_else(|| self.named(name), Ok)
+    }
+
+    pub fn rename(&mut self, id: RunId, name: String, cx: &mut Context) {
+        let record = self.records.get_mut(&id).expect("the snapshot exists");
+        record.former_names.push(std::mem::replace(&mut record.graph.name, name));
+        cx.write(record.put());
+    }
+
     pub fn insert(&mut self, record: SnapshotRecord, cx: &mut Context) {
         cx.write(record.put());
         self.remove_preview(record.id());

@@ -161,6 +161,7 @@ impl Load {
             request: Some(self.request.clone()),
             input: Some(self.input.clone()),
             graph,
+            former_names: Vec::new(),
             removed: false,
         }
     }
