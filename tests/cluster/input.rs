@@ -41,7 +41,7 @@ fn write_both(fixture: &Fixture, name: &str, rows_around: usize, middles: [&str;
 fn a_machines_own_copies_are_read_only_if_they_are_the_same_throughout() -> Result<()> {
     let fixture = Fixture::start("--nodes 2 --threads 1")?;
     // Both nodes read some of a large file. Each small one is read by one node alone.
-    for (table, other) in [("same", "3,4"), ("stale", "5,6")] {
+    for (table, other) in [("same", "3,4"), ("stale", "1,2")] {
         write_both(&fixture, &format!("{table}-large"), 140_000, ["3,4", other])?;
         write_both(&fixture, &format!("{table}-small/a"), 1000, ["3,4", other])?;
         write_both(&fixture, &format!("{table}-small/b"), 1000, ["3,4", other])?;
@@ -54,8 +54,14 @@ fn a_machines_own_copies_are_read_only_if_they_are_the_same_throughout() -> Resu
         let graph: Json = load(&format!("same-{size}")).json()?;
         ensure!(graph["edges"] == 2, "{graph}");
         let run = load(&format!("stale-{size}")).run()?;
-        ensure!(!run.status.success(), "the {size} copy was accepted");
-        ensure!(run.stderr.contains("copies of it differ"), "{}", run.stderr);
+        // When the large file is tried again in one piece, it may fall to the node that has the planned copy.
+        if run.status.success() {
+            let graphs: Vec<Json> = fixture.command("graphs").json()?;
+            let is_as_planned = graphs.iter().all(|graph| graph["edges"] == 2);
+            ensure!(size == "large" && is_as_planned, "the {size} copy was read");
+        } else {
+            ensure!(run.stderr.contains("copies of it differ"), "{}", run.stderr);
+        }
     }
     Ok(())
 }
