@@ -15,7 +15,7 @@ stamp under which the file was hashed. A copy must also have the footer or the f
 snapshot is a right reading of the witness's copies even if only the coordinator has the planned ones.
 
 **Test.** `tests/cluster/input.rs`, `a_machines_own_copies_are_read_only_if_they_are_the_same_throughout`, in which a node has its
-own copies in a mount namespace. The proof on a shared file system is tested with pretended stamps in `stamp.rs`; NFS was not tried.
+own copies in a mount namespace. With faf19f1 the stale copy was read. The proof on a shared file system is tested with pretended stamps in `stamp.rs`; NFS was not tried.
 
 **Cost.** One host, S3 and shared file systems hash only footers and first lines, and a load has two more barriers. With copies, or
 a mount that makes up inodes such as s3fs, each node first reads all of every file of which it has a split, and the witness reads

@@ -2,7 +2,7 @@
 
 **State:** mended.
 
-**How it showed.** TIMING
+**How it showed.** A folder of 1,000 files that `--edges` named 20,000 times had no answer in 30 s. It now loads in 0.2 s.
 
 **Cause.** The folder was walked once for each time that it was named: by the server, to confine a user's load, and again by the plan.
 

@@ -2,7 +2,8 @@
 
 **State:** mended.
 
-**How it showed.** LEFT
+**How it showed.** A Parquet table with 300 list columns whose names had 10,000 letters made a snapshot whose entry in `graphs` had 3
+MB. It now has 14 kB.
 
 **Cause.** The names of a snapshot's columns are bounded because they are in the catalogue and in every list of snapshots. So are its
 warnings, which quoted in full the name of each column that was left out, or was read as text for a stray word.

@@ -16,7 +16,7 @@ warns of a fraction with over 17. Recording which values were rounded was weighe
 table with a sum of thirds.
 
 **Test.** `crates/io/tests/tables/decimals.rs`, `a_decimal_with_more_digits_than_a_float_keeps_them` and three more, which replace
-the expected failure; and `python/tests/test_decimals.py`, which holds a cluster's jobs and `verify` against DuckDB.
+the expected failure; and `python/tests/test_decimals.py`, which holds a cluster's jobs and `verify` against DuckDB, and fails with faf19f1.
 
 **Cost.** A decimal of precision over 15 is decoded twice, and each long value stores its text too. `--type COLUMN=float` spares
 both. A snapshot that an earlier build loaded has no digits, and compares floats until it is loaded again. An earlier build takes

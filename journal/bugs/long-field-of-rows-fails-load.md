@@ -12,7 +12,7 @@ text file as one split (`Plan::uncut`), and the nodes drop what they had read. A
 as a bad value or a repeated id before the two splits are seen to disagree. `verify` does the same.
 
 **Test.** `tests/cluster/input.rs`, `a_long_quoted_field_whose_lines_look_like_rows_may_lie_across_two_splits`, which replaces the
-expected failure.
+expected failure. With faf19f1 its first load was refused.
 
 **Cost.** None for a load that succeeds at once. In the second attempt one thread reads each file, so a real mistake far into a
 large text file is reported only when that thread has reached it. Making every cut certain was weighed instead: a row may have 16

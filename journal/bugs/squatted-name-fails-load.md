@@ -14,7 +14,7 @@ waiting while another user has the name.
 
 **Test.** `crates/coordinator/src/cluster/tests/identity.rs`,
 `a_user_who_takes_a_name_first_neither_stops_the_operators_load_nor_loses_a_snapshot` and
-`a_users_load_gives_its_name_up_to_the_operators_alone`.
+`a_users_load_gives_its_name_up_to_the_operators_alone`. On a running cluster the night's recipe failed with faf19f1, and now succeeds.
 
 **Cost.** A snapshot's record has a new field, which an earlier build would drop. An operator who picks a user's name by accident is
 no longer stopped. With `--await-load`, a batch that lacks `--loaded-by` is refused only when its time is up. One user can still take
