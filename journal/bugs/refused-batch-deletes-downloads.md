@@ -9,7 +9,7 @@ that was stopped while it waited. And a job that failed late removed the table t
 
 **Fix.** Before the batch is accepted the folders are only checked. Afterwards each earlier table is published in
 `DIR/.earlier-NAME` and then withdrawn from its own folder. It is removed once its job has failed or its replacement is whole.
-While `--await-load` waits the tables are aside too, and they come back if the wait fails. A table whose job has both a higher id
+While `--await-load` waits the tables are aside too, and [they stay there](two-waits-lose-earlier-table.md) if the wait fails. A table whose job has both a higher id
 and a later time is not stale.
 
 **Test.** `tests/cluster/downloads.rs`: `a_batch_that_is_refused_removes_nothing`,

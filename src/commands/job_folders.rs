@@ -50,7 +50,8 @@ impl JobFolders<'_> {
         all(tests.map(set_aside)).await.into_iter().flatten().collect()
     }
 
-    /// Keeps the earlier tables aside while a batch waits to be `accepted`, and brings them back if it is not.
+    /// Sets the earlier tables aside while a batch waits to be `accepted`. They never come back, because another command may
+    /// meanwhile have relied on their being aside, or have found that their job has failed.
     pub async fn empty_pending<T>(
         self,
         accepted: impl Future<Output = Result<T>>,
@@ -58,18 +59,12 @@ impl JobFolders<'_> {
         console: &Console,
     ) -> Result<T> {
         let moved = self.set_aside(names.map(|name| (name, |_: &Origin| true)), console).await;
-        let outcome = accepted.await;
-        let bring_back = async |name: &str| {
-            let folder = self.0.join(name);
-            if let Err(error) = in_folder(&folder, output::bring_back).await {
-                let aside = output::aside(&folder.to_string_lossy());
-                console.note(format!("warning: the earlier table of {name:?} is left in {aside}: {error:#}"));
+        accepted.await.inspect_err(|_| {
+            for name in moved {
+                let aside = output::aside(&self.0.join(name).to_string_lossy());
+                console.note(format!("The earlier table of {name:?} is kept in {aside}."));
             }
-        };
-        if outcome.is_err() {
-            all(moved.into_iter().map(bring_back)).await;
-        }
-        outcome
+        })
     }
 
     /// Removes what was set aside for a job whose result is now in its folder.

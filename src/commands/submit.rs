@@ -58,6 +58,7 @@ pub struct Args {
 impl Args {
     pub async fn run(self, client: &Client, console: &Console) -> Result<()> {
         let file = BatchFile::read(&self.file)?;
+        let may_be_repeat = self.key.is_some();
         let key = self.key.unwrap_or_else(fresh_key);
         let jobs = file.jobs();
         let Self { graph, loaded_by, checkpoint_every, no_sharing, groups, .. } = self;
@@ -70,7 +71,7 @@ impl Args {
         let mut batch = match (client.submit(&submission).await, self.await_load) {
             (Err(error), Some(patience)) if may_await_load(&error) && !patience.is_zero() => {
                 let accepted = await_load(client, &submission, patience);
-                match folders {
+                match folders.filter(|_| !may_be_repeat) {
                     Some(folders) => folders.empty_pending(accepted, file.names(), console).await?,
                     None => accepted.await?,
                 }

@@ -66,7 +66,7 @@ fn a_batch_that_is_refused_removes_nothing() -> Result<()> {
         for (graph, flags) in [
             ("mistyped", "--no-sharing"),
             ("mistyped", "--key new"),
-            ("mistyped", "--await-load 100ms"),
+            ("mistyped", "--key new --await-load 100ms"),
             ("tuesday", "--loaded-by another"),
         ] {
             search(&fixture, graph)?.words(flags).fail(&[graph])?;
@@ -99,6 +99,17 @@ fn a_command_that_is_killed_leaves_the_earlier_table_neither_lost_nor_under_the_
     assert!(names(&folder).is_empty());
     search(&fixture, "monday")?.succeed()?;
     assert_eq!(names(&fixture.path("out")), ["near"]);
+    Ok(())
+}
+
+#[test]
+fn a_wait_for_a_load_that_fails_leaves_the_copy_that_another_command_may_rely_on() -> Result<()> {
+    let fixture = two_nights()?;
+    search(&fixture, "monday")?.succeed()?;
+    let copy = fs::read(fixture.path("out/near/result.parquet"))?;
+    search(&fixture, "absent")?.words("--await-load 100ms").fail(&["absent", ".earlier-near"])?;
+    assert_eq!(fs::read(fixture.path("out/.earlier-near/result.parquet.phantom-aside"))?, copy);
+    assert!(names(&fixture.path("out/near")).is_empty());
     Ok(())
 }
 

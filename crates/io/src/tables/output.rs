@@ -103,8 +103,8 @@ pub fn aside(folder: &str) -> String {
     format!("{parent}/{ASIDE_PREFIX}{name}")
 }
 
-/// That place and its contents, unless it is a link, a file, or a folder with a table that was not set aside there.
-fn own_aside(folder: &str) -> Result<Option<(Place, Contents)>, Error> {
+/// That place, unless it is a link, a file, or a folder with a table that was not set aside there.
+fn own_aside(folder: &str) -> Result<Option<Place>, Error> {
     let place = Place::at(&aside(folder));
     if !place.is_s3() && std::fs::symlink_metadata(&place.path).is_ok_and(|it| !it.is_dir()) {
         return Ok(None);
@@ -112,7 +112,7 @@ fn own_aside(folder: &str) -> Result<Option<(Place, Contents)>, Error> {
     let contents = survey(&place)?;
     let is_own =
         contents.obstacle.is_none() && contents.visible.iter().all(|file| file.name.ends_with(ASIDE_SUFFIX));
-    Ok(is_own.then_some((place, contents)))
+    Ok(is_own.then_some(place))
 }
 
 /// Moves the whole table of one job out of its readers' sight, if it `is_stale`, and says whether there was one. It is
@@ -126,29 +126,15 @@ pub fn set_aside(folder: &str, is_stale: impl Fn(&Origin) -> bool) -> Result<boo
         return Ok(false);
     }
     let taken = || Error::at(aside(folder), "this is not a folder that Phantom made");
-    let (aside, _) = own_aside(folder)?.ok_or_else(taken)?;
+    let aside = own_aside(folder)?.ok_or_else(taken)?;
     aside.create().map_err(|error| cannot_write(&aside.path, error))?;
-    change(&aside, true, |turn, _| Ok(Some(copy_of(&place, &contents, turn, ASIDE_SUFFIX))))?;
+    change(&aside, true, |turn, _| Ok(Some(copy_aside(&place, &contents, turn))))?;
     withdraw(folder, |origin| origins.contains(&origin)).map(|()| true)
-}
-
-/// Undoes [`set_aside`], unless another table has come since.
-pub fn bring_back(folder: &str) -> Result<(), Error> {
-    let Some((aside, earlier)) = own_aside(folder)?.filter(|(_, earlier)| earlier.has_marker) else {
-        return Ok(());
-    };
-    let place = Place::at(folder);
-    place.create().map_err(|error| cannot_write(folder, error))?;
-    change(&place, false, |turn, contents| {
-        contents.admit(&place, Shape::Exported)?;
-        Ok((!contents.has_marker).then(|| copy_of(&aside, &earlier, turn, "")))
-    })?;
-    withdraw_with_folder(&aside.path, |_| true)
 }
 
 /// Removes the table that was set aside from `folder`, if it `is_stale`.
 pub fn forget_aside(folder: &str, is_stale: impl Fn(&Origin) -> bool) -> Result<(), Error> {
-    own_aside(folder)?.map_or(Ok(()), |(aside, _)| withdraw_with_folder(&aside.path, is_stale))
+    own_aside(folder)?.map_or(Ok(()), |aside| withdraw_with_folder(&aside.path, is_stale))
 }
 
 /// As [`withdraw`], and removes the folder too if that leaves it empty.
@@ -162,12 +148,12 @@ pub fn withdraw_with_folder(folder: &str, is_stale: impl Fn(&Origin) -> bool) ->
     Ok(())
 }
 
-/// The change by which a `turn` publishes the table that `place` holds, with this `suffix` after each name.
-fn copy_of(place: &Place, contents: &Contents, turn: &Turn, suffix: &str) -> Change {
+/// The change by which a `turn` publishes the table that `place` holds, under names that no reader takes.
+fn copy_aside(place: &Place, contents: &Contents, turn: &Turn) -> Change {
     let copy = |file: &OwnFile| {
         let name =
             file.part().map_or(RESULT_FILE.to_owned(), |(version, shard)| turn.name_part(version, shard));
-        (Source::Elsewhere(place.clone(), file.name.clone()), name + suffix)
+        (Source::Elsewhere(place.clone(), file.name.clone()), name + ASIDE_SUFFIX)
     };
     Change { new: contents.visible.iter().map(copy).collect(), ..Change::default() }
 }

@@ -293,7 +293,7 @@ fn each_step_is_durable_before_the_next_and_before_success_is_reported() {
 }
 
 #[test]
-fn a_table_that_is_set_aside_is_whole_somewhere_throughout_and_comes_back_unless_another_has_come() {
+fn a_table_that_is_set_aside_is_whole_somewhere_throughout() {
     for earlier in [Act::Download(1), Act::Export(1)] {
         on_both(|path| {
             let aside = output::aside(path);
@@ -305,12 +305,10 @@ fn a_table_that_is_set_aside_is_whole_somewhere_throughout_and_comes_back_unless
             });
             assert!(output::set_aside(path, |_| true).unwrap());
             assert!(Place::at(path).entries().unwrap().is_empty());
-            output::bring_back(path).unwrap();
-            assert_only(path, earlier, "it is back");
+            assert_eq!(seen(&aside), (true, earlier.table()));
 
-            assert!(output::set_aside(path, |_| true).unwrap());
             Act::Export(2).complete(path);
-            output::bring_back(path).unwrap();
+            output::forget_aside(path, |_| true).unwrap();
             assert_only(path, Act::Export(2), "another has come");
             assert!(Place::at(&aside).entries().unwrap().is_empty());
         });

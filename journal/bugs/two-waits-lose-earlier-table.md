@@ -1,0 +1,19 @@
+# Two `submit --out --await-load` for one folder could lose the earlier table
+
+**State:** mended.
+
+**How it showed.** In [the second check](../../docs/promises.md), of faf19f1. One command was paused between copying the earlier table aside and
+withdrawing it. Another waited for a load in vain, brought the table back and removed the hidden copy. The first then withdrew the only copy, though no
+batch had been accepted. In S3 the earlier table also came back after another command's job had failed.
+
+**Cause.** Tables moved in both directions between two folders, and a turn protects only one folder.
+
+**Fix.** A table that has been set aside never comes back, so only a job that has ended removes the hidden copy. A wait that fails says where the
+tables are. With `--key`, which may be a repeat, nothing is moved until the batch is accepted.
+
+**Test.** `tests/cluster/downloads.rs`, `a_wait_for_a_load_that_fails_leaves_the_copy_that_another_command_may_rely_on`. In
+`a_batch_that_is_refused_removes_nothing` the case of `--await-load` now has a key.
+
+**Cost.** After a wait that fails, last night's tables are in `DIR/.earlier-NAME` and not under their jobs' names. 9fc7536 had deleted them by then.
+
+**Attempt to break it.** Not yet made.
