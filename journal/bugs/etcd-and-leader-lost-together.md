@@ -1,36 +1,40 @@
-# A write that etcd forgets is lost if the leader dies before it can write it back
+# A write that etcd forgot was lost if the leader died before it could write it back
 
-**State:** open.
+**State:** mended.
 
-**How it showed.** In the simulation, `store_forgets_a_batch` with the power cut: etcd goes back as it does when a member
-votes with an old disk, and the coordinator that led is lost at the same time.
+**How it showed.** On three real members, and in the simulation: etcd goes back as it does when a member votes with an old disk, and
+the coordinator that led is lost at the same time. Its successors stopped at the nodes' stamps, and the write was gone.
 
-**Cause.** The write is then only on the disk of the one member that was neither behind nor put back, and etcd overwrites it
-there when that member rejoins. If no node was up when the write was acknowledged, its loss is not even noticed.
+**Cause.** The write was then only on the disk of the one member that was neither behind nor put back, and etcd overwrites it
+there when that member rejoins.
 
-**What was tried.** [etcd-forgets-last-write](etcd-forgets-last-write.md) mends it while the leader lives, and otherwise has
-the loss noticed, so that nothing is deleted and the operator can rebuild etcd from that member or restore a backup. Recovery
-without the leader needs the nodes to hold the log's recent records and not only a stamp. A member can go back by any amount,
-so that is a second replicated catalogue. It was not built.
+**Fix.** A node on each of three machines keeps the catalogue's latest writes (`coordinator/src/keepers.rs`), and a client is answered
+once two have synced its write. A successor that meets an unknown stamp asks each node that calls for that tail, commits it, and leads
+again in a later term (`coordinator/src/leader/recall.rs`). A write is a step between two hashes of the whole contents
+(`catalogue/src/tail.rs`), so tails fit together across leaders and compactions, a gap is seen, and the result is exactly the forgotten
+state. What successors wrote meanwhile is undone, unless one drew a stamp, and then nothing is written.
 
-**Test.** `testing/simulation/tests/simulation.rs`, `a_write_survives_when_the_store_forgets_it_and_the_leader_is_lost_too`,
-which is expected to fail.
+Two other ways were weighed. A copy on the leader's own disk fails in the simplest case, in which the leader's whole machine is the one
+that comes back with an old disk. Waiting for all three members stops the cluster whenever one is down.
 
-**Cost.** None.
+At first a stamp went out together with its write. A power cut then left one node with a stamp whose write no keeper had, and the
+cluster stopped for a write of which no client knew. A stamp now waits for the keepers.
 
-**Attempt to break it.** Half of it could be mended. The write was also lost if the leader was only cut off, and a
-coordinator that had just started took over before it came back, as happens when a whole machine returns with an old disk.
-Such a successor stops at the nodes' stamps. If it has answered no client, it now marks its head as disowned first, and the
-old leader writes back over it. On real machines the result was lost before this and is there after it. If the successor has
-answered a client, the old leader saves a backup instead. See `leadership.rs`,
-`a_leader_writes_back_over_rivals_only_if_all_disowned_their_terms_and_else_rescues_its_catalogue`.
+The tail is bounded, at 16 MiB of changes and the values that they replace. If etcd goes back by more, or no node was up to keep the write, it
+is as before: the last leader writes back if it lives, and otherwise the stamps keep anything from being deleted.
 
-For a leader that dies, no small and sound mend was found. The write must be somewhere else before it is acknowledged.
-Waiting for all three members of etcd would stop the cluster whenever one is down, which is just when this happens. A copy
-on the leader's own disk helps only if that machine returns, and then needs a second journal with its own rules for a full,
-old or hung disk. Standbys hold no contents, and one that did would have to acknowledge every write.
+**Test.** `testing/simulation/tests/simulation.rs`, `a_write_survives_when_the_store_forgets_it_and_the_leader_is_lost_too`, which
+was the expected failure, and `every_batch_survives_a_store_that_keeps_going_back_as_its_leaders_and_a_disk_are_lost`, which found
+the stamp that came too early. `crates/catalogue/tests/tail.rs` has compactions, undoing and gaps. The test that a loss is at least
+noticed now takes the tails away too.
 
-That half had a gap. A leader that came back after the successor had taken over, but before it had disowned its term, saved its
-backup and let the catalogue go, so the cluster stood still until somebody restored it. It now keeps the catalogue for as long as
-a disowning could still let it write back. See `crates/catalogue/tests/model.rs`,
-`a_leader_writes_back_over_a_rival_that_it_saw_lead_before_that_disowned_its_term`, which failed before.
+**Cost.** With etcd only. An answer after a write waits for two round trips and fsyncs in turn instead of one, and for up to 6 s once if
+most nodes are silent. The leader hashes what it reads and writes, holds up to 16 MiB more, and sends that to each new keeper. A keeper
+has two more files, of about 4 MiB each. A coordinator that cannot recover exits two failure timeouts later. There are four new messages.
+
+**Attempt to break it.** Not yet made.
+
+An earlier attempt mended half of it. A successor that stops at the stamps, and has answered no client, marks its head as disowned, so that
+an old leader that was only cut off can still write back over it. That leader keeps its catalogue for as long as a disowning could let
+it. See `a_leader_writes_back_over_rivals_only_if_all_disowned_their_terms_and_else_rescues_its_catalogue` in `leadership.rs`, and
+`a_leader_writes_back_over_a_rival_that_it_saw_lead_before_that_disowned_its_term` in `model.rs`.

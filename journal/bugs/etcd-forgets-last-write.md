@@ -12,7 +12,7 @@ so it cannot stop that vote. Its nodes were told of a write only as its client w
 **Fix.** Two things. A leader keeps the catalogue in memory when its term ends, and writes it back if it finds a head
 from which its own descends. And a client is answered only once two machines have synced
 the write's stamp, which every request that changes something now draws. If the leader is lost too, its successor therefore
-stops and deletes nothing. What is left is in [etcd-and-leader-lost-together](etcd-and-leader-lost-together.md).
+deletes nothing, and [gets the write back from the nodes](etcd-and-leader-lost-together.md).
 
 **Test.** `crates/catalogue/tests/etcd.rs`, `a_write_that_etcd_forgets_when_a_member_votes_with_an_old_disk_is_written_back`;
 `leadership.rs`, `a_leader_writes_back_what_the_store_has_forgotten_wherever_that_is_interrupted`, which never leads again

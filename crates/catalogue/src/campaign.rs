@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
 use crate::head::Head;
+use crate::leader::Rescue;
 use crate::log::Log;
 use crate::term::HEARTBEAT;
 use crate::{Backup, Contents, Deposed, Error, Leader, Store};
@@ -43,7 +44,8 @@ pub struct Catalogue {
     /// Where a coordinator's calls to the store run, if not on the caller's runtime.
     runtime: Option<Handle>,
     seed: u64,
-    rescue: Arc<dyn Fn(Backup) + Send + Sync>,
+    rescue: Rescue,
+    has_witnesses: Arc<dyn Fn() -> bool + Send + Sync>,
 }
 
 impl Catalogue {
@@ -57,6 +59,7 @@ impl Catalogue {
             runtime: None,
             seed: 0,
             rescue: Arc::new(drop),
+            has_witnesses: Arc::new(|| false),
         }
     }
 
@@ -79,6 +82,12 @@ impl Catalogue {
     /// of it. The function must not block.
     pub fn with_rescue(self, rescue: impl Fn(Backup) + Send + Sync + 'static) -> Self {
         Self { rescue: Arc::new(rescue), ..self }
+    }
+
+    /// Lets this process lead on a shared store that it has seen go back, while the function says that others are at hand
+    /// who know what was forgotten. They must keep it from acting on the old catalogue.
+    pub fn with_witnesses(self, are_at_hand: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+        Self { has_witnesses: Arc::new(are_at_hand), ..self }
     }
 
     /// The name of the latest leader, which may have died since.
@@ -143,8 +152,9 @@ impl Catalogue {
 
     /// One process may lead two catalogues that have parted, so it has a new mark for each log that it reads.
     fn successor(&self, head: &Head, name: &str, spent_term: u64) -> Head {
-        let mark = phantom_runtime::checksum(format!("{} {name} {}", self.seed, head.sequence).as_bytes());
-        let mut successor = head.successor(name, mark, spent_term);
+        let sequence = head.sequence.max(self.high_water.load(Relaxed)) + 1;
+        let mark = phantom_runtime::checksum(format!("{} {name} {sequence}", self.seed).as_bytes());
+        let mut successor = Head { sequence, ..head.successor(name, mark, spent_term) };
         // A store that is not shared cannot go back under a running leader, and its room may be short.
         if !self.store.is_shared() {
             successor.ancestors.clear();
@@ -158,11 +168,9 @@ impl Catalogue {
         let forgotten = self.forgotten_by(&found);
         let head = match &forgotten {
             // The log stays the store's until the contents have been written, and so do the ancestors.
-            Some(Kept { last, .. }) => Head {
-                sequence: found.sequence.max(self.high_water.load(Relaxed)) + 1,
-                mark: last.mark,
-                ..self.successor(&found, name, last.term.max(self.spent_term))
-            },
+            Some(Kept { last, .. }) => {
+                Head { mark: last.mark, ..self.successor(&found, name, last.term.max(self.spent_term)) }
+            }
             None => {
                 found.check_log()?;
                 self.successor(&found, name, self.spent_term)
@@ -186,19 +194,23 @@ impl Catalogue {
             *kept.lock() =
                 Some(Kept { last, contents: contents.into(), is_forgotten: false, is_rescued: false });
         };
-        Ok((Leader::start(log, self.store.is_shared(), bequeath), contents))
+        Ok((Leader::start(log, self.store.is_shared(), self.rescue.clone(), bequeath), contents))
     }
 
     /// Reads the head, and fails if this process has already seen a later one. That happens when the store
     /// was put back to an old disk, and has forgotten writes that clients were told are stored. It does not fail if
-    /// this process can write them again.
+    /// this process can write them again, or has witnesses who can.
     async fn head(&self) -> Result<Option<Bytes>, Error> {
         let head = self.store.head().await?;
         let found = Head::decode_or_blank(head.as_deref())?;
         self.review_kept(&found);
         let now = found.sequence;
+        let can_mend = || {
+            self.forgotten_by(&found).is_some()
+                || head.is_some() && self.store.is_shared() && (self.has_witnesses)()
+        };
         match self.high_water.fetch_max(now, Relaxed) {
-            seen if seen > now && self.forgotten_by(&found).is_none() => Err(Error::new(format_args!(
+            seen if seen > now && !can_mend() => Err(Error::new(format_args!(
                 "the catalogue has gone back from write {seen} to write {now}; see docs/etcd.md"
             ))),
             _ => Ok(head),

@@ -28,6 +28,12 @@ const FRAME_BYTES: usize = 1 << 20;
 const BEST_COMPRESSION: usize = 255;
 
 impl Change {
+    /// The name that it changes.
+    pub(crate) fn name(&self) -> &str {
+        let (Self::Put(name, _) | Self::Delete(name)) = self;
+        name
+    }
+
     /// About how many bytes it takes before compression.
     pub(crate) fn bytes(&self) -> usize {
         match self {

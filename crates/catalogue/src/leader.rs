@@ -12,7 +12,10 @@ use tracing::warn;
 
 use crate::log::Log;
 use crate::term::{Deposed, HEARTBEAT};
-use crate::{Backup, Change, Error, Room};
+use crate::{Backup, Change, Error, Room, Tail};
+
+/// What saves a catalogue that the store no longer has.
+pub(crate) type Rescue = Arc<dyn Fn(Backup) + Send + Sync>;
 
 /// One term of leadership. Dropping every clone ends it.
 #[derive(Clone)]
@@ -24,6 +27,8 @@ pub struct Leader {
     /// How the term ended. A `watch` would wake its waiters in a random order, which no simulation could replay.
     ending: Shared<oneshot::Receiver<Result<(), Deposed>>>,
     gauges: Arc<Mutex<Gauges>>,
+    tail: Tail,
+    rescue: Rescue,
 }
 
 /// What the handles and the task tell each other.
@@ -44,16 +49,22 @@ struct Write {
 }
 
 /// What is done once a write has been committed.
-#[derive(PartialEq)]
 enum Sequel {
     Nothing,
     Backup,
     Disown,
+    /// These changes are committed in a term after this one, and the lead is given up.
+    Recover(u64, Vec<Change>),
 }
 
 impl Leader {
     /// If the term ends against the leader's will, `bequeath` is given the log before anybody is told.
-    pub(crate) fn start(mut log: Log, heartbeats: bool, bequeath: impl FnOnce(Log) + Send + 'static) -> Self {
+    pub(crate) fn start(
+        mut log: Log,
+        heartbeats: bool,
+        rescue: Rescue,
+        bequeath: impl FnOnce(Log) + Send + 'static,
+    ) -> Self {
         let term = log.term();
         let (writes, queue) = mpsc::unbounded_channel();
         let (announce, ending) = oneshot::channel();
@@ -64,6 +75,8 @@ impl Leader {
             writes,
             ending: ending.shared(),
             gauges: gauges.clone(),
+            tail: log.tail(),
+            rescue,
         };
         tokio::spawn(async move {
             let ending = lead(&mut log, queue, &gauges, heartbeats).await;
@@ -108,10 +121,26 @@ impl Leader {
         Ok(self.enqueue(Vec::new(), Sequel::Backup).await?.expect("a backup was asked for"))
     }
 
+    /// Has the catalogue saved outside the store, before some of its writes are given up.
+    pub async fn rescue(&self) -> Result<(), Deposed> {
+        self.backup().await.map(&*self.rescue)
+    }
+
     /// Says that no client was or will be told of anything in this term. A leader whose writes the store had forgotten
     /// before this one took over may then still write them back.
     pub async fn disown(&self) -> Result<(), Deposed> {
         self.enqueue(Vec::new(), Sequel::Disown).await.map(drop)
+    }
+
+    /// The latest writes that have been committed, if the store is shared.
+    pub fn tail(&self) -> &Tail {
+        &self.tail
+    }
+
+    /// Commits the changes that bring back what the store has forgotten, and ends the term. Every later term is higher
+    /// than `spent_term`, in which the forgotten writes may have been made.
+    pub async fn recover(&self, changes: Vec<Change>, spent_term: u64) -> Result<(), Deposed> {
+        self.enqueue(Vec::new(), Sequel::Recover(spent_term, changes)).await.map(drop)
     }
 
     fn enqueue(
@@ -173,11 +202,21 @@ async fn lead(
             gauges.queued_bytes -= bytes;
         }
         for Write { sequel, committed, .. } in writes {
-            if sequel == Sequel::Disown {
-                log.disown().await?;
+            let mut backup = None;
+            match sequel {
+                Sequel::Nothing => {}
+                Sequel::Backup => {
+                    backup = Some(Backup { term: log.term(), contents: log.copy_contents().await? })
+                }
+                Sequel::Disown => log.disown().await?,
+                Sequel::Recover(spent_term, changes) => {
+                    log.skip_terms(spent_term).await?;
+                    log.append(changes).await?;
+                    let _ = committed.send(None);
+                    return Ok(());
+                }
             }
-            let contents = if sequel == Sequel::Backup { Some(log.copy_contents().await?) } else { None };
-            let _ = committed.send(contents.map(|contents| Backup { term: log.term(), contents }));
+            let _ = committed.send(backup);
         }
         // A longer round means that the store was slow or the whole process paused, which is no fault of the coordinator.
         if heartbeats && !spend_trust(gauges, began.elapsed().min(HEARTBEAT)) {

@@ -8,7 +8,7 @@
 //! - `campaign` is the election, and `leader` batches the winner's writes.
 //! - `log` turns writes into swaps, from the encodings in `head` and `change`, and `room` keeps the store from filling.
 //! - `store` has the three places where the head and the log can be: etcd, a local folder, and memory.
-//! - `backup` is the whole catalogue as one file.
+//! - `backup` is the whole catalogue as one file, and `tail` is its latest writes, for others to keep.
 //!
 //! This crate does not know what the names and bytes mean.
 
@@ -20,6 +20,7 @@ mod leader;
 mod log;
 mod room;
 pub mod store;
+mod tail;
 mod term;
 
 pub use backup::{Backup, mark_as_restored, restored_in_term, term_of_clock};
@@ -28,4 +29,5 @@ pub use change::{Change, Contents};
 pub use leader::Leader;
 pub use room::Room;
 pub use store::{Embedded, Error, Etcd, EtcdTls, Memory, Store};
+pub use tail::{Stretch, Tail};
 pub use term::Deposed;

@@ -19,6 +19,7 @@ use crate::change::{Change, Contents, apply, as_changes, decode_frame, frames};
 use crate::head::Head;
 use crate::room::{Room, Sizes};
 use crate::store::{Error, Space, Store, Swap};
+use crate::tail::{Step, Tail};
 use crate::term::{Deposed, HEARTBEAT};
 
 /// The largest record. etcd refuses requests over 1.5 MiB.
@@ -41,6 +42,8 @@ pub(crate) struct Log {
     high_water: Arc<AtomicU64>,
     head: Head,
     contents: Contents,
+    /// It stays empty unless the store is shared.
+    tail: Tail,
     sizes: Sizes,
     space: Space,
     /// When the head was last swapped.
@@ -65,6 +68,7 @@ impl Log {
             high_water,
             head,
             contents: Contents::new(),
+            tail: Tail::default(),
             sizes: Sizes::default(),
             space,
             swapped_at,
@@ -73,6 +77,10 @@ impl Log {
 
     pub fn term(&self) -> u64 {
         self.head.term
+    }
+
+    pub fn tail(&self) -> Tail {
+        self.tail.clone()
     }
 
     /// The head as it was last acknowledged, and contents that have every write up to it and perhaps one more.
@@ -97,7 +105,8 @@ impl Log {
         }
         let mut rest = &bytes[..];
         while !rest.is_empty() {
-            self.apply(next_frame(&mut rest)?).await?;
+            let step = self.apply(next_frame(&mut rest)?).await?;
+            self.remember(step);
         }
         Ok(())
     }
@@ -125,17 +134,28 @@ impl Log {
         if changes.is_empty() {
             return self.heartbeat().await;
         }
-        self.apply(changes.clone()).await?;
+        let step = self.apply(changes.clone()).await?;
         if self.sizes.should_compact(self.space) {
-            return self.compact().await;
+            self.compact().await?;
+        } else {
+            self.commit(changes.into_iter(), self.head.start).await?;
         }
-        self.commit(changes.into_iter(), self.head.start).await
+        self.remember(step);
+        Ok(())
     }
 
     /// Atomically replaces a log that has not been replayed with these contents.
     pub async fn replace(&mut self, contents: &Contents) -> Result<(), Deposed> {
-        self.apply(as_changes(contents)).await?;
-        self.compact().await
+        let step = self.apply(as_changes(contents)).await?;
+        self.compact().await?;
+        self.remember(step);
+        Ok(())
+    }
+
+    /// Goes on in a new term, which is after `spent_term`.
+    pub async fn skip_terms(&mut self, spent_term: u64) -> Result<(), Deposed> {
+        let mark = phantom_runtime::checksum(&self.head.encode());
+        self.advance(self.head.successor(&self.head.leader, mark, spent_term), None).await
     }
 
     /// Records that the log now has all the writes of the term that ended at `last`.
@@ -205,13 +225,21 @@ impl Log {
         Ok(())
     }
 
-    /// Makes all the changes in memory, even if a heartbeat between them fails.
-    async fn apply(&mut self, changes: impl IntoIterator<Item = Change>) -> Result<(), Deposed> {
+    fn remember(&self, step: Option<Step>) {
+        step.into_iter().for_each(|step| self.tail.push(step));
+    }
+
+    /// Makes all the changes in memory, even if a heartbeat between them fails. The step is for the tail, once they have
+    /// been committed.
+    async fn apply(&mut self, changes: impl IntoIterator<Item = Change>) -> Result<Option<Step>, Deposed> {
+        let mut step = self.store.is_shared().then(|| self.tail.next_step());
         self.sizes.plain += WRITE_OVERHEAD;
         let mut outcome = Ok(());
         for (index, change) in changes.into_iter().enumerate() {
-            let (Change::Put(name, _) | Change::Delete(name)) = &change;
-            let name_bytes = name.len();
+            let name_bytes = change.name().len();
+            if let Some(step) = &mut step {
+                step.add(change.clone(), self.contents.get(change.name()).cloned());
+            }
             self.sizes.plain += change.bytes() as u64;
             if let Change::Put(..) = change {
                 self.sizes.contents += change.bytes() as u64;
@@ -223,7 +251,7 @@ impl Log {
                 outcome = self.heartbeat_if_due().await;
             }
         }
-        outcome
+        outcome.map(|()| step)
     }
 }
 

@@ -4,7 +4,9 @@
 //! fsynced. What cannot be taken back, an answer to a client or a deletion, waits until the catalogue has
 //! caught up and has thereby proved that this coordinator still leads.
 
-use std::collections::BTreeMap;
+mod recall;
+
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -14,7 +16,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use phantom_api::{ErrorKind, Result};
-use phantom_catalogue::{Backup, Contents, Deposed, Leader};
+use phantom_catalogue::{Backup, Contents, Deposed, Leader, Stretch};
 use phantom_protocol::{Event, Fault, Order, Report, RunId, STRETCH, Term};
 use phantom_runtime::Workers;
 use phantom_runtime::memory::allocations_of_this_thread;
@@ -23,10 +25,12 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep, timeout_at};
 use tracing::{info, warn};
 
+use self::recall::Recalled;
 use crate::Config;
 use crate::cluster::Cluster;
 use crate::context::Effects;
 use crate::ids::SessionId;
+use crate::keepers::Keepers;
 use crate::scheduler::Scheduler;
 use crate::view::View;
 
@@ -42,8 +46,8 @@ const WITNESSING: Duration = Duration::from_secs(2);
 /// An event that makes fewer allocations than this is not worth a line in the log.
 const HEAVY_EVENT_ALLOCATIONS: u64 = 100_000;
 
-/// Orders, and the write that must succeed before they are sent.
-type Deferred = (BoxFuture<'static, Result<(), Deposed>>, Vec<(SessionId, Order)>);
+/// A write, the latest stamp as of that write, and the orders that are sent once it has succeeded.
+type Deferred = (BoxFuture<'static, Result<(), Deposed>>, Option<RunId>, Vec<(SessionId, Order)>);
 
 pub struct Leadership {
     state: Mutex<State>,
@@ -57,15 +61,28 @@ pub struct Leadership {
     testimony: Notify,
     /// Whether a client may have been answered in this term. It changes only under the state's lock.
     has_answered: AtomicBool,
+    /// It is held while a tail is used, and is absent once it is too late for that.
+    recalled: tokio::sync::Mutex<Option<Recalled>>,
+    workers: Workers,
 }
 
 struct State {
     cluster: Cluster,
     /// Bounded by the protocol: a node is sent a few orders for each run, and is dropped if it falls silent.
-    outboxes: BTreeMap<SessionId, mpsc::UnboundedSender<Order>>,
+    outboxes: BTreeMap<SessionId, mpsc::UnboundedSender<Outgoing>>,
+    keepers: Keepers,
+    /// The orders to write down stamps whose writes the keepers do not have yet, the oldest first.
+    withheld: VecDeque<(SessionId, Order)>,
     sessions_opened: u64,
     /// The most allocations that one event of this term has made.
     heaviest_event: u64,
+}
+
+/// What waits to be sent to a node.
+enum Outgoing {
+    Order(Order),
+    /// It may be long, so it is not encoded under the lock.
+    Tail(RunId, Stretch),
 }
 
 impl State {
@@ -82,7 +99,7 @@ impl State {
         for (session, order) in orders {
             // A session that has just ended is about to say so.
             if let Some(outbox) = self.outboxes.get(&session) {
-                outbox.send(order).ok();
+                outbox.send(Outgoing::Order(order)).ok();
             }
         }
     }
@@ -104,8 +121,14 @@ impl Leadership {
         let failure_timeout = config.failure_timeout;
         let cluster = workers.blocking(move || Cluster::restore(config, term, &contents, now)).await;
         let cluster = cluster.map_err(|reason| ErrorKind::Invalid.because(reason))?;
-        let state =
-            Mutex::new(State { cluster, outboxes: BTreeMap::new(), sessions_opened: 0, heaviest_event: 0 });
+        let state = Mutex::new(State {
+            cluster,
+            outboxes: BTreeMap::new(),
+            keepers: Keepers::default(),
+            withheld: VecDeque::new(),
+            sessions_opened: 0,
+            heaviest_event: 0,
+        });
         let (deferred, pending) = mpsc::unbounded_channel();
         let leadership = Arc::new(Self {
             state,
@@ -116,6 +139,8 @@ impl Leadership {
             news: Notify::new(),
             testimony: Notify::new(),
             has_answered: AtomicBool::default(),
+            recalled: Some(Recalled::default()).into(),
+            workers: workers.clone(),
         });
         leadership.act(|_| {});
         Ok((leadership.clone(), leadership.serve(pending)))
@@ -132,8 +157,9 @@ impl Leadership {
         state.send(orders);
         hang_ups.iter().for_each(|session| drop(state.outboxes.remove(session)));
         if !changes.is_empty() || !after_commit.is_empty() {
+            let stamp = state.cluster.view().tables.root.latest_stamp();
             // The receiver is gone only once the term is over.
-            let _ = self.deferred.send((self.leader.write(changes).boxed(), after_commit));
+            let _ = self.deferred.send((self.leader.write(changes).boxed(), stamp, after_commit));
         }
         if ended {
             self.news.notify_waiters();
@@ -161,6 +187,7 @@ impl Leadership {
         self.confirm().await?;
         // The embedded store forgets nothing that it has acknowledged.
         if self.leader.has_shared_store() {
+            self.await_keepers(stamp).await;
             self.await_witnesses(stamp).await;
         }
         outcome
@@ -188,7 +215,12 @@ impl Leadership {
 
     /// Takes in what a session brought.
     pub fn hear(&self, session: SessionId, report: Report) {
-        let is_testimony = matches!(report, Report::Witnessed(_));
+        if let Report::Kept(stamp) = report {
+            let mut state = self.state.lock();
+            state.keepers.hear(session, stamp, self.started.elapsed());
+            self.supply_keepers(&mut state);
+        }
+        let is_testimony = matches!(report, Report::Witnessed(_) | Report::Kept(_));
         self.act(|cluster| cluster.hear(session, report));
         if is_testimony {
             self.testimony.notify_waiters();
@@ -222,7 +254,13 @@ impl Leadership {
     pub async fn confirm(&self) -> Result<()> {
         let confirmed = self.leader.write(Vec::new()).await;
         confirmed.map_err(|_| ErrorKind::NotLeader.because("this coordinator no longer leads"))?;
-        self.state.lock().cluster.check_history()
+        let history = self.state.lock().cluster.check_history();
+        if history.is_err() && self.leader.has_shared_store() {
+            // Clients then try again, and find the next term.
+            return Err(ErrorKind::NotLeader
+                .because("the catalogue has gone back, and the nodes are being asked for what it lacks"));
+        }
+        history
     }
 
     /// The committed catalogue. It waits for the nodes, which may show that the catalogue has gone back.
@@ -244,9 +282,14 @@ impl Leadership {
         let session = SessionId(state.sessions_opened);
         state.outboxes.insert(session, outbox);
         let send = async move {
-            while let Some(order) =
-                tokio::time::timeout(heartbeat, orders.recv()).await.unwrap_or(Some(Order::Heartbeat))
+            let idle = || Some(Outgoing::Order(Order::Heartbeat));
+            while let Some(next) =
+                tokio::time::timeout(heartbeat, orders.recv()).await.unwrap_or_else(|_| idle())
             {
+                let order = match next {
+                    Outgoing::Order(order) => order,
+                    Outgoing::Tail(stamp, stretch) => Order::Keep(stamp, stretch.encode()),
+                };
                 let Err(error) = wire.send(&order).await else { continue };
                 let Some(refusal) = refusal_of(&order, &error) else { return };
                 self.act(|cluster| cluster.hear(session, refusal));
@@ -262,9 +305,9 @@ impl Leadership {
 
     async fn serve(self: Arc<Self>, mut pending: mpsc::UnboundedReceiver<Deferred>) -> Result<()> {
         let release = async {
-            while let Some((write, orders)) = pending.recv().await {
+            while let Some((write, stamp, orders)) = pending.recv().await {
                 if write.await.is_ok() {
-                    self.state.lock().send(orders);
+                    self.release(stamp, orders);
                 }
             }
         };
@@ -283,6 +326,7 @@ impl Leadership {
                 });
                 sleep(TICK).await;
                 self.act(Cluster::tick);
+                self.supply_keepers(&mut self.state.lock());
                 if Instant::now() >= next_offer && self.state.lock().cluster.should_offer_lead() {
                     warn!("this leader seems cut off from nodes that it needs, and lets a standby take over");
                     offered_until = Instant::now() + self.failure_timeout + OFFER_SLACK;
@@ -290,6 +334,7 @@ impl Leadership {
                     between_offers = LONGEST_BETWEEN_OFFERS.min(between_offers * 2);
                 }
             }
+            self.await_recall().await;
         };
         tokio::select! {
             biased;
@@ -300,6 +345,10 @@ impl Leadership {
             }
             () = release => {}
             () = tick => {}
+        }
+        // A recall may have ended the term at the last moment.
+        if self.leader.deposed().now_or_never().is_some() {
+            return Ok(());
         }
         let history = self.state.lock().cluster.check_history();
         if history.is_err() && self.leader.has_shared_store() && !self.has_answered.load(Relaxed) {

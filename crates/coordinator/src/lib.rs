@@ -14,7 +14,7 @@
 //! | `work` | the loads, passes and exports that have not ended |
 //! | `replication` | where copies are, where they belong, and repair |
 //! | `membership` | which nodes are up and take work: the failure detector, epochs and crash attribution |
-//! | `witnesses` | which nodes have written down how far the catalogue has come |
+//! | `witnesses`, `keepers` | which nodes have written down how far the catalogue has come, and which keep its latest writes |
 //! | `tables` | the catalogue's snapshots, jobs, tokens and quotas |
 //! | `placement`, `context` | pure functions from nodes to shards; the time, and the effects of an event |
 //!
@@ -30,6 +30,7 @@ mod exporter;
 mod fingerprint;
 mod ids;
 mod job_line;
+mod keepers;
 mod leader;
 mod membership;
 mod placement;
@@ -144,6 +145,9 @@ pub fn start(
         sessions::serve(answering.leadership().ok(), noted_callers.clone(), orders, reports, failure_timeout)
     });
     let catalogue = catalogue.with_terms_after(config.abandoned_term).with_seed(config.seed);
+    // Nodes that are looking for a leader will show it what the store has forgotten, and give that back.
+    let witnesses = callers.clone();
+    let catalogue = catalogue.with_witnesses(move || !witnesses.recent().is_empty());
     let campaign = async move {
         let candidate = format!("{} {}", config.address, config.process.url);
         loop {

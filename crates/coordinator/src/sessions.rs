@@ -26,7 +26,7 @@ impl Callers {
         self.0.lock().insert(name, Instant::now());
     }
 
-    fn recent(&self) -> Vec<String> {
+    pub fn recent(&self) -> Vec<String> {
         let mut calls = self.0.lock();
         calls.retain(|_, called_at| called_at.elapsed() < CALL_MEMORY);
         calls.keys().cloned().collect()
@@ -37,7 +37,7 @@ impl Callers {
 pub async fn serve(
     leadership: Option<Arc<Leadership>>,
     callers: Arc<Callers>,
-    orders: Sender<Order>,
+    mut orders: Sender<Order>,
     mut reports: Receiver<Report>,
     timeout: Duration,
 ) {
@@ -50,12 +50,24 @@ pub async fn serve(
         }
         return;
     };
+    let Some(Ok(Report::Hello(hello))) = silence.bear(reports.receive()).await else { return };
     // A node that is welcomed writes down the cluster's id, which must therefore be durable here first.
-    let (Some(Ok(Report::Hello(hello))), Ok(())) =
-        (silence.bear(reports.receive()).await, leadership.confirm().await)
-    else {
+    if leadership.confirm().await.is_err() {
+        if let Hello::Node(hello) = *hello {
+            let fetch = async {
+                orders.send(&Order::Recall).await.ok()?;
+                let Ok(Report::Tail(tail)) = reports.receive().await else { return None };
+                Some(tail)
+            };
+            leadership.recall(&hello, async { silence.bear(fetch).await? }).await;
+        }
         return;
-    };
+    }
+    if let Hello::Node(hello) = &*hello
+        && leadership.overtake(hello).await
+    {
+        return;
+    }
     let (session, send) = leadership.open(orders, heartbeat(timeout));
     // The cluster judges a node's silence. This limit only frees a connection that is too full to be ended.
     let silence = if matches!(*hello, Hello::Node(_)) { Silence(timeout * (STRETCH + 1)) } else { silence };

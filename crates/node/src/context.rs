@@ -15,6 +15,7 @@ use phantom_transport::{Address, Client, Mesh, MeshConfig, Network, Routing};
 
 use crate::cache::Cache;
 use crate::health::LongestStall;
+use crate::keeping::Keeping;
 use crate::meter::MeteredDisk;
 use crate::open_loads::OpenLoads;
 use crate::outlet::Destinations;
@@ -77,6 +78,7 @@ pub struct Context {
     pub leaders_time: Mutex<Option<(Duration, tokio::time::Instant)>>,
     /// Held while a stamp is written down.
     pub stamping: tokio::sync::Mutex<()>,
+    pub keeping: Keeping,
     pub has_refused_a_checkpoint: AtomicBool,
     /// How the last process crashed, until a leader has been told.
     pub unreported_crash: Mutex<Option<String>>,
@@ -115,6 +117,7 @@ impl Context {
             latest_stamp: AtomicU64::default(),
             leaders_time: Mutex::default(),
             stamping: tokio::sync::Mutex::default(),
+            keeping: Keeping::default(),
             has_refused_a_checkpoint: AtomicBool::default(),
             unreported_crash: Mutex::new(config.last_crash.clone()),
             padding_client: Client::new(network.clone()),

@@ -34,6 +34,7 @@ mod gauges;
 mod health;
 mod holders;
 mod inputs;
+mod keeping;
 mod leader;
 mod load;
 mod local_graph;

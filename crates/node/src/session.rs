@@ -145,7 +145,7 @@ impl Session {
     fn handle(&mut self, order: Order) -> ControlFlow<()> {
         self.forget_finished_tasks();
         match order {
-            Order::Welcome(..) | Order::Refuse(_) | Order::Heartbeat => {}
+            Order::Welcome(..) | Order::Refuse(_) | Order::Recall | Order::Heartbeat => {}
             Order::Strained(is_strained) => {
                 self.node.network.stretch_silence_timeout(if is_strained { STRETCH } else { 1 });
             }
@@ -232,6 +232,18 @@ impl Session {
                         Err(error) => warn!(%error, "cannot write down the catalogue's stamp"),
                     }
                 });
+            }
+            Order::Keep(stamp, stretch) => {
+                self.node.keeping.take(stretch);
+                let node = self.node.clone();
+                let reports = self.reports.clone();
+                let report = move |outcome: phantom_storage::Result<()>| {
+                    let outcome =
+                        outcome.inspect_err(|error| warn!(%error, "cannot keep the catalogue's tail"));
+                    reports.send(Report::Kept(outcome.ok().map(|()| stamp)));
+                };
+                // This too must outlast the session.
+                tokio::spawn(async move { node.keeping.write(&node.store, report).await });
             }
             Order::Probe(peer) => {
                 self.tasks.spawn(probe(self.node.clone(), self.reports.clone(), peer));

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use phantom_format::jobs::Job;
 use phantom_format::pass::Copies;
 use phantom_ingest::Source;
@@ -54,6 +55,10 @@ pub enum Order {
     Delete(Vec<Object>),
     /// Remember that the catalogue has come this far, and where it last revoked a token, and tell any later leader.
     Stamp(RunId, Option<RunId>),
+    /// Keep this stretch of the catalogue's latest writes, which reaches that of the stamp, and say when it is on the disk.
+    Keep(RunId, Bytes),
+    /// Answers a [`Hello`](crate::Hello) while the store lacks writes: send the [tail](crate::Report::Tail), and call again.
+    Recall,
     /// The time by the leader's clock, in milliseconds since 1970. The names that it signs expire by that clock.
     Time(u64),
     /// Say whether another node can be reached.

@@ -1,5 +1,6 @@
 //! What a node tells its coordinator.
 
+use bytes::Bytes;
 use phantom_api::{MAX_SAMPLED_ID_BYTES, Process};
 use phantom_format::jobs::Id;
 use phantom_format::pass::PassReport;
@@ -70,6 +71,10 @@ pub enum Report {
     Damage,
     /// This [stamp](crate::Order::Stamp) is on the disk.
     Witnessed(RunId),
+    /// All that it was told to [keep](crate::Order::Keep) up to this stamp is on the disk. With none, some of it is not.
+    Kept(Option<RunId>),
+    /// Answers a [recall](crate::Order::Recall) with the stretches that it keeps, the oldest first.
+    Tail(Vec<Bytes>),
     /// From a standby: the names of the nodes that have lately called it in search of a leader.
     Callers(Vec<String>),
     /// Whether another node answered a probe.

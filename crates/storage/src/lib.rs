@@ -10,7 +10,7 @@
 //!
 //! Inside a store, `pack_store` appends blobs to `pack` files, `index` and `table` find them again, and
 //! `compaction` deletes and merges. What the disk fails to read is `withheld`. `values` holds the node's few numbers,
-//! and `version` refuses a folder of another format. Between nodes, `upload` and `replicas` make the requests that
+//! `tail` its latest notes, and `version` refuses a folder of another format. Between nodes, `upload` and `replicas` make the requests that
 //! `service` answers, and `spares` keeps two nodes from each dropping a copy on the strength of the other's.
 //! `sending` bounds the memory of the answers.
 
@@ -30,6 +30,7 @@ mod spares;
 mod stock;
 mod store;
 mod table;
+mod tail;
 mod upload;
 mod values;
 mod version;

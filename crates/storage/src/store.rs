@@ -16,6 +16,7 @@ use tokio::sync::watch;
 use crate::pack_store::PackStore;
 use crate::sending::{Room, SendLimit};
 use crate::spares::Spares;
+use crate::tail::Tail;
 use crate::values::Values;
 use crate::{BlobId, Disk, Error, Holding, Object, Result, Scratch, Stock};
 
@@ -43,6 +44,7 @@ struct Inner {
     pack_store: PackStore,
     /// Absent until the disk has delivered them.
     values: Mutex<Option<Values>>,
+    tail: Mutex<Tail>,
     epoch: AtomicU64,
     scratch: Scratch,
     spares: Spares,
@@ -83,6 +85,7 @@ impl Store {
                 pack_store,
                 numbers: Mutex::new(numbers),
                 values: Mutex::new(values),
+                tail: Mutex::default(),
                 epoch,
                 scratch: Scratch::new(disk),
                 spares: Spares::default(),
@@ -262,6 +265,16 @@ impl Store {
         }
         let name = name.to_owned();
         self.blocking(move |inner| inner.with_values(|values| values.raise(&name, number))).await
+    }
+
+    /// Adds notes durably to a series of which only the last few megabytes are kept.
+    pub async fn extend_tail(&self, notes: Vec<Bytes>) -> Result<()> {
+        self.blocking(move |inner| Ok(inner.tail.lock().append(&*inner.pack_store.disk, &notes)?)).await
+    }
+
+    /// The notes that are kept, the oldest first.
+    pub async fn tail(&self) -> Result<Vec<Bytes>> {
+        self.blocking(|inner| Ok(inner.tail.lock().read(&*inner.pack_store.disk)?)).await
     }
 
     /// The highest epoch that this node has seen.

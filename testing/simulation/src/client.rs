@@ -24,7 +24,7 @@ pub struct Client {
     pub world: World,
     pub adversary: Box<dyn Adversary>,
     /// The coordinator to try first.
-    preferred: HostId,
+    pub preferred: HostId,
 }
 
 impl Client {

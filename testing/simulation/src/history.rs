@@ -7,6 +7,7 @@ use futures::FutureExt;
 use phantom_api::{Service, Submission};
 use phantom_catalogue::Store;
 use phantom_io::generate::{Model, Spec};
+use phantom_storage::Disk;
 use phantom_transport::Routing;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -16,7 +17,7 @@ use crate::client::Client;
 use crate::faults::Adversary;
 use crate::network::NetworkModel;
 use crate::workload::Workload;
-use crate::world::{Shape, World};
+use crate::world::{FAILURE_TIMEOUT, Role, Shape, World};
 
 const KEEP: Duration = Duration::from_secs(60);
 const DAY: Duration = Duration::from_secs(86_400);
@@ -33,11 +34,11 @@ impl Adversary for Calm {
 }
 
 /// A cluster of two coordinators, with one job done.
-fn with_a_result(seed: u64, prepare: impl FnOnce(&mut World)) -> Result<Client> {
+fn with_a_result(seed: u64, machines: usize, prepare: impl FnOnce(&mut World)) -> Result<Client> {
     let network_model = NetworkModel { latency: 20, delay_probability: 0.0, replay_probability: 0.0 };
     let shape = Shape {
-        machines: 3,
-        nodes: 3,
+        machines,
+        nodes: machines,
         coordinators: 2,
         routing: Routing::Auto,
         network_model,
@@ -63,7 +64,7 @@ fn step_clocks(world: &mut World) {
 
 /// Checks that a result lives for as long as it should, and does go in the end, under leaders whose clocks all differ.
 pub fn wrong_clocks(seed: u64) -> Result<()> {
-    let mut client = with_a_result(seed, |world| {
+    let mut client = with_a_result(seed, 3, |world| {
         world.keep_results = Some(KEEP);
         step_clocks(world);
     })?;
@@ -82,20 +83,31 @@ pub fn wrong_clocks(seed: u64) -> Result<()> {
     }
 }
 
-/// Has the store forget a batch at the instant at which its client is answered. If the coordinators survive, this returns
-/// how many jobs there are afterwards. Otherwise their successors must refuse to lead, which is an error.
-pub fn store_forgets_a_batch(seed: u64, cuts_power: bool) -> Result<usize> {
-    let mut client = with_a_result(seed, |_| {})?;
-    client.wait(Duration::from_secs(1))?;
-    let old = client.world.backend.lock().memory.copy();
+fn submit(client: &mut Client, key: &str) -> Result<()> {
     let submission: Submission = serde_json::from_value(
-        json!({"key": "last", "graph": "graph", "jobs": [{"name": "last", "algorithm": "cc"}]}),
+        json!({"key": key, "graph": "graph", "jobs": [{"name": key, "algorithm": "cc"}]}),
     )?;
     client.call(|service| {
         let submission = submission.clone();
         async move { service.submit(submission).await }
     })??;
+    Ok(())
+}
+
+/// Has the store forget a batch at the instant at which its client is answered, and returns how many jobs there are
+/// afterwards. If neither the leader nor a tail survives, the successors must refuse to lead, which is an error.
+pub fn store_forgets_a_batch(seed: u64, cuts_power: bool, loses_tails: bool) -> Result<usize> {
+    let mut client = with_a_result(seed, 3, |_| {})?;
+    client.wait(Duration::from_secs(1))?;
+    let old = client.world.backend.lock().memory.copy();
+    submit(&mut client, "last")?;
     client.world.backend.lock().memory = old;
+    if loses_tails {
+        for disk in &client.world.disks {
+            disk.remove("tail")?;
+            disk.sync()?;
+        }
+    }
     if cuts_power {
         client.world.hosts().for_each(|host| client.world.cut_power(host));
         client.world.hosts().for_each(|host| client.world.start(host));
@@ -108,4 +120,103 @@ pub fn store_forgets_a_batch(seed: u64, cuts_power: bool) -> Result<usize> {
         "a leader that was only cut off could not have written the batch back"
     );
     Ok(page??.jobs.len())
+}
+
+/// Has the store forget a batch as its leader is lost for good, and returns how many jobs a standby that saw it all has then.
+pub fn standby_sees_the_store_go_back(seed: u64) -> Result<usize> {
+    let mut client = with_a_result(seed, 3, |_| {})?;
+    let old = client.world.backend.lock().memory.copy();
+    client.wait(Duration::from_secs(5))?;
+    submit(&mut client, "last")?;
+    client.world.backend.lock().memory = old;
+    client.world.cut_power(client.preferred);
+    let page = client.call(|service| async move { service.job_page(None, Default::default()).await })??;
+    Ok(page.jobs.len())
+}
+
+/// Again and again, has the store go back over some batches and some leaders, at the instant of an answer. Every process loses
+/// power, one node comes back with an old disk or stays away, and the first successors may die before any node is back.
+pub fn store_keeps_forgetting(seed: u64) -> Result<()> {
+    let mut client = with_a_result(seed, 3 + seed as usize % 3, |_| {})?;
+    let mut submitted = 1;
+    for round in 0..3 {
+        let victim = client.world.random.random_range(0..client.world.shape.nodes);
+        let old_disk = client.world.disks[victim].after_power_loss(0);
+        let mut pasts = Vec::new();
+        for _ in 0..client.world.random.random_range(1..5) {
+            pasts.push(client.world.backend.lock().memory.copy());
+            let host = client.world.random.random_range(client.world.hosts());
+            if client.world.random.random() {
+                client.world.kill(host);
+                client.world.start(host);
+            }
+            submitted += 1;
+            submit(&mut client, &format!("batch-{submitted}"))?;
+        }
+
+        let world = &mut client.world;
+        world.backend.lock().memory = pasts.swap_remove(world.random.random_range(0..pasts.len()));
+        world.hosts().for_each(|host| world.cut_power(host));
+        world.disks[victim] = old_disk;
+        for _ in 0..world.random.random_range(0..3) {
+            let host = client.world.random.random_range(client.world.coordinators());
+            client.world.start(host);
+            client.wait(FAILURE_TIMEOUT)?;
+            client.world.kill(host);
+        }
+        let is_away = client.world.random.random::<bool>();
+        client
+            .world
+            .hosts()
+            .filter(|&host| host != victim || !is_away)
+            .for_each(|host| client.world.start(host));
+        let page =
+            client.call(|service| async move { service.job_page(None, Default::default()).await })??;
+        ensure!(page.jobs.len() == submitted, "{} jobs of {submitted} in round {round}", page.jobs.len());
+        client.world.start(victim);
+        client.wait(FAILURE_TIMEOUT)?;
+    }
+    Ok(())
+}
+
+/// Has the store go back while a batch is being submitted, and once the cluster has recovered and perhaps gone on, has it
+/// return to the newer state. That may hold writes which reached no node, and it lacks the terms since.
+pub fn store_goes_back_and_returns(seed: u64) -> Result<()> {
+    let mut client = with_a_result(seed, 3, |_| {})?;
+    let put_back = |client: &mut Client, store| {
+        let world = &mut client.world;
+        world.coordinators().for_each(|host| world.cut_power(host));
+        let replaced = std::mem::replace(&mut world.backend.lock().memory, store);
+        world.coordinators().for_each(|host| world.start(host));
+        let page =
+            client.call(|service| async move { service.job_page(None, Default::default()).await })??;
+        anyhow::Ok((replaced, page.jobs.len()))
+    };
+    let old = client.world.backend.lock().memory.copy();
+    submit(&mut client, "acknowledged")?;
+    client.wait(Duration::from_secs(5))?;
+    let submission: Submission = serde_json::from_value(
+        json!({"key": "unanswered", "graph": "graph", "jobs": [{"name": "unanswered", "algorithm": "cc"}]}),
+    )?;
+    for process in client.world.processes.iter().flatten() {
+        if let Role::Coordinator(service) = &process.role {
+            let (service, submission) = (service.clone(), submission.clone());
+            process.host.runtime.spawn(async move { service.submit(submission).await });
+        }
+    }
+    (0..seed / 2).try_for_each(|_| client.world.step())?;
+
+    let (new, mut jobs) = put_back(&mut client, old)?;
+    ensure!(jobs >= 2, "the acknowledged batch is lost");
+    if seed.is_multiple_of(2) {
+        submit(&mut client, "later")?;
+        jobs += 1;
+    }
+    let (_, found) = put_back(&mut client, new)?;
+    ensure!(found >= jobs, "{found} jobs of {jobs} are left");
+    submit(&mut client, "last")?;
+    client.wait(5 * FAILURE_TIMEOUT)?;
+    let status = client.call(|service| async move { service.status().await })??;
+    ensure!(status.under_replicated == 0, "the nodes have not come back");
+    Ok(())
 }

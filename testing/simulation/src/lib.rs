@@ -35,7 +35,10 @@ mod workload;
 mod world;
 
 pub use cramped::cramped_storm;
-pub use history::{store_forgets_a_batch, wrong_clocks};
+pub use history::{
+    standby_sees_the_store_go_back, store_forgets_a_batch, store_goes_back_and_returns,
+    store_keeps_forgetting, wrong_clocks,
+};
 pub use links::{LinkFault, batches_despite};
 pub use loading::crash_during_load;
 pub use scenario::{

@@ -342,7 +342,7 @@ impl Workload {
             world.hosts().for_each(|host| world.start(host));
             let files = world.disks.iter().map(phantom_storage::Disk::list);
             let files = files.collect::<Result<Vec<_>, _>>()?;
-            if files.iter().flatten().all(|name| name == "values") {
+            if files.iter().flatten().all(|name| ["values", "tail", "tail.old"].contains(&name.as_str())) {
                 return Ok(());
             }
             self.client.wait(PATIENCE).with_context(|| format!("garbage is left: {files:?}"))?;

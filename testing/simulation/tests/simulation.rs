@@ -5,7 +5,8 @@ use std::num::NonZeroU32;
 use phantom_simulation::{
     Ailment, Crash, Tally, cramped_storm, crash_during_commits, crash_during_dependent_search,
     crash_during_load, crash_during_split_jobs, dependent_storm, grouped_storm, restless_storm,
-    setbacks_when_starved, slow_nodes_during, sparse_storm, store_forgets_a_batch, storm, structure_storm,
+    setbacks_when_starved, slow_nodes_during, sparse_storm, standby_sees_the_store_go_back,
+    store_forgets_a_batch, store_goes_back_and_returns, store_keeps_forgetting, storm, structure_storm,
     wrong_clocks,
 };
 use rayon::prelude::*;
@@ -41,17 +42,34 @@ fn no_wrong_clock_shortens_the_life_of_a_result() {
 #[test]
 fn a_last_write_that_the_store_forgets_is_written_back_or_else_noticed() {
     (0..8).into_par_iter().for_each(|seed| {
-        assert_eq!(store_forgets_a_batch(seed, false).unwrap(), 2, "seed {seed}");
-        let refusal = store_forgets_a_batch(seed, true).expect_err("the batch was lost unnoticed");
+        assert_eq!(store_forgets_a_batch(seed, false, true).unwrap(), 2, "seed {seed}");
+        let refusal = store_forgets_a_batch(seed, true, true).expect_err("the batch was lost unnoticed");
         assert!(format!("{refusal:#}").contains("the catalogue has gone back"), "seed {seed}: {refusal:#}");
     });
 }
 
 #[test]
-#[should_panic(expected = "the catalogue has gone back")]
 fn a_write_survives_when_the_store_forgets_it_and_the_leader_is_lost_too() {
-    // This is expected to fail. See journal/bugs/etcd-and-leader-lost-together.md.
-    assert_eq!(store_forgets_a_batch(0, true).unwrap(), 2);
+    (0..8).into_par_iter().for_each(|seed| assert_eq!(store_forgets_a_batch(seed, true, false).unwrap(), 2));
+}
+
+#[test]
+fn every_batch_survives_a_store_that_keeps_going_back_as_its_leaders_and_a_disk_are_lost() {
+    (0..60).into_par_iter().for_each(|seed| {
+        store_keeps_forgetting(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"))
+    });
+}
+
+#[test]
+fn a_cluster_that_has_recovered_from_an_old_store_recovers_again_when_the_newer_one_returns() {
+    let run =
+        |seed| store_goes_back_and_returns(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+    (0..24).into_par_iter().for_each(run);
+}
+
+#[test]
+fn a_standby_that_saw_the_store_go_back_takes_over_and_recovers_the_write() {
+    (0..8).into_par_iter().for_each(|seed| assert_eq!(standby_sees_the_store_go_back(seed).unwrap(), 2));
 }
 
 #[test]

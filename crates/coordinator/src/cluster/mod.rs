@@ -39,7 +39,7 @@ use std::time::Duration;
 use phantom_algorithms::Registry;
 use phantom_api::{Result, Status};
 use phantom_catalogue::{Contents, Room};
-use phantom_protocol::{ClusterId, Order, RunId, Term};
+use phantom_protocol::{ClusterId, NodeHello, Order, RunId, Term};
 
 use self::restless::Restless;
 use crate::Config;
@@ -170,6 +170,11 @@ impl Cluster {
     /// Fails for good once a node has shown that the catalogue has gone back.
     pub fn check_history(&self) -> Result<()> {
         self.tables.root.check_history()
+    }
+
+    /// Notes how far a node that cannot be let in has seen the catalogue come.
+    pub fn check_stamp_of(&mut self, hello: &NodeHello) {
+        self.tables.root.check_stamp_of(hello);
     }
 
     /// Sets the time for the events that follow.

@@ -109,6 +109,12 @@ pub struct History {
     pub revocation: Option<RunId>,
 }
 
+impl History {
+    pub fn has_drawn(&self, stamp: RunId) -> bool {
+        self.stamps.iter().any(|drawn| drawn.contains(&stamp))
+    }
+}
+
 /// The limits that the operator has set for one user, or for all.
 #[derive(Serialize, Deserialize)]
 pub struct QuotaRecord {

@@ -2,7 +2,8 @@
 //!
 //! A leader deletes whatever the catalogue does not list, which is right only if the catalogue has forgotten
 //! nothing. So each write that a client is told of draws a *stamp*, and the nodes keep the latest on their
-//! disks. A stamp that the catalogue never drew proves it older than the nodes, and the coordinator stops.
+//! disks. A stamp that the catalogue never drew proves it older than the nodes. Unless they can give back what
+//! it lacks, the coordinator stops.
 //!
 //! The nodes also keep the stamp of the last revocation of a token, so that no old catalogue brings one back.
 //!
@@ -10,11 +11,11 @@
 //! snapshots and outputs that it does not list until the operator gives them up. A catalogue whose root cannot be read
 //! is of unknown age, so it gets a new root and is treated in the same way. The root's name still gives the cluster's id.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::{Duration, UNIX_EPOCH};
 
 use phantom_api::{BatchId, ErrorKind, JobId, Result, Token};
-use phantom_catalogue::{Contents, mark_as_restored, restored_in_term, term_of_clock};
+use phantom_catalogue::{Change, Contents, mark_as_restored, restored_in_term, term_of_clock};
 use phantom_protocol::{ClusterId, NodeHello, RunId, Term};
 use phantom_storage::{Kind, Object};
 use tracing::warn;
@@ -29,12 +30,26 @@ const IDS_PER_TERM: u64 = 10_000;
 /// A node that slept through this many leaders is no longer checked against the history.
 const TERMS_REMEMBERED: usize = 32;
 
+/// A later state of a catalogue that has gone back.
+pub struct Sequel {
+    /// The term of its last stamp.
+    pub term: Term,
+    /// Whether it has every stamp of the catalogue. If not, it lacks only the last ones of a leader that was lost. A later
+    /// leader went on without those, and no node has shown one.
+    pub is_whole: bool,
+}
+
 pub struct Root {
+    term: Term,
     record: RootRecord,
     /// The term in which the catalogue was restored from a backup, until the operator abandons that term.
     restored_in: Option<Term>,
     /// Why the catalogue cannot be trusted, once that is known.
     gone_back: Option<String>,
+    /// The stamps of the last term that had drawn any by that moment. No later one is committed.
+    last_committed: Option<RangeInclusive<RunId>>,
+    /// The latest of its stamps that a node has shown.
+    latest_shown: Option<RunId>,
     /// Whether the catalogue was restored or has abandoned a term, and no node has joined this leader yet.
     may_lack_revocation: bool,
 }
@@ -73,9 +88,12 @@ impl Root {
         }
         cx.write(record.put());
         Ok(Self {
+            term,
             record,
             restored_in: restored_in.filter(|&term| term > abandoned),
             gone_back: None,
+            last_committed: None,
+            latest_shown: None,
             may_lack_revocation: restored_in.is_some() || abandoned > Term(0),
         })
     }
@@ -151,19 +169,47 @@ impl Root {
 
     /// Checks that the stamp which a joining node remembers is one that this catalogue drew.
     pub fn check_stamp_of(&mut self, hello: &NodeHello) {
-        let History { closed, stamps, .. } = &self.record.history;
-        let is_known =
-            |stamp: &RunId| stamp.term() <= *closed || stamps.iter().any(|drawn| drawn.contains(stamp));
+        self.latest_shown =
+            hello.stamp.filter(|&stamp| self.record.history.has_drawn(stamp)).max(self.latest_shown);
         if hello.cluster == Some(self.record.cluster)
-            && let Some(stamp) = hello.stamp.filter(|stamp| !is_known(stamp))
+            && self.gone_back.is_none()
+            && let Some(stamp) = hello.stamp.filter(|&stamp| !self.knows(stamp))
         {
+            self.last_committed = self.record.history.stamps.back().cloned();
             let node = &hello.process.id;
             let Term(term) = stamp.term().max(Term::of(hello.epoch));
-            self.gone_back.get_or_insert(format!(
+            self.gone_back = Some(format!(
                 "the catalogue has gone back: {node} saw a write that it lacks, and nothing has been deleted; \
                  restore a backup (docs/backup.md), or give up all that it has forgotten with --abandon-term {term}"
             ));
         }
+    }
+
+    /// Whether a node is of this cluster, and knows of no write that the catalogue lacks.
+    pub fn has_all_of(&self, hello: &NodeHello) -> bool {
+        hello.cluster == Some(self.record.cluster) && hello.stamp.is_none_or(|stamp| self.knows(stamp))
+    }
+
+    fn knows(&self, stamp: RunId) -> bool {
+        stamp.term() <= self.record.history.closed || self.record.history.has_drawn(stamp)
+    }
+
+    /// Where these changes would take a catalogue that has gone back, unless that is no later state of it.
+    pub fn sequel(&self, changes: &[Change]) -> Option<Sequel> {
+        let name = self.record.name();
+        let value = changes.iter().find_map(|change| match change {
+            Change::Put(changed, value) if *changed == name => Some(value),
+            _ => None,
+        });
+        let RootRecord { history, .. } = serde_json::from_slice(value?).ok()?;
+        let latest = Some(*history.stamps.back()?.end()).filter(|&latest| !self.knows(latest))?;
+        let term = latest.term();
+        let Some(own) = self.last_committed.as_ref().filter(|own| !history.has_drawn(*own.end())) else {
+            return Some(Sequel { term, is_whole: true });
+        };
+        let was_passed_over = history.has_drawn(*own.start()) && own.end().term() < term.min(self.term);
+        let is_unwitnessed = self.latest_shown.is_none_or(|stamp| history.has_drawn(stamp));
+        (was_passed_over && is_unwitnessed).then_some(Sequel { term, is_whole: false })
     }
 
     /// Fails for good once a node has shown that the catalogue has gone back.

@@ -1,0 +1,170 @@
+//! The catalogue's latest writes, in a form that others can keep for when the store forgets them.
+//!
+//! A state of the catalogue is named by a *digest* of its contents, and a write is a *step* from one digest to another.
+//! Steps therefore fit together whichever leader made them, however the log was compacted, and in whatever order and however
+//! often they were handed out. A leader also remembers how to undo its latest steps, since it may have taken some of its own
+//! before it learns what the store has forgotten.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::change::{Change, decode_frame, frames};
+
+/// How many bytes of steps, and of what undoes them, a leader remembers.
+const TAIL_BYTES: usize = 16 << 20;
+/// What a change takes in memory besides its name and its value.
+const CHANGE_OVERHEAD: usize = 64;
+
+/// The sum of the hashes of all names with their values, which a change can update in constant time.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Digest(u128);
+
+fn hash(name: &str, value: &[u8]) -> u128 {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(&(name.len() as u64).to_le_bytes()).update(name.as_bytes()).update(value);
+    u128::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+/// One write, or one frame of a log that was read.
+pub(crate) struct Step {
+    before: Digest,
+    after: Digest,
+    changes: Vec<Change>,
+    /// One for each change, to be made in reverse order.
+    undoing: Vec<Change>,
+    bytes: usize,
+}
+
+impl Step {
+    /// Adds a change to a name that had the value `old`.
+    pub fn add(&mut self, change: Change, old: Option<Bytes>) {
+        let name = change.name();
+        if let Some(old) = &old {
+            self.after.0 = self.after.0.wrapping_sub(hash(name, old));
+        }
+        if let Change::Put(_, value) = &change {
+            self.after.0 = self.after.0.wrapping_add(hash(name, value));
+        }
+        let undoing = old.map_or_else(|| Change::Delete(name.into()), |old| Change::Put(name.into(), old));
+        self.bytes += change.bytes() + undoing.bytes() + 2 * CHANGE_OVERHEAD;
+        // A larger step is forgotten as soon as it is taken.
+        if self.bytes <= TAIL_BYTES {
+            self.changes.push(change);
+            self.undoing.push(undoing);
+        }
+    }
+}
+
+/// A step as it is handed out, with its changes in the frames of the log.
+#[derive(Serialize, Deserialize)]
+struct Packed {
+    before: Digest,
+    after: Digest,
+    frames: Bytes,
+}
+
+/// The latest committed steps of one leader. Clones share them.
+#[derive(Clone, Default)]
+pub struct Tail(Arc<Mutex<Steps>>);
+
+#[derive(Default)]
+struct Steps {
+    recent: VecDeque<Arc<Step>>,
+    /// How many came before those.
+    forgotten: u64,
+    bytes: usize,
+    digest: Digest,
+}
+
+/// Consecutive steps that end at a committed write.
+pub struct Stretch(Vec<Arc<Step>>);
+
+impl Stretch {
+    /// The bytes to keep, for [`Tail::changes_towards`]. This takes time in proportion to the steps' size.
+    pub fn encode(&self) -> Bytes {
+        let pack = |step: &Arc<Step>| Packed {
+            before: step.before,
+            after: step.after,
+            frames: Vec::from_iter(frames(step.changes.iter().cloned())).concat().into(),
+        };
+        postcard::to_stdvec(&Vec::from_iter(self.0.iter().map(pack))).expect("steps can be encoded").into()
+    }
+}
+
+impl Tail {
+    /// A step with no changes yet, from the last committed state.
+    pub(crate) fn next_step(&self) -> Step {
+        let digest = self.0.lock().digest;
+        Step { before: digest, after: digest, changes: Vec::new(), undoing: Vec::new(), bytes: 0 }
+    }
+
+    /// Takes a step that has been committed.
+    pub(crate) fn push(&self, step: Step) {
+        let mut steps = self.0.lock();
+        steps.digest = step.after;
+        steps.bytes += step.bytes;
+        steps.recent.push_back(step.into());
+        while steps.bytes > TAIL_BYTES
+            && let Some(oldest) = steps.recent.pop_front()
+        {
+            steps.bytes -= oldest.bytes;
+            steps.forgotten += 1;
+        }
+    }
+
+    /// The remembered steps after the first `handed_out`, which is raised to count them.
+    pub fn since(&self, handed_out: &mut u64) -> Stretch {
+        let steps = self.0.lock();
+        let first = handed_out.saturating_sub(steps.forgotten) as usize;
+        *handed_out = steps.forgotten + steps.recent.len() as u64;
+        Stretch(steps.recent.range(first..).cloned().collect())
+    }
+
+    /// The changes that turn the committed contents into exactly those at the end of the last of these
+    /// [stretches](Stretch::encode), if the stretches lead there from a state that is remembered. They undo all that was
+    /// committed since that state, so the caller must know that no client was told of it.
+    pub fn changes_towards(&self, stretches: &[Bytes]) -> Option<Vec<Change>> {
+        let decode = |stretch: &Bytes| postcard::from_bytes::<Vec<Packed>>(stretch).ok();
+        let offered = stretches.iter().map(decode).collect::<Option<Vec<_>>>()?;
+        let offered = Vec::from_iter(offered.into_iter().flatten());
+        let onward = ways_to(offered.last()?.after, &offered);
+        let (mut digest, mut own) = {
+            let steps = self.0.lock();
+            (steps.digest, steps.recent.clone())
+        };
+        let mut changes = BTreeMap::new();
+        let mut make = |change: Change| drop(changes.insert(change.name().to_owned(), change));
+        while !onward.contains_key(&digest) {
+            let step = own.pop_back()?;
+            step.undoing.iter().rev().cloned().for_each(&mut make);
+            digest = step.before;
+        }
+        while let Some(step) = onward[&digest] {
+            let mut rest = &step.frames[..];
+            while !rest.is_empty() {
+                decode_frame(&mut rest)?.into_iter().for_each(&mut make);
+            }
+            digest = step.after;
+        }
+        Some(changes.into_values().collect())
+    }
+}
+
+/// Every state from which these steps lead to `goal`, with the first step to take.
+fn ways_to(goal: Digest, steps: &[Packed]) -> BTreeMap<Digest, Option<&Packed>> {
+    let mut arriving = BTreeMap::<_, Vec<_>>::new();
+    steps.iter().for_each(|step| arriving.entry(step.after).or_default().push(step));
+    let mut ways = BTreeMap::from([(goal, None)]);
+    let mut frontier = vec![goal];
+    while let Some(digest) = frontier.pop() {
+        for step in arriving.remove(&digest).into_iter().flatten() {
+            ways.entry(step.before).or_insert(Some(step));
+            frontier.push(step.before);
+        }
+    }
+    ways
+}

@@ -1,0 +1,71 @@
+//! The latest writes, kept outside a store that forgets them.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use phantom_catalogue::{Catalogue, Change, Contents, Leader, Memory};
+
+async fn lead(store: &Memory) -> (Leader, Contents) {
+    Catalogue::new(store.clone()).campaign("leader", Duration::ZERO).await
+}
+
+fn put(name: &str, value: impl Into<Bytes>) -> Change {
+    Change::Put(name.into(), value.into())
+}
+
+/// A catalogue that is larger than any tail.
+async fn large_store() -> Memory {
+    let store = Memory::default();
+    let ballast = (0..20).map(|number| put(&format!("ballast {number}"), vec![0; 1 << 20]));
+    lead(&store).await.0.write(ballast.collect()).await.unwrap();
+    store
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tail_leads_to_exactly_what_was_forgotten_over_terms_and_compactions_and_undoes_what_came_since() {
+    let store = Memory::default();
+    let mut kept = Vec::new();
+    let mut pasts = Vec::new();
+    for term in 0..4u8 {
+        let (leader, _) = lead(&store).await;
+        let mut handed_out = 0;
+        for write in 0..3 {
+            pasts.push(store.copy());
+            let changes = vec![
+                put("large", vec![term * 3 + write; 600_000]),
+                put(&format!("{term} {write}"), "new"),
+                Change::Delete(format!("{} 1", term.wrapping_sub(1))),
+            ];
+            leader.write(changes).await.unwrap();
+            kept.push(leader.tail().since(&mut handed_out).encode());
+        }
+    }
+    let (last, contents) = lead(&store).await;
+    for past in pasts {
+        let stray =
+            vec![put("stray", "1"), put("stray", "2"), put("0 0", "changed"), Change::Delete("0 2".into())];
+        lead(&past).await.0.write(stray).await.unwrap();
+        let (leader, _) = lead(&past).await;
+        leader.recover(leader.tail().changes_towards(&kept).unwrap(), last.term()).await.unwrap();
+        leader.deposed().await;
+        let (next, recovered) = lead(&past).await;
+        assert!(recovered == contents && next.term() > last.term());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tail_with_a_gap_leads_nowhere() {
+    let store = large_store().await;
+    let past = store.copy();
+    let (leader, _) = lead(&store).await;
+    let mut handed_out = 0;
+    let mut kept = Vec::new();
+    for name in ["a", "b", "c"] {
+        leader.write(vec![put(name, "")]).await.unwrap();
+        kept.push(leader.tail().since(&mut handed_out).encode());
+    }
+    let (successor, _) = lead(&past).await;
+    assert_eq!(successor.tail().changes_towards(&kept).unwrap(), ["a", "b", "c"].map(|name| put(name, "")));
+    kept.remove(1);
+    assert_eq!(successor.tail().changes_towards(&kept), None);
+}

@@ -1,0 +1,161 @@
+//! Has [keepers](crate::keepers) hold the catalogue's latest writes, and gets those back if a shared store forgets them.
+//!
+//! Once a node has shown that the catalogue has gone back, the state machine has no more effects. Each node that calls is
+//! then asked for its tail. The first that leads to a later state is committed, and the term ends. A node with a longer tail
+//! does the same to the next term.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use phantom_catalogue::Change;
+use phantom_protocol::{NodeHello, Order, RunId, Term};
+use tokio::time::{Instant, sleep, timeout};
+use tracing::warn;
+
+use super::{Leadership, Outgoing, State, TICK};
+use crate::ids::SessionId;
+use crate::keepers::PATIENCE;
+
+/// For how many failure timeouts the keepers have to turn up.
+const RECALL_TIMEOUTS: u32 = 2;
+
+/// What the nodes have given since the catalogue was found to have gone back.
+#[derive(Default)]
+pub(super) struct Recalled {
+    nodes: BTreeSet<String>,
+    /// Changes that give up a lost leader's last writes, and the term that they have spent. Every node must first have had
+    /// time to show that a client may have been told of those.
+    last_resort: Option<(Vec<Change>, Term)>,
+}
+
+impl Leadership {
+    /// Sends the orders that waited for a commit. A stamp also waits for the keepers: if a node had it and no keeper its
+    /// write, a successor would stop for a write of which no client was told.
+    pub(super) fn release(&self, stamp: Option<RunId>, orders: Vec<(SessionId, Order)>) {
+        let mut state = self.state.lock();
+        let must_wait = |order: &Order| self.leader.has_shared_store() && matches!(order, Order::Stamp(..));
+        let (stamps, others): (Vec<_>, _) = orders.into_iter().partition(|(_, order)| must_wait(order));
+        state.send(others);
+        state.withheld.extend(stamps);
+        state.keepers.note_commit(stamp);
+        self.supply_keepers(&mut state);
+    }
+
+    /// Replaces the keepers that are gone or silent, sends all what they lack, and gives out the stamps that they have.
+    pub(super) fn supply_keepers(&self, state: &mut State) {
+        if !self.leader.has_shared_store() || state.cluster.check_history().is_err() {
+            return;
+        }
+        let now = self.started.elapsed();
+        let roster = state.cluster.view().members.roster();
+        // A slow link would hold up the node's other orders, so such a node comes last.
+        let nodes = roster.up().filter(|&node| !roster.is_slow(node)).chain(roster.up());
+        let candidates =
+            nodes.filter_map(|node| Some((roster.session_of(node)?, &roster.process(node).machine)));
+        state.keepers.review(now, |session| roster.node_of(session).is_some(), candidates);
+        for (session, stamp, stretch) in state.keepers.supply(self.leader.tail(), now) {
+            if let Some(outbox) = state.outboxes.get(&session) {
+                outbox.send(Outgoing::Tail(stamp, stretch)).ok();
+            }
+        }
+        let copies = state.cluster.view().members.copies();
+        let is_kept =
+            |order: &Order| matches!(order, Order::Stamp(stamp, _) if state.keepers.have(*stamp, copies));
+        let ready = state.withheld.iter().take_while(|(_, order)| is_kept(order)).count();
+        let orders = state.withheld.drain(..ready).collect();
+        state.send(orders);
+    }
+
+    /// Waits until the keepers have the write of a stamp that has been committed. If they are silent, so may their
+    /// replacements be, and those are waited for too.
+    pub(super) async fn await_keepers(&self, stamp: Option<RunId>) {
+        let Some(stamp) = stamp else { return };
+        let is_kept = || {
+            let mut state = self.state.lock();
+            self.supply_keepers(&mut state);
+            state.keepers.have(stamp, state.cluster.view().members.copies())
+        };
+        let deadline = Instant::now() + 2 * PATIENCE;
+        while let testimony = self.testimony.notified()
+            && !is_kept()
+            && Instant::now() < deadline
+        {
+            let _ = timeout(TICK, testimony).await;
+        }
+    }
+
+    /// Gives the nodes time to end a term whose catalogue has gone back.
+    pub(super) async fn await_recall(&self) {
+        if self.leader.has_shared_store() {
+            warn!("the store has forgotten writes, so the nodes are asked for them; see docs/etcd.md");
+            self.leader.show_progress(2 * RECALL_TIMEOUTS * self.failure_timeout);
+            sleep(RECALL_TIMEOUTS * self.failure_timeout).await;
+            // A recovery that has begun must not be cut short, and none may begin once the term is disowned.
+            let recalled = self.recalled.lock().await.take();
+            if let Some((changes, spent_term)) = recalled.and_then(|recalled| recalled.last_resort)
+                && self.peek(|view| view.tables.root.sequel(&changes).is_some())
+                && self.leader.rescue().await.is_ok()
+            {
+                self.recover(changes, spent_term).await;
+            }
+        }
+    }
+
+    /// Ends this term for a higher one if a node has followed a later leader, and says whether it has. The caller has
+    /// confirmed that this one leads, so the store has forgotten that term, and the node would be turned away for ever.
+    pub async fn overtake(&self, hello: &NodeHello) -> bool {
+        let is_overtaken = self.leader.has_shared_store()
+            && self.peek(|view| hello.epoch > view.members.epoch() && view.tables.root.has_all_of(hello));
+        if is_overtaken {
+            warn!(
+                node = hello.process.id,
+                "the store has forgotten a term that a node has seen; leading in a later one"
+            );
+            let _ = self.leader.recover(Vec::new(), Term::of(hello.epoch).0).await;
+        }
+        is_overtaken
+    }
+
+    /// If the catalogue has gone back, fetches this node's tail and commits what the catalogue lacks of it.
+    pub async fn recall(&self, hello: &NodeHello, tail: impl Future<Output = Option<Vec<Bytes>>>) {
+        let node = &hello.process.id;
+        let is_wanted = self.leader.has_shared_store()
+            && self.peek(|view| {
+                view.tables.root.check_history().is_err() && hello.cluster == Some(view.tables.root.cluster())
+            });
+        if !is_wanted {
+            return;
+        }
+        self.state.lock().cluster.check_stamp_of(hello);
+        if self.recalled.lock().await.as_ref().is_none_or(|recalled| recalled.nodes.contains(node)) {
+            return;
+        }
+        let Some(stretches) = tail.await else { return };
+        let mut recalled = self.recalled.lock().await;
+        let Some(recalled) = recalled.as_mut() else { return };
+        recalled.nodes.insert(node.clone());
+        // This proves that all of this term's writes are in its own tail.
+        if self.leader.write(Vec::new()).await.is_err() {
+            return;
+        }
+        let own = self.leader.tail().clone();
+        let Some(changes) = self.workers.blocking(move || own.changes_towards(&stretches)).await else {
+            return;
+        };
+        let Some(sequel) = self.peek(|view| view.tables.root.sequel(&changes)) else { return };
+        let spent_term = sequel.term.max(Term::of(hello.epoch));
+        if sequel.is_whole {
+            self.recover(changes, spent_term).await;
+        } else {
+            recalled.last_resort = Some((changes, spent_term));
+        }
+    }
+
+    /// Commits what was forgotten, and returns once the term is over.
+    async fn recover(&self, changes: Vec<Change>, Term(spent_term): Term) {
+        if self.leader.recover(changes, spent_term).await.is_ok() {
+            warn!("the writes that the store had forgotten have been written again from a node's tail");
+        }
+        self.leader.deposed().await;
+    }
+}
