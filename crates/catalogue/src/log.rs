@@ -134,8 +134,9 @@ impl Log {
         if changes.is_empty() {
             return self.heartbeat().await;
         }
+        let before = self.sizes.plain;
         let step = self.apply(changes.clone()).await?;
-        if self.sizes.should_compact(self.space) {
+        if self.sizes.should_compact(self.space, self.sizes.plain - before) {
             self.compact().await?;
         } else {
             self.commit(changes.into_iter(), self.head.start).await?;
@@ -190,10 +191,11 @@ impl Log {
     /// Appends one write as one or more records. The log then begins at the record `start`.
     async fn commit(&mut self, changes: impl Iterator<Item = Change>, start: u64) -> Result<(), Deposed> {
         let mut number = self.head.end;
+        let largest = if matches!(self.space, Space::Scraps(_)) { usize::MAX } else { RECORD_BYTES };
         let mut unwritten = BytesMut::new();
         for frame in frames(changes) {
             unwritten.extend_from_slice(&frame);
-            while unwritten.len() > RECORD_BYTES {
+            while unwritten.len() > largest {
                 let record = unwritten.split_to(RECORD_BYTES).freeze();
                 self.advance(self.head.clone(), Some((number, record))).await?;
                 number += 1;

@@ -39,13 +39,14 @@ impl Sizes {
             Space::Unbounded => u64::MAX,
             Space::Quota(quota) => (quota / 16 * 5).saturating_sub(self.contents),
             Space::Disk(free) => free / 4,
-            Space::Reserve { .. } => 0,
+            Space::Reserve { .. } | Space::Scraps(_) => 0,
         };
-        Room { bytes, is_exhausted: space == Space::Reserve { is_low: true } }
+        Room { bytes, is_exhausted: matches!(space, Space::Reserve { is_low: true } | Space::Scraps(_)) }
     }
 
-    /// A compaction that would not fit is left until removals have made it smaller.
-    pub fn should_compact(self, space: Space) -> bool {
+    /// A compaction that would not fit is left until removals have made it smaller. `write` is the size of the write
+    /// that it would take the place of.
+    pub fn should_compact(self, space: Space, write: u64) -> bool {
         let is_long = self.plain > SHORT_LOG_BYTES + 3 * self.contents;
         let compacted = self.contents.min(self.stored);
         match space {
@@ -59,6 +60,8 @@ impl Sizes {
             // Each of two copies first takes the contents at its end, and is then written anew.
             Space::Disk(free) => is_long && 4 * compacted < free,
             Space::Reserve { .. } => false,
+            // No write may take more than half of what is left.
+            Space::Scraps(left) => 2 * write > left,
         }
     }
 }

@@ -115,8 +115,10 @@ async fn a_missing_copy_is_made_again_in_what_little_is_free() {
 
 #[tokio::test(start_paused = true)]
 async fn a_power_loss_at_any_step_in_that_room_keeps_every_acknowledged_removal() {
-    for (reserve, lost) in [(0, None), (8000, Some("first.journal")), (8000, Some("second.journal"))] {
-        let original = disk_with_jobs(reserve).await;
+    let cases = [(0, None), (8000, Some("first.journal")), (8000, Some("second.journal"))];
+    for (free, (reserve, lost)) in [10_000, 0].into_iter().flat_map(|free| cases.map(|case| (free, case))) {
+        let is_earlier = (free, reserve) == (0, 0);
+        let original = if is_earlier { disk_of_earlier_build().await } else { disk_with_jobs(reserve).await };
         lost.into_iter().for_each(|name| original.remove(name).unwrap());
         original.sync().unwrap();
         for steps in 0.. {
@@ -124,7 +126,7 @@ async fn a_power_loss_at_any_step_in_that_room_keeps_every_acknowledged_removal(
             disk.set_fault(Some(Fault::StopAfter(steps)));
             let mut left = JOBS;
             let remove = async {
-                let small = Small(disk.clone(), disk.used() + 10_000);
+                let small = Small(disk.clone(), disk.used() + free);
                 let store = Embedded::with_reserve(Arc::new(small), RESERVE).ok()?;
                 let (leader, _) = Catalogue::new(store).campaign("leader", Duration::ZERO).await;
                 for job in 0..2 {
@@ -159,9 +161,50 @@ async fn removals_go_on_after_a_write_has_failed_on_a_full_disk() {
     assert_eq!(lead(&open(disk.after_power_loss(0), RESERVE)).await.1.len(), JOBS - 2);
 }
 
-/// This is an open bug: journal/bugs/no-reserve-and-no-byte-left.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "nobody can lead")]
 async fn a_journal_without_a_reserve_takes_removals_with_no_byte_left() {
     remove_all(disk_with_jobs(0).await, 0).await;
+}
+
+/// A journal as 9fc7536 left it, with neither a reserve nor a seal.
+async fn disk_of_earlier_build() -> MemoryDisk {
+    let sealed = disk_with_jobs(0).await;
+    let disk = MemoryDisk::default();
+    for name in sealed.list().unwrap() {
+        let file = sealed.open(&name).unwrap();
+        let mut bytes = vec![0; file.size().unwrap() as usize - 32];
+        file.read_at(0, &mut bytes).unwrap();
+        let copy = disk.create(&name).unwrap();
+        copy.write_at(0, &bytes).and_then(|()| copy.sync()).unwrap();
+    }
+    disk.sync().unwrap();
+    disk
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_journal_without_a_seal_takes_removals_however_few_bytes_are_left() {
+    for free in (0..1000).step_by(7) {
+        remove_all(disk_of_earlier_build().await, free).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_journal_with_no_room_for_its_lost_copy_takes_removals_and_makes_the_copy_once_there_is() {
+    let copies = ["first.journal", "second.journal"];
+    for (lost, kept) in [(copies[0], copies[1]), (copies[1], copies[0])] {
+        let disk = disk_with_jobs(RESERVE).await;
+        disk.remove(lost).unwrap();
+        disk.create("other data").unwrap().write_at(0, &vec![0; 3 * RESERVE as usize]).unwrap();
+        let (leader, _) = lead(&open(Small(disk.clone(), disk.used()), RESERVE)).await;
+        leader.write(vec![Change::Delete("0".into())]).await.unwrap();
+        assert!(leader.room().is_exhausted);
+        assert_eq!(lead(&open(disk.after_power_loss(0), RESERVE)).await.1.len(), JOBS - 1);
+
+        disk.remove("other data").unwrap();
+        leader.write(vec![Change::Delete("1".into())]).await.unwrap();
+        assert!(!leader.room().is_exhausted);
+        let survivor = disk.after_power_loss(0);
+        survivor.remove(kept).unwrap();
+        assert_eq!(lead(&open(survivor, RESERVE)).await.1.len(), JOBS - 2);
+    }
 }

@@ -52,6 +52,8 @@ pub enum Space {
         /// Whether only small writes still fit.
         is_low: bool,
     },
+    /// Its disk is full, and only so many bytes are left. It still takes one record that replaces a longer log.
+    Scraps(u64),
 }
 
 /// One atomic change to a [`Store`].

@@ -2,7 +2,8 @@
 //!
 //! The disk is often shared with nodes, which may take its last byte. Each file therefore has a *reserve* beyond its
 //! entries, which is written in advance. On a full disk the journal opens and goes on within that, so that the removals
-//! which free the disk can be committed.
+//! which free the disk can be committed. If there is no reserve, or it is used up, the copies are compacted where they lie,
+//! one after the other. If there is no room to replace a lost copy, the journal goes on in the other until there is.
 
 use std::io;
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use super::entry::{Entry, HEADER_BYTES, Recovered, recover, seal};
 use crate::store::memory::State;
 use crate::store::{Error, Space, Swap};
 
-/// The two copies. A swap is acknowledged only once it is synced in both.
+/// The two copies. A swap is acknowledged only once it is synced in both, unless a full disk has left only one.
 pub(super) const COPIES: [&str; 2] = ["first.journal", "second.journal"];
 const DRAFTS: [&str; 2] = ["journal.draft", "journal.second-draft"];
 const SEAL_BYTES: u64 = HEADER_BYTES as u64;
@@ -23,6 +24,8 @@ const BLOCK_BYTES: u64 = 4096;
 
 /// The reserve of a real journal, which holds some thousands of removals.
 pub(super) const RESERVE_BYTES: u64 = 1 << 20;
+/// Once only one part in this many of the reserve is left, a write that does not fit compacts the copies in place.
+const SCRAPS: u64 = 16;
 
 pub(super) struct Journal {
     disk: Arc<dyn Disk>,
@@ -67,10 +70,21 @@ impl OpenFiles {
         Ok(())
     }
 
+    /// Fills the reserve with zeros, and seals the entry with this serial number.
+    fn clear_reserve(&self, serial: u64) -> io::Result<()> {
+        let mut rest = vec![0; self.spare() as usize];
+        rest.extend(seal(serial));
+        self.write_durably(self.end, &rest)
+    }
+
     fn write_durably(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.copies.iter().try_for_each(|copy| copy.write_at(offset, bytes))?;
         self.copies.iter().try_for_each(|copy| copy.sync())
     }
+}
+
+fn full() -> io::Error {
+    io::ErrorKind::StorageFull.into()
 }
 
 fn is_full(error: &io::Error) -> bool {
@@ -105,7 +119,7 @@ impl Journal {
             journal.state.records.extend(entry.records);
         }
         let files = match journal.draft(&journal.state.clone()) {
-            Err(error) if is_full(&error) => journal.overwrite(&bytes),
+            Err(error) if is_full(&error) => journal.open_in_place(&bytes),
             drafts => drafts.and_then(|drafts| journal.adopt(drafts)),
         };
         journal.files = Some(files.map_err(Error::new)?);
@@ -118,13 +132,13 @@ impl Journal {
             return Ok(());
         }
         if self.files.is_some() && swap.discard_below.is_none() {
-            self.append(&swap)?;
+            self.append_or_squeeze(&swap)?;
         } else {
             let mut next = self.state.clone();
             next.apply(swap.clone());
             match self.draft(&next) {
                 // The discarded records stay in the files until those are next written anew.
-                Err(error) if is_full(&error) && self.files.is_some() => self.append(&swap)?,
+                Err(error) if is_full(&error) && self.files.is_some() => self.append_or_squeeze(&swap)?,
                 // The failed write may have reached the files, so they are read again.
                 Err(error) if is_full(&error) => {
                     let gone = || Err(Error::new(error));
@@ -140,13 +154,56 @@ impl Journal {
 
     /// Fills the reserve up again if the disk allows, and says how much room there is.
     pub fn space(&mut self) -> Space {
+        let has_room =
+            |bytes: u64| self.disk.free_space().is_none_or(|free| free.bytes >= 2 * (bytes + self.reserve));
+        if self.files.as_ref().is_some_and(|files| files.copies.len() < COPIES.len() && has_room(files.end))
+            && let Ok(drafts) = self.draft(&self.state)
+        {
+            self.files = self.adopt(drafts).ok();
+        }
+        if self.files.as_ref().is_some_and(|files| files.copies.len() < COPIES.len()) {
+            // No new work is taken or started on one copy.
+            return Space::Reserve { is_low: true };
+        }
         if let Some(files) = &mut self.files
             && files.make_spare(self.reserve).is_err_and(|error| is_full(&error))
         {
+            if files.spare() < self.reserve / SCRAPS {
+                return Space::Scraps(files.spare());
+            }
             // The largest record is a quarter of the reserve, and needs twice its size.
             return Space::Reserve { is_low: files.spare() < self.reserve / 8 * 5 };
         }
         self.disk.free_space().map_or(Space::Unbounded, |free| Space::Disk(free.bytes))
+    }
+
+    fn append_or_squeeze(&mut self, swap: &Swap) -> io::Result<()> {
+        let outcome = self.append(swap);
+        let is_cramped = self.files.as_ref().is_some_and(|files| files.spare() < self.reserve / SCRAPS);
+        if !is_cramped || !outcome.as_ref().is_err_and(is_full) {
+            return outcome;
+        }
+        let mut next = self.state.clone();
+        next.apply(swap.clone());
+        self.squeeze(&next)
+    }
+
+    /// Writes a journal of one entry over each open copy in turn, which needs no new space. The other is whole meanwhile.
+    /// If the entry does not fit, nothing has changed.
+    fn squeeze(&mut self, state: &State) -> io::Result<()> {
+        let entry = Entry { head: state.head.clone(), records: Vec::from_iter(state.records.clone()) };
+        let bytes = entry.encode(self.serial + 1);
+        let end = bytes.len() as u64;
+        let fits = |files: &mut OpenFiles| files.copies.len() == COPIES.len() && end <= files.limit;
+        let files = OpenFiles { end, ..self.files.take_if(fits).ok_or_else(full)? };
+        self.serial += 1;
+        for copy in &files.copies {
+            copy.write_at(0, &bytes)?;
+            copy.sync()?;
+        }
+        files.clear_reserve(self.serial)?;
+        self.files = Some(files);
+        Ok(())
     }
 
     fn append(&mut self, swap: &Swap) -> io::Result<()> {
@@ -204,22 +261,47 @@ impl Journal {
         Ok(drafts)
     }
 
-    /// Writes the entries that were read over both copies, which needs no new space unless one is missing. It changes no
-    /// byte that was read, so a crash meanwhile loses nothing.
-    fn overwrite(&self, bytes: &[u8]) -> io::Result<OpenFiles> {
-        let open = |name| match self.disk.open(name) {
+    /// Opens the journal on a full disk, given the entries that were read.
+    fn open_in_place(&mut self, bytes: &[u8]) -> io::Result<OpenFiles> {
+        let mut files = match self.overwrite(&COPIES, bytes) {
+            Err(error) if is_full(&error) => {
+                let is_whole =
+                    |name: &&str| read_file(&*self.disk, name).is_ok_and(|copy| copy.starts_with(bytes));
+                let whole = COPIES.into_iter().find(is_whole).ok_or(error)?;
+                warn!(
+                    "the disk has no room for the catalogue's second copy, so only removals are taken until it has"
+                );
+                self.overwrite(&[whole], bytes)?
+            }
+            files => files?,
+        };
+        // The journal of an earlier build has no seal, and may have no room for one.
+        let room = files.limit;
+        files.limit = room.max(files.end);
+        match files.clear_reserve(self.serial) {
+            Err(error) if is_full(&error) => {
+                self.files = Some(OpenFiles { limit: room, ..files });
+                self.squeeze(&self.state.clone())?;
+                Ok(self.files.take().expect("the files are open"))
+            }
+            outcome => outcome.map(|()| files),
+        }
+    }
+
+    /// Writes the entries that were read over these copies, which needs no new space unless one is missing. It changes no
+    /// byte that was read, so a crash meanwhile loses nothing. The limit is short of the end if no seal fits.
+    fn overwrite(&self, names: &[&str], bytes: &[u8]) -> io::Result<OpenFiles> {
+        let open = |name: &&str| match self.disk.open(name) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => self.disk.create(name),
             file => file,
         };
-        let copies = COPIES.into_iter().map(open).collect::<io::Result<Vec<_>>>()?;
+        let copies = names.iter().map(open).collect::<io::Result<Vec<_>>>()?;
         self.disk.sync()?;
-        let shortest = copies.iter().try_fold(u64::MAX, |size, copy| copy.size().map(|own| own.min(size)))?;
-        let end = bytes.len() as u64;
-        let files = OpenFiles { copies, end, limit: shortest.saturating_sub(SEAL_BYTES).max(end) };
+        let mut files = OpenFiles { copies, end: bytes.len() as u64, limit: 0 };
         files.write_durably(0, bytes)?;
-        let mut rest = vec![0; files.spare() as usize];
-        rest.extend(seal(self.serial));
-        files.write_durably(end, &rest)?;
+        let shortest =
+            files.copies.iter().try_fold(u64::MAX, |size, copy| copy.size().map(|own| own.min(size)))?;
+        files.limit = shortest.saturating_sub(SEAL_BYTES);
         Ok(files)
     }
 }
