@@ -12,8 +12,8 @@ the disk.
 path leads elsewhere, since a restart would not find it. That alone would leave hidden whatever was acknowledged before the mount.
 So when a node's folder of the same cluster is mounted over its own, it copies its blobs there and starts again on it
 (`src/daemon/late_mount.rs`). It does not move to any other mount, which may be a passing one: it then stores nothing, and
-`status` says why. A [blank disk](blank-mount-hides-data.md) is given a copy all the same. What a node stored stays hidden if it
-is [stopped before the mount](stop-before-mount-hides-data.md).
+`status` says why. A [blank disk](blank-mount-hides-data.md) is given a copy all the same. A node that is
+[stopped before the mount](stop-before-mount-hides-data.md) copies at its next start.
 
 **Test.** `crates/storage/tests/sick_disks.rs`,
 `a_folder_that_takes_the_place_of_the_open_one_is_not_touched_and_nothing_is_acknowledged` and
@@ -25,7 +25,7 @@ The reproduction says `held`, and its load succeeds.
 **Cost.** A failed `open` for each pack, and five `stat`s a second. The folder beneath the mount is not emptied.
 
 **Attempt to break it.** Blank disks that were mounted on every machine hid both copies from the next start, which is
-[mended](blank-mount-hides-data.md). A stop before the mount still [does](stop-before-mount-hides-data.md). On a running cluster,
+[mended](blank-mount-hides-data.md). A stop before the mount [did too](stop-before-mount-hides-data.md). On a running cluster,
 nothing was lost to mounts that came and went within 0.3 to 4 s, or to late disks that were full: the nodes moved once there was
 room. A coordinator that started before its own disk was mounted had its nodes refused as another cluster's, and all results were
 there after a restart on the disk.

@@ -1,16 +1,28 @@
-# Nodes that are stopped before their disks are mounted leave their data beneath the mounts
+# Nodes that were stopped before their disks were mounted left their data beneath the mounts
 
-**State:** open.
+**State:** mended.
 
 **How it showed.** Two nodes started on empty mount points and stored a snapshot. They were stopped, their disks were mounted, and
-they were started again. Both copies of the snapshot were then out of sight. Nothing is deleted: the files are there again without
-the mount.
+they were started again. Both copies of the snapshot were then out of sight. So was an embedded catalogue that a mount covered, even
+under a running coordinator.
 
-**Cause.** To the cluster this is a change of disk on two machines at once.
+**Cause.** Only a node that was running at the mount [copied its data](late-mount-overwrites-packs.md) to the disk. To the cluster
+anything else was a change of disk on two machines at once.
 
-**What was tried.** A node that is running at the mount [copies its data](late-mount-overwrites-packs.md) to the disk, [even a
-blank one](blank-mount-hides-data.md). One that starts later cannot look beneath a mount without privileges. It could refuse to
-store on an empty folder, but cannot tell that from a new disk, with which it must return unasked. An embedded catalogue that a
-mount covers is not copied either. Start the processes only once their disks are mounted, as systemd's `RequiresMountsFor` does.
+**Fix.** Three rules (`src/daemon/late_mount.rs`, `mounts.rs`). A process makes no folder for its data where `/etc/fstab` or an enabled
+mount unit has yet to mount a disk: it waits 90 s, and then exits. A process that may mount looks beneath the mounts above its folder, with
+`open_tree`, and copies what it finds there before it joins. It marks that folder, so that a disk which is emptied later stays empty.
+And the embedded catalogue gives every write to a blank disk that covers it, as well as to its folder, so that it does not matter
+whether the mount stays (`catalogue/src/store/embedded/mirror.rs`).
 
-**Test.** `tests/known_issues/test_stop_before_mount_hides_data.py`, which is expected to fail.
+Nothing is copied to a disk of another cluster, or over a catalogue. The log says that data is hidden, and the process starts on the disk.
+[One case](unannounced-mount-hides-data.md) is beyond any process.
+
+**Test.** `tests/known_issues/test_stop_before_mount_hides_data.py`, whose first test was the expected failure. All four fail
+with the build before, and pass now. Mount units and a copy that fails have no test.
+
+**Cost.** A new process does not start under a line of `/etc/fstab` whose disk never comes, unless the line says `noauto`. A folder that
+is in use there already only gets a warning. The first start on the disk takes as long as the copy, and the folder beneath is not emptied.
+A blank disk over a running catalogue is busy until the coordinator ends.
+
+**Attempt to break it.** Not yet made.

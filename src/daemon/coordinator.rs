@@ -17,7 +17,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tracing::warn;
 
 use super::catalogue::{EtcdFlags, open_embedded, refuse_passwords};
-use super::{CommonFlags, Endpoints, FAILURE_TIMEOUT, UseTls, host};
+use super::{CommonFlags, Endpoints, FAILURE_TIMEOUT, UseTls, host, late_mount};
 use crate::credentials::{self, TOKEN};
 use crate::files::replace_durably;
 
@@ -109,7 +109,7 @@ fn parse_root(text: &str) -> Result<String, &'static str> {
 impl Args {
     /// `command` is what would start this process again.
     pub async fn run(self, command: Vec<String>, algorithms: Registry) -> Result<()> {
-        let _claim = self.common.claim()?;
+        let _claim = self.common.claim(self.store.etcd.is_empty().then_some("catalogue")).await?;
         let dir = self.common.dir.clone();
         let catalogue = self.catalogue()?.on_runtime(catalogue_runtime()?);
         let catalogue = catalogue.with_rescue(move |backup| rescue(&dir, backup));
@@ -159,6 +159,7 @@ impl Args {
 
     fn catalogue(&self) -> Result<Catalogue> {
         if self.store.etcd.is_empty() {
+            late_mount::uncover_catalogue(&self.common.dir.join("catalogue"));
             return open_embedded(&self.common.dir);
         }
         refuse_passwords(&self.store.etcd)?;

@@ -5,22 +5,95 @@
 //!
 //! A blank disk gets the copy too, but the node does not move there: that mount may be a passing one, and take with it
 //! all that was stored on it. Either way the next process finds all that was acknowledged.
+//!
+//! No process may be running when the mount comes. So one that starts makes no folder where the host has yet to mount a
+//! disk, and copies what it finds beneath the mounts that have come.
 
+use std::fs;
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use phantom_catalogue::Embedded;
 use phantom_node::Node;
 use phantom_runtime::Workers;
-use phantom_storage::{Cover, Folder};
+use phantom_storage::{Cover, Folder, Store};
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
+
+use super::mounts::{self, Hidden};
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// A copy is made again after this long, and then less often.
 const FIRST_REST: Duration = Duration::from_secs(1);
 const LONGEST_REST: Duration = Duration::from_secs(30);
+/// As long as systemd waits for a disk.
+const MOUNT_PATIENCE: Duration = Duration::from_secs(90);
+/// Marks a hidden folder that has not been used since it was copied. It is not copied again, so a disk can be emptied.
+const COPIED: &str = "copied";
+
+/// Waits until no disk is expected above a `folder` that has nothing in it yet. One that is in use where it is stays so.
+pub async fn await_mounts(folder: &Path) -> Result<()> {
+    let deadline = Instant::now() + MOUNT_PATIENCE;
+    let is_used = || fs::read_dir(folder).is_ok_and(|mut entries| entries.next().is_some());
+    let mut has_warned = false;
+    while let Some(place) = mounts::awaited(folder) {
+        let news = format!("{} is not mounted, though /etc/fstab or a mount unit names it", place.display());
+        if is_used() {
+            warn!("{news}; its disk will hide what is in {}", folder.display());
+            break;
+        }
+        ensure!(Instant::now() < deadline, "{news}; mount it, or take it out there");
+        if !std::mem::replace(&mut has_warned, true) {
+            warn!("{news}; waiting for it");
+        }
+        sleep(LOOK_EVERY).await;
+    }
+    Ok(())
+}
+
+/// Copies to a node's folder what it had stored beneath the mounts that are now above it.
+pub async fn uncover_data(folder: &Path, disk: &Arc<Folder>, workers: &Workers) {
+    for hidden in uncopied(folder) {
+        let copy = async {
+            let store = Store::open(Arc::new(Folder::open(&hidden.path)?), workers.clone()).await?;
+            store.read_numbers().await?;
+            Ok(phantom_node::copy_store(&store, disk.clone(), workers).await?)
+        };
+        if hidden.path.join("values").is_file() {
+            note_copy(&hidden, copy.await);
+        }
+    }
+}
+
+/// As [`uncover_data`], for the embedded catalogue.
+pub fn uncover_catalogue(folder: &Path) {
+    for hidden in uncopied(folder).filter(|hidden| Embedded::is_in(&hidden.path)) {
+        note_copy(&hidden, Embedded::copy(&hidden.path, folder).map_err(Into::into));
+    }
+}
+
+fn uncopied(folder: &Path) -> impl Iterator<Item = Hidden> {
+    // This folder is about to change, and may be hidden again later.
+    if fs::remove_file(folder.join(COPIED)).is_ok() {
+        let _ = fs::File::open(folder).and_then(|folder| folder.sync_all());
+    }
+    mounts::hidden(folder).into_iter().filter(|hidden| !hidden.path.join(COPIED).exists())
+}
+
+/// A copy that fails is no reason to stay away: the disk may hold the last copies of other data.
+fn note_copy(hidden: &Hidden, outcome: Result<()>) {
+    let mount_point = hidden.mount_point.display();
+    match outcome {
+        Ok(()) => {
+            info!("copied what had been stored beneath the mount at {mount_point}");
+            let _ = crate::files::append_privately(&hidden.path.join(COPIED));
+        }
+        Err(error) => warn!("the mount at {mount_point} hides data that cannot be copied to it: {error:#}"),
+    }
+}
 
 /// Returns the folder on such a disk, once it has all that the node has.
 pub async fn await_disk(node: &Node, folder: &Arc<Folder>, workers: &Workers) -> Arc<Folder> {

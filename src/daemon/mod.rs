@@ -12,6 +12,7 @@ mod late_mount;
 mod log_file;
 pub mod logging;
 mod memory_kills;
+mod mounts;
 pub mod node;
 pub mod pid_file;
 
@@ -98,9 +99,12 @@ struct Endpoints {
 }
 
 impl CommonFlags {
-    /// Takes the folder for as long as the returned file is open.
-    fn claim(&self) -> Result<File> {
+    /// Takes the folder for as long as the returned file is open. The process keeps data in the subfolder `store`, if any.
+    async fn claim(&self, store: Option<&str>) -> Result<File> {
         self.logging.start()?;
+        if let Some(store) = store {
+            late_mount::await_mounts(&self.dir.join(store)).await?;
+        }
         host::raise_file_limit()?;
         let is_ours = |name: &str| OWN_ENTRIES.contains(&name);
         crate::files::prepare_private_folder(&self.dir, is_ours)?;

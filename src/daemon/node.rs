@@ -56,7 +56,7 @@ impl Args {
         let limit = self.memory.unwrap_or_else(host::spare_memory);
         memory::tune_heap(threads, limit);
         memory::set_limit(limit);
-        let _claim = self.common.claim()?;
+        let _claim = self.common.claim(Some("data")).await?;
         let failure_timeout = self.failure_timeout.unwrap_or(FAILURE_TIMEOUT);
         let max_strangers = host::max_strangers(limit);
         let Endpoints { process, network, address, peers, clients, client_tls, signer } =
@@ -65,6 +65,7 @@ impl Args {
             .map(Arc::new)
             .with_context(|| format!("cannot use {}", process.dir))?;
         let workers = Workers::of_node(threads);
+        late_mount::uncover_data(&self.common.dir.join("data"), &disk, &workers).await;
         let unusable = format!("cannot use {}", process.dir);
         // A cloned or replaced machine may have the same name and address, and must not answer for this one.
         let identity = [&process.id, &process.machine, &process.dir, &super::memory_kills::boot()];

@@ -1,23 +1,94 @@
-"""What was acknowledged before the disks were mounted is found, even if the nodes were stopped meanwhile."""
+"""What was acknowledged before the disks were mounted is found, even if no process ran at the mount."""
+
+import shutil
 
 import pytest
 
-from .rigs import SCRATCH, Cluster, run, wait_for
+from .rigs import BINARY, SCRATCH, Cluster, run, until, wait_for
+
+NODES = ["node-0", "node-1"]
 
 
-@pytest.mark.xfail(reason="a process cannot see beneath a mount that was made before it started")
-def test_a_snapshot_that_was_stored_before_the_mount_is_found():
-    cluster = Cluster(2)
-    disks = {cluster.folder / f"node-{number}": SCRATCH / f"disk-{number}" for number in range(2)}
-    cluster.run("down", "--dir", cluster.folder)
-    for folder, disk in disks.items():
-        folder.rename(disk)
-    cluster.run("up", "--dir", cluster.folder)
+def load(cluster: Cluster):
     cluster.run("load", "g", "--model", "rmat", "--edges", "1e4")
 
+
+def mount_disks(cluster: Cluster, names: list[str]):
+    for name in names:
+        (SCRATCH / name).mkdir(exist_ok=True)
+        run("mount", "--bind", SCRATCH / name, cluster.folder / name)
+
+
+def start_without_privileges(cluster: Cluster):
+    run(
+        "setpriv", "--bounding-set=-sys_admin", "--inh-caps=-sys_admin", BINARY, "up", "--dir", cluster.folder
+    )
+
+
+def is_whole(cluster: Cluster) -> bool:
+    return bool(wait_for(lambda: [graph["lost"] for graph in cluster.json("graphs")] == [False], 10))
+
+
+def stopped_with_a_snapshot_beside_its_disks() -> Cluster:
+    cluster = Cluster(2)
     cluster.run("down", "--dir", cluster.folder)
-    for folder, disk in disks.items():
-        run("mount", "--bind", disk, folder)
+    for name in NODES:
+        (cluster.folder / name).rename(SCRATCH / name)
     cluster.run("up", "--dir", cluster.folder)
-    is_whole = wait_for(lambda: cluster.status()["under_replicated"] == 0, 10)
-    assert is_whole, "both copies of the snapshot lie beneath the mounts"
+    load(cluster)
+    cluster.run("down", "--dir", cluster.folder)
+    return cluster
+
+
+def test_a_snapshot_that_was_stored_before_the_mount_is_found():
+    cluster = stopped_with_a_snapshot_beside_its_disks()
+    mount_disks(cluster, NODES)
+    cluster.run("up", "--dir", cluster.folder)
+    is_repaired = wait_for(lambda: cluster.status()["under_replicated"] == 0, 10)
+    assert is_repaired and is_whole(cluster), "both copies of the snapshot lie beneath the mounts"
+
+
+def test_blank_disks_get_the_catalogue_and_the_data_once_and_can_then_be_emptied():
+    cluster = Cluster(2)
+    load(cluster)
+    cluster.run("down", "--dir", cluster.folder)
+    names = [*NODES, "coordinator-0"]
+    mount_disks(cluster, names)
+    cluster.run("up", "--dir", cluster.folder)
+    assert is_whole(cluster), "the cluster lies beneath the mounts"
+
+    cluster.run("down", "--dir", cluster.folder)
+    for name in names:
+        shutil.rmtree(cluster.folder / name / ("data" if name in NODES else "catalogue"))
+    cluster.run("up", "--dir", cluster.folder)
+    assert cluster.json("graphs") == [], "what was beneath the mounts has come back"
+
+
+@pytest.mark.needs("setpriv")
+def test_a_blank_disk_that_covers_a_running_catalogue_gets_every_write():
+    cluster = Cluster(2)
+    mount_disks(cluster, ["coordinator-0"])
+    load(cluster)
+    cluster.run("down", "--dir", cluster.folder)
+    assert (SCRATCH / "coordinator-0/catalogue").exists(), "the catalogue lies beneath the mount"
+    start_without_privileges(cluster)
+    assert is_whole(cluster), "the snapshot is not in the catalogue on the disk"
+
+
+def test_a_node_stores_nothing_where_fstab_has_yet_to_mount_a_disk():
+    cluster = Cluster(2)
+    node = cluster.nodes()[0]
+    folder = cluster.folder / node["id"]
+    cluster.kill(node)
+    folder.rename(SCRATCH / node["id"])
+    folder.mkdir()
+    (etc := SCRATCH / "etc").mkdir()
+    (etc / "fstab").write_text(f"/dev/late {folder} ext4 defaults,nofail 0 2\n")
+    run("mount", "--bind", etc, "/etc")
+    cluster.revive(node)
+    log = cluster.folder / f"logs/{node['id']}.log"
+    until("the node to decide", lambda: "is not mounted" in log.read_text() or any(folder.iterdir()))
+    assert not any(folder.iterdir()), "the node has started on the empty mount point"
+    mount_disks(cluster, [node["id"]])
+    has_returned = wait_for(lambda: cluster.nodes()[0]["pid"] != node["pid"], 60)
+    assert has_returned, "the node has not started on its disk"

@@ -131,15 +131,7 @@ impl Node {
     /// Copies all that it has stored to a disk that is unused or of the same cluster. It can then be started from that.
     pub async fn copy_to(&self, disk: Arc<dyn Disk>) -> phantom_storage::Result<()> {
         let Context { store, workers, .. } = &*self.0;
-        let other = Store::open(disk, workers.clone()).await?;
-        other.read_numbers().await?;
-        let theirs = other.number(leader::CLUSTER);
-        let stock = other.stock();
-        let is_unused = theirs.is_none() && stock.is_empty() && !stock.is_withholding;
-        if !is_unused && store.number(leader::CLUSTER).is_some_and(|ours| theirs != Some(ours)) {
-            return Err(phantom_storage::Error::Unsupported("it is not of this cluster".into()));
-        }
-        store.copy_to(&other).await
+        copy_store(store, disk, workers).await
     }
 
     /// The time since 1970 by its latest leader's clock, if it has had a leader.
@@ -166,6 +158,23 @@ impl Node {
     pub fn has_refused_a_checkpoint(&self) -> bool {
         self.0.has_refused_a_checkpoint.load(Relaxed)
     }
+}
+
+/// Copies all that a store has to a disk that is blank, or of the same cluster.
+pub async fn copy_store(
+    store: &Store,
+    disk: Arc<dyn Disk>,
+    workers: &Workers,
+) -> phantom_storage::Result<()> {
+    let other = Store::open(disk, workers.clone()).await?;
+    other.read_numbers().await?;
+    let theirs = other.number(leader::CLUSTER);
+    let stock = other.stock();
+    let is_unused = theirs.is_none() && stock.is_empty() && !stock.is_withholding;
+    if !is_unused && store.number(leader::CLUSTER).is_some_and(|ours| theirs != Some(ours)) {
+        return Err(phantom_storage::Error::Unsupported("it is not of this cluster".into()));
+    }
+    store.copy_to(&other).await
 }
 
 #[async_trait]

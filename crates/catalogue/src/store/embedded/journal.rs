@@ -152,6 +152,13 @@ impl Journal {
         Ok(())
     }
 
+    /// Replaces all that the journal holds, durably.
+    pub fn replace(&mut self, state: &State) -> io::Result<()> {
+        self.files = Some(self.rewrite(state)?);
+        self.state = state.clone();
+        Ok(())
+    }
+
     /// Fills the reserve up again if the disk allows, and says how much room there is.
     pub fn space(&mut self) -> Space {
         let has_room =

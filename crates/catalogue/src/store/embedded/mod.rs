@@ -4,11 +4,13 @@
 //! the next start mends it. Reads are served from memory. The copies share a disk, so they are no defence
 //! against losing that disk: backups and etcd are.
 //!
-//! `journal` writes the files, `entry` defines their bytes, and `import` reads the format that came before.
+//! `journal` writes the files, `entry` defines their bytes, and `import` reads the format that came before. `mirror` follows
+//! a disk that is mounted over the folder.
 
 mod entry;
 mod import;
 mod journal;
+mod mirror;
 
 use std::ops::Range;
 use std::path::Path;
@@ -20,12 +22,13 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use phantom_storage::{Disk, Folder};
 
-use self::journal::{Journal, RESERVE_BYTES};
+use self::journal::{COPIES, Journal, RESERVE_BYTES};
+use self::mirror::Mirror;
 use super::memory::State;
 use super::{Error, Space, Store, Swap};
 
 /// A store in a local folder, which one coordinator at a time can open.
-pub struct Embedded(Arc<Mutex<Journal>>);
+pub struct Embedded(Arc<Mutex<(Journal, Mirror)>>);
 
 impl Embedded {
     /// Opens the folder, making it if need be. A new folder takes over the contents of a format 1 file of the
@@ -41,14 +44,29 @@ impl Embedded {
             is_imported = true;
             import::read(&old_file).map_err(|error| Error::new(error).in_place(&old_file))
         };
-        let disk = Folder::open(folder).map_err(|error| Error::new(error).in_place(folder))?;
+        let disk = open_folder(folder)?;
         let journal =
-            Journal::open(Arc::new(disk), RESERVE_BYTES, initial).map_err(|error| error.in_place(folder))?;
+            Journal::open(disk.clone(), RESERVE_BYTES, initial).map_err(|error| error.in_place(folder))?;
         if is_imported {
             // Under its old name, an older build would lead on it although it is now out of date.
             std::fs::rename(&old_file, folder.with_extension("redb.imported")).map_err(Error::new)?;
         }
-        Ok(Self(Arc::new(Mutex::new(journal))))
+        Ok(Self(Arc::new(Mutex::new((journal, Mirror::of(disk))))))
+    }
+
+    /// Whether a folder holds a store.
+    pub fn is_in(folder: &Path) -> bool {
+        COPIES.iter().any(|name| folder.join(name).exists())
+    }
+
+    /// Copies the store in one folder to another, which must have none.
+    pub fn copy(from: &Path, to: &Path) -> Result<(), Error> {
+        let target = open_folder(to)?;
+        if Self::is_in(to) || to.with_extension("redb").exists() {
+            return Err(Error::new("it has a catalogue of its own").in_place(to));
+        }
+        let source = Journal::open(open_folder(from)?, RESERVE_BYTES, || Err(Error::new("it has gone")))?;
+        Journal::open(target, RESERVE_BYTES, || Ok(source.state)).map(drop)
     }
 
     /// Opens a store on any disk, such as one that tests can make fail. It keeps no reserve.
@@ -58,13 +76,14 @@ impl Embedded {
 
     /// As [`Self::on_disk`], keeping so many bytes in each copy for when the disk is full.
     pub fn with_reserve(disk: Arc<dyn Disk>, bytes: u64) -> Result<Self, Error> {
-        Ok(Self(Arc::new(Mutex::new(Journal::open(disk, bytes, || Ok(State::default()))?))))
+        let journal = Journal::open(disk, bytes, || Ok(State::default()))?;
+        Ok(Self(Arc::new(Mutex::new((journal, Mirror::default())))))
     }
 
     /// Even a read goes to a blocking thread, because it may have to wait for a swap's fsync.
     fn call<T: Send + 'static>(
         &self,
-        call: impl FnOnce(&mut Journal) -> std::io::Result<T> + Send + 'static,
+        call: impl FnOnce(&mut (Journal, Mirror)) -> std::io::Result<T> + Send + 'static,
     ) -> BoxFuture<'_, Result<T, Error>> {
         let journal = self.0.clone();
         async {
@@ -76,17 +95,25 @@ impl Embedded {
     }
 }
 
+fn open_folder(folder: &Path) -> Result<Arc<Folder>, Error> {
+    Folder::open(folder).map(Arc::new).map_err(|error| Error::new(error).in_place(folder))
+}
+
 impl Store for Embedded {
     fn head(&self) -> BoxFuture<'_, Result<Option<Bytes>, Error>> {
-        self.call(|journal| Ok(journal.state.head.clone()))
+        self.call(|(journal, _)| Ok(journal.state.head.clone()))
     }
 
     fn records(&self, numbers: Range<u64>) -> BoxFuture<'_, Result<Vec<Bytes>, Error>> {
-        self.call(|journal| Ok(journal.state.records_in(numbers)))
+        self.call(|(journal, _)| Ok(journal.state.records_in(numbers)))
     }
 
     fn swap(&self, swap: Swap) -> BoxFuture<'_, Result<Option<Bytes>, Error>> {
-        self.call(|journal| journal.swap(swap).map(|()| journal.state.head.clone()))
+        self.call(|(journal, mirror)| {
+            journal.swap(swap.clone())?;
+            mirror.follow(&journal.state, Some(swap));
+            Ok(journal.state.head.clone())
+        })
     }
 
     fn is_shared(&self) -> bool {
@@ -94,6 +121,10 @@ impl Store for Embedded {
     }
 
     fn space(&self) -> BoxFuture<'_, Space> {
-        self.call(|journal| Ok(journal.space())).map(|space| space.unwrap_or(Space::Unbounded)).boxed()
+        let measure = self.call(|(journal, mirror)| {
+            mirror.follow(&journal.state, None);
+            Ok(journal.space())
+        });
+        measure.map(|space| space.unwrap_or(Space::Unbounded)).boxed()
     }
 }

@@ -1,0 +1,18 @@
+# A mount that nothing announced hides the data of a stopped process without privileges
+
+**State:** open.
+
+**How it showed.** As in [stop-before-mount-hides-data](stop-before-mount-hides-data.md), with nodes that lack `CAP_SYS_ADMIN`, and disks
+that are mounted by hand on two machines while both nodes are stopped. The snapshot shows as lost. Nothing is deleted: it is there again
+without the mounts, and one start with privileges copies it to the disks.
+
+**Cause.** To such a process the mount is a change of disk.
+
+**What was tried.** Every case in which a process can know or see is mended. In this one no mend is possible. The first process cannot
+refuse, since nothing tells its folder from one that will never be covered. None runs at the mount. The second cannot look beneath: Linux
+locks inherited mounts together in a user namespace, just so that nobody can, and refuses `open_tree` and a plain bind there. A note
+outside the folder could only make it refuse to start, which brings no data back, and would keep out a node whose disk was really replaced.
+
+**Test.** `tests/known_issues/test_unannounced_mount_hides_data.py`, which is expected to fail.
+
+**Cost.** None.
