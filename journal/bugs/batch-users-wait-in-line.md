@@ -1,18 +1,33 @@
 # A user far back in a batch waits for more than a minute
 
-**State:** open.
+**State:** mended.
 
 **How it showed.** In the state machine, 30 users have one job of 25 s each in one batch, and memory holds a few. The last has no turn within a minute.
 A user could also be overtaken without limit: while another's short jobs of her batch were backfilled, her own never got a claim.
 
 **Cause.** Each pass that started without a claim began the 30 s of all its batch's users again, so that a night does not suspend its own passes.
 
-**What was tried.** The overtaking is mended. A pass now begins a user's 30 s again only if it is for somebody who has waited at least as long, so she
-waits at most 30 s for each user ahead of her. The wait in line stays. Ending it would have every night in scarce memory suspend its own passes, and
-even at the shortest turn of 2 s, 40 users do not fit in a minute. Only the operator can put several users in one batch.
+**Fix.** The users of one batch age like any others, and get their claims in order of age. For a line of claims several passes are asked to save at once, and the
+time to save is taken out of each turn. If no pass has started for 10 s, and the line is too long to be served after 30 s, its claims come early.
+With checkpoints of 2 s, 14 users who each need all the memory now have their turns in time. [No schedule serves any number](turns-that-no-minute-holds.md).
 
-**Test.** `crates/coordinator/src/cluster/tests/holdups.rs`, `the_last_of_a_batchs_users_gets_a_turn_in_time`, which is expected to fail.
-`the_short_jobs_of_a_user_who_keeps_overtaking_another_in_their_batch_do_not_put_off_her_turn` failed under the earlier rule.
+**Test.** `crates/coordinator/src/cluster/tests/holdups.rs`, `the_last_of_a_batchs_users_gets_a_turn_in_time`, which was the expected failure, and
+`a_long_line_of_users_has_its_claims_early_enough_for_the_last`. `a_night_of_many_users_whose_passes_keep_ending_suspends_none` demanded the very wait that is
+the bug. Two tests in `waits.rs` replace it: a night that serves its users in time suspends nothing, and another takes little longer.
 
-**Cost.** A user who is overtaken for 30 s now has passes of her own batch suspended. In the state machine, a night of 200 jobs of about 25 s
-and 40 users, in scarce memory, went from no resumption to 64, and from 778 s to 830 s. With jobs of about 45 s it went from 178 to 197, and from 1,537 s to 1,553 s.
+**Cost.** These are nights of 200 jobs and 40 users in the state machine, before and after. Memory is counted in passes of betweenness. The rig's passes do not
+slow each other and restore in no time, so a night that now runs more of them at once seems quicker than it would be.
+
+| jobs | memory | seconds a job | the night, in s | jobs resumed | the last user began, in s |
+|---|---|---|---|---|---|
+| that share passes | 3 or ample | 5, 25 or 45 | the same | 0, 0 | 1, 1 |
+| | 1 | 5 | 71, 73 | 0, 1 | 4, 4 |
+| | 1 | 25 | 361, 398 | 60, 165 | 24, 12 |
+| | 1 | 45 | 641, 698 | 162, 309 | 33, 12 |
+| that share none | 1, 4 or ample | 5 | the same | 0, 0 | the same |
+| | 1 | 25 | 687, 683 | 0, 113 | 113, 53 |
+| | 1 | 45 | 1,196, 1,217 | 153, 169 | 87, 57 |
+| | 4 or ample | 25 | 573, 307 | 0, 8 | 101, 49 |
+| | 4 or ample | 45 | 534, 457 | 58, 66 | 55, 44 |
+
+**Attempt to break it.** Not yet made.

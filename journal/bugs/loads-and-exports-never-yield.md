@@ -1,6 +1,6 @@
 # Work waits for as long as another user's load or export lasts
 
-**State:** open.
+**State:** mended.
 
 **How it showed.** In the state machine, a job that needs all the memory had no turn within a minute beside a load or an export that did not end.
 Nor did a second user's load, with memory to spare. [The rule for every wait](every-wait-ends.md) promises that turn beside any work.
@@ -9,10 +9,15 @@ Nor did a second user's load, with memory to spare. [The rule for every wait](ev
 that fits in the rest does not wait. By the code, exports that each last over 30 s can also overlap, by their own claims, and so keep the large job
 waiting beyond the end of any one.
 
-**What was tried.** No mend was written. A load cannot be asked to save as a pass can, so stopping it in turns might never let it end. Holding back
-later exports for the job was considered and dropped: one export to a hung mount would then stop all the others.
+**Fix.** Loads and exports are suspended like passes, though only if no pass would make the room, and only once the claim has waited 50 s (`scheduler/victims.rs`,
+`suspension.rs`). An export goes on from the files that it has staged, and is not given up for the lack of a client meanwhile. A load goes on from the edges that
+its nodes have read, which they move to disk before they start anything else. One that got no further than before, and an export that staged nothing, get
+[longer turns](turns-that-no-minute-holds.md), so they end. A second user's load starts beside the first once it has a claim. Work now ages beside a load too,
+except for the jobs on that load's own preview. Publishing is untouched: a suspension only stops an attempt, as a fault does.
 
 **Test.** `crates/coordinator/src/cluster/tests/holdups.rs`, `a_job_gets_a_turn_beside_a_long_load`, `a_job_gets_a_turn_beside_a_long_export` and
-`a_load_gets_a_turn_beside_another_users_long_load`, which are expected to fail.
+`a_load_gets_a_turn_beside_another_users_long_load`, which were the expected failures. `yielding.rs` holds that each ends, and `crowd.rs` has them among random events.
 
-**Cost.** Only time. The operator can cancel a load.
+**Cost.** A load that is suspended repeats all but its reading, and so do the jobs on its preview. The operator's then has only half of the memory. There is a new order, `SpillLoad`.
+
+**Attempt to break it.** Not yet made.

@@ -53,6 +53,19 @@ impl StoppedRuns {
             holders.closed().await;
         }
     }
+
+    /// Has `freeing` go on once the runs that were stopped so far are gone. Later runs wait for it as they do for those.
+    pub fn followed_by<F: Future<Output = ()>>(&self, freeing: F) -> impl Future<Output = ()> + use<F> {
+        let (holders, hold) = watch::channel(());
+        let mut stopped = self.0.lock();
+        let earlier = Self(Arc::new(Mutex::new(stopped.clone())));
+        stopped.push(holders);
+        async move {
+            earlier.wait_until_gone().await;
+            freeing.await;
+            drop(hold);
+        }
+    }
 }
 
 /// Counts the runs that are computing, whether or not they have been stopped.

@@ -168,6 +168,12 @@ impl Session {
                     });
                 }
             }
+            Order::SpillLoad(load) => {
+                let saved = self.node.open_loads.of(load).saved.clone();
+                let workers = self.node.workers.clone();
+                let spill = async move { workers.blocking(move || saved.spill()).await };
+                self.tasks.spawn(self.node.stopped_runs.followed_by(spill));
+            }
             Order::Build(id, order) => {
                 // The snapshot's load may have built it, and may have ended since the leader gave this order.
                 let of_ended_load = self.graphs.get(&order.snapshot.id).and_then(|cell| cell.lock().clone());

@@ -33,6 +33,8 @@ pub enum Order {
     Awaited(RunId, Awaited),
     /// A [load](Load::load) has ended, so what its attempts have saved can go.
     ForgetLoad(RunId),
+    /// A [load](Load::load) is suspended, so what its attempts have saved must leave the memory to other work.
+    SpillLoad(RunId),
     /// Build a layout.
     Build(RunId, Build),
     /// Run a pass.

@@ -111,6 +111,8 @@ pub enum Event {
     /// replicas. It keeps them until the lanes are withdrawn, in case the pass is rerouted first. The report is of the
     /// pass so far.
     Answered(Answers, PassReport, RouteVersion),
+    /// A pass has begun to store a checkpoint after this superstep. Only rank 0 says.
+    Saving(u64),
     /// The last superstep is over, and only the outputs remain to be stored. Only rank 0 says.
     Computed,
     /// As [`Answered`](Self::Answered), for the last lanes of a pass that has ended.

@@ -47,11 +47,7 @@ impl Cluster {
             }
             Decision::ResumePass(id, grant) => self.start_pass(id, grant),
             Decision::AskToSave(id) => self.ask_for_checkpoint(id),
-            Decision::Suspend(id, run) => {
-                info!(%run, "a pass is suspended to make room");
-                self.passes.note_suspension(id);
-                self.runs.stop(run, self.members.roster(), &mut self.cx);
-            }
+            Decision::Suspend(run) => self.suspend(run),
             Decision::EnlargeGroups(snapshot, nodes) => self.scheduler.require_larger_groups(snapshot, nodes),
             Decision::RecallSlowNodes(jobs) => self.recall_slow_nodes(jobs.into_iter().map(Need::Job)),
             Decision::DropCheckpoint(id) => self.replace_checkpoint(id, None),
@@ -62,6 +58,29 @@ impl Cluster {
             Decision::FailJob(id, reason) => self.withdraw(id, End::Failed(reason)),
             Decision::FailJobsOn(snapshot, reason) => self.fail_jobs_on(snapshot, &reason),
             Decision::FailLoad(key, error) => self.fail_load(&key, error),
+        }
+    }
+
+    fn suspend(&mut self, run: RunId) {
+        let attempt = self.runs.get(run).expect("it is running");
+        let work = attempt.work.clone();
+        let group = attempt.group.clone();
+        self.runs.stop(run, self.members.roster(), &mut self.cx);
+        match work {
+            Work::Load(key) => {
+                info!(%run, "a load is suspended to make room");
+                let load = self.loads.get_mut(&key);
+                load.was_suspended = true;
+                for &node in group.nodes() {
+                    self.members.roster().send(node, Order::SpillLoad(load.id), &mut self.cx);
+                }
+                self.review_previews();
+            }
+            Work::Export(key) => {
+                info!(%run, "an export is suspended to make room");
+                self.exports.get_mut(&key).expect("it is open").note_suspension();
+            }
+            _ => info!(%run, "a pass is suspended to make room"),
         }
     }
 

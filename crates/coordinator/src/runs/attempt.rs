@@ -103,6 +103,8 @@ pub struct PassProgress {
     pub resumed_from: Option<Object>,
     /// The latest superstep that it has reported.
     pub reached: u64,
+    /// The superstep of the latest checkpoint that it has begun to store.
+    pub saving: u64,
     /// The seconds that it has computed for, each divided among the passes on its layout at the time.
     pub served: f64,
     /// The share of the time for which the first member's cores have lately been busy, with whatever work.
@@ -251,6 +253,10 @@ impl Attempt {
             (Progress::Pass(_), Event::Selected(kept, vertices)) => {
                 return Some(Milestone::Selected(kept, vertices));
             }
+            (Progress::Pass(pass), Event::Saving(superstep)) => {
+                pass.saving = superstep;
+                return None;
+            }
             (Progress::Pass(pass), Event::Busy(share)) => {
                 pass.busy += LATEST_SAMPLE * (share - pass.busy);
                 return None;
@@ -321,6 +327,7 @@ impl PassProgress {
             width,
             resumed_from,
             reached: 0,
+            saving: 0,
             served: 0.0,
             busy: 1.0,
             jobs,

@@ -9,24 +9,27 @@ use std::time::Duration;
 use phantom_api::BatchId;
 
 use super::decision::{Candidate, Decision};
+use super::inheritance::Inheritance;
 use super::queue::{Queue, User};
-use super::suspension::TURN;
+use super::suspension::{SHORTEST_TURN, TURN};
 use super::{exports, loads};
 use crate::runs::Work;
 use crate::view::View;
-use crate::work::Pass;
+use crate::work::{Load, Pass};
 
-/// That of an export, a load, and a user who has nothing running. With a [`TURN`] it is well under a minute.
+/// That of an export, a load, and a user who has nothing running, however often they have waited before.
+/// With a [`TURN`] it is well under a minute.
 const PATIENCE: Duration = Duration::from_secs(30);
 /// That of an interrupted pass whose users all have another running.
 const PATIENCE_OF_A_FURTHER_PASS: Duration = Duration::from_secs(5 * 60);
 /// That of the oldest job of a user who has a pass.
 const PATIENCE_OF_A_FURTHER_JOB: Duration = Duration::from_secs(30 * 60);
-/// A checkpoint may lack some of a pass's work, which short turns would then repeat for ever. So a pass's patience
-/// doubles after so many suspensions, and the turns of the pass that it alternates with grow.
-const SUSPENSIONS_TO_DOUBLE: u32 = 8;
 /// A first turn goes before a further one, unless that is so much later already.
 const HEAD_START: Duration = Duration::from_secs(2 * 60);
+/// A line of users that has not moved for so long has its claims early, if it is too long to be served after [`PATIENCE`].
+const STANDSTILL: Duration = Duration::from_secs(10);
+/// A checkpoint is expected to take at least this long.
+const USUAL_SAVE: Duration = Duration::from_secs(2);
 /// How many of a user's batches age. There are several because the oldest may be unable to run at all.
 const BATCHES_A_USER: usize = 8;
 /// Ages are brought up to date no more often than this.
@@ -45,10 +48,14 @@ pub struct Age {
     pub candidate: Candidate,
     /// Whether it waits for a first turn, as opposed to a further one.
     pub is_first: bool,
-    /// Whether a pass has been suspended for it.
+    /// Whether anything has been suspended for it.
     pub has_made_room: bool,
-    /// When it joined the line.
-    since: Duration,
+    /// Since when other work has been let past its claim.
+    pub backfilled_since: Option<Duration>,
+    /// How long it had waited under earlier leaders. Of that, `waited` counts no more than makes it late.
+    inherited: Duration,
+    /// Whether it has its claim early, because so many wait with it.
+    is_hurried: bool,
     waited: Duration,
     patience: Duration,
 }
@@ -59,8 +66,14 @@ impl Age {
         (self.patience + TURN).saturating_sub(self.waited)
     }
 
+    /// Whether it is promised a turn within a minute.
+    pub fn is_promised(&self) -> bool {
+        self.patience == PATIENCE
+    }
+
     fn urgency(&self) -> Duration {
-        self.waited.saturating_sub(self.patience) + if self.is_first { HEAD_START } else { Duration::ZERO }
+        let head_start = if self.is_first { HEAD_START } else { Duration::ZERO };
+        (self.waited + head_start).saturating_sub(self.patience)
     }
 }
 
@@ -68,6 +81,7 @@ impl Age {
 pub struct Ages {
     waiters: BTreeMap<Waiter, Age>,
     reviewed_at: Duration,
+    inheritance: Option<Inheritance>,
 }
 
 impl Ages {
@@ -79,38 +93,76 @@ impl Ages {
         }
         let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
         // While the first layout is built, or the cluster recovers, everybody waits and nobody is starved.
-        let is_working = view.runs.attempts().any(|it| matches!(it.work, Work::Pass(_) | Work::Export(_)));
-        // A load is never suspended, so one that follows another leaves the passes some time in between.
-        let is_loading = view.runs.attempts().any(|it| matches!(it.work, Work::Load(_)));
-        let earlier = std::mem::take(&mut self.waiters);
+        let is_working = view.runs.attempts().any(|it| !matches!(it.work, Work::Layout(_) | Work::Sum(_)));
+        let inheritance = self.inheritance.get_or_insert_with(|| Inheritance::new(view));
+        let mut earlier = std::mem::take(&mut self.waiters);
         for (waiter, candidate, patience) in waiting(view, queue) {
-            let is_first = match waiter {
+            let is_first = match &waiter {
+                Waiter::User(..) => true,
                 Waiter::Work(Candidate::Job(_) | Candidate::Pass(_)) => false,
-                Waiter::Work(Candidate::Load(_) | Candidate::Export(_)) | Waiter::User(..) => true,
+                Waiter::Work(Candidate::Load(key)) => !view.loads[key].was_suspended,
+                Waiter::Work(Candidate::Export(key)) => {
+                    view.exports.get(key).is_some_and(|it| !it.was_suspended)
+                }
             };
-            let mut age = Age {
-                candidate,
-                is_first,
-                has_made_room: false,
-                since: now,
-                waited: Duration::ZERO,
-                patience,
+            let age = match earlier.remove(&waiter) {
+                Some(age) => {
+                    let waited = age.waited + if is_working { elapsed } else { Duration::ZERO };
+                    Age { candidate, waited, patience, ..age }
+                }
+                None => {
+                    let was_suspended =
+                        matches!(candidate, Candidate::Load(_) | Candidate::Export(_)) && !is_first;
+                    let inherited = if was_suspended {
+                        Duration::ZERO
+                    } else {
+                        inheritance.of(view, &waiter, &candidate)
+                    };
+                    let waited = inherited.min(patience + TURN);
+                    Age {
+                        candidate,
+                        is_first,
+                        has_made_room: false,
+                        backfilled_since: None,
+                        is_hurried: false,
+                        inherited,
+                        waited,
+                        patience,
+                    }
+                }
             };
-            if let Some(earlier) = earlier.get(&waiter) {
-                let ages = is_working && !(is_loading && matches!(age.candidate, Candidate::Load(_)));
-                age.waited = earlier.waited + if ages { elapsed } else { Duration::ZERO };
-                age.has_made_room = earlier.has_made_room;
-                age.since = earlier.since;
-            }
             self.waiters.insert(waiter, age);
         }
     }
 
+    /// Gives a long line of users their claims in time for each to have a turn, which ends with a `save`.
+    pub fn hurry(&mut self, view: View, save: Duration) {
+        let starts = view.running_passes().map(|(_, attempt)| attempt.started_at);
+        if starts.clone().max().is_none_or(|latest| view.cx.now() < latest + STANDSTILL) {
+            return;
+        }
+        let users = self.waiters.keys().filter_map(|waiter| match waiter {
+            Waiter::User(user, _) => Some(user),
+            Waiter::Work(_) => None,
+        });
+        let turns = BTreeSet::from_iter(users).len() / starts.count();
+        let line = (SHORTEST_TURN + save.max(USUAL_SAVE)) * turns as u32;
+        for (waiter, age) in &mut self.waiters {
+            age.is_hurried |=
+                matches!(waiter, Waiter::User(..)) && age.waited > Duration::ZERO && age.slack() <= line;
+        }
+    }
+
+    /// How many are promised a further turn within a minute.
+    pub fn count_returning(&self) -> usize {
+        self.waiters.values().filter(|age| age.is_promised() && !age.is_first).count()
+    }
+
     /// What has run out of patience, the most urgent first.
     pub fn claims(&self) -> Vec<(Waiter, Age)> {
-        let due = self.waiters.iter().filter(|(_, age)| age.waited >= age.patience);
+        let due = self.waiters.iter().filter(|(_, age)| age.waited >= age.patience || age.is_hurried);
         let mut claims: Vec<_> = due.map(|(waiter, age)| (waiter.clone(), age.clone())).collect();
-        claims.sort_by_key(|(_, age)| std::cmp::Reverse(age.urgency()));
+        claims.sort_by_key(|(_, age)| std::cmp::Reverse((age.urgency(), age.inherited)));
         claims
     }
 
@@ -118,20 +170,17 @@ impl Ages {
         self.waiters.entry(waiter.clone()).and_modify(|age| age.has_made_room = true);
     }
 
+    pub fn note_backfill(&mut self, waiter: &Waiter, now: Duration) {
+        self.waiters.entry(waiter.clone()).and_modify(|age| _ = age.backfilled_since.get_or_insert(now));
+    }
+
     /// Ends the waits of all that a decision starts.
-    ///
-    /// A night is one batch of many users, most of whom have nothing running. They take turns in it anyway, and
-    /// suspending its passes for each other would only slow it. So a pass that starts without a claim, for a user
-    /// who stood in its batch's line, starts afresh the waits of those behind her. Whom it overtakes goes on ageing.
-    pub fn note_start(&mut self, view: View, decision: &Decision, is_claimed: bool) {
+    pub fn note_start(&mut self, view: View, decision: &Decision) {
         let started = match decision {
             Decision::StartPass(pass, _) => {
                 let jobs = pass.jobs_by_lane.iter().flatten().map(|&id| &view.tables.jobs[id]);
                 let users: BTreeSet<_> = jobs.clone().map(|job| &job.line.user).collect();
-                let batches: BTreeSet<_> =
-                    jobs.clone().map(|job| job.batch).filter(|_| !is_claimed).collect();
                 let ids: BTreeSet<_> = jobs.map(|job| job.id).collect();
-                batches.into_iter().for_each(|batch| self.advance_line(batch, &users));
                 return self.waiters.retain(|waiter, _| match waiter {
                     Waiter::User(user, _) => !users.contains(user),
                     Waiter::Work(Candidate::Job(id)) => !ids.contains(id),
@@ -145,16 +194,6 @@ impl Ages {
         };
         self.waiters.remove(&Waiter::Work(started));
     }
-
-    fn advance_line(&mut self, batch: BatchId, served: &BTreeSet<&User>) {
-        let places = served.iter().filter_map(|&user| self.waiters.get(&Waiter::User(user.clone(), batch)));
-        let Some(foremost) = places.map(|age| age.since).min() else { return };
-        for (waiter, age) in &mut self.waiters {
-            if matches!(waiter, Waiter::User(_, other) if *other == batch) && age.since >= foremost {
-                (age.waited, age.has_made_room) = (Duration::ZERO, false);
-            }
-        }
-    }
 }
 
 /// Everything that waits, with what is to start for it and with its patience.
@@ -165,18 +204,24 @@ fn waiting(view: View, queue: &Queue) -> Vec<(Waiter, Candidate, Duration)> {
     let suspended: BTreeSet<_> = suspended.map(|job| (&job.line.user, job.batch)).collect();
     let work = |candidate: Candidate, patience| (Waiter::Work(candidate.clone()), candidate, patience);
 
-    let loads = loads::waiting(view).into_iter().map(|load| Candidate::Load(load.key.clone()));
+    // One owner's loads wait for each other, and work on a preview for its load. Neither is kept waiting by others.
+    let is_running = |load: &&Load| view.attempt_at_load(load).is_some();
+    let mut owners = BTreeSet::from_iter(view.loads.iter().filter(is_running).map(|load| &load.user));
+    let is_loaded = |snapshot| view.loads.previewed_as(snapshot).is_none();
+
+    let loads = loads::waiting(view).into_iter().filter(|load| owners.insert(&load.user));
+    let loads = loads.map(|load| Candidate::Load(load.key.clone()));
     let exports = exports::waiting(view).map(|key| Candidate::Export(key.clone()));
     let mut all: Vec<_> = loads.chain(exports).map(|candidate| work(candidate, PATIENCE)).collect();
-    for pass in view.waiting_passes() {
+    for pass in view.waiting_passes().filter(|pass| is_loaded(pass.record.snapshot)) {
         let is_further = users_of(pass).iter().all(|user| running.contains(user));
-        let doubled = PATIENCE * (1 << (pass.suspensions / SUSPENSIONS_TO_DOUBLE).min(6));
-        let patience = if is_further { doubled.max(PATIENCE_OF_A_FURTHER_PASS) } else { doubled };
+        let patience = if is_further { PATIENCE_OF_A_FURTHER_PASS } else { PATIENCE };
         all.push(work(Candidate::Pass(pass.record.id), patience));
     }
     let taken = view.batches_with_their_one_pass();
     for (user, jobs) in queue.in_turn(&BTreeSet::new()) {
-        let mut jobs = jobs.front().filter(|queued| !taken.contains(&queued.batch)).peekable();
+        let jobs = jobs.front().filter(|queued| !taken.contains(&queued.batch) && is_loaded(queued.snapshot));
+        let mut jobs = jobs.peekable();
         all.extend(jobs.peek().map(|oldest| work(Candidate::Job(oldest.id), PATIENCE_OF_A_FURTHER_JOB)));
         if !running.contains(user) {
             let jobs = jobs.filter(|queued| !suspended.contains(&(user, queued.batch)));

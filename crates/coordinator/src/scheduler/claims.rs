@@ -1,21 +1,25 @@
-//! The rule by which every wait ends: whatever waits [ages](super::ages), and then passes are
+//! The rule by which every wait ends: whatever waits [ages](super::ages), and then other work is
 //! [suspended](super::suspension) for it.
 //!
 //! A claim is considered ahead of all other work, and none of the policies that only make a batch quicker applies to it.
-//! What it can still lack is a [`Need`](super::decision::Need). Nothing else starts while room is made for that.
+//! What it can still lack is a [`Need`](super::decision::Need). Nothing else starts while room is made for that,
+//! unless what is in the way will go on for a while anyhow.
 
 use std::time::Duration;
 
 use super::ages::{Age, Waiter};
 use super::decision::{Candidate, Decision, Obstacle, Wait};
-use super::suspension::{SHORTEST_TURN, TURN};
+use super::suspension::{Pressure, SHORTEST_TURN, Step, TURN};
 use super::{Next, Outlooks, Round, Scheduler};
-use crate::runs::Work;
 use crate::view::View;
 
 /// Further turns are given so seldom that saving for them takes about this small a part of the time.
 const TIMES_THE_SAVE: u32 = 10;
 const LONGEST_PAUSE: Duration = Duration::from_secs(5 * 60);
+/// Within so long, all who are promised a further turn should have had one.
+const ROUND: Duration = Duration::from_secs(50);
+/// For that promise, saving may take about this large a part of the time. With more, hardly anything would get done.
+const LEAST_TIMES_THE_SAVE: u32 = 3;
 
 /// What the claims mean for other work.
 #[derive(Default)]
@@ -24,7 +28,7 @@ pub struct Claims {
     pub first: Option<Candidate>,
     /// Whether an export must have a claim of its own to start.
     pub holds_exports: bool,
-    /// Until then no pass is suspended to give anything a further turn.
+    /// Until then nothing is suspended to give anything a further turn.
     paused_until: Duration,
 }
 
@@ -50,22 +54,36 @@ impl Scheduler {
                 Obstacle::Building if age.has_made_room => self.hold_for(candidate),
                 Obstacle::Own(Wait { reason, need: Some(need) })
                 | Obstacle::Snapshot(Wait { reason, need: Some(need) }) => {
-                    let is_late = age.is_first && age.slack().is_zero();
-                    let turn = if is_late { SHORTEST_TURN } else { turn_before(&claims[position + 1..]) };
-                    let victims = self.suspensions.victims(view, &need, turn);
-                    if !victims.is_empty() {
-                        self.reasons.insert(candidate.clone(), reason);
-                        self.hold_for(candidate);
-                        let step = self.suspensions.next_step(view, &victims, turn);
-                        if let Some(Decision::Suspend(..)) = step {
-                            self.ages.note_room_made(waiter);
-                        }
-                        return Next::End(step);
+                    let later = &claims[position + 1..];
+                    let pressure = pressure(age, later, self.suspensions.latest_save);
+                    let victims = self.suspensions.victims(view, &need, pressure);
+                    if victims.is_empty() {
+                        round.claims.insert(waiter.clone());
+                        continue;
                     }
-                    // Loads and exports are waited for, so exports must not follow each other without a gap.
-                    self.claims.holds_exports |=
-                        view.runs.attempts().any(|it| matches!(it.work, Work::Export(_)));
-                    round.claims.insert(waiter.clone());
+                    self.reasons.insert(candidate.clone(), reason);
+                    let decision = match self.suspensions.next_step(view, &victims, pressure) {
+                        Step::Do(decision) => Some(decision),
+                        Step::Hold if pressure.is_late => {
+                            let newcomers = later.iter().filter(|(_, age)| age.is_first).count();
+                            self.suspensions.ask_ahead(view, &need, pressure, newcomers)
+                        }
+                        Step::Hold => None,
+                        Step::Backfill => {
+                            self.ages.note_backfill(waiter, view.cx.now());
+                            round.claims.insert(waiter.clone());
+                            continue;
+                        }
+                    };
+                    self.hold_for(candidate);
+                    if let Some(Decision::Suspend(run)) = decision {
+                        self.ages.note_room_made(waiter);
+                        // A load takes its preview with it, on which the round may have planned.
+                        if view.loads.previewed_as(run).is_some() {
+                            *round = Round::default();
+                        }
+                    }
+                    return Next::End(decision);
                 }
                 _ => drop(round.claims.insert(waiter.clone())),
             }
@@ -95,7 +113,7 @@ impl Scheduler {
             && !age.is_first
             && age.has_made_room
         {
-            let pause = (self.suspensions.latest_save * TIMES_THE_SAVE).min(LONGEST_PAUSE);
+            let pause = pause(self.suspensions.latest_save, self.ages.count_returning());
             self.claims.paused_until = view.cx.now() + pause;
         }
         if let Decision::StartPass(pass, _) = decision
@@ -109,13 +127,31 @@ impl Scheduler {
         {
             held.give_way(view.cx.now());
         }
-        self.ages.note_start(view, decision, true);
+        self.ages.note_start(view, decision);
         self.take_jobs(view, decision, Some(&age.candidate));
     }
 }
 
-/// How long a turn may be, if each of these `later` claims is to have its own in time.
-fn turn_before(later: &[(Waiter, Age)]) -> Duration {
+/// How hard a claim presses, if it and each of the `later` ones is to have its turn in time. Each turn ends with a `save`.
+fn pressure(age: &Age, later: &[(Waiter, Age)], save: Duration) -> Pressure {
     let turns = later.iter().zip(1..).map(|((_, age), turns_before_it)| age.slack() / turns_before_it);
-    turns.fold(TURN, Duration::min).max(SHORTEST_TURN)
+    let turn = turns.min().map_or(TURN, |turn| turn.saturating_sub(save)).clamp(SHORTEST_TURN, TURN);
+    let is_late = age.slack().is_zero();
+    let turn = if is_late && age.is_promised() { SHORTEST_TURN } else { turn };
+    Pressure {
+        turn,
+        is_late: is_late || turn == SHORTEST_TURN,
+        is_first: age.is_first,
+        backfilled_since: age.backfilled_since,
+    }
+}
+
+/// How long a further turn lasts at least, after a `save` that took so long, if so many are promised another.
+fn pause(save: Duration, returning: usize) -> Duration {
+    let thrifty = (save * TIMES_THE_SAVE).min(LONGEST_PAUSE);
+    match ROUND / returning.max(1) as u32 {
+        ROUND => thrifty.min(ROUND),
+        share if share >= save * LEAST_TIMES_THE_SAVE => thrifty.min(share - save),
+        _ => thrifty,
+    }
 }

@@ -45,8 +45,8 @@ pub enum Decision {
     ResumePass(PassId, Grant),
     /// Asks a running pass for a checkpoint, so that it can be suspended.
     AskToSave(PassId),
-    /// Stops this attempt at a pass to make room. The pass resumes later.
-    Suspend(PassId, RunId),
+    /// Stops this attempt at a pass, a load or an export to make room. The work goes on later from what it has kept.
+    Suspend(RunId),
     DropCheckpoint(PassId),
     /// Gives a pass's jobs back to the queue, to start afresh.
     SplitPass(PassId),

@@ -64,6 +64,8 @@ pub(super) fn start(view: View, key: &ExportKey) -> Result<Decision, Verdict> {
 /// What to do about an export that has files to stage, and no attempt.
 pub fn next_step(view: View, export: &Export) -> Step {
     match try_to_start(view, export) {
+        // One that was suspended would have ended without its client.
+        step @ Step::Wait(_, Some(_)) if export.was_suspended => step,
         Step::Wait(reason, _) if view.cx.now() > export.asked_at + ABANDONED => {
             Step::Fail(ErrorKind::Refused.because(format!("the export was given up, because {reason}")))
         }

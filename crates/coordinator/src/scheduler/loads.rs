@@ -1,7 +1,8 @@
 //! Policy for loads: when one starts, where its shards go, how much memory it gets, and which passes need not wait for its end.
 //!
 //! A load spills what does not fit, so it waits for at most half of the memory. Users' loads take no more than
-//! that, and run one at a time, so that they cannot shut jobs out.
+//! that, and neither does one that has been suspended. Users' loads run side by side only by a claim, so that they seldom
+//! shut jobs out.
 
 use phantom_api::{ErrorKind, JobId};
 
@@ -19,7 +20,7 @@ pub fn waiting(view: View<'_>) -> Vec<&Load> {
     loads
 }
 
-pub fn start(view: View, load: &Load) -> Result<Decision, Verdict> {
+pub fn start(view: View, load: &Load, has_claim: bool) -> Result<Decision, Verdict> {
     let members = view.members;
     if let Some(reason) = members.obstacle_to_storing(true) {
         if members.expects_nodes() || members.is_forming() || members.may_regain_a_machine() {
@@ -27,15 +28,19 @@ pub fn start(view: View, load: &Load) -> Result<Decision, Verdict> {
         }
         return Ok(Decision::FailLoad(load.key.clone(), ErrorKind::Refused.because(reason)));
     }
-    let is_running_for_a_user = |other: &Load| other.user.is_some() && view.attempt_at_load(other).is_some();
-    if load.user.is_some() && view.loads.iter().any(is_running_for_a_user) {
-        return Err(Obstacle::Own(Wait::for_time("users' loads run one at a time")).into());
+    let is_ahead = |other: &Load| {
+        other.user.is_some()
+            && (!has_claim || other.user == load.user)
+            && view.attempt_at_load(other).is_some()
+    };
+    if load.user.is_some() && view.loads.iter().any(is_ahead) {
+        return Err(Obstacle::Own(Wait::for_time("it waits for its turn, while another load runs")).into());
     }
 
     let nodes = members.ring().nodes();
     let ample = sizing::ample_for_load(&load.source, nodes.len());
     let least = ample.min(memory::budget(nodes, members.roster()) / 2);
-    let most = if load.user.is_some() { least } else { ample };
+    let most = if load.user.is_some() || load.was_suspended { least } else { ample };
     let bytes = layouts::reclaimable(view, nodes, None).clamp(least, most);
     if !layouts::make_room(view, nodes, bytes, None)? {
         let reason = "it waits for memory that running work holds".into();

@@ -29,6 +29,7 @@ mod drafts;
 pub mod exports;
 mod grouping;
 mod help;
+mod inheritance;
 mod lanes;
 mod layouts;
 mod loads;
@@ -43,6 +44,8 @@ mod reservation;
 mod round;
 mod slots;
 mod suspension;
+mod turns;
+mod victims;
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -166,6 +169,7 @@ impl Scheduler {
             self.snapshot_reasons.clear();
             self.plans.review(view, &self.queue);
             self.ages.review(view, &self.queue);
+            self.ages.hurry(view, self.suspensions.latest_save);
             self.claims.holds_exports = false;
         }
         if self.reservation.as_ref().is_some_and(|reservation| !self.is_waiting(view, &reservation.holder)) {
@@ -190,7 +194,7 @@ impl Scheduler {
 
     fn start_express(&mut self, view: View) -> Option<Decision> {
         let decision = dispatch::express(view, &self.queue).filter(|it| !loads::is_premature(view, it))?;
-        self.ages.note_start(view, &decision, false);
+        self.ages.note_start(view, &decision);
         self.take_jobs(view, &decision, None);
         Some(decision)
     }
@@ -202,7 +206,7 @@ impl Scheduler {
             let outcome = self.consider(view, &candidate, false, &mut outlooks);
             match round.settle(view, &candidate, false, outcome) {
                 Ok(decision) => {
-                    self.ages.note_start(view, &decision, false);
+                    self.ages.note_start(view, &decision);
                     self.take_jobs(view, &decision, Some(&candidate));
                     return Some(decision);
                 }
@@ -292,7 +296,7 @@ impl Scheduler {
         outlooks: &mut Outlooks,
     ) -> Result<Decision, Verdict> {
         match candidate {
-            Candidate::Load(key) => return loads::start(view, &view.loads[key]),
+            Candidate::Load(key) => return loads::start(view, &view.loads[key], has_claim),
             Candidate::Export(key) => return exports::start(view, key),
             Candidate::Pass(_) | Candidate::Job(_) => {}
         }

@@ -8,7 +8,8 @@
 use std::time::Duration;
 
 use super::decision::{Candidate, Decision, Need};
-use super::suspension::{self, Suspensions, TURN};
+use super::suspension::{Pressure, Step, Suspensions};
+use super::victims;
 use crate::view::View;
 
 /// Most waits are over by then, and backfilling would only lengthen them.
@@ -48,14 +49,17 @@ impl Reservation {
     /// Rules on other work, given what the holder still lacks.
     pub fn rule(&mut self, view: View, need: &Need, suspensions: &mut Suspensions) -> Ruling {
         let now = view.cx.now();
-        let mut juniors = suspension::in_the_way(view, need);
-        juniors.retain(|(_, attempt)| attempt.started_at > self.since);
-        if !suspension::is_met_without(view, need, &juniors) {
+        let mut juniors = victims::in_the_way(view, need);
+        juniors.retain(|attempt| attempt.pass().is_some() && attempt.started_at > self.since);
+        if !victims::is_met_without(view, need, &juniors) {
             self.draining_since = None;
             return if self.is_overdue(now) { Ruling::Backfill } else { Ruling::StartNothing };
         }
         let is_grace_over = now >= *self.draining_since.get_or_insert(now) + GRACE;
-        let youngest = juniors.into_iter().rfind(|(_, attempt)| is_grace_over && attempt.is_computing());
-        suspensions.next_step(view, youngest.as_slice(), TURN).map_or(Ruling::StartNothing, Ruling::Preempt)
+        let youngest = juniors.into_iter().rfind(|attempt| is_grace_over && attempt.is_computing());
+        match suspensions.next_step(view, youngest.as_slice(), Pressure::GENTLE) {
+            Step::Do(decision) => Ruling::Preempt(decision),
+            Step::Hold | Step::Backfill => Ruling::StartNothing,
+        }
     }
 }

@@ -1,20 +1,21 @@
-//! Which passes are suspended to meet a need, and when.
+//! When and how the [`victims`] of a need are suspended.
 //!
 //! A pass first has its *turn*. Then it is asked for a checkpoint, and is stopped once it has committed one that is
 //! later than where it began. So each turn takes it forward, and it ends however often it is suspended.
+//!
+//! A load, an export, and a pass that shows no sign of saving go on until the claim is late, and are then stopped with
+//! whatever they have kept. If that is nothing, their [`turns`](super::turns) grow.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use phantom_protocol::RunId;
 
-use super::decision::{Decision, Lack, Need};
-use super::slots;
-use crate::ids::PassId;
+use super::decision::{Decision, Need};
+use super::turns::Turns;
+use super::victims::{self, Reluctance};
 use crate::runs::Attempt;
 use crate::view::View;
-use crate::work::Pass;
 
 /// How long an attempt runs before it may be suspended, unless many wait.
 pub const TURN: Duration = Duration::from_secs(20);
@@ -24,126 +25,192 @@ pub const SHORTEST_TURN: Duration = Duration::from_secs(2);
 const ASK_AGAIN: Duration = Duration::from_secs(1);
 /// A request that has not been repeated for so long is no longer meant.
 const LAPSE: Duration = Duration::from_secs(5);
-/// A pass that has not saved by then is stopped all the same, and keeps the checkpoint that it had. This doubles each
-/// time that it happens, so that even one that cannot save ends.
+/// How long a pass has to show that it is on its way to a checkpoint. One that takes longer to save is *slow*.
+const TIME_TO_ANSWER: Duration = Duration::from_secs(8);
+/// A pass that has not saved by then is stopped whatever it shows, unless it is protected.
 const TIME_TO_SAVE: Duration = Duration::from_secs(2 * 60);
+/// Cores that work for less than this share of the time compute no superstep.
+const IDLE: f64 = 0.02;
 
-pub type Running<'a> = (&'a Pass, &'a Attempt);
+/// How hard a waiting piece of work presses on those in its way.
+#[derive(Clone, Copy)]
+pub struct Pressure {
+    /// How long they may run before they are suspended.
+    pub turn: Duration,
+    /// Whether it, or a claim behind it, can wait no longer.
+    pub is_late: bool,
+    /// Whether it waits for a first turn.
+    pub is_first: bool,
+    /// Since when other work has been let past it, which is therefore never a reason to let more past.
+    pub backfilled_since: Option<Duration>,
+}
 
-/// When an attempt was asked for a checkpoint.
+impl Pressure {
+    /// That of work which has no claim.
+    pub const GENTLE: Self = Self { turn: TURN, is_late: false, is_first: false, backfilled_since: None };
+
+    fn precedes_backfill(self, attempt: &Attempt) -> bool {
+        self.backfilled_since.is_none_or(|since| attempt.started_at < since)
+    }
+
+    fn leaves_its_turn(self, view: View, attempt: &Attempt) -> bool {
+        view.cx.now() < attempt.started_at + self.turn
+    }
+}
+
+/// What to do next about a need's victims.
+pub enum Step {
+    Do(Decision),
+    /// The room will soon be there, and nothing else may take it.
+    Hold,
+    /// A victim will go on for a while, so other work may as well use what is free.
+    Backfill,
+}
+
+/// When an attempt was asked for a checkpoint, and which superstep it had reached.
 struct Request {
     first: Duration,
     latest: Duration,
+    reached: u64,
 }
 
 #[derive(Default)]
 pub struct Suspensions {
     requests: BTreeMap<RunId, Request>,
-    /// How often each pass has been stopped without having saved.
-    overruns: BTreeMap<PassId, u32>,
-    /// How long the pass that was suspended last took to save.
+    turns: Turns,
+    /// How long the pass that was last suspended at a checkpoint took to save it.
     pub latest_save: Duration,
 }
 
 impl Suspensions {
-    /// As few passes as must stop for a need to be met. There are none if stopping passes would not meet it.
-    pub fn victims<'a>(&self, view: View<'a>, need: &Need, turn: Duration) -> Vec<Running<'a>> {
-        let users_of =
-            |pass: &Pass| BTreeSet::from_iter(pass.jobs().map(|job| &view.tables.jobs[job].line.user));
-        let mut passes_by_user = BTreeMap::<_, usize>::new();
-        for user in view.running_passes().flat_map(|(pass, _)| users_of(pass)) {
-            *passes_by_user.entry(user).or_default() += 1;
-        }
-        let mut victims = in_the_way(view, need);
-        if !is_met_without(view, need, &victims) {
-            return Vec::new();
-        }
-        // The first to go are those that are going anyway, then those of the users who have most, and then the oldest.
-        victims.sort_by_cached_key(|&(pass, attempt)| {
-            let is_going = !attempt.is_computing() || self.requests.contains_key(&attempt.run);
-            let passes = users_of(pass).iter().map(|user| passes_by_user[user]).min();
-            (!is_going, Reverse(passes), has_its_turn(view, attempt, turn), attempt.run)
-        });
-        for position in (0..victims.len()).rev() {
-            let spared = victims.remove(position);
-            if !is_met_without(view, need, &victims) {
-                victims.insert(position, spared);
+    pub fn victims<'a>(&self, view: View<'a>, need: &Need, pressure: Pressure) -> Vec<&'a Attempt> {
+        let reluctance = |attempt: &Attempt| match attempt.pass() {
+            _ if self.has_saved(view, attempt) && self.requests.contains_key(&attempt.run) => {
+                Reluctance::Going
             }
-        }
-        victims
+            _ if self.is_protected(view, attempt, pressure) => Reluctance::Protected,
+            _ if self.is_slow(view, attempt) => Reluctance::Slow,
+            _ if !attempt.is_computing() || self.requests.contains_key(&attempt.run) => Reluctance::Going,
+            _ => Reluctance::Quick,
+        };
+        victims::choose(view, need, reluctance, |attempt| pressure.leaves_its_turn(view, attempt))
     }
 
-    /// The next step towards suspending all of these passes, unless that is to wait.
-    pub fn next_step(&mut self, view: View, victims: &[Running], turn: Duration) -> Option<Decision> {
-        let now = view.cx.now();
-        self.requests.retain(|_, request| now < request.latest + LAPSE);
-        self.overruns.retain(|&id, _| view.passes.get(id).is_some());
+    /// The next step towards suspending all of these attempts.
+    pub fn next_step(&mut self, view: View, victims: &[&Attempt], pressure: Pressure) -> Step {
+        self.requests.retain(|_, request| view.cx.now() < request.latest + LAPSE);
+        // A hedge lasts seconds, and the memory that it holds is about to be freed.
+        if !view.members.bypassed().is_empty() {
+            return Step::Hold;
+        }
+        let (slow, quick): (Vec<&Attempt>, Vec<_>) =
+            victims.iter().partition(|attempt| self.is_slow(view, attempt));
+        let (passes, others): (Vec<&Attempt>, Vec<_>) =
+            slow.iter().partition(|attempt| attempt.pass().is_some());
+        // The slow ones go first, and loads last of those, so that nothing is stopped long before its room can be used.
+        if !passes.is_empty() || others.iter().any(|attempt| !self.must_stop(view, attempt, pressure)) {
+            let is_waited_for = |attempt: &&Attempt| {
+                pressure.precedes_backfill(attempt) && !self.must_stop(view, attempt, pressure)
+            };
+            let wait = if slow.iter().any(is_waited_for) { Step::Backfill } else { Step::Hold };
+            return passes.iter().find_map(|pass| self.suspend(view, pass, pressure)).map_or(wait, Step::Do);
+        }
+        // The memory of an express is about to be freed too.
         let is_express = |attempt: &Attempt| attempt.pass().is_some_and(|(_, progress)| progress.is_express);
-        let (early, due): (Vec<Running>, Vec<_>) =
-            victims.iter().partition(|(_, attempt)| has_its_turn(view, attempt, turn));
-        // A hedge lasts seconds, and the memory that it holds is about to be freed. So is that of an express.
-        if !view.members.bypassed().is_empty() || early.iter().any(|(_, attempt)| !is_express(attempt)) {
-            return None;
+        let (early, due): (Vec<&Attempt>, Vec<_>) =
+            quick.iter().partition(|attempt| pressure.leaves_its_turn(view, attempt));
+        if early.iter().any(|attempt| !is_express(attempt)) {
+            return Step::Hold;
         }
-        due.into_iter().find_map(|victim| self.suspend(victim, now))
+        let mut due = others.into_iter().chain(due);
+        due.find_map(|victim| self.suspend(view, victim, pressure)).map_or(Step::Hold, Step::Do)
     }
 
-    fn suspend(&mut self, (pass, attempt): Running, now: Duration) -> Option<Decision> {
-        let (id, progress) = attempt.pass()?;
-        let asked_at = self.requests.get(&attempt.run).map(|request| request.first);
-        let began_at = progress.resumed_from.map_or(0, |checkpoint| checkpoint.number);
-        let has_saved = pass.record.checkpoint.is_some_and(|checkpoint| {
-            let is_recent =
-                checkpoint.number >= progress.reached || asked_at.is_some_and(|at| pass.saved_at >= at);
-            checkpoint.number > began_at && is_recent
-        });
-        let saving_for = now - asked_at.unwrap_or(now);
-        // One that only stores its outputs would have to compute them again.
-        let overruns = self.overruns.entry(id).or_default();
-        let has_overrun = saving_for >= TIME_TO_SAVE * (1 << (*overruns).min(10));
-        if (has_saved && progress.is_computing) || has_overrun {
-            *overruns += u32::from(has_overrun);
-            self.requests.remove(&attempt.run);
-            self.latest_save = saving_for;
-            return Some(Decision::Suspend(id, attempt.run));
+    /// Has up to so many more passes save, beside those that do already, so that a line of claims is served side by side.
+    pub fn ask_ahead(
+        &mut self,
+        view: View,
+        need: &Need,
+        pressure: Pressure,
+        most: usize,
+    ) -> Option<Decision> {
+        let mut passes = victims::in_the_way(view, need);
+        passes.retain(|attempt| attempt.is_computing() && !pressure.leaves_its_turn(view, attempt));
+        let (asked, unasked): (Vec<_>, Vec<_>) =
+            passes.into_iter().partition(|attempt| self.requests.contains_key(&attempt.run));
+        unasked.first().filter(|_| asked.len() <= most).and_then(|attempt| self.ask(view, attempt))
+    }
+
+    fn suspend(&mut self, view: View, attempt: &Attempt, pressure: Pressure) -> Option<Decision> {
+        if self.has_saved(view, attempt) {
+            self.latest_save = self.saving_for(view, attempt);
+        } else if self.must_stop(view, attempt, pressure) {
+            self.turns.note_stop(view, attempt, pressure.is_first);
+        } else {
+            return self.ask(view, attempt);
         }
+        self.requests.remove(&attempt.run);
+        Some(Decision::Suspend(attempt.run))
+    }
+
+    fn ask(&mut self, view: View, attempt: &Attempt) -> Option<Decision> {
+        let now = view.cx.now();
+        let (id, progress) = attempt.pass()?;
         if self.requests.get(&attempt.run).is_some_and(|request| now < request.latest + ASK_AGAIN) {
             return None;
         }
-        self.requests.insert(attempt.run, Request { first: asked_at.unwrap_or(now), latest: now });
+        let first = Request { first: now, latest: now, reached: progress.reached };
+        self.requests.entry(attempt.run).or_insert(first).latest = now;
         Some(Decision::AskToSave(id))
     }
-}
 
-fn has_its_turn(view: View, attempt: &Attempt, turn: Duration) -> bool {
-    view.cx.now() < attempt.started_at + turn
-}
+    /// Whether an attempt at a pass can be stopped with next to no loss.
+    fn has_saved(&self, view: View, attempt: &Attempt) -> bool {
+        let Some((id, progress)) = attempt.pass() else { return false };
+        let pass = &view.passes[id];
+        let asked_at = self.requests.get(&attempt.run).map(|request| request.first);
+        let began_at = progress.resumed_from.map_or(0, |checkpoint| checkpoint.number);
+        // One that only stores its outputs would have to compute them again.
+        progress.is_computing
+            && pass.record.checkpoint.is_some_and(|checkpoint| {
+                let is_recent =
+                    checkpoint.number >= progress.reached || asked_at.is_some_and(|at| pass.saved_at >= at);
+                checkpoint.number > began_at && is_recent
+            })
+    }
 
-/// The passes that run on any of a need's nodes.
-pub fn in_the_way<'a>(view: View<'a>, need: &Need) -> Vec<Running<'a>> {
-    view.running_passes().filter(|(_, attempt)| attempt.group.overlaps(&need.nodes)).collect()
-}
+    /// Whether an attempt is to be stopped without a new checkpoint.
+    fn must_stop(&self, view: View, attempt: &Attempt, pressure: Pressure) -> bool {
+        let is_out_of_time = match attempt.pass() {
+            Some(_) if self.saving_for(view, attempt) >= TIME_TO_SAVE => true,
+            Some(_) => pressure.is_late && self.is_slow(view, attempt) && !self.is_on_its_way(view, attempt),
+            None => pressure.is_late && !pressure.leaves_its_turn(view, attempt),
+        };
+        is_out_of_time && !self.is_protected(view, attempt, pressure)
+    }
 
-/// Whether a need would be met if the `leaving` passes ended, and the layouts that no other uses were dropped.
-pub fn is_met_without(view: View, need: &Need, leaving: &[Running]) -> bool {
-    let mut staying = in_the_way(view, need);
-    staying.retain(|(_, attempt)| leaving.iter().all(|(_, other)| other.run != attempt.run));
-    match need.lack {
-        Lack::Solitude => staying.is_empty(),
-        Lack::Place => {
-            let is_isolated = |job| view.members.crashes().is_isolated(job);
-            !staying.iter().any(|(pass, _)| pass.jobs().any(is_isolated))
-                && slots::has_place(&need.nodes, staying.iter().map(|&(_, attempt)| attempt))
-        }
-        Lack::Memory(bytes) => {
-            let mut ledger = view.runs.ledger().clone();
-            leaving.iter().for_each(|(_, attempt)| ledger.release(&attempt.group, attempt.memory));
-            for layout in view.runs.layouts().filter(|layout| Some(layout.id) != need.layout) {
-                if !staying.iter().any(|(_, attempt)| attempt.layout() == Some(layout.id)) {
-                    ledger.release(&layout.group, layout.memory());
-                }
-            }
-            ledger.free(&need.nodes, view.members.roster()) >= bytes
-        }
+    /// Whether a pass stores a checkpoint or its outputs, or computes the superstep after which it can save others.
+    fn is_on_its_way(&self, view: View, attempt: &Attempt) -> bool {
+        let Some((id, progress)) = attempt.pass() else { return false };
+        let record = &view.passes[id].record;
+        let saved = record.checkpoint.map_or(0, |checkpoint| checkpoint.number);
+        let is_in_one_superstep =
+            self.requests.get(&attempt.run).is_some_and(|request| request.reached == progress.reached);
+        let is_in_long_superstep = is_in_one_superstep && progress.reached > saved && progress.busy >= IDLE;
+        // Nothing that is stored on a preview counts until its load has ended.
+        view.loads.previewed_as(record.snapshot).is_none()
+            && (!progress.is_computing || progress.saving > saved || is_in_long_superstep)
+    }
+
+    fn is_protected(&self, view: View, attempt: &Attempt, pressure: Pressure) -> bool {
+        pressure.precedes_backfill(attempt) && self.turns.protects(view, attempt, pressure.is_first)
+    }
+
+    fn is_slow(&self, view: View, attempt: &Attempt) -> bool {
+        attempt.pass().is_none() || self.saving_for(view, attempt) >= TIME_TO_ANSWER
+    }
+
+    fn saving_for(&self, view: View, attempt: &Attempt) -> Duration {
+        self.requests.get(&attempt.run).map_or(Duration::ZERO, |request| view.cx.now() - request.first)
     }
 }

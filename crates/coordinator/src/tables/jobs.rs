@@ -198,6 +198,7 @@ impl Jobs {
         };
         job.resumed_from.extend(is_restart.then_some(superstep));
         job.started_at.get_or_insert(cx.timestamp());
+        job.turn_at = Some(cx.timestamp());
         set_progress(job, share, |_| (superstep, checkpoint));
         cx.write(job.put());
     }

@@ -220,6 +220,9 @@ pub struct JobRecord {
     #[serde(default)]
     pub moves: u32,
     pub started_at: Option<u64>,
+    /// When its latest attempt began. A new leader tells by this how long it has waited.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub turn_at: Option<u64>,
     pub superstep: u64,
     pub checkpointed_superstep: Option<u64>,
     pub resumed_from: Vec<u64>,
@@ -253,6 +256,7 @@ impl JobRecord {
             split: None,
             moves: 0,
             started_at: None,
+            turn_at: None,
             superstep: 0,
             checkpointed_superstep: None,
             resumed_from: Vec::new(),

@@ -37,6 +37,8 @@ pub struct Export {
     pub asked_at: Duration,
     /// Why it has no attempt.
     pub waiting: Option<String>,
+    /// Whether an attempt at it has been stopped to make room for other work.
+    pub was_suspended: bool,
 }
 
 impl Export {
@@ -52,6 +54,7 @@ impl Export {
             not_before: now,
             asked_at: now,
             waiting: None,
+            was_suspended: false,
         }
     }
 
@@ -72,6 +75,12 @@ impl Export {
     pub fn shares_a_folder_with(&self, plan: &ExportPlan) -> bool {
         let folders: BTreeSet<_> = self.plan.tables.iter().map(|table| &table.folder.path).collect();
         plan.tables.iter().any(|table| folders.contains(&table.folder.path))
+    }
+
+    /// An attempt that was stopped for other work does not count towards giving up.
+    pub fn note_suspension(&mut self) {
+        self.was_suspended = true;
+        self.fruitless_attempts = self.fruitless_attempts.saturating_sub(1);
     }
 
     pub fn note_fault(&mut self, fault: &Fault, now: Duration) {

@@ -45,6 +45,8 @@ pub struct Load {
     /// The columns that each of those jobs names, if it has a filter and was submitted to this leader.
     pub named_columns: BTreeMap<JobId, Vec<usize>>,
     pub preview: Option<Preview>,
+    /// Whether an attempt at it has been stopped to make room for other work.
+    pub was_suspended: bool,
 }
 
 /// The snapshot of an attempt that has stored its topology, while jobs run on it ahead of its commit.
@@ -104,6 +106,7 @@ impl Load {
             is_awaited_by_owner: false,
             named_columns: BTreeMap::new(),
             preview: None,
+            was_suspended: false,
         }
     }
 

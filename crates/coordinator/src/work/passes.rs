@@ -17,8 +17,6 @@ use crate::tables::records::{CheckpointRecord, PassRecord, Record};
 
 pub struct Pass {
     pub record: PassRecord,
-    /// How often it has been suspended to make room for other work.
-    pub suspensions: u32,
     /// Where the scheduler wants it to go on. A running pass that has one stops at its next checkpoint.
     pub destination: Option<LayoutId>,
     /// When this leader last committed a checkpoint of it.
@@ -75,8 +73,7 @@ impl Passes {
     }
 
     pub fn insert(&mut self, record: PassRecord) {
-        self.open
-            .insert(record.id, Pass { record, suspensions: 0, destination: None, saved_at: Duration::ZERO });
+        self.open.insert(record.id, Pass { record, destination: None, saved_at: Duration::ZERO });
     }
 
     /// The pass must have no checkpoint, or it would stay in the catalogue.
@@ -130,10 +127,6 @@ impl Passes {
     /// Calls off the moves to layouts for which `exists` does not hold.
     pub fn retain_destinations(&mut self, exists: impl Fn(LayoutId) -> bool) {
         self.open.values_mut().for_each(|pass| pass.destination = pass.destination.filter(|&to| exists(to)));
-    }
-
-    pub fn note_suspension(&mut self, id: PassId) {
-        self.pass_mut(id).suspensions += 1;
     }
 
     fn pass_mut(&mut self, id: PassId) -> &mut Pass {

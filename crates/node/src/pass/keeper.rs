@@ -132,6 +132,9 @@ impl Keeper for NodeKeeper {
         let run = self.run.clone();
         let routes = self.routes.clone();
         let faults = self.faults.clone();
+        if self.next_progress.is_some() {
+            run.report(Event::Saving(superstep));
+        }
         self.checkpoints_served.store(self.requests.borrow().checkpoints, Relaxed);
         let answered = *self.answered.lock();
         let lookups = self.lookups.clone();

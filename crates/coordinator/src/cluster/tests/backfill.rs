@@ -57,9 +57,9 @@ fn a_backfilled_job_that_does_not_end_makes_room_and_resumes_from_its_checkpoint
 #[test]
 fn an_earlier_job_that_neither_ends_nor_saves_makes_room_all_the_same() {
     let mut rig = backfilled();
-    rig.wait(2 * 60);
+    rig.wait(40);
     assert_eq!(rig.running(), [1, 3]);
-    rig.wait(30);
+    rig.wait(15);
     assert_eq!(rig.running(), [2]);
 }
 
@@ -170,6 +170,8 @@ fn an_idle_layout_is_not_dropped_for_a_job_that_would_not_fit_even_then() {
     rig.begin(&load_request("k", "h", 1000, None)).unwrap();
     rig.submit(vec![large("ann")]);
     rig.submit(vec![large("bob")]);
+    // Ann's pass is in a long superstep, so it is waited for.
+    rig.tell(0, Report::Run(rig.pass().0, Event::Reached(1)));
     rig.wait(60);
     assert_eq!((rig.running(), rig.cluster.runs.layouts().count()), (vec![1], 2));
 }

@@ -1,10 +1,10 @@
-//! Waits that the rule of [`waits`](super::waits) once missed, and those that it still lets last too long.
+//! Waits that the rule of [`waits`](super::waits) once missed.
 
 use super::waits::{PROMISED, endless, large, need, small, with_room, with_room_for_one_large_job};
 use super::working::{ENDLESS, Working};
 use super::*;
 
-fn assert_starts_in_time(working: &mut Working, job: u64) {
+pub(super) fn assert_starts_in_time(working: &mut Working, job: u64) {
     let waited = working.seconds_until(PROMISED, |working| working.rig.job(job).started_at.is_some());
     assert!(waited.is_some(), "the turn is late: {:?}", working.rig.job(job).waiting);
 }
@@ -110,9 +110,7 @@ fn requests_for_ever_other_numbers_of_groups_hold_up_no_other_user() {
 }
 
 #[test]
-#[should_panic(expected = "the turn is late")]
 fn a_job_gets_a_turn_beside_a_long_load() {
-    // This is expected to fail. See journal/bugs/loads-and-exports-never-yield.md.
     let mut working = with_room_for_one_large_job();
     working.rig.loads_hang = true;
     working.rig.begin(&load_request("second", "h", 1000, Some("greedy"))).unwrap();
@@ -121,9 +119,7 @@ fn a_job_gets_a_turn_beside_a_long_load() {
 }
 
 #[test]
-#[should_panic(expected = "the turn is late")]
 fn a_load_gets_a_turn_beside_another_users_long_load() {
-    // This is expected to fail. See journal/bugs/loads-and-exports-never-yield.md.
     let mut working = Working::new(Rig::new(2, None));
     working.rig.loads_hang = true;
     working.rig.begin(&load_request("second", "h", 1000, Some("greedy"))).unwrap();
@@ -133,9 +129,7 @@ fn a_load_gets_a_turn_beside_another_users_long_load() {
 }
 
 #[test]
-#[should_panic(expected = "the turn is late")]
 fn a_job_gets_a_turn_beside_a_long_export() {
-    // This is expected to fail. See journal/bugs/loads-and-exports-never-yield.md.
     let mut working = with_room_for_one_large_job();
     working.submit("g", vec![(small(0, "greedy"), 1)], 0);
     working.work(2);
@@ -145,9 +139,7 @@ fn a_job_gets_a_turn_beside_a_long_export() {
 }
 
 #[test]
-#[should_panic(expected = "the turn is late")]
 fn the_last_of_a_batchs_users_gets_a_turn_in_time() {
-    // This is expected to fail. See journal/bugs/batch-users-wait-in-line.md.
     let mut working = with_room_for_one_large_job();
     let jobs = (0..30).map(|number| (small(number, &format!("user{number}")), 25));
     let last = working.submit("g", jobs.collect(), 0);
@@ -155,21 +147,66 @@ fn the_last_of_a_batchs_users_gets_a_turn_in_time() {
 }
 
 #[test]
-#[should_panic(expected = "the turn is late")]
 fn a_user_whose_pass_has_often_been_suspended_gets_a_turn_in_time() {
-    // This is expected to fail. See journal/bugs/suspended-pass-waits-ever-longer.md.
     let mut working = after_many_suspensions();
     let waited = working.seconds_until(PROMISED, |working| working.rig.running() == [1]);
     assert!(waited.is_some(), "the turn is late");
 }
 
 #[test]
-#[should_panic(expected = "the turn is late")]
 fn a_job_gets_a_turn_beside_a_pass_that_does_not_save() {
-    // This is expected to fail. See journal/bugs/pass-that-does-not-save-holds-on.md.
     let mut working = with_room_for_one_large_job();
     working.saves_nothing = true;
     working.submit("g", vec![(large(0, "greedy"), ENDLESS)], 0);
     let job = working.submit("g", vec![(large(1, "analyst"), 1)], 0);
     assert_starts_in_time(&mut working, job);
+}
+
+#[test]
+fn two_passes_that_are_slow_to_save_each_get_a_turn_within_a_minute_and_that_time() {
+    let mut working = with_room_for_one_large_job();
+    working.saving = 15;
+    working.submit("g", vec![(large(0, "ann"), ENDLESS)], 0);
+    working.submit("g", vec![(large(1, "bob"), ENDLESS)], 0);
+    for job in [2, 1].repeat(10) {
+        assert!(working.seconds_until(60 + 15, |working| working.rig.running() == [job]).is_some());
+    }
+}
+
+#[test]
+fn leaders_that_keep_changing_put_off_no_turn() {
+    let mut working = with_room_for_one_large_job();
+    working.submit("g", vec![(small(0, "analyst"), 1)], 0);
+    working.work(2);
+    working.submit("g", vec![(large(0, "greedy"), ENDLESS)], 0);
+    let job = working.submit("g", vec![(large(1, "analyst"), 1)], 0);
+    let export = working.begin_export("exporter", 1, 1);
+    let load = working.begin_load("loader", 1, 1);
+    for _ in 0..4 {
+        working.work(15);
+        working.hand_over();
+    }
+    assert_eq!(working.rig.job(job).state, JobState::Done);
+    assert!(working.errands[export].has_ended && working.errands[load].has_ended);
+}
+
+/// So many users have a job in one batch that needs all the memory. Says whether each gets a turn in time.
+fn all_get_a_turn_in_time(users: usize) -> bool {
+    let mut working = with_room_for_one_large_job();
+    let jobs = (0..users).map(|number| (large(number, &format!("user{number}")), ENDLESS));
+    let last = working.submit("g", jobs.collect(), 0);
+    working.work(PROMISED);
+    (1..=last).all(|job| working.rig.job(job).started_at.is_some())
+}
+
+#[test]
+fn a_long_line_of_users_has_its_claims_early_enough_for_the_last() {
+    assert!(all_get_a_turn_in_time(14));
+}
+
+#[test]
+#[should_panic(expected = "the turn is late")]
+fn so_has_one_whose_checkpoints_alone_take_more_than_a_minute() {
+    // This is expected to fail. See journal/bugs/turns-that-no-minute-holds.md.
+    assert!(all_get_a_turn_in_time(40), "the turn is late");
 }

@@ -1,9 +1,6 @@
-//! Every wait ends: each reason to wait that has starved somebody, and then all of them under random events.
+//! Every wait ends: each reason to wait that has starved somebody. [`crowd`](super::crowd) has them all at once.
 
 use phantom_protocol::memory::Shares;
-use rand::rngs::SmallRng;
-use rand::seq::{IndexedRandom, IteratorRandom};
-use rand::{Rng, SeedableRng};
 
 use super::working::{ENDLESS, SAVING, Working};
 use super::*;
@@ -20,7 +17,7 @@ pub(super) fn large(number: usize, user: &str) -> Value {
     json!({"user": user, "algorithm": "betweenness", "samples": 16, "seed": number})
 }
 
-fn ranks(number: usize, user: &str, iterations: u64) -> Value {
+pub(super) fn ranks(number: usize, user: &str, iterations: u64) -> Value {
     json!({"user": user, "algorithm": "pagerank", "iterations": iterations, "sources": [number]})
 }
 
@@ -169,133 +166,23 @@ fn a_users_further_job_gets_a_turn_beside_their_own_endless_one_in_the_end() {
     assert!(matches!(working.seconds_until_done(job, 31 * 60), Some(1800..)));
 }
 
-#[test]
-fn a_night_of_many_users_whose_passes_keep_ending_suspends_none() {
+/// Runs 40 users' jobs of one `length` in one batch, in memory for a few. Returns its seconds, and how often jobs resumed.
+fn night(length: u64) -> (u64, usize) {
     let mut working = with_room_for_one_large_job();
-    let last =
-        working.submit("g", (0..40).map(|number| (small(number, &format!("user{number}")), 25)).collect(), 0);
-    working.seconds_until(1000, |working| working.rig.passes.is_empty()).unwrap();
-    for job in (1..=last).map(|job| working.rig.job(job)) {
-        assert_eq!((job.state, job.resumed_from), (JobState::Done, vec![]));
-    }
+    let jobs = (0..40).map(|number| (small(number, &format!("user{number}")), length));
+    let last = working.submit("g", jobs.collect(), 0);
+    let seconds = working.seconds_until(1000, |working| working.rig.passes.is_empty()).unwrap();
+    assert!((1..=last).all(|job| working.rig.job(job).state == JobState::Done));
+    (seconds, (1..=last).map(|job| working.rig.job(job).resumed_from.len()).sum())
 }
 
-/// What a user with nothing running has asked for.
-enum Visit {
-    Job(u64),
-    Export(crate::ids::ExportKey),
-}
-
-/// Greedy users, a user with one long job, and visitors, on a cluster of random size.
-struct Crowd {
-    working: Working,
-    random: SmallRng,
-    jobs: usize,
-    visits: Vec<(Visit, Duration)>,
-}
-
-impl Crowd {
-    fn new(seed: u64) -> Self {
-        let mut random = SmallRng::seed_from_u64(seed);
-        let room = need(large(0, "a")) * [2, 3, 5, 12, 1000].choose(&mut random).unwrap() / 2;
-        let mut working = with_room(random.random_range(1..=6), room);
-        working.rig.begin(&load_request("second", "h", 1000, None)).unwrap();
-        working.submit("g", vec![(small(0, "exporter"), 1)], 0);
-        working.work(5);
-        Self { working, random, jobs: 0, visits: Vec::new() }
-    }
-
-    fn submit(&mut self, user: &str, count: usize, length: u64) -> u64 {
-        let kind = self.random.random_range(0..3);
-        let job = |number| match kind {
-            0 => (small(number, user), length),
-            1 => (large(number, user), length),
-            _ => (ranks(number, user, length.min(1_000_000_000)), length),
-        };
-        let jobs = (self.jobs + 1..=self.jobs + count).map(job).collect();
-        self.jobs += count;
-        let groups = *[0, 0, 0, 1, 2, 3, 6].choose(&mut self.random).unwrap();
-        self.working.submit(["g", "h"].choose(&mut self.random).unwrap(), jobs, groups)
-    }
-
-    fn disturb(&mut self) {
-        let now = self.working.rig.now;
-        let user = *["ann", "bob", "eve"].choose(&mut self.random).unwrap();
-        let is_greedy = |job: &JobStatus| job.user.as_deref() == Some(user);
-        match self.random.random_range(0..120) {
-            0..3 if self.working.rig.cluster.tables.jobs.open().count() < 60 => {
-                let count = self.random.random_range(1..20);
-                let length = *[5, 100, ENDLESS, ENDLESS].choose(&mut self.random).unwrap();
-                self.submit(user, count, length);
-            }
-            3..5 if self.visits.len() < 2 => {
-                let length = self.random.random_range(1..40);
-                let job = self.submit(&format!("visitor{}", self.jobs), 1, length);
-                self.visits.push((Visit::Job(job), now));
-            }
-            5 if self.visits.len() < 2 => self.visits.push((Visit::Export(self.working.export()), now)),
-            6 | 7 => {
-                let jobs = self.working.rig.cluster.job_statuses().into_iter().filter(is_greedy);
-                let Some(job) = jobs.choose(&mut self.random) else { return };
-                self.working.rig.act(|cluster| cluster.cancel(job.id)).unwrap();
-            }
-            // A pass overruns its memory, so that its jobs must run alone.
-            8 if self.random.random_ratio(1, 3) => {
-                let rig = &mut self.working.rig;
-                let is_theirs = |order: &Pass| order.jobs.iter().all(|job| job.user.as_deref() == Some(user));
-                let members =
-                    rig.passes.iter().flat_map(|(&run, orders)| orders.iter().map(move |it| (run, it)));
-                let theirs = members.filter(|(_, (_, order))| is_theirs(order));
-                let Some((run, (&node, _))) = theirs.choose(&mut self.random) else { return };
-                rig.tell(node, Report::Run(run, Event::Failed(Fault::OutOfMemory("too much".into()))));
-            }
-            _ => {}
-        }
-    }
-
-    /// Forgets the visits that have had their turn, and fails if another has waited too long.
-    fn check_visits(&mut self) -> Result<(), String> {
-        let Self { working, visits, .. } = self;
-        visits.retain(|(visit, _)| match visit {
-            Visit::Job(job) => working.rig.job(*job).started_at.is_none(),
-            Visit::Export(key) => !working.end_export(key),
-        });
-        match visits.iter().find(|&&(_, since)| (working.rig.now - since).as_secs() > PROMISED) {
-            Some((Visit::Job(job), _)) => Err(format!("job {job} waits: {:?}", working.rig.job(*job))),
-            Some((Visit::Export(_), _)) => Err("an export waits".into()),
-            None => Ok(()),
-        }
-    }
-
-    /// Runs until a long job, which is submitted once the cluster is full, has ended.
-    fn run(mut self) -> Result<(), String> {
-        const LENGTH: u64 = 120;
-        let mut long = None;
-        for second in 0..40 * LENGTH {
-            self.disturb();
-            self.working.work(1);
-            self.check_visits()?;
-            if second == 200 {
-                long = Some(self.submit("patient", 1, LENGTH));
-                self.visits.push((Visit::Job(long.unwrap()), self.working.rig.now));
-            }
-            let Some(job) = long.map(|job| self.working.rig.job(job)) else { continue };
-            if job.state == JobState::Done {
-                let has_advanced = [0].iter().chain(&job.resumed_from).is_sorted_by(|a, b| a < b);
-                return has_advanced
-                    .then_some(())
-                    .ok_or(format!("the long job has lost a turn's work: {job:?}"));
-            }
-        }
-        Err(format!("the long job has not ended: {:?}", self.working.rig.job(long.unwrap())))
-    }
-}
-
-/// `SEEDS` says how many seeds to try.
 #[test]
-fn under_random_events_every_visitor_gets_a_turn_in_time_and_a_suspended_job_ends() {
-    let seeds = std::env::var("SEEDS").map_or(24, |count| count.parse().unwrap());
-    let failure = |seed| Crowd::new(seed).run().err().map(|reason| format!("seed {seed}: {reason}"));
-    let failures: Vec<_> = (0..seeds).filter_map(failure).collect();
-    assert!(failures.is_empty(), "{}", failures.join("\n"));
+fn a_night_whose_users_all_have_a_turn_in_time_suspends_nothing() {
+    assert_eq!(night(3).1, 0);
+}
+
+#[test]
+fn a_night_that_suspends_passes_for_its_users_takes_little_longer() {
+    let (seconds, resumptions) = night(25);
+    assert!(seconds <= 160, "{seconds} s, with {resumptions} resumptions");
 }

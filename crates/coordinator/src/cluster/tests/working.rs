@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use phantom_protocol::ExportFile;
 
+use super::errands::Errand;
 use super::*;
 use crate::ids::ExportKey;
 use crate::runs::Work;
 
-/// The seconds from a request for a checkpoint until the checkpoint is stored.
+/// What [`Working::saving`] usually is.
 pub const SAVING: u64 = 2;
 pub const ENDLESS: u64 = u64::MAX;
 
@@ -22,8 +23,11 @@ struct Attempt {
 
 pub struct Working {
     pub rig: Rig,
-    /// Whether passes are deaf to requests for checkpoints, as they are within one long superstep.
+    /// Whether passes are deaf to requests for checkpoints, although their supersteps go on.
     pub saves_nothing: bool,
+    /// The seconds from a request for a checkpoint until the checkpoint is stored.
+    pub saving: u64,
+    pub errands: Vec<Errand>,
     /// By name, how many supersteps each job takes.
     lengths: BTreeMap<String, u64>,
     attempts: BTreeMap<RunId, Attempt>,
@@ -31,7 +35,14 @@ pub struct Working {
 
 impl Working {
     pub fn new(rig: Rig) -> Self {
-        Self { rig, saves_nothing: false, lengths: BTreeMap::new(), attempts: BTreeMap::new() }
+        Self {
+            rig,
+            saves_nothing: false,
+            saving: SAVING,
+            errands: Vec::new(),
+            lengths: BTreeMap::new(),
+            attempts: BTreeMap::new(),
+        }
     }
 
     /// Submits a batch of jobs that take so many supersteps, for so many groups. Returns the id of the last.
@@ -88,6 +99,7 @@ impl Working {
             (0..2).for_each(|_| self.rig.tick_after(Duration::from_millis(500)));
             let asked = BTreeSet::from_iter(std::mem::take(&mut self.rig.asked_to_save));
             runs.into_iter().for_each(|run| self.take_superstep(run, asked.contains(&run)));
+            self.errands.iter_mut().for_each(|errand| errand.take_step(&mut self.rig));
             self.attempts.retain(|run, _| self.rig.passes.contains_key(run));
             while let Some((run, orders)) = self.rig.sums.pop_first() {
                 for (node, order) in orders {
@@ -99,7 +111,7 @@ impl Working {
     }
 
     fn take_superstep(&mut self, run: RunId, is_asked_to_save: bool) {
-        let Self { rig, saves_nothing, lengths, attempts } = self;
+        let Self { rig, saves_nothing, saving, lengths, attempts, .. } = self;
         let Some(orders) = rig.passes.get(&run).cloned() else { return };
         let (&first, order) = orders.first_key_value().unwrap();
         let superstep = order.resume.map_or(0, |checkpoint| checkpoint.number);
@@ -113,9 +125,10 @@ impl Working {
         let ended: Vec<_> =
             open.filter(|&lane| lengths[&order.jobs[lane].name] <= attempt.superstep).collect();
         ended.iter().for_each(|&lane| attempt.answered.insert(lane));
-        let saved = attempt.saving.take_if(|(superstep, _)| attempt.superstep >= *superstep + SAVING - 1);
+        let saved = attempt.saving.take_if(|(superstep, _)| attempt.superstep >= *superstep + *saving - 1);
         if is_asked_to_save && !*saves_nothing && attempt.saving.is_none() {
             attempt.saving = Some((attempt.superstep, attempt.answered));
+            rig.tell(first, Report::Run(run, Event::Saving(attempt.superstep)));
         }
         for (&node, order) in &orders {
             if !ended.is_empty() {

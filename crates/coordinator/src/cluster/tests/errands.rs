@@ -1,0 +1,137 @@
+//! Loads and exports that go on by themselves beside the passes of a [`Working`] rig, with clients that follow the leader.
+
+use std::sync::Arc;
+
+use phantom_protocol::ExportFile;
+
+use super::working::Working;
+use super::*;
+use crate::ids::{ExportKey, LoadKey};
+use crate::runs::Work;
+
+/// A load or an export. Each of its steps takes a second.
+pub struct Errand {
+    work: Work,
+    name: String,
+    user: String,
+    /// How many steps there are, and after which of them all that was done is kept for the next attempt.
+    steps: u64,
+    is_kept: Box<dyn Fn(u64) -> bool>,
+    kept: u64,
+    /// The latest attempt, and the step that it has reached.
+    attempt: Option<(RunId, u64)>,
+    pub attempts: u32,
+    pub has_ended: bool,
+}
+
+impl Working {
+    /// Begins a load that keeps what it has done while `reading`, and nothing of the `rest`. Returns its number.
+    pub fn begin_load(&mut self, user: &str, reading: u64, rest: u64) -> usize {
+        self.rig.loads_hang = true;
+        let name = format!("load{}", self.errands.len());
+        let work = Work::Load(LoadKey::from(name.as_str()));
+        self.begin(work, name, user, reading + rest, Box::new(move |step| step <= reading))
+    }
+
+    /// Begins to export the result of job 1 in so many files, of so many steps each. Returns its number.
+    pub fn begin_export(&mut self, user: &str, files: u64, each: u64) -> usize {
+        let name = format!("/out/errand{}", self.errands.len());
+        let work = Work::Export(ExportKey(name.as_str().into()));
+        self.begin(work, name, user, files * each, Box::new(move |step| step % each == 0))
+    }
+
+    fn begin(
+        &mut self,
+        work: Work,
+        name: String,
+        user: &str,
+        steps: u64,
+        is_kept: Box<dyn Fn(u64) -> bool>,
+    ) -> usize {
+        let user = user.into();
+        let errand = Errand {
+            work,
+            name,
+            user,
+            steps,
+            is_kept,
+            kept: 0,
+            attempt: None,
+            attempts: 0,
+            has_ended: false,
+        };
+        errand.ask(&mut self.rig);
+        self.errands.push(errand);
+        self.errands.len() - 1
+    }
+
+    /// A new leader takes over. The nodes forget their loads, and the clients ask again.
+    pub fn hand_over(&mut self) {
+        self.rig.hand_over();
+        self.rig.tick_after(Duration::from_millis(200));
+        for errand in self.errands.iter_mut().filter(|errand| !errand.has_ended) {
+            if let Work::Load(_) = errand.work {
+                errand.kept = 0;
+            }
+            errand.ask(&mut self.rig);
+        }
+    }
+}
+
+impl Errand {
+    fn ask(&self, rig: &mut Rig) {
+        let Work::Export(key) = &self.work else {
+            let request = load_request(&self.name, &self.name, 1000, Some(&self.user));
+            let planned = crate::source::plan(request.load.source.clone()).unwrap();
+            return rig.act(|cluster| cluster.begin_load(&request, planned, Mirroring::Partial)).unwrap();
+        };
+        let request =
+            api::ExportRequest { jobs: vec![JobId(1)], to: self.name.clone(), ..Default::default() };
+        let subject = crate::queries::results::export_subject(rig.cluster.view(), &request).unwrap();
+        let plan = Arc::new(crate::export_plan::plan(&request, subject, config().algorithms).unwrap());
+        let files = (self.kept + 1..=self.steps).filter(|&step| (self.is_kept)(step)).map(file).collect();
+        rig.act(|cluster| cluster.begin_export(key, &request, plan)).unwrap();
+        rig.act(|cluster| cluster.note_export_prepared(key, files));
+    }
+
+    pub fn take_step(&mut self, rig: &mut Rig) {
+        if let Work::Export(key) = &self.work {
+            rig.cluster.follow_export(key);
+            assert!(
+                !matches!(rig.cluster.exports.staging_outcome(key), Some(Err(_))),
+                "the export has failed"
+            );
+        }
+        let Some(run) = rig.cluster.runs.attempt_at(&self.work).map(|attempt| attempt.run) else { return };
+        let earlier = self.attempt.filter(|&(other, _)| other == run);
+        let step = earlier.map_or(self.kept, |(_, step)| step) + 1;
+        self.attempts += u32::from(earlier.is_none());
+        self.attempt = Some((run, step));
+        self.has_ended = step == self.steps;
+        if (self.is_kept)(step) {
+            self.kept = step;
+        }
+        let first = rig.cluster.runs.get(run).unwrap().group.nodes()[0];
+        let first = (0..rig.sessions.len())
+            .find(|&node| rig.cluster.members.roster().at(&address(node)) == Some(first));
+        let event = match &self.work {
+            Work::Export(key) if self.has_ended => return rig.act(|cluster| cluster.end_export(key, Ok(()))),
+            Work::Export(_) if self.kept == step => Event::Staged(file(step)),
+            Work::Export(_) => return,
+            _ if self.has_ended => {
+                for (node, load) in rig.loads.remove(&run).unwrap() {
+                    let report = rig.finish_load(run, &load);
+                    rig.tell(node, report);
+                }
+                return;
+            }
+            _ => Event::Loading(step as f64 / self.steps as f64),
+        };
+        rig.tell(first.unwrap(), Report::Run(run, event));
+    }
+}
+
+/// The file that is staged at a step.
+fn file(step: u64) -> ExportFile {
+    ExportFile { table: 0, shard: step as u32 }
+}

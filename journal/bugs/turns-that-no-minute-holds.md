@@ -1,0 +1,24 @@
+# Some turns cannot be had within a minute
+
+**State:** open.
+
+**How it showed.** In the state machine, in two ways. Of 40 users whose jobs each need all the memory, the last have no turn within a minute. And beside a load
+of 500 s that keeps nothing, visitors who need all the memory have their turns in time at first, and then wait for minutes.
+
+**Cause.** In both, [the two promises](every-wait-ends.md) exclude each other.
+
+*The line.* If no two of N users' jobs fit together, their turns follow one another. A turn that is of any use ends with a checkpoint, which takes s seconds, so the
+last begins no sooner than after (N − 1) × s. That passes a minute plus s for any N over 2 + 60 / s, whatever the schedule.
+
+*Work that keeps nothing.* Suppose that work needs T seconds on end before it has anything to keep, and that a job which does not fit beside it comes just after each of its
+starts. Either it is stopped every time and never ends, or one such job waits for nearly T. That is the time that it takes to save, but it is not bounded.
+
+**What was tried.** All that comes before those bounds is mended: [the line](batch-users-wait-in-line.md), [loads and exports](loads-and-exports-never-yield.md) and
+[passes](pass-that-does-not-save-holds-on.md). With s = 2 the scheduler serves 14 users in time where the bound allows 32, because a turn computes for at least 2 s, and a
+line must stand still for 10 s first. Without those, every night in scarce memory would begin by suspending its passes. Work that keeps nothing yields to three first turns,
+and its turns grow only by doubling. A load keeps what it has read, and saving its later steps would shorten T but not bound it.
+
+**Test.** `crates/coordinator/src/cluster/tests/holdups.rs`, `so_has_one_whose_checkpoints_alone_take_more_than_a_minute`, and in `yielding.rs`
+`a_load_that_keeps_nothing_ends_although_every_visitor_gets_a_turn_in_time`, which are expected to fail.
+
+**Cost.** Only time. More memory ends both, and the operator can cancel a load.
