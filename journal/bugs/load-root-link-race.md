@@ -8,11 +8,12 @@ and 11 of 80 such loads read that file.
 **Cause.** The server resolved the links once, and the leader and the nodes then went by the paths.
 
 **Fix.** The roots go with a user's load. The plan binds each file to the root that holds it, and every process that opens the
-file asks the kernel where the open file lies before it reads a byte. The listing still follows links, so an error may show the
-name of a file outside the roots.
+file asks the kernel where the open file lies before it reads a byte. The listing asks the same of each folder, so that no error
+shows the name of a file outside the roots.
 
 **Test.** `crates/io/tests/tables/folders.rs`, `a_link_that_is_planted_before_or_after_the_plan_leads_no_read_out_of_the_roots`.
 It fails if no roots are given, as none were before. The same 80 loads now read the private file in none.
+`no_error_shows_a_name_that_lies_outside_the_roots` shows the name without roots, and none with them.
 
 **Cost.** Users' loads need `/proc`. Each file in a plan names its root. A node's own copy of a file must lie inside the root too.
 

@@ -4,9 +4,13 @@
 //! that mark a folder as more than a set of files. Only then are the hidden names left out.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
+use std::ffi::OsString;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use rustix::fs::{Mode, OFlags};
 
 use crate::tables::file::{File, OUTSIDE};
 use crate::tables::{Error, lake, s3, unfinished};
@@ -17,9 +21,11 @@ const DEEPEST_FOLDER: usize = 32;
 /// How many of a table's paths may lead to one folder, which is listed for each. Paths that nest need fewer.
 const MOST_WALKS: usize = 2 * DEEPEST_FOLDER;
 
-/// The folders that have been listed, by their inodes.
+/// The folders that have been listed, by their inodes, and those that may be.
 #[derive(Default)]
 struct Walked {
+    /// If these are given, no folder outside them is listed, since an error might show the names in it.
+    roots: Option<Vec<PathBuf>>,
     /// For the current path.
     now: BTreeSet<(u64, u64)>,
     /// For how many paths in all.
@@ -31,13 +37,14 @@ struct Walked {
 pub fn list(paths: &[String], roots: Option<&[String]>) -> Result<Vec<File>, Error> {
     let mut seen = BTreeSet::new();
     let mut files = Vec::new();
-    let mut walked = Walked::default();
+    let roots = roots.map(|roots| Vec::from_iter(roots.iter().flat_map(fs::canonicalize)));
+    let mut walked = Walked { roots, ..Walked::default() };
     // As a `Path`, each is the same with more slashes and dots.
     let mut listed = BTreeSet::new();
     for path in paths.iter().filter(|&path| listed.insert(Path::new(path))) {
         let mut found = list_one(path, &mut walked)?;
         found.retain(|file| seen.insert(identity(file)));
-        if let Some(roots) = roots.filter(|_| !s3::is_s3(path)) {
+        if let Some(roots) = walked.roots.as_ref().filter(|_| !s3::is_s3(path)) {
             confine(&mut found, roots).ok_or_else(|| Error::at(path, OUTSIDE))?;
         }
         files.append(&mut found);
@@ -45,8 +52,7 @@ pub fn list(paths: &[String], roots: Option<&[String]>) -> Result<Vec<File>, Err
     Ok(files)
 }
 
-fn confine(files: &mut [File], roots: &[String]) -> Option<()> {
-    let roots = Vec::from_iter(roots.iter().flat_map(fs::canonicalize));
+fn confine(files: &mut [File], roots: &[PathBuf]) -> Option<()> {
     for file in files {
         let resolved = fs::canonicalize(&file.path).ok()?;
         file.root = Some(roots.iter().find(|root| resolved.starts_with(root))?.to_str()?.to_owned());
@@ -116,8 +122,7 @@ fn walk(path: &str, depth: usize, walked: &mut Walked, files: &mut Vec<File>) ->
         return Err(Error::at(path, "folders are nested too deeply here; do their links form a loop?"));
     }
     // In order, so that a folder with two names is always listed under the same one.
-    let names = fs::read_dir(path).map_err(failed)?.map(|entry| Ok(entry?.file_name()));
-    for name in names.collect::<Result<BTreeSet<_>, _>>().map_err(failed)? {
+    for name in names_in(path, walked.roots.as_deref()).map_err(failed)? {
         let child = Path::new(path).join(&name).to_string_lossy().into_owned();
         if is_hidden(&name.to_string_lossy()) {
             files.push(File::unpinned(child, 0));
@@ -135,4 +140,19 @@ fn walk(path: &str, depth: usize, walked: &mut Walked, files: &mut Vec<File>) ->
         ));
     }
     Ok(())
+}
+
+/// The names in a folder, which must lie in one of `roots` if they are given. The kernel says where the open folder lies,
+/// so no link that comes or goes meanwhile can mislead the check.
+fn names_in(path: &str, roots: Option<&[PathBuf]>) -> io::Result<BTreeSet<OsString>> {
+    let names = |path: &str| fs::read_dir(path)?.map(|entry| Ok(entry?.file_name())).collect();
+    let Some(roots) = roots else { return names(path) };
+    let folder = rustix::fs::open(path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
+    let handle = format!("/proc/self/fd/{}", folder.as_raw_fd());
+    let place = fs::read_link(&handle)?;
+    if roots.iter().any(|root| place.starts_with(root)) {
+        names(&handle)
+    } else {
+        Err(io::Error::other(OUTSIDE))
+    }
 }

@@ -134,6 +134,16 @@ fn a_link_that_is_planted_before_or_after_the_plan_leads_no_read_out_of_the_root
 }
 
 #[test]
+fn no_error_shows_a_name_that_lies_outside_the_roots() {
+    let files = Files::new(&[("open/e/a.csv", b"1,2"), ("private/secret/_temporary/0", b"")]);
+    std::os::unix::fs::symlink(files.path("private"), files.path("open/e/link")).unwrap();
+    let input = Input { edges: vec![files.path("open/e")], ..Input::default() };
+    assert_refused(&input, "secret");
+    let error = rows(&Input { roots: Some(vec![files.path("open")]), ..input }).unwrap_err().to_string();
+    assert!(error.contains("out of the roots") && !error.contains("secret"), "{error}");
+}
+
+#[test]
 fn a_plan_does_not_grow_with_the_names_in_files_that_differ() {
     let long = "n".repeat(10_000);
     let edges = (0..100).map(|number| (format!("e/{number}"), format!("src,dst,{long}{number}\n1,2,3")));
