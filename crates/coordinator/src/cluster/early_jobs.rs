@@ -198,6 +198,18 @@ impl Cluster {
         }
     }
 
+    /// Has the jobs that use this one, which has no result, fail now and not when their load ends. A rerun of their batch
+    /// would otherwise leave them out.
+    pub(super) fn wake_early_dependants(&mut self, id: JobId) {
+        let jobs = &self.tables.jobs;
+        let early = Vec::from_iter(jobs.dependants(id).filter(|&dependant| jobs[dependant].awaits_load));
+        for dependant in early {
+            if let Ok(job) = self.parsed.job(&self.tables.jobs[dependant]) {
+                self.dependants.insert(dependant, job);
+            }
+        }
+    }
+
     pub(super) fn fail_early_jobs(&mut self, key: &LoadKey, error: &Error) {
         self.drop_preview(key);
         for id in self.early_jobs(&self.loads[key]) {
@@ -215,6 +227,7 @@ impl Cluster {
         if self.awaits_loads_since.take_if(|since| self.cx.now() >= *since + ASKED_AGAIN_WITHIN).is_none() {
             return;
         }
+        self.loads.new_term = None;
         let jobs = &self.tables.jobs;
         let is_forgotten = |job: &&JobRecord| {
             job.awaits_load && !self.loads.iter().any(|load| load.serves(jobs.batch_of(job)))

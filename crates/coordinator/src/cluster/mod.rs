@@ -117,7 +117,7 @@ impl Cluster {
             ),
             witnesses: Witnesses::default(),
             replication: Replication::default(),
-            loads: Loads::default(),
+            loads: Loads::new(term),
             passes: Passes::default(),
             parsed: Parsed::default(),
             dependants: Dependants::default(),

@@ -229,6 +229,9 @@ impl Cluster {
         self.parsed.forget(id);
         self.dependants.remove(id);
         self.dependants.wake(self.tables.jobs.dependants(id));
+        if self.tables.jobs[id].output().is_none() {
+            self.wake_early_dependants(id);
+        }
     }
 
     /// Deletes a job that has ended, and whatever only it needed. Returns its batch.

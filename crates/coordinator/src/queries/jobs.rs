@@ -140,7 +140,8 @@ pub fn prepare_rerun(view: View, id: JobId, ended_at: Option<u64>) -> Result<Opt
     let batch = view.tables.jobs.batch_of(job);
     let snapshot = view.tables.snapshots.meant_by(job.snapshot, &batch.graph);
     let is_of_use = snapshot.as_ref().is_ok_and(|snapshot| !view.replication.lacks_shards(snapshot.id()));
-    if !is_of_use && view.loads.named(&batch.graph).is_some() {
+    let may_be_loading = job.awaits_load && view.loads.may_return(job.snapshot);
+    if !is_of_use && (may_be_loading || view.loads.named(&batch.graph).is_some()) {
         let reason =
             format!("the snapshot {} is being loaded; rerun the job when that has ended", batch.graph);
         return Err(ErrorKind::Busy.because(reason));

@@ -12,7 +12,7 @@ use phantom_api::{Error, Graph, JobId, Property};
 use phantom_format::columns::Field;
 use phantom_ingest::{Source, Summary};
 use phantom_layout::Mirroring;
-use phantom_protocol::{Awaited, Event, RunId, ShardSize, Snapshot};
+use phantom_protocol::{Awaited, Event, RunId, ShardSize, Snapshot, Term};
 
 use crate::fingerprint::Fingerprint;
 use crate::ids::{LoadKey, NodeId};
@@ -170,13 +170,23 @@ impl Load {
     }
 }
 
-#[derive(Default)]
 pub struct Loads {
     open: BTreeMap<LoadKey, Load>,
     failed: BTreeMap<LoadKey, FailedLoad>,
+    /// This leader's term, for as long as clients may still ask it for the loads that the last one took with it.
+    pub new_term: Option<Term>,
 }
 
 impl Loads {
+    pub fn new(term: Term) -> Self {
+        Self { open: BTreeMap::new(), failed: BTreeMap::new(), new_term: Some(term) }
+    }
+
+    /// Whether the load with this id was an earlier leader's, and its client may yet ask for it again.
+    pub fn may_return(&self, id: RunId) -> bool {
+        self.new_term.is_some_and(|term| id.term() < term)
+    }
+
     pub fn get(&self, key: &LoadKey) -> Option<&Load> {
         self.open.get(key)
     }

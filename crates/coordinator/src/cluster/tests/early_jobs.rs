@@ -381,6 +381,30 @@ fn a_rerun_is_put_off_while_its_snapshot_loads() {
 }
 
 #[test]
+fn a_new_leader_puts_a_rerun_off_for_as_long_as_the_load_may_be_asked_for_again() {
+    let mut rig = Rig::loading(3);
+    rig.submit_to("h", vec![lone(0, "ann")], 1);
+    rig.act(|cluster| cluster.cancel(JobId(1))).unwrap();
+    rig.hand_over();
+    assert_eq!(rig.act(|cluster| cluster.rerun(JobId(1))).unwrap_err().kind, api::ErrorKind::Busy);
+    rig.wait(310);
+    assert_eq!(rig.act(|cluster| cluster.rerun(JobId(1))).unwrap_err().kind, api::ErrorKind::NotFound);
+}
+
+#[test]
+fn jobs_that_use_a_cancelled_one_fail_at_once_even_while_their_snapshot_loads() {
+    let mut rig = Rig::loading(3);
+    let using =
+        |name, used| json!({"name": name, "algorithm": "kcore", "uses": {"c": used}, "where": "c.core > 1"});
+    let cores = json!({"name": "cores", "algorithm": "kcore"});
+    rig.submit_to("h", vec![cores, using("inner", "cores"), using("innermost", "inner")], 1);
+    assert_eq!(rig.job(3).state, JobState::Queued);
+    rig.act(|cluster| cluster.cancel(JobId(1))).unwrap();
+    assert_eq!([2, 3].map(|id| rig.job(id).state), [JobState::Failed; 2]);
+    assert!(rig.job(2).error.unwrap().ends_with("which was cancelled"));
+}
+
+#[test]
 fn only_the_loader_and_the_operator_are_told_why_an_awaited_load_failed() {
     for loader in [None, Some("ann")] {
         let mut rig = Rig::new(2, None);

@@ -1,0 +1,17 @@
+# A rerun that waited for its snapshot's load failed when the leader changed
+
+**State:** mended.
+
+**How it showed.** In [the second check](../../docs/promises.md), of faf19f1. The command said that there is no such snapshot. The load then succeeded, and the
+jobs stayed cancelled.
+
+**Cause.** A new leader knows of a load only once its client has asked again.
+
+**Fix.** For a job that awaited an earlier leader's load, the answer is `busy` during the five minutes in which that load may be asked for again.
+
+**Test.** `crates/coordinator/src/cluster/tests/early_jobs.rs`, `a_new_leader_puts_a_rerun_off_for_as_long_as_the_load_may_be_asked_for_again`. Without the
+fix the answer was `NotFound`.
+
+**Cost.** In those minutes the rerun of a job whose load had failed waits, where it used to be refused at once.
+
+**Attempt to break it.** Not yet made.

@@ -1,0 +1,17 @@
+# A rerun of a batch during its load left a dependent job failed
+
+**State:** mended.
+
+**How it showed.** In [the second check](../../docs/promises.md), of faf19f1. A job that another uses was cancelled while their snapshot loaded.
+`rerun --batch` exited 0 and the first job was done, but the other had failed.
+
+**Cause.** The dependent job stayed queued until the load ended, so the command did not list it. It failed just before the rerun was accepted.
+
+**Fix.** A job fails as soon as one that it uses has ended without a result, during a load as at any other time.
+
+**Test.** `crates/coordinator/src/cluster/tests/early_jobs.rs`, `jobs_that_use_a_cancelled_one_fail_at_once_even_while_their_snapshot_loads`. Without the
+fix they stayed queued.
+
+**Cost.** None known.
+
+**Attempt to break it.** Not yet made.
