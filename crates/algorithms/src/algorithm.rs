@@ -1,6 +1,6 @@
 //! What an algorithm provides: an [`Algorithm`] is written for one job, and a [`SharedAlgorithm`] for many at once.
 
-use phantom_engine::{Graph, Needs, Output, Result, rehearse};
+use phantom_engine::{Graph, Narrowing, Needs, Output, Result, rehearse};
 use phantom_format::jobs::Share;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -53,6 +53,15 @@ pub trait SharedAlgorithm: DeserializeOwned + Send + Sync + 'static {
     /// The memory that [`run`](Self::run) takes, if the graph's [width](Graph::width) is this.
     fn needs(jobs: &[Planned<Self>], width: usize) -> Needs;
 
+    /// The memory that it takes if it resumes from a checkpoint of these jobs with a [narrowing](Graph::narrowing). An
+    /// algorithm that gives none is never narrowed: its checkpoints resume with all their jobs, or not at all.
+    ///
+    /// One that does must take the same course whatever is left out, and no job may need what only another owns: a
+    /// [field](Graph::field_of), a search, or a lane of a walk or a peeling.
+    fn narrowed_needs(_jobs: &[Planned<Self>], _width: usize, _narrowing: Narrowing) -> Option<Needs> {
+        None
+    }
+
     /// Whether these jobs make a good pass. They are at least two, and all but the last are known to.
     fn can_share(jobs: &[Planned<Self>]) -> bool {
         jobs.len() <= Self::LANES
@@ -87,6 +96,11 @@ pub struct Planned<A> {
     pub share: Share,
     /// The position of the pass's first job with the same filter and sources, which may be its own.
     pub first_alike: usize,
+}
+
+/// The jobs that a narrowing does not leave out.
+pub(crate) fn kept<A>(jobs: &[Planned<A>], narrowing: Narrowing) -> impl Iterator<Item = &Planned<A>> {
+    jobs.iter().enumerate().filter(move |&(job, _)| narrowing.keeps(job)).map(|(_, planned)| planned)
 }
 
 /// Whether an algorithm's jobs name `sources`.

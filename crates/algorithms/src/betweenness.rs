@@ -9,10 +9,10 @@
 //!
 //! A vertex's score is the sum of its dependencies.
 
-use phantom_engine::{Dependency, Graph, Needs, Result, Sample, ShortestPaths};
+use phantom_engine::{Dependency, Graph, Narrowing, Needs, Result, Sample, ShortestPaths};
 use serde::Deserialize;
 
-use crate::algorithm::{Planned, SharedAlgorithm, Sources};
+use crate::algorithm::{Planned, SharedAlgorithm, Sources, kept};
 
 /// No job joins a pass that has this many sources already. By then jobs with like filters can fill its lanes together.
 const ENOUGH_SOURCES: usize = 16 * ShortestPaths::LANES;
@@ -51,11 +51,15 @@ impl SharedAlgorithm for Betweenness {
     }
 
     fn needs(jobs: &[Planned<Self>], width: usize) -> Needs {
-        ShortestPaths::needs(jobs.len(), sources_of(jobs), width)
+        needs(jobs, width, Narrowing::NONE)
+    }
+
+    fn narrowed_needs(jobs: &[Planned<Self>], width: usize, narrowing: Narrowing) -> Option<Needs> {
+        Some(needs(jobs, width, narrowing))
     }
 
     fn can_share(jobs: &[Planned<Self>]) -> bool {
-        sources_of(&jobs[..jobs.len() - 1]) < ENOUGH_SOURCES
+        sources_of(jobs[..jobs.len() - 1].iter()) < ENOUGH_SOURCES
     }
 
     fn check(&self, has_sources: bool) -> Result<(), String> {
@@ -86,8 +90,13 @@ impl Betweenness {
     }
 }
 
+fn needs(jobs: &[Planned<Betweenness>], width: usize, narrowing: Narrowing) -> Needs {
+    let kept = || kept(jobs, narrowing);
+    ShortestPaths::needs(kept().count(), sources_of(kept()), width, narrowing.breadth)
+}
+
 /// How many sources some jobs have together.
-fn sources_of(jobs: &[Planned<Betweenness>]) -> usize {
+fn sources_of<'a>(jobs: impl Iterator<Item = &'a Planned<Betweenness>>) -> usize {
     let count = |it: &Planned<Betweenness>| it.share.len_of(it.job.count(it.sources)) as usize;
-    jobs.iter().map(count).fold(0, usize::saturating_add)
+    jobs.map(count).fold(0, usize::saturating_add)
 }

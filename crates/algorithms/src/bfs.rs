@@ -2,12 +2,12 @@
 
 use bytemuck::{Pod, Zeroable};
 use phantom_engine::{
-    Cost, Direction, Extent, Graph, Key, Levels, Merge, Needs, Output, OutputRow, Result, Searched, Searches,
-    Start, ones,
+    Cost, Direction, Extent, Graph, Key, Levels, Merge, Narrowing, Needs, Output, OutputRow, Result,
+    Searched, Searches, Start, ones,
 };
 use serde::Deserialize;
 
-use crate::algorithm::{Planned, SharedAlgorithm, Sources};
+use crate::algorithm::{Planned, SharedAlgorithm, Sources, kept};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -49,15 +49,11 @@ impl SharedAlgorithm for Bfs {
     }
 
     fn needs(jobs: &[Planned<Self>], width: usize) -> Needs {
-        // Failed or withdrawn jobs may bring any others together, so the deepest are reserved for.
-        let mut depths: Vec<u64> = jobs.iter().map(|it| it.job.depth()).collect();
-        depths.sort_unstable();
-        let searches = Searches::needs(depths.into_iter().rev().take(width).map(Extent::Hops));
-        if !jobs.iter().any(|it| it.job.paths) {
-            return Needs { row_bytes: u32::PACKED_BYTES, ..searches };
-        }
-        let state = searches.state + Cost::of_mailbox::<Parent>();
-        Needs { state, row_bytes: <(u32, Option<Key>)>::PACKED_BYTES, ..searches }
+        needs(jobs, width, Narrowing::NONE)
+    }
+
+    fn narrowed_needs(jobs: &[Planned<Self>], width: usize, narrowing: Narrowing) -> Option<Needs> {
+        Some(needs(jobs, width, narrowing))
     }
 
     fn sweeps(&self, _: usize) -> f64 {
@@ -69,6 +65,19 @@ impl SharedAlgorithm for Bfs {
         };
         if self.paths { 4.0 * search } else { search }
     }
+}
+
+fn needs(jobs: &[Planned<Bfs>], width: usize, narrowing: Narrowing) -> Needs {
+    // Failed or withdrawn jobs may bring any others together, so the deepest are reserved for.
+    let mut depths: Vec<u64> = kept(jobs, narrowing).map(|it| it.job.depth()).collect();
+    depths.sort_unstable();
+    let searches = Searches::needs(depths.into_iter().rev().take(width).map(Extent::Hops));
+    // A pass may have been saved while it found the parents of a job that is now left out.
+    if !jobs.iter().any(|it| it.job.paths) {
+        return Needs { row_bytes: u32::PACKED_BYTES, ..searches };
+    }
+    let state = searches.state + Cost::of_mailbox::<Parent>();
+    Needs { state, row_bytes: <(u32, Option<Key>)>::PACKED_BYTES, ..searches }
 }
 
 impl Bfs {

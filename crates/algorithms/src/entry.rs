@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use phantom_engine::{Needs, Program};
+use phantom_engine::{Narrowing, Needs, Program};
 use phantom_format::jobs::{Job, SourceList};
 use phantom_runtime::contain;
 
@@ -23,6 +23,7 @@ pub struct Entry {
     pub can_share: fn(&[&Job]) -> bool,
     /// Is also given the width.
     pub needs: fn(&[&Job], usize) -> Needs,
+    pub narrowed_needs: fn(&[&Job], usize, Narrowing) -> Option<Needs>,
     pub program: fn(&[&Job]) -> Program,
 }
 
@@ -39,6 +40,7 @@ impl Entry {
             summed_sources: |job| parameters::<A>(job).summed_sources(planned_sources(job)),
             can_share: can_share::<A>,
             needs: |jobs, width| A::needs(&planned(jobs), width),
+            narrowed_needs: |jobs, width, narrowing| A::narrowed_needs(&planned(jobs), width, narrowing),
             program: program::<A>,
         }
     }

@@ -9,7 +9,7 @@
 //! copy of itself to go through them one by one. That removes the band's vertices twice, and shares the barriers.
 
 use bytemuck::{Pod, Zeroable};
-use phantom_engine::{Graph, Needs, Peel, Peeling, Result, Shells, Subgraph, ones};
+use phantom_engine::{Graph, Narrowing, Needs, Peel, Peeling, Result, Shells, Subgraph, ones};
 use serde::Deserialize;
 
 use crate::algorithm::{Planned, SharedAlgorithm};
@@ -48,14 +48,11 @@ impl SharedAlgorithm for Cores {
     }
 
     fn needs(jobs: &[Planned<Self>], width: usize) -> Needs {
-        let is_alike = |job: usize, other: usize| jobs[job].first_alike == jobs[other].first_alike;
-        let needs_of = |families: &[Family]| {
-            let needs = Peeling::needs(families.len(), lanes_for_bands(families, width));
-            let numbered = families.iter().filter(|family| family.numbered != 0).count();
-            Needs { state: needs.state + Shells::COST * numbered, row_bytes: 2, ..needs }
-        };
-        let families = families(jobs.iter().map(|it| &it.job), is_alike);
-        families.chunks(width).map(needs_of).fold(Needs::default(), Needs::max)
+        needs(jobs, width, Narrowing::NONE)
+    }
+
+    fn narrowed_needs(jobs: &[Planned<Self>], width: usize, narrowing: Narrowing) -> Option<Needs> {
+        Some(needs(jobs, width, narrowing))
     }
 
     fn sweeps(&self, _: usize) -> f64 {
@@ -64,11 +61,25 @@ impl SharedAlgorithm for Cores {
     }
 }
 
+fn needs(jobs: &[Planned<Cores>], width: usize, narrowing: Narrowing) -> Needs {
+    let is_alike = |job: usize, other: usize| jobs[job].first_alike == jobs[other].first_alike;
+    let needs_of = |families: &[Family]| {
+        let kept = families.iter().filter(|family| narrowing.keeps_any(family.jobs()));
+        let needs = Peeling::needs(kept.clone().count(), lanes_for_bands(families, width, narrowing));
+        let numbered = kept.filter(|family| family.numbered != 0).count();
+        Needs { state: needs.state + Shells::COST * numbered, row_bytes: 2, ..needs }
+    };
+    let families = families(jobs.iter().map(|it| &it.job), is_alike);
+    families.chunks(width).map(needs_of).fold(Needs::default(), Needs::max)
+}
+
 /// Peels each family's graph until all its jobs are answered or withdrawn.
 async fn peel(graph: &mut Graph, jobs: &[Cores], families: &[Family]) -> Result<()> {
-    let mut peeling = Peeling::new(graph, families.len(), lanes_for_bands(families, graph.width()));
-    let shells = families.iter().map(|family| (family.numbered != 0).then(|| peeling.shells(graph)));
-    let shells: Vec<Option<Shells>> = shells.collect();
+    let copies = lanes_for_bands(families, graph.width(), graph.narrowing());
+    let mut peeling =
+        Peeling::new(graph, &Vec::from_iter(families.iter().map(|family| family.jobs())), copies);
+    let shells = |own: usize| (families[own].numbered != 0).then(|| peeling.shells(graph, own))?;
+    let shells: Vec<Option<Shells>> = (0..families.len()).map(shells).collect();
     let mut lanes = [Lane::IDLE; Peeling::MOST_LANES];
     let mut subgraphs = Vec::new();
     for (own, family) in families.iter().enumerate() {
@@ -122,8 +133,8 @@ async fn peel(graph: &mut Graph, jobs: &[Cores], families: &[Family]) -> Result<
         } else if peeled.has_time_to_spare {
             for &Peel { lane, .. } in &peels {
                 let own = lanes[lane].family as usize;
-                if let Some(idle) =
-                    (0..peeling.width()).find(|&other| other != own && !lanes[other].is_busy())
+                let idle = peeling.usable_lanes().find(|&other| other != own && !lanes[other].is_busy());
+                if let Some(idle) = idle
                     && let Some(band) = lanes[lane].leap()
                 {
                     peeling.copy(graph, lane, idle);
@@ -236,8 +247,12 @@ fn saturated(k: Option<u64>) -> u32 {
     k.and_then(|k| k.try_into().ok()).unwrap_or(Peeling::EMPTY_CORE)
 }
 
-fn lanes_for_bands(families: &[Family], width: usize) -> usize {
-    if families.iter().any(|family| family.numbered != 0) { width - families.len() } else { 0 }
+fn lanes_for_bands(families: &[Family], width: usize, narrowing: Narrowing) -> usize {
+    if !families.iter().any(|family| narrowing.keeps_any(family.numbered)) {
+        return 0;
+    }
+    let kept = families.iter().filter(|family| narrowing.keeps_any(family.jobs())).count();
+    (width - families.len()).min(narrowing.breadth.saturating_sub(kept))
 }
 
 /// The jobs with one filter, as bits.

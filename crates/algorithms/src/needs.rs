@@ -1,10 +1,11 @@
 //! What algorithms declare of a pass: which jobs can share it, and how much memory it needs. The coordinator chooses
 //! the jobs and the width.
 
-use phantom_engine::{Copies, Footprint, MOST_JOBS};
+use phantom_engine::{Copies, Footprint, MOST_JOBS, Narrowing};
 use phantom_format::jobs::Job;
 use phantom_layout::Census;
 
+use crate::entry::Entry;
 use crate::registry::Registry;
 
 /// The most that the filters and sources of a shared pass may take, which also travel to each node as one message.
@@ -54,6 +55,30 @@ impl Registry {
         let needs = (entry.needs)(pass, width.clamp(1, entry.lanes));
         let footprint = Footprint::of(needs, pass.len(), census, copies);
         Footprint { fixed: footprint.fixed + input_bytes(pass, census), ..footprint }
+    }
+
+    /// As [`footprint`](Self::footprint), for a pass that resumes from a checkpoint which was made at this width, and holds
+    /// less. There is none if its algorithm cannot be narrowed.
+    pub fn narrowed_footprint(
+        self,
+        pass: &[&Job],
+        census: &Census,
+        copies: Copies,
+        width: usize,
+        narrowing: Narrowing,
+    ) -> Option<Footprint> {
+        let entry = self.checked_all(pass).ok()?;
+        let width = width.clamp(1, entry.lanes);
+        let needs = (entry.narrowed_needs)(pass, width, narrowing)?;
+        let footprint = Footprint::of(needs, pass.len(), census, copies);
+        let footprint = footprint.after_reading((entry.needs)(pass, width), census);
+        Some(Footprint { fixed: footprint.fixed + input_bytes(pass, census), ..footprint })
+    }
+
+    /// Whether any of the jobs of a pass can resume from its checkpoint without the others.
+    pub fn can_narrow(self, pass: &[&Job]) -> bool {
+        let can_narrow = |entry: &Entry| (entry.narrowed_needs)(pass, 1, Narrowing::NONE).is_some();
+        self.checked_all(pass).is_ok_and(can_narrow)
     }
 
     /// The most memory that a pass takes on a node at its usual [`width`](Self::width), with a checkpoint or its outputs

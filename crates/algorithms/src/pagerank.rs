@@ -16,7 +16,7 @@
 
 use std::cmp::Reverse;
 
-use phantom_engine::{Arrival, Cost, Field, Graph, Needs, Result, Sum, Vertex, Walk, ones};
+use phantom_engine::{Arrival, Cost, Field, Graph, Narrowing, Needs, Result, Sum, Vertex, Walk, ones};
 use serde::Deserialize;
 
 use crate::algorithm::{Planned, SharedAlgorithm, Sources};
@@ -85,7 +85,8 @@ impl SharedAlgorithm for PageRank {
                 members.map(|&(job, leader)| Member::new(graph, jobs, job, leader)).collect();
             if members.iter().any(|member| graph.is_open(member.job)) {
                 let steps = members.iter().map(|member| jobs[member.job].steps()).max().unwrap_or(0);
-                let walk = Walk::new(graph, leaders.to_vec(), steps).await?;
+                let wanted = leaders_of(members.iter().filter(|member| graph.narrowing().keeps(member.job)));
+                let walk = Walk::of_some(graph, leaders.to_vec(), wanted, steps).await?;
                 iterate(graph, jobs, &members, walk).await?;
             }
         }
@@ -93,21 +94,18 @@ impl SharedAlgorithm for PageRank {
     }
 
     fn needs(jobs: &[Planned<Self>], width: usize) -> Needs {
-        let (lanes, followers) = count_lanes(jobs);
-        let steps = jobs.iter().map(|it| it.job.steps()).max().unwrap_or(0);
-        let needs = Walk::needs(self::width(lanes, steps, width), steps);
-        Needs {
-            state: needs.state + Cost::bytes(size_of::<f64>()) * followers,
-            row_bytes: size_of::<f32>(),
-            ..needs
-        }
+        needs(jobs, width, Narrowing::NONE)
+    }
+
+    fn narrowed_needs(jobs: &[Planned<Self>], width: usize, narrowing: Narrowing) -> Option<Needs> {
+        Some(needs(jobs, width, narrowing))
     }
 
     /// Short jobs may take turns in the lanes. A long one would keep the others waiting, so each has a lane from the start.
     fn can_share(jobs: &[Planned<Self>]) -> bool {
         let most_lanes = Walk::most_lanes(jobs[0].job.steps());
         jobs.iter().all(|it| Walk::most_lanes(it.job.steps()) == most_lanes)
-            && (most_lanes == Walk::MOST_LANES || count_lanes(jobs).0 <= most_lanes)
+            && (most_lanes == Walk::MOST_LANES || count_lanes(jobs, Narrowing::NONE).0 <= most_lanes)
     }
 
     fn check(&self, _: bool) -> Result<(), String> {
@@ -140,6 +138,19 @@ impl PageRank {
     }
 }
 
+fn needs(jobs: &[Planned<PageRank>], width: usize, narrowing: Narrowing) -> Needs {
+    let (places, _) = count_lanes(jobs, Narrowing::NONE);
+    let (lanes, followers) = count_lanes(jobs, narrowing);
+    let steps = jobs.iter().map(|it| it.job.steps()).max().unwrap_or(0);
+    let needs =
+        Walk::needs_of_some(self::width(places, steps, width), self::width(lanes, steps, width), steps);
+    Needs {
+        state: needs.state + Cost::bytes(size_of::<f64>()) * followers,
+        row_bytes: size_of::<f32>(),
+        ..needs
+    }
+}
+
 /// How many lanes run at once, if so many are needed and memory allows so many short ones.
 fn width(lanes: usize, steps: u64, allowed: usize) -> usize {
     if Walk::most_lanes(steps) == Walk::MOST_LANES { lanes.clamp(1, allowed) } else { lanes.max(1) }
@@ -160,14 +171,19 @@ fn leaders<'a>(
     (0..jobs.len()).map(leader_of).collect()
 }
 
-/// How many lanes some jobs need, and how many of the jobs have less damping than their lane.
-fn count_lanes(jobs: &[Planned<PageRank>]) -> (usize, usize) {
+/// How many lanes the jobs that a narrowing keeps need, and how many of those jobs have less damping than their lane.
+fn count_lanes(jobs: &[Planned<PageRank>], narrowing: Narrowing) -> (usize, usize) {
     let leaders =
         leaders(jobs.iter().map(|it| &it.job), |job, other| jobs[job].first_alike == jobs[other].first_alike);
-    let lanes = leaders.iter().enumerate().filter(|&(job, &leader)| job == leader);
-    let followers =
-        jobs.iter().zip(&leaders).filter(|&(it, &leader)| it.job.damping < jobs[leader].job.damping);
-    (lanes.count(), followers.count())
+    let kept = (0..jobs.len()).filter(|&job| narrowing.keeps(job));
+    let lanes = kept.clone().fold(0u64, |lanes, job| lanes | 1 << leaders[job]);
+    let followers = kept.filter(|&job| jobs[job].job.damping < jobs[leaders[job]].job.damping);
+    (lanes.count_ones() as usize, followers.count())
+}
+
+/// A bit for each job whose lane answers any of these.
+fn leaders_of<'a>(members: impl Iterator<Item = &'a Member>) -> u64 {
+    members.fold(0, |leaders, member| leaders | 1 << member.leader)
 }
 
 /// A job that a walk answers.
@@ -177,7 +193,7 @@ struct Member {
     leader: usize,
     /// 1 − r.
     gap: f64,
-    /// The sum over the iterations so far, unless the gap is zero.
+    /// The sum over the iterations so far, unless the gap is zero or the job is left out.
     series: Option<Field<f64>>,
 }
 
@@ -185,11 +201,17 @@ impl Member {
     fn new(graph: &mut Graph, jobs: &[PageRank], job: usize, leader: usize) -> Self {
         let [own, highest] = [job, leader].map(|job| jobs[job].damping);
         let gap = if own < highest { (highest - own) / highest } else { 0.0 };
-        Self { job, leader, gap, series: (gap > 0.0).then(|| graph.field()) }
+        Self { job, leader, gap, series: (gap > 0.0).then(|| graph.field_of(job)).flatten() }
     }
 
-    fn lane(&self, walk: &Walk) -> usize {
-        walk.jobs().iter().position(|&job| job == self.leader).expect("the lane of an open job is kept")
+    /// Only a job that is left out may have none.
+    fn lane(&self, walk: &Walk) -> Option<usize> {
+        walk.jobs().iter().position(|&job| job == self.leader)
+    }
+
+    /// Unlike its lane, this is the same in every attempt.
+    fn place(&self, walk: &Walk) -> usize {
+        walk.places().iter().position(|&job| job == self.leader).expect("the place of an open job is kept")
     }
 
     /// r^k.
@@ -198,7 +220,11 @@ impl Member {
     }
 
     async fn answer(&self, graph: &mut Graph, walk: &Walk, job: &PageRank, iteration: u64, converged: bool) {
-        let lane = self.lane(walk);
+        let Some(lane) = self.lane(walk) else {
+            assert!(!graph.narrowing().keeps(self.job), "the lane of an open job is kept");
+            // This closes it, as its answer did, and nobody is told.
+            return graph.fail(self.job, String::new()).await;
+        };
         let weight = self.weight(iteration + 1);
         let mut output = graph.output(&graph.vertices_of(self.job), |v| {
             weight * walk.amount(v, lane) + self.series.as_ref().map_or(0.0, |series| series.get(v))
@@ -223,14 +249,15 @@ async fn iterate(graph: &mut Graph, jobs: &[PageRank], members: &[Member], mut w
         let Some(last) = running.iter().map(|member| jobs[member.job].iterations()).max() else {
             return Ok(());
         };
-        let lanes = running.iter().fold(0, |lanes, member| lanes | 1 << member.lane(&walk));
-        if walk.can_narrow(lanes) && last - *iteration >= WORTH_NARROWING {
-            walk = walk.narrow(graph, lanes).await?;
+        let leaders = leaders_of(running.iter().copied());
+        if walk.can_narrow(leaders) && last - *iteration >= WORTH_NARROWING {
+            walk = walk.narrow(graph, leaders).await?;
             rank = equation(&walk, jobs);
             iteration = graph.start_loop(*iteration)?;
             continue;
         }
 
+        let lanes = walk.lanes_of(leaders);
         walk.step(graph, lanes, rank, add_to_series(&walk, &running, *iteration + 1)).await?;
         *iteration += 1;
         for member in converged(graph, jobs, &walk, running).await? {
@@ -247,7 +274,7 @@ fn add_to_series<'a>(
     iteration: u64,
 ) -> impl Fn(Vertex, &[f64]) + use<'a> {
     let term = |member: &&'a Member| {
-        Some((member.series.as_ref()?, member.lane(walk), member.gap * member.weight(iteration)))
+        Some((member.series.as_ref()?, member.lane(walk)?, member.gap * member.weight(iteration)))
     };
     let terms: Vec<_> = members.iter().filter_map(term).collect();
     move |v, ranks| {
@@ -268,16 +295,16 @@ async fn converged<'a>(
     if members.is_empty() {
         return Ok(members);
     }
-    let lanes: Vec<usize> = members.iter().map(|member| member.lane(walk)).collect();
+    let lanes = Vec::from_iter(members.iter().filter_map(|it| Some((it.place(walk), it.lane(walk)?))));
     let vertices = graph.all_vertices();
     let changes = graph.reduce(&vertices, |v| {
         let mut changes = [Sum(0.0); Walk::MOST_LANES];
-        lanes
-            .iter()
-            .for_each(|&lane| changes[lane] = Sum((walk.amount(v, lane) - walk.last_amount(v, lane)).abs()));
+        for &(place, lane) in &lanes {
+            changes[place] = Sum((walk.amount(v, lane) - walk.last_amount(v, lane)).abs());
+        }
         changes
     });
     let changes = changes.await?;
-    members.retain(|member| Some(changes[member.lane(walk)].0) < jobs[member.job].tolerance);
+    members.retain(|member| Some(changes[member.place(walk)].0) < jobs[member.job].tolerance);
     Ok(members)
 }

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use phantom_engine::{
-    Address, Found, JobGraph, JobsDigest, MOST_JOBS, Pass, PassReport, Runner, Selection, Stop,
+    Address, Budget, Found, JobGraph, JobsDigest, MOST_JOBS, Narrowing, Pass, PassReport, Runner, Selection,
+    Stop,
 };
 use phantom_format::columns::Bitmap;
 use phantom_format::jobs::Job;
@@ -42,7 +43,12 @@ impl Registry {
             }
         };
         pass.budget.width = pass.budget.width.min(entry.lanes);
-        let reserved = self.footprint(&jobs, &pass.budget.census, pass.copies, pass.budget.width).total();
+        let Budget { width, narrowing, ref census, .. } = pass.budget;
+        let narrowed = self.narrowed_footprint(&jobs, census, pass.copies, width, narrowing);
+        let reserved = narrowed.unwrap_or_else(|| self.footprint(&jobs, census, pass.copies, width)).total();
+        if narrowed.is_none() {
+            pass.budget.narrowing = Narrowing::NONE;
+        }
         let mut runner = Runner::join(pass, digest(&jobs)).await?;
 
         let failures = agree_on_failures(&mut runner, &inputs).await?;

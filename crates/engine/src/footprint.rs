@@ -195,6 +195,12 @@ impl Footprint {
         }
     }
 
+    /// The same, for a pass that must first read a checkpoint of a wider one, which needed this.
+    pub fn after_reading(self, wider: Needs, census: &Census) -> Self {
+        // One wave is held as it was stored, and once more while it is unpacked.
+        Self { leaving: self.leaving.max(wider.state.saved(census) * 2 / WAVES as u64), ..self }
+    }
+
     /// All that it cannot do without.
     pub fn total(self) -> u64 {
         self.state + self.scratch + self.leaving + self.fixed

@@ -37,10 +37,39 @@ pub struct Pass {
 pub struct Budget {
     /// The most lanes that may run at once. A checkpoint is refused at any width but the one that it was made at.
     pub width: usize,
+    /// How much less than that it holds, if it resumes.
+    pub narrowing: Narrowing,
     /// The memory of the pass on each node. What its [`Footprint`](crate::Footprint) leaves of it may buy speed.
     pub bytes: u64,
     /// The census of the fullest node.
     pub census: Census,
+}
+
+/// How a pass that resumes holds less than the one that made its checkpoint.
+///
+/// It has the same jobs and the same width, so that its replay takes the same course. Only what it keeps in memory differs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Narrowing {
+    /// A bit for each job that is *left out*. What a checkpoint has of such a job is not restored, and it is closed at the
+    /// first barrier, without an answer. Later checkpoints resume only with it left out too.
+    pub left_out: u64,
+    /// The most lanes of a job that may run at once, where their number does not steer the program.
+    pub breadth: usize,
+}
+
+impl Narrowing {
+    /// That of a pass which holds all that its width allows.
+    pub const NONE: Self = Self { left_out: 0, breadth: usize::MAX };
+
+    /// Whether any of some jobs, given as bits, is not left out.
+    pub fn keeps_any(self, jobs: u64) -> bool {
+        jobs & !self.left_out != 0
+    }
+
+    /// Whether a job is not left out.
+    pub fn keeps(self, job: usize) -> bool {
+        self.keeps_any(1 << job)
+    }
 }
 
 /// How often a pass saves its state.

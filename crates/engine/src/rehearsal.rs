@@ -14,7 +14,7 @@ use crate::engine::Engine;
 use crate::error::Result;
 use crate::footprint::Needs;
 use crate::graph::Graph;
-use crate::pass::Budget;
+use crate::pass::{Budget, Narrowing};
 use crate::run::{JobGraph, Selection};
 use crate::vertex::Context;
 
@@ -41,7 +41,7 @@ pub fn rehearse<T>(
         columns: &[],
         failure: None,
     };
-    let budget = Budget { width: 1, bytes: 0, census: Census::default() };
+    let budget = Budget { width: 1, narrowing: Narrowing::NONE, bytes: 0, census: Census::default() };
     let mut graph = Graph::new(engine, vec![job], None, budget, 0);
     let has_ended = matches!(program(&mut graph).now_or_never(), Some(Ok(_)));
     let needs = graph.meter.peak();

@@ -62,7 +62,9 @@ impl Runner {
     pub async fn join(pass: Pass, jobs: JobsDigest) -> Result<Self, Stop> {
         let driver = Driver::new(pass.exchange, pass.workers.clone());
         let identity = Identity { snapshot: pass.snapshot, width: pass.budget.width as u64, jobs };
-        let checkpoints = Checkpoints::new(pass.keeper.clone(), identity, pass.cadence);
+        let left_out = pass.budget.narrowing.left_out;
+        assert!(pass.resumes || left_out == 0, "only a pass that resumes leaves jobs out");
+        let checkpoints = Checkpoints::new(pass.keeper.clone(), identity, pass.cadence, left_out);
         let context = Context::new(pass.layout, pass.workers);
         let mut engine = Engine::new(context, Some(driver), checkpoints, pass.copies);
         if pass.resumes {

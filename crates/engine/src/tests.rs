@@ -65,7 +65,7 @@ async fn ring(cadence: Cadence, saved: &Arc<Saved>) -> Result<Runner, Stop> {
     let layout = Layout::build(&assignment, 0, shards, Mirroring::Partial, &workers).unwrap();
     let pass = Pass {
         snapshot: 1,
-        budget: Budget { width: 1, bytes: 0, census: layout.census() },
+        budget: Budget { width: 1, narrowing: crate::Narrowing::NONE, bytes: 0, census: layout.census() },
         layout: Arc::new(layout),
         exchange: phantom_transport::loopback(1).await.remove(0),
         workers,
@@ -365,7 +365,7 @@ fn fuzzed_containers_are_refused_or_can_be_saved_again() {
         parts.remove(0)
     };
     let filled = runtime.block_on(containers(&mut graph, false));
-    let live = graph.engine.containers.live();
+    let live = Vec::from_iter(graph.engine.containers.kept(0).into_iter().map(|(_, it)| it));
     let examples: Vec<_> =
         (0..).zip(live).map(|(which, it)| [vec![which], save(&mut graph, &*it)].concat()).collect();
     drop(filled);
@@ -374,7 +374,7 @@ fn fuzzed_containers_are_refused_or_can_be_saved_again() {
     graph.engine.checkpoints = crate::checkpoint::Checkpoints::rehearsal();
     fuzz(examples, |bytes| {
         let _empty = runtime.block_on(containers(&mut graph, true));
-        let live = graph.engine.containers.live();
+        let live = Vec::from_iter(graph.engine.containers.kept(0).into_iter().map(|(_, it)| it));
         let Some((&which, saved)) = bytes.split_first() else { return false };
         let container = &*live[usize::from(which) % live.len()];
         let is_read = graph.engine.for_each_shard(|shard| refill(container, shard, saved).is_some())[0];

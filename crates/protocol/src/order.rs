@@ -172,6 +172,9 @@ pub struct Pass {
     pub copies: Copies,
     /// The most tasks that may run at once.
     pub width: usize,
+    /// The most of one job's tasks that do, if it resumes in less memory than its checkpoint was made in. A pass that
+    /// resumes also holds nothing of the lanes that are withdrawn.
+    pub breadth: usize,
     /// The memory that it was promised on each node.
     pub memory: u64,
     /// What the layout's fullest node holds.

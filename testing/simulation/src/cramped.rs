@@ -1,10 +1,11 @@
-//! A scenario in which the nodes have little memory, and unequal amounts of it.
+//! Scenarios in which the nodes have little memory, and perhaps unequal amounts of it.
 //!
 //! The same pass then runs at one width in one group and at another in the next, so that hedges, moves and resumes change
 //! it. The limits bind the coordinator's plans, and what a load may hold. All nodes share one allocator here, so none is
 //! ever stopped at its limit.
 
 use std::num::NonZeroU32;
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -32,6 +33,9 @@ const LEAST_FOR_A_PASS: u64 = 1 << 20;
 /// The bytes for each of the graph's vertices that a node has beyond that. With the fewest, two nodes can run any job in
 /// one lane. With the most, several passes run side by side at their full width.
 const BYTES_A_VERTEX: [u64; 6] = [110, 130, 160, 1300, 4000, 4000];
+
+/// With so many, a pass on three nodes has several lanes but seldom all that it could use.
+const FILLED_BY_A_PASS: Range<u64> = 130..260;
 
 /// Runs batches in groups of unequal room. One seed in four has a storm of random faults. In the others a machine pauses
 /// as a batch begins, and a process is killed soon after it has woken.
@@ -68,6 +72,40 @@ pub fn cramped_storm(seed: u64) -> Result<Tally> {
         workload.client.wait(Duration::from_secs(pick(random, [0, 8])))?;
     }
     Ok(final_tally(workload.end(random.random_range(0..nodes))?))
+}
+
+/// Runs one batch in passes that fill three machines, and loses one of those for longer than anything waits. In half of the
+/// seeds the leader is killed as well, once the passes have gone on. No job may lose its checkpoint.
+pub fn loss_when_cramped(seed: u64) -> Result<Tally> {
+    let random = &mut SmallRng::seed_from_u64(seed);
+    let shape = Shape {
+        machines: 3,
+        nodes: 3,
+        coordinators: 1,
+        routing: Routing::Auto,
+        network_model: NetworkModel { latency: 3, delay_probability: 0.0, replay_probability: 0.02 },
+        is_restless: false,
+    };
+    let limit = limit_for(LEAST_FOR_A_PASS + VERTICES * random.random_range(FILLED_BY_A_PASS));
+    let spec = Spec { seed, vertices: Some(VERTICES), ..Spec::new(Model::ChungLu, 3 * VERTICES) };
+    info!(limit, ?spec);
+    let mut batches = batches(&spec)?;
+    let jobs = batches.swap_remove(seed as usize % batches.len());
+
+    let world = World::with_limits(shape, vec![Some(limit); 3], SmallRng::from_rng(random));
+    let mut workload = Workload::begin(Client::new(world, Loss::Over), spec, "partial", &jobs)?;
+    workload.watch_checkpoints();
+    workload.client.adversary = Box::new(Loss::Before(work_after(&mut workload.client.world, 200)));
+    while !workload.client.adversary.is_finished() {
+        let is_struck = workload.client.world.processes.iter().any(Option::is_none);
+        match is_struck {
+            true => workload.client.wait(Duration::from_secs(1))?,
+            false => {
+                workload.run(&jobs, Some(random.random_range(1..=3)), true, false, NonZeroU32::new(1))?
+            }
+        }
+    }
+    Ok(final_tally(workload.end(random.random_range(0..3))?))
 }
 
 /// The least limit that leaves so many bytes for work. On graphs this small, whole mebibytes would be far too coarse.
@@ -152,6 +190,46 @@ impl Adversary for Ambush {
             }
             Self::Killed(host, until) if now >= until => {
                 world.start(host);
+                *self = Self::Over;
+            }
+            _ => {}
+        }
+    }
+
+    fn is_finished(&self) -> bool {
+        matches!(self, Self::Over)
+    }
+}
+
+/// Kills a node for a long time, and perhaps the leader while it is away.
+enum Loss {
+    /// Until the network has delivered this many frames of work.
+    Before(u64),
+    /// Until that time. The leader is killed at this many frames.
+    Away(HostId, Duration, Option<u64>),
+    Over,
+}
+
+impl Adversary for Loss {
+    fn act(&mut self, world: &mut World) {
+        let now = world.now();
+        let work = world.network.lock().work;
+        match *self {
+            Self::Before(due) if work >= due => {
+                let node = world.random.random_range(0..world.shape.nodes);
+                info!(at = ?now, node, "KILL");
+                world.kill(node);
+                let leader_dies = world.random.random::<bool>().then(|| work_after(world, 60));
+                *self = Self::Away(node, now + Duration::from_secs(150), leader_dies);
+            }
+            Self::Away(node, until, Some(due)) if work >= due => {
+                info!(at = ?now, "KILL THE LEADER");
+                world.kill(world.coordinators().start);
+                world.start(world.coordinators().start);
+                *self = Self::Away(node, until, None);
+            }
+            Self::Away(node, until, _) if now >= until => {
+                world.start(node);
                 *self = Self::Over;
             }
             _ => {}

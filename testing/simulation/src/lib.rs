@@ -34,7 +34,7 @@ mod tally;
 mod workload;
 mod world;
 
-pub use cramped::cramped_storm;
+pub use cramped::{cramped_storm, loss_when_cramped};
 pub use history::{
     standby_sees_the_store_go_back, store_forgets_a_batch, store_goes_back_and_returns,
     store_keeps_forgetting, wrong_clocks,

@@ -24,6 +24,8 @@ const GRAPH: &str = "graph";
 /// The name of a job that never ends. It is cancelled once the rest of its batch has ended.
 pub const ENDLESS: &str = "endless";
 const PATIENCE: Duration = Duration::from_secs(1);
+/// A checkpoint or two are made in this time.
+const GLANCE: Duration = Duration::from_millis(20);
 
 /// Calls a method of the leading coordinator until it answers. The arguments before a `;` are cloned for each
 /// try, and those after it are evaluated for each.
@@ -48,6 +50,9 @@ pub struct Workload {
     jobs: BTreeMap<JobId, (Job, JobState)>,
     /// The jobs that a bad disk has failed, and those that failed because they use one of these.
     disk_victims: BTreeSet<JobId>,
+    /// The latest checkpoint that each job was seen to have, and how often it had resumed by then. They are watched only
+    /// where no fault can lose one.
+    checkpoints: Option<BTreeMap<JobId, (u64, usize)>>,
     requests: u64,
 }
 
@@ -68,6 +73,7 @@ impl Workload {
         let request = LoadRequest { key: "1".into(), name: GRAPH.into(), source, mirroring, user: None };
         let oracle = Oracle::new(graph, jobs);
         Ok(Self {
+            checkpoints: None,
             client,
             oracle,
             loading: Some((request, size)),
@@ -157,7 +163,8 @@ impl Workload {
         }
         while batch.jobs.iter().any(|job| !self.jobs[&job.id].1.has_ended()) {
             let ended = batch.ended() + 1;
-            batch = call!(self.batch(id, ended; PATIENCE))
+            let patience = if self.checkpoints.is_some() { GLANCE } else { PATIENCE };
+            batch = call!(self.batch(id, ended; patience))
                 .with_context(|| format!("waiting for {:?}", batch.jobs))??;
             ensure!(batch.jobs.len() == jobs.len(), "the batch has lost jobs");
             while let Some(job) = batch
@@ -245,8 +252,24 @@ impl Workload {
         Ok(self.client)
     }
 
+    /// From now on, no job may resume from before a checkpoint that it was seen to have.
+    pub fn watch_checkpoints(&mut self) {
+        self.checkpoints = Some(BTreeMap::new());
+    }
+
+    fn check_checkpoint(&mut self, job: &JobStatus) -> Result<()> {
+        let Some(checkpoints) = self.checkpoints.as_mut().filter(|_| job.pieces <= 1) else { return Ok(()) };
+        let (saved, resumes) = checkpoints.entry(job.id).or_default();
+        let is_kept = job.resumed_from.iter().skip(*resumes).all(|superstep| superstep >= saved);
+        ensure!(is_kept, "it had a checkpoint at superstep {saved}");
+        *saved = job.checkpointed_superstep.unwrap_or(0).max(*saved);
+        *resumes = job.resumed_from.len();
+        Ok(())
+    }
+
     /// Checks a job's reported state against what was seen before, and reads its result if it is newly done.
     fn check_status(&mut self, job: &JobStatus) -> Result<()> {
+        self.check_checkpoint(job)?;
         let id = job.id;
         let known = self.jobs[&job.id].1;
         match job.state {

@@ -4,8 +4,8 @@ use std::num::NonZeroU32;
 
 use phantom_simulation::{
     Ailment, Crash, Tally, cramped_storm, crash_during_commits, crash_during_dependent_search,
-    crash_during_load, crash_during_split_jobs, dependent_storm, grouped_storm, restless_storm,
-    setbacks_when_starved, slow_nodes_during, sparse_storm, standby_sees_the_store_go_back,
+    crash_during_load, crash_during_split_jobs, dependent_storm, grouped_storm, loss_when_cramped,
+    restless_storm, setbacks_when_starved, slow_nodes_during, sparse_storm, standby_sees_the_store_go_back,
     store_forgets_a_batch, store_goes_back_and_returns, store_keeps_forgetting, storm, structure_storm,
     wrong_clocks,
 };
@@ -135,6 +135,15 @@ fn every_promise_holds_in_groups_of_unequal_room_and_no_checkpoint_is_refused() 
         }
     }
     panic!("some algorithm never resumed: {tally}");
+}
+
+#[test]
+fn no_job_loses_its_checkpoint_with_a_machine_although_its_pass_had_filled_the_memory() {
+    let run = |seed| loss_when_cramped(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+    let tally = (0..100).into_par_iter().map(run).reduce(Tally::default, Tally::merge);
+    for algorithm in ["bfs", "cc", "kcore", "pagerank", "betweenness"] {
+        assert!(tally.get(&format!("resumed from a checkpoint: {algorithm}")) > 0, "{tally}");
+    }
 }
 
 #[test]

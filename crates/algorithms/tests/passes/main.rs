@@ -4,6 +4,7 @@ mod betweenness;
 mod cores;
 mod deep;
 mod miri;
+mod narrowing;
 mod resuming;
 mod rig;
 mod searches;

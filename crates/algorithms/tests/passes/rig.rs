@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, try_join_all};
 use parking_lot::Mutex;
 use phantom_algorithms::{
-    Answer, Budget, Cadence, Copies, Footprint, Input, Keeper, Pass, PassReport, Registry, Stop,
+    Answer, Budget, Cadence, Copies, Footprint, Input, Keeper, Narrowing, Pass, PassReport, Registry, Stop,
 };
 use phantom_format::columns::Bitmap;
 use phantom_format::graph::{Part, Topology, build_shards, link_shards};
@@ -56,7 +56,7 @@ pub struct Checkpoint {
     /// By shard.
     parts: BTreeMap<usize, Bytes>,
     /// A bit for each job that had been answered.
-    answered: u64,
+    pub answered: u64,
 }
 
 impl Checkpoint {
@@ -131,6 +131,7 @@ struct Node {
 pub struct Rig {
     pub shape: Shape,
     pub withdrawal: Withdrawal,
+    pub narrowing: Narrowing,
     pub snapshot: u64,
     reference: Graph,
     keys: Vec<Vec<i64>>,
@@ -166,6 +167,7 @@ impl Rig {
         Self {
             shape,
             withdrawal: Withdrawal::default(),
+            narrowing: Narrowing::NONE,
             snapshot: 1,
             reference,
             nodes: (0..shape.nodes).map(node).collect(),
@@ -248,7 +250,12 @@ impl Rig {
         }
         for (i, job) in jobs.iter().enumerate() {
             let excused = resume.map_or(0, |checkpoint| checkpoint.answered) | self.withdrawal.jobs;
-            if excused >> i & 1 == 1 && outcomes.iter().all(|outcome| !outcome.answers.contains_key(&i)) {
+            let is_answered = outcomes.iter().any(|outcome| outcome.answers.contains_key(&i));
+            if !self.narrowing.keeps(i) {
+                assert!(!is_answered, "{job:?} is left out, and gets no answer");
+                continue;
+            }
+            if excused >> i & 1 == 1 && !is_answered {
                 continue;
             }
             let answers: Result<Vec<_>, _> =
@@ -299,14 +306,17 @@ impl Rig {
     }
 
     fn footprint_for(&self, census: &Census, jobs: &[Job]) -> Footprint {
-        Registry::standard().footprint(&Vec::from_iter(jobs), census, self.shape.copies, self.shape.width)
+        let Shape { copies, width, .. } = self.shape;
+        let jobs = Vec::from_iter(jobs);
+        let narrowed = Registry::standard().narrowed_footprint(&jobs, census, copies, width, self.narrowing);
+        narrowed.unwrap_or_else(|| Registry::standard().footprint(&jobs, census, copies, width))
     }
 
     pub fn budget(&self, jobs: &[Job]) -> Budget {
         let censuses = self.nodes.iter().map(|node| census_of(&node.layout));
         let census = censuses.fold(Census::default(), |most, census| most.combine(census, u64::max));
         let bytes = self.footprint_for(&census, jobs).total() + self.granted_spare(&census, jobs);
-        Budget { width: self.shape.width, bytes, census }
+        Budget { width: self.shape.width, narrowing: self.narrowing, bytes, census }
     }
 
     /// As from a coordinator, a pass gets no more spare memory than it has said that it can use.

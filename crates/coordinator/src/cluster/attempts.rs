@@ -51,6 +51,7 @@ impl Cluster {
             Decision::EnlargeGroups(snapshot, nodes) => self.scheduler.require_larger_groups(snapshot, nodes),
             Decision::RecallSlowNodes(jobs) => self.recall_slow_nodes(jobs.into_iter().map(Need::Job)),
             Decision::DropCheckpoint(id) => self.replace_checkpoint(id, None),
+            Decision::DividePass(id, lanes) => self.divide_pass(id, lanes),
             Decision::SplitPass(id) => self.split_pass(id),
             Decision::SplitJob(id, share, ways) => self.split_job(id, share, ways),
             Decision::TakeBack(id, lanes) => self.take_back(id, lanes),
@@ -150,7 +151,8 @@ impl Cluster {
         let directory = self.directory_for(&pass.record);
         let PassRecord { snapshot, options, checkpoint, ref lanes, .. } = pass.record;
         let layout = self.runs.layout(grant.layout);
-        let demand = |(lane, job)| (lane, Demand { width: grant.width, ..Demand::new(job, self.algorithms) });
+        let demand =
+            |(lane, job)| (lane, Demand { width: grant.breadth, ..Demand::new(job, self.algorithms) });
         let demands = pass.record.open_lanes().map(demand).collect();
         let launch = Launch {
             work: Work::Pass(id),
@@ -176,6 +178,7 @@ impl Cluster {
                 withdrawn: pass.record.closed_lanes(),
                 copies: grant.copies,
                 width: grant.width,
+                breadth: grant.breadth,
                 memory: grant.bytes,
                 census,
                 checkpoint_every: options.checkpoint_every,
@@ -189,7 +192,7 @@ impl Cluster {
         let run = self.runs.start(launch, order, &mut self.members, &mut self.cx);
         let resumed_at = checkpoint.map(|checkpoint| checkpoint.number);
         let superstep = resumed_at.unwrap_or(0);
-        info!(%run, algorithm = lanes[0].algorithm, lanes = lanes.len(), width = grant.width, superstep, memory = grant.bytes, layout = %grant.layout.0, "a pass starts");
+        info!(%run, algorithm = lanes[0].algorithm, lanes = lanes.len(), width = grant.width, breadth = grant.breadth, superstep, memory = grant.bytes, layout = %grant.layout.0, "a pass starts");
         pass.pieces()
             .for_each(|(job, share)| self.tables.jobs.note_start(job, share, resumed_at, &mut self.cx));
     }

@@ -7,7 +7,7 @@ use tracing::warn;
 use super::{Cluster, SETTLING};
 use crate::ids::{LoadKey, NodeId, PassId};
 use crate::membership::Suspect;
-use crate::runs::{Group, Work};
+use crate::runs::{Group, PassProgress, Work};
 use crate::tables::records::End;
 
 impl Cluster {
@@ -111,10 +111,11 @@ impl Cluster {
     }
 
     /// A node stopped a pass at its memory limit, so some estimate was too low. Each of its jobs runs again with
-    /// nothing beside it, and one that reaches the limit even then fails. Repair is no attempt, but counts as beside it.
+    /// nothing beside it, from the checkpoint if there is one, and one that reaches the limit even then fails. Repair is no
+    /// attempt, but counts as beside it.
     fn narrow_pass(&mut self, run: RunId, id: PassId, reason: &str) {
         let pass = &self.passes[id];
-        let lanes = pass.record.lanes.len();
+        let lanes = pass.record.lanes_at_work(self.algorithms);
         let mut was_narrowed = false;
         for job in pass.jobs() {
             was_narrowed |= self.members.crashes_mut().note_over_memory(job);
@@ -127,13 +128,25 @@ impl Cluster {
             if self.lacks_slow_nodes(&attempt.group) {
                 return self.retry_with_slow_nodes(run);
             }
+            let is_narrower =
+                |(_, it): (_, &PassProgress)| it.demands.values().any(|demand| demand.width < it.width);
+            if pass.record.lanes.len() > 1 || attempt.pass().is_some_and(is_narrower) {
+                // Reading the checkpoint of a wider pass takes memory that the job does not need if it starts again.
+                return self.split_pass(id);
+            }
             return self.fail_pass(id, &format!("the job does not fit: {reason}"));
         }
         warn!(pass = %id, lanes, reason, "a pass reached the memory limit, and its jobs will run one by one");
         self.runs.stop(run, self.members.roster(), &mut self.cx);
-        if lanes > 1 {
-            self.split_pass(id);
+        if lanes == 1 {
+            return;
         }
+        let record = &self.passes[id].record;
+        if record.checkpoint.is_none() || !self.algorithms.can_narrow(&Vec::from_iter(record.lanes.iter())) {
+            return self.split_pass(id);
+        }
+        let others = Vec::from_iter(record.open_lanes().map(|(lane, _)| lane).skip(1));
+        others.into_iter().for_each(|lane| self.divide_pass(id, [lane]));
     }
 
     fn give_up(&mut self, work: Work, fault: &Fault) {

@@ -3,7 +3,7 @@
 //! Neither loses a checkpoint, and neither is a path of its own. A pass that is moved is stopped, and waits like one that
 //! a fault has interrupted. Lanes that are taken back are withdrawn like those of cancelled jobs. If the pass has no
 //! checkpoint their jobs are queued again. Otherwise they become a second pass, which resumes from the same checkpoint
-//! with all the other lanes withdrawn.
+//! with all the other lanes withdrawn. A pass that no longer fits, or whose jobs must run apart, is divided in the same way.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -60,6 +60,14 @@ impl Cluster {
     }
 
     pub(super) fn take_back(&mut self, id: PassId, lanes: Vec<usize>) {
+        let lanes = BTreeSet::from_iter(lanes);
+        let jobs = lanes.iter().flat_map(|&lane| &self.passes[id].record.jobs_by_lane[lane]);
+        jobs.for_each(|&job| self.tables.jobs.note_move(job));
+        self.divide_pass(id, lanes);
+    }
+
+    /// Takes some lanes out of a pass. They become a pass of their own if it has a checkpoint, and are otherwise queued again.
+    pub(super) fn divide_pass(&mut self, id: PassId, lanes: impl IntoIterator<Item = usize>) {
         let record = &self.passes[id].record;
         let mut taken = PassRecord {
             id: PassId(self.cx.fresh_run()),
@@ -67,12 +75,11 @@ impl Cluster {
             jobs_by_lane: vec![Vec::new(); record.lanes.len()],
             ..*record
         };
-        for lane in BTreeSet::from_iter(lanes) {
+        for lane in lanes {
             taken.jobs_by_lane[lane] = self.passes.close_lane(id, lane);
         }
         let jobs = taken.jobs_by_lane.concat();
-        info!(pass = %id, jobs = jobs.len(), "jobs are taken back from a pass");
-        jobs.iter().for_each(|&job| self.tables.jobs.note_move(job));
+        info!(pass = %id, jobs = jobs.len(), "jobs are taken out of a pass");
         if taken.checkpoint.is_some() && !jobs.is_empty() {
             // The next leader gives a job to the newest pass that lists it, so the old record may stay as it is.
             self.cx.write(taken.put());

@@ -11,8 +11,9 @@ use tracing::{info, warn};
 use super::{Cluster, SETTLING};
 use crate::ids::{NodeId, SessionId};
 use crate::membership::{Overlap, RingChange, Suspect, Workload};
-use crate::runs::{Attempt, Group, Work};
+use crate::runs::{Attempt, Group, PassProgress, Work};
 use crate::view::View;
+use crate::work::Pass;
 
 /// How long nothing starts after a blob could not be read, so that repair can find or mend it.
 const MENDING: Duration = Duration::from_secs(1);
@@ -363,10 +364,14 @@ fn workload(view: View, attempts: &[&Attempt]) -> Workload {
     }
     let passes: Vec<_> =
         attempts.iter().filter_map(|attempt| Some(&view.passes[attempt.pass()?.0])).collect();
+    let has_left_out_all_but_one = |pass: &Pass| {
+        let began_with_one = |(_, it): (_, &PassProgress)| it.resumed_from.is_some() && it.demands.len() == 1;
+        attempts[0].pass().is_some_and(began_with_one) && pass.record.lanes_at_work(view.algorithms) == 1
+    };
     let overlap = match passes[..] {
         [] => Overlap::None,
         _ if attempts.len() > 1 => Overlap::Several,
-        [only] if only.record.lanes.len() == 1 => Overlap::None,
+        [only] if only.record.lanes.len() == 1 || has_left_out_all_but_one(only) => Overlap::None,
         _ => Overlap::OnePass,
     };
     let superstep =

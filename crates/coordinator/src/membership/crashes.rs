@@ -17,8 +17,8 @@ use crate::ids::{LoadKey, NodeId};
 const CRASHES_TO_ISOLATE: usize = 2;
 /// So many, with nothing else running, are the work's own fault.
 const CRASHES_TO_BLAME: usize = 3;
-/// Jobs that share a checkpoint lose it when their pass is split, so that takes far more: this many crashes with
-/// the pass running alone, none of them at a later superstep than the first.
+/// Jobs that share a checkpoint never share a pass again once they are parted, so that takes far more: this many crashes
+/// with the pass running alone, none of them at a later superstep than the first.
 const CRASHES_TO_SPLIT: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -183,7 +183,7 @@ impl CrashLog {
             || evidence.is_some_and(|evidence| evidence.incidents.len() >= CRASHES_TO_ISOLATE)
     }
 
-    /// Whether a job's pass has crashed nodes so surely that finding the bad job is worth its checkpoint.
+    /// Whether a job's pass has crashed nodes so surely that its jobs must go on apart, to show the bad one.
     pub fn blames_pass_of(&self, job: JobId) -> bool {
         self.evidence.get(&Suspect::Job(job)).is_some_and(|evidence| evidence.with_its_pass.is_conclusive)
     }

@@ -48,6 +48,8 @@ pub enum Decision {
     /// Stops this attempt at a pass, a load or an export to make room. The work goes on later from what it has kept.
     Suspend(RunId),
     DropCheckpoint(PassId),
+    /// Makes these lanes of an interrupted pass a pass of their own. Both resume from the same checkpoint.
+    DividePass(PassId, Vec<usize>),
     /// Gives a pass's jobs back to the queue, to start afresh.
     SplitPass(PassId),
     /// Replaces a queued share of a job by so many smaller ones, up to [`View::most_ways_to_split`](crate::view::View).
@@ -77,6 +79,8 @@ pub struct Grant {
     pub copies: Copies,
     /// The most of its tasks that run at once.
     pub width: usize,
+    /// The most of one job's tasks that do. It is less than the width only for a pass that resumes in less memory.
+    pub breadth: usize,
     pub bytes: u64,
     /// Whether it is let in ahead of the queue.
     pub is_express: bool,

@@ -1,6 +1,6 @@
 //! How much memory a pass needs on a layout, and filling a new pass with the jobs that can share it.
 
-use phantom_algorithms::{Copies, MOST_JOBS, Registry};
+use phantom_algorithms::{Copies, MOST_JOBS, Narrowing, Registry};
 use phantom_api::JobId;
 use phantom_format::jobs::{Job, SourceList};
 use phantom_layout::{Census, Mirroring};
@@ -68,6 +68,17 @@ impl Room {
         }
     }
 
+    /// As [`grant_at`](Self::grant_at), for a pass that resumes and holds less, if its algorithm allows that.
+    pub fn grant_narrowed(&self, lanes: &[&Job], width: usize, narrowing: Narrowing) -> Grant {
+        let grant_with = |copies| {
+            let whole = self.grant_with(lanes, copies, width);
+            let footprint = self.algorithms.narrowed_footprint(lanes, &self.census, copies, width, narrowing);
+            footprint.map_or(whole, |it| Grant { bytes: it.total(), breadth: narrowing.breadth, ..whole })
+        };
+        let stored = grant_with(Copies::Stored);
+        if stored.bytes > self.bytes && self.may_stream { grant_with(Copies::Streamed) } else { stored }
+    }
+
     /// What other passes leave free for a short search, unless that would be much of the room.
     pub fn kept_for_an_express(&self) -> u64 {
         let bytes = EXPRESS_BYTES_A_VERTEX * self.census.vertices;
@@ -111,6 +122,7 @@ impl Room {
             layout: self.layout,
             copies,
             width,
+            breadth: width,
             is_express: false,
             bytes: self.algorithms.footprint(lanes, &self.census, copies, width).total(),
         }

@@ -34,6 +34,7 @@ mod lanes;
 mod layouts;
 mod loads;
 mod measurements;
+mod narrowing;
 mod outlook;
 mod passes;
 mod plan;

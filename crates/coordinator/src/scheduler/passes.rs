@@ -8,6 +8,7 @@ use phantom_protocol::memory::mebibytes;
 use super::decision::{Decision, Grant, Lack, Need, Obstacle, Verdict, Wait};
 use super::lanes::{Lanes, Room};
 use super::measurements::Measurements;
+use super::narrowing::{self, Narrower};
 use super::portions::Share;
 use super::queue::{Queue, Queued};
 use super::{layouts, slots};
@@ -39,10 +40,9 @@ pub fn fits(view: View, pass: &Pass, layout: &Layout) -> bool {
 }
 
 fn grant_to_resume(room: &Room, pass: &Pass) -> Grant {
-    let lanes: Vec<_> = pass.record.lanes.iter().collect();
-    match pass.record.checkpoint.and(pass.record.width) {
-        Some(width) => room.grant_at(&lanes, width),
-        None => room.grant(&lanes),
+    match pass.record.saved_width() {
+        Some(width) => narrowing::grant(room, &pass.record, width, width),
+        None => room.grant(&Vec::from_iter(pass.record.lanes.iter())),
     }
 }
 
@@ -52,14 +52,18 @@ pub fn resume(view: View, pass: &Pass, layout: &Layout) -> Result<Decision, Verd
     let room = Room::beside(view, layout);
     let lanes: Vec<_> = record.lanes.iter().collect();
     let mut grant = grant_to_resume(&room, pass);
+    let can_narrow = view.algorithms.can_narrow(&lanes);
+    let too_wide = record.saved_width().filter(|_| grant.bytes > room.bytes);
+    let narrower = too_wide.filter(|_| can_narrow).and_then(|width| narrowing::to_fit(&room, record, width));
     let has_no_better_place =
         layout.group.spans_ring() && !layouts::is_outgrown(view, layout) && !view.members.expects_nodes();
-    // A job that overran a second time would fail, although it may fit at a smaller width.
-    let may_try =
-        record.checkpoint.is_some() && !pass.jobs().any(|job| view.members.crashes().is_isolated(job));
-    if may_try && has_no_better_place && grant.bytes as f64 <= room.bytes as f64 * LEEWAY {
-        // A pass may have filled its layout, and after a fault the fullest node often has a little more of the graph.
-        grant.bytes = grant.bytes.min(room.bytes);
+    // A job that overran a second time would fail, although it may fit if it starts again.
+    let may_try = narrower.is_none() && !pass.jobs().any(|job| view.members.crashes().is_isolated(job));
+    if let Some(width) = too_wide.filter(|_| may_try && has_no_better_place) {
+        let least = narrowing::grant(&room, record, width, 1);
+        if least.bytes as f64 <= room.bytes as f64 * LEEWAY {
+            grant = Grant { bytes: room.bytes, ..least };
+        }
     }
     let fits = grant.bytes <= room.bytes;
     if !fits && record.checkpoint.is_some() && !layout.group.spans_ring() {
@@ -72,16 +76,26 @@ pub fn resume(view: View, pass: &Pass, layout: &Layout) -> Result<Decision, Verd
 
     let is_reachable = |checkpoint| view.replication.is_reachable(checkpoint, view.members.roster());
     let is_stranded = record.checkpoint.is_some_and(|checkpoint| !is_reachable(checkpoint));
-    let must_split = !fits || hides_a_suspect(view, pass);
-    if (is_stranded || must_split) && view.runs.is_stalled(&Work::Pass(record.id)) {
-        // The silent machine will soon have spoken or failed, and only then is the checkpoint worth giving up.
+    let hides_a_suspect = hides_a_suspect(view, pass);
+    if (is_stranded || !fits || hides_a_suspect) && view.runs.is_stalled(&Work::Pass(record.id)) {
+        // The silent machine will soon have spoken or failed, and only then is the pass worth taking apart.
         return Err(Obstacle::Imminent.into());
     }
-    if !fits && record.checkpoint.is_some() && view.members.expects_nodes() {
+    // Passes are never joined again, so one is not made much thinner for want of nodes that may be about to return.
+    let is_mild = narrower.as_ref().is_some_and(|narrower| narrower.is_mild(record));
+    if !fits && record.checkpoint.is_some() && view.members.expects_nodes() && (is_stranded || !is_mild) {
         return Err(wait_for_nodes(view, layout, grant));
     }
-    if must_split {
-        return Ok(Decision::SplitPass(record.id));
+    let can_divide = can_narrow && record.checkpoint.is_some() && !is_stranded;
+    if hides_a_suspect && can_divide {
+        let others = record.open_lanes().map(|(lane, _)| lane).skip(1);
+        return Ok(Decision::DividePass(record.id, others.collect()));
+    }
+    match narrower.filter(|_| can_divide) {
+        Some(Narrower::Without(lanes)) => return Ok(Decision::DividePass(record.id, lanes)),
+        Some(Narrower::Whole(narrow)) => grant = narrow,
+        None if !fits || hides_a_suspect => return Ok(Decision::SplitPass(record.id)),
+        None => {}
     }
     if is_stranded {
         // Progress can be made again, so it is not worth waiting for a checkpoint's holders.
@@ -259,13 +273,13 @@ fn companions<'a>(view: View, queue: &'a Queue, measured: &Measurements, first: 
     ranked.into_iter().map(|(_, queued)| queued).filter(can_join).collect()
 }
 
-/// Whether a pass's jobs must run apart, to show which is at fault. That costs them their checkpoint, so a pass that
-/// has one first runs alone as it is.
+/// Whether a pass's jobs must run apart, to show which is at fault. A pass that has a checkpoint first runs alone as it
+/// is, since its jobs would never share again.
 fn hides_a_suspect(view: View, pass: &Pass) -> bool {
     let crashes = view.members.crashes();
     let is_worth_it =
         |job| crashes.is_isolated(job) && (pass.record.checkpoint.is_none() || crashes.blames_pass_of(job));
-    pass.record.lanes.len() > 1 && pass.jobs().any(is_worth_it)
+    pass.record.lanes_at_work(view.algorithms) > 1 && pass.jobs().any(is_worth_it)
 }
 
 /// Fails if these jobs cannot start beside the running passes, however much memory those leave.

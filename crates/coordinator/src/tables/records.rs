@@ -8,6 +8,7 @@ use std::num::NonZeroU32;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
+use phantom_algorithms::Registry;
 use phantom_api::{BatchId, BatchTimeline, Cost, Graph, JobId, Process, Resource, Superstep, Token};
 use phantom_catalogue::{Change, Contents};
 use phantom_format::jobs::{Job, Share};
@@ -355,6 +356,20 @@ impl PassRecord {
 
     pub fn closed_lanes(&self) -> LaneSet {
         (0..self.lanes.len()).filter(|&lane| self.jobs_by_lane[lane].is_empty()).collect()
+    }
+
+    /// The width at which it must resume, if it has a checkpoint.
+    pub fn saved_width(&self) -> Option<usize> {
+        self.checkpoint.and(self.width)
+    }
+
+    /// How many of its lanes an attempt that starts now would do anything for. One that resumes leaves out the closed ones,
+    /// if its algorithm can.
+    pub fn lanes_at_work(&self, algorithms: Registry) -> usize {
+        match self.checkpoint.is_some() && algorithms.can_narrow(&Vec::from_iter(self.lanes.iter())) {
+            true => self.open_lanes().count(),
+            false => self.lanes.len(),
+        }
     }
 
     /// Takes a later checkpoint in place of its own.

@@ -26,4 +26,13 @@ pub(super) struct Label {
     pub superstep: u64,
     /// A replay that has closed other jobs by this superstep has taken another course.
     pub closed_jobs: u64,
+    /// The jobs of which the part holds nothing.
+    pub left_out: u64,
+}
+
+impl Label {
+    /// Whether a pass that has come to this point can go on from a part that was saved under another label.
+    pub fn accepts(self, saved: Self) -> bool {
+        saved.left_out & !self.left_out == 0 && self == Self { left_out: self.left_out, ..saved }
+    }
 }

@@ -5,6 +5,9 @@
 //! ([`persist`]), in [`parts`]. To resume, the engine runs the program from the top with all per-vertex work skipped and
 //! the barriers answered from the history, and refills the containers when the history runs out. A checkpoint is
 //! refused if its [`label`] is that of another pass, or if it does not fit the program at any of these points.
+//!
+//! A container may have an [`Owner`], and a pass that resumes may [leave jobs out](crate::Narrowing). It takes the same
+//! course, but neither restores nor saves what only those jobs own. So any of a checkpoint's jobs can go on without the rest.
 
 mod history;
 mod label;
@@ -27,7 +30,7 @@ use self::label::Label;
 pub(crate) use self::parts::WAVES;
 #[cfg(test)]
 pub(crate) use self::persist::refill;
-pub(crate) use self::persist::{Containers, Persist};
+pub(crate) use self::persist::{Containers, Owner, Persist};
 use crate::channel::Channel;
 use crate::error::{Error, Result, Stop};
 use crate::pass::{Cadence, Keeper};
@@ -60,6 +63,8 @@ pub(crate) struct Checkpoints {
     keeper: Option<Arc<dyn Keeper>>,
     identity: Identity,
     cadence: Cadence,
+    /// A bit for each job that the pass has left out.
+    left_out: u64,
     history: History,
     mode: Mode,
     /// How many barriers have been replayed or rehearsed.
@@ -91,8 +96,8 @@ enum Mode {
 }
 
 impl Checkpoints {
-    pub fn new(keeper: Arc<dyn Keeper>, identity: Identity, cadence: Cadence) -> Self {
-        Self { keeper: Some(keeper), identity, cadence, mode: Mode::Live, ..Self::rehearsal() }
+    pub fn new(keeper: Arc<dyn Keeper>, identity: Identity, cadence: Cadence, left_out: u64) -> Self {
+        Self { keeper: Some(keeper), identity, cadence, left_out, mode: Mode::Live, ..Self::rehearsal() }
     }
 
     /// Starts a replay up to the checkpoint that the keeper has.
@@ -109,6 +114,7 @@ impl Checkpoints {
             keeper: None,
             identity: Identity::default(),
             cadence: Cadence::Adaptive,
+            left_out: 0,
             history: History::default(),
             mode: Mode::Rehearsing,
             recalled: 0,
@@ -194,7 +200,7 @@ impl Checkpoints {
 
     /// A bit for each job that this node has been told to drop.
     pub fn withdrawn(&self) -> u64 {
-        self.keeper.as_ref().map_or(0, |keeper| keeper.withdrawn())
+        self.keeper.as_ref().map_or(0, |keeper| keeper.withdrawn()) | self.left_out
     }
 
     pub fn report_progress(&self, superstep: u64) {
@@ -229,7 +235,7 @@ impl Checkpoints {
         containers: &Containers,
     ) -> Result<bool, Stop> {
         let Some(keeper) = &self.keeper else { return Ok(false) };
-        let label = Label { identity: self.identity, superstep, closed_jobs };
+        let label = Label { identity: self.identity, superstep, closed_jobs, left_out: self.left_out };
         if let Mode::Replaying(cursor) = &self.mode
             && self.history.ends_at(cursor)
         {

@@ -1,7 +1,7 @@
 //! The stored form of a checkpoint: one part for each shard, so that any later layout can restore it.
 //!
 //! A part holds its [`Label`], the pass's history if its shard is the snapshot's first, and then each
-//! container's section. Parts are made and read a few at a time, so a checkpoint needs little memory beside the state.
+//! container's owner and section. Parts are made and read a few at a time, so a checkpoint needs little memory beside the state.
 
 use std::ops::Range;
 
@@ -10,7 +10,7 @@ use futures::future::join_all;
 use tokio::sync::mpsc;
 
 use super::label::{Identity, Label};
-use super::persist::{Containers, read_section, refill, write_section};
+use super::persist::{Containers, Owner, read_section, refill, skip_section, write_section};
 use crate::channel::Channel;
 use crate::error::Stop;
 use crate::merge::{Max, Or};
@@ -40,12 +40,13 @@ pub(super) async fn save(
     containers: &Containers,
     out: mpsc::Sender<Bytes>,
 ) {
-    let containers = containers.live();
+    let containers = containers.kept(label.left_out);
     let save_shard = |shard: Shard| {
         let mut part = Vec::from(bytemuck::bytes_of(&label));
         let mut plain = Vec::new();
         write_section(&mut part, if holds_history(context, shard.position) { history } else { &[] });
-        for container in &containers {
+        for (owner, container) in &containers {
+            part.extend_from_slice(bytemuck::bytes_of(owner));
             plain.clear();
             container.save(shard, &mut plain);
             write_section(&mut part, &plain);
@@ -69,17 +70,24 @@ pub(super) async fn restore(
     context: &Context,
     containers: &Containers,
 ) -> Option<()> {
-    let containers = containers.live();
+    let containers = containers.kept(label.left_out);
     for wave in waves(context) {
         let parts = join_all(wave.clone().map(|position| keeper.saved_part(position))).await;
         let restore_shard = |shard: Shard| {
             let mut part = &parts[shard.position - wave.start][..];
-            take::<Label>(&mut part).filter(|&saved| saved == label)?;
+            take::<Label>(&mut part).filter(|&saved| label.accepts(saved))?;
             read_section(&mut part)?;
-            for container in &containers {
-                refill(&**container, shard, &read_section(&mut part)?)?;
+            let mut unfilled = containers.iter();
+            while !part.is_empty() {
+                let owner = take::<Owner>(&mut part)?;
+                if owner.is_kept(label.left_out) {
+                    let (_, container) = unfilled.next().filter(|(expected, _)| *expected == owner)?;
+                    refill(&**container, shard, &read_section(&mut part)?)?;
+                } else {
+                    skip_section(&mut part)?;
+                }
             }
-            part.is_empty().then_some(())
+            unfilled.next().is_none().then_some(())
         };
         // SAFETY: as in `save`.
         unsafe { Shard::map(context, wave.clone(), restore_shard) }.into_iter().collect::<Option<()>>()?;

@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, Weak};
 
+use bytemuck::{Pod, Zeroable};
 use parking_lot::Mutex;
 
 use crate::bits::Bits;
@@ -18,30 +19,70 @@ pub(crate) trait Persist: Send + Sync {
     fn restore(&self, shard: Shard, saved: &mut &[u8]) -> Option<()>;
 }
 
+/// The jobs for whose sake a container is kept, as bits.
+#[derive(Clone, Copy, PartialEq, Pod, Zeroable)]
+#[repr(transparent)]
+pub(crate) struct Owner(pub u64);
+
+impl Owner {
+    /// Any pass that resumes needs it.
+    pub const PASS: Self = Self(u64::MAX);
+    /// It is worked out again after a resume, so no checkpoint holds it.
+    pub const NOBODY: Self = Self(0);
+
+    pub fn job(job: usize) -> Self {
+        Self(1 << job)
+    }
+
+    /// Whether a pass that has left out these jobs saves and restores it.
+    pub fn is_kept(self, left_out: u64) -> bool {
+        self == Self::PASS || self.0 & !left_out != 0
+    }
+}
+
 /// The containers of a pass, in the order in which they were made. A replay makes the same ones in the same order.
 #[derive(Default)]
-pub(crate) struct Containers(Mutex<Vec<Weak<dyn Persist>>>);
+pub(crate) struct Containers(Mutex<Vec<(Owner, Weak<dyn Persist>)>>);
 
 impl Containers {
     /// Includes a container in every checkpoint for as long as anything holds it.
     pub fn track<P: Persist + 'static>(&self, container: impl Into<Arc<P>>) -> Arc<P> {
+        self.track_for(Owner::PASS, container)
+    }
+
+    /// As [`track`](Self::track), for a container that only some jobs need.
+    pub fn track_for<P: Persist + 'static>(&self, owner: Owner, container: impl Into<Arc<P>>) -> Arc<P> {
         let container = container.into();
         let mut containers = self.0.lock();
         // Sweeping only when the list is full keeps the cost for each container constant.
         if containers.len() == containers.capacity() {
-            containers.retain(|old| old.strong_count() > 0);
+            containers.retain(|(_, old)| old.strong_count() > 0);
         }
-        containers.push(Arc::downgrade(&container) as _);
+        containers.push((owner, Arc::downgrade(&container) as _));
         container
     }
 
-    pub fn live(&self) -> Vec<Arc<dyn Persist>> {
-        self.0.lock().iter().filter_map(Weak::upgrade).collect()
+    /// Gives a container that is already tracked to another owner.
+    pub fn assign<P: Persist>(&self, container: &Arc<P>, owner: Owner) {
+        let mut containers = self.0.lock();
+        let is_it = |(_, it): &&mut (Owner, Weak<dyn Persist>)| {
+            std::ptr::addr_eq(it.as_ptr(), Arc::as_ptr(container))
+        };
+        containers.iter_mut().rfind(is_it).expect("the container is tracked").0 = owner;
+    }
+
+    fn live(&self) -> Vec<(Owner, Arc<dyn Persist>)> {
+        self.0.lock().iter().filter_map(|(owner, it)| Some((*owner, it.upgrade()?))).collect()
+    }
+
+    /// Those that the checkpoints of a pass hold, if it has left out these jobs.
+    pub fn kept(&self, left_out: u64) -> Vec<(Owner, Arc<dyn Persist>)> {
+        self.live().into_iter().filter(|(owner, _)| owner.is_kept(left_out)).collect()
     }
 
     /// The memory of all of them.
     pub fn size(&self) -> usize {
-        self.live().iter().map(|container| container.size()).sum()
+        self.live().iter().map(|(_, container)| container.size()).sum()
     }
 }
 
@@ -70,6 +111,12 @@ pub(super) fn write_section(part: &mut Vec<u8>, plain: &[u8]) {
     let packed = lz4_flex::compress(plain);
     part.extend_from_slice(bytemuck::bytes_of(&[plain.len() as u64, packed.len() as u64]));
     part.extend(packed);
+}
+
+/// Passes over a section without unpacking it.
+pub(super) fn skip_section(part: &mut &[u8]) -> Option<()> {
+    let [_, packed] = take::<[u64; 2]>(part)?;
+    part.split_off(..packed as usize).map(drop)
 }
 
 pub(super) fn read_section(part: &mut &[u8]) -> Option<Vec<u8>> {

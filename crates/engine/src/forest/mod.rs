@@ -93,8 +93,15 @@ impl Graph {
     /// Makes the forests of some of the searches.
     async fn join(&mut self, searches: &[Searched], forests: &mut Vec<Pieces>) -> Result<Joined> {
         let context = self.engine.context.clone();
-        let graphs: Vec<_> = searches.iter().map(|searched| self.vertices_of(searched.job)).collect();
-        let left = context.workers.map(searches.iter().zip(&graphs), |(searched, graph)| {
+        let is_kept = |&number: &usize| self.narrowing().keeps(searches[number].job);
+        let mut numbers = Vec::from_iter((0..searches.len()).filter(is_kept));
+        if numbers.is_empty() {
+            // The barriers that close the jobs which were left out must still be taken.
+            numbers.push(0);
+        }
+        let graphs: Vec<_> = numbers.iter().map(|&number| self.vertices_of(searches[number].job)).collect();
+        let left = context.workers.map(numbers.iter().zip(&graphs), |(&number, graph)| {
+            let searched = &searches[number];
             let left = local::left_over(&context, &graph.bits, searched);
             let share = local::share_of_node(&context.layout, &left);
             (left, Max((share * f64::from(WHOLE)) as u32))
@@ -106,7 +113,7 @@ impl Graph {
         let mut room = u64::from(WHOLE).saturating_mul(1 + spare);
         let mut taken = 0;
         let mut lanes = Vec::new();
-        for (number, ((left, _), share)) in left.into_iter().zip(&shares).enumerate() {
+        for (number, ((left, _), share)) in numbers.into_iter().zip(left.into_iter().zip(&shares)) {
             let Max(share) = share.value;
             if let Some(rest) = room.checked_sub(share.min(WHOLE).into()) {
                 room = rest;

@@ -3,12 +3,15 @@
 //! No job waits for another: its output leaves as soon as the program has made it, and a job that is withdrawn is
 //! closed at the next barrier, so that the program can drop its lanes.
 
+use bytemuck::Pod;
+
 use super::handle::Graph;
 use super::output::Output;
 use crate::bits::{ones, transpose};
+use crate::checkpoint::Owner;
 use crate::footprint::WAITING_OUTPUTS;
 use crate::lanes::LaneMask;
-use crate::pass::Answer;
+use crate::pass::{Answer, Narrowing};
 use crate::state::{Field, Vertices};
 use crate::sweep::{Grain, for_each_block, words_of};
 
@@ -26,6 +29,19 @@ impl Graph {
     /// The most lanes that the program may run at once.
     pub fn width(&self) -> usize {
         self.budget.width.max(1)
+    }
+
+    /// What the pass leaves out of the checkpoint that it resumes from. That may differ from one attempt to the next, so it
+    /// must not steer the program: a job that is left out stays open until the first barrier after the replay.
+    pub fn narrowing(&self) -> Narrowing {
+        self.budget.narrowing
+    }
+
+    /// A new field, all zero, that only one job needs. There is none if the pass has left that job out.
+    pub fn field_of<T: Pod + Send + Sync>(&mut self, job: usize) -> Option<Field<T>> {
+        let field = self.narrowing().keeps(job).then(|| self.field())?;
+        field.assign(&self.engine, Owner::job(job));
+        Some(field)
     }
 
     /// The bytes that the program may take on each node beyond what it declared. It is the same on every node, but may
@@ -102,7 +118,7 @@ impl Graph {
     }
 
     async fn close(&mut self, job: usize, answer: Result<Answer, String>) {
-        let is_news = self.is_open(job) && !self.engine.is_replaying();
+        let is_news = self.is_open(job) && self.narrowing().keeps(job) && !self.engine.is_replaying();
         self.engine.closed_jobs |= 1 << job;
         if is_news {
             self.answers.keeper.iter().for_each(|keeper| keeper.cost(self.engine.channel.cost()));

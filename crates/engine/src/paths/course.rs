@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::arrays::{Lanes, MOST_SOURCES};
 use super::formats::{Format, NARROW_LEVELS};
+use super::narrowing::{Kept, NONE_SETTLED};
 use crate::lanes::ones;
 use crate::merge::Merge;
 
@@ -124,6 +125,10 @@ pub(super) struct Course {
     pub phase: Phase,
     /// The job of each lane.
     pub jobs: Vec<usize>,
+    /// For each lane, the distance from which an earlier search from its source has added to its job's sums.
+    settled_before: Vec<u32>,
+    /// For each lane, how many of the steps it has taken part in, which is the distance of its last level.
+    depths: [u32; MOST_SOURCES],
     /// There is one for each level but the top one.
     pub steps: Vec<Step>,
     /// The lanes that may have a frontier.
@@ -144,9 +149,50 @@ pub(super) struct Course {
 }
 
 impl Course {
-    pub fn starting(jobs: Vec<usize>) -> Self {
+    pub fn starting(jobs: Vec<usize>, settled_before: Vec<u32>) -> Self {
         let alive = ((1u32 << jobs.len()) - 1) as Lanes;
-        Self { phase: Phase::Forward, jobs, alive, ..Self::default() }
+        Self { phase: Phase::Forward, jobs, settled_before, alive, ..Self::default() }
+    }
+
+    /// Whether it could be that of a pass of so many jobs.
+    pub fn is_sound(&self, jobs: usize) -> bool {
+        self.jobs.len() <= MOST_SOURCES
+            && self.settled_before.len() == self.jobs.len()
+            && self.jobs.iter().all(|&job| job < jobs)
+    }
+
+    /// The same course with only some of its lanes.
+    pub fn narrowed(mut self, kept: Kept) -> Self {
+        fn array<T: Copy + Default>(kept: Kept, saved: [T; MOST_SOURCES]) -> [T; MOST_SOURCES] {
+            let mut items = kept.items(&saved);
+            std::array::from_fn(|_| items.next().unwrap_or_default())
+        }
+        if let Phase::Tails { lanes, .. } = &mut self.phase {
+            *lanes = kept.lanes(*lanes);
+        }
+        self.steps.iter_mut().for_each(|step| step.lanes = kept.lanes(step.lanes));
+        Self {
+            jobs: kept.items(&self.jobs).collect(),
+            settled_before: kept.items(&self.settled_before).collect(),
+            depths: array(kept, self.depths),
+            alive: kept.lanes(self.alive),
+            swollen: kept.lanes(self.swollen),
+            lane_weights: array(kept, self.lane_weights),
+            ..self
+        }
+    }
+
+    /// The distance from which the dependencies on a lane's source are in its job's sums. Once a lane has stopped going
+    /// forward, that holds of its last level and all beyond, whether a tail or the steps back have settled those.
+    pub fn settled_from(&self, lane: usize) -> u32 {
+        let here = if self.alive >> lane & 1 == 1 { NONE_SETTLED } else { self.depths[lane] };
+        here.min(self.settled_before[lane])
+    }
+
+    /// Whether the job of a lane has yet to get the dependencies of the vertices so many levels from the lane's last.
+    pub fn is_owed(&self, lane: usize, levels: i64) -> bool {
+        let distance = i64::from(self.depths[lane]) + levels;
+        self.settled_before.get(lane).is_some_and(|&settled| distance < i64::from(settled))
     }
 
     /// The lanes of some jobs.
@@ -182,6 +228,7 @@ impl Course {
         let next_weight = (weight as f64 * growth) as u64;
         self.asks = next_weight.min(survey.unseen) * HEAVY >= whole && 2 * next_weight > survey.unseen;
         for lane in ones(lanes) {
+            self.depths[lane] += 1;
             let weight = survey.lane_weights[lane];
             let growth = (weight / self.lane_weights[lane].max(1)).min(STEEPEST);
             // Two lanes like it would make the next level heavy, so it is about to take in much of the graph.
@@ -248,7 +295,8 @@ impl Course {
 
     /// Notes a step back, given the last barrier's survey.
     pub fn retreat(&mut self, survey: &Survey) {
-        self.steps.pop();
+        let lanes = self.steps.pop().map_or(0, |step| step.lanes);
+        ones(lanes).for_each(|lane| self.depths[lane] -= 1);
         self.asks = survey.lacks_record != 0 && self.steps.last().is_some_and(|step| step.is_heavy);
     }
 }

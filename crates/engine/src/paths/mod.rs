@@ -6,7 +6,7 @@
 //! numbers only along them.
 //!
 //! - `round` takes the steps, and `course` decides which. `levels`, `arrays` and `numbers` are what a node keeps
-//!   meanwhile, and `persist` saves that. Its threads share a `workspace`.
+//!   meanwhile, and `persist` saves that. `narrowing` restores it in fewer lanes. Its threads share a `workspace`.
 //! - `carry` does one level: a `scan` finds its edges, and `sums` adds along them. Its `remote` half sends `letters` down
 //!   the message `slots`, in one of the `formats`, where the error bound is proved. The backward pass sends only down
 //!   those in the forward pass's `record`.
@@ -20,6 +20,7 @@ mod course;
 mod formats;
 mod letters;
 mod levels;
+mod narrowing;
 mod numbers;
 mod persist;
 mod record;
@@ -107,12 +108,17 @@ impl ShortestPaths {
         let size = |job: usize| Sum(graph.vertices_of(job).bits.count(0..masters) as u64);
         let sizes = Vec::from_iter((0..sources.len()).map(size));
         let sizes = graph.engine.channel.reduce(&sizes).await?;
-        let width = lanes_for(sources.iter().map(|list| list.addresses.len()).sum(), graph.width());
+        let narrowing = graph.narrowing();
+        let count = |job: usize| sources[job].addresses.len();
+        let full_width = lanes_for((0..sources.len()).map(count).sum(), graph.width());
+        let kept = (0..sources.len()).filter(|&job| narrowing.keeps(job));
+        let width = lanes_for(kept.map(count).sum(), full_width.min(narrowing.breadth));
         let context = &graph.engine.context;
         let spare = usize::try_from(graph.spare_bytes()).unwrap_or(usize::MAX);
         let rounds = Rounds {
             course: Default::default(),
             started: vec![0; sources.len()],
+            owed: Default::default(),
             totals: vec![None; sources.len()],
             arrays: Arrays::new(context.masters(), width, &context.workers),
             levels: Levels::new(context.masters(), width),
@@ -120,7 +126,9 @@ impl ShortestPaths {
             tails: None,
             tails_at_once: width,
             restored: None,
+            narrowing,
             width,
+            full_width,
             arrivals: 0,
         };
         let searches = |(job, list): (usize, &SourceList)| Searches {
@@ -170,11 +178,12 @@ impl ShortestPaths {
         Ok(Some((job, Totals { sums, pass: graph.engine.context.pass })))
     }
 
-    /// The memory that it takes at a width, for so many jobs that have at most so many sources together.
-    pub fn needs(jobs: usize, sources: usize, width: usize) -> Needs {
-        let width = lanes_for(sources, width);
+    /// The memory that it takes at a width and a [breadth](crate::Narrowing::breadth), for so many jobs that have at most so
+    /// many sources together.
+    pub fn needs(jobs: usize, sources: usize, width: usize, breadth: usize) -> Needs {
+        let totals = jobs.min(lanes_for(sources, width)) * size_of::<f64>();
+        let width = lanes_for(sources, width.min(breadth));
         let lanes = width * (size_of::<f64>() + size_of::<Member>());
-        let totals = jobs.min(width) * size_of::<f64>();
         let state = Cost::bytes(lanes + size_of::<Aside>() + 3 * size_of::<Lanes>() + totals);
         Needs {
             state: state + Cost { slot_bits: 8 * size_of::<Member>() as u64, ..Cost::bits(1) },

@@ -9,6 +9,7 @@ use phantom_runtime::Workers;
 
 use super::arrays::{LIGHT_WORK, Lanes, Member, among};
 use super::course::{Course, Phase};
+use super::narrowing::{Kept, Owed};
 use super::round::Rounds;
 use crate::cells::Words;
 use crate::checkpoint::Persist;
@@ -21,8 +22,9 @@ const RELEASES: usize = 16;
 /// The rounds, while no superstep is using them.
 pub(super) struct Resting(pub RwLock<Option<Rounds>>);
 
-/// What every shard's part begins with: the course, how many sources each job has started, and which jobs have sums.
-type Header = (Course, Vec<usize>, u64);
+/// What every shard's part begins with: the course, how many sources each job has started, what earlier ones are owed,
+/// and which jobs have sums.
+type Header = (Course, Vec<usize>, Owed, u64);
 
 impl Persist for Resting {
     fn size(&self) -> usize {
@@ -45,7 +47,7 @@ impl Persist for Resting {
 impl Rounds {
     fn save(&self, shard: Shard, out: &mut Vec<u8>) {
         let has_totals = self.totals.iter().rfold(0, |jobs, totals| jobs << 1 | u64::from(totals.is_some()));
-        let header = postcard::to_stdvec(&(&self.course, &self.started, has_totals));
+        let header = postcard::to_stdvec(&(&self.course, &self.started, &self.owed, has_totals));
         out.extend(header.expect("plain data can be written"));
         for totals in self.totals.iter().flatten() {
             out.extend(masters_of(shard).flat_map(|master| totals[master].load(Relaxed).to_ne_bytes()));
@@ -75,16 +77,21 @@ impl Rounds {
     }
 
     fn restore(&mut self, shard: Shard, saved: &mut &[u8]) -> Option<()> {
-        let ((course, started, has_totals), rest): (Header, _) = postcard::take_from_bytes(saved).ok()?;
+        let ((course, mut started, mut owed, has_totals), rest): (Header, _) =
+            postcard::take_from_bytes(saved).ok()?;
         *saved = rest;
         let jobs = self.totals.len();
-        let is_of_this_pass = started.len() == jobs
-            && course.jobs.len() <= self.width
-            && course.jobs.iter().all(|&job| job < jobs);
-        is_of_this_pass.then_some(())?;
-        self.course = course;
+        (started.len() == jobs && course.is_sound(jobs)).then_some(())?;
+        let saved_lanes = course.jobs.len();
+        let kept = Kept::choose(&course, self.narrowing, self.width, &mut started, &mut owed)?;
+        self.course = course.narrowed(kept);
         self.started = started;
+        self.owed = owed;
         for job in ones(has_totals) {
+            if !self.narrowing.keeps(job) {
+                saved.split_off(..shard.len * size_of::<u64>())?;
+                continue;
+            }
             let zeroed = || Arc::new(Words::zeroed(shard.context.masters(), &Workers::inline()));
             let totals = self.totals.get_mut(job)?.get_or_insert_with(zeroed);
             masters_of(shard)
@@ -93,8 +100,9 @@ impl Rounds {
         if self.course.phase == Phase::BetweenRounds {
             return Some(());
         }
-        masters_of(shard)
-            .try_for_each(|master| take(saved).map(|lanes| self.arrays.targets.set(master, lanes)))?;
+        masters_of(shard).try_for_each(|master| {
+            take(saved).map(|lanes| self.arrays.targets.set(master, kept.lanes(lanes)))
+        })?;
         let numbers = &self.arrays.numbers;
         let lists = self.course.steps.len() + 2;
         let restored = self.restored.get_or_insert_with(|| vec![Vec::new(); lists]);
@@ -103,9 +111,12 @@ impl Rounds {
             while let lanes @ 1.. = take::<Lanes>(saved)? {
                 let master = shard
                     .master_at(take::<u32>(saved)? as usize)
-                    .filter(|_| (lanes.ilog2() as usize) < self.width)?;
-                ones(lanes)
-                    .try_for_each(|lane| take(saved).map(|number| numbers.set(master, lane, number)))?;
+                    .filter(|_| (lanes.ilog2() as usize) < saved_lanes)?;
+                for lane in ones(lanes) {
+                    let number = take(saved)?;
+                    kept.lane(lane).inspect(|&lane| numbers.set(master, lane, number));
+                }
+                let lanes @ 1.. = kept.lanes(lanes) else { continue };
                 if members.len() == members.capacity() {
                     // Doubling would leave room for as many again as the levels will ever hold.
                     members.reserve_exact(members.len() / 8 + 4);
@@ -113,7 +124,7 @@ impl Rounds {
                 members.push(Member::new(master, lanes));
             }
         }
-        self.restore_tails(shard, saved)
+        self.restore_tails(shard, kept, saved)
     }
 
     /// Puts the members that the shards have given back into their levels.

@@ -10,6 +10,7 @@ use super::carry::{Carry, Party, ROW_WEIGHT, sample, weight_of};
 use super::course::{Course, IN, OUT, Phase, STEPS_ALONE, Survey};
 use super::formats::Format;
 use super::levels::Levels;
+use super::narrowing::{NONE_SETTLED, Owed};
 use super::record::Record;
 use super::settle::Unsettled;
 use super::slots::Request;
@@ -22,6 +23,7 @@ use crate::engine::{Engine, Tally};
 use crate::error::Result;
 use crate::lanes::ones;
 use crate::merge::Max;
+use crate::pass::Narrowing;
 use crate::plan::Plan;
 use crate::vertex::Context;
 
@@ -34,6 +36,8 @@ pub(super) struct Rounds {
     pub course: Course,
     /// How many of each job's sources have been given a lane.
     pub started: Vec<usize>,
+    /// What is left to do for the sources that have lost theirs.
+    pub owed: Owed,
     /// The sums of each job that has begun and not been answered, by master.
     pub totals: Vec<Option<Arc<Words>>>,
     pub arrays: Arrays,
@@ -45,7 +49,10 @@ pub(super) struct Rounds {
     pub tails_at_once: usize,
     /// What a checkpoint has given back, until it has been put in order: the members of each level, and then the waiting ones.
     pub restored: Option<Vec<Vec<Member>>>,
+    pub narrowing: Narrowing,
+    /// How many lanes it has, and how many it would have if it had not been narrowed.
     pub width: usize,
+    pub full_width: usize,
     /// How many of the message slots that end here lay on a shortest path in the last step forward.
     pub arrivals: usize,
 }
@@ -59,7 +66,7 @@ impl Rounds {
         equation: &(impl Fn(f64, f64) -> Dependency + Sync),
     ) -> Result<Tally<Max<u64>>> {
         let context = engine.context.clone();
-        let open_jobs = !engine.closed_jobs;
+        let open_jobs = !(engine.closed_jobs | self.narrowing.left_out);
         if let Some(restored) = self.restored.take() {
             self.finish_restoring(restored, &context.workers);
             self.finish_restoring_tails(engine).await?;
@@ -96,16 +103,18 @@ impl Rounds {
     /// Gives the lanes to the next sources.
     ///
     /// The jobs that need the fewest rounds go first. A round costs about what its largest graph does, so jobs are then
-    /// taken by the size of their graph, and the lanes that must stay empty are those of the first round.
+    /// taken by the size of their graph, and the lanes that must stay empty are those of the first round. Narrowing does
+    /// not change this order, or more jobs would have sums at once.
     fn start(&mut self, context: &Context, searches: &[Searches], open_jobs: u64) {
-        let rounds_of = |job: usize| searches[job].sources.len().div_ceil(self.width);
+        let rounds_of = |job: usize| searches[job].sources.len().div_ceil(self.full_width);
         let mut order = Vec::from_iter(ones(open_jobs).take_while(|&job| job < searches.len()));
         order.sort_by_key(|&job| (rounds_of(job), searches[job].size));
-        let left = |job: usize| &searches[job].sources[self.started[job]..];
+        let left = |job: usize| self.started[job]..searches[job].sources.len();
         let all_left = order.iter().map(|&job| left(job).len()).sum::<usize>();
-        let sources = order.into_iter().flat_map(|job| left(job).iter().map(move |&address| (job, address)));
+        let sources = order.into_iter().flat_map(|job| left(job).map(move |source| (job, source)));
         let lanes = Vec::from_iter(sources.take(all_left.saturating_sub(1) % self.width + 1));
-        self.course = Course::starting(lanes.iter().map(|&(job, _)| job).collect());
+        let settled = lanes.iter().map(|source| self.owed.remove(source).unwrap_or(NONE_SETTLED)).collect();
+        self.course = Course::starting(lanes.iter().map(|&(job, _)| job).collect(), settled);
         self.record.restart(0);
 
         let mut subgraphs = Vec::new();
@@ -122,8 +131,8 @@ impl Rounds {
 
         let numbering = &context.layout.numbering;
         let mut sources = Vec::new();
-        for (lane, &(_, address)) in lanes.iter().enumerate() {
-            let (rank, master) = numbering.locate(address);
+        for (lane, &(job, source)) in lanes.iter().enumerate() {
+            let (rank, master) = numbering.locate(searches[job].sources[source]);
             if rank == numbering.rank() {
                 numbers.set(master, lane, 1.0);
                 unseen.set(master, unseen.get(master) & !(1 << lane));
@@ -263,7 +272,9 @@ impl Rounds {
             }
         };
 
-        let totals_of = |lane: usize| self.totals[*self.course.jobs.get(lane)?].as_deref();
+        let totals_of = |lane: usize| {
+            self.course.is_owed(lane, -1).then(|| self.totals[self.course.jobs[lane]].as_deref())?
+        };
         let totals = std::array::from_fn(|lane| totals_of(lane).map_or(&[][..], |totals| totals));
         unsettled.settle(&mut self.levels, &self.arrays, &totals, equation, workers);
         self.levels.retire_top(&self.arrays.senders, workers);

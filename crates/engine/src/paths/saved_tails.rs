@@ -7,6 +7,7 @@
 use bytemuck::{Pod, Zeroable};
 
 use super::arrays::Lanes;
+use super::narrowing::Kept;
 use super::round::Rounds;
 use super::tail::{Search, Stage, Tails};
 use super::visits::Visit;
@@ -64,23 +65,22 @@ impl Rounds {
 
     /// There is always room for one tail. If those that were saved take more room than this attempt has, only the first is
     /// kept, and the others begin again.
-    pub fn restore_tails(&mut self, shard: Shard, saved: &mut &[u8]) -> Option<()> {
+    pub fn restore_tails(&mut self, shard: Shard, kept: Kept, saved: &mut &[u8]) -> Option<()> {
         let (header, rest): (Option<(Stage, Lanes)>, _) = postcard::take_from_bytes(saved).ok()?;
         *saved = rest;
         let Some((stage, lanes)) = header else { return self.tails.is_none().then_some(()) };
-        let is_of_this_round = lanes != 0 && (lanes.ilog2() as usize) < self.course.jobs.len();
-        is_of_this_round.then_some(())?;
         let empty = |lane| Search { recounts: true, ..Search::new(lane, &[], &self.arrays) };
-        let tails =
-            self.tails.get_or_insert_with(|| Tails { stage, searches: ones(lanes).map(empty).collect() });
+        let tails = self
+            .tails
+            .get_or_insert_with(|| Tails { stage, searches: ones(kept.lanes(lanes)).map(empty).collect() });
         (tails.stage == stage).then_some(())?;
-        for (number, lane) in ones(lanes).enumerate() {
-            let mut search = tails.searches.get_mut(number).filter(|search| search.lane == lane);
+        for lane in ones(lanes) {
+            let mut search = tails.searches.iter_mut().find(|search| Some(search.lane) == kept.lane(lane));
             while let Some(index) = Some(take::<u32>(saved)?).filter(|&index| index != END) {
                 let master = shard.master_at(index as usize)?;
                 let SavedVisit { distance, awaited, exponent, paths, sum, is_queued } = take(saved)?;
                 let Some(search) = &mut search else { continue };
-                let position = search.visits.insert(master, &self.arrays.targets, lane);
+                let position = search.visits.insert(master, &self.arrays.targets, search.lane);
                 search.visits[position] =
                     Visit { distance, awaited, exponent, paths, sum, owes_receipts: false };
                 search.queue.extend((is_queued != 0).then_some((distance, position as u32)));
@@ -96,6 +96,7 @@ impl Rounds {
 
     /// Readies the tails that the shards have given back. It takes a barrier, at which the nodes agree on which were kept.
     pub async fn finish_restoring_tails(&mut self, engine: &mut Engine) -> Result<()> {
+        self.tails.take_if(|tails| tails.searches.is_empty());
         let Some(Tails { stage, searches }) = &mut self.tails else { return Ok(()) };
         let lacks_room = u8::from(self.tails_at_once < self.width);
         if engine.channel.reduce(&[Or(lacks_room)]).await?[0] != Or(0) {

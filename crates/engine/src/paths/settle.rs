@@ -44,7 +44,8 @@ impl Unsettled {
         this
     }
 
-    /// Applies the equation to each lane of each member. `totals` has the sums of each lane's job.
+    /// Applies the equation to each lane of each member. `totals` has the sums of each lane's job, or nothing for a
+    /// lane whose job has this level's dependencies already.
     pub fn settle(
         self,
         levels: &mut Levels,
@@ -60,7 +61,7 @@ impl Unsettled {
                 counts,
                 |master, lane, sum, count| {
                     let Dependency { own, passed_back } = equation(take_back(*count), sum);
-                    add(&totals[lane][master], own);
+                    totals[lane].get(master).inspect(|total| add(total, own));
                     passed_back
                 }
             ));

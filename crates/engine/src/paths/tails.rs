@@ -115,7 +115,9 @@ impl Rounds {
             {
                 let master = search.visits.master_at(position);
                 let Dependency { own, passed_back } = equation(visit.paths, visit.sum);
-                add(&totals[master], own);
+                if self.course.is_owed(search.lane, (visit.distance - FRONTIER).into()) {
+                    add(&totals[master], own);
+                }
                 if visit.distance == FRONTIER {
                     self.arrays.numbers.set(master, search.lane, passed_back * two_to(-visit.exponent));
                 }

@@ -30,6 +30,7 @@ use self::hop::Room;
 use self::lane::{Lane, Way};
 use self::level::Level;
 use self::remote::RemoteHalf;
+use crate::checkpoint::Owner;
 use crate::direction::Direction;
 use crate::engine::Engine;
 use crate::error::Result;
@@ -51,7 +52,7 @@ pub enum Extent {
 
 /// A search that has yet to begin.
 pub struct Start {
-    /// The job that it is for. It is dropped when that job is closed.
+    /// The job that it is for. It is dropped when that job is closed, and is empty if the pass has left that job out.
     pub job: usize,
     /// The vertices that it may visit.
     pub within: Vertices,
@@ -124,11 +125,15 @@ impl Searches {
 
     /// Begins some searches.
     pub fn new(graph: &mut Graph, starts: Vec<Start>) -> Self {
+        Self::owned(graph, starts, Owner::job)
+    }
+
+    fn owned(graph: &mut Graph, starts: Vec<Start>, owner_of: fn(usize) -> Owner) -> Self {
         assert!(starts.len() <= Self::LANES, "each search has a bit of a word");
         let room = Room::needs(starts.len());
         graph.meter.note(room);
         let _charge = graph.meter.charge(room.state);
-        Self { lanes: Lane::start_all(graph, starts), room: Room::default(), _charge }
+        Self { lanes: Lane::start_all(graph, starts, owner_of), room: Room::default(), _charge }
     }
 
     /// Whether all have been handed back or dropped.
@@ -229,7 +234,7 @@ impl Graph {
             extent,
         };
         let starts = directions.iter().enumerate().map(start).collect();
-        let mut searches = Searches::new(self, starts);
+        let mut searches = Searches::owned(self, starts, |_| Owner::PASS);
         let mut ended = Vec::new();
         while !searches.is_empty() {
             ended.extend(searches.advance_all(&mut self.engine).await?);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytemuck::Pod;
 
 use crate::cells::Cells;
-use crate::checkpoint::Persist;
+use crate::checkpoint::{Owner, Persist};
 use crate::engine::Engine;
 use crate::meter::Charge;
 use crate::shard::Shard;
@@ -27,6 +27,11 @@ impl<T: Pod + Send + Sync> Field<T> {
         let context = &engine.context;
         let values = Cells::pooled(context.masters(), context.masters(), &context.workers, &context.pool);
         Self(engine.containers.track(Column { values, pass: context.pass, _charge: charge }))
+    }
+
+    /// Says which jobs need it.
+    pub(crate) fn assign(&self, engine: &Engine, owner: Owner) {
+        engine.containers.assign(&self.0, owner);
     }
 
     /// The vertex's value.

@@ -6,7 +6,7 @@ use phantom_format::groups::{self, GROUP};
 
 use super::set::Vertices;
 use crate::bits::{Bits, ones};
-use crate::checkpoint::Persist;
+use crate::checkpoint::{Owner, Persist};
 use crate::engine::Engine;
 use crate::meter::Charge;
 use crate::shard::{Shard, take};
@@ -24,9 +24,9 @@ pub struct Levels {
 
 impl Levels {
     /// Levels in which these vertices have the distance 0.
-    pub(crate) fn new(engine: &Engine, members: Vertices, charge: Charge) -> Self {
+    pub(crate) fn new(engine: &Engine, owner: Owner, members: Vertices, charge: Charge) -> Self {
         let planes = Planes { planes: Default::default(), masters: engine.context.masters() };
-        Self { members, planes: engine.containers.track(planes), _charge: charge }
+        Self { members, planes: engine.containers.track_for(owner, planes), _charge: charge }
     }
 
     /// The vertices that are in any level.

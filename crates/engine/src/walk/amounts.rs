@@ -29,6 +29,8 @@ impl Half {
 pub(super) struct Amounts {
     cells: Cells<u32>,
     masters: usize,
+    /// The job of each lane that is in use.
+    jobs: Vec<u8>,
     pub width: usize,
     /// The words of a row.
     pub words: usize,
@@ -42,8 +44,10 @@ pub(super) struct Amounts {
 }
 
 impl Amounts {
-    /// All zeros.
-    pub fn new(context: &Context, width: usize, words: usize, remembers: bool) -> Self {
+    /// All zeros, with a lane for each of some jobs.
+    pub fn new(context: &Context, jobs: &[usize], words_a_lane: usize, remembers: bool) -> Self {
+        let width = jobs.len().next_power_of_two();
+        let words = width * words_a_lane;
         let layout = &context.layout;
         let masters = context.masters();
         let terminals = layout.sides.iter().map(|side| side.terminal_count()).max().unwrap_or(0);
@@ -52,6 +56,7 @@ impl Amounts {
         Self {
             cells: Cells::pooled(len, len, &context.workers, &context.pool),
             masters,
+            jobs: jobs.iter().map(|&job| job as u8).collect(),
             width,
             words,
             remembers,
@@ -129,13 +134,16 @@ impl Amounts {
     }
 }
 
-/// The first of a node's shards saves the node's dangling amounts, so that they add up to the same on any layout.
+/// The first of a node's shards saves the node's dangling amounts, so that they add up to the same on any layout. Each
+/// says whose lanes it has, and a walk may restore only some of them.
 impl Persist for Amounts {
     fn size(&self) -> usize {
         self.cells.len() * size_of::<u32>() + self.derived_bytes.load(Relaxed)
     }
 
     fn save(&self, shard: Shard, out: &mut Vec<u8>) {
+        out.push(self.jobs.len() as u8);
+        out.extend(&self.jobs);
         let dangling = if shard.position == 0 { *self.dangling.lock() } else { [0.0; _] };
         out.extend_from_slice(bytemuck::bytes_of(&dangling));
         // SAFETY: the shard's vertices are lent to this thread.
@@ -146,10 +154,23 @@ impl Persist for Amounts {
     }
 
     fn restore(&self, shard: Shard, saved: &mut &[u8]) -> Option<()> {
+        let count = take::<u8>(saved).map(usize::from).filter(|&count| count <= MOST_LANES)?;
+        let saved_jobs = saved.split_off(..count)?;
+        let lanes = self.jobs.iter().map(|job| saved_jobs.iter().position(|other| other == job));
+        let lanes: Vec<usize> = lanes.collect::<Option<_>>()?;
         let dangling: [f64; MOST_LANES] = take(saved)?;
-        self.dangling.lock().iter_mut().zip(dangling).for_each(|(total, part)| *total += part);
+        self.dangling.lock().iter_mut().zip(&lanes).for_each(|(total, &lane)| *total += dangling[lane]);
+
+        let words_a_lane = self.words / self.width;
+        let kept =
+            Vec::from_iter(lanes.iter().flat_map(|lane| lane * words_a_lane..(lane + 1) * words_a_lane));
+        let row_bytes = count.next_power_of_two() * words_a_lane * size_of::<u32>();
         // SAFETY: as in `save`.
         let cells = unsafe { self.cells.share() };
-        self.words_of(shard).flatten().try_for_each(|word| take(saved).map(|value| cells[word].set(value)))
+        for row in self.words_of(shard).flat_map(|words| cells[words].chunks(self.words)) {
+            let (saved_row, _) = saved.split_off(..row_bytes)?.as_chunks();
+            row.iter().zip(&kept).for_each(|(cell, &word)| cell.set(u32::from_ne_bytes(saved_row[word])));
+        }
+        Some(())
     }
 }

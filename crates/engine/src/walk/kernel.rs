@@ -51,7 +51,7 @@ pub(super) struct Settling<'a, F, G> {
 impl Kernel {
     /// It takes up to two barriers, which no replay needs, and overwrites the half that is not the present one. The
     /// hubs' degrees and the plain rows share `room`.
-    pub async fn prepare(engine: &mut Engine, walk: &Walk, room: usize) -> Result<Self> {
+    pub async fn prepare(engine: &mut Engine, walk: &Walk, masks: &Field<u16>, room: usize) -> Result<Self> {
         let context = engine.context.clone();
         let amounts = &*walk.amounts;
         let lanes = Vec::from_iter((0..context.layout.marks()).map(|_| AtomicU16::new(u16::MAX)));
@@ -60,8 +60,8 @@ impl Kernel {
             for (first, masters) in run.words(&context.vertices) {
                 let mut in_any_lane = 0;
                 for v in run.vertices(first, masters) {
-                    lanes[v.master].store(walk.lanes.get(v), Relaxed);
-                    in_any_lane |= u64::from(walk.lanes.get(v) != 0) << (v.master % 64);
+                    lanes[v.master].store(masks.get(v), Relaxed);
+                    in_any_lane |= u64::from(masks.get(v) != 0) << (v.master % 64);
                 }
                 members.insert_word(first, in_any_lane);
             }

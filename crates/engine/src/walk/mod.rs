@@ -31,6 +31,7 @@ use self::degrees::Degrees;
 use self::kernel::{Kernel, Settling, WORTH_COPYING};
 pub(crate) use self::slots::SlotRun;
 use crate::cells::{AHEAD, Cells};
+use crate::checkpoint::Owner;
 use crate::error::Result;
 use crate::footprint::{Cost, Needs, slots_remember};
 use crate::graph::Graph;
@@ -54,11 +55,12 @@ const PLAIN: Cost = Cost { edge_bits: 4, vertex_bits: 16, ..Cost::NOTHING };
 pub struct Walk {
     /// The job whose subgraph and sources each lane has.
     jobs: Vec<usize>,
+    /// The jobs that it was made for, of which those are some.
+    places: Vec<usize>,
     /// How many sources each lane has.
     source_counts: Vec<u64>,
-    /// For each master, the lanes that it is in, and those that it is a source of.
-    lanes: Field<u16>,
-    sources: Field<u16>,
+    /// Absent in a replay.
+    masks: Option<Masks>,
     is_filtered: bool,
     /// The most steps that it was made for.
     steps: u64,
@@ -67,6 +69,12 @@ pub struct Walk {
     /// Absent in a replay.
     kernel: Option<Kernel>,
     pass: PassId,
+}
+
+/// For each master, the lanes that it is in, and those that it is a source of. Checkpoints hold neither.
+struct Masks {
+    lanes: Field<u16>,
+    sources: Field<u16>,
 }
 
 /// What one vertex has learnt in one lane during a step.
@@ -101,7 +109,7 @@ impl Walk {
         let state = Cost {
             // Two rows, the degrees, three sets of lanes, and while it is made two sets for each lane.
             vertex_bits: 2 * row_bits + 8 * width + 3 * 16 + 1 + 2 * width,
-            unsaved_bits: row_bits + 10 * width + 16,
+            unsaved_bits: row_bits + 10 * width + 3 * 16,
             slot_bits: 2 * 16,
             remembered_bits: row_bits,
             inbox_bits: 64 * width,
@@ -120,38 +128,50 @@ impl Walk {
         }
     }
 
+    /// As [`needs`](Self::needs), if only so many of its places [have a lane](Self::of_some).
+    pub fn needs_of_some(places: usize, lanes: usize, steps: u64) -> Needs {
+        // It is narrowed by its places, and may then have all its lanes to set aside.
+        let needs = Self::needs(lanes, steps);
+        let scratch_bytes = Self::needs(places, steps).scratch_bytes.min(NARROWING * needs.scratch_bytes);
+        Needs { scratch_bytes, ..needs }
+    }
+
     /// Makes a walk of at most so many steps, with a lane for each of some jobs. Call [`start`](Self::start) next.
     ///
     /// # Panics
     /// If the jobs are more than [`most_lanes`](Self::most_lanes).
     pub async fn new(graph: &mut Graph, jobs: Vec<usize>, steps: u64) -> Result<Self> {
-        assert!(jobs.len() <= Self::most_lanes(steps), "a walk has a lane for each job");
-        let vertices: Vec<Vertices> = jobs.iter().map(|&job| graph.vertices_of(job)).collect();
-        let sources: Vec<Vertices> = jobs.iter().map(|&job| graph.sources_of(job).clone()).collect();
+        Self::of_some(graph, jobs, u64::MAX, steps).await
+    }
+
+    /// As [`new`](Self::new), but only the jobs whose bit is set in `wanted` get a lane. The others keep a place in it, so
+    /// that it takes the course of a walk that had them all, and can resume from the checkpoint of one.
+    pub async fn of_some(graph: &mut Graph, places: Vec<usize>, wanted: u64, steps: u64) -> Result<Self> {
+        assert!(places.len() <= Self::most_lanes(steps), "a walk has a place for each job");
+        let is_wanted = |job: usize| wanted >> job & 1 == 1;
+        let jobs = Vec::from_iter(places.iter().copied().filter(|&job| is_wanted(job)));
+        let sources = |&job: &usize| match is_wanted(job) {
+            true => graph.sources_of(job).clone(),
+            false => graph.vertices_of(job),
+        };
+        let sources: Vec<Vertices> = places.iter().map(sources).collect();
+        let counts = graph.count_each(&sources).await?.into_iter().zip(&places);
+        drop(sources);
         let format = Format::for_steps(steps);
-        let width = jobs.len().next_power_of_two();
         let remembers = slots_remember(&graph.budget.census, graph.engine.copies);
+        let amounts = Amounts::new(&graph.engine.context, &jobs, format.words(), remembers);
         let mut walk = Self {
-            source_counts: graph.count_each(&sources).await?,
-            lanes: graph.lane_masks(&vertices),
-            sources: graph.lane_masks(&sources),
+            source_counts: counts.filter(|&(_, &job)| is_wanted(job)).map(|(count, _)| count).collect(),
+            masks: None,
             is_filtered: jobs.iter().any(|&job| graph.is_filtered(job)),
             jobs,
+            places,
             steps,
             format,
-            amounts: {
-                let engine = &graph.engine;
-                engine.containers.track(Amounts::new(
-                    &engine.context,
-                    width,
-                    width * format.words(),
-                    remembers,
-                ))
-            },
+            amounts: graph.engine.containers.track(amounts),
             kernel: None,
             pass: graph.engine.context.pass,
         };
-        drop(sources);
         if !graph.engine.is_replaying() {
             walk.prepare(graph).await?;
         }
@@ -159,6 +179,12 @@ impl Walk {
     }
 
     async fn prepare(&mut self, graph: &mut Graph) -> Result<()> {
+        let vertices: Vec<Vertices> = self.jobs.iter().map(|&job| graph.vertices_of(job)).collect();
+        let sources: Vec<Vertices> = self.jobs.iter().map(|&job| graph.sources_of(job).clone()).collect();
+        let masks = Masks { lanes: graph.lane_masks(&vertices), sources: graph.lane_masks(&sources) };
+        drop(sources);
+        [&masks.lanes, &masks.sources].iter().for_each(|mask| mask.assign(&graph.engine, Owner::NOBODY));
+
         let hubs = Cost { edge_bits: Degrees::hub_bits(self.amounts.width as u64), ..Cost::NOTHING };
         let context = &graph.engine.context;
         let here = Census {
@@ -167,13 +193,24 @@ impl Walk {
             ..Census::default()
         };
         let room = graph.spare_bytes() + (PLAIN + hubs).on(&here, graph.engine.copies);
-        self.kernel = Some(Kernel::prepare(&mut graph.engine, self, room as usize).await?);
+        self.kernel = Some(Kernel::prepare(&mut graph.engine, self, &masks.lanes, room as usize).await?);
+        self.masks = Some(masks);
         Ok(())
     }
 
     /// The job of each lane.
     pub fn jobs(&self) -> &[usize] {
         &self.jobs
+    }
+
+    /// Every job that it was made for, with or without a lane.
+    pub fn places(&self) -> &[usize] {
+        &self.places
+    }
+
+    /// The lanes of some jobs, given a bit for each.
+    pub fn lanes_of(&self, jobs: u64) -> u16 {
+        self.jobs.iter().rfold(0, |lanes, job| lanes << 1 | (jobs >> job & 1) as u16)
     }
 
     /// How many sources a lane has. If its job names none, those are all its vertices.
@@ -225,13 +262,13 @@ impl Walk {
         amount: impl Fn(Arrival) -> f64 + Sync,
         observe: impl Fn(Vertex, &[f64]) + Sync,
     ) {
-        let Some(kernel) = &self.kernel else { return };
+        let (Some(kernel), Some(masks)) = (&self.kernel, &self.masks) else { return };
         let context = &*graph.engine.context;
         assert!(context.pass == self.pass, "a walk is used only in the pass that made it");
         let settling = Settling {
             context,
             amounts: &self.amounts,
-            sources: &self.sources,
+            sources: &masks.sources,
             open,
             dangling,
             amount,
@@ -255,7 +292,8 @@ impl Walk {
     #[inline(always)]
     fn amount_in(&self, half: Half, v: Vertex, lane: usize) -> f64 {
         let master = v.place_in(self.pass);
-        let Some(kernel) = self.kernel.as_ref().filter(|_| self.lanes.get(v) >> lane & 1 == 1) else {
+        let is_in_lane = self.masks.as_ref().is_some_and(|masks| masks.lanes.get(v) >> lane & 1 == 1);
+        let Some(kernel) = self.kernel.as_ref().filter(|_| is_in_lane) else {
             return 0.0;
         };
         let place = (self.amounts.rows_of(half).start + master) * self.amounts.width + lane;
@@ -272,16 +310,18 @@ impl Walk {
         share * f64::from(kernel.degrees.in_lane(master, lane).max(1))
     }
 
-    /// Whether [`narrow`](Self::narrow) would make steps cheaper if only these lanes went on.
-    pub fn can_narrow(&self, lanes: u16) -> bool {
-        NARROWING * lanes.count_ones() as usize <= self.amounts.width
+    /// Whether [`narrow`](Self::narrow) would make steps cheaper if only these jobs went on, given a bit for each.
+    pub fn can_narrow(&self, jobs: u64) -> bool {
+        NARROWING * jobs.count_ones() as usize <= self.places.len().next_power_of_two()
     }
 
-    /// A walk of only some of its lanes, in the same order and with the same amounts. It [must gain](Self::can_narrow).
-    pub async fn narrow(self, graph: &mut Graph, lanes: u16) -> Result<Self> {
+    /// A walk of only some of its jobs, in the same order and with the same amounts. It [must gain](Self::can_narrow).
+    pub async fn narrow(self, graph: &mut Graph, jobs: u64) -> Result<Self> {
         let context = graph.engine.context.clone();
         assert!(context.pass == self.pass, "a walk is used only in the pass that made it");
-        let jobs: Vec<usize> = ones(lanes).map(|lane| self.jobs[lane]).collect();
+        let places: Vec<usize> = self.places.iter().copied().filter(|job| jobs >> job & 1 == 1).collect();
+        let lanes = self.lanes_of(jobs);
+        let wanted = ones(lanes).fold(0, |wanted, lane| wanted | 1 << self.jobs[lane]);
         let words_a_lane = self.format.words();
         let kept: Vec<usize> =
             ones(lanes).flat_map(|lane| lane * words_a_lane..(lane + 1) * words_a_lane).collect();
@@ -296,7 +336,7 @@ impl Walk {
         let steps = self.steps;
         drop(self);
 
-        let narrower = Self::new(graph, jobs, steps).await?;
+        let narrower = Self::of_some(graph, places, wanted, steps).await?;
         narrower.amounts.for_each_row(&mut graph.engine, |master, row| {
             // SAFETY: as above.
             let aside = unsafe { &aside.share()[master * kept.len()..][..kept.len()] };

@@ -10,7 +10,7 @@ mod parts;
 
 use std::sync::Arc;
 
-use phantom_engine::{Budget, Cadence, Stop};
+use phantom_engine::{Budget, Cadence, Narrowing, Stop};
 use phantom_protocol::{Event, Fault, LaneSet, Pass};
 use tokio::sync::watch;
 
@@ -56,13 +56,17 @@ pub async fn run(
 
     let (keeper, mut faults) = NodeKeeper::start(run, &graph, &order, lookups, routes, requests);
     let keeper = Arc::new(keeper);
+    let narrowing = match order.resume {
+        Some(_) => Narrowing { left_out: order.withdrawn.0, breadth: order.breadth },
+        None => Narrowing::NONE,
+    };
     let pass = phantom_engine::Pass {
         snapshot: graph.snapshot.id.0,
         layout: graph.layout.clone(),
         exchange,
         workers: run.node.workers.clone(),
         copies: order.copies,
-        budget: Budget { width: order.width, bytes: order.memory, census: order.census },
+        budget: Budget { width: order.width, narrowing, bytes: order.memory, census: order.census },
         cadence: order.checkpoint_every.map_or(Cadence::Adaptive, Cadence::Every),
         resumes: order.resume.is_some(),
         keeper: keeper.clone(),

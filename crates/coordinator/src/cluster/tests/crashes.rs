@@ -8,7 +8,7 @@ fn bfs(source: u64) -> Value {
 
 impl Rig {
     /// A node's process ends by its own doing, and the next one says so.
-    fn crash(&mut self, node: usize) {
+    pub(super) fn crash(&mut self, node: usize) {
         self.kill(node);
         self.greet(node, NodeHello { crash: Some("it aborted".into()), ..self.hello(node) });
         self.wait(1);

@@ -23,6 +23,7 @@ mod history;
 mod holdups;
 mod identity;
 mod moves;
+mod narrowing;
 mod outages;
 mod pieces;
 mod pretended;

@@ -22,7 +22,11 @@ fn width(rig: &Rig) -> usize {
 /// A job that just fits at width 8 takes a checkpoint, and then a node is lost. The new layout leaves
 /// each of the other nodes `more` vertices than it had.
 fn after_a_lost_node(more: u64) -> Rig {
-    let mut rig = Rig::new(3, Some(limit_at(8)));
+    after_a_lost_node_at(8, more)
+}
+
+fn after_a_lost_node_at(width: usize, more: u64) -> Rig {
+    let mut rig = Rig::new(3, Some(limit_at(width)));
     rig.submit(vec![betweenness()]);
     rig.checkpoint(5, 0..3);
     rig.census.vertices += more;
@@ -55,9 +59,16 @@ fn a_pass_resumes_at_the_width_of_its_checkpoint_although_it_could_now_be_wider(
 }
 
 #[test]
-fn a_pass_whose_width_no_longer_fits_starts_again_narrower_instead_of_failing() {
+fn a_job_whose_width_no_longer_fits_goes_on_from_its_checkpoint_in_fewer_lanes() {
     let rig = after_a_lost_node(census().vertices / 2);
-    assert_eq!((rig.running(), width(&rig)), (vec![1], 4));
+    let order = &rig.pass().1[&0];
+    assert_eq!((rig.job(1).resumed_from, order.width, order.breadth), (vec![5], 8, 2));
+}
+
+#[test]
+fn a_job_that_has_no_room_to_read_its_checkpoint_starts_again_narrower_instead_of_failing() {
+    let rig = after_a_lost_node_at(16, census().vertices * 3);
+    assert_eq!((rig.running(), rig.job(1).resumed_from, width(&rig)), (vec![1], vec![0], 1));
 }
 
 #[test]
@@ -97,11 +108,13 @@ fn a_pass_keeps_its_checkpoint_if_it_misses_the_room_of_a_new_layout_by_little()
 }
 
 #[test]
-fn a_lone_job_that_is_tried_in_too_little_room_and_overruns_it_starts_again_narrower() {
+fn a_job_that_overruns_the_memory_twice_after_it_was_narrowed_starts_again_instead_of_failing() {
     let mut rig = after_a_lost_node(census().vertices / 10);
-    rig.fail(0, Fault::OutOfMemory("too much".into()));
-    rig.wait(1);
-    assert_eq!(width(&rig), 4);
+    for _ in 0..2 {
+        rig.fail(0, Fault::OutOfMemory("too much".into()));
+        rig.wait(1);
+    }
+    assert_eq!((rig.job(1).resumed_from, width(&rig)), (vec![5, 5, 0], 4));
     rig.finish();
     assert_eq!(rig.job(1).state, JobState::Done);
 }
