@@ -1,12 +1,31 @@
-# A lost machine costs jobs their checkpoint
+# A lost machine cost jobs their checkpoint
 
-**State:** open.
+**State:** mended.
 
 **How it showed.** At 9fc7536: one machine of three was killed. Jobs with a committed checkpoint waited 64 s and started from superstep 0,
 although they fit the two that were left.
 
-**Cause.** Suspected, from reading the code. A checkpoint resumes only at its full width (`crates/coordinator/src/scheduler/passes.rs`).
+**Cause.** A checkpoint could be restored only into containers for all its lanes, whether or not their jobs were still in the pass. A pass that had
+filled three machines did not fit two, and its jobs were queued again.
 
-**What was tried.** No fix has been tried yet.
+**Fix.** A container has an owner, and a pass that resumes *leaves out* its closed lanes: it neither restores nor saves what only they own
+(`crates/engine/src/checkpoint`). It keeps its jobs and its width, so its replay takes the same course, and a checkpoint of another width is still refused.
+A part says which jobs it lacks, and is refused by a pass that wants one of those. A walk has lanes only for the jobs that are kept, and searches and
+peelings make no sets for the others.
 
-**Test.** `tests/known_issues/test_lost_machine_costs_checkpoint.py`, which is marked as expected to fail.
+The leader divides a pass that does not fit into passes that share the checkpoint, as it did for lanes that are taken back (`scheduler/narrowing.rs`). If
+one job is too much, that runs at a smaller *breadth*. Core numbers then have fewer lanes for bands. Betweenness keeps its sums and the first
+searches of the round that was under way. The others are made again, and add only the distances that they had not added (`engine/src/paths/narrowing.rs`).
+Passes are never joined again, so one that would keep fewer than half of its lanes first waits for the lost node as before. Others go on at once.
+
+**Test.** `crates/algorithms/tests/passes/narrowing.rs` resumes each of the five algorithms three times in a row, from many supersteps, with random jobs left
+out, at random breadths and on other layouts. It checks the answers against the reference and the state against the narrowed footprint.
+`crates/coordinator/src/cluster/tests/narrowing.rs` has the leader's side, with a change of leader. In the simulation,
+`no_job_loses_its_checkpoint_with_a_machine_although_its_pass_had_filled_the_memory` has both. With narrowing turned off, that and the leader's tests fail.
+The reproduction says `held`.
+
+**Cost.** Each part of a divided pass reads the edges by itself, also after the machine is back. A narrowed betweenness job repeats up to 15 searches. Reading a
+wide checkpoint takes up to a quarter of its state, so a job that fits in one lane with less than that to spare still starts again. An algorithm from another
+crate is narrowed only if it gives `narrowed_needs`. An order for a pass has one more field, `breadth`. The catalogue's records are unchanged.
+
+**Attempt to break it.** Not yet made.
