@@ -172,7 +172,9 @@ fn return_to_lowest_bands(
             && busy.clone().any(|(other, _)| other != own)
             && let Some(lowest) = busy.map(|(_, lane)| lane.next_band()).min()
         {
-            lanes[own] = Lane::starting(own, lowest, family.open(graph), jobs);
+            // It goes one core further where checkpoints hold it, or a pass that is often stopped might never end.
+            let leaps_from = lowest.saturating_add(1);
+            lanes[own] = Lane { leaps_from, ..Lane::starting(own, lowest, family.open(graph), jobs) };
             let vertices = graph.vertices_of(family.first());
             let vertices = graph.filter(&vertices, |v| !(1..lowest).contains(&shells.get(v)));
             subgraphs.push(Subgraph { lane: own, vertices: (*vertices).clone(), least_k: lanes[own].k() });
@@ -192,10 +194,12 @@ struct Lane {
     first_core: u32,
     /// From there it goes one core at a time to this one, and numbers the vertices that it removes.
     last_core: u32,
+    /// It does not leap before it has reached this core.
+    leaps_from: u32,
 }
 
 impl Lane {
-    const IDLE: Self = Self { family: u32::MAX, core: 0, first_core: 0, last_core: 0 };
+    const IDLE: Self = Self { family: u32::MAX, core: 0, first_core: 0, last_core: 0, leaps_from: 0 };
 
     fn starting(family: usize, first_core: u32, open: Family, jobs: &[Cores]) -> Self {
         let mut lane = Self { family: family as u32, first_core, ..Self::IDLE };
@@ -235,7 +239,7 @@ impl Lane {
         let first_core = self.next_band();
         let ahead = self.last_core.saturating_sub(first_core);
         let band = (first_core / CORES_BEFORE_A_BAND).min(ahead / 2).max(NARROWEST_BAND);
-        (ahead > band).then(|| {
+        (ahead > band && self.core >= self.leaps_from).then(|| {
             self.first_core = first_core + band;
             Self { first_core, last_core: self.first_core, ..*self }
         })

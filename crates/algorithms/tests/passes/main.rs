@@ -5,6 +5,7 @@ mod cores;
 mod deep;
 mod miri;
 mod narrowing;
+mod progress;
 mod resuming;
 mod rig;
 mod searches;

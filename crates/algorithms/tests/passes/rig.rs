@@ -234,6 +234,25 @@ impl Rig {
         try_join_all(runs).await
     }
 
+    /// Resumes the jobs, and stops them once they have made a checkpoint. Gives the first, unless they end without one.
+    pub async fn next_checkpoint(&self, jobs: &[Job], resume: &Checkpoint) -> Option<Checkpoint> {
+        let saved = Arc::new(Mutex::new(Saved::new()));
+        let is_saved = || saved.lock().values().next().is_some_and(|it| it.parts.len() == SHARDS as usize);
+        let until_saved = || async {
+            while !is_saved() {
+                tokio::task::yield_now().await;
+            }
+        };
+        tokio::select! {
+            _ = self.run(jobs, Cadence::Every(1), Some(resume), &saved) => {}
+            () = until_saved() => {}
+        }
+        if !saved.lock().is_empty() {
+            until_saved().await;
+        }
+        saved.lock().pop_first().map(|(_, checkpoint)| checkpoint)
+    }
+
     /// Runs the jobs as one pass. Checks each answer or failure against the reference, and each node's state against
     /// what would be reserved for it.
     pub async fn check(

@@ -86,6 +86,8 @@ pub(crate) struct Checkpoints {
     writing: Option<(BoxFuture<'static, ()>, Instant)>,
     /// Whether the nodes agreed at the last barrier to save before the next superstep.
     pub agreed: bool,
+    /// Whether a checkpoint before the next superstep would be no progress.
+    is_put_off: bool,
 }
 
 enum Mode {
@@ -128,6 +130,7 @@ impl Checkpoints {
             due_at: None,
             writing: None,
             agreed: false,
+            is_put_off: false,
         }
     }
 
@@ -226,6 +229,12 @@ impl Checkpoints {
         self.writing.is_none() && (is_due || self.keeper.iter().any(|keeper| keeper.wants_checkpoint()))
     }
 
+    /// Makes no checkpoint before the next superstep, because a pass that resumed from it would be no further than from the
+    /// last. A pass is stopped at any later checkpoint to make room, and might then never end. Every node must say the same.
+    pub fn put_off(&mut self) {
+        self.is_put_off = true;
+    }
+
     /// Called before a superstep: ends a replay that has arrived, or saves if it is time. Says whether it saved.
     pub async fn boundary(
         &mut self,
@@ -246,7 +255,7 @@ impl Checkpoints {
         let is_next = |steps: u64| superstep - self.last_superstep >= steps.max(1);
         let is_due = std::mem::take(&mut self.agreed)
             || matches!(self.cadence, Cadence::Every(steps) if is_next(steps));
-        if !is_due || self.is_replaying() {
+        if std::mem::take(&mut self.is_put_off) || !is_due || self.is_replaying() {
             return Ok(false);
         }
         if let Some((write, _)) = self.writing.take() {

@@ -75,6 +75,10 @@ impl Rounds {
         match stage.next() {
             _ if searches.is_empty() => {}
             _ if searches.iter().any(|search| search.is_in(busy)) => {
+                if stage == Stage::Receipts {
+                    // A tail that is restored in this stage begins it again.
+                    engine.checkpoints.put_off();
+                }
                 self.tails = Some(Tails { stage, searches })
             }
             Some(next) => {

@@ -79,6 +79,8 @@ pub struct Searches {
     /// Those that have not been handed back.
     lanes: Vec<Lane>,
     room: Room,
+    /// How many more supersteps may pass in finding out what the nodes had agreed before they resumed.
+    to_catch_up: u32,
     _charge: Charge,
 }
 
@@ -95,6 +97,9 @@ struct Front {
     /// How many vertices its level has, if it went by a level.
     breadth: u32,
 }
+
+/// After a resume, one superstep finds each lane's nearest level, and the next may only find that it is heavy.
+const CATCHING_UP: u32 = 2;
 
 /// No vertex has this distance.
 const NOWHERE: u32 = u32::MAX;
@@ -132,8 +137,9 @@ impl Searches {
         assert!(starts.len() <= Self::LANES, "each search has a bit of a word");
         let room = Room::needs(starts.len());
         graph.meter.note(room);
+        let to_catch_up = if graph.engine.is_replaying() { CATCHING_UP } else { 0 };
         let _charge = graph.meter.charge(room.state);
-        Self { lanes: Lane::start_all(graph, starts, owner_of), room: Room::default(), _charge }
+        Self { lanes: Lane::start_all(graph, starts, owner_of), room: Room::default(), to_catch_up, _charge }
     }
 
     /// Whether all have been handed back or dropped.
@@ -202,6 +208,10 @@ impl Searches {
             let front = total.value;
             lane.agree(front);
             going_on |= u64::from(front.nearest != NOWHERE) << lane.number;
+        }
+        if self.to_catch_up > 0 && going_on != 0 {
+            self.to_catch_up -= 1;
+            engine.checkpoints.put_off();
         }
         Ok(engine.end(totals[0].with(Or(going_on))))
     }
