@@ -50,13 +50,22 @@ impl Args {
 }
 
 fn describe(estimate: &Estimate) -> String {
-    let Estimate { nodes, graph_bytes, state_bytes, buffer_bytes, load_bytes, peak_bytes, limit_bytes } =
+    let Estimate { nodes, graph_bytes, state_bytes, buffer_bytes, load_bytes, peak_bytes, limit_bytes, .. } =
         *estimate;
-    let [graph, state, buffers, load, peak, limit] =
-        [graph_bytes, state_bytes, buffer_bytes, load_bytes, peak_bytes, limit_bytes].map(size);
-    format!(
+    let [graph, state, buffers, load, peak] =
+        [graph_bytes, state_bytes, buffer_bytes, load_bytes, peak_bytes].map(size);
+    let mut text = format!(
         "Each of {nodes} nodes peaks at about {peak}, running one job at a time\n  \
          loading  {load}\n  running  graph {graph}, state {state}, buffers {buffers}\n\
-         Work is admitted on its worst case, so give each node --memory of {limit} or more"
-    )
+         Work is admitted on its worst case, so give each node --memory of {}MiB or more",
+        limit_bytes.div_ceil(1 << 20)
+    );
+    if (1..limit_bytes).contains(&estimate.usual_limit_bytes) {
+        text += &format!(
+            "\nThat allows for the worst shape of graph, and {} is likely to do for a power law. \
+             The figure is exact for a snapshot on the nodes that loaded it",
+            size(estimate.usual_limit_bytes)
+        );
+    }
+    text
 }

@@ -210,6 +210,10 @@ pub struct Estimate {
     pub load_bytes: u64,
     /// The peak resident memory.
     pub peak_bytes: u64,
-    /// The memory limit under which all of it is admitted, which leaves room for the worst case.
+    /// The memory limit under which all of it is admitted, which leaves room for the worst case. Unless the snapshot
+    /// has been laid out on these nodes, that includes the worst shape of graph.
     pub limit_bytes: u64,
+    /// The limit that is likely to be enough for a power-law graph. It is `limit_bytes` if the layout has been counted.
+    #[serde(default)]
+    pub usual_limit_bytes: u64,
 }

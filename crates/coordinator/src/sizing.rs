@@ -1,8 +1,12 @@
 //! Predicts a node's memory before anything runs, from the same sums that admit work.
+//!
+//! Admission goes by the census of a layout. Where that layout has been built before, its census is used here too.
+//! Otherwise the peak is predicted for a power-law graph, and the limit is a bound for any graph.
 
 use phantom_algorithms::{Copies, Registry};
 use phantom_api::{ErrorKind, Estimate, EstimateRequest, Graph, MAX_BATCH_JOBS, Result};
 use phantom_ingest::Source;
+use phantom_layout::{Census, Fullest, Mirroring};
 use phantom_protocol::memory::{PROCESS, Shares};
 use serde_json::json;
 
@@ -21,6 +25,70 @@ const MOVED_ROWS: u64 = 12 << 20;
 
 /// What a node keeps of each edge that it has read until the load ends, in case another node is lost.
 const SAVED_EDGE: u64 = 6;
+
+/// The memory that a load must have for each vertex of a node, if its table of keys has just grown.
+const LOADED_VERTEX: u64 = 112;
+
+/// Placement by community gives a node less than so many times its share of the vertices, and of the edges.
+const MOST_SHARES: f64 = 2.1;
+
+/// What is known of a snapshot that has been loaded.
+pub(crate) struct Stored {
+    pub graph: Graph,
+    /// By shard. There are no links if an earlier build loaded it.
+    pub vertices: Vec<u64>,
+    pub links: Vec<u64>,
+    /// The fullest node's census on the ring as it is, and each shard's rank there.
+    pub counted: Option<(Census, Vec<u32>)>,
+}
+
+impl Stored {
+    /// The fullest of so many nodes, whichever shards it is given.
+    fn fullest(&self, nodes: usize) -> Fullest {
+        let largest = |by_shard: &[u64]| {
+            let mut sorted = by_shard.to_vec();
+            sorted.sort_unstable();
+            sorted.iter().rev().take(sorted.len().div_ceil(nodes)).sum()
+        };
+        self.with(largest(&self.vertices), largest(&self.links), nodes)
+    }
+
+    /// The fullest node, if each shard has the given rank.
+    fn fullest_among(&self, ranks: &[u32], nodes: usize) -> Fullest {
+        let largest = |by_shard: &[u64]| {
+            let mut by_rank = vec![0; nodes];
+            by_shard.iter().zip(ranks).for_each(|(count, &rank)| by_rank[rank as usize] += count);
+            by_rank.into_iter().max().unwrap_or(0)
+        };
+        self.with(largest(&self.vertices), largest(&self.links), nodes)
+    }
+
+    fn with(&self, vertices: u64, links: u64, nodes: usize) -> Fullest {
+        let edge_ends = match self.links.iter().sum::<u64>() {
+            0 => fullest_of_any(&self.graph, nodes).edge_ends,
+            all => (2.0 * self.graph.edges as f64 * links as f64 / all as f64) as u64,
+        };
+        Fullest { vertices, edge_ends }
+    }
+}
+
+/// The fullest node of any graph with these counts. It may also have a vertex with an edge to and from every other.
+fn fullest_of_any(graph: &Graph, nodes: usize) -> Fullest {
+    let most_of = |count: u64| ((count as f64 * MOST_SHARES / nodes as f64).ceil() as u64).min(count);
+    Fullest {
+        vertices: most_of(graph.vertices),
+        edge_ends: most_of(2 * graph.edges) + graph.edges.min(2 * graph.vertices),
+    }
+}
+
+/// Bounds one node's layout of a snapshot.
+fn layout_at_most(graph: &Graph, nodes: usize, fullest: Fullest) -> phantom_layout::Estimate {
+    let mirroring = graph.mirroring.parse().unwrap_or_default();
+    let layout = phantom_layout::estimate_at_most(graph.vertices, graph.edges, nodes, mirroring, fullest);
+    // Stored values are compressed, and a record has eight bytes for each number.
+    let record = graph.bytes / graph.vertices.max(1) + 8 * (graph.columns.len() as u64 + 1);
+    if mirroring == Mirroring::FullRecords { layout.with_records(record) } else { layout }
+}
 
 /// Predicts one node's layout of a snapshot.
 pub(crate) fn layout(graph: &Graph, nodes: usize) -> phantom_layout::Estimate {
@@ -52,7 +120,7 @@ pub fn estimate(request: EstimateRequest, algorithms: Registry) -> Result<Estima
 /// As [`estimate`], with a snapshot and a cluster to supply what the request leaves out.
 pub(crate) fn estimate_on(
     request: EstimateRequest,
-    snapshot: Option<Graph>,
+    snapshot: Option<Stored>,
     up: usize,
     algorithms: Registry,
 ) -> Result<Estimate> {
@@ -65,13 +133,13 @@ pub(crate) fn estimate_on(
     if jobs.len() > MAX_BATCH_JOBS {
         return Err(invalid(format!("an estimate covers at most {MAX_BATCH_JOBS} jobs")));
     }
-    let mut graph = snapshot.unwrap_or_default();
+    let mut graph = snapshot.as_ref().map(|stored| stored.graph.clone()).unwrap_or_default();
     (graph.vertices, graph.edges) = (vertices.unwrap_or(graph.vertices), edges.unwrap_or(graph.edges));
     if graph.vertices.max(graph.edges) > 1 << 48 {
         return Err(invalid("a graph has at most 2^48 vertices and edges".into()));
     }
     if let Some(mode) = mirroring {
-        graph.mirroring = mode.parse::<phantom_layout::Mirroring>().map_err(invalid)?.to_string();
+        graph.mirroring = mode.parse::<Mirroring>().map_err(invalid)?.to_string();
     }
     if jobs.is_empty() {
         jobs.extend(["cc", "kcore", "pagerank"].map(|name| json!({"name": name, "algorithm": name})));
@@ -80,14 +148,23 @@ pub(crate) fn estimate_on(
         );
     }
 
-    let phantom_layout::Estimate { census, build_peak } = layout(&graph, nodes);
+    let figures = |graph: &Graph| (graph.vertices, graph.edges, graph.mirroring.clone());
+    let stored = snapshot.filter(|stored| figures(&stored.graph) == figures(&graph));
+    let Layouts { usual, most } = Layouts::of(&graph, stored.as_ref(), nodes, up);
     let mut reserved = 0;
+    let mut most_reserved = 0;
     for line in &jobs {
         let check = |job| rehearse(&job, algorithms).and_then(|()| algorithms.check(&job)).map(|()| job);
         let job = phantom_format::jobs::parse_job(line).and_then(check);
         let job = job.map_err(|reason| invalid(format!("job {}: {reason}", line["name"])))?;
-        reserved = reserved.max(algorithms.memory(&[&job], &census, Copies::Stored));
+        reserved = reserved.max(algorithms.memory(&[&job], &usual.census, Copies::Stored));
+        most_reserved = most_reserved.max(algorithms.memory(&[&job], &most.census, Copies::Stored));
     }
+    let limit = |layout: phantom_layout::Estimate, reserved| {
+        Shares::limit_for(layout.build_peak.max(layout.census.bytes + reserved))
+    };
+    let limit_bytes = limit(most, most_reserved);
+    let phantom_layout::Estimate { census, build_peak } = usual;
     let state_bytes = (reserved as f64 * TOUCHED) as u64;
     let buffer_bytes = if nodes > 1 { (Shares::of(None).buffers / 2).min(census.bytes / 4) } else { 0 };
     let moving = if graph.by_community { MOVED_VERTEX * census.vertices + MOVED_ROWS } else { 0 };
@@ -100,6 +177,47 @@ pub(crate) fn estimate_on(
         buffer_bytes,
         load_bytes,
         peak_bytes: load_bytes.max(PROCESS + census.bytes + state_bytes + buffer_bytes),
-        limit_bytes: Shares::limit_for(build_peak.max(census.bytes + reserved)),
+        limit_bytes,
+        usual_limit_bytes: limit(usual, reserved).min(limit_bytes),
     })
+}
+
+/// The fullest node's layout, as it is expected to be and at its worst. The two are the same if it has been counted.
+struct Layouts {
+    usual: phantom_layout::Estimate,
+    most: phantom_layout::Estimate,
+}
+
+impl Layouts {
+    /// For so many `nodes`, in a cluster of which so many are `up`.
+    fn of(graph: &Graph, stored: Option<&Stored>, nodes: usize, up: usize) -> Self {
+        let usual = layout(graph, nodes);
+        // A node has whole shards, so any more nodes than those stay idle.
+        let nodes_in_use = stored.map_or(nodes, |stored| nodes.min(stored.vertices.len().max(1)));
+        // A layout is admitted on its prediction, even if it turns out to be smaller.
+        let admitted = |most: phantom_layout::Estimate| phantom_layout::Estimate {
+            build_peak: most.build_peak.max(layout(graph, nodes_in_use).build_peak),
+            ..most
+        };
+        let most = match stored {
+            Some(stored @ Stored { counted: Some((census, ranks)), .. }) if nodes == up => {
+                let fullest = stored.fullest_among(ranks, nodes_in_use);
+                let build_peak = phantom_layout::build_peak_of(census, graph.vertices, nodes_in_use, fullest);
+                let counted = admitted(phantom_layout::Estimate { census: *census, build_peak });
+                return Self { usual: counted, most: counted };
+            }
+            Some(stored) => layout_at_most(graph, nodes_in_use, stored.fullest(nodes_in_use)),
+            None => {
+                let fullest = fullest_of_any(graph, nodes);
+                let mut most = layout_at_most(graph, nodes, fullest);
+                // The graph has yet to be loaded, and a load checks its fullest node by these same sums.
+                let edges = graph.edges.max(fullest.edge_ends.saturating_mul(nodes as u64).min(1 << 60) / 2);
+                let checked = layout(&Graph { edges, by_community: true, ..graph.clone() }, nodes).build_peak;
+                let tables = LOADED_VERTEX * graph.vertices.div_ceil(nodes as u64);
+                most.build_peak = most.build_peak.max(checked).max(tables);
+                most
+            }
+        };
+        Self { usual, most: admitted(most) }
+    }
 }

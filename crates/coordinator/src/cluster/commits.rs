@@ -83,7 +83,10 @@ impl Cluster {
         };
         self.forget_saved_work(key);
         let load = self.loads.remove(key);
-        let record = load.snapshot(run, summary, self.cx.now());
+        let mut record = load.snapshot(run, summary, self.cx.now());
+        record.first_layout = attempt
+            .built_layout(self.cx.now())
+            .map(|layout| (layout.group.nodes().len(), layout.censuses.most));
         info!(%run, snapshot = record.graph.name, seconds = record.graph.load_seconds, "a load has ended");
         self.replication.add_snapshot(&record, &attempt.replicas);
         self.tables.snapshots.insert(record, &mut self.cx);

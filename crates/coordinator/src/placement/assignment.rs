@@ -18,6 +18,11 @@ pub fn assign(held: &ByShard, ring: &Ring) -> Vec<NodeId> {
     if let Some(first_holders) = first_if_balanced(&holders, nodes) {
         return first_holders.into_iter().map(|position| ring.nodes[position]).collect();
     }
+    // This is how the load dealt them out. Its census then holds for the new layout too, and `estimate` relies on that.
+    let in_runs = assign_in_runs(shards, &ring.nodes);
+    if shards >= nodes && in_runs.iter().zip(held).all(|(node, holders)| holders.contains(node)) {
+        return in_runs;
+    }
     let mut matching = Matching { holders, assigned: vec![Vec::new(); nodes] };
     let mut unplaced: Vec<_> = (0..shards).collect();
     for quota in [shards / nodes, shards.div_ceil(nodes)] {

@@ -2,12 +2,15 @@
 
 use phantom_api::{self as api, ErrorKind, Graph, LoadRequest, LoadStatus, NOT_YOURS, Result};
 use phantom_ingest::Source;
-use phantom_layout::Mirroring;
+use phantom_layout::{Census, Mirroring};
+use phantom_protocol::ShardSize;
 
 use crate::admission::CheckedBatch;
 use crate::ids::LoadKey;
-use crate::runs::{Progress, memory};
+use crate::placement;
+use crate::runs::{Group, Layout, Progress, memory};
 use crate::scheduler::Scheduler;
+use crate::sizing::Stored;
 use crate::source::Request;
 use crate::tables::records::SnapshotRecord;
 use crate::view::View;
@@ -18,9 +21,33 @@ pub fn graphs(view: View) -> Vec<Graph> {
 }
 
 /// How many nodes would share a graph, and the snapshot with this name.
-pub fn sizing_of(view: View, name: Option<&str>) -> Result<(usize, Option<Graph>)> {
+pub fn sizing_of(view: View, name: Option<&str>) -> Result<(usize, Option<Stored>)> {
     let snapshot = name.map(|name| view.tables.snapshots.named(name)).transpose()?;
-    Ok((view.members.ring().nodes().len(), snapshot.map(|snapshot| snapshot.graph.clone())))
+    let stored = |snapshot: &SnapshotRecord| Stored {
+        graph: snapshot.graph.clone(),
+        vertices: snapshot.shape.shards.iter().map(|&ShardSize(vertices, _)| vertices.into()).collect(),
+        links: snapshot.links.clone(),
+        counted: census_on_ring(view, snapshot),
+    };
+    Ok((view.members.ring().nodes().len(), snapshot.map(stored)))
+}
+
+/// The census of the layout that the ring would build now, with each shard's rank, if that one has been built before.
+fn census_on_ring(view: View, snapshot: &SnapshotRecord) -> Option<(Census, Vec<u32>)> {
+    let ring = view.members.ring();
+    if ring.nodes().is_empty() {
+        return None;
+    }
+    let assignment = placement::assign(&view.replication.snapshot_holders(snapshot.id()), ring);
+    let group = Group::new(&assignment, view.members);
+    let ranks = group.peers(0).ranks;
+    let is_same = |layout: &&Layout| layout.group.peers(0).ranks == ranks;
+    let kept = view.runs.layouts_of(snapshot.id()).find(is_same).map(|layout| layout.censuses.most);
+    let is_as_loaded = |&(nodes, _): &(usize, Census)| {
+        nodes == ring.nodes().len() && assignment == placement::assign_in_runs(assignment.len(), ring.nodes())
+    };
+    let census = kept.or(snapshot.first_layout.filter(is_as_loaded).map(|(_, census)| census))?;
+    Some((census, ranks.to_vec()))
 }
 
 /// The loads that have not ended, oldest first.

@@ -291,7 +291,7 @@ impl Attempt {
     }
 
     /// The layout that a complete attempt leaves on its members, if it leaves one.
-    pub(super) fn built_layout(&self, now: Duration) -> Option<Layout> {
+    pub fn built_layout(&self, now: Duration) -> Option<Layout> {
         let (snapshot, censuses) = match (&self.work, &self.progress) {
             (Work::Load(_), Progress::Load(load)) if load.with_layout == self.group.nodes().len() => {
                 (self.run, load.censuses)

@@ -12,6 +12,7 @@ use phantom_algorithms::Registry;
 use phantom_api::{BatchId, BatchTimeline, Cost, Graph, JobId, Process, Resource, Superstep, Token};
 use phantom_catalogue::{Change, Contents};
 use phantom_format::jobs::{Job, Share};
+use phantom_layout::Census;
 use phantom_protocol::{Answer, ClusterId, LaneSet, RunId, Snapshot, Term};
 use phantom_storage::Object;
 use serde::de::DeserializeOwned;
@@ -147,6 +148,12 @@ pub struct SnapshotRecord {
     pub former_names: Vec<String>,
     /// Only its ids are left, for the results that need them.
     pub removed: bool,
+    /// By shard, how many linked pairs of vertices have an end in it. Earlier builds did not write this.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub links: Vec<u64>,
+    /// The layout that its load built, if it built one: on how many nodes, and the most that any had of each thing.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_layout: Option<(usize, Census)>,
 }
 
 impl SnapshotRecord {

@@ -166,6 +166,8 @@ impl Load {
             graph,
             former_names: Vec::new(),
             removed: false,
+            links: summary.shards.iter().map(|shard| shard.links).collect(),
+            first_layout: None,
         }
     }
 }
