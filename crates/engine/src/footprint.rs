@@ -28,6 +28,8 @@ pub struct Cost {
     pub proxy_bits: u64,
     /// For each message slot of one side.
     pub slot_bits: u64,
+    /// For each mirror of either side, and each phantom that leaves. Over all nodes, that is once for each message slot.
+    pub owned_slot_bits: u64,
     /// For each merging mirror, and each slot that ends here, if [slots remember](slots_remember) their values.
     pub remembered_bits: u64,
     /// For each master, if slots bring values and do not remember them.
@@ -60,6 +62,7 @@ impl Cost {
         mirror_bits: 0,
         proxy_bits: 0,
         slot_bits: 0,
+        owned_slot_bits: 0,
         remembered_bits: 0,
         inbox_bits: 0,
         edge_bits: 0,
@@ -96,6 +99,7 @@ impl Cost {
             + mirrors * self.mirror_bits
             + census.mirrors * self.proxy_bits
             + census.slots * self.slot_bits
+            + (census.mirrors + census.phantoms) * self.owned_slot_bits
             + census.edges * self.edge_bits
             + arriving;
         bits / 8 + self.bytes_of_tables(census)

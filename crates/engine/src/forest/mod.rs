@@ -22,8 +22,11 @@ use crate::shard::Shard;
 /// The share of a node's vertices and edges that is all of them.
 const WHOLE: u32 = 1 << 16;
 
-/// What forests of that share take in all, with their letters.
-const FORESTS: Cost = Cost { vertex_bits: 8 * 20, slot_bits: 8 * 16, ..Cost::NOTHING };
+/// What forests of that share take in all, with their links.
+const FORESTS: Cost = Cost { vertex_bits: 8 * 20, owned_slot_bits: 8 * 16, ..Cost::NOTHING };
+
+/// What their errands may take. The first forest's share for each vertex is the room of the output, which is made later.
+const ERRANDS: Cost = Cost { vertex_bits: 8 * 12, owned_slot_bits: 8 * 2, node_bytes: 1 << 18, ..Cost::NOTHING };
 
 /// Memory for one more whole graph is asked for with so many searches. Most leave a small part of theirs.
 const SEARCHES_A_WHOLE: usize = 4;
@@ -51,8 +54,8 @@ impl Graph {
     pub fn naming_needs(searches: usize) -> Needs {
         // Each forest also has two bits for each master, and a count for each 64.
         Needs {
-            state: Cost { slot_bits: FORESTS.slot_bits, ..Cost::NOTHING },
-            optional: FORESTS * (searches / SEARCHES_A_WHOLE),
+            state: Cost { vertex_bits: 0, ..FORESTS + ERRANDS },
+            optional: (FORESTS + ERRANDS) * (searches / SEARCHES_A_WHOLE),
             scratch_bytes: (FORESTS.vertex_bits as usize + 3 * searches).div_ceil(8),
             row_bytes: size_of::<Key>(),
         }
@@ -109,7 +112,9 @@ impl Graph {
         let tallies: Vec<_> = left.iter().map(|&(_, share)| self.engine.tally(share)).collect();
         let shares = self.engine.channel.reduce(&tallies).await?;
 
-        let spare = self.spare_bytes() / FORESTS.on(&self.budget.census, self.engine.copies).max(1);
+        let bytes_of = |cost: Cost| cost.on(&self.budget.census, self.engine.copies);
+        let spare = self.spare_bytes() / bytes_of(FORESTS + ERRANDS);
+        let most_errands = (bytes_of(ERRANDS) / links::ERRAND_BYTES).saturating_mul(1 + spare) as usize;
         let mut room = u64::from(WHOLE).saturating_mul(1 + spare);
         let mut taken = 0;
         let mut lanes = Vec::new();
@@ -134,7 +139,7 @@ impl Graph {
             channel.exchange(&cut, &[Or(0u8)]).await?;
             channel.end_superstep();
             local::name_all(&context, forests, &searches);
-            links::join(&context, channel, forests, cut.into_links()).await?;
+            links::join(&context, channel, forests, cut.into_links(), most_errands).await?;
         }
         let further_supersteps = channel.report.supersteps - supersteps_before;
         Ok(self.engine.end(shares[0].with(Joined { taken, further_supersteps })))
