@@ -7,6 +7,7 @@
 mod cut;
 mod links;
 mod local;
+mod stages;
 
 use bytemuck::{Pod, Zeroable};
 
@@ -26,7 +27,10 @@ const WHOLE: u32 = 1 << 16;
 const FORESTS: Cost = Cost { vertex_bits: 8 * 20, owned_slot_bits: 8 * 16, ..Cost::NOTHING };
 
 /// What their errands may take. The first forest's share for each vertex is the room of the output, which is made later.
-const ERRANDS: Cost = Cost { vertex_bits: 8 * 12, owned_slot_bits: 8 * 2, node_bytes: 1 << 18, ..Cost::NOTHING };
+const ERRANDS: Cost = Cost { vertex_bits: 8 * 12, owned_slot_bits: 8 * 2, ..Cost::NOTHING };
+
+/// So many take less than the buffers of one thread.
+const FEWEST_ERRANDS: u64 = 4096;
 
 /// Memory for one more whole graph is asked for with so many searches. Most leave a small part of theirs.
 const SEARCHES_A_WHOLE: usize = 4;
@@ -114,7 +118,8 @@ impl Graph {
 
         let bytes_of = |cost: Cost| cost.on(&self.budget.census, self.engine.copies);
         let spare = self.spare_bytes() / bytes_of(FORESTS + ERRANDS);
-        let most_errands = (bytes_of(ERRANDS) / links::ERRAND_BYTES).saturating_mul(1 + spare) as usize;
+        let most_errands =
+            (bytes_of(ERRANDS) / links::ERRAND_BYTES).saturating_mul(1 + spare).max(FEWEST_ERRANDS) as usize;
         let mut room = u64::from(WHOLE).saturating_mul(1 + spare);
         let mut taken = 0;
         let mut lanes = Vec::new();
