@@ -4,8 +4,6 @@
 //! commonest among their in- and out-neighbours, and the smallest of those if several tie. A neighbour on both
 //! sides counts twice, and a vertex with no neighbour keeps its label.
 
-use std::cmp::Reverse;
-
 use bytemuck::{Pod, Zeroable};
 use phantom_engine::{Direction, Edges, Graph, Key, Output, Protocol, Result, Row};
 use serde::Deserialize;
@@ -49,9 +47,21 @@ impl Algorithm for Communities {
 }
 
 fn commonest(votes: Row<i64>) -> Option<i64> {
-    let mut labels: Vec<i64> = (0..votes.columns()).map(|column| votes.get(column)).collect();
-    labels.sort_unstable();
-    labels.chunk_by(|a, b| a == b).min_by_key(|same| Reverse(same.len())).map(|same| same[0])
+    // A copy of a hub's row would be memory that no footprint has.
+    votes.sort();
+    let mut commonest = None;
+    let mut most = 0;
+    let mut first = 0;
+    for column in 0..votes.columns() {
+        if votes.get(column) != votes.get(first) {
+            first = column;
+        }
+        if column - first + 1 > most {
+            most = column - first + 1;
+            commonest = Some(votes.get(column));
+        }
+    }
+    commonest
 }
 
 /// A vertex's label, and how many of its neighbours' labels its row holds so far.

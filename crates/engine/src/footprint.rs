@@ -112,7 +112,7 @@ impl Cost {
     }
 
     fn bytes_of_tables(self, census: &Census) -> u64 {
-        2 * census.edges * self.edge_end_bytes + census.hubs * self.hub_bytes + self.node_bytes
+        census.edge_ends * self.edge_end_bytes + census.hubs * self.hub_bytes + self.node_bytes
     }
 
     pub(crate) fn combine(self, other: Self, both: impl Fn(u64, u64) -> u64) -> Self {

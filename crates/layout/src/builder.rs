@@ -26,6 +26,7 @@ pub struct Builder {
     keys: Vec<Option<Keys>>,
     /// By master.
     degrees: Pages<Degree>,
+    edge_ends: u64,
     /// The shards whose edges are not listed yet.
     waiting: Vec<Topology>,
     neighbours: Sorter,
@@ -49,7 +50,7 @@ impl Builder {
         let keys = numbering.sizes().map(|_| None).collect();
         let degrees = Pages::zeroed(numbering.masters());
         let neighbours = Sorter::for_tables(numbering.sizes().len());
-        Ok(Self { limits, numbering, rule, keys, degrees, waiting: Vec::new(), neighbours })
+        Ok(Self { limits, numbering, rule, keys, degrees, edge_ends: 0, waiting: Vec::new(), neighbours })
     }
 
     /// Adds the keys and the topologies of some of the node's shards.
@@ -67,7 +68,7 @@ impl Builder {
             assert!(self.keys[local_shard].replace(keys).is_none(), "a shard is added once");
             topologies.push(topology);
         }
-        degrees::count(numbering, &topologies, &mut self.degrees, workers);
+        self.edge_ends += degrees::count(numbering, &topologies, &mut self.degrees, workers);
 
         if numbering.nodes() == 1 {
             let tables = Tables::new(numbering);
@@ -84,10 +85,11 @@ impl Builder {
     /// # Panics
     /// If one of the node's shards has not been added.
     pub fn finish(self, workers: &Workers) -> Result<Layout, TooLarge> {
-        let Self { limits, numbering, rule, keys, degrees: counted, mut waiting, mut neighbours } = self;
+        let Self { limits, numbering, rule, keys, degrees: counted, edge_ends, mut waiting, mut neighbours } =
+            self;
         let keys = keys.into_iter().collect::<Option<_>>().expect("every shard of the node has been added");
         limits.check_degrees(&counted)?;
-        let degrees = Degrees::new(counted.len(), |master| counted[master], workers);
+        let degrees = Degrees::new(counted.len(), edge_ends, |master| counted[master], workers);
         drop(counted);
 
         waiting.sort_by_key(Topology::shard);

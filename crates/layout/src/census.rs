@@ -15,6 +15,8 @@ pub struct Census {
     pub vertices: u64,
     /// Edges that leave those masters.
     pub edges: u64,
+    /// Those edges, and the ones that arrive at those masters. Summed over the nodes, each edge is counted twice.
+    pub edge_ends: u64,
     /// Those of the masters that are [hubs](Self::is_hub).
     pub hubs: u64,
     /// Copies of remote vertices.
@@ -43,6 +45,7 @@ impl Census {
         Self {
             vertices: both(self.vertices, other.vertices),
             edges: both(self.edges, other.edges),
+            edge_ends: both(self.edge_ends, other.edge_ends),
             hubs: both(self.hubs, other.hubs),
             mirrors: both(self.mirrors, other.mirrors),
             read_copies: both(self.read_copies, other.read_copies),
@@ -79,6 +82,7 @@ impl Layout {
         Census {
             vertices: vertices as u64,
             edges: self.degrees.edges(),
+            edge_ends: self.degrees.edge_ends,
             hubs: degrees.filter(|&degree| Census::is_hub(degree)).count() as u64,
             mirrors: (self.proxies() - self.numbering.masters()) as u64,
             read_copies: self.sides[1].members.rows() as u64,

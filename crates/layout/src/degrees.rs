@@ -33,15 +33,23 @@ impl Degree {
 pub struct Degrees {
     out: Frames,
     undirected: Frames,
+    /// The edges that leave all masters, and those that arrive at them.
+    pub(crate) edge_ends: u64,
 }
 
 impl Degrees {
-    pub(crate) fn new(masters: usize, degree: impl Fn(usize) -> Degree + Sync, workers: &Workers) -> Self {
+    pub(crate) fn new(
+        masters: usize,
+        edge_ends: u64,
+        degree: impl Fn(usize) -> Degree + Sync,
+        workers: &Workers,
+    ) -> Self {
         let out = |masters: Range<usize>| masters.map(|master| degree(master).out.into());
         let undirected = |masters: Range<usize>| masters.map(|master| degree(master).undirected.into());
         Self {
             out: Frames::from_ranges(masters, out, workers),
             undirected: Frames::from_ranges(masters, undirected, workers),
+            edge_ends,
         }
     }
 
@@ -73,35 +81,47 @@ impl Degrees {
     }
 }
 
-/// Writes the degrees of the masters of some shards.
-pub(crate) fn count(numbering: &Numbering, shards: &[Topology], by_master: &mut [Degree], workers: &Workers) {
+/// Writes the degrees of the masters of some shards. Returns how many ends of edges they have, on either side.
+pub(crate) fn count(
+    numbering: &Numbering,
+    shards: &[Topology],
+    by_master: &mut [Degree],
+    workers: &Workers,
+) -> u64 {
     let by_master = Mutex::new(by_master);
-    workers.map(shards, |shard| {
-        let by_index = count_shard(shard);
+    let ends = workers.map(shards, |shard| {
+        let (by_index, ends) = count_shard(shard);
         let (_, local_shard) = numbering.locate_shard(shard.shard());
         let mut by_master = by_master.lock();
         for (run, degrees) in by_index.chunks(SHORTEST_RUN as usize).enumerate() {
             let first = numbering.master(local_shard, run * SHORTEST_RUN as usize);
             by_master[first..][..degrees.len()].copy_from_slice(degrees);
         }
+        ends
     });
+    ends.into_iter().sum()
 }
 
-fn count_shard(shard: &Topology) -> Pages<Degree> {
+fn count_shard(shard: &Topology) -> (Pages<Degree>, u64) {
+    let mut ends = 0;
     let vertices = shard.vertices() as usize;
     let mut degrees = Pages::resident(vertices, vertices, &Workers::inline());
     for other in (0..shard.shards()).map(ShardId) {
         for segment in shard.segments(other) {
             segment.visit(|links| {
                 add_neighbours(&mut degrees, links.rows, links.ways, Way::Out);
+                let mutual = links.ways.iter().filter(|&&way| way == Way::Both as u32).count();
+                let edges = (links.ways.len() + mutual) as u64;
+                ends += edges;
                 // A pair within the shard is listed once, for both of its ends.
                 if other == shard.shard() {
                     add_neighbours(&mut degrees, links.columns, links.ways, Way::In);
+                    ends += edges;
                 }
             });
         }
     }
-    degrees
+    (degrees, ends)
 }
 
 /// Gives each of some vertices one more neighbour, which it points at if the link goes the way `outward`.

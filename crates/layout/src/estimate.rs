@@ -96,6 +96,9 @@ pub struct Fullest {
     pub edge_ends: u64,
 }
 
+/// Chance makes some counts a little larger than their share, such as that of the edges that are cut.
+const CHANCE: f64 = 1.04;
+
 /// Bounds the layout of the `fullest` node, whatever the graph's degrees and keys are.
 pub fn estimate_at_most(
     vertices: u64,
@@ -107,10 +110,10 @@ pub fn estimate_at_most(
     let nodes = nodes.max(1) as f64;
     let vertices = vertices as f64;
     let masters = (fullest.vertices as f64).min(vertices);
-    let ends = fullest.edge_ends.min(2 * edges) as f64;
+    let ends = fullest.edge_ends.min(2 * edges) as f64 * CHANCE;
     // What the node has beyond an even share may all be on one side, as the edges of a hub are.
     let side = (ends - edges as f64 / nodes).max(ends / 2.0).min(edges as f64);
-    let is_cut = 1.0 - 1.0 / nodes;
+    let is_cut = ((1.0 - 1.0 / nodes) * CHANCE).min(1.0);
     let cut = ends / 2.0 * is_cut;
     // Except among phantoms alone, each slot to a peer has a vertex of its own, here or there.
     let remote = vertices * is_cut;
@@ -118,7 +121,7 @@ pub fn estimate_at_most(
     let counts = Counts { vertices, nodes, masters, held: ends / 2.0, mirrors: 0.0, phantoms: 0.0 };
     let with = |mirrors, phantoms| Counts { mirrors, phantoms, ..counts }.sized(mode, Packing::Worst);
     let (layout, slots) = match mode {
-        Mirroring::None => (with(0.0, cut), side * is_cut),
+        Mirroring::None => (with(0.0, side * is_cut), side * is_cut),
         Mirroring::Full | Mirroring::FullRecords => {
             (with((side * is_cut).min(remote), 0.0), (side * is_cut).min(remote.max(distinct - remote)))
         }
@@ -187,7 +190,8 @@ impl Counts {
         // Longer rows save bytes by their smaller gaps. This is fitted, in `journal/compressed-layout.md`.
         let lists = |entries: f64, rows: f64, limit: f64| {
             let saved = (1.4 * (entries / rows.max(1.0)).max(1.0).log2() - 2.3).max(0.0) / 8.0;
-            entries * if packing == Packing::Usual { width(limit) - saved } else { width(limit) + 0.25 }.max(0.5)
+            entries
+                * if packing == Packing::Usual { width(limit) - saved } else { width(limit) + 0.25 }.max(0.5)
         };
         // A terminal is listed twice, by its number and by its master. A mirror has an offset here, and a terminal at
         // the peer. A master has a key, a degree and four offsets. Each edge that is no phantom has two entries.
@@ -201,6 +205,7 @@ impl Counts {
         let census = Census {
             vertices: masters as u64,
             edges: held as u64,
+            edge_ends: 2 * held as u64,
             hubs: masters.min(2.0 * held / 256.0) as u64,
             mirrors: mirrors as u64,
             read_copies: if mode == Mirroring::Partial { (mirrors / 2.0) as u64 } else { 0 },

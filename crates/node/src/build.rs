@@ -16,6 +16,7 @@ use tokio::sync::mpsc::{self, UnboundedReceiver};
 use tracing::debug;
 
 use crate::local_graph::LocalGraph;
+use crate::memory::affordable_workers;
 use crate::run::{Channel, Run};
 use crate::topology::{self, Arrival, SharedBlocks};
 
@@ -60,7 +61,8 @@ async fn lay_out_arrivals(
             return std::future::pending().await;
         }
         missing -= shards.len();
-        builder.add(shared.decode(shards, &run.node.workers)?, &run.node.workers);
+        let workers = &affordable_workers(&run.node);
+        builder.add(shared.decode(shards, workers)?, workers);
     }
     debug!("the shards of a layout have arrived");
     finish(&run, &order, builder)
@@ -68,7 +70,7 @@ async fn lay_out_arrivals(
 
 /// Derives the layout from the stored keys and topology of each shard that this node owns. Blocks until it is built.
 pub fn lay_out(run: &Run, order: &Build, shards: Vec<[Bytes; 2]>) -> Result<LocalGraph, Fault> {
-    let workers = &run.node.workers;
+    let workers = &affordable_workers(&run.node);
     let mut builder = start(order)?;
     let shards =
         workers.map(shards, |[keys, topology]| Ok((decode_keys(&keys)?, Topology::decode(topology)?)));
@@ -83,7 +85,7 @@ fn start(Build { snapshot, peers, .. }: &Build) -> Result<Builder, Fault> {
 }
 
 fn finish(run: &Run, order: &Build, builder: Builder) -> Result<LocalGraph, Fault> {
-    let layout = Arc::new(builder.finish(&run.node.workers).map_err(no_room)?);
+    let layout = Arc::new(builder.finish(&affordable_workers(&run.node)).map_err(no_room)?);
     run.node.workers.release_memory();
     debug!("a layout is built");
     Ok(LocalGraph {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use phantom_protocol::Fault;
+use phantom_protocol::memory::Shares;
 use phantom_runtime::memory::Precedence;
 use phantom_runtime::{Workers, memory};
 use tokio::time::sleep;
@@ -26,6 +27,11 @@ pub fn shed_caches_under_pressure(node: &Arc<Context>) {
             node.open_loads.shed();
         }
     });
+}
+
+/// As many of the node's compute threads as its memory has buffers for.
+pub fn affordable_workers(node: &Context) -> Workers {
+    node.workers.at_most(Shares::of(node.config.memory).threads())
 }
 
 /// Runs a load, a build, a pass or an export on a driver of its own.

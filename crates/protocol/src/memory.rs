@@ -11,6 +11,9 @@ const MIB: u64 = 1 << 20;
 /// The program, its threads and sockets, and the index of its disk.
 pub const PROCESS: u64 = 24 * MIB;
 
+/// About the most that a thread holds for its task in a pass or in building a layout, and that its heap then keeps.
+const THREAD: u64 = 2 * MIB;
+
 /// The shares of one node's memory, in bytes.
 #[derive(Clone, Copy, Debug)]
 pub struct Shares {
@@ -44,6 +47,11 @@ impl Shares {
             slack,
             work: limit.saturating_sub(PROCESS + buffers + cache + slack),
         }
+    }
+
+    /// How many threads may work on a pass or a layout. No footprint has their buffers, which come out of the slack.
+    pub fn threads(self) -> usize {
+        (self.slack / THREAD) as usize
     }
 
     /// The least limit, in whole mebibytes, that leaves `work` bytes for work.

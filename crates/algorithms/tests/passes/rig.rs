@@ -60,6 +60,11 @@ pub struct Checkpoint {
 }
 
 impl Checkpoint {
+    #[allow(dead_code, reason = "only the tests of footprints use it")]
+    pub fn bytes(&self) -> u64 {
+        self.parts.values().map(|part| part.len() as u64).sum()
+    }
+
     pub fn largest_part(&self) -> usize {
         self.parts.values().map(Bytes::len).max().unwrap_or(0)
     }

@@ -18,6 +18,7 @@ use self::keeper::NodeKeeper;
 use crate::gauges;
 use crate::inputs::{InputReader, Lookups};
 use crate::local_graph::LocalGraph;
+use crate::memory::affordable_workers;
 use crate::routes::LatestRoutes;
 use crate::run::{Channel, Run};
 
@@ -64,7 +65,7 @@ pub async fn run(
         snapshot: graph.snapshot.id.0,
         layout: graph.layout.clone(),
         exchange,
-        workers: run.node.workers.clone(),
+        workers: affordable_workers(&run.node),
         copies: order.copies,
         budget: Budget { width: order.width, narrowing, bytes: order.memory, census: order.census },
         cadence: order.checkpoint_every.map_or(Cadence::Adaptive, Cadence::Every),
