@@ -33,6 +33,7 @@ mod split;
 pub mod staging;
 mod stamp;
 mod survey;
+mod surveys;
 mod unfinished;
 mod warnings;
 

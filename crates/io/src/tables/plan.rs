@@ -1,10 +1,8 @@
 //! From paths to splits: each file is surveyed, and the surveys are reconciled into one schema.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use parking_lot::Mutex;
 use phantom_format::columns::{Field, Kind, decimal};
 
 use crate::filter::Filter;
@@ -12,17 +10,9 @@ use crate::tables::csv::value::{Sample, wider};
 use crate::tables::file::File;
 use crate::tables::split::{Format, Table};
 use crate::tables::survey::{Evidence, Found, IdColumn, Reading, Survey, found, names, sampled};
+use crate::tables::surveys::{MOST_COLUMN_BYTES, survey_table};
 use crate::tables::warnings::Warning;
-use crate::tables::{Error, IdKind, Input, Notes, Plan, Split, csv, listing, parquet, warnings};
-
-/// How many bytes of a CSV table are read to infer its types. A smaller table is read whole.
-const SAMPLE_BYTES: u64 = 32 << 20;
-/// How many files are surveyed at once. Most of the time goes to waiting for a disk or for S3.
-const SURVEY_THREADS: usize = 16;
-/// The memory that any file's list of columns may take, which is enough for some hundreds.
-const USUAL_COLUMN_BYTES: usize = 64 << 10;
-/// What the lists of a table's files may take beyond that. A gzipped header can be a thousand times its file's size.
-const MOST_EXCESS: usize = 256 << 20;
+use crate::tables::{Error, IdKind, Input, Notes, Plan, Split, listing, warnings};
 
 impl Input {
     /// Finds the files, settles their schema, and cuts them into splits. It reads little of a large file.
@@ -40,8 +30,10 @@ impl Input {
         let reading = |ids| Reading { ids, missing_header: self.missing_header, notes: &notes };
         let filtered = filter.as_ref().map(Filter::columns).unwrap_or_default();
         let list = |paths| listing::list(paths, self.roots.as_deref());
-        let edges = survey_table(&list(&self.edges)?, &reading(&ends), |name| filtered.contains(&name))?;
-        let vertices = survey_table(&list(&self.vertices)?, &reading(&id), |_| true)?;
+        let mut room = MOST_COLUMN_BYTES;
+        let edges =
+            survey_table(&list(&self.edges)?, &reading(&ends), |name| filtered.contains(&name), &mut room)?;
+        let vertices = survey_table(&list(&self.vertices)?, &reading(&id), |_| true, &mut room)?;
         if let Some(name) =
             self.types.keys().find(|name| found(&edges, name).chain(found(&vertices, name)).count() == 0)
         {
@@ -180,7 +172,7 @@ fn id_kind(chosen: Option<IdKind>, columns: &[(&File, &Found)]) -> Result<IdKind
     let mut int_file = None;
     let mut text_file = None;
     let mut sampled = Sample::default();
-    for &(file, Found { name, kind }) in columns {
+    for &(file, Found { name, kind, .. }) in columns {
         match kind {
             Evidence::Declared(Kind::Int) => int_file = Some(file),
             Evidence::Declared(Kind::Text | Kind::Bytes) => text_file = Some(file),
@@ -203,63 +195,6 @@ fn id_kind(chosen: Option<IdKind>, columns: &[(&File, &Found)]) -> Result<IdKind
     }
 }
 
-/// Surveys the files that have anything in them.
-/// `is_read` says whether a column other than the ids is wanted.
-fn survey_table(
-    files: &[File],
-    reading: &Reading,
-    is_read: impl Fn(&str) -> bool,
-) -> Result<Vec<Survey>, Error> {
-    let share = (SAMPLE_BYTES / files.len().max(1) as u64).max(64 << 10);
-    let is_small = files.iter().map(|file| file.len).fold(0, u64::saturating_add) <= SAMPLE_BYTES;
-    let turn = Mutex::new(());
-    let excess = AtomicUsize::new(0);
-    let add_excess = |file: &File, bytes| match excess.fetch_add(bytes, Relaxed) + bytes {
-        ..=MOST_EXCESS => Ok(()),
-        _ => Err(Error::at(
-            file,
-            "the table's files list too many or too long columns in all; write it as fewer files",
-        )),
-    };
-    let survey = |file: &File| {
-        add_excess(file, 0)?;
-        let survey = if file.path.ends_with(".parquet") || file.head(4)?[..] == *b"PAR1" {
-            Some(parquet::survey(file, &turn)?)
-        } else {
-            csv::survey(file, reading, if is_small { share.max(file.len) } else { share })?
-        };
-        let bytes = survey.as_ref().map_or(0, Survey::column_bytes);
-        add_excess(file, bytes.saturating_sub(USUAL_COLUMN_BYTES)).map(|()| survey)
-    };
-    let surveys = std::thread::scope(|scope| {
-        let shares = files.chunks(files.len().div_ceil(SURVEY_THREADS).max(1));
-        let threads: Vec<_> =
-            shares.map(|share| scope.spawn(|| share.iter().map(survey).collect::<Vec<_>>())).collect();
-        let outcomes = threads.into_iter().flat_map(|thread| thread.join().expect("a survey does not panic"));
-        outcomes.filter_map(Result::transpose).collect::<Result<Vec<_>, _>>()
-    });
-    let mut surveys = surveys?;
-    csv::agree_on_nulls(&mut surveys);
-    csv::headers::settle(&mut surveys, reading, is_read)?;
-    surveys.iter().try_for_each(|survey| check_names(survey, reading.ids))?;
-    Ok(surveys)
-}
-
-fn check_names(survey: &Survey, ids: &[IdColumn]) -> Result<(), Error> {
-    let names: Vec<_> = survey.columns.iter().map(|column| column.name.as_str()).collect();
-    let mut seen = BTreeSet::new();
-    if let Some(name) = names.iter().find(|&&name| !seen.insert(name)) {
-        return Err(Error::at(&survey.file, format!("two columns are called `{name}`")));
-    }
-    match ids.iter().find(|id| !seen.contains(id.name)) {
-        None => Ok(()),
-        Some(IdColumn { flag, name }) => Err(Error::at(
-            &survey.file,
-            format!("there is no column `{name}`; choose one with --{flag} from: {}", names.join(", ")),
-        )),
-    }
-}
-
 fn total(surveys: &[Survey], amount: impl Fn(&Survey) -> u64) -> u64 {
     surveys.iter().map(amount).fold(0, u64::saturating_add)
 }
@@ -268,11 +203,21 @@ fn splits(surveys: Vec<Survey>, table: Table) -> Vec<Split> {
     let table = Arc::new(table);
     let mut splits = Vec::new();
     let read: BTreeSet<_> = table.fields.iter().map(|field| &field.name).collect();
+    // By the list that some files share. It is kept too, so that no other list can come to have its address.
+    let mut blanked = BTreeMap::new();
     for Survey { file, mut format, ranges, .. } in surveys {
         if let Format::Csv(dialect) = &mut format {
             // Every node is sent these, and each file may have others.
-            let names = Arc::make_mut(&mut Arc::make_mut(dialect).names);
-            names.iter_mut().filter(|name| !read.contains(&**name)).for_each(|name| *name = String::new());
+            let names = &mut Arc::make_mut(dialect).names;
+            let (_, blanked) = blanked.entry(Arc::as_ptr(names)).or_insert_with(|| {
+                let if_read = |name: &String| if read.contains(name) { name.clone() } else { String::new() };
+                let is_all_read = names.iter().all(|name| read.contains(name));
+                (
+                    names.clone(),
+                    if is_all_read { names.clone() } else { Arc::new(names.iter().map(if_read).collect()) },
+                )
+            });
+            *names = blanked.clone();
         }
         let split = |range| Split { file: file.clone(), format: format.clone(), range, table: table.clone() };
         splits.extend(ranges.into_iter().map(split));

@@ -2,28 +2,50 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use phantom_format::columns::Kind;
 
 use crate::tables::csv::value::Sample;
 use crate::tables::file::File;
 use crate::tables::split::Format;
-use crate::tables::{MissingHeader, Notes};
+use crate::tables::{Error, MissingHeader, Notes};
 
 /// What one file holds.
 pub struct Survey {
     pub file: File,
     pub format: Format,
+    /// Among the [surveys](super::surveys) of a table, only those that no earlier file has in the same form.
     pub columns: Vec<Found>,
     pub ranges: Vec<Range<u64>>,
     pub rows: u64,
     pub bytes: u64,
 }
 
-impl Survey {
-    /// About how much memory its list of columns takes. Text has each name in its dialect too.
-    pub fn column_bytes(&self) -> usize {
-        self.columns.iter().map(|column| size_of::<Found>() + 2 * column.name.len()).sum()
+/// How much memory a survey may take. Light ones run side by side. One that finds its file too heavy for that ends with
+/// any outcome, and is repeated by itself.
+#[derive(Clone)]
+pub struct Weight(Option<Arc<AtomicBool>>);
+
+impl Weight {
+    pub fn light() -> Self {
+        Self(Some(Arc::default()))
+    }
+
+    pub fn any() -> Self {
+        Self(None)
+    }
+
+    /// Fails in a light survey, which has found that its file is not.
+    pub fn allow_heavy(&self, file: &File) -> Result<(), Error> {
+        let Some(was_exceeded) = &self.0 else { return Ok(()) };
+        was_exceeded.store(true, Relaxed);
+        Err(Error::at(file, "it must be surveyed by itself"))
+    }
+
+    pub fn was_exceeded(&self) -> bool {
+        self.0.as_ref().is_some_and(|was_exceeded| was_exceeded.load(Relaxed))
     }
 }
 
@@ -35,10 +57,12 @@ pub struct Reading<'a> {
     pub notes: &'a Notes,
 }
 
-/// One column of one file.
+/// One column of one file, and of the later files that have it in the same form.
 pub struct Found {
     pub name: String,
     pub kind: Evidence,
+    /// Where its first word for NULL was sampled, if that was in one of the later files.
+    pub null_spelled_in: Option<Arc<File>>,
 }
 
 /// What is known of a column's kind.
@@ -73,7 +97,7 @@ pub fn names(surveys: &[Survey]) -> Vec<&str> {
     all.filter(|name| seen.insert(*name)).collect()
 }
 
-/// The column called `name` in each file that has it.
+/// The column called `name` in each file that is the first to have it in some form.
 pub fn found<'a>(surveys: &'a [Survey], name: &'a str) -> impl Iterator<Item = (&'a File, &'a Found)> {
     surveys
         .iter()

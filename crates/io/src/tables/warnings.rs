@@ -117,6 +117,7 @@ pub fn note_null_ids(surveys: &[Survey], id_columns: &[IdColumn], ids: IdKind, n
     for (number, IdColumn { name, .. }) in id_columns.iter().enumerate().filter(|_| ids == IdKind::Text) {
         for (file, found) in survey::found(surveys, name) {
             if let survey::Evidence::Sampled(Sample { spelled_null: Some(id), .. }) = &found.kind {
+                let file = found.null_spelled_in.as_deref().unwrap_or(file);
                 notes.add(Warning::null_id(id_columns.len(), file, 0, (number, name), id));
             }
         }

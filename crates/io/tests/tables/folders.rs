@@ -157,25 +157,6 @@ fn a_plan_does_not_grow_with_the_names_in_files_that_differ() {
     assert_eq!(serde_json::from_slice::<phantom_io::tables::Plan>(&sent).unwrap(), plan);
 }
 
-/// So many small files, each with a header of a megabyte.
-fn with_long_headers(count: usize) -> Files {
-    let text = crate::csv::gzip(&format!("src,dst,{}\n1,2,3", "n".repeat(1 << 20)));
-    let names = Vec::from_iter((0..count).map(|number| format!("e/{number}")));
-    Files::new(&Vec::from_iter(names.iter().map(|name| (name.as_str(), &text[..]))))
-}
-
-#[test]
-fn small_files_whose_headers_would_be_vast_together_are_refused() {
-    assert_refused(&with_long_headers(150).input(), "too many or too long columns");
-}
-
-/// An open bug: `journal/bugs/long-headers-swell-coordinator.md`.
-#[test]
-#[should_panic(expected = "it was planned")]
-fn headers_that_would_take_more_than_a_request_may_are_refused() {
-    assert!(with_long_headers(80).input().plan().is_err(), "it was planned");
-}
-
 #[test]
 fn a_folder_is_not_listed_for_each_of_countless_paths_that_lead_to_it() {
     let files = Files::new(&[("e/a", b"1,2")]);

@@ -80,20 +80,26 @@ pub fn settle(
     reading: &Reading,
     is_read: impl Fn(&str) -> bool,
 ) -> Result<(), Error> {
-    let mut headers = BTreeMap::<usize, BTreeMap<Vec<String>, String>>::new();
+    let mut headers = BTreeMap::<usize, BTreeMap<Arc<Vec<String>>, String>>::new();
     for survey in surveys.iter() {
         if let Format::Csv(dialect) = &survey.format
             && dialect.has_header
         {
             let of_width = headers.entry(dialect.names.len()).or_default();
-            of_width.entry(dialect.names.to_vec()).or_insert_with(|| survey.file.path.clone());
+            of_width.entry(dialect.names.clone()).or_insert_with(|| survey.file.path.clone());
         }
     }
+    let mut settled = BTreeMap::<usize, Arc<Vec<String>>>::new();
     for Survey { file, format, columns, .. } in surveys {
         let Format::Csv(dialect) = format else { continue };
         let Some(headers) = headers.get(&dialect.names.len()).filter(|_| !dialect.has_header) else {
             continue;
         };
+        if let Some(names) = settled.get(&dialect.names.len()) {
+            // The first such file has the columns of all.
+            Arc::make_mut(dialect).names = names.clone();
+            continue;
+        }
         let mut own = dialect.names.to_vec();
         if positions(&own, reading.ids).is_none() {
             // The ids were named for the files that have a header.
@@ -104,7 +110,7 @@ pub fn settle(
             |a: &[String], b: &[String]| a.iter().zip(b).any(|(a, b)| a != b && (matters(a) || matters(b)));
         let (first, first_file) = headers.first_key_value().expect("a width is listed for a header");
         let names = match reading.missing_header {
-            Some(MissingHeader::Positions) => own,
+            Some(MissingHeader::Positions) => Arc::new(own),
             Some(MissingHeader::Shared) => match headers.iter().find(|(other, _)| differ(first, other)) {
                 None => first.clone(),
                 Some((_, other)) => {
@@ -115,7 +121,7 @@ pub fn settle(
                 }
             },
             None => match headers.iter().find(|(header, _)| differ(&own, header)) {
-                None => own,
+                None => Arc::new(own),
                 Some((_, other)) => {
                     let reason = format!(
                         "it has no header, and as many columns as {other}; if they are that file's, pass \
@@ -126,8 +132,9 @@ pub fn settle(
                 }
             },
         };
-        columns.iter_mut().zip(&names).for_each(|(column, name)| column.name.clone_from(name));
-        Arc::make_mut(dialect).names = Arc::new(names);
+        columns.iter_mut().zip(names.iter()).for_each(|(column, name)| column.name.clone_from(name));
+        settled.insert(names.len(), names.clone());
+        Arc::make_mut(dialect).names = names;
     }
     Ok(())
 }

@@ -29,7 +29,7 @@ pub struct Dialect {
     delimiter: u8,
     /// Whether it is gzipped. If so, offsets count uncompressed bytes, and the file is one split.
     gzip: bool,
-    has_header: bool,
+    pub(super) has_header: bool,
     /// The offset just past the header, or of the first row if there is none.
     first_row: u64,
     /// In a split, that of a column which is not read is empty.

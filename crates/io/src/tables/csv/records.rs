@@ -11,6 +11,7 @@ use flate2::bufread::MultiGzDecoder;
 
 use super::comments::Comment;
 use crate::tables::file::{self, File};
+use crate::tables::survey::Weight;
 use crate::tables::{Error, memory};
 
 /// Bounds the memory that an unclosed quote, or a file that is not text, can take.
@@ -19,6 +20,8 @@ pub const LONGEST_RECORD: u64 = 16 << 20;
 pub const MOST_FIELDS: usize = 1 << 16;
 /// A longer record is read only while the process has memory for it.
 const RECORD_PIECE: u64 = 1 << 20;
+/// A survey that meets a longer record is not light.
+const LIGHT_RECORD: usize = 256 << 10;
 /// How many copies of a record are held on its way to a shard: its text, its column, a message and a stored chunk.
 const RECORD_COPIES: usize = 4;
 
@@ -44,6 +47,8 @@ pub struct Records {
     pub possible_row: Option<(u64, String)>,
     /// Whether an error was in the text itself, so that it would come again.
     pub is_malformed: bool,
+    /// That of the survey which reads it, if one does.
+    pub weight: Weight,
     file: File,
     gzip: bool,
     input: Box<dyn BufRead + Send>,
@@ -62,6 +67,7 @@ impl Records {
             numeric: None,
             possible_row: None,
             is_malformed: false,
+            weight: Weight::any(),
             file: file.clone(),
             gzip,
             input,
@@ -250,7 +256,7 @@ impl Records {
         self.last_line = self.end;
         loop {
             let is_whole = self.read_piece().map_err(|error| self.error(error))?;
-            if self.text.len() as u64 >= RECORD_PIECE {
+            if self.text.len() >= LIGHT_RECORD {
                 self.admit_long_record()?;
             }
             if is_whole {
@@ -278,6 +284,10 @@ impl Records {
 
     #[cold]
     fn admit_long_record(&mut self) -> Result<(), Error> {
+        self.weight.allow_heavy(&self.file)?;
+        if (self.text.len() as u64) < RECORD_PIECE {
+            return Ok(());
+        }
         if self.text.len() as u64 >= LONGEST_RECORD {
             return Err(
                 self.malformed(format!("a row is longer than {LONGEST_RECORD} bytes; is a quote left open?"))

@@ -12,7 +12,7 @@ use super::{Dialect, headers};
 use crate::tables::Error;
 use crate::tables::file::File;
 use crate::tables::split::Format;
-use crate::tables::survey::{Evidence, Found, IdColumn, Reading, Survey};
+use crate::tables::survey::{Evidence, Found, IdColumn, Reading, Survey, Weight};
 use crate::tables::warnings::Warning;
 
 const SPLIT_BYTES: u64 = 8 << 20;
@@ -20,14 +20,25 @@ const SPLIT_BYTES: u64 = 8 << 20;
 const PLACES_SAMPLED: u64 = 16;
 /// More than gzip puts before the first of a file's text.
 const GZIP_SLACK: u64 = 128 << 10;
+/// The survey of a file with more columns is not light.
+const LIGHT_COLUMNS: usize = 4096;
 /// Names that are a header's, not a vertex's, even above a column of string ids.
 const USUAL_NAMES: [&str; 9] = ["src", "dst", "id", "source", "target", "from", "to", "sender", "receiver"];
 
 /// Surveys `file` from about `sample_bytes` of it. A file with no header and no rows has no survey.
-pub fn survey(file: &File, reading: &Reading, sample_bytes: u64) -> Result<Option<Survey>, Error> {
+pub fn survey(
+    file: &File,
+    reading: &Reading,
+    sample_bytes: u64,
+    weight: &Weight,
+) -> Result<Option<Survey>, Error> {
     let ids = reading.ids;
     let gzip = file.head(2)?[..] == [0x1f, 0x8b];
-    let open = |delimiter, offset| Records::open(file, gzip, delimiter, offset);
+    let open = |delimiter, offset| {
+        let mut records = Records::open(file, gzip, delimiter, offset)?;
+        records.weight = weight.clone();
+        Ok::<_, Error>(records)
+    };
     let text_start = byte_order_mark(file, gzip)?;
     let mut records = open(b',', text_start)?;
     let Some(line) = records.next_line(u64::MAX)? else {
@@ -39,6 +50,9 @@ pub fn survey(file: &File, reading: &Reading, sample_bytes: u64) -> Result<Optio
     };
     records.delimiter = delimiter(line);
     records.split()?;
+    if records.width() > LIGHT_COLUMNS {
+        weight.allow_heavy(file)?;
+    }
     let mut sampler = Sampler { columns: vec![Sample::default(); records.width()], ..Sampler::default() };
     sampler.add(&records);
     let first_samples = std::mem::replace(&mut sampler.columns, vec![Sample::default(); records.width()]);
@@ -53,6 +67,7 @@ pub fn survey(file: &File, reading: &Reading, sample_bytes: u64) -> Result<Optio
 
     let places = if gzip || file.len <= sample_bytes { 1 } else { PLACES_SAMPLED };
     sampler.read(&mut records, sample_bytes / places);
+    drop(records);
     for place in 1..places {
         let mut records = open(delimiter, (file.len / places * place).max(first_end))?;
         records.skip_line()?;
@@ -173,8 +188,11 @@ impl Sampler {
         };
         // Gzip shrinks digits to about a third.
         let bytes = if dialect.gzip { file.len * 3 } else { file.len };
-        let found =
-            |(name, sample): (&String, _)| Found { name: name.clone(), kind: Evidence::Sampled(sample) };
+        let found = |(name, sample): (&String, _)| Found {
+            name: name.clone(),
+            kind: Evidence::Sampled(sample),
+            null_spelled_in: None,
+        };
         Survey {
             file: file.clone(),
             columns: dialect.names.iter().zip(self.columns).map(found).collect(),

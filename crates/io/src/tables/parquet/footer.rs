@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use arrow_schema::{DataType, Schema};
 use bytes::Bytes;
-use parking_lot::Mutex;
 use parquet::arrow::parquet_to_arrow_schema;
 use parquet::errors::ParquetError;
 use parquet::file::FOOTER_SIZE;
@@ -21,7 +20,7 @@ use crate::tables::csv::value::Sample;
 use crate::tables::file::{File, Handle};
 use crate::tables::output::LABEL_KEY;
 use crate::tables::split::Format;
-use crate::tables::survey::{Evidence, Found, Survey};
+use crate::tables::survey::{Evidence, Found, Survey, Weight};
 use crate::tables::{Error, memory};
 
 /// Small row groups are joined up to this size, since every split parses the footer again.
@@ -101,16 +100,18 @@ fn outline<'a>(file: &File, footer: &'a Bytes) -> Result<Outline<'a>, Error> {
 }
 
 /// Surveys a file from its footer alone. A coordinator does this, so only the schema is ever held in parsed form.
-/// `turn` is shared with the surveys that run beside it.
-pub fn survey(file: &File, turn: &Mutex<()>) -> Result<Survey, Error> {
+pub fn survey(file: &File, weight: &Weight) -> Result<Survey, Error> {
     let handle = file.open()?;
     let place = locate(file, &handle)?;
-    let turn_for_footer = (place.end - place.start > LIGHT_BYTES as u64).then(|| turn.lock());
+    if place.end - place.start > LIGHT_BYTES as u64 {
+        weight.allow_heavy(file)?;
+    }
     let file = &file.based_on(place.start..file.len)?;
     let footer = handle.read(place).map_err(|error| Error::at(file, error))?;
     let outline = outline(file, &footer)?;
-    let _turn_for_schema =
-        (turn_for_footer.is_none() && outline.schema_bytes > LIGHT_BYTES).then(|| turn.lock());
+    if outline.schema_bytes > LIGHT_BYTES {
+        weight.allow_heavy(file)?;
+    }
     let stored = contain(file, || ParquetMetaDataReader::decode_schema(&footer))?;
     let schema = contain(file, || parquet_to_arrow_schema(&stored, None))?;
     let leaves = stored.columns().iter();
@@ -118,6 +119,7 @@ pub fn survey(file: &File, turn: &Mutex<()>) -> Result<Survey, Error> {
         leaves.filter(|leaf| leaf.path().parts().len() == 1).map(|leaf| (leaf.name(), leaf)).collect();
     let columns = schema.fields().iter().map(|field| Found {
         name: field.name().clone(),
+        null_spelled_in: None,
         kind: match field.data_type() {
             // Writers give this type to a column that has nothing in it to judge by.
             DataType::Null => Evidence::Sampled(Sample::default()),
