@@ -115,3 +115,18 @@ fn an_export_whose_rows_all_name_a_long_id_interrupts_no_pass() -> Result<()> {
     ensure!(job.resumed_from.is_empty(), "{job:?}");
     Ok(())
 }
+
+#[test]
+fn a_table_of_very_many_columns_is_loaded_or_refused_within_the_limit() -> Result<()> {
+    let fixture = start(3)?;
+    let edges = fixture.write("edges.csv", "src,dst\n1,2\n")?;
+    for columns in [12_000, 40_000] {
+        let header = String::from_iter((0..columns).map(|column| format!(",c{column}")));
+        let rows = String::from_iter((0..100).map(|id| format!("{id}{}\n", ",x".repeat(columns))));
+        let vertices = fixture.write("vertices.csv", format!("id{header}\n{rows}"))?;
+        let load = fixture.command(&format!("load g{columns}")).path("--edges", &edges);
+        let run = load.path("--vertices", vertices).run()?;
+        ensure!(run.status.success() || run.stderr.contains("raise --memory"), "{}", run.stderr);
+    }
+    ensure_within_limit(&fixture)
+}

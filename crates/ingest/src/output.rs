@@ -18,6 +18,9 @@ use serde::{Deserialize, Serialize};
 /// How many bytes of pieces may be queued before the threads wait for the sink.
 const MOST_QUEUED_BYTES: usize = 4 << 20;
 
+/// What a queued piece takes apart from its bytes. The pieces of a very wide table have only a few.
+const PIECE_BYTES: usize = 128;
+
 /// Where a node's shards go.
 pub trait Sink: Send + Sync + 'static {
     /// Takes one piece of a shard that this node builds. The load pauses while this waits.
@@ -88,7 +91,7 @@ impl Output {
 
     /// Queues a piece. Rounds flush the queue themselves; outside one, call [`flush`](Host::flush).
     pub fn push(&self, shard: ShardId, piece: Piece, bytes: Vec<u8>) {
-        self.queued_bytes.fetch_add(bytes.len(), Relaxed);
+        self.queued_bytes.fetch_add(PIECE_BYTES + bytes.len(), Relaxed);
         self.queue.lock().push((shard, piece, bytes));
     }
 
@@ -107,7 +110,7 @@ impl Output {
     }
 
     fn count(&self, shard: ShardId, bytes: usize) {
-        self.queued_bytes.fetch_sub(bytes, Relaxed);
+        self.queued_bytes.fetch_sub(PIECE_BYTES + bytes, Relaxed);
         let mut stored = self.stored.lock();
         let stored = stored.entry(shard).or_default();
         stored.pieces += 1;
@@ -123,6 +126,7 @@ impl Host for Output {
     async fn flush(&self) -> Result<()> {
         let queue = std::mem::take(&mut *self.queue.lock());
         for (shard, piece, bytes) in queue {
+            phantom_runtime::memory::safe_point();
             self.count(shard, bytes.len());
             self.sink.store(shard, piece, bytes.into()).await.map_err(Error::Disk)?;
         }

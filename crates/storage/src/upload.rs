@@ -1,7 +1,8 @@
 //! Streams blobs to the nodes that are to hold them, within a bounded window of memory.
 //!
 //! Blobs for one node are gathered into batches, and full batches are sent without waiting for the disk. At the end,
-//! one request to each node carries its last batch and asks it to sync everything, so an upload costs one fsync a node.
+//! one request to each node carries its last batch and asks it to sync everything, so an upload costs one fsync a node,
+//! unless it has tens of thousands of blobs.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,6 +19,10 @@ use crate::{BlobId, Failure, Replicas};
 
 /// Small blobs travel together until they add up to this.
 const BATCH_BYTES: usize = 1 << 20;
+/// What a blob takes in a batch at its two ends, apart from its bytes.
+const BLOB_BYTES: usize = 256;
+/// One request syncs no more blobs than this, or its list would be large at both ends.
+const MOST_SYNCED: usize = 1 << 14;
 /// How much may be on its way at once, unless the window is widened. A larger blob travels alone.
 const WINDOW_BYTES: usize = 8 << 20;
 /// However wide the window, no more batches than this are on their way. Each takes a connection and a thread.
@@ -92,11 +97,20 @@ impl Upload {
         while let Some(outcome) = in_flight.join_next().await {
             self.state.lock().record_outcome(outcome)?;
         }
-        let last_put = |(node, holder): (&Address, &mut Holder)| {
-            self.put(node.clone(), std::mem::take(&mut holder.unsent), holder.all.clone())
+        let last_puts = |(node, holder): (&Address, &mut Holder)| {
+            self.sync(node.clone(), std::mem::take(&mut holder.unsent), holder.all.len())
         };
-        let puts: Vec<_> = self.state.lock().holders.iter_mut().map(last_put).collect();
+        let puts: Vec<_> = self.state.lock().holders.iter_mut().map(last_puts).collect();
         try_join_all(puts).await?;
+        Ok(())
+    }
+
+    /// Writes the last batch of a node, and then syncs the first `count` blobs that were added for it.
+    async fn sync(&self, node: Address, mut unsent: Batch, count: usize) -> Result<(), Failure> {
+        for first in (0..count).step_by(MOST_SYNCED) {
+            let some = self.state.lock().holders[&node].all[first..count.min(first + MOST_SYNCED)].to_vec();
+            self.put(node.clone(), std::mem::take(&mut unsent), some).await?;
+        }
         Ok(())
     }
 
@@ -128,7 +142,7 @@ impl State {
         let Holder { all, unsent } = self.holders.entry(node.clone()).or_default();
         all.push(id);
         unsent.ids.push(id);
-        unsent.bytes += blob.len();
+        unsent.bytes += BLOB_BYTES + blob.len();
         unsent.blobs.push(blob);
         Ok((unsent.bytes >= BATCH_BYTES).then(|| std::mem::take(unsent)))
     }

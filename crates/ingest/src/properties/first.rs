@@ -3,6 +3,7 @@
 use phantom_bsp::{Error, Result};
 use phantom_format::columns::{Column, ColumnBuilder};
 use phantom_format::graph::{Order, Piece, ShardId};
+use phantom_runtime::memory::safe_point;
 
 use crate::loader::Loader;
 
@@ -43,6 +44,7 @@ impl<'a> ArrivingRows<'a> {
             next_row: 0,
             columns: columns
                 .iter()
+                .inspect(|_| safe_point())
                 .map(|&number| (number, ColumnBuilder::new(fields[number].kind)))
                 .collect(),
             unstored_rows: 0,
@@ -66,6 +68,7 @@ impl<'a> ArrivingRows<'a> {
         while added < indices.len() {
             let count = (indices.len() - added).min(self.most_rows - self.unstored_rows);
             for ((_, column), values) in self.columns.iter_mut().zip(values) {
+                safe_point();
                 column.append(&values.slice(added, count));
             }
             added += count;
@@ -84,6 +87,7 @@ impl<'a> ArrivingRows<'a> {
         let column_count = self.loader.source.fields().len();
         self.chunk_lengths.push(std::mem::take(&mut self.unstored_rows) as u32);
         for (number, column) in &mut self.columns {
+            safe_point();
             let piece = Piece::chunk(chunk, *number, column_count);
             self.loader.output.push(self.shard, piece, column.finish().encode());
         }

@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use phantom_bsp::{Error, Frame, Result, SpillBuffer};
 use phantom_format::columns::Column;
 use phantom_format::graph::{Order, Piece, ShardId};
+use phantom_runtime::memory::safe_point;
 
 use crate::budget::Portion;
 use crate::columns::{ReadColumns, WriteColumns};
@@ -106,7 +107,10 @@ impl<'a> LaterChunks<'a> {
         let mut parts = vec![Vec::new(); self.later.columns.len()];
         self.waiting.take(self.list(local, chunk), |frame| {
             places.extend(frame.numbers()?);
-            parts.iter_mut().try_for_each(|parts| frame.column().map(|part| parts.push(part)))
+            parts
+                .iter_mut()
+                .inspect(|_| safe_point())
+                .try_for_each(|parts| frame.column().map(|part| parts.push(part)))
         })?;
         let mut rows = vec![0; places.len()];
         for (&place, row) in places.iter().zip(0u32..) {
@@ -116,6 +120,7 @@ impl<'a> LaterChunks<'a> {
         let fields = self.loader.source.fields();
         let shard = ShardId(self.loader.shards.local()[local] as u32);
         for (&number, parts) in self.later.columns.iter().zip(parts) {
+            safe_point();
             let column = Column::concat(fields[number].kind, &parts).take_rows(&rows);
             self.loader.output.push(shard, Piece::chunk(chunk, number, fields.len()), column.encode());
         }

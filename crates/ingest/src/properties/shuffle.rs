@@ -6,6 +6,7 @@ use std::ops::Range;
 use phantom_bsp::{Buckets, Error, FrameReader, Outbox, Result, Round};
 use phantom_format::columns::Column;
 use phantom_io::tables::{Chunk, Ids};
+use phantom_runtime::memory::safe_point;
 
 use super::NumberedRows;
 use crate::budget::Portion;
@@ -19,6 +20,9 @@ const PROGRESS: Range<f64> = 0.75..0.98;
 
 /// A message costs about as much as a dozen rows do, so a batch has at least this many for each shard, memory permitting.
 const ROWS_A_SHARD: usize = 32;
+
+/// About what a column takes apart from its values. In a chunk of a very wide table that is the greater part.
+const COLUMN_BYTES: usize = 256;
 
 impl NumberedRows {
     /// `receive` gets a local shard, the indices of some of its vertices, and their values in each of `columns`.
@@ -114,11 +118,12 @@ impl<R> ShuffleRows<'_, R> {
             && bytes <= most_bytes
             && let Some((_, rows)) = self.reader.next(open)?
         {
-            bytes += rows.columns.iter().map(Column::memory).sum::<usize>();
+            bytes += rows.columns.iter().map(|column| COLUMN_BYTES + column.memory()).sum::<usize>();
             locations.extend(rows.locations);
             chunks.push(rows.columns);
         }
         let join = |(place, &number): (usize, &usize)| {
+            safe_point();
             let parts = Vec::from_iter(chunks.iter().map(|columns| columns[place].clone()));
             Column::concat(loader.source.fields()[number].kind, &parts)
         };
@@ -141,6 +146,7 @@ impl<R: Fn(usize, &[i64], &[Column]) -> Result<()> + Sync> Round for ShuffleRows
                 frame.numbers(chosen.iter().map(|&row| numbering.index_in(shard, locations[row as usize])));
             let chosen = chosen.to_vec().into();
             for column in &columns {
+                safe_point();
                 frame = frame.column(&column.take_rows(&chosen));
             }
             frame
@@ -154,6 +160,7 @@ impl<R: Fn(usize, &[i64], &[Column]) -> Result<()> + Sync> Round for ShuffleRows
         let local = loader.shards.recipient(message)?;
         let indices = message.numbers()?;
         let values = self.columns.iter().map(|&number| {
+            safe_point();
             let values = message.column()?;
             let is_as_planned =
                 values.kind() == loader.source.fields()[number].kind && values.len() == indices.len();

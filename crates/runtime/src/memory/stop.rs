@@ -40,7 +40,8 @@ pub fn raise(error: OutOfMemory) -> ! {
     resume_unwind(Box::new(error))
 }
 
-/// Stops this thread's work if the process has reached its limit.
+/// Stops this thread's work if the process has reached its limit. A loop that allocates for each of many things,
+/// such as the columns of a table, calls it for each.
 #[inline]
 pub fn safe_point() {
     reserve(0);

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use phantom_format::columns::{Column, ColumnBuilder, Field, Kind, Value, decimal};
+use phantom_runtime::memory::with_room;
 
 use super::records::{Cell, Records, excerpt};
 use super::{Dialect, boundary, value};
@@ -11,6 +12,9 @@ use crate::tables::file::File;
 use crate::tables::split::{Batches, Table};
 use crate::tables::warnings::{Doubt, Topic, Warning};
 use crate::tables::{CHUNK_BYTES, CHUNK_ROWS, Error, Notes, Split};
+
+/// The most that a column takes apart from its values, while it is built and once it is finished.
+const COLUMN_BYTES: usize = 512;
 
 pub struct Reader {
     records: Records,
@@ -170,6 +174,12 @@ impl Reader {
 
 impl Batches for Reader {
     fn next_batch(&mut self) -> Result<Option<Vec<Column>>, Error> {
+        with_room(self.table.fields.len() * COLUMN_BYTES, || self.read_batch())
+    }
+}
+
+impl Reader {
+    fn read_batch(&mut self) -> Result<Option<Vec<Column>>, Error> {
         let mut columns: Vec<_> =
             self.table.fields.iter().map(|field| ColumnBuilder::new(field.kind)).collect();
         let mut rows = 0;

@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use parquet::file::metadata::ColumnChunkMetaData;
 use phantom_format::columns::{Column, Field, Value, decimal};
+use phantom_runtime::memory::safe_point;
 
 use super::column::{ColumnReader, Grant, ROW_BYTES, Residence, Widths};
 use super::contain::{contain, damaged};
@@ -18,6 +19,9 @@ use crate::tables::{CHUNK_BYTES, CHUNK_ROWS, Error, Split};
 
 /// Pages up to this size are never sliced. Most writers end a page soon after its first mebibyte.
 const USUAL_PAGE: usize = 2 << 20;
+
+/// About what an open decoder takes apart from its pages, which in a very wide table are the smaller part.
+const DECODER_BYTES: usize = 8 << 10;
 
 pub struct Reader {
     split: Split,
@@ -99,6 +103,7 @@ impl Reader {
             (allowance / 3 / row_bytes).clamp(self.chunk_rows, self.rows_left.max(self.chunk_rows));
         let mut present = chunks.into_iter().zip(widths).zip(residences);
         let readers = self.split.table.fields.iter().zip(&self.positions).map(|(field, position)| {
+            safe_point();
             let ((chunk, widths), residence) = position.and_then(|_| present.next())?;
             // An open decoder's quota leaves room for rows that are wider than usual.
             let rows = if residence == Residence::Open { 2 * self.chunk_rows } else { rows_in_turn };
@@ -129,6 +134,7 @@ impl Reader {
         let largest_whole = (self.allowance / 16).max(USUAL_PAGE);
         let mut chunks = Vec::new();
         for (chunk, range) in wanted {
+            safe_point();
             let handle = match fetches_whole {
                 true => self.handle.fetch(range.clone()).map_err(|error| Error::at(file, error))?,
                 false => self.handle.clone(),
@@ -191,11 +197,12 @@ impl Batches for Reader {
             column.refill(self.chunk_rows)?;
         }
         let rows = self.next_chunk_rows();
-        let columns =
-            self.columns.iter_mut().zip(&self.split.table.fields).map(|(column, field)| match column {
+        let columns = self.columns.iter_mut().inspect(|_| safe_point()).zip(&self.split.table.fields).map(
+            |(column, field)| match column {
                 Some(column) => column.take(rows),
                 None => Column::nulls(field.kind, rows),
-            });
+            },
+        );
         let columns: Vec<_> = columns.collect();
         self.check_ids(&columns)?;
         self.rows_left -= rows;
@@ -207,7 +214,7 @@ impl Batches for Reader {
 /// Keeps every decoder open if they fit in two thirds of `allowance`. Otherwise the smallest stay open, in a sixth of
 /// it, while a third holds decoded rows and a half is for the decoder whose turn it is.
 fn residences(chunks: &[ColumnChunk], allowance: usize) -> Vec<Residence> {
-    let held: Vec<_> = chunks.iter().map(|chunk| chunk.layout.held()).collect();
+    let held: Vec<_> = chunks.iter().map(|chunk| DECODER_BYTES + chunk.layout.held()).collect();
     let transient: Vec<_> = chunks.iter().map(|chunk| chunk.layout.transient()).collect();
     if held.iter().sum::<usize>() + transient.iter().max().unwrap_or(&0) <= allowance / 3 * 2 {
         return vec![Residence::Open; chunks.len()];
