@@ -20,7 +20,8 @@ pub enum Resource {
     QueuedJobs,
     /// Jobs in any state that have not been removed.
     KeptJobs,
-    /// The bytes of those jobs' JSON, plus 24 for each source. The coordinator keeps them in memory.
+    /// The bytes of those jobs' JSON, plus 24 for each source, and of the timelines in their reports. The coordinator
+    /// keeps them in memory.
     JobBytes,
     /// The rows of the results that have not been removed. Jobs that are already queued may overshoot it.
     ResultRows,

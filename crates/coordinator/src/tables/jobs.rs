@@ -15,6 +15,7 @@ use super::quotas::Quotas;
 use super::records::{ActivityRecord, BatchRecord, End, JobRecord, Record, ReportRecord};
 use super::set_aside::SetAside;
 use super::split::{Piece, Split};
+use super::timelines::{self, Keepers, Subject};
 use crate::context::Context;
 
 pub struct Jobs {
@@ -23,6 +24,7 @@ pub struct Jobs {
     /// By the run that wrote the outputs.
     reports: BTreeMap<RunId, ReportRecord>,
     quotas: Quotas,
+    timelines: Keepers,
     batch_by_key: BTreeMap<String, BatchId>,
     /// The jobs that have not ended.
     open: BTreeSet<JobId>,
@@ -51,6 +53,7 @@ impl Jobs {
             jobs: BTreeMap::new(),
             reports,
             quotas,
+            timelines: Keepers::default(),
             open: BTreeSet::new(),
             uses: BTreeSet::new(),
             summable: BTreeSet::new(),
@@ -173,6 +176,7 @@ impl Jobs {
     pub fn note_activity(&mut self, id: BatchId, activity: ActivityRecord, cx: &mut Context) {
         let batch = self.batches.get_mut(&id).expect("the batch exists");
         batch.activity = Some(activity);
+        self.timelines.resize(Subject::Batch(id), timelines::bytes_of_batch(batch), &mut self.quotas);
         cx.write(batch.put());
     }
 
@@ -184,6 +188,7 @@ impl Jobs {
 
     pub fn insert_report(&mut self, report: ReportRecord, cx: &mut Context) {
         cx.write(report.put());
+        self.timelines.resize(Subject::Pass(report.run), timelines::bytes_of_pass(&report), &mut self.quotas);
         self.reports.insert(report.run, report);
     }
 
@@ -322,6 +327,13 @@ impl Jobs {
 
     fn count_in(&mut self, job: &JobRecord) {
         self.quotas.charge(job);
+        for subject in subjects_of(job) {
+            let bytes = || match subject {
+                Subject::Pass(run) => self.reports.get(&run).map_or(0, timelines::bytes_of_pass),
+                Subject::Batch(id) => self.batches.get(&id).map_or(0, timelines::bytes_of_batch),
+            };
+            self.timelines.add(subject, &job.line.user, bytes, &mut self.quotas);
+        }
         if job.end.is_none() {
             self.open.insert(job.id);
             self.uses.extend(job.uses.iter().map(|used| (used.job, job.id)));
@@ -337,6 +349,7 @@ impl Jobs {
     }
 
     fn count_out(&mut self, job: &JobRecord) {
+        subjects_of(job).for_each(|subject| self.timelines.remove(subject, &job.line.user, &mut self.quotas));
         self.quotas.release(job);
         self.open.remove(&job.id);
         for used in &job.uses {
@@ -349,6 +362,11 @@ impl Jobs {
             self.results_by_snapshot.decrement((job.snapshot, job.line.user.clone()));
         }
     }
+}
+
+/// What the timelines are of that a job keeps.
+fn subjects_of(job: &JobRecord) -> impl Iterator<Item = Subject> {
+    job.runs().into_iter().map(Subject::Pass).chain([Subject::Batch(job.batch)])
 }
 
 fn split_of(job: &mut JobRecord) -> &mut Split {

@@ -10,6 +10,7 @@ mod root;
 mod set_aside;
 mod snapshots;
 mod split;
+mod timelines;
 mod tokens;
 
 use std::collections::BTreeMap;

@@ -104,8 +104,16 @@ impl Quotas {
         for (resource, amount) in cost(job) {
             usage.entry(resource).and_modify(|used| *used = used.saturating_sub(amount));
         }
-        if usage[&Resource::KeptJobs] == 0 {
+        if usage[&Resource::KeptJobs] == 0 && usage[&Resource::JobBytes] == 0 {
             self.usage.remove(user);
+        }
+    }
+
+    /// Counts something that a user's jobs keep at another size. The user must have a job that is counted.
+    pub(super) fn change_job_bytes(&mut self, user: &Option<String>, before: u64, after: u64) {
+        self.all_job_bytes = self.all_job_bytes + after - before;
+        if let Some(usage) = user.as_ref().and_then(|user| self.usage.get_mut(user)) {
+            usage.entry(Resource::JobBytes).and_modify(|used| *used = (*used + after).saturating_sub(before));
         }
     }
 

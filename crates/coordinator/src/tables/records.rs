@@ -40,7 +40,8 @@ pub trait Record: Serialize + DeserializeOwned {
 
     fn put(&self) -> Change {
         let value = serde_json::to_vec(self).expect("a record is JSON");
-        Change::Put(self.name(), value.into())
+        // The catalogue keeps these bytes, and would keep the room that they had to grow in too.
+        Change::Put(self.name(), value.into_boxed_slice().into())
     }
 
     fn delete(&self) -> Change {

@@ -1,6 +1,7 @@
 //! Quotas, and the limits of one batch.
 
 use phantom_api::{ErrorKind, QuotaChange, Resource};
+use phantom_protocol::Step;
 use phantom_storage::FreeSpace;
 
 use phantom_catalogue::Room;
@@ -312,4 +313,36 @@ fn another_users_result_does_not_keep_a_removed_snapshot_on_its_owners_quota() {
     rig.finish();
     rig.act(|cluster| cluster.remove_graph("own", Some("ann"))).unwrap();
     assert_eq!((used(&rig, "ann"), used(&rig, "eve")), (0, ids + 8 * rig.job(1).rows.unwrap()));
+}
+
+#[test]
+fn the_timelines_that_jobs_keep_count_against_their_user_until_the_last_is_removed() {
+    let mut rig = Rig::new(2, None);
+    let step =
+        Step { supersteps: 1, nodes: 1, compute_micros: 12_345, barrier_micros: 678, ..Step::default() };
+    rig.report = PassReport { supersteps: 64, timeline: vec![step; 64], ..PassReport::default() };
+    let charged = |rig: &Rig| rig.cluster.view().tables.jobs.quotas().used("ann", Resource::JobBytes);
+    let stored = |rig: &Rig| rig.catalogue.values().map(|value| value.len() as u64).sum::<u64>();
+    let at_first = stored(&rig);
+    for number in 0..10 {
+        // The two ask the same, so one pass answers both.
+        let twin =
+            json!({"name": "twin", "user": "ann", "algorithm": "communities", "iterations": number + 1});
+        rig.submit(vec![lone(number, "ann"), twin]);
+        rig.wait(7);
+        rig.finish();
+    }
+    let kept = stored(&rig) - at_first;
+    assert!((kept * 3 / 4..kept * 5 / 4).contains(&charged(&rig)), "{} for {kept} bytes", charged(&rig));
+    let before = charged(&rig);
+    rig.hand_over();
+    assert_eq!(charged(&rig), before);
+
+    rig.limit(Some("ann"), Resource::JobBytes, Some(kept / 2));
+    assert_eq!(rig.try_submit(vec![lone(20, "ann")]), Err(ErrorKind::OverQuota));
+    let remove = |rig: &mut Rig, id| rig.act(|cluster| cluster.remove_job(JobId(id))).unwrap();
+    (1..=20).step_by(2).for_each(|id| remove(&mut rig, id));
+    assert!(charged(&rig) > before * 9 / 10);
+    (2..=20).step_by(2).for_each(|id| remove(&mut rig, id));
+    assert_eq!(charged(&rig), 0);
 }
