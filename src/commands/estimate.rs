@@ -50,8 +50,9 @@ impl Args {
 }
 
 fn describe(estimate: &Estimate) -> String {
-    let Estimate { nodes, graph_bytes, state_bytes, buffer_bytes, load_bytes, peak_bytes, limit_bytes, .. } =
-        *estimate;
+    let Estimate {
+        nodes, graph_bytes, state_bytes, buffer_bytes, load_bytes, peak_bytes, limit_bytes, ..
+    } = *estimate;
     let [graph, state, buffers, load, peak] =
         [graph_bytes, state_bytes, buffer_bytes, load_bytes, peak_bytes].map(size);
     let mut text = format!(

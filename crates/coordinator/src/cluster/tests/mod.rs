@@ -15,6 +15,7 @@ mod dealing;
 mod dividing;
 mod early_jobs;
 mod errands;
+mod estimates;
 mod exports;
 mod groups;
 mod hedge;
