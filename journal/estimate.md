@@ -30,7 +30,8 @@ because a limit must also cover caches and slack.
 ## Two numbers
 
 - `peak_bytes` is what to expect. It takes 0.45 of the job's reservation, a figure chosen by hand from the runs above.
-- `limit_bytes` is the `--memory` under which the coordinator admits the work, by its own sums.
+- `limit_bytes` is the `--memory` under which the coordinator admits the work, by its own sums. It has since come to rest on
+  [a real census or a bound](bugs/estimate-does-not-admit.md), and not on the curves.
 
 Checked at `a557c1d`, on a size and node counts that were not fitted: 6e7 edges, the five algorithms one by one,
 answers verified, one run each (`benchmarks/compare.py run FILE estimate-payments estimate-rmat estimate-chung-lu`).
