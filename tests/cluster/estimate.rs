@@ -40,25 +40,46 @@ fn without_hubs(vertices: u64, edges: u64) -> String {
     (0..edges).map(|edge| format!("{},{}\n", end(2 * edge), end(2 * edge + 1))).collect()
 }
 
+/// Starts the cluster again with the limit that is estimated for a job on the snapshot `g`, and runs that job.
+fn run_in_estimated_limit(fixture: &Fixture, job: Json) -> Result<()> {
+    let batch = fixture.write("batch.jsonl", job.to_string())?;
+    let estimate: Json = fixture.command("estimate g").path("--jobs", batch).json()?;
+    let limit = estimate["limit_bytes"].as_u64().context("no limit")?;
+
+    let cluster = |words: &str| Command::new(BINARY, words).path("--dir", fixture.path("cluster"));
+    cluster("down").succeed()?;
+    cluster(&format!("up --memory {limit}")).succeed()?;
+    fixture.submit("g", &[job])?.arg("--wait").succeed()?;
+    assert_eq!(fixture.job("job")?.resumed_from, [0; 0]);
+    for node in fixture.cluster.status()?.nodes {
+        assert!(node.peak_memory()? <= limit);
+    }
+    Ok(())
+}
+
 #[test]
 fn the_limit_for_a_snapshot_runs_its_job_without_hubs_and_with_many_threads() -> Result<()> {
     for (flags, algorithm) in [("--nodes 8 --threads 1", "cc"), ("--nodes 2 --threads 32", "triangles")] {
         let fixture = Fixture::start(&format!("{flags} --failure-timeout 60s"))?;
         let edges = fixture.write("edges.csv", without_hubs(1_000_000, 5_000_000))?;
         fixture.command("load g").path("--edges", edges).succeed()?;
-        let job = json!({"name": "job", "algorithm": algorithm});
-        let batch = fixture.write("batch.jsonl", job.to_string())?;
-        let estimate: Json = fixture.command("estimate g").path("--jobs", batch).json()?;
-        let limit = estimate["limit_bytes"].as_u64().context("no limit")?;
-
-        let cluster = |words: &str| Command::new(BINARY, words).path("--dir", fixture.path("cluster"));
-        cluster("down").succeed()?;
-        cluster(&format!("up --memory {limit}")).succeed()?;
-        fixture.submit("g", &[job])?.arg("--wait").succeed()?;
-        assert_eq!(fixture.job("job")?.resumed_from, [0; 0]);
-        for node in fixture.cluster.status()?.nodes {
-            assert!(node.peak_memory()? <= limit);
-        }
+        run_in_estimated_limit(&fixture, json!({"name": "job", "algorithm": algorithm}))?;
     }
     Ok(())
+}
+
+#[test]
+fn the_limit_for_a_snapshot_runs_a_search_among_long_ids() -> Result<()> {
+    let fixture = Fixture::start("--nodes 2 --threads 4 --failure-timeout 60s")?;
+    let id = |number: usize| format!("{number:01500}");
+    let pairs =
+        String::from_iter((0..60_000).map(|pair| format!("v{},v{}\n", id(2 * pair), id(2 * pair + 1))));
+    fixture
+        .command("load g")
+        .path("--edges", fixture.write("edges.csv", format!("src,dst\n{pairs}"))?)
+        .succeed()?;
+    run_in_estimated_limit(
+        &fixture,
+        json!({"name": "job", "algorithm": "bfs", "sources": [format!("v{}", id(0))]}),
+    )
 }

@@ -5,9 +5,10 @@
 
 use phantom_algorithms::{Copies, Registry};
 use phantom_api::{ErrorKind, Estimate, EstimateRequest, Graph, MAX_BATCH_JOBS, Result};
+use phantom_format::jobs::Job;
 use phantom_ingest::Source;
 use phantom_layout::{Census, Fullest, Mirroring};
-use phantom_protocol::memory::{PROCESS, Shares};
+use phantom_protocol::memory::{PROCESS, SHARDS_FOR_ONE_AT_ONCE, Shares};
 use serde_json::json;
 
 use crate::admission::{rehearse, shorten};
@@ -38,11 +39,22 @@ pub(crate) struct Stored {
     /// By shard. There are no links if an earlier build loaded it.
     pub vertices: Vec<u64>,
     pub links: Vec<u64>,
+    /// The most that the string ids of one shard take.
+    pub id_bytes: u64,
     /// The fullest node's census on the ring as it is, and each shard's rank there.
     pub counted: Option<(Census, Vec<u32>)>,
 }
 
 impl Stored {
+    /// What one of so many nodes holds of string ids, as stored and as decoded, while it looks up those that a job names.
+    fn for_looking_up(&self, job: &Job, nodes: usize) -> u64 {
+        let may_read_ids = job.sources.is_some()
+            || job.params.contains_key("samples")
+            || job.filters().any(|filter| filter.to_lowercase().contains("id"));
+        let at_once = self.vertices.len().div_ceil(nodes).div_ceil(SHARDS_FOR_ONE_AT_ONCE) as u64;
+        if may_read_ids { 2 * self.id_bytes * at_once } else { 0 }
+    }
+
     /// The fullest of so many nodes, whichever shards it is given.
     fn fullest(&self, nodes: usize) -> Fullest {
         let largest = |by_shard: &[u64]| {
@@ -157,8 +169,9 @@ pub(crate) fn estimate_on(
         let check = |job| rehearse(&job, algorithms).and_then(|()| algorithms.check(&job)).map(|()| job);
         let job = phantom_format::jobs::parse_job(line).and_then(check);
         let job = job.map_err(|reason| invalid(format!("job {}: {reason}", line["name"])))?;
-        reserved = reserved.max(algorithms.memory(&[&job], &usual.census, Copies::Stored));
-        most_reserved = most_reserved.max(algorithms.memory(&[&job], &most.census, Copies::Stored));
+        let ids = stored.as_ref().map_or(0, |stored| stored.for_looking_up(&job, nodes));
+        reserved = reserved.max(algorithms.memory(&[&job], &usual.census, Copies::Stored)).max(ids);
+        most_reserved = most_reserved.max(algorithms.memory(&[&job], &most.census, Copies::Stored)).max(ids);
     }
     let limit = |layout: phantom_layout::Estimate, reserved| {
         Shares::limit_for(layout.build_peak.max(layout.census.bytes + reserved))

@@ -66,6 +66,8 @@ impl<S: Sink> AnySink for S {
 pub struct Stored {
     pub pieces: u64,
     pub bytes: u64,
+    /// Those of them that are string ids.
+    pub id_bytes: u64,
 }
 
 pub struct Output {
@@ -109,12 +111,13 @@ impl Output {
         self.sink.has_little_work()
     }
 
-    fn count(&self, shard: ShardId, bytes: usize) {
+    fn count(&self, shard: ShardId, piece: Piece, bytes: usize) {
         self.queued_bytes.fetch_sub(PIECE_BYTES + bytes, Relaxed);
         let mut stored = self.stored.lock();
         let stored = stored.entry(shard).or_default();
         stored.pieces += 1;
         stored.bytes += bytes as u64;
+        stored.id_bytes += if piece == Piece::IDS { bytes as u64 } else { 0 };
     }
 }
 
@@ -127,7 +130,7 @@ impl Host for Output {
         let queue = std::mem::take(&mut *self.queue.lock());
         for (shard, piece, bytes) in queue {
             phantom_runtime::memory::safe_point();
-            self.count(shard, bytes.len());
+            self.count(shard, piece, bytes.len());
             self.sink.store(shard, piece, bytes.into()).await.map_err(Error::Disk)?;
         }
         Ok(())

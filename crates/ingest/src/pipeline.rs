@@ -181,7 +181,16 @@ async fn summarise(
     let local_shards = loader.shards.local().iter().zip(&packed.links).map(|(&shard, &links)| {
         let stored = loader.output.stored(shard);
         let vertices = numbering.size(shard) as u32;
-        (shard, ShardSummary { vertices, links, pieces: stored.pieces, bytes: stored.bytes })
+        (
+            shard,
+            ShardSummary {
+                vertices,
+                links,
+                pieces: stored.pieces,
+                bytes: stored.bytes,
+                id_bytes: stored.id_bytes,
+            },
+        )
     });
     let gathered = (Gathered(local_shards.collect()), Gathered(loader.notes.warnings()));
     let contribution = (gathered, Sums([&counts[..], &[packed.distinct_edges]].concat()));

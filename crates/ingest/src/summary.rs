@@ -33,4 +33,6 @@ pub struct ShardSummary {
     pub pieces: u64,
     /// The size of all its pieces.
     pub bytes: u64,
+    /// The size of its string ids, if it has those.
+    pub id_bytes: u64,
 }

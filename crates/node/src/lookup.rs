@@ -9,6 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use phantom_format::columns::Bitmap;
+use phantom_protocol::memory::SHARDS_FOR_ONE_AT_ONCE;
 use phantom_protocol::{Directory, Fault, Route, Snapshot};
 use phantom_runtime::memory;
 use phantom_transport::{Address, Request, Server};
@@ -19,9 +20,6 @@ use crate::context::Context;
 use crate::filters::{Condition, Filters, Verdicts};
 use crate::holders::{self, ask_holders};
 
-/// One shard's chunks keep only a few threads busy, so several shards are read at once. To save memory, they are at most
-/// one in this many.
-const SHARDS_FOR_ONE_AT_ONCE: usize = 4;
 /// Preparing a filter takes up to this much for each byte of its text, since two of those can be a member of a list.
 const PREPARING_BYTES_A_LETTER: usize = 8;
 

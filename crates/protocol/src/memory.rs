@@ -11,6 +11,9 @@ const MIB: u64 = 1 << 20;
 /// The program, its threads and sockets, and the index of its disk.
 pub const PROCESS: u64 = 24 * MIB;
 
+/// A node reads one in so many of its shards at once for the inputs of a pass.
+pub const SHARDS_FOR_ONE_AT_ONCE: usize = 4;
+
 /// About the most that a thread holds for its task in a pass or in building a layout, and that its heap then keeps.
 const THREAD: u64 = 2 * MIB;
 

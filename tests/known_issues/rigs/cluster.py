@@ -154,7 +154,3 @@ class Cluster(Client):
         until("a node to be missed", lambda: self.nodes()[number]["state"] != "up")
         self.revive(node)
         until("a node to return", lambda: self.nodes()[number]["state"] == "up")
-
-    def restart_with_memory(self, mib: int):
-        self.run("down", "--dir", self.folder)
-        self.run("up", "--dir", self.folder, "--memory", f"{mib}MiB")

@@ -27,6 +27,7 @@ pub fn sizing_of(view: View, name: Option<&str>) -> Result<(usize, Option<Stored
         graph: snapshot.graph.clone(),
         vertices: snapshot.shape.shards.iter().map(|&ShardSize(vertices, _)| vertices.into()).collect(),
         links: snapshot.links.clone(),
+        id_bytes: snapshot.id_bytes,
         counted: census_on_ring(view, snapshot),
     };
     Ok((view.members.ring().nodes().len(), snapshot.map(stored)))

@@ -152,6 +152,9 @@ pub struct SnapshotRecord {
     /// By shard, how many linked pairs of vertices have an end in it. Earlier builds did not write this.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub links: Vec<u64>,
+    /// The most that the string ids of one shard take.
+    #[serde(default)]
+    pub id_bytes: u64,
     /// The layout that its load built, if it built one: on how many nodes, and the most that any had of each thing.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub first_layout: Option<(usize, Census)>,

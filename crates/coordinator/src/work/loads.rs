@@ -167,6 +167,7 @@ impl Load {
             former_names: Vec::new(),
             removed: false,
             links: summary.shards.iter().map(|shard| shard.links).collect(),
+            id_bytes: summary.shards.iter().map(|shard| shard.id_bytes).max().unwrap_or(0),
             first_layout: None,
         }
     }
