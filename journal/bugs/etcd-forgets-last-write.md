@@ -43,3 +43,6 @@ true catalogue for its own past; the head now names those terms only once the co
 And a process had one mark for all its terms, so it took a term that it had led on another branch for an unfinished write-back;
 it now has a new mark for each log that it reads. None of 4,000 seeds fails now. The model has no coordinator of an earlier
 build. Such heads have no mark, so two of them with the same term cannot be told apart.
+
+A third attempt added to the model writes of several records, compactions, swaps that arrive late, skipped terms and standbys that take over
+an old store, and checked that no term begins with a mixture of two catalogues. It found [one more](write-back-reuses-its-mark.md).

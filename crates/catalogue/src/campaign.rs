@@ -4,6 +4,7 @@
 //! catalogue in memory, so it keeps that when its term ends. If it then finds a head from which its own descends, it
 //! writes the catalogue back. Any other head may have acknowledged writes of its own, whatever its term, and is left alone.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
@@ -29,6 +30,14 @@ struct Kept {
     /// Whether the store has been seen to lack some of the contents.
     is_forgotten: bool,
     is_rescued: bool,
+    /// The marks of the terms in which this process began to write the contents back.
+    attempts: BTreeSet<u32>,
+}
+
+impl Kept {
+    fn is_ahead_of(&self, head: &Head) -> bool {
+        head.is_behind(&self.last, &self.attempts)
+    }
 }
 
 /// A coordinator's handle on the catalogue.
@@ -150,10 +159,12 @@ impl Catalogue {
         task.join_all().await.pop().expect("one task was spawned")
     }
 
-    /// One process may lead two catalogues that have parted, so it has a new mark for each log that it reads.
+    /// One process may lead two catalogues that have parted, so it has a new mark for each head that it takes over.
     fn successor(&self, head: &Head, name: &str, spent_term: u64) -> Head {
         let sequence = head.sequence.max(self.high_water.load(Relaxed)) + 1;
-        let mark = phantom_runtime::checksum(format!("{} {name} {sequence}", self.seed).as_bytes());
+        let mark = phantom_runtime::checksum(
+            format!("{} {name} {sequence} {} {}", self.seed, head.mark, head.sequence).as_bytes(),
+        );
         let mut successor = Head { sequence, ..head.successor(name, mark, spent_term) };
         // A store that is not shared cannot go back under a running leader, and its room may be short.
         if !self.store.is_shared() {
@@ -169,7 +180,9 @@ impl Catalogue {
         let head = match &forgotten {
             // The log stays the store's until the contents have been written, and so do the ancestors.
             Some(Kept { last, .. }) => {
-                Head { mark: last.mark, ..self.successor(&found, name, last.term.max(self.spent_term)) }
+                let head = self.successor(&found, name, last.term.max(self.spent_term));
+                self.kept.lock().iter_mut().for_each(|kept| _ = kept.attempts.insert(head.mark));
+                head
             }
             None => {
                 found.check_log()?;
@@ -191,8 +204,13 @@ impl Catalogue {
         let kept = self.kept.clone();
         let bequeath = move |log: Log| {
             let (last, contents) = log.into_parts();
-            *kept.lock() =
-                Some(Kept { last, contents: contents.into(), is_forgotten: false, is_rescued: false });
+            *kept.lock() = Some(Kept {
+                last,
+                contents: contents.into(),
+                is_forgotten: false,
+                is_rescued: false,
+                attempts: BTreeSet::new(),
+            });
         };
         Ok((Leader::start(log, self.store.is_shared(), self.rescue.clone(), bequeath), contents))
     }
@@ -219,14 +237,14 @@ impl Catalogue {
 
     /// What must be written back over a store with this head.
     fn forgotten_by(&self, found: &Head) -> Option<Kept> {
-        self.kept.lock().clone().filter(|kept| found.is_behind(&kept.last))
+        self.kept.lock().clone().filter(|kept| kept.is_ahead_of(found))
     }
 
     /// Rescues the kept catalogue if it is needed and may not be written back, and lets it go unless that can still change.
     fn review_kept(&self, found: &Head) {
         let mut slot = self.kept.lock();
         let Some(kept) = slot.as_mut() else { return };
-        if found.is_behind(&kept.last) {
+        if kept.is_ahead_of(found) {
             kept.is_forgotten = true;
             return;
         }
@@ -235,7 +253,7 @@ impl Catalogue {
             (self.rescue)(Backup { term: kept.last.term, contents: Contents::clone(&kept.contents) });
         }
         // A rival that took over on the old catalogue may yet disown its term.
-        slot.take_if(|kept| !Head { is_disowned: true, ..found.clone() }.is_behind(&kept.last));
+        slot.take_if(|kept| !kept.is_ahead_of(&Head { is_disowned: true, ..found.clone() }));
     }
 
     /// Waits until the leader seems to be gone, and returns the head as it then is.

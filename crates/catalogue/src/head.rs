@@ -1,5 +1,7 @@
 //! The head: the one value on which every change of the catalogue does a compare-and-swap.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use phantom_runtime::version::CATALOGUE;
 use serde::{Deserialize, Serialize};
@@ -25,8 +27,7 @@ pub(crate) struct Head {
     /// Set while a restore replaces a damaged head, so that the empty log is not taken for a new catalogue.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_damaged: bool,
-    /// Tells this term, and those in which its leader wrote it back, from all others. A store that has gone back, or has
-    /// been emptied, gives out terms again.
+    /// Tells this term from all others. A store that has gone back, or has been emptied, gives out terms again.
     #[serde(default)]
     pub mark: u32,
     /// The terms that led to this one, the latest first.
@@ -90,10 +91,9 @@ impl Head {
     }
 
     /// Whether a store with this head has forgotten writes of the leader that ended at `last`, and has none of another's.
-    pub fn is_behind(&self, last: &Self) -> bool {
-        // A later term with the same mark is an attempt to write back that was cut short.
-        let is_unfinished = |Position(term, mark, _)| mark == last.mark && term > last.term;
-        self.lineage().next().is_some_and(is_unfinished)
+    /// That leader's `attempts` to write them back are known by their marks.
+    pub fn is_behind(&self, last: &Self, attempts: &BTreeSet<u32>) -> bool {
+        self.lineage().next().is_some_and(|Position(_, mark, _)| attempts.contains(&mark))
             || last.descends_from(self) && !self.descends_from(last)
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
@@ -31,6 +31,11 @@ struct World {
     /// Acknowledged writes that the store had, and that a coordinator took from it.
     replaced: BTreeSet<String>,
     rescues: usize,
+    /// Whether writes are long and compacted, cut swaps may arrive late, and coordinators act as if nodes were calling.
+    is_rough: bool,
+    delayed: Vec<Swap>,
+    /// The terms that began with contents which no leader ever had.
+    mixtures: usize,
 }
 
 impl World {
@@ -42,6 +47,17 @@ impl World {
     fn names(&self) -> BTreeSet<String> {
         let contents = Catalogue::new(self.store.clone()).peek().now_or_never().unwrap();
         contents.unwrap().into_keys().collect()
+    }
+
+    fn swap(&mut self, swap: Swap) -> Option<Result<Option<Bytes>, Error>> {
+        // Only a swap that discards records can take a name away, since no coordinator here deletes one.
+        let before = swap.discard_below.map(|_| self.names());
+        let reply = self.store.swap(swap).now_or_never();
+        if let Some(before) = before {
+            self.replaced.extend(&(&before - &self.names()) & &self.acknowledged);
+        }
+        self.past.push(self.store.copy());
+        reply
     }
 }
 
@@ -75,17 +91,24 @@ impl Store for Link {
     }
 
     fn swap(&self, swap: Swap) -> BoxFuture<'_, Result<Option<Bytes>, Error>> {
-        self.call(|world| {
-            // Only a swap that discards records can take a name away, since no coordinator here deletes one.
-            let before = swap.discard_below.map(|_| world.names());
-            let reply = world.store.swap(swap).now_or_never();
-            if let Some(before) = before {
-                world.replaced.extend(&(&before - &world.names()) & &world.acknowledged);
-            }
-            world.past.push(world.store.copy());
-            reply
-        })
+        let mut world = self.0.lock();
+        if world.is_rough && world.calls_until_cut[self.1] == Some(0) && world.below(50) == 0 {
+            world.delayed.push(swap.clone());
+        }
+        drop(world);
+        self.call(|world| world.swap(swap))
     }
+}
+
+/// Bytes that do not compress, so that a write has two records.
+static BALLAST: LazyLock<Bytes> = LazyLock::new(|| {
+    let mut world = World::default();
+    (0..270_000).map(|_| world.below(256) as u8).collect()
+});
+
+/// Tells a set of names from any other.
+fn sum_of(contents: &Contents) -> Bytes {
+    contents.keys().filter_map(|name| name.parse().ok()).fold(0, u64::wrapping_add).to_string().into()
 }
 
 /// Starts a process that writes a few names in each term, or else disowns the term and exits.
@@ -94,15 +117,30 @@ fn start(world: &Arc<Mutex<World>>, index: usize, may_disown: bool) -> JoinHandl
     let (world, rescued) = (world.clone(), world.clone());
     let catalogue = Catalogue::new(Link(world.clone(), index)).with_seed(seed);
     let catalogue = catalogue.with_rescue(move |_| rescued.lock().rescues += 1);
+    let is_rough = world.lock().is_rough;
+    let catalogue = catalogue.with_witnesses(move || is_rough);
     tokio::spawn(async move {
         loop {
-            let (leader, _) = catalogue.campaign(&index.to_string(), PATIENCE).await;
+            let (leader, mut contents) = catalogue.campaign(&index.to_string(), PATIENCE).await;
+            world.lock().mixtures +=
+                usize::from(contents.get("sum").is_some_and(|sum| *sum != sum_of(&contents)));
+            if is_rough && world.lock().below(5) == 0 {
+                let spent_term = leader.term() + world.lock().below(3);
+                let _ = leader.recover(Vec::new(), spent_term).await;
+                continue;
+            }
             if may_disown && world.lock().below(5) == 0 {
                 return drop(leader.disown().await);
             }
             for _ in 0..3 {
                 let name = world.lock().below(u64::MAX).to_string();
-                if leader.write(vec![Change::Put(name.clone(), Bytes::new())]).await.is_ok() {
+                contents.insert(name.clone(), Bytes::new());
+                let mut changes = vec![Change::Put(name.clone(), Bytes::new())];
+                changes.extend(is_rough.then(|| Change::Put("sum".into(), sum_of(&contents))));
+                if is_rough && world.lock().below(2) == 0 {
+                    changes.push(Change::Put("ballast".into(), BALLAST.clone()));
+                }
+                if leader.write(changes).await.is_ok() {
                     world.lock().acknowledged.insert(name);
                 }
                 sleep(PATIENCE / 2).await;
@@ -113,9 +151,13 @@ fn start(world: &Arc<Mutex<World>>, index: usize, may_disown: bool) -> JoinHandl
 }
 
 /// Runs through random events, mends every link, and checks that a coordinator then leads.
-async fn storm(seed: u64, is_sound: bool) -> Arc<Mutex<World>> {
-    let world =
-        Arc::new(Mutex::new(World { random: seed, past: vec![Memory::default()], ..World::default() }));
+async fn storm(seed: u64, is_sound: bool, is_rough: bool) -> Arc<Mutex<World>> {
+    let world = Arc::new(Mutex::new(World {
+        random: seed,
+        is_rough,
+        past: vec![Memory::default()],
+        ..World::default()
+    }));
     let below = |limit: usize| world.lock().below(limit as u64) as usize;
     let mut processes = Vec::from_iter((0..COORDINATORS).map(|index| start(&world, index, true)));
     for _ in 0..EVENTS {
@@ -142,6 +184,10 @@ async fn storm(seed: u64, is_sound: bool) -> Arc<Mutex<World>> {
                 catalogue.restore(Backup { term: 0, contents: Contents::new() }, now).await.unwrap();
             }
         }
+        if is_rough && below(3) == 0 {
+            let mut world = world.lock();
+            std::mem::take(&mut world.delayed).into_iter().for_each(|swap| drop(world.swap(swap)));
+        }
         sleep(Duration::from_millis([100, 1000, 5000, 16_000][below(4)])).await;
     }
     world.lock().calls_until_cut = Default::default();
@@ -163,7 +209,7 @@ async fn storm(seed: u64, is_sound: bool) -> Arc<Mutex<World>> {
 #[tokio::test(start_paused = true)]
 async fn a_sound_store_loses_nothing_and_needs_no_rescue() {
     for seed in 0..SEEDS {
-        let world = storm(seed, true).await;
+        let world = storm(seed, true, false).await;
         let world = world.lock();
         assert!(world.names().is_superset(&world.acknowledged), "seed {seed}");
         assert_eq!((world.replaced.len(), world.rescues), (0, 0), "seed {seed}");
@@ -174,11 +220,27 @@ async fn a_sound_store_loses_nothing_and_needs_no_rescue() {
 async fn no_coordinator_takes_an_acknowledged_write_from_the_store_whatever_state_that_comes_back_in() {
     let mut failing = Vec::new();
     for seed in 0..SEEDS {
-        if !storm(seed, false).await.lock().replaced.is_empty() {
+        if !storm(seed, false, false).await.lock().replaced.is_empty() {
             failing.push(seed);
         }
     }
     assert_eq!(failing, [0; 0], "these seeds replace writes");
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_replaced_or_mixed_with_long_writes_late_swaps_and_skipped_terms() {
+    let mut failing = Vec::new();
+    // In the last, a leader began twice to write back, over different logs and in the same term.
+    for seed in (0..SEEDS).chain([2363]) {
+        let is_sound = seed % 5 == 0;
+        let world = storm(seed, is_sound, true).await;
+        let world = world.lock();
+        let has_lost = is_sound && (world.rescues > 0 || !world.names().is_superset(&world.acknowledged));
+        if has_lost || !world.replaced.is_empty() || world.mixtures > 0 {
+            failing.push((seed, has_lost, world.replaced.len(), world.mixtures));
+        }
+    }
+    assert_eq!(failing, []);
 }
 
 #[tokio::test(start_paused = true)]
