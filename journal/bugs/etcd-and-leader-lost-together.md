@@ -12,25 +12,33 @@ there when that member rejoins.
 once two have synced its write. A successor that meets an unknown stamp asks each node that calls for that tail, commits it, and leads
 again in a later term (`coordinator/src/leader/recall.rs`). A write is a step between two hashes of the whole contents
 (`catalogue/src/tail.rs`), so tails fit together across leaders and compactions, a gap is seen, and the result is exactly the forgotten
-state. What successors wrote meanwhile is undone, unless one drew a stamp, and then nothing is written.
+state. What successors wrote meanwhile is undone, unless one drew a stamp, and then nothing is written. A standby that has seen the
+store go back now takes over if nodes are calling it, and a leader whose term is below a node's moves on to a later one. Either used to wait
+for a restart.
+
+etcd's newer disks may be put back after the cluster has gone on, and end with stamps that reached no node. If no node shows one within
+two failure timeouts, the leader saves that catalogue as a backup and follows the tail.
 
 Two other ways were weighed. A copy on the leader's own disk fails in the simplest case, in which the leader's whole machine is the one
 that comes back with an old disk. Waiting for all three members stops the cluster whenever one is down.
 
 At first a stamp went out together with its write. A power cut then left one node with a stamp whose write no keeper had, and the
-cluster stopped for a write of which no client knew. A stamp now waits for the keepers.
+cluster stopped for a write of which no client knew. A stamp now waits for the keepers, and so does a deletion. The audit's `old_catalogue` then
+found passes that began again from superstep 0, since checkpoints drew no stamp. With etcd they now do.
 
 The tail is bounded, at 16 MiB of changes and the values that they replace. If etcd goes back by more, or no node was up to keep the write, it
 is as before: the last leader writes back if it lives, and otherwise the stamps keep anything from being deleted.
 
 **Test.** `testing/simulation/tests/simulation.rs`, `a_write_survives_when_the_store_forgets_it_and_the_leader_is_lost_too`, which
 was the expected failure, and `every_batch_survives_a_store_that_keeps_going_back_as_its_leaders_and_a_disk_are_lost`, which found
-the stamp that came too early. `crates/catalogue/tests/tail.rs` has compactions, undoing and gaps. The test that a loss is at least
-noticed now takes the tails away too.
+the stamp that came too early. `crates/catalogue/tests/tail.rs` has compactions, undoing and gaps. Two more simulations have the standby and the newer
+disks. The test that a loss is at least noticed now takes the tails away too. On three real members, with a client submitting throughout, every
+acknowledged result was there and no process exited, whether the leader lived, was paused for 20 s, or was killed as a node lost its disk.
 
 **Cost.** With etcd only. An answer after a write waits for two round trips and fsyncs in turn instead of one, and for up to 6 s once if
 most nodes are silent. The leader hashes what it reads and writes, holds up to 16 MiB more, and sends that to each new keeper. A keeper
-has two more files, of about 4 MiB each. A coordinator that cannot recover exits two failure timeouts later. There are four new messages.
+has two more files, of about 4 MiB each. A coordinator that cannot recover exits two failure timeouts later. Each checkpoint costs every node one more fsync.
+There are four new messages.
 
 **Attempt to break it.** Not yet made.
 

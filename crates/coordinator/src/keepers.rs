@@ -46,8 +46,8 @@ enum Standing {
 }
 
 impl Keepers {
-    pub fn note_commit(&mut self, stamp: Option<RunId>) {
-        self.stamp = stamp;
+    pub fn note_commit(&mut self, stamp: RunId) {
+        self.stamp = Some(stamp);
     }
 
     /// Drops the keepers that are not `up`, excuses the silent, and fills their places from the `candidates` with their
@@ -142,7 +142,7 @@ mod tests {
     fn a_write_waits_for_two_machines_and_keepers_that_fail_or_fall_silent_are_replaced() {
         let mut keepers = Keepers::default();
         let stamp = RunId(1);
-        keepers.note_commit(Some(stamp));
+        keepers.note_commit(stamp);
         assert_eq!(supply(&mut keepers, Duration::ZERO), [0, 2, 4]);
         keepers.hear(SessionId(0), Some(stamp), Duration::ZERO);
         keepers.hear(SessionId(2), None, Duration::ZERO);
@@ -155,7 +155,7 @@ mod tests {
         assert!(keepers.have(stamp, 2));
 
         keepers.hear(SessionId(4), Some(stamp), PATIENCE);
-        keepers.note_commit(Some(RunId(2)));
+        keepers.note_commit(RunId(2));
         assert_eq!(supply(&mut keepers, PATIENCE), [0, 3, 5]);
     }
 }

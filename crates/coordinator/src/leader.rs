@@ -71,8 +71,8 @@ struct State {
     /// Bounded by the protocol: a node is sent a few orders for each run, and is dropped if it falls silent.
     outboxes: BTreeMap<SessionId, mpsc::UnboundedSender<Outgoing>>,
     keepers: Keepers,
-    /// The orders to write down stamps whose writes the keepers do not have yet, the oldest first.
-    withheld: VecDeque<(SessionId, Order)>,
+    /// The orders that wait for the keepers to have the write of a stamp, the oldest first.
+    withheld: VecDeque<(RunId, Vec<(SessionId, Order)>)>,
     sessions_opened: u64,
     /// The most allocations that one event of this term has made.
     heaviest_event: u64,
@@ -142,7 +142,7 @@ impl Leadership {
             recalled: Some(Recalled::default()).into(),
             workers: workers.clone(),
         });
-        leadership.act(|_| {});
+        leadership.act(|cluster| cluster.note_store(leadership.leader.has_shared_store()));
         Ok((leadership.clone(), leadership.serve(pending)))
     }
 
@@ -254,6 +254,11 @@ impl Leadership {
     pub async fn confirm(&self) -> Result<()> {
         let confirmed = self.leader.write(Vec::new()).await;
         confirmed.map_err(|_| ErrorKind::NotLeader.because("this coordinator no longer leads"))?;
+        self.check_history()
+    }
+
+    /// Fails for the rest of the term once a node has shown that the catalogue has gone back.
+    pub fn check_history(&self) -> Result<()> {
         let history = self.state.lock().cluster.check_history();
         if history.is_err() && self.leader.has_shared_store() {
             // Clients then try again, and find the next term.

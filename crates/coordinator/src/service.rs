@@ -220,6 +220,7 @@ impl Service for Coordinator {
             let reason = "the catalogue was restored, and tokens cannot be checked until a node has joined";
             return Err(ErrorKind::Unavailable.because(reason));
         }
+        leadership.check_history()?;
         // Anyone can cause this call, so it must not cost a write.
         Ok(leadership.peek(|view| view.tables.tokens.iter().cloned().collect()))
     }

@@ -87,6 +87,8 @@ pub struct Cluster {
     reviewed_at: Duration,
     /// When this leader took over, until it has dealt with the jobs whose loads the last one took with it.
     awaits_loads_since: Option<Duration>,
+    /// Whether the store is one that may forget writes, which nodes then give back.
+    has_shared_store: bool,
     /// Whether a failure has spared some runs, and so has not ended the epoch.
     is_epoch_overdue: bool,
     /// The work for which slow nodes have been taken back.
@@ -127,6 +129,7 @@ impl Cluster {
             restless: config.is_restless.then(|| Restless::new(config.seed ^ term.0)),
             reviewed_at: now,
             awaits_loads_since: Some(now),
+            has_shared_store: false,
             is_epoch_overdue: false,
             needing_slow_nodes: BTreeSet::new(),
         };
@@ -183,6 +186,11 @@ impl Cluster {
         self.activity.usage.advance(self.cx.timestamp());
         self.members.advance(now);
         self.runs.advance(now);
+    }
+
+    /// Says where the catalogue is, before the first event.
+    pub fn note_store(&mut self, is_shared: bool) {
+        self.has_shared_store = is_shared;
     }
 
     /// Sets what the catalogue can still take.

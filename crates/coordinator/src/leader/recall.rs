@@ -29,19 +29,17 @@ pub(super) struct Recalled {
 }
 
 impl Leadership {
-    /// Sends the orders that waited for a commit. A stamp also waits for the keepers: if a node had it and no keeper its
-    /// write, a successor would stop for a write of which no client was told.
+    /// Sends the orders that waited for a commit, once the keepers have it too. If the store forgot a write that no keeper
+    /// has, a successor would stop for its stamp, and would list what its deletions have taken.
     pub(super) fn release(&self, stamp: Option<RunId>, orders: Vec<(SessionId, Order)>) {
         let mut state = self.state.lock();
-        let must_wait = |order: &Order| self.leader.has_shared_store() && matches!(order, Order::Stamp(..));
-        let (stamps, others): (Vec<_>, _) = orders.into_iter().partition(|(_, order)| must_wait(order));
-        state.send(others);
-        state.withheld.extend(stamps);
+        let Some(stamp) = stamp.filter(|_| self.leader.has_shared_store()) else { return state.send(orders) };
+        state.withheld.push_back((stamp, orders));
         state.keepers.note_commit(stamp);
         self.supply_keepers(&mut state);
     }
 
-    /// Replaces the keepers that are gone or silent, sends all what they lack, and gives out the stamps that they have.
+    /// Replaces the keepers that are gone or silent, sends all what they lack, and releases what waited for them.
     pub(super) fn supply_keepers(&self, state: &mut State) {
         if !self.leader.has_shared_store() || state.cluster.check_history().is_err() {
             return;
@@ -59,11 +57,11 @@ impl Leadership {
             }
         }
         let copies = state.cluster.view().members.copies();
-        let is_kept =
-            |order: &Order| matches!(order, Order::Stamp(stamp, _) if state.keepers.have(*stamp, copies));
-        let ready = state.withheld.iter().take_while(|(_, order)| is_kept(order)).count();
-        let orders = state.withheld.drain(..ready).collect();
-        state.send(orders);
+        while let Some((_, orders)) =
+            state.withheld.pop_front_if(|(stamp, _)| state.keepers.have(*stamp, copies))
+        {
+            state.send(orders);
+        }
     }
 
     /// Waits until the keepers have the write of a stamp that has been committed. If they are silent, so may their
