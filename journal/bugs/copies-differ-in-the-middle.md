@@ -19,6 +19,7 @@ own copies in a mount namespace. With faf19f1 the stale copy was read. The proof
 
 **Cost.** One host, S3 and shared file systems hash only footers and first lines, and a load has two more barriers. With copies, or
 a mount that makes up inodes such as s3fs, each node first reads all of every file of which it has a split, and the witness reads
-all of the input. A stamp has two new fields.
+all of the input. With 276 MB of text in the page cache and two nodes, the median of three loads went from 6.6 s to 6.7 s; from a
+cold disk it is one more reading of those files. A stamp has two new fields.
 
 **Attempt to break it.** Not yet made.

@@ -10,7 +10,8 @@ warnings, which quoted in full the name of each column that was left out, or was
 
 **Fix.** A warning quotes 200 characters of a name. Those of one kind name 50 columns of a table, and count the rest.
 
-**Test.** `crates/io/tests/tables/parquet_types.rs`, `the_warnings_of_a_table_are_short_however_many_columns_are_left_out`.
+**Test.** `crates/io/tests/tables/parquet_types.rs`, `the_warnings_of_a_table_are_short_however_many_columns_are_left_out`. It
+failed with the limit on columns taken out.
 
 **Cost.** None known.
 

@@ -11,6 +11,7 @@ with that load's error, which may have paths and a cell of a file that the user 
 other says that its snapshot could not be loaded.
 
 **Test.** `crates/coordinator/src/cluster/tests/early_jobs.rs`, `only_the_loader_and_the_operator_are_told_why_an_awaited_load_failed`.
+It failed with the check taken out.
 
 **Cost.** A job that the operator submits in a user's name does not have the reason either, since that user reads it. `load` prints it.
 
