@@ -97,41 +97,32 @@ One file for each decision: the problem, the options with their numbers, the cho
 One file for each: how it showed, its cause, its fix and its test, what the fix cost, and what the attempt to break it found.
 
 **Open**
-- [A user far back in a batch waits for more than a minute](bugs/batch-users-wait-in-line.md)
-- [Machines' own copies of an input file may differ unnoticed](bugs/copies-differ-in-the-middle.md)
-- [Crashes cost a shared pass its checkpoint](bugs/crashes-cost-shared-checkpoint.md)
 - [The memory that `estimate` gives does not admit the job](bugs/estimate-does-not-admit.md)
-- [A write that etcd forgets is lost if the leader dies before it can write it back](bugs/etcd-and-leader-lost-together.md)
-- [In S3 a removal that comes late can take a later table's `_SUCCESS`](bugs/late-removal-takes-marker.md)
-- [Work waits for as long as another user's load or export lasts](bugs/loads-and-exports-never-yield.md)
-- [A decimal of more than 15 digits is rounded](bugs/long-decimals-are-rounded.md)
-- [A long quoted field whose lines look like rows fails a load](bugs/long-field-of-rows-fails-load.md)
 - [Long headers in many files take more of the coordinator than a request may](bugs/long-headers-swell-coordinator.md)
-- [A lost machine costs jobs their checkpoint](bugs/lost-machine-costs-checkpoint.md)
-- [While most disks hang, their copies count](bugs/most-disks-hang-and-count.md)
-- [A journal without a reserve takes no removal on a disk with no byte left](bugs/no-reserve-and-no-byte-left.md)
-- [A node that was killed outright takes another program's out-of-memory kill for its own](bugs/oom-after-sigkill-blames-job.md)
-- [A pass that does not save keeps others waiting for minutes](bugs/pass-that-does-not-save-holds-on.md)
-- [A host on which Ray restarts never gets its node back](bugs/ray-host-never-returns.md)
-- [Nodes that are stopped before their disks are mounted leave their data beneath the mounts](bugs/stop-before-mount-hides-data.md)
-- [A stranger's health checks slow every job](bugs/stranger-slows-supersteps.md)
-- [A pass that has often been suspended waits for many minutes](bugs/suspended-pass-waits-ever-longer.md)
-- [Two destinations that hang hold up exports to all others](bugs/two-hung-mounts-stall-exports.md)
+- [Some turns cannot be had within a minute](bugs/turns-that-no-minute-holds.md)
+- [Many destinations that hang hold up exports to all others](bugs/two-hung-mounts-stall-exports.md)
+- [A mount that nothing announced hides the data of a stopped process without privileges](bugs/unannounced-mount-hides-data.md)
 
 **Mended**
 - [A backup that took over 12 s to build was never received](bugs/backup-must-be-quick.md)
+- [One read-only disk and one stale address failed twelve jobs](bugs/bad-disk-and-cut-fail-jobs.md)
+- [A user far back in a batch waits for more than a minute](bugs/batch-users-wait-in-line.md)
 - [A blank disk that was mounted late hid both copies](bugs/blank-mount-hides-data.md)
 - [The memory limit was passed between two looks at it](bugs/budget-passed-between-looks.md)
 - [Lines that end in CR loaded as one row or none](bugs/carriage-returns-drop-rows.md)
 - [The catalogue's heartbeat waited for the leader's lock, and for a large catalogue](bugs/catalogue-heartbeat-waits.md)
 - [Damage to the embedded catalogue's last write was taken for a torn write](bugs/catalogue-last-write-damaged.md)
 - [A catalogue of over 4 GiB could not be read after its compaction](bugs/catalogue-over-4-gib.md)
+- [A pass that was stopped at each checkpoint might never end](bugs/checkpoints-that-are-no-progress.md)
 - [`result --top 1 --out DIR` replaced a joined export](bugs/chosen-rows-replace-export.md)
 - [After a step of the clock, `--keep-results` deleted each new result](bugs/clock-step-deletes-results.md)
+- [Two nodes with one name and one address evicted each other without end](bugs/clones-evict-each-other.md)
 - [Codes lost a leading zero or a plus](bugs/codes-read-as-numbers.md)
 - [Rows that start with `#` vanished without the promised warning](bugs/comments-unwarned.md)
 - [Components outgrew their footprint](bugs/components-outgrow-their-footprint.md)
 - [`verify --conditions` accepted core numbers that were all zero](bugs/conditions-pass-low-cores.md)
+- [Machines' own copies of an input file could differ unnoticed](bugs/copies-differ-in-the-middle.md)
+- [Crashes cost a shared pass its checkpoint](bugs/crashes-cost-shared-checkpoint.md)
 - [A leader that was cut off from its nodes kept the lead](bugs/cut-off-leader-never-yields.md)
 - [One dead machine and one cut link stranded a last copy](bugs/cut-strands-last-copy.md)
 - [Wide decimals differed from their own literals](bugs/decimals-miss-literals.md)
@@ -142,6 +133,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A drop that waited for the disk could delete a copy that another node relied on](bugs/drop-outlives-its-leader.md)
 - [An edge filter was copied for each split](bugs/edge-filter-copied-per-split.md)
 - [Endless jobs rode into the slots that other users were given](bugs/endless-riders-take-every-slot.md)
+- [A write that etcd forgot was lost if the leader died before it could write it back](bugs/etcd-and-leader-lost-together.md)
 - [etcd could forget an acknowledged write, and nobody noticed](bugs/etcd-forgets-last-write.md)
 - [A password in an `--etcd` URL showed in `status`](bugs/etcd-password-in-status.md)
 - [Each reason to wait had a rule of its own, and some had none](bugs/every-wait-ends.md)
@@ -152,7 +144,9 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A failure during a drain stopped two sound machines](bugs/failure-during-drain-stops-cluster.md)
 - [One job's filter of exactly 1 MiB failed every job in its pass](bugs/filter-at-limit-fails-pass.md)
 - [A node in a crash loop restarted a load for ever](bugs/flapping-node-restarts-load.md)
+- [A flipped bit made a pack's magic another version's](bugs/flipped-bit-in-a-packs-version.md)
 - [An exchange held more buffers than its limit](bugs/flood-passes-buffer-limit.md)
+- [A load that named one folder 20,000 times had no answer](bugs/folder-named-many-times.md)
 - [Another program's `result.parquet` was deleted](bugs/foreign-result-file-deleted.md)
 - [A leader that woke left `_SUCCESS` beside part of a table, or beside none](bugs/frozen-leader-guts-table.md)
 - [A leader that woke could delete a later export's whole table](bugs/frozen-leader-withdraws-later-table.md)
@@ -174,30 +168,43 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A link that lost large packets restarted a pass for ever](bugs/large-packets-lost-stalls-night.md)
 - [A disk that was mounted late had its packs overwritten](bugs/late-mount-overwrites-packs.md)
 - [Nodes that booted late cost the jobs that use other results](bugs/late-nodes-fail-dependent-jobs.md)
+- [In S3 a removal that came late could take a later table's `_SUCCESS`](bugs/late-removal-takes-marker.md)
+- [The names of left-out columns escaped their limit](bugs/left-out-names-escape-limit.md)
 - [The literal `9007199254740993.0` was rounded](bugs/literal-rounded.md)
+- [Whoever submitted to another's loading snapshot was told that load's error](bugs/load-error-told-to-others.md)
 - [A link that was planted after the check could lead a user's load out of its root](bugs/load-root-link-race.md)
+- [Work waits for as long as another user's load or export lasts](bugs/loads-and-exports-never-yield.md)
+- [A decimal of more than 15 digits was rounded](bugs/long-decimals-are-rounded.md)
+- [A long quoted field whose lines looked like rows failed a load](bugs/long-field-of-rows-fails-load.md)
 - [On one host a long job starved another user of its batch](bugs/long-job-starves-its-batch.md)
 - [Long sampled ids evicted nodes without end](bugs/long-sampled-ids-evict-nodes.md)
 - [Long sampled ids took 1.7 GiB of the leader](bugs/long-sampled-ids-fill-leader.md)
+- [A lost machine cost jobs their checkpoint](bugs/lost-machine-costs-checkpoint.md)
 - [One snapshot that was beyond repair kept every later one at a single copy](bugs/lost-snapshot-blocks-repair.md)
 - [Forming a pass walked a job's sources once for each job that might join it](bugs/many-sources-stall-scheduler.md)
+- [While most disks hung, their copies counted](bugs/most-disks-hang-and-count.md)
 - [The leader spun for ever over a pass that did not fit where it was moved to](bugs/moved-pass-spins-leader.md)
 - [`result` printed NaN and infinity as null](bugs/nan-printed-as-null.md)
 - [Nanoseconds were dropped in silence](bugs/nanoseconds-truncated.md)
+- [Each new leader counted every wait from zero](bugs/new-leader-resets-waits.md)
 - [Without AVX2 every command died and said nothing](bugs/no-avx2-dies-unexplained.md)
+- [A journal without a reserve took no removal on a disk with no byte left](bugs/no-reserve-and-no-byte-left.md)
 - [One full disk failed every load that spilled](bugs/one-full-disk-fails-loads.md)
+- [A node that was killed outright took another program's out-of-memory kill for its own](bugs/oom-after-sigkill-blames-job.md)
 - [`gs://` and `s3a://` were written as local folders](bugs/other-urls-written-locally.md)
 - [Another program's out-of-memory kill made a rolling restart fail a job](bugs/others-oom-blames-job.md)
 - [Output landed inside another program's table](bugs/output-joins-partitioned-table.md)
 - [Machines with builds of their own lost checkpoints](bugs/own-builds-lose-checkpoints.md)
 - [A small Parquet footer took gigabytes of the coordinator](bugs/parquet-footer-swells-coordinator.md)
 - [Wide NULLs in a Parquet file took a node past its limit](bugs/parquet-null-width-swells-node.md)
+- [A pass that does not save keeps others waiting for minutes](bugs/pass-that-does-not-save-holds-on.md)
 - [A checkpoint was resumed at another width, and jobs got each other's answers](bugs/pause-then-crash-swaps-searches.md)
 - [A power cut undid a download, or the removal of a stale one](bugs/power-cut-undoes-download.md)
 - [`ids=[None]` returned every row](bugs/python-null-id-gives-all.md)
 - [Dropping a Python object stopped or deleted its cluster](bugs/python-restart-stops-cluster.md)
 - [Every missing end that was written `""` was one vertex](bugs/quoted-empty-id-joins-all.md)
 - [A rare quoted line break failed a load](bugs/rare-line-break-fails-load.md)
+- [A host on which Ray restarted never got its node back](bugs/ray-host-never-returns.md)
 - [A read error at the start made a node forget its cluster](bugs/read-error-replaces-values.md)
 - [Jobs failed while no copy could be read for a few seconds](bugs/read-errors-fail-jobs.md)
 - [Data stayed lost after read errors had passed](bugs/read-errors-lose-data-until-restart.md)
@@ -207,28 +214,38 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A folder that was away for a second cost both copies](bugs/renamed-folder-deletes-data.md)
 - [Repair took nodes past their memory limit](bugs/repair-passes-memory-limit.md)
 - [A repeated `submit --out --key` deleted its own downloads](bugs/repeated-key-deletes-downloads.md)
+- [A rerun that waited for its snapshot's load failed when the leader changed](bugs/rerun-during-load-and-new-leader.md)
 - [A rerun during its snapshot's load said that there is no such snapshot](bugs/rerun-during-load-finds-no-snapshot.md)
+- [A rerun of a batch during its load left a dependent job failed](bugs/rerun-leaves-dependant-failed.md)
 - [A restore brought revoked tokens back](bugs/restore-brings-tokens-back.md)
 - [Removing a snapshot after a restore destroyed results that the backup did not list](bugs/restore-then-rm-loses-results.md)
 - [Resumed betweenness passed the memory limit](bugs/resumed-betweenness-passes-memory.md)
 - [A request for wide rows took nodes past their limit, and failed another user's job](bugs/row-query-fails-others-jobs.md)
 - [An object that was overwritten during a load gave a mixed snapshot](bugs/s3-input-replaced.md)
 - [What only a set-aside record or a newer backup referred to was not repaired](bugs/set-aside-not-repaired.md)
+- [A slow machine with several nodes was found one node at a time](bugs/slow-machine-judged-by-node.md)
 - [An old `_SUCCESS` excused an unfinished append](bugs/spark-append-half-loaded.md)
 - [Splitting a job with millions of sources deposed leader after leader](bugs/split-job-deposes-leaders.md)
 - [A user could have the night answered from their own graph](bugs/squatted-name-answers-night.md)
+- [A user who took a snapshot's name first made the operator's load fail](bugs/squatted-name-fails-load.md)
 - [Passes on many groups took every slot](bugs/stacked-groups-take-every-slot.md)
 - [A stale host name put both copies of an output on one machine](bugs/stale-name-stores-one-copy.md)
 - [A standby refused Prometheus, so the alert for no leader could not fire](bugs/standby-refuses-metrics.md)
+- [A starved host made a sound disk seem slow](bugs/starved-host-slows-disks.md)
+- [Nodes that were stopped before their disks were mounted left their data beneath the mounts](bugs/stop-before-mount-hides-data.md)
+- [A stranger's health checks slowed every job](bugs/stranger-slows-supersteps.md)
 - [A machine that paused for seconds at a time was never found](bugs/stuttering-machine-never-found.md)
 - [A new leader called every result lost before its nodes had found it](bugs/successor-calls-results-lost.md)
 - [A job that ran alone shut out all others](bugs/suspect-job-blocks-all.md)
+- [A pass that has often been suspended waits for many minutes](bugs/suspended-pass-waits-ever-longer.md)
 - [PageRank with a tolerance stopped at twenty iterations, in silence](bugs/tolerance-stops-at-twenty.md)
+- [Two `submit --out --await-load` for one folder could lose the earlier table](bugs/two-waits-lose-earlier-table.md)
 - [Copies on a read-only disk could not be read, and went on counting](bugs/unreadable-copy-still-counts.md)
 - [`up` failed if another program held its port for a moment](bugs/up-loses-port-race.md)
 - [Two users within their quotas filled etcd, and nobody could lead](bugs/users-fill-etcd.md)
 - [A UUID column equalled no literal](bugs/uuid-never-equal.md)
 - [`verify --subgraph` called a right answer wrong](bugs/verify-subgraph-refuses-samples.md)
+- [A write-back could replace acknowledged writes that it took for its own past](bugs/write-back-reuses-its-mark.md)
 - [A coordinator whose clock was behind failed every download](bugs/wrong-clock-fails-downloads.md)
 
 **Reported, and cleared**
