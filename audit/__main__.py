@@ -6,9 +6,11 @@ import sys
 import time
 import traceback
 from pathlib import Path
+from random import Random
 
-from . import campaign, checker, faults, inputs
+from . import campaign, checker, faults, inputs, shapes
 from .client import Client
+from .copies import CopyFinder
 from .nemesis import Nemesis
 from .record import Record
 from .testbed import network
@@ -30,11 +32,12 @@ def run(arguments) -> bool:
         can_lose_power,
         arguments.nodes,
         arguments.restless,
+        can_step_clocks=any(kind in faults.FAMILIES["clocks"] for kind in arguments.kinds),
     )
     cluster = Cluster(settings, record)
     client = Client(arguments.binary, cluster.urls, cluster.credentials, record)
     datasets = datasets_in(arguments.out / "inputs", arguments)
-    workload = Workload(client, datasets, arguments.seed, arguments.habits)
+    workload = Workload(CopyFinder(client, cluster.take_stock), datasets, arguments.seed, arguments.habits)
     nemesis = Nemesis(cluster, workload, arguments.kinds, arguments.seed)
     try:
         cluster.start()
@@ -64,7 +67,9 @@ def clients(arguments) -> bool:
     """Record clients of a cluster that someone else runs, and injects faults into."""
     client = Client(arguments.binary, arguments.cluster.split(","), arguments.credentials, begin(arguments))
     datasets = datasets_in(arguments.inputs, arguments)
-    workload = Workload(client, datasets, arguments.seed, arguments.habits)
+    workload = Workload(
+        CopyFinder(client, take_stock=lambda: None), datasets, arguments.seed, arguments.habits
+    )
     workload.start()
     time.sleep(arguments.seconds)
     workload.finish()
@@ -77,9 +82,14 @@ def check(arguments) -> bool:
 
 
 def datasets_in(folder: Path, arguments) -> list[inputs.Dataset]:
-    return inputs.write(
+    datasets = inputs.write(
         arguments.binary, folder, arguments.seed, arguments.edges, arguments.large_edges, arguments.string_ids
     )
+    if "components" in arguments.habits:
+        datasets.insert(-1, shapes.band(folder, Random(arguments.seed)))
+    if any(kind in faults.FAMILIES["widths"] for kind in getattr(arguments, "kinds", [])):
+        datasets.insert(-1, shapes.path(folder, Random(arguments.seed)))
+    return datasets
 
 
 def begin(arguments) -> Record:
@@ -113,7 +123,7 @@ FLAGS = {
     "large-edges": {"type": int, "default": 5_000_000, "help": "enough for the loader to place communities"},
     "routing": {"default": "grid", "help": "the nodes' --routing"},
     "string-ids": {"action": "store_true", "help": "add a graph whose ids are strings"},
-    "memory-mib": {"type": int, "default": 1024, "help": "the nodes' --memory"},
+    "memory-mib": {"type": counts, "default": "1024", "help": "the nodes' --memory, or that on each machine"},
     "nodes": {"type": counts, "default": "1,1,2,2,1", "help": "how many on each machine, of five or more"},
     "habits": {"type": habits, "default": "", "help": f"what else users do, of {','.join(MORE_HABITS)}"},
     "restless": {"action": "store_true", "help": "have the leader split jobs and move passes at random"},
@@ -136,7 +146,7 @@ COMMANDS = {
         "binary out seed edges large-edges string-ids faults habits kinds routing memory-mib nodes restless",
     ),
     "campaign": (run_campaign, "out seed runs at-once"),
-    "inputs": (write_inputs, "binary inputs seed edges large-edges string-ids"),
+    "inputs": (write_inputs, "binary inputs seed edges large-edges string-ids habits"),
     "clients": (
         clients,
         "binary out inputs seed edges large-edges string-ids habits cluster credentials seconds",

@@ -2,6 +2,7 @@
 
 import hashlib
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from itertools import chain
 from random import Random
@@ -12,15 +13,16 @@ SEARCHES_AT_ONCE = 8
 
 
 class CopyFinder:
-    def __init__(self, client: Client):
+    def __init__(self, client: Client, take_stock: Callable[[], None]):
         self.client = client
+        self._take_stock = take_stock
+        """Has the record brought up to date with the disks, if they can be read."""
         self.record = client.record
         self.retired: set[str] = set()
         """The URLs of nodes that have been drained."""
         self._machine_at: dict[str, str] = {}
 
     def learn_nodes(self, status: dict):
-        # A node that is gone never answers, and so would always pass for one that may have a copy.
         known = self._machine_at | machines_by_url(status)
         self._machine_at = {url: machine for url, machine in known.items() if url not in self.retired}
 
@@ -61,6 +63,15 @@ class CopyFinder:
         status, body = self.client.request(url, f"/v1/blobs/{blob['name']}", seconds=seconds)
         return {"status": status, "digest": hashlib.sha256(body).hexdigest()[:16] if status == 200 else None}
 
+    def name_output(self, job: dict) -> bool:
+        """Records which objects on the disks a job's result is made of, if the leader will say."""
+        if manifest := self._manifest(job):
+            part = manifest["parts"][0]
+            self.record.write(
+                "manifest", job=job["name"], output=object_of(part["output"]), ids=object_of(part["keys"])
+            )
+        return bool(manifest)
+
     def _manifest(self, job: dict) -> dict | None:
         return self.client.ask(f"/v1/jobs/{job['id']}/result")
 
@@ -71,14 +82,21 @@ class CopyFinder:
         answers = []
         # The named holders go first: a copy that is moving arrives before it leaves.
         for url in sorted(machine_at.keys() - set(without), key=lambda url: url not in blob["holders"]):
-            answers.append({"machine": machine_at[url], **self.fetch(url, blob, seconds=0.5)})
+            answer = self.fetch(url, blob, seconds=0.5)
+            answers.append({"machine": machine_at[url], "is_named": url in blob["holders"], **answer})
             if len({answer["machine"] for answer in answers if answer["digest"]}) == 2:
                 break
+        else:
+            self._take_stock()
         self.record.write("copies", start=start, job=job["name"], blob=unsigned(blob), answers=answers)
 
 
 def unsigned(blob: dict) -> str:
     return blob["name"].split("~")[0]
+
+
+def object_of(blob: dict) -> str:
+    return unsigned(blob).rsplit("-", 2)[0]
 
 
 def machines_by_url(status: dict) -> dict[str, str]:

@@ -4,6 +4,7 @@ It stays within the promised bounds: one machine at a time loses data, and only 
 no copy is missing. Faults that lose no data overlap freely. `overwhelm` then goes beyond the bounds.
 """
 
+import itertools
 import time
 from contextlib import ExitStack, contextmanager
 from random import Random
@@ -25,6 +26,7 @@ class Nemesis:
         self.kinds = kinds
         self.random = Random(f"{seed} nemesis")
         self._deck = []
+        self._lingerings = itertools.count()
 
     def run(self, count: int):
         for machine in self.cluster.machines:
@@ -44,12 +46,13 @@ class Nemesis:
         dataset = self.workload.datasets[-1]
         batch = self.workload.draft(dataset.name, [{"algorithm": "cc"}])
         (job,) = self.workload.submit(batch, download=True)
+        until(f"the manifest of {job['name']}", lambda: self.workload.copies.name_output(job))
         self.record.write("overwhelmed")
         for machine in (victims := self.cluster.machines[1:]):
             for node in machine.nodes:
                 node.kill()
         for machine in victims:
-            machine.disk.empty()
+            machine.destroy_copies()
             for node in machine.nodes:
                 node.start()
         until("the loss to be admitted", lambda: self._admits_loss(dataset.name))
@@ -76,11 +79,11 @@ class Nemesis:
         # One fault of a machine must not stop the work, and neither must any number of attacks.
         only_attacks = all(kind.scope is Scope.NO_MACHINE for kind in kinds)
         outlast = only_attacks or len(kinds) == 1 and not kinds[0].has(Trait.MAY_STALL)
-        if random.random() < 0.4 or outlast or kinds[0].has(Trait.NEEDS_WHOLE_CLUSTER):
+        if random.random() < 0.4 or outlast or kinds[0].has(Trait.NEEDS_WHOLE_CLUSTER | Trait.LINGERS):
             self.await_repair()
         time.sleep(random.uniform(0.5, 2.5))
         with ExitStack() as stack:
-            for kind in kinds:
+            for position, kind in enumerate(kinds):
                 leader = self._leader()
                 at_leader = random.random() < 0.35
                 if kind.has(Trait.AT_COORDINATOR) or at_leader:
@@ -90,6 +93,8 @@ class Nemesis:
                 self.record.await_next(random.choice(["acknowledged", "loading", "watch"]), seconds=1.5)
                 time.sleep(random.choice([0, 0.03, 0.1]))
                 stack.enter_context(self._strike(kind, machines.pop(0), machines[-1], leader))
+                if position == 0 and kind.has(Trait.LINGERS):
+                    self._linger(kind)
                 time.sleep(
                     random.choice([0.2, 1, FAILURE_TIMEOUT, 2 * FAILURE_TIMEOUT]) * random.uniform(0.7, 1.3)
                 )
@@ -116,6 +121,21 @@ class Nemesis:
         start = time.time()
         self.workload.submit(batch, download=True)
         self.record.write("outlasted", start=start, key=batch.key, kinds=[kind.name for kind in kinds])
+
+    def _linger(self, kind: Fault):
+        """A snapshot is loaded, and jobs on it and on an older one are downloaded."""
+        workload = self.workload
+        start = time.time()
+        dataset = workload.datasets[0]
+        graph = workload.new_name("g")
+        # No two are alike, or an earlier result would do.
+        job = {"algorithm": "pagerank", "iterations": 40, "damping": 0.5 + next(self._lingerings) / 10**4}
+        if workload.load(graph, dataset, "partial"):
+            workload.submit(workload.draft(graph, [job]), download=True)
+            self.client.run("rm", "--graph", graph, graph=graph)
+        batch = workload.draft(dataset.name, [job], ["--checkpoint-every", 7])
+        workload.submit(batch, download=True)
+        self.record.write("outlasted", start=start, key=batch.key, kinds=[kind.name])
 
     def _leader(self) -> Machine | None:
         for head, url in zip(self.cluster.heads, self.cluster.urls, strict=True):

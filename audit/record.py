@@ -47,7 +47,7 @@ class Record:
         for file in [path for path in download.rglob("*") if path.is_file()]:
             digest = hashlib.sha256(file.read_bytes()).hexdigest()
             digests[str(file.relative_to(download))] = digest
-            file.replace(self.folder / "results" / digest)
+            shutil.move(file, self.folder / "results" / digest)
         shutil.rmtree(download, ignore_errors=True)
         return digests
 

@@ -65,7 +65,7 @@ def lasting(kind, *machines):
 
 
 def night(asked, ran_in):
-    return event("night", asked=asked, report={"groups": ran_in})
+    return event("night", key="b0", asked=asked, report={"groups": ran_in, "timeline": {"groups": []}})
 
 
 def group_lost(*interrupted):
@@ -144,7 +144,7 @@ FAILED = seen(state="failed", error="too few machines")
             [early(False, saved=["b0-0"])],
         ),
         (answers.a_load_is_whole, [load(9), load(9)], [load(9), load(8)]),
-        (service.nothing_fails_without_cause, [killed("m0"), killed("m1"), FAILED], [killed("m0"), FAILED]),
+        (service.nothing_fails_without_cause, [], [killed("m0"), killed("m1"), FAILED]),
         (service.nothing_fails_without_cause, [DRAINING], [DRAINING, killed("m0"), FAILED]),
         (service.nothing_fails_without_cause, [], [killed("m0"), killed("m1"), BLAMED]),
         (durability.a_loss_beyond_the_bounds_is_admitted_and_mended, [result()], [result(expect="lost")]),

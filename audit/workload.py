@@ -1,6 +1,6 @@
 """The users: they load, submit, wait, cancel, rerun, download and remove, without a break.
 
-Each user is a thread that repeats one habit. Two more watch the jobs and the cluster's status.
+Each user is a thread that repeats one habit. The `watchers` run beside them.
 They judge nothing. All that they do goes into the record, for the checker. A new feature gets a new habit.
 """
 
@@ -16,15 +16,16 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from random import Random
 
-from .client import Client, Stuck, error_kind, until
+from .client import Stuck, error_kind, until
 from .copies import CopyFinder
 from .early import EarlyBatch
 from .inputs import UNKNOWN_VERTEX, Dataset
-from .record import is_hostile
+from .shapes import draw_components
+from .watchers import Watchers
 
 MIRRORING = ["partial", "partial", "none", "full", "full-records"]
 BATCHES_KEPT = 12
-MORE_HABITS = ["groups", "chains", "exports", "sums", "companions", "early"]
+MORE_HABITS = ["groups", "chains", "exports", "sums", "companions", "early", "components"]
 GROUPS = [None, None, 1, 2, 3, 5, 100]
 
 
@@ -40,13 +41,13 @@ class Batch:
 
 
 class Workload:
-    def __init__(self, client: Client, datasets: list[Dataset], seed: int, more_habits: list[str]):
-        self.client = client
-        self.record = client.record
+    def __init__(self, copies: CopyFinder, datasets: list[Dataset], seed: int, more_habits: list[str]):
+        self.client = copies.client
+        self.record = copies.record
         self.datasets = datasets
         self.seed = seed
         self.more_habits = more_habits
-        self.copies = CopyFinder(client)
+        self.copies = copies
         self._numbers = itertools.count()
         self._stopping = threading.Event()
         self._stopped = threading.Event()
@@ -59,7 +60,7 @@ class Workload:
         for dataset in self.datasets:
             if dataset.weight:
                 self.load(dataset.name, dataset, "partial")
-        self._watchers = [self._spawn(self._watch_jobs), self._spawn(self._watch_status)]
+        self._watchers = [self._spawn(watch) for watch in Watchers(self.copies, self._stopped).tasks]
         habits = [self._analyse, self._analyse, self._change_mind, self._ask_everyone]
         habits += [self._use_own_snapshot, self._run_night]
         if "chains" in self.more_habits:
@@ -72,6 +73,9 @@ class Workload:
             habits += [self._share_with_companions]
         if "early" in self.more_habits:
             habits += [self._submit_during_load]
+        if "components" in self.more_habits:
+            self.load("band", self.dataset("band"), "partial")
+            habits += [self._label_components]
         self._users = [self._spawn(self._repeat, habit, number) for number, habit in enumerate(habits)]
 
     def finish(self):
@@ -120,6 +124,28 @@ class Workload:
         reply = self.client.run("submit", *arguments, download=download, key=batch.key)
         batch.id = reply.get("id", batch.id)
         return reply.get("jobs", [])
+
+    def look(self, batch: Batch) -> list[dict]:
+        return self.client.run("jobs", "--batch", batch.id, key=batch.key)
+
+    def await_newer_checkpoints(self, batch: Batch) -> list[dict]:
+        first = self.look(batch)
+
+        def has_gone_on(was: dict, now: dict) -> bool:
+            checkpoint = now["checkpointed_superstep"]
+            return now["ended_at"] or checkpoint and checkpoint != was["checkpointed_superstep"]
+
+        def all_have_gone_on():
+            jobs = self.look(batch)
+            return all(map(has_gone_on, first, jobs)) and jobs
+
+        return until(f"checkpoints of {batch.key}", all_have_gone_on)
+
+    def export(self, batch: Batch, folder: Path):
+        """Whatever is in the folder when the command ends is recorded."""
+        reply = self.client.run("export", "--batch", batch.id, "--to", folder, key=batch.key)
+        files = self.record.keep(folder)
+        self.record.write("exported", key=batch.key, whole=not error_kind(reply), files=files)
 
     def witness(self) -> dict:
         """A job that is done, and that nobody will remove."""
@@ -182,7 +208,8 @@ class Workload:
         flags = self._draw_groups(random)
         batch = self.see_through(self.draft(dataset.name, dataset.night, flags), random)
         report = self.client.ask(f"/v1/batches/{batch.id}/report")
-        self.record.write("night", dataset=dataset.name, report=report, asked=flags[-1] if flags else None)
+        asked = flags[-1] if flags else None
+        self.record.write("night", key=batch.key, dataset=dataset.name, report=report, asked=asked)
         self._stopping.wait(20)
         return batch
 
@@ -229,7 +256,8 @@ class Workload:
         return batch
 
     def _submit_during_load(self, random: Random) -> Batch:
-        early = EarlyBatch(self, random, random.choice([*self.datasets, self.dataset("padded")]))
+        usual = [dataset for dataset in self.datasets if dataset.name not in ("band", "path")]
+        early = EarlyBatch(self, random, random.choice([*usual, self.dataset("padded")]))
         early.run()
         early.remove_snapshot()
         return early.batch
@@ -257,21 +285,25 @@ class Workload:
         return batch
 
     def _export(self, random: Random) -> Batch:
-        """Exports while the jobs still run. Whatever is in the folder when the command ends is recorded."""
+        """Exports while the jobs still run."""
         dataset = self._draw_dataset(random)
         jobs = [random.choice(dataset.night), dataset.draw_newer_job(random)]
         batch = self.draft(dataset.name, jobs, self.draw_flags(random))
         if self.submit(batch):
-            folder = self.record.folder / "downloads" / batch.key
-            reply = self.client.run("export", "--batch", batch.id, "--to", folder, key=batch.key)
-            files = self.record.keep(folder)
-            self.record.write("exported", key=batch.key, whole=not error_kind(reply), files=files)
+            self.export(batch, self.record.folder / "downloads" / batch.key)
         return self.see_through(batch, random)
 
     def _sum_over_sources(self, random: Random) -> Batch:
         dataset = self._draw_dataset(random)
         jobs = [dataset.draw_sum(random) for _ in range(random.randint(1, 3))]
         return self.see_through(self.draft(dataset.name, jobs, self.draw_flags(random)), random)
+
+    def _label_components(self, random: Random) -> Batch:
+        """In groups of about two nodes, between which a component crosses most often."""
+        jobs = [draw_components(random) for _ in range(2)]
+        batch = self.see_through(self.draft("band", jobs, ["--groups", random.choice([3, 5])]), random)
+        self._stopping.wait(2)
+        return batch
 
     def _share_with_companions(self, random: Random) -> Batch | None:
         """Two jobs must end beside companions that fail, are cancelled and lose their input, or never end."""
@@ -318,34 +350,7 @@ class Workload:
         if len(batch.jobs) > 100:
             self.submit(batch, download=True)
             return
-        jobs = self.client.run("jobs", "--batch", batch.id, key=batch.key)
+        jobs = self.look(batch)
         for job in [] if error_kind(jobs) else jobs:
             if job["state"] == "done":
                 self.client.run("result", job["id"], download=True, job=job["name"])
-
-    def _watch_jobs(self):
-        """Records each change in the list of jobs, which is how checkpoints and resumptions are seen."""
-        before = {}
-        while not self._stopped.wait(0.15):
-            start = time.time()
-            if (jobs := self.client.ask("/v1/jobs")) is not None:
-                jobs = [job for job in jobs if not is_hostile(job)]
-                now = {job["name"]: job | {"superstep": None} for job in jobs}
-                changed = [job for job in jobs if before.get(job["name"]) != now[job["name"]]]
-                self.record.write("watch", start=start, reply=changed, gone=list(before.keys() - now.keys()))
-                before = now
-
-    def _watch_status(self):
-        while not self._stopped.wait(0.3):
-            start = time.time()
-            status = until("status", lambda: self.client.ask("/v1/status"))
-            self.copies.learn_nodes(status)
-            self.record.write(
-                "status",
-                start=start,
-                down=sorted({node["machine"] for node in status["nodes"] if node["state"] != "up"}),
-                slow={node["machine"]: node["slow"] for node in status["nodes"] if node.get("slow")},
-                under_replicated=status["under_replicated"],
-                epoch=status["epoch"],
-                leader=[each["id"] for each in status["coordinators"] if each["leader"]],
-            )

@@ -46,13 +46,11 @@ PROMISES = [
 
 def report(binary: Path, folder: Path) -> bool:
     history = History(binary, folder)
-    counts = coverage(history)
-    breaches = {}
+    breaches = {rule.__name__.replace("_", " "): list(dict.fromkeys(rule(history))) for rule in PROMISES}
+    counts = coverage(history) | {"times that a rule was waived": +history.evidence.excused}
     for name, count in counts.items():
         print(f"{name}: {json.dumps(count)}")
-    for promise in PROMISES:
-        name = promise.__name__.replace("_", " ")
-        breaches[name] = found = list(dict.fromkeys(promise(history)))
+    for name, found in breaches.items():
         print(f"BROKEN {len(found)} times: {name}" if found else f"kept: {name}")
         for breach in found[:5]:
             print(f"    {breach[:400]}")

@@ -3,6 +3,7 @@
 import math
 from collections import Counter, defaultdict
 
+from .groups import groups_at_once
 from .history import History
 
 
@@ -39,6 +40,11 @@ def coverage(history: History) -> dict:
         "groups of each night": [
             night["report"]["groups"] for night in history.all("night") if night["report"]
         ],
+        "groups asked for, and counted in the timeline": [
+            [night["asked"], groups_at_once(history, night)]
+            for night in history.all("night")
+            if night["report"] and night["asked"]
+        ],
         "jobs interrupted by each loss of a group": [
             len(loss["interrupted"]) for loss in history.all("group lost")
         ],
@@ -58,6 +64,10 @@ def coverage(history: History) -> dict:
             for strike in history.all("kernel struck")
             for restarts in strike["restarts"]
             if any(restarts)
+        ),
+        "passes killed after a pause, a second attempt and a checkpoint": sum(
+            bool(strike["job"]["resumed_from"] and not strike["job"]["ended_at"])
+            for strike in history.all("paused then killed")
         ),
         "jobs done that used others": sum(job["state"] == "done" and bool(job.get("uses")) for job in last),
         "jobs added up from pieces": sum(job["state"] == "done" and job.get("pieces", 1) > 1 for job in last),

@@ -1,26 +1,44 @@
 """Promises about what lasts: outputs, checkpoints, and whatever a coordinator has told a client."""
 
+import math
 from collections import defaultdict
 from itertools import pairwise
 
 from ..client import error_kind
-from .history import ENDED, LOSE_DATA, History, jobs_in
+from .history import ENDED, History, Sighting, jobs_in
 
 
 def done_means_on_two_machines(history: History):
+    evidence = history.evidence
     for name, sightings in history.sightings.items():
         for seen in sightings:
             if seen.job["state"] == "done" and len(set(seen.job["stored_on"])) < 2:
-                if not history.beyond_bounds(seen.start, seen.end):
-                    yield f"{name} is done, and stored on {seen.job['stored_on']}"
+                when = (seen.start, seen.end)
+                if not (evidence.all_nodes_were_away(*when) or evidence.result_was_gone(name, *when)):
+                    yield f"{name} is done, and stored on {seen.job['stored_on']} at {seen.end:.3f}"
     for search in history.all("copies"):
-        faults = history.faults_between(history.batch_of(search["job"])["start"], search["end"])
-        emptied = {name for fault in faults if fault["kind"] in LOSE_DATA for name in fault["machines"]}
-        may_hold = {answer["machine"] for answer in search["answers"] if answer["status"] != 404}
-        if search["answers"] and len(may_hold | emptied) < 2:
-            yield f"{search['job']} is done, but only {may_hold or 'nobody'} can have {search['blob']}"
+        holders = _holders(history, search)
+        if search["answers"] and len(holders) < 2:
+            yield f"{search['job']} is done, but only {holders or 'nobody'} had {search['blob']}"
         if len({answer["digest"] for answer in search["answers"]} - {None}) > 1:
             yield f"the copies of {search['blob']} differ"
+
+
+def _holders(history: History, search: dict) -> set[str]:
+    """A machine that does not hand a copy over counts only if the audit has seen that copy on its disk."""
+    answers = search["answers"]
+    served = {answer["machine"] for answer in answers if answer["digest"]}
+    silent = [answer for answer in answers if answer["status"] not in (200, 404)]
+    if len(served) >= 2:
+        return served
+    if not history.all("machines"):
+        # The disks of somebody else's cluster cannot be read, so the leader's word must do.
+        return served | {answer["machine"] for answer in silent if answer["is_named"]}
+    faults = history.faults_between(search["start"], search["end"])
+    rotten = {machine for fault in faults if fault["kind"] == "rot" for machine in fault["machines"]}
+    unable = {answer["machine"] for answer in silent} | rotten
+    when = (search["blob"], search["start"], search["end"])
+    return served | (unable & history.evidence.on_disks(*when)) | history.evidence.destroyed(*when)
 
 
 def no_job_is_done_before_its_snapshot_is_loaded(history: History):
@@ -47,15 +65,15 @@ def acknowledged_output_is_never_lost_or_changed(history: History):
             if digests.setdefault(download.job, download.digest) != download.digest:
                 yield f"{download.job} changed between two downloads"
     for call in history.all("submit"):
-        if "files" in call and not history.beyond_bounds(call["start"], call["end"]):
-            for job in jobs_in(call):
-                if job["state"] == "done" and f"{job['name']}/result.parquet" not in call["files"]:
+        for job in jobs_in(call) if "files" in call else []:
+            if job["state"] == "done" and f"{job['name']}/result.parquet" not in call["files"]:
+                if not history.evidence.result_was_gone(job["name"], call["start"], call["end"]):
                     yield f"{job['name']} is done, but was not downloaded: {call['said']}"
     for name, sightings in history.sightings.items():
         for seen in sightings:
             if seen.job["state"] == "done" and seen.job["error"]:
-                if not history.beyond_bounds(seen.start, seen.end):
-                    yield f"{name} is done, but: {seen.job['error']}"
+                if not history.evidence.result_was_gone(name, seen.start, seen.end):
+                    yield f"{name} is done at {seen.end:.3f}, but: {seen.job['error']}"
 
 
 def a_job_that_has_ended_stays_so(history: History):
@@ -114,27 +132,44 @@ def a_repeated_submission_runs_once(history: History):
 
 
 def jobs_resume_from_their_last_checkpoint(history: History):
+    """A rerun starts afresh, so what came before it and what came after it are judged apart."""
+    reruns = defaultdict(list)
+    for call in history.all("rerun"):
+        reruns[call["job"]].append(call)
     for name, sightings in history.sightings.items():
-        if history.first("rerun", name) < sightings[-1].end:
-            continue
-        last = max(sightings, key=lambda seen: len(seen.job["resumed_from"])).job["resumed_from"]
-        for seen in sightings:
-            so_far = seen.job["resumed_from"]
-            checkpoint = seen.job["checkpointed_superstep"]
-            if checkpoint and len(so_far) < len(last) and last[len(so_far)] < checkpoint:
-                resumed = next(later for later in sightings if len(later.job["resumed_from"]) > len(so_far))
-                if not history.beyond_bounds(seen.start, resumed.end):
-                    yield f"{name} had a checkpoint at {checkpoint}, and resumed from {last[len(so_far)]}"
-        waiting = [seen for seen in sightings if seen.job["state"] not in ENDED]
-        for seen, later in pairwise(waiting):
-            had = seen.job["checkpointed_superstep"] or 0
-            has = later.job["checkpointed_superstep"] or 0
-            if has < had and seen.end < later.start and not history.beyond_bounds(seen.start, later.end):
-                yield f"{name} had a checkpoint at {had}, and then at {has}"
+        starts = [-math.inf, *(call["end"] for call in reruns[name])]
+        ends = [*(call["start"] for call in reruns[name]), math.inf]
+        for start, end in zip(starts, ends, strict=True):
+            if run := [seen for seen in sightings if start < seen.start and seen.end < end]:
+                yield from _forgone_checkpoints(history, name, run)
+
+
+def _forgone_checkpoints(history: History, name: str, sightings: list[Sighting]):
+    was_gone = history.evidence.checkpoint_was_gone
+    last = max(sightings, key=lambda seen: len(seen.job["resumed_from"])).job["resumed_from"]
+    # Only the latest checkpoint before a restart still exists, so only its copies can excuse anything.
+    latest = {}
+    for seen in sightings:
+        restarts = len(seen.job["resumed_from"])
+        checkpoint = seen.job["checkpointed_superstep"]
+        if checkpoint and restarts < len(last) and last[restarts] < checkpoint:
+            latest[restarts] = seen
+    for restarts, seen in latest.items():
+        resumed = next(later for later in sightings if len(later.job["resumed_from"]) > restarts)
+        if not was_gone(seen.job, seen.start, resumed.end):
+            had = seen.job["checkpointed_superstep"]
+            yield f"{name} had a checkpoint at {had}, and resumed from {last[restarts]} at {resumed.end:.3f}"
+    waiting = [seen for seen in sightings if seen.job["state"] not in ENDED]
+    for seen, later in pairwise(waiting):
+        had = seen.job["checkpointed_superstep"] or 0
+        has = later.job["checkpointed_superstep"] or 0
+        if has < had and seen.end < later.start and not was_gone(seen.job, seen.start, later.end):
+            yield f"{name} had a checkpoint at {had}, and then at {has} at {later.end:.3f}"
 
 
 def a_loss_beyond_the_bounds_is_admitted_and_mended(history: History):
     for call in history.all("result"):
+        # An `unavailable` is judged like any other command's, and the command was then repeated.
         outcome = error_kind(call["reply"]) or "found"
         if call.get("expect", outcome) != outcome and outcome != "unavailable":
             yield f"{call['job']} should be {call['expect']}, and is {outcome}"

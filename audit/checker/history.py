@@ -7,14 +7,11 @@ from pathlib import Path
 
 from .. import record
 from ..client import error_kind
+from .evidence import Evidence
 
 ENDED = {"done", "failed", "cancelled"}
 MARKER = "_SUCCESS"
 """The file that says that a download is complete."""
-LOSE_DATA = {"wipe", "restore_old_disk", "rot", "destroy", "wipe_during_load"}
-SPARE_NODES = {"kill_coordinator", "pause_coordinator", "lose_replies", "old_catalogue", "poison_catalogue"}
-SPARE_NODES |= {"slow_link", "slow_processor", "kill_leader_during_load"}
-"""Faults that leave every node running."""
 CHANGES = {"add_machine", "drain_node"}
 """Not faults, though recorded among them: no machine is out, so they excuse nothing."""
 
@@ -66,6 +63,7 @@ class History:
         self.attacks = [fault for fault in self.faults if not fault["machines"]]
         """What users and strangers did to sound machines. It excuses nothing."""
         self._troubles = [(fault, self._mended_at(fault)) for fault in self.faults if fault["machines"]]
+        self.evidence = Evidence(self)
 
     def all(self, *kinds: str) -> list[dict]:
         return sorted((event for kind in kinds for event in self._events[kind]), key=lambda e: e["end"])
@@ -91,26 +89,6 @@ class History:
     def faults_between(self, start: float, end: float) -> list[dict]:
         """The faults that were in force, or whose harm was not yet seen to be repaired."""
         return [fault for fault, mended in self._troubles if fault["start"] <= end and start <= mended]
-
-    def beyond_bounds(self, start: float, end: float) -> bool:
-        """Whether two machines were out at once, so that both copies of something may have been."""
-        if end > self.overwhelmed_at:
-            return True
-        # Either end of a cut link is left out, but never both, and its copies still count.
-        faults = [
-            (
-                set(fault["machines"][:1] if "link" in fault["kind"] else fault["machines"]),
-                fault["start"],
-                mended,
-            )
-            for fault, mended in self._troubles
-            if fault["start"] <= end and start <= mended and fault["kind"] not in SPARE_NODES
-        ]
-        return any(
-            len(machines | others) > 1 and began <= other_began <= mended
-            for machines, began, mended in faults
-            for others, other_began, _ in faults
-        )
 
     def host_between(self, start: float, end: float) -> str:
         """How busy the host was, for the reader of a breach."""

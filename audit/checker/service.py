@@ -1,11 +1,13 @@
 """Promises that the work goes on: nothing fails, crashes or waits for ever without a cause."""
 
-from ..client import TRY_AGAIN, error_kind
+from ..client import error_kind
 from ..inputs import UNKNOWN_VERTEX
 from .history import ENDED, History, jobs_in
 
 COMMANDS = ["load", "submit", "result", "jobs", "graphs", "cancel", "rerun", "rm", "drain", "export"]
-NOT_IDEMPOTENT = ["load", "rm", "drain"]
+BAD_DISKS = {"fill_disk", "rot", "make_disk_read_only"}
+FIRST_CONTACT = "cannot reach the cluster"
+"""What a command says if no coordinator has answered it at all. It has then asked for nothing."""
 
 
 def nothing_fails_without_cause(history: History):
@@ -29,9 +31,17 @@ def _failed_jobs(history: History):
             has_unknown_source and str(UNKNOWN_VERTEX) in str(error) or _uses_a_failed_job(history, name)
         )
         if state == "failed" and not is_explained:
-            refused = error and "crash" not in error
-            if not (refused and history.beyond_bounds(history.batch_of(name)["start"], ended.end)):
-                yield f"{name} failed: {error}"
+            before = [seen.start for seen in sightings if seen.end < ended.start]
+            start = max(before, default=history.batch_of(name)["start"])
+            if "lost" not in str(error) or not _input_was_gone(history, name, start, ended.end):
+                yield f"{name} failed at {ended.end:.3f}: {error}"
+
+
+def _input_was_gone(history: History, name: str, start: float, end: float) -> bool:
+    evidence = history.evidence
+    return evidence.snapshot_was_gone(history.batch_of(name)["graph"], start, end) or any(
+        evidence.result_was_gone(used, start, end) for used in history.used_by(name).values()
+    )
 
 
 def _uses_a_failed_job(history: History, name: str) -> bool:
@@ -50,22 +60,40 @@ def a_job_waits_for_those_it_uses(history: History):
 
 
 def _failed_commands(history: History):
-    in_doubt = set()
+    """The client repeats a command that was `unavailable`, so that the run goes on. Each try is judged."""
     for call in history.all(*COMMANDS):
         kind = error_kind(call["reply"])
-        command = (call["event"], *call["arguments"])
-        if kind in TRY_AGAIN:
-            in_doubt.add(command)
-        elif kind in ("conflict", "not_found") and command in in_doubt and call["event"] in NOT_IDEMPOTENT:
-            continue  # The command that gave up had worked.
+        if not kind:
+            continue
+        message = call["reply"]["error"]["message"]
+        if message.startswith(FIRST_CONTACT):
+            if history.evidence.no_coordinator_was_in_reach(call["start"], call["end"]):
+                continue
         elif call.get("dead") and kind in ("conflict", "refused"):
             continue  # A dead node cannot be drained while copies are missing.
+        elif call.get("is_repeat") and kind == "not_found":
+            continue  # An earlier drain of that node has ended meanwhile.
         elif call.get("in_use") and kind == "conflict":
             continue  # A result cannot be removed while a job that uses it has not ended.
         elif kind == "conflict" and call["event"] == "export" and _has_a_failed_job(history, call["key"]):
             continue  # The other jobs are exported, and the command fails.
-        elif kind and not (kind in ("lost", "refused") and history.beyond_bounds(call["start"], call["end"])):
-            yield f"{' '.join(command)}: {kind}: {call['reply']['error']['message']}"
+        elif kind in ("lost", "unavailable") and _subject_was_gone(history, call):
+            continue
+        yield f"{call['event']} {' '.join(call['arguments'])}: {kind} at {call['end']:.3f}: {message}"
+
+
+def _subject_was_gone(history: History, call: dict) -> bool:
+    when = (call["start"], call["end"])
+    if call["event"] == "result":
+        return history.evidence.result_was_gone(call["job"], *when)
+    if call["event"] == "rerun":
+        return _input_was_gone(history, call["job"], *when)
+    if call["event"] not in ("submit", "export"):
+        return False
+    names = [job["name"] for job in history.batches[call["key"]]["jobs"]]
+    return any(history.evidence.result_was_gone(name, *when) for name in names) or any(
+        _input_was_gone(history, name, *when) for name in names
+    )
 
 
 def _has_a_failed_job(history: History, key: str) -> bool:
@@ -87,9 +115,7 @@ def _stopped_as_documented(history: History, exit: dict) -> bool:
         return False
     faults = history.faults_between(exit["start"] - 1, exit["end"])
     if exit["role"] == "node":
-        return any(
-            fault["kind"] in ("fill_disk", "rot") and exit["machine"] in fault["machines"] for fault in faults
-        )
+        return any(fault["kind"] in BAD_DISKS and exit["machine"] in fault["machines"] for fault in faults)
     put_back = any(fault["kind"] == "old_catalogue" and exit["start"] < fault["end"] + 1 for fault in faults)
     return put_back and "the catalogue has gone back" in exit["said"]
 

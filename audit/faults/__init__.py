@@ -4,10 +4,27 @@ A new fault is a function in one of these modules, and a line here. A seed's fau
 families in this order, so a new line changes what the seeds of its family do.
 """
 
-from . import changes, disks, groups, hostile, kernels, links, loads, memory, power, processes, slow, stranger
+from . import (
+    changes,
+    clocks,
+    disks,
+    exports,
+    groups,
+    hostile,
+    kernels,
+    links,
+    loads,
+    memory,
+    power,
+    processes,
+    slow,
+    stranger,
+    widths,
+)
 from .fault import Fault, Scope, Trait
 
 ALONE = Trait.ALONE | Trait.MAY_STALL
+LINGERS = Trait.NEEDS_WHOLE_CLUSTER | Trait.LINGERS
 
 FAMILIES = {
     "machines": [
@@ -17,7 +34,7 @@ FAMILIES = {
         Fault(processes.kill_coordinator, Trait.AT_COORDINATOR),
         Fault(processes.pause_coordinator, Trait.AT_COORDINATOR),
         Fault(links.lose_replies, Trait.AT_COORDINATOR | Trait.MAY_STALL),
-        Fault(links.reset_all_connections, Trait.AT_COORDINATOR | Trait.MAY_STALL, Scope.EVERY_MACHINE),
+        Fault(links.reset_all_connections, Trait.AT_COORDINATOR | Trait.LINGERS, Scope.EVERY_MACHINE),
         Fault(processes.pause_lone_leader, Trait.AT_COORDINATOR | ALONE),
         Fault(disks.old_catalogue, Trait.AT_COORDINATOR | ALONE),
         Fault(links.cut_link, scope=Scope.LINK),
@@ -31,9 +48,9 @@ FAMILIES = {
         Fault(links.cut_off),
         Fault(links.cut_inward),
         Fault(links.cut_outward),
-        Fault(links.reset_connections, Trait.MAY_STALL),
-        Fault(links.lose_packets, Trait.MAY_STALL),
-        Fault(disks.fill_disk, Trait.MAY_STALL),
+        Fault(links.reset_connections, Trait.LINGERS),
+        Fault(links.lose_packets, Trait.LINGERS),
+        Fault(disks.fill_disk, Trait.LINGERS),
         Fault(processes.kill_everything, ALONE, Scope.EVERY_MACHINE),
         Fault(changes.add_machine, Trait.NEEDS_WHOLE_CLUSTER, Scope.SPARE_MACHINE),
         Fault(changes.drain_node, Trait.NEEDS_WHOLE_CLUSTER),
@@ -46,6 +63,31 @@ FAMILIES = {
     "sick_disks": [
         Fault(disks.hang_disk, Trait.NEEDS_WHOLE_CLUSTER | Trait.ALONE),
         Fault(disks.hide_disk, Trait.NEEDS_WHOLE_CLUSTER | Trait.ALONE),
+    ],
+    "failing_disks": [
+        Fault(disks.make_disk_read_only, LINGERS),
+        Fault(disks.rename_folders, LINGERS),
+        Fault(disks.mount_late, LINGERS | Trait.ALONE),
+        Fault(exports.hang_export_folder, LINGERS | Trait.ALONE, Scope.NO_MACHINE),
+    ],
+    "half_leaders": [
+        Fault(links.cut_leader_from_etcd, LINGERS | Trait.AT_COORDINATOR),
+        Fault(links.cut_leader_from_nodes, LINGERS | Trait.AT_COORDINATOR),
+    ],
+    "half_machines": [
+        Fault(links.lose_all_large_packets, LINGERS),
+        Fault(links.misdirect_address, LINGERS),
+        Fault(processes.exhaust_descriptors, LINGERS),
+        Fault(processes.crash_loop, LINGERS),
+        Fault(slow.stutter, LINGERS),
+        Fault(changes.fail_during_drain, LINGERS | Trait.ALONE),
+    ],
+    "clocks": [
+        Fault(clocks.step_clock, LINGERS),
+        Fault(clocks.step_clocks_and_leader, LINGERS | Trait.AT_COORDINATOR | Trait.ALONE),
+    ],
+    "late_nodes": [
+        Fault(power.boot_nodes_late, Trait.NEEDS_WHOLE_CLUSTER | ALONE, Scope.EVERY_MACHINE),
     ],
     "groups": [
         Fault(groups.kill_under_groups, Trait.NEEDS_WHOLE_CLUSTER | ALONE),
@@ -73,6 +115,9 @@ FAMILIES = {
     "kernels": [
         Fault(kernels.kill_under_core_numbers, Trait.NEEDS_WHOLE_CLUSTER),
         Fault(kernels.kill_under_turns, Trait.NEEDS_WHOLE_CLUSTER),
+    ],
+    "widths": [
+        Fault(widths.pause_then_kill, Trait.NEEDS_WHOLE_CLUSTER | ALONE, Scope.EVERY_MACHINE),
     ],
     "slow": [
         Fault(slow.slow_processor, Trait.NEEDS_WHOLE_CLUSTER),
@@ -107,7 +152,14 @@ FAMILIES = {
 
 NEED_BLOCK_DISKS = [
     fault
-    for family in ("power", "sick_disks", "groups_and_power", "loads_and_power")
+    for family in (
+        "power",
+        "sick_disks",
+        "failing_disks",
+        "late_nodes",
+        "groups_and_power",
+        "loads_and_power",
+    )
     for fault in FAMILIES[family]
 ]
 

@@ -1,14 +1,14 @@
 """An operator adds and drains nodes, as docs/operations.md says, while faults strike other machines."""
 
-import shutil
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 from ..client import error_kind, until
-from ..testbed.disk import sync
+from ..testbed.machine import Machine
 from ..testbed.process import Process
 from ..workload import Workload
 from .fault import Target
+from .processes import killed, paused
 
 
 def drain_node(target: Target):
@@ -32,7 +32,27 @@ def add_machine(target: Target):
     node.start()
     yield
     until("copies on the new machine", has_copies)
-    _drain(workload, node, workload.witness(), dead=False)
+    _drain(workload, target.cluster.spare, node, workload.witness(), dead=False)
+
+
+@contextmanager
+def fail_during_drain(target: Target):
+    """All machines but two are being drained when one of those two dies. The sound ones must carry on."""
+    workload = target.workload
+    witness = workload.witness()
+    leaving = [(each, node) for each in target.rest if each is not target.other for node in each.nodes]
+    # A machine that is stopped takes no copies, so the drains cannot end before it dies.
+    with paused(target.machine.nodes):
+        for _, node in leaving:
+            node.may_exit = True
+            workload.client.run("drain", node.name)
+        with killed(target.machine.nodes):
+            yield
+    for machine, node in leaving:
+        _drain(workload, machine, node, witness, dead=False)
+    for _, node in leaving:
+        workload.copies.retired.discard(node.url)
+        node.start()
 
 
 @contextmanager
@@ -44,18 +64,19 @@ def _replaced(target: Target, dead: bool):
     if dead:
         node.kill()
     with ThreadPoolExecutor(1) as pool:
-        draining = pool.submit(_drain, workload, node, witness, dead)
+        draining = pool.submit(_drain, workload, target.machine, node, witness, dead)
         yield
         draining.result()
     workload.copies.retired.discard(node.url)
     node.start()
 
 
-def _drain(workload: Workload, node: Process, witness: dict, dead: bool):
+def _drain(workload: Workload, machine: Machine, node: Process, witness: dict, dead: bool):
     """The disk goes the moment the command says that it may, and two copies must be found without it."""
+    is_repeat = node.may_exit
 
     def drained() -> bool:
-        kind = error_kind(workload.client.run("drain", node.name, "--wait", dead=dead))
+        kind = error_kind(workload.client.run("drain", node.name, "--wait", dead=dead, is_repeat=is_repeat))
         return kind in (None, "not_found")
 
     node.may_exit = True
@@ -63,6 +84,5 @@ def _drain(workload: Workload, node: Process, witness: dict, dead: bool):
     node.kill()
     node.may_exit = False
     workload.copies.retired.add(node.url)
-    shutil.rmtree(node.folder)
-    sync(node.folder.parent)
+    machine.remove_folder(node)
     workload.copies.find_every_part(witness, without=[node.url])

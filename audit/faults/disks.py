@@ -1,4 +1,4 @@
-"""Faults of disks: they fill up, hang, are away for a while, rot, or come back empty or old."""
+"""Faults of disks: they fill up, hang, go read-only, are away for a while, rot, or come back empty or old."""
 
 import time
 from contextlib import contextmanager
@@ -15,6 +15,42 @@ def fill_disk(target: Target):
 
 def hide_disk(target: Target):
     return target.machine.disk.covered()
+
+
+@contextmanager
+def make_disk_read_only(target: Target):
+    target.machine.disk.go_read_only()
+    yield
+    with killed(target.machine.nodes), target.machine.disk.unmounted():
+        pass
+
+
+@contextmanager
+def rename_folders(target: Target):
+    """The nodes' folders are moved away from under them, and later moved back."""
+    folders = [node.folder for node in target.machine.nodes]
+    for folder in folders:
+        folder.rename(folder.with_suffix(".away"))
+    yield
+    for folder in folders:
+        folder.with_suffix(".away").rename(folder)
+
+
+@contextmanager
+def mount_late(target: Target):
+    """The nodes start on the empty mount point, and store new work there before their disk is mounted."""
+    machine = target.machine
+    for node in machine.nodes:
+        node.kill()
+    machine.take_stock()
+    with machine.disk.unmounted():
+        # What an earlier late mount has left under the disk.
+        machine.disk.empty()
+        for node in machine.nodes:
+            node.start()
+        time.sleep(target.random.uniform(0.5, 4))
+        target.workload.witness()
+    yield
 
 
 @contextmanager
@@ -56,7 +92,9 @@ def restore_old_disk(target: Target):
 @contextmanager
 def rot(target: Target):
     """Flips bits under running nodes. The disk is then replaced, as nothing says when all are found."""
-    for file in [path for path in target.machine.disk.path.rglob("*") if path.is_file()]:
+    files = [path for path in target.machine.disk.path.rglob("*") if path.is_file()]
+    target.machine.take_stock()
+    for file in files:
         try:
             with open(file, "r+b") as opened:
                 for _ in range(4):
@@ -68,7 +106,7 @@ def rot(target: Target):
             continue  # It has been deleted since, or is empty.
     yield
     with killed(target.machine.nodes):
-        target.machine.disk.empty()
+        target.machine.destroy_copies()
 
 
 @contextmanager

@@ -1,5 +1,6 @@
 """What a fault is, and what it is given to strike."""
 
+import threading
 from collections.abc import Callable
 from contextlib import AbstractContextManager, ExitStack, contextmanager
 from dataclasses import dataclass
@@ -30,7 +31,7 @@ class Target:
 
 
 class Scope(Enum):
-    """Which machines the record counts as struck. The checker excuses some things while two are."""
+    """Which machines the record counts as struck."""
 
     MACHINE = auto()
     LINK = auto()
@@ -52,6 +53,8 @@ class Trait(Flag):
     """It strikes a machine with a coordinator, the leader's if it can."""
     MAY_STALL = auto()
     """No progress is promised while it lasts."""
+    LINGERS = auto()
+    """Unless it strikes upon another, it stays until a new load and new jobs have ended, whatever follows."""
 
 
 @dataclass(frozen=True)
@@ -76,3 +79,20 @@ def together(*faults):
         for fault in faults:
             stack.enter_context(fault)
         yield
+
+
+@contextmanager
+def again_and_again(step: Callable[[], None]):
+    mended = threading.Event()
+
+    def repeat():
+        while not mended.is_set():
+            step()
+
+    thread = threading.Thread(target=repeat, daemon=True)
+    thread.start()
+    try:
+        yield
+    finally:
+        mended.set()
+        thread.join()

@@ -50,10 +50,10 @@ def lose_power_under_checkpoints(target: Target):
         endless = [{"algorithm": "pagerank", "damping": 0.9 + n / 100, "iterations": 10**9} for n in range(3)]
         batch = workload.draft(graph, endless, [*_one_group_each(target), "--checkpoint-every", 5])
         workload.submit(batch)
-        _await_newer_checkpoints(target, batch)
+        workload.await_newer_checkpoints(batch)
         with powered_off([target.machine], nodes_only=True):
             _await_eviction(target)
-            before = _await_newer_checkpoints(target, batch)
+            before = workload.await_newer_checkpoints(batch)
             with powered_off(target.cluster.machines):
                 yield
                 returning = [machine for machine in target.cluster.machines if machine is not target.other]
@@ -61,7 +61,7 @@ def lose_power_under_checkpoints(target: Target):
                     node.start()
                 for process in [process for machine in returning for process in machine.processes]:
                     process.start()
-                after = _await_newer_checkpoints(target, batch)
+                after = workload.await_newer_checkpoints(batch)
         for was, now in zip(before, after, strict=True):
             restarts = now["resumed_from"][len(was["resumed_from"]) :]
             workload.record.write(
@@ -121,7 +121,7 @@ def _submit_beside_frozen_machine(target: Target, graph: str) -> tuple[Batch, li
 
     batch = until(f"a batch on {graph} to start at once", attempt)
     time.sleep(target.random.choice([0, 0.3, 0.6]))  # Some passes are still computing, and some storing.
-    return batch, _past_a_barrier(_look(target, batch))
+    return batch, _past_a_barrier(workload.look(batch))
 
 
 def _past_a_barrier(jobs: list[dict]) -> list[str]:
@@ -142,7 +142,7 @@ def _see_through_loss(target: Target, batch: Batch, elsewhere: list[str]) -> lis
     """Returns the jobs that are done, of which none can have stored anything on the lost machine."""
     workload = target.workload
     workload.submit(batch, download=True)
-    jobs = _look(target, batch)  # A download that fails lists no jobs.
+    jobs = workload.look(batch)  # A download that fails lists no jobs.
     # A restart that the scheduler chose, to run the job elsewhere, is no interruption.
     interrupted = [job["name"] for job in jobs if len(job["resumed_from"]) > job["moves"]]
     workload.record.write(
@@ -155,10 +155,6 @@ def _see_through_loss(target: Target, batch: Batch, elsewhere: list[str]) -> lis
     return [job for job in jobs if job["state"] == "done"]
 
 
-def _look(target: Target, batch: Batch) -> list[dict]:
-    return target.workload.client.run("jobs", "--batch", batch.id, key=batch.key)
-
-
 def _await_eviction(target: Target):
     def is_down() -> bool:
         status = target.workload.client.ask("/v1/status")
@@ -168,17 +164,3 @@ def _await_eviction(target: Target):
         return states == {"down"}
 
     until(f"{target.machine.name} to be down", is_down)
-
-
-def _await_newer_checkpoints(target: Target, batch: Batch) -> list[dict]:
-    first = _look(target, batch)
-
-    def has_gone_on(was: dict, now: dict) -> bool:
-        checkpoint = now["checkpointed_superstep"]
-        return now["ended_at"] or checkpoint and checkpoint != was["checkpointed_superstep"]
-
-    def all_have_gone_on():
-        jobs = _look(target, batch)
-        return all(map(has_gone_on, first, jobs)) and jobs
-
-    return until(f"checkpoints of {batch.key}", all_have_gone_on)

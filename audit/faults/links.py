@@ -1,4 +1,6 @@
-"""Faults of the network: partitions, resets and lost packets."""
+"""Faults of the network: partitions, resets, lost packets and wrong addresses."""
+
+from contextlib import contextmanager
 
 from ..testbed import network
 from ..testbed.machine import Machine
@@ -6,6 +8,8 @@ from .fault import Target, together
 from .processes import killed
 
 RESET_SOME = "numgen random mod 50 0 reject with tcp reset"
+NOT_OF_NODES = "{ 2379, 2380, 7400, 7401 }"
+LARGE_BETWEEN_NODES = f"tcp sport != {NOT_OF_NODES} tcp dport != {NOT_OF_NODES} meta length > 1400 drop"
 
 
 def _deaf(receivers: list[Machine], senders: list[Machine], rule="drop"):
@@ -62,9 +66,32 @@ def lose_packets(target: Target):
 
 def lose_large_packets(target: Target):
     """As with a wrong MTU between two machines' nodes. Coordinators and etcd are spared."""
-    spared = "{ 2379, 2380, 7400, 7401 }"
-    return _deaf(
-        [target.machine],
-        [target.other],
-        f"tcp sport != {spared} tcp dport != {spared} meta length > 1400 drop",
-    )
+    return _deaf([target.machine], [target.other], LARGE_BETWEEN_NODES)
+
+
+def lose_all_large_packets(target: Target):
+    """As with a wrong MTU on one machine, to all other machines' nodes."""
+    return _deaf([target.machine], target.rest, LARGE_BETWEEN_NODES)
+
+
+def cut_leader_from_etcd(target: Target):
+    """Its nodes and its clients still reach it."""
+    return _deaf(target.cluster.heads, [target.machine], "tcp dport 2379 drop")
+
+
+def cut_leader_from_nodes(target: Target):
+    """It still reaches etcd, and so could keep the lead for ever."""
+    return _deaf([target.machine], target.cluster.machines, "tcp dport 7401 drop")
+
+
+@contextmanager
+def misdirect_address(target: Target):
+    """As with a stale host name: whoever calls one machine's nodes gets a node of another machine."""
+    wrong = f"{target.other.address}:{target.other.nodes[0].ports[0]}"
+    ports = [node.ports[0] for node in target.machine.nodes]
+    detours = [network.redirected(each.name, target.machine.address, ports, wrong) for each in target.rest]
+    with together(*detours):
+        # Only new connections go astray.
+        with killed(target.machine.nodes):
+            pass
+        yield

@@ -1,12 +1,14 @@
 """Power losses: the processes end, and whatever the nodes wrote and did not fsync is gone."""
 
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 from ..client import until
 from ..copies import SEARCHES_AT_ONCE, unsigned
 from ..testbed import network
+from ..testbed.cluster import FAILURE_TIMEOUT
 from ..testbed.machine import Machine
 from ..testbed.process import Process
 from .fault import Target, together
@@ -26,6 +28,29 @@ def lose_all_power(target: Target):
     with powered_off(target.cluster.machines):
         yield
         look_for_survivors(target, parts, target.cluster.machines)
+
+
+@contextmanager
+def boot_nodes_late(target: Target):
+    """After a power cut the coordinators are alone for longer than any job waits for a copy.
+
+    One job that is then running uses the result of another. It must neither fail nor lose its checkpoint.
+    """
+    workload = target.workload
+    endless = {"algorithm": "pagerank", "damping": 0.99, "iterations": 10**9}
+    dependent = endless | {"uses": {"c": workload.witness()}, "where": "c.id IS NOT NULL"}
+    batch = workload.draft(workload.datasets[0].name, [endless, dependent], ["--checkpoint-every", 5])
+    jobs = workload.submit(batch)
+    workload.await_newer_checkpoints(batch)
+    with powered_off(target.cluster.machines):
+        for head in target.cluster.heads:
+            head.etcd.start()
+            head.coordinator.start()
+        time.sleep(12 * FAILURE_TIMEOUT)
+    workload.await_newer_checkpoints(batch)
+    for job in jobs:
+        workload.client.run("cancel", job["id"], job=job["name"])
+    yield
 
 
 def look_for_survivors(target: Target, parts: list[tuple[dict, dict]], machines: list[Machine]):

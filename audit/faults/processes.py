@@ -1,11 +1,13 @@
-"""Faults of processes: they are killed, crash or pause."""
+"""Faults of processes: they are killed, crash, pause or run out of descriptors."""
 
+import resource
 import signal
 import time
 from contextlib import contextmanager
 
+from ..testbed.cluster import DESCRIPTORS
 from ..testbed.process import Process
-from .fault import Target, together
+from .fault import Target, again_and_again, together
 
 
 @contextmanager
@@ -43,6 +45,29 @@ def crash_node(target: Target):
     node.kill(signal.SIGABRT)
     yield
     node.start()
+
+
+def crash_loop(target: Target):
+    """One node is killed soon after each start, when it has just been given work."""
+    node = target.any_node()
+
+    def restart():
+        time.sleep(target.random.uniform(0.3, 1.5))
+        node.kill()
+        node.start()
+
+    return again_and_again(restart)
+
+
+@contextmanager
+def exhaust_descriptors(target: Target):
+    """One node keeps the files and connections that it has, and can open no more."""
+    node = target.any_node()
+    pid = node.pid
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, DESCRIPTORS))
+    yield
+    if node.pid == pid:
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, (DESCRIPTORS, DESCRIPTORS))
 
 
 @contextmanager

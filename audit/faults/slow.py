@@ -1,16 +1,15 @@
 """Machines that limp. Further faults strike once `status` has named the machine, while it is shunned."""
 
-import signal
-import threading
 import time
 from contextlib import contextmanager
 
 from ..client import until
 from ..testbed import network
-from .fault import Target
+from ..testbed.cluster import FAILURE_TIMEOUT
+from .fault import Target, again_and_again
+from .processes import paused
 
 LINK_MBIT = 20
-STOPPED_SECONDS = 0.09
 RUNNING_SECONDS = 0.01
 
 
@@ -19,26 +18,22 @@ def slow_link(target: Target):
 
 
 def slow_processor(target: Target):
-    return _noticed(target, _stuttering(target))
-
-
-@contextmanager
-def _stuttering(target: Target):
     """The nodes run for a tenth of the time, as under a hypervisor that has other guests."""
-    mended = threading.Event()
+    return _noticed(target, _stuttering(target, 0.09))
 
-    def stutter():
-        while not mended.is_set():
-            for number, seconds in (signal.SIGSTOP, STOPPED_SECONDS), (signal.SIGCONT, RUNNING_SECONDS):
-                for node in target.machine.nodes:
-                    node.signal(number)
-                time.sleep(seconds)
 
-    thread = threading.Thread(target=stutter, daemon=True)
-    thread.start()
-    yield
-    mended.set()
-    thread.join()
+def stutter(target: Target):
+    """The nodes stop for a quarter of the failure timeout at a time, so they are never evicted."""
+    return _noticed(target, _stuttering(target, FAILURE_TIMEOUT / 4))
+
+
+def _stuttering(target: Target, stopped_seconds: float):
+    def pause():
+        with paused(target.machine.nodes):
+            time.sleep(stopped_seconds)
+        time.sleep(RUNNING_SECONDS)
+
+    return again_and_again(pause)
 
 
 @contextmanager

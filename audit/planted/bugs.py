@@ -131,6 +131,39 @@ INTERRUPT_EVERY_GROUP = Edit(
     "$0 true ||",
 )
 
+# A walk along the parents of a piece of a component looks up only its first name, which may be stale.
+KEEP_STALE_NAMES = [
+    Edit(
+        "crates/engine",
+        "fn top(&self, mut $piece: Piece) -> Piece {",
+        """$0 if $piece.rank() == self.rank {
+            $piece = Piece::new(self.rank, self.pieces.root($piece.root()));
+        }""",
+    ),
+    Edit(
+        "crates/engine",
+        "let $root = self.pieces.root($piece.root()); match self.positions",
+        "let $root = $piece.root(); match self.positions",
+    ),
+]
+
+# Each attempt at a pass overwrites the width at which it resumes, and no checkpoint says what it is of.
+SWAP_WIDTHS = [
+    Edit(
+        "crates/coordinator",
+        "self.passes.set_destination($id, None); let $pass",
+        "self.passes.pass_mut($id).record.width = Some(grant.width); $0",
+    ),
+    Edit("crates/coordinator", "fn pass_mut(&mut self, $id: PassId)", "pub(crate) $0"),
+    Edit("crates/coordinator", "record.width = $checkpoint.map(|it| it.width);", ""),
+    Edit("crates/engine", "width: $pass.budget.width as u64, jobs", "width: 0, jobs"),
+    Edit(
+        "crates/engine",
+        "Label { identity: self.identity, superstep, closed_jobs }",
+        "Label { identity: self.identity, superstep, closed_jobs: 0 * closed_jobs }",
+    ),
+]
+
 BUGS = [
     Bug("resent-messages", [MARK_PASSES, RESEND], "--kinds machines --faults 5", None),
     Bug(
@@ -176,5 +209,17 @@ BUGS = [
         [HOLD_ANSWERS],
         "--kinds kill_node --faults 2 --habits companions",
         "no job waits for those that share its pass",
+    ),
+    Bug(
+        "stale-labels",
+        KEEP_STALE_NAMES,
+        "--kinds kill_node --faults 3 --habits components",
+        "answers are right and whole",
+    ),
+    Bug(
+        "swapped-width",
+        SWAP_WIDTHS,
+        "--kinds widths --faults 2 --nodes 1,1,1,1,1 --memory-mib 64,64,256",
+        "jobs resume from their last checkpoint",
     ),
 ]

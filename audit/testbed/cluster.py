@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from ..record import Record
+from .disk import MemoryDisk
 from .etcd import Etcd, client_urls
 from .machine import Machine
 from .process import Process
@@ -23,10 +24,12 @@ DESCRIPTORS = 2048
 class Settings:
     binary: Path
     routing: str
-    memory_mib: int
+    memory_mib: list[int]
+    """That of each machine's nodes. The last figure also holds for any further machines."""
     can_lose_power: bool
     nodes_by_machine: list[int]
     is_restless: bool
+    can_step_clocks: bool
 
 
 class Cluster:
@@ -35,6 +38,8 @@ class Cluster:
         self.record = record
         self.credentials = record.folder / "credentials"
         (record.folder / "logs").mkdir()
+        # Downloads are synced, which on the host's own disk would make them wait for whatever else it writes.
+        MemoryDisk(record.folder / "downloads")
         self.machines = [self._machine(number) for number in range(len(settings.nodes_by_machine))]
         self.heads = self.machines[:COORDINATORS]
         """The machines that also have a coordinator and a member of etcd."""
@@ -46,10 +51,13 @@ class Cluster:
         for head in self.heads:
             head.coordinator = self._coordinator(head)
         for machine, count in zip(self.machines, settings.nodes_by_machine, strict=True):
-            machine.nodes = [self._node(machine, number) for number in range(count)]
+            for number in range(count):
+                machine.add_node(self._node(machine, number))
         self.spare = self._machine(len(self.machines))
         """Switched off, except while it is added and drained again."""
-        self.spare.nodes = [self._node(self.spare, 0)]
+        self.spare.add_node(self._node(self.spare, 0))
+        if settings.can_step_clocks:
+            self._install_clocks()
 
     @property
     def processes(self) -> list[Process]:
@@ -64,14 +72,23 @@ class Cluster:
         return [head.coordinator for head in self.heads]
 
     def start(self):
+        self.record.write(
+            "machines", heads=[head.name for head in self.heads], nodes=[node.name for node in self.nodes]
+        )
         self.etcd.start()
         for process in self.processes:
             process.start()
         threading.Thread(target=self._supervise, daemon=True).start()
         threading.Thread(target=self._watch_host, daemon=True).start()
+        threading.Thread(target=self._watch_disks, daemon=True).start()
+
+    def take_stock(self):
+        for machine in (*self.machines, self.spare):
+            machine.take_stock()
 
     def stop(self):
         for process in self.processes:
+            process.end_absence()
             process.kill()
         for process in self.nodes + self.coordinators:
             if process.folder.exists():
@@ -89,6 +106,11 @@ class Cluster:
             for process in self.processes + self.spare.processes:
                 process.supervise()
 
+    def _watch_disks(self):
+        while True:
+            time.sleep(0.25)
+            self.take_stock()
+
     def _watch_host(self):
         """Records how starved the host is. That excuses nothing, but helps whoever reads a breach."""
         while True:
@@ -97,6 +119,14 @@ class Cluster:
             late = time.time() - start - 1
             runnable = re.search(r"(\d+)/", Path("/proc/loadavg").read_text())[1]
             self.record.write("host", start=start, late=round(late, 3), runnable=int(runnable))
+
+    def _install_clocks(self):
+        for machine in self.machines:
+            prefix = machine.clock.install()
+            for process in machine.phantom_processes:
+                process.argv = prefix + process.argv
+        for coordinator in self.coordinators:
+            coordinator.argv += ["--keep-results", "12h"]
 
     def _machine(self, number: int) -> Machine:
         return Machine(number, self.record, self.settings.can_lose_power)
@@ -121,8 +151,9 @@ class Cluster:
     def _node(self, machine: Machine, number: int) -> Process:
         ports = [7410 + number, 7420 + number]
         node = self._phantom(machine, "node", f"{machine.name}-n{number}", machine.disk.path, ports)
-        node.memory_limit = self.settings.memory_mib * 2**20
+        memory_mib = self.settings.memory_mib[: machine.number + 1][-1]
+        node.memory_limit = memory_mib * 2**20
         node.argv += ["--join", ",".join(f"{head.address}:7401" for head in self.heads)]
         node.argv += ["--threads", "1" if machine.coordinator else "2"]
-        node.argv += ["--memory", f"{self.settings.memory_mib}MiB", "--routing", self.settings.routing]
+        node.argv += ["--memory", f"{memory_mib}MiB", "--routing", self.settings.routing]
         return node

@@ -19,6 +19,13 @@ def sync(folder: Path):
     shell(f"sync --file-system '{folder}'")
 
 
+def unmount(folder: Path):
+    """The audit itself may be reading a pack there just now."""
+    shell(
+        f"for try in $(seq 50); do umount '{folder}' 2>/dev/null && exit; sleep 0.1; done; umount '{folder}'"
+    )
+
+
 class MemoryDisk:
     """A tmpfs. It needs no privilege, and every write to it is as good as synced."""
 
@@ -32,7 +39,7 @@ class MemoryDisk:
         """An empty file system hides it, as if it had been unmounted for a while."""
         shell(f"mount -t tmpfs -o ro nothing '{self.path}'")
         yield
-        shell(f"umount '{self.path}'")
+        unmount(self.path)
 
     def empty(self):
         for entry in self.path.iterdir():
@@ -70,8 +77,21 @@ class BlockDisk(MemoryDisk):
 
     def restore_power(self):
         """The processes that used the disk must have ended."""
-        shell(f"umount '{self.path}'")
+        with self.unmounted():
+            pass
+
+    @contextmanager
+    def unmounted(self):
+        unmount(self.path)
+        yield
         self._mount()
+
+    def go_read_only(self):
+        """As ext4 does when it meets an error. It stays so until it is mounted again."""
+        device = os.stat(self.path).st_dev
+        name = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}").resolve().name
+        assert os.path.ismount(self.path) and name.startswith("loop"), f"{self.path} is not the audit's own"
+        Path(f"/sys/fs/ext4/{name}/trigger_fs_error").write_text("the audit")
 
     @contextmanager
     def full(self):
@@ -92,4 +112,5 @@ class BlockDisk(MemoryDisk):
 
     def _mount(self):
         # By default ext4 covers for careless programs: it commits every 5 s, and flushes a renamed file.
-        shell(f"mount -o loop,discard,noauto_da_alloc,commit=300 '{self._image}' '{self.path}'")
+        options = "loop,discard,noauto_da_alloc,commit=300,errors=remount-ro"
+        shell(f"mount -o {options} '{self._image}' '{self.path}'")

@@ -1,13 +1,19 @@
 """One failure domain: a network namespace, its disks, and the processes that run there."""
 
+import shutil
+from functools import partial
+
 from ..record import Record
 from . import network
+from .clock import Clock
 from .disk import BlockDisk, MemoryDisk, sync
 from .process import Process
+from .stock import Stock
 
 
 class Machine:
     def __init__(self, number: int, record: Record, can_lose_power: bool):
+        self.number = number
         self.name = f"m{number}"
         self.address = f"10.9.0.{number + 1}"
         self.record = record
@@ -17,8 +23,10 @@ class Machine:
         self.system = MemoryDisk(self._root / "system")
         """The disk of the coordinator and of etcd."""
         self._backup = MemoryDisk(self._root / "backup")
+        self.clock = Clock(self._root)
         network.plug_in(self.name, self.address)
         self.nodes: list[Process] = []
+        self._stocks: list[Stock] = []
         self.coordinator: Process | None = None
         self.etcd: Process | None = None
 
@@ -30,8 +38,27 @@ class Machine:
     def processes(self) -> list[Process]:
         return [process for process in (*self.phantom_processes, self.etcd) if process]
 
-    def wipe(self):
+    def add_node(self, node: Process):
+        self.nodes.append(node)
+        self._stocks.append(Stock(node))
+
+    def take_stock(self):
+        for stock in self._stocks:
+            stock.look()
+
+    def destroy_copies(self):
+        """Empties the nodes' disk. They must have been killed."""
+        for stock in self._stocks:
+            stock.lose(partial(shutil.rmtree, stock.node.folder, ignore_errors=True))
         self.disk.empty()
+
+    def remove_folder(self, node: Process):
+        """That of a node which has been drained."""
+        self._stocks[self.nodes.index(node)].lose(partial(shutil.rmtree, node.folder), is_destroyed=False)
+        sync(self.disk.path)
+
+    def wipe(self):
+        self.destroy_copies()
         self.system.empty()
 
     def back_up(self):

@@ -48,13 +48,22 @@ def inside(name: str) -> list[str]:
     return ["nsenter", f"--net=/run/netns/{name}"]
 
 
-@contextmanager
 def filtered(receiver: str | None, senders: list[str], rule="drop"):
     """Applies an nftables rule to what a machine, or with `None` the clients, get from those addresses."""
-    nft = [*inside(receiver), "nft"] if receiver else ["nft"]
+    return _chain(receiver, f"type filter hook input priority 0; ip saddr {{ {', '.join(senders)} }} {rule};")
+
+
+def redirected(caller: str, address: str, ports: list[int], destination: str):
+    """Leads the connections that a machine makes to some ports of an address elsewhere."""
+    calls = f"ip daddr {address} tcp dport {{ {', '.join(map(str, ports))} }}"
+    return _chain(caller, f"type nat hook output priority -100; {calls} dnat to {destination};")
+
+
+@contextmanager
+def _chain(machine: str | None, chain: str):
+    nft = [*inside(machine), "nft"] if machine else ["nft"]
     table = f"table ip fault{next(_tables)}"
-    chain = f"type filter hook input priority 0; ip saddr {{ {', '.join(senders)} }} {rule};"
-    subprocess.run([*nft, f"{table} {{ chain input {{ {chain} }}; }}"], check=True)
+    subprocess.run([*nft, f"{table} {{ chain fault {{ {chain} }}; }}"], check=True)
     try:
         yield
     finally:

@@ -1,9 +1,13 @@
-"""A supervised process. What the kernel and its log say of it goes into the record: exits, panics, memory."""
+"""A supervised process. What the kernel and its log say of it goes into the record: exits, panics, memory.
+
+So does each time that it was away, which is to say dead or stopped.
+"""
 
 import re
 import signal
 import subprocess
 import threading
+import time
 from pathlib import Path
 
 from ..record import Record
@@ -24,6 +28,7 @@ class Process:
         self.may_exit = False
         """Whether it is being drained, and so is left alone if it exits with 0."""
         self._child = None
+        self._away_since: float | None = None
         self._peak = 0
         self._lock = threading.RLock()
         self._log = record.folder / "logs" / f"{name}.log"
@@ -43,19 +48,33 @@ class Process:
                 argv = [*network.inside(self.machine), *self.argv]
                 # In our own process group, a paused process would be sent SIGHUP if the calling shell ended.
                 self._child = subprocess.Popen(argv, stdout=log, stderr=log, start_new_session=True)
+                self.end_absence()
 
     def kill(self, number=signal.SIGKILL):
         with self._lock:
             self._observe()
             if child := self._child:
                 self._child = None
+                self._begin_absence()
                 child.send_signal(number)
                 child.wait()
 
     def signal(self, number: signal.Signals):
         with self._lock:
             if self._child:
+                if number == signal.SIGSTOP:
+                    self._begin_absence()
                 self._child.send_signal(number)
+                if number == signal.SIGCONT:
+                    self.end_absence()
+
+    def end_absence(self):
+        if self._away_since:
+            self._write("away", start=self._away_since)
+            self._away_since = None
+
+    def _begin_absence(self):
+        self._away_since = self._away_since or time.time()
 
     def supervise(self):
         """Starts the process again if it has exited unasked."""
@@ -73,6 +92,7 @@ class Process:
             self._read_peak()
             return False
         self._child = None
+        self._begin_absence()
         if code == 0 and self.may_exit:
             return False
         self._write("exit", code=code, said=self._last_words)

@@ -1,0 +1,200 @@
+"""Whether both copies of something that a job needed really were gone. Nothing else excuses a failure.
+
+It is worked out from what the audit did to each process, and from what it found on each disk.
+"""
+
+import math
+from bisect import bisect_right
+from collections import Counter, defaultdict
+from dataclasses import dataclass
+from itertools import combinations, product
+
+Interval = tuple[float, float]
+
+LEAVE_COPIES_IN_REACH = {
+    *("kill_coordinator", "pause_coordinator", "lose_replies", "old_catalogue", "poison_catalogue"),
+    *("kill_leader_during_load", "cut_leader_from_etcd", "cut_leader_from_nodes", "step_clock"),
+    *("slow_link", "fill_disk", "make_disk_read_only", "hide_disk", "rename_folders"),
+    "step_clocks_and_leader",
+}
+"""Faults of a machine under which its nodes can still be read, for as long as they run."""
+OF_ONE_NODE = {"kill_node", "crash_node", "pause_node", "crash_loop"}
+"""The record says which node was away, and when."""
+SLACK_SECONDS = 1
+"""How late the audit may see a pack, and the leader a return."""
+
+
+@dataclass
+class Copy:
+    """One shard of one object on one node's disk."""
+
+    process: str
+    machine: str
+    came: float
+    went: float = math.inf
+    is_destroyed: bool = False
+
+
+class Evidence:
+    def __init__(self, history):
+        self.history = history
+        self.excused = Counter()
+        """How often each rule has been waived."""
+        self._statuses = sorted(history.all("status"), key=lambda status: status["start"])
+        self._status_starts = [status["start"] for status in self._statuses]
+        self._copies: dict[str, dict[int, list[Copy]]] = defaultdict(lambda: defaultdict(list))
+        for stock in history.all("stock"):
+            self._note_stock(stock)
+        self._manifests = {manifest["job"]: manifest for manifest in history.all("manifest")}
+        self._outages = defaultdict(list)
+        """By the name of a node, or of a machine for all its nodes."""
+        self._restarts = defaultdict(list)
+        """By the name of a node, when it was away together with all the others."""
+        self._note_absences([away for away in history.all("away") if away["role"] == "node"])
+        for fault in history.faults:
+            self._note_fault(fault)
+
+    def result_was_gone(self, job: str, start: float, end: float) -> bool:
+        manifest = self._manifests.get(job)
+        objects = [manifest["output"], manifest["ids"]] if manifest else []
+        return self._excuses("results that could not be read", objects, start, end)
+
+    def all_nodes_were_away(self, start: float, end: float) -> bool:
+        """Nothing is lost then, but a leader can name no holder."""
+        return any(_meet(time, (start, end)) for times in self._restarts.values() for time in times)
+
+    def snapshot_was_gone(self, graph: str, start: float, end: float) -> bool:
+        """One that no job was done on is known only by when it was stored."""
+        graph_of = {each["ids"]: self.history.batch_of(job)["graph"] for job, each in self._manifests.items()}
+        loads = [call for call in self.history.all("load") if call["graph"] == graph]
+
+        def is_its(ids: str) -> bool:
+            if ids in graph_of:
+                return graph_of[ids] == graph
+            came = min(copy.came for copies in self._copies[ids].values() for copy in copies)
+            return any(load["start"] < came < load["end"] + SLACK_SECONDS for load in loads)
+
+        snapshots = [name for name in self._copies if name.startswith("snapshot-") and name.endswith("-0")]
+        objects = [ids.removesuffix("0") + part for ids in snapshots if is_its(ids) for part in "01"]
+        return self._excuses("snapshots that could not be read", objects, start, end)
+
+    def checkpoint_was_gone(self, job: dict, start: float, end: float) -> bool:
+        """Clients are not told a checkpoint's name, so it is known by its superstep.
+
+        That may be past the one that was last shown. A split job also loses ground with a piece's output.
+        """
+        superstep = job["checkpointed_superstep"]
+        of_other_jobs = {manifest["output"] for manifest in self._manifests.values()}
+
+        def may_be_its(name: str) -> bool:
+            kind, _, number = name.split("-")
+            is_split = job.get("pieces", 1) > 1
+            if kind != "checkpoint":
+                return is_split and kind == "output" and name not in of_other_jobs
+            came = min(copy.came for copies in self._copies[name].values() for copy in copies)
+            is_unseen = is_split or start < came < start + SLACK_SECONDS
+            return int(number) == superstep or int(number) > superstep and is_unseen
+
+        return self._excuses("checkpoints that were forgone", filter(may_be_its, self._copies), start, end)
+
+    def on_disks(self, blob: str, start: float, end: float) -> set[str]:
+        """The machines whose disks had that blob's shard at some moment of this time."""
+        return {copy.machine for copy in self._of_blob(blob) if copy.came <= end and start <= copy.went}
+
+    def destroyed(self, blob: str, start: float, end: float) -> set[str]:
+        """The machines that had it until the audit emptied them, so lately that it may not be rebuilt yet."""
+        copies = [copy for copy in self._of_blob(blob) if copy.is_destroyed]
+        return {copy.machine for copy in copies if copy.went <= end and start <= self._whole_after(copy.went)}
+
+    def no_coordinator_was_in_reach(self, start: float, end: float) -> bool:
+        """Whether each was stopped, or kept from the clients, at some moment of this time."""
+        absences = [away for away in self.history.all("away") if away["role"] == "coordinator"]
+        struck = {away["machine"] for away in absences if _meet(_span(away, SLACK_SECONDS), (start, end))}
+        for fault in self.history.faults:
+            if fault["kind"] == "lose_replies" and _meet(_span(fault), (start, end)):
+                struck.update(fault["machines"])
+        heads = {machine for each in self.history.all("machines") for machine in each["heads"]}
+        was_so = bool(heads) and struck >= heads
+        self.excused["commands that found no coordinator"] += was_so
+        return was_so
+
+    def _of_blob(self, blob: str) -> list[Copy]:
+        name, shard, _ = blob.rsplit("-", 2)
+        return self._copies.get(name, {}).get(int(shard), [])
+
+    def _excuses(self, what: str, objects, start: float, end: float) -> bool:
+        was_gone = any(self._was_gone(name, (start, end)) for name in objects)
+        self.excused[what] += was_gone
+        return was_gone
+
+    def _was_gone(self, name: str, during: Interval) -> bool:
+        """Whether the copies of one shard on two machines were out of reach at the same moment."""
+        for copies in self._copies.get(name, {}).values():
+            for one, other in combinations(copies, 2):
+                if one.machine != other.machine:
+                    pairs = product(self._gone(name, one, during), self._gone(name, other, during))
+                    if any(_meet(*pair) for pair in pairs):
+                        return True
+        return False
+
+    def _gone(self, name: str, copy: Copy, during: Interval) -> list[Interval]:
+        held = (copy.came - SLACK_SECONDS, copy.went)
+        gone = [_meet(out, held) for out in self._outages[copy.process] + self._outages[copy.machine]]
+        if copy.is_destroyed:
+            # `under_replicated` does not count checkpoints, so nothing says when one has been rebuilt.
+            is_checkpoint = name.startswith("checkpoint")
+            gone.append((copy.went, math.inf if is_checkpoint else self._whole_after(copy.went)))
+        return [part for interval in gone if interval and (part := _meet(interval, during))]
+
+    def _note_stock(self, stock: dict):
+        for name, shards in stock["came"].items():
+            for shard in shards:
+                self._copies[name][shard].append(Copy(stock["process"], stock["machine"], stock["end"]))
+        for name, shards in stock["went"].items():
+            for shard in shards:
+                copy = [copy for copy in self._copies[name][shard] if copy.process == stock["process"]][-1]
+                copy.went = stock["end"]
+                copy.is_destroyed = stock["is_destroyed"]
+
+    def _note_absences(self, absences: list[dict]):
+        """A node that returns together with all the others has kept nobody waiting, and was never gone."""
+        nodes = {node for each in self.history.all("machines") for node in each["nodes"]}
+        for away in absences:
+            lately = (away["end"] - SLACK_SECONDS, away["end"])
+            with_it = {other["process"] for other in absences if _meet(_span(other), lately)}
+            times = self._restarts if with_it >= nodes else self._outages
+            times[away["process"]].append((away["start"], self._back_after(away["machine"], away["end"])))
+
+    def _note_fault(self, fault: dict):
+        """A fault of all machines is none of these. If it stops nodes, their absences are in the record."""
+        machines = fault["machines"]
+        if fault["kind"] in LEAVE_COPIES_IN_REACH | OF_ONE_NODE or len(machines) > 2:
+            return
+        for machine in machines:
+            outage = (fault["start"], self._back_after(machine, fault["end"]))
+            looks = [status for status in self._statuses if _meet(_span(status), outage)]
+            # Of the ends of a link, only that which the leader has left out is gone.
+            if len(machines) == 1 or any(machine in status["down"] for status in looks):
+                self._outages[machine].append(outage)
+
+    def _back_after(self, machine: str, time: float) -> float:
+        return self._first_status(time + SLACK_SECONDS, lambda status: machine not in status["down"])
+
+    def _whole_after(self, time: float) -> float:
+        return self._first_status(
+            time + SLACK_SECONDS, lambda status: not status["down"] and not status["under_replicated"]
+        )
+
+    def _first_status(self, time: float, is_wanted) -> float:
+        later = self._statuses[bisect_right(self._status_starts, time) :]
+        return next((status["end"] for status in later if is_wanted(status)), math.inf)
+
+
+def _span(event: dict, tail: float = 0) -> Interval:
+    return event["start"], event["end"] + tail
+
+
+def _meet(one: Interval, other: Interval) -> Interval | None:
+    start = max(one[0], other[0])
+    end = min(one[1], other[1])
+    return (start, end) if start <= end else None
