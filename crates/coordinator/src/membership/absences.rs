@@ -90,6 +90,13 @@ impl Membership {
             || (hears_few && self.ring_changed_at <= then)
     }
 
+    /// Whether the sessions of most machines keep breaking. All that they have in common is this leader's link.
+    pub fn keeps_losing_sessions(&self, coordinators: &Coordinators) -> bool {
+        let since = self.now.saturating_sub(self.patience());
+        coordinators.has_others()
+            && 2 * self.machines_where(|node| node.keeps_reconnecting(since)) > self.machines_where(|_| true)
+    }
+
     /// Notes any sign that this leader is the one that is cut off. It counts until a standby would have taken over.
     pub fn review_own_links(&mut self, coordinators: &Coordinators) {
         self.has_stranded_node = coordinators.stranded_since(self.now).any(|name| self.is_down(name));

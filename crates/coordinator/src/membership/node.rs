@@ -1,5 +1,6 @@
 //! What the leader knows of one node.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use phantom_api::{NodeStatus, ProcessState};
@@ -18,6 +19,8 @@ const QUARANTINE: Duration = Duration::from_secs(15);
 /// After this many interruptions in a row a node is quarantined like a bad disk. Otherwise one that fails as often
 /// as it is restarted would end every run for ever.
 pub(super) const INTERRUPTIONS: u32 = 3;
+/// How many of a node's latest reconnections are remembered.
+const RECONNECTIONS: usize = 5;
 
 fn quarantine(earlier_ones: u32) -> Duration {
     QUARANTINE * (1 << earlier_ones.min(6))
@@ -32,6 +35,8 @@ pub(super) struct Node {
     pub failed_at: Option<Duration>,
     /// How often its failure has interrupted work since it last helped to commit anything.
     pub interruptions: u32,
+    /// When it has lately joined again without having been restarted.
+    reconnected_at: VecDeque<Duration>,
     /// As of its last heartbeat.
     pub memory: Usage,
     /// As it last said, which may be why it is down.
@@ -75,10 +80,25 @@ impl Node {
             failures: 0,
             failed_at: None,
             interruptions: 0,
+            reconnected_at: VecDeque::new(),
             memory: Usage::default(),
             disk: DiskState::Answering,
             hung_call_at: None,
         }
+    }
+
+    /// Counts a greeting of the very process whose session has ended, before its record is replaced.
+    pub fn note_greeting(&mut self, hello: &NodeHello, now: Duration) {
+        // In a container every process has the same id.
+        if self.failed_at.is_some() && hello.process == self.record.process && hello.crash.is_none() {
+            self.reconnected_at.push_front(now);
+            self.reconnected_at.truncate(RECONNECTIONS);
+        }
+    }
+
+    /// Whether its sessions have broken again and again since then, while it went on running.
+    pub fn keeps_reconnecting(&self, since: Duration) -> bool {
+        self.reconnected_at.get(RECONNECTIONS - 1).is_some_and(|&at| at >= since)
     }
 
     pub fn connect(&mut self, id: SessionId, hello: &NodeHello, now: Duration) {

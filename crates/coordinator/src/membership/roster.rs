@@ -213,6 +213,7 @@ impl Roster {
             cx.write(record.put());
         }
         let node = self.nodes.entry(id).or_insert_with(|| Node::new(record.clone()));
+        node.note_greeting(hello, now);
         node.record = record;
         node.connect(session, hello, now);
         self.sessions.insert(session, id);

@@ -124,6 +124,27 @@ fn a_leader_that_hears_no_standby_offers_the_lead_for_a_shard_and_its_successor_
 }
 
 #[test]
+fn a_leader_offers_the_lead_if_the_sessions_of_most_machines_keep_breaking() {
+    let offers = |flapping: usize, seconds_apart: u32, crash: Option<&str>| {
+        let mut rig = one_job_done(5);
+        let process = Process { id: "standby".into(), ..Process::default() };
+        rig.act(|cluster| cluster.hello(SessionId(1000), Hello::Standby(process)));
+        (0..8).any(|_| {
+            for node in 0..flapping {
+                rig.kill(node);
+                rig.greet(node, NodeHello { crash: crash.map(Into::into), ..rig.hello(node) });
+            }
+            rig.wait(seconds_apart);
+            rig.cluster.should_offer_lead()
+        })
+    };
+    assert!(offers(3, 1, None));
+    assert!(!offers(2, 1, None));
+    assert!(!offers(5, 20, None));
+    assert!(!offers(5, 1, Some("it aborted")));
+}
+
+#[test]
 fn a_successor_answers_nobody_for_as_long_as_a_leader_without_its_catalogue_keeps_the_nodes() {
     let mut rig = one_job_done(4);
     let process = Process { id: "other".into(), ..Process::default() };
