@@ -73,6 +73,7 @@ FAMILIES = {
     "half_leaders": [
         Fault(links.cut_leader_from_etcd, LINGERS | Trait.AT_COORDINATOR),
         Fault(links.cut_leader_from_nodes, LINGERS | Trait.AT_COORDINATOR),
+        Fault(links.reset_sessions, LINGERS | Trait.AT_COORDINATOR, Scope.EVERY_MACHINE),
     ],
     "half_machines": [
         Fault(links.lose_all_large_packets, LINGERS),

@@ -84,6 +84,11 @@ def cut_leader_from_nodes(target: Target):
     return _deaf([target.machine], target.cluster.machines, "tcp dport 7401 drop")
 
 
+def reset_sessions(target: Target):
+    """Those of the leader with other machines. It keeps etcd, and its nodes are always back at once."""
+    return _deaf([target.machine], target.rest, f"tcp dport 7401 {RESET_SOME}")
+
+
 @contextmanager
 def misdirect_address(target: Target):
     """As with a stale host name: whoever calls one machine's nodes gets a node of another machine."""

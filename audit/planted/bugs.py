@@ -159,8 +159,8 @@ SWAP_WIDTHS = [
     Edit("crates/engine", "width: $pass.budget.width as u64, jobs", "width: 0, jobs"),
     Edit(
         "crates/engine",
-        "Label { identity: self.identity, superstep, closed_jobs }",
-        "Label { identity: self.identity, superstep, closed_jobs: 0 * closed_jobs }",
+        "superstep, closed_jobs, left_out:",
+        "superstep, closed_jobs: 0 * closed_jobs, left_out:",
     ),
 ]
 
