@@ -142,8 +142,8 @@ KEEP_STALE_NAMES = [
     ),
     Edit(
         "crates/engine",
-        "let $root = self.pieces.root($piece.root()); match self.positions",
-        "let $root = $piece.root(); match self.positions",
+        "let $root = self.pieces.root($piece.root()); $piece = self.parents",
+        "let $root = $piece.root(); $piece = self.parents",
     ),
 ]
 
