@@ -4,6 +4,7 @@
 //! fsynced. What cannot be taken back, an answer to a client or a deletion, waits until the catalogue has
 //! caught up and has thereby proved that this coordinator still leads.
 
+mod offers;
 mod recall;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -25,6 +26,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep, timeout_at};
 use tracing::{info, warn};
 
+pub use self::offers::Offers;
 use self::recall::Recalled;
 use crate::Config;
 use crate::cluster::Cluster;
@@ -54,6 +56,7 @@ pub struct Leadership {
     leader: Leader,
     started: Instant,
     failure_timeout: Duration,
+    offers: Arc<Mutex<Offers>>,
     deferred: mpsc::UnboundedSender<Deferred>,
     /// Tells when a job or a load ends. A `watch` would wake its waiters in a random order, which no seed could replay.
     news: Notify,
@@ -113,6 +116,7 @@ impl Leadership {
         leader: Leader,
         contents: Contents,
         started: Instant,
+        offers: Arc<Mutex<Offers>>,
         workers: &Workers,
     ) -> Result<(Arc<Self>, impl Future<Output = Result<()>> + use<>)> {
         // Reading every job takes a while, and the catalogue's heartbeats must go on meanwhile.
@@ -135,6 +139,7 @@ impl Leadership {
             leader,
             started,
             failure_timeout,
+            offers,
             deferred,
             news: Notify::new(),
             testimony: Notify::new(),
@@ -308,6 +313,13 @@ impl Leadership {
         self.leader.deposed().await;
     }
 
+    fn should_offer_lead(&self) -> bool {
+        let cluster = &self.state.lock().cluster;
+        cluster.should_offer_lead()
+            || (cluster.keeps_losing_sessions()
+                && self.offers.lock().try_make(self.failure_timeout * STRETCH))
+    }
+
     async fn serve(self: Arc<Self>, mut pending: mpsc::UnboundedReceiver<Deferred>) -> Result<()> {
         let release = async {
             while let Some((write, stamp, orders)) = pending.recv().await {
@@ -332,7 +344,7 @@ impl Leadership {
                 sleep(TICK).await;
                 self.act(Cluster::tick);
                 self.supply_keepers(&mut self.state.lock());
-                if Instant::now() >= next_offer && self.state.lock().cluster.should_offer_lead() {
+                if Instant::now() >= next_offer && self.should_offer_lead() {
                     warn!("this leader seems cut off from nodes that it needs, and lets a standby take over");
                     offered_until = Instant::now() + self.failure_timeout + OFFER_SLACK;
                     next_offer = offered_until + between_offers;

@@ -61,7 +61,7 @@ use phantom_runtime::Workers;
 use phantom_transport::{Address, Client, Listener, Network, Server};
 use tokio::time::Instant;
 
-use crate::leader::Leadership;
+use crate::leader::{Leadership, Offers};
 use crate::single_flight::SingleFlight;
 pub use crate::sizing::estimate;
 pub use crate::source::{input, spec};
@@ -150,6 +150,7 @@ pub fn start(
     let catalogue = catalogue.with_witnesses(move || !witnesses.recent().is_empty());
     let campaign = async move {
         let candidate = format!("{} {}", config.address, config.process.url);
+        let offers = Arc::new(Mutex::new(Offers::default()));
         loop {
             let (leader, contents) = tokio::select! {
                 biased;
@@ -157,7 +158,8 @@ pub fn start(
                 never = sessions::stand_by(&config, &catalogue, &network, &callers, &leading.leader_url) => match never {},
             };
             let (leadership, term) =
-                Leadership::take(config.clone(), leader, contents, started, &leading.workers).await?;
+                Leadership::take(config.clone(), leader, contents, started, offers.clone(), &leading.workers)
+                    .await?;
             *leading.leadership.lock() = Some(leadership);
             term.await?;
             *leading.leadership.lock() = None;

@@ -25,6 +25,7 @@ mod links;
 mod loading;
 mod network;
 mod oracle;
+mod resets;
 mod scenario;
 mod sickness;
 mod slowness;
@@ -41,6 +42,7 @@ pub use history::{
 };
 pub use links::{LinkFault, batches_despite};
 pub use loading::crash_during_load;
+pub use resets::{Resets, changes_of_leader};
 pub use scenario::{
     Crash, crash_during_commits, crash_during_dependent_search, crash_during_split_jobs, dependent_storm,
     grouped_storm, restless_storm, sick_storm, sparse_storm, storm, structure_storm,

@@ -128,7 +128,7 @@ impl Adversary for BadLink {
 }
 
 /// The coordinator that the catalogue names.
-fn leader_of(world: &World) -> HostId {
+pub fn leader_of(world: &World) -> HostId {
     let catalogue = Catalogue::new(world.backend.lock().memory.clone());
     let leader = catalogue.leader().now_or_never().expect("the store is in memory");
     let leader = leader.ok().flatten().expect("somebody has led");

@@ -1,6 +1,8 @@
 //! The promises, while the way between some nodes half works.
 
-use phantom_simulation::{LinkFault, batches_despite};
+use std::time::Duration;
+
+use phantom_simulation::{LinkFault, Resets, batches_despite, changes_of_leader};
 use rayon::prelude::*;
 
 fn run_seeds(fault: LinkFault) {
@@ -37,4 +39,22 @@ fn a_leader_that_is_cut_off_from_both_copies_of_a_shard_gives_way() {
 #[test]
 fn a_leader_that_reaches_only_the_catalogue_gives_way() {
     run_seeds(LinkFault::LeaderCutFromAll);
+}
+
+#[test]
+fn a_leader_whose_sessions_keep_being_reset_gives_way_once() {
+    (0..4).into_par_iter().for_each(|seed| {
+        let changes = changes_of_leader(Resets::OfOneCoordinator, Duration::from_secs(120), seed).unwrap();
+        assert!(matches!(changes[..], [only] if only < Duration::from_secs(30)), "seed {seed}: {changes:?}");
+    });
+}
+
+#[test]
+fn the_lead_stops_going_round_if_the_sessions_of_every_leader_are_reset() {
+    let lasting = Duration::from_secs(600);
+    (0..2).into_par_iter().for_each(|seed| {
+        let changes = changes_of_leader(Resets::OfEveryCoordinator, lasting, seed).unwrap();
+        let late = changes.iter().filter(|&&after| after > lasting / 2).count();
+        assert!(late <= 6, "seed {seed}: {changes:?}");
+    });
 }

@@ -79,11 +79,13 @@ impl Cluster {
         }
     }
 
-    /// Whether this leader lacks nodes that work cannot do without, or cannot keep them, and another might.
+    /// Whether this leader cannot keep its nodes, and another might.
+    pub fn keeps_losing_sessions(&self) -> bool {
+        self.members.keeps_losing_sessions(&self.coordinators)
+    }
+
+    /// Whether this leader lacks nodes that work cannot do without, and another might have them.
     pub fn should_offer_lead(&self) -> bool {
-        if self.members.keeps_losing_sessions(&self.coordinators) {
-            return true;
-        }
         let mut snapshots = self.tables.snapshots.iter();
         self.members.suspects_own_links(&self.coordinators)
             && (self.members.too_few_machines().is_some()

@@ -90,11 +90,13 @@ impl Membership {
             || (hears_few && self.ring_changed_at <= then)
     }
 
-    /// Whether the sessions of most machines keep breaking. All that they have in common is this leader's link.
+    /// Whether the sessions of several machines keep breaking, and those are most of the ones that run. All that they have
+    /// in common is this leader's link.
     pub fn keeps_losing_sessions(&self, coordinators: &Coordinators) -> bool {
         let since = self.now.saturating_sub(self.patience());
-        coordinators.has_others()
-            && 2 * self.machines_where(|node| node.keeps_reconnecting(since)) > self.machines_where(|_| true)
+        let flapping = self.machines_where(|node| node.keeps_reconnecting(since));
+        let runs = |node: &Node| node.session.is_some() || node.failed_at.is_some_and(|at| at >= since);
+        coordinators.has_others() && flapping > 1 && 2 * flapping > self.machines_where(runs)
     }
 
     /// Notes any sign that this leader is the one that is cut off. It counts until a standby would have taken over.

@@ -208,6 +208,14 @@ impl State {
         open.into_iter().for_each(|id| self.reset(id));
     }
 
+    /// Breaks every connection between two hosts.
+    pub fn break_connections_between(&mut self, one: HostId, other: HostId) {
+        let open =
+            self.pipes.iter().filter(|(_, pipe)| (pipe.from, pipe.to) == (one, other) && !pipe.writer_gone);
+        let open: Vec<_> = open.map(|(&id, _)| id).collect();
+        open.into_iter().for_each(|id| self.reset(id));
+    }
+
     fn reset(&mut self, id: PipeId) {
         for id in [id, id ^ 1] {
             self.pipe(id).in_flight.clear();

@@ -126,22 +126,66 @@ fn a_leader_that_hears_no_standby_offers_the_lead_for_a_shard_and_its_successor_
 #[test]
 fn a_leader_offers_the_lead_if_the_sessions_of_most_machines_keep_breaking() {
     let offers = |flapping: usize, seconds_apart: u32, crash: Option<&str>| {
-        let mut rig = one_job_done(5);
-        let process = Process { id: "standby".into(), ..Process::default() };
-        rig.act(|cluster| cluster.hello(SessionId(1000), Hello::Standby(process)));
+        let mut rig = with_standby(5);
         (0..8).any(|_| {
             for node in 0..flapping {
                 rig.kill(node);
                 rig.greet(node, NodeHello { crash: crash.map(Into::into), ..rig.hello(node) });
             }
             rig.wait(seconds_apart);
-            rig.cluster.should_offer_lead()
+            rig.cluster.keeps_losing_sessions()
         })
     };
     assert!(offers(3, 1, None));
     assert!(!offers(2, 1, None));
     assert!(!offers(5, 20, None));
     assert!(!offers(5, 1, Some("it aborted")));
+}
+
+/// Its leader has a standby.
+fn with_standby(nodes: usize) -> Rig {
+    let mut rig = one_job_done(nodes);
+    let process = Process { id: "standby".into(), ..Process::default() };
+    rig.act(|cluster| cluster.hello(SessionId(1000), Hello::Standby(process)));
+    rig
+}
+
+#[test]
+fn machines_that_are_dead_do_not_keep_a_leader_whose_sessions_break_from_offering_the_lead() {
+    for (flapping, offers) in [(2, true), (1, false)] {
+        let mut rig = with_standby(5);
+        rig.kill(3);
+        rig.kill(4);
+        rig.wait(70);
+        for _ in 0..8 {
+            for node in 0..flapping {
+                rig.kill(node);
+                rig.start(node);
+            }
+            rig.wait(1);
+        }
+        assert_eq!(rig.cluster.keeps_losing_sessions(), offers);
+    }
+}
+
+#[test]
+fn a_leader_on_a_starved_host_keeps_the_lead_though_it_evicts_nodes_again_and_again() {
+    for at_once in 1..=5 {
+        let mut rig = with_standby(5);
+        for first in (0..=5 - at_once).cycle().take(20) {
+            let stalled = first..first + at_once;
+            rig.silent = stalled.clone();
+            while stalled
+                .clone()
+                .any(|node| rig.cluster.members.roster().node_of(rig.sessions[node]).is_some())
+            {
+                rig.wait(1);
+            }
+            rig.silent = 0..0;
+            stalled.for_each(|node| rig.start(node));
+            assert!(!rig.cluster.keeps_losing_sessions());
+        }
+    }
 }
 
 #[test]
