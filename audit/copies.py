@@ -4,10 +4,12 @@ import hashlib
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from itertools import chain
 from random import Random
 
 from .client import Client, until
+from .record import is_hostile
 
 SEARCHES_AT_ONCE = 8
 
@@ -21,6 +23,7 @@ class CopyFinder:
         self.retired: set[str] = set()
         """The URLs of nodes that have been drained."""
         self._machine_at: dict[str, str] = {}
+        self._named: set[str] = set()
 
     def learn_nodes(self, status: dict):
         known = self._machine_at | machines_by_url(status)
@@ -65,12 +68,19 @@ class CopyFinder:
 
     def name_output(self, job: dict) -> bool:
         """Records which objects on the disks a job's result is made of, if the leader will say."""
-        if manifest := self._manifest(job):
+        if job["name"] not in self._named and (manifest := self._manifest(job)):
             part = manifest["parts"][0]
             self.record.write(
                 "manifest", job=job["name"], output=object_of(part["output"]), ids=object_of(part["keys"])
             )
-        return bool(manifest)
+            self._named.add(job["name"])
+        return job["name"] in self._named
+
+    def name_outputs(self, jobs: list[dict]):
+        """Waits until every result has been named. Once it is removed, nothing says which copies were its."""
+        for job in jobs:
+            if job["state"] == "done" and not is_hostile(job):
+                until(f"the manifest of {job['name']}", partial(self.name_output, job))
 
     def _manifest(self, job: dict) -> dict | None:
         return self.client.ask(f"/v1/jobs/{job['id']}/result")

@@ -46,7 +46,7 @@ class Nemesis:
         dataset = self.workload.datasets[-1]
         batch = self.workload.draft(dataset.name, [{"algorithm": "cc"}])
         (job,) = self.workload.submit(batch, download=True)
-        until(f"the manifest of {job['name']}", lambda: self.workload.copies.name_output(job))
+        self.workload.copies.name_outputs([job])
         self.record.write("overwhelmed")
         for machine in (victims := self.cluster.machines[1:]):
             for node in machine.nodes:

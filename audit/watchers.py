@@ -33,11 +33,10 @@ class Watchers:
 
     def _name_outputs(self):
         """A result that is called lost is excused only by its own copies, so the checker needs its name."""
-        named = set()
         while not self._stopped.wait(0.15):
-            for job in [job for job in self._done if job["name"] not in named]:
-                if not self._stopped.is_set() and self.copies.name_output(job):
-                    named.add(job["name"])
+            for job in self._done:
+                if not self._stopped.is_set():
+                    self.copies.name_output(job)
 
     def _watch_status(self):
         while not self._stopped.wait(0.3):

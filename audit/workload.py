@@ -89,7 +89,8 @@ class Workload:
         with ThreadPoolExecutor(4) as pool:
             list(pool.map(self._read_again, itertools.chain(*self._kept)))
         self.client.run("graphs", final=True)
-        self.client.run("jobs", final=True)
+        jobs = self.client.run("jobs", final=True)
+        self.copies.name_outputs([] if error_kind(jobs) else jobs)
 
     def dataset(self, name: str) -> Dataset:
         return next(dataset for dataset in self.datasets if dataset.name == name)
@@ -127,6 +128,11 @@ class Workload:
 
     def look(self, batch: Batch) -> list[dict]:
         return self.client.run("jobs", "--batch", batch.id, key=batch.key)
+
+    def remove(self, batch: Batch, **about):
+        listing = self.client.insist("GET", f"/v1/batches/{batch.id}")
+        self.copies.name_outputs(listing.json()["jobs"] if listing.accepted else [])
+        return self.client.run("rm", "--batch", batch.id, key=batch.key, **about)
 
     def await_newer_checkpoints(self, batch: Batch) -> list[dict]:
         first = self.look(batch)
@@ -173,7 +179,7 @@ class Workload:
                 kept.append(batch)
             if len(kept) > (1 if habit == self._run_night else BATCHES_KEPT):
                 self._read_again(oldest := kept.popleft())
-                self.client.run("rm", "--batch", oldest.id, key=oldest.key)
+                self.remove(oldest)
 
     def _draw_dataset(self, random: Random) -> Dataset:
         return random.choices(self.datasets, [dataset.weight for dataset in self.datasets])[0]
@@ -278,10 +284,10 @@ class Workload:
         job |= {"uses": {"y": jobs[0]}, "where": "y.id IS NOT NULL"}
         batch = self.draft(graph, [job], self.draw_flags(random))
         self.submit(batch)
-        is_refused = error_kind(self.client.run("rm", "--batch", earlier.id, key=earlier.key, in_use=True))
+        is_refused = error_kind(self.remove(earlier, in_use=True))
         self.see_through(batch, random)
         if is_refused:
-            self.client.run("rm", "--batch", earlier.id, key=earlier.key)
+            self.remove(earlier)
         return batch
 
     def _export(self, random: Random) -> Batch:
@@ -326,7 +332,7 @@ class Workload:
             return used
         self._await_beside_endless_job(batch, 0, random)
         self.client.run("cancel", listed[3]["id"], job=listed[3]["name"])
-        self.client.run("rm", "--batch", used.id, key=used.key)
+        self.remove(used)
         self._await_beside_endless_job(batch, 1, random)
         self.client.run("cancel", listed[4]["id"], job=listed[4]["name"])
         return self.see_through(batch, random)
