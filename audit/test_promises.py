@@ -202,6 +202,11 @@ FAILED = seen(state="failed", error="too few machines")
             [event("companions", job=job())],
             [event("companions", job=job(state="running", superstep=3001))],
         ),
+        (
+            isolation.everybody_gets_a_turn,
+            [event("turn", what="b0-0", waited=60)],
+            [event("turn", what="b0-0", waited=100)],
+        ),
         (isolation.the_operator_can_stop_a_load, [], [event("load begun", graph="g", hidden=True)]),
         (isolation.memory_stays_within_its_limit, [peak("node", 64)], [peak("node", 65)]),
         (isolation.memory_stays_within_its_limit, [peak("coordinator", 65)], [peak("coordinator", 2500)]),

@@ -32,6 +32,7 @@ PROMISES = [
     groups.no_sound_machine_is_called_slow,
     isolation.nobody_touches_what_is_not_theirs,
     isolation.no_job_waits_for_those_that_share_its_pass,
+    isolation.everybody_gets_a_turn,
     isolation.an_attack_deposes_no_leader_and_evicts_no_node,
     isolation.the_operator_can_stop_a_load,
     isolation.memory_stays_within_its_limit,

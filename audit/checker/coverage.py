@@ -88,6 +88,7 @@ def coverage(history: History) -> dict:
         "parts looked for after a power loss": len(history.all("survivors")),
         "checkpoints resumed after a power loss": len(history.all("resumed")),
         "absurd requests, by answer": Counter(str(abuse["status"]) for abuse in history.all("abuse")),
+        "seconds that each turn was waited for": [round(turn["waited"], 1) for turn in history.all("turn")],
         "trespasses": len(history.all("trespass")),
         "keys and folders reused": len(history.all("reused key", "reused folder")),
         "strangers' connections": sum(siege["connections"] for siege in history.all("siege")),

@@ -8,6 +8,8 @@ COORDINATOR_BYTES = 2**30
 """A coordinator has no `--memory`. The honest users' whole workload takes a small part of this."""
 AFTERMATH_SECONDS = 8
 """How long after a machine's fault a timeout that began during it can still expire."""
+TURN_SECONDS = 60 + 30
+"""The minute that is promised, and time to save a checkpoint and to build a layout of graphs so small."""
 
 
 def nobody_touches_what_is_not_theirs(history: History):
@@ -21,6 +23,14 @@ def no_job_waits_for_those_that_share_its_pass(history: History):
         job = look["job"]
         if job["state"] not in ENDED:
             yield f"{job['name']} is {job['state']} at superstep {job['superstep']}, beside an endless job"
+
+
+def everybody_gets_a_turn(history: History):
+    """A user with nothing running, and an export, beside whatever others run. No machine fails meanwhile."""
+    for turn in history.all("turn"):
+        if turn["waited"] > TURN_SECONDS:
+            host = history.host_between(turn["end"] - turn["waited"], turn["end"])
+            yield f"{turn['what']} waited for {turn['waited']:.0f} s; {host}"
 
 
 def an_attack_deposes_no_leader_and_evicts_no_node(history: History):

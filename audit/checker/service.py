@@ -5,7 +5,7 @@ from ..inputs import UNKNOWN_VERTEX
 from .history import ENDED, History, jobs_in
 
 COMMANDS = ["load", "submit", "result", "jobs", "graphs", "cancel", "rerun", "rm", "drain", "export"]
-BAD_DISKS = {"fill_disk", "rot", "make_disk_read_only"}
+BAD_DISKS = {"fill_disk", "fill_disk_and_kill_leader", "rot", "make_disk_read_only"}
 FIRST_CONTACT = "cannot reach the cluster"
 """What a command says if no coordinator has answered it at all. It has then asked for nothing."""
 

@@ -15,6 +15,8 @@ from . import (
     links,
     loads,
     memory,
+    neighbours,
+    pairs,
     power,
     processes,
     slow,
@@ -61,7 +63,7 @@ FAMILIES = {
         Fault(power.lose_all_power, ALONE, Scope.EVERY_MACHINE),
     ],
     "sick_disks": [
-        Fault(disks.hang_disk, Trait.NEEDS_WHOLE_CLUSTER | Trait.ALONE),
+        Fault(disks.hang_disk, LINGERS | Trait.ALONE),
         Fault(disks.hide_disk, Trait.NEEDS_WHOLE_CLUSTER | Trait.ALONE),
     ],
     "failing_disks": [
@@ -82,6 +84,10 @@ FAMILIES = {
         Fault(processes.crash_loop, LINGERS),
         Fault(slow.stutter, LINGERS),
         Fault(changes.fail_during_drain, LINGERS | Trait.ALONE),
+    ],
+    "pairs": [
+        Fault(pairs.kill_and_cut, LINGERS | Trait.ALONE),
+        Fault(pairs.fill_disk_and_kill_leader, LINGERS | Trait.ALONE),
     ],
     "clocks": [
         Fault(clocks.step_clock, LINGERS),
@@ -142,6 +148,20 @@ FAMILIES = {
         Fault(hostile.touch_what_is_anothers, Trait.NEEDS_WHOLE_CLUSTER, Scope.NO_MACHINE),
         Fault(hostile.reuse_keys, Trait.NEEDS_WHOLE_CLUSTER, Scope.NO_MACHINE),
         Fault(hostile.reuse_download_folder, Trait.NEEDS_WHOLE_CLUSTER, Scope.NO_MACHINE),
+    ],
+    "mistakes": [
+        Fault(neighbours.filters_at_the_limit, Trait.NEEDS_WHOLE_CLUSTER, Scope.NO_MACHINE),
+        Fault(neighbours.wide_row_queries, Trait.NEEDS_WHOLE_CLUSTER, Scope.NO_MACHINE),
+        Fault(neighbours.forge_owner, Trait.NEEDS_WHOLE_CLUSTER, Scope.NO_MACHINE),
+    ],
+    "waits": [
+        Fault(neighbours.endless_riders, Trait.NEEDS_WHOLE_CLUSTER | Trait.ALONE, Scope.NO_MACHINE),
+        Fault(neighbours.stacked_groups, Trait.NEEDS_WHOLE_CLUSTER | Trait.ALONE, Scope.NO_MACHINE),
+    ],
+    "costs": [
+        Fault(neighbours.split_many_sources, Trait.NEEDS_WHOLE_CLUSTER, Scope.NO_MACHINE),
+        Fault(neighbours.wide_searches_ahead, Trait.NEEDS_WHOLE_CLUSTER, Scope.NO_MACHINE),
+        Fault(neighbours.swollen_footer, Trait.NEEDS_WHOLE_CLUSTER, Scope.NO_MACHINE),
     ],
     "stranger": [
         Fault(stranger.idle_connections, scope=Scope.NO_MACHINE),

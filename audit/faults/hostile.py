@@ -6,6 +6,7 @@ Phantom may accept an absurd request or refuse it. What the checker demands is t
 import json
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from pathlib import Path
 
 from ..client import Answer, until
 from ..record import HOSTILE
@@ -49,6 +50,12 @@ class Attacker:
         body = f'{{"key": "{key}", "graph": "{graph or self.graph}", {options}"jobs": [{",".join(lines)}]}}'
         return self.send(what, "/v1/batches", body.encode())
 
+    def insist_on(self, lines: list[str], graph: str | None = None) -> list[dict]:
+        """Submits ordinary jobs, which must be accepted, and returns them as they are listed."""
+        jobs = [json.loads(line) for line in lines]
+        body = {"key": self.workload.new_name("key"), "graph": graph or self.graph, "jobs": jobs}
+        return self.client.insist("POST", "/v1/batches", body).json()["jobs"]
+
     def send(self, what: str, path: str, body) -> Answer | None:
         answer = self.client.try_leader("POST", path, body)
         self.record.write("abuse", what=what, status=answer and answer.status, said=answer and answer.said)
@@ -59,14 +66,21 @@ class Attacker:
         answer = self.client.insist(method, path, body)
         self.record.write("trespass", what=what, status=answer.status, said=answer.said)
 
-    def load(self, key: str, graph: str, edges: int) -> Answer:
+    def load(self, key: str, graph: str, edges: int, **model) -> Answer:
         """Returns when the load has ended."""
+        return self._follow("/v1/graphs", load_request(key, graph, edges, **model), "loading")
 
+    def export(self, job: int, folder: Path) -> Answer:
+        """Returns when the export has ended."""
+        request = {"key": self.workload.new_name("key"), "jobs": [job], "to": str(folder)}
+        return self._follow("/v1/exports", request, "running")
+
+    def _follow(self, path: str, request: dict, unfinished: str) -> Answer:
         def ended():
-            answer = self.client.insist("POST", "/v1/graphs?wait=5", load_request(key, graph, edges))
-            return not (answer.accepted and answer.json()["state"] == "loading") and answer
+            answer = self.client.insist("POST", f"{path}?wait=5", request)
+            return not (answer.accepted and answer.json()["state"] == unfinished) and answer
 
-        return until(f"{self.name}'s load of {graph}", ended)
+        return until(f"{self.name}'s {request['key']} at {path}", ended)
 
     def jobs(self) -> list[dict]:
         return self.client.insist("GET", "/v1/jobs").json()

@@ -40,6 +40,9 @@ class Cluster:
         (record.folder / "logs").mkdir()
         # Downloads are synced, which on the host's own disk would make them wait for whatever else it writes.
         MemoryDisk(record.folder / "downloads")
+        self.shared = record.folder / "downloads" / "shared"
+        """The root from which users may load, and to which they may export."""
+        self.shared.mkdir()
         self.machines = [self._machine(number) for number in range(len(settings.nodes_by_machine))]
         self.heads = self.machines[:COORDINATORS]
         """The machines that also have a coordinator and a member of etcd."""
@@ -145,6 +148,7 @@ class Cluster:
     def _coordinator(self, head: Machine) -> Process:
         coordinator = self._phantom(head, "coordinator", f"{head.name}-c", head.system.path, [7401, 7400])
         coordinator.argv += ["--etcd", client_urls(self.heads)]
+        coordinator.argv += ["--load-root", self.shared, "--export-root", self.shared]
         coordinator.argv += ["--restless"] if self.settings.is_restless else []
         return coordinator
 
