@@ -62,6 +62,6 @@ pub use output::Sink;
 pub use phantom_bsp::Error;
 pub use pipeline::load_topology;
 pub use properties::{NumberedRows, PropertyLoad, StoredProperties};
-pub use saved::Saved;
+pub use saved::{EDGES_READ, Saved};
 pub use source::Source;
 pub use summary::{ShardSummary, Summary};

@@ -12,6 +12,9 @@ use crate::edges::Edges;
 use crate::loader::Loader;
 use crate::placement::backup::Backup;
 
+/// A load's progress when it has read its edges. Next to nothing is saved of what comes after.
+pub const EDGES_READ: f64 = 0.4;
+
 /// One node's saved work for one load. Clones are the same work, and one attempt at a time has it.
 #[derive(Clone, Default)]
 pub struct Saved {

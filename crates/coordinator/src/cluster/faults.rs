@@ -24,6 +24,12 @@ impl Cluster {
                 warn!(%run, reason, "a load is tried again, with all its columns together");
                 self.runs.stop(run, self.members.roster(), &mut self.cx);
             }
+            (Work::Load(key), _)
+                if self.loads.get_mut(key).ask_for_all_memory(fault, attempt.has_run_alone) =>
+            {
+                warn!(%run, %fault, "a load did not fit in a part of the memory, and is tried again with all of it");
+                self.runs.stop(run, self.members.roster(), &mut self.cx);
+            }
             (&Work::Layout(snapshot), Fault::OutOfMemory(_) | Fault::NoRoom(_)) if !group.spans_ring() => {
                 self.enlarge_groups(run, snapshot);
             }

@@ -20,6 +20,8 @@ use crate::work::{Load, Pass};
 /// That of an export, a load, and a user who has nothing running, however often they have waited before.
 /// With a [`TURN`] it is well under a minute.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// What is promised, apart from the time to save.
+const MINUTE: Duration = Duration::from_secs(60);
 /// That of an interrupted pass whose users all have another running.
 const PATIENCE_OF_A_FURTHER_PASS: Duration = Duration::from_secs(5 * 60);
 /// That of the oldest job of a user who has a pass.
@@ -69,6 +71,11 @@ impl Age {
     /// Whether it is promised a turn within a minute.
     pub fn is_promised(&self) -> bool {
         self.patience == PATIENCE
+    }
+
+    /// Whether it waits for a first turn, and would have that in time if room were made now, after a `save`.
+    pub fn is_at_stake(&self, save: Duration) -> bool {
+        self.is_first && self.waited <= MINUTE + save
     }
 
     fn urgency(&self) -> Duration {
@@ -172,6 +179,12 @@ impl Ages {
 
     pub fn note_backfill(&mut self, waiter: &Waiter, now: Duration) {
         self.waiters.entry(waiter.clone()).and_modify(|age| _ = age.backfilled_since.get_or_insert(now));
+    }
+
+    /// Notes that a claim is being served. What starts for it is no backfill to those that are not more urgent.
+    pub fn note_precedence(&mut self, served: &Age) {
+        let behind = self.waiters.values_mut().filter(|age| age.urgency() <= served.urgency());
+        behind.for_each(|age| age.backfilled_since = None);
     }
 
     /// Ends the waits of all that a decision starts.

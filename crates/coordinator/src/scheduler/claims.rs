@@ -11,6 +11,7 @@ use super::ages::{Age, Waiter};
 use super::decision::{Candidate, Decision, Obstacle, Wait};
 use super::suspension::{Pressure, SHORTEST_TURN, Step, TURN};
 use super::{Next, Outlooks, Round, Scheduler};
+use crate::runs::Work;
 use crate::view::View;
 
 /// Further turns are given so seldom that saving for them takes about this small a part of the time.
@@ -28,6 +29,8 @@ pub struct Claims {
     pub first: Option<Candidate>,
     /// Whether an export must have a claim of its own to start.
     pub holds_exports: bool,
+    /// Whether the latest round has let other work past a claim.
+    pub is_backfilling: bool,
     /// Until then nothing is suspended to give anything a further turn.
     paused_until: Duration,
 }
@@ -41,10 +44,12 @@ impl Scheduler {
         let mut outlooks = Outlooks::new();
         for (position, (waiter, age)) in claims.iter().enumerate() {
             let candidate = &age.candidate;
+            let later = &claims[position + 1..];
             let outcome = self.consider(view, candidate, true, &mut outlooks);
             let obstacle = match round.settle(view, candidate, true, outcome) {
                 Ok(decision) => {
                     self.note_claimed(view, &decision, age);
+                    self.ages.note_precedence(age);
                     return Next::End(Some(decision));
                 }
                 Err(obstacle) => obstacle,
@@ -54,7 +59,6 @@ impl Scheduler {
                 Obstacle::Building if age.has_made_room => self.hold_for(candidate),
                 Obstacle::Own(Wait { reason, need: Some(need) })
                 | Obstacle::Snapshot(Wait { reason, need: Some(need) }) => {
-                    let later = &claims[position + 1..];
                     let pressure = pressure(age, later, self.suspensions.latest_save);
                     let victims = self.suspensions.victims(view, &need, pressure);
                     if victims.is_empty() {
@@ -70,6 +74,7 @@ impl Scheduler {
                         }
                         Step::Hold => None,
                         Step::Backfill => {
+                            self.claims.is_backfilling = true;
                             self.ages.note_backfill(waiter, view.cx.now());
                             round.claims.insert(waiter.clone());
                             continue;
@@ -91,6 +96,18 @@ impl Scheduler {
         if self.claims.first.is_some() { Next::End(None) } else { Next::Candidate }
     }
 
+    /// Whether work must not be let past a claim, because it could not be stopped again when that claim's room is there.
+    pub(super) fn would_outstay(&self, candidate: &Candidate) -> bool {
+        let work = match candidate {
+            _ if !self.claims.is_backfilling => return false,
+            Candidate::Job(_) => return false,
+            Candidate::Pass(id) => Work::Pass(*id),
+            Candidate::Load(key) => Work::Load(key.clone()),
+            Candidate::Export(key) => Work::Export(key.clone()),
+        };
+        self.suspensions.needs_a_long_turn(&work)
+    }
+
     fn may_claim(&self, view: View, age: &Age) -> bool {
         let is_next_in_its_batch = match age.candidate {
             Candidate::Job(id) => self.queued(view, id).is_some_and(|job| {
@@ -109,10 +126,14 @@ impl Scheduler {
     }
 
     fn note_claimed(&mut self, view: View, decision: &Decision, age: &Age) {
-        if matches!(decision, Decision::StartPass(..) | Decision::ResumePass(..))
-            && !age.is_first
-            && age.has_made_room
-        {
+        let begins_a_turn = matches!(
+            decision,
+            Decision::StartPass(..)
+                | Decision::ResumePass(..)
+                | Decision::StartLoad { .. }
+                | Decision::StartExport { .. }
+        );
+        if begins_a_turn && !age.is_first && age.has_made_room {
             let pause = pause(self.suspensions.latest_save, self.ages.count_returning());
             self.claims.paused_until = view.cx.now() + pause;
         }
@@ -135,13 +156,15 @@ impl Scheduler {
 /// How hard a claim presses, if it and each of the `later` ones is to have its turn in time. Each turn ends with a `save`.
 fn pressure(age: &Age, later: &[(Waiter, Age)], save: Duration) -> Pressure {
     let turns = later.iter().zip(1..).map(|((_, age), turns_before_it)| age.slack() / turns_before_it);
-    let turn = turns.min().map_or(TURN, |turn| turn.saturating_sub(save)).clamp(SHORTEST_TURN, TURN);
+    // What is slow to save is slow to restore too, and would get little done in the usual turn.
+    let longest = (save * TIMES_THE_SAVE).clamp(TURN, LONGEST_PAUSE);
+    let turn = turns.min().map_or(longest, |turn| turn.saturating_sub(save)).clamp(SHORTEST_TURN, longest);
     let is_late = age.slack().is_zero();
     let turn = if is_late && age.is_promised() { SHORTEST_TURN } else { turn };
     Pressure {
         turn,
         is_late: is_late || turn == SHORTEST_TURN,
-        is_first: age.is_first,
+        is_for_newcomer: is_late && age.is_at_stake(save),
         backfilled_since: age.backfilled_since,
     }
 }

@@ -107,8 +107,8 @@ pub fn make_room(
     let snapshots: BTreeSet<_> = idle.iter().map(|layout| layout.snapshot).collect();
     match idle.first() {
         Some(oldest)
-            if snapshots.len() > IDLE_SNAPSHOTS
-                || (!is_free && reclaimable(view, nodes, spared) >= bytes) =>
+            if (!is_free || snapshots.len() > IDLE_SNAPSHOTS)
+                && reclaimable(view, nodes, spared) >= bytes =>
         {
             Err(Decision::DropLayout(oldest.id))
         }

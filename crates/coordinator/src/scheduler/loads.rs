@@ -2,7 +2,7 @@
 //!
 //! A load spills what does not fit, so it waits for at most half of the memory. Users' loads take no more than
 //! that, and neither does one that has been suspended. Users' loads run side by side only by a claim, so that they seldom
-//! shut jobs out.
+//! shut jobs out. Only one that has not fitted in its part waits for all of it.
 
 use phantom_api::{ErrorKind, JobId};
 
@@ -39,7 +39,8 @@ pub fn start(view: View, load: &Load, has_claim: bool) -> Result<Decision, Verdi
 
     let nodes = members.ring().nodes();
     let ample = sizing::ample_for_load(&load.source, nodes.len());
-    let least = ample.min(memory::budget(nodes, members.roster()) / 2);
+    let budget = memory::budget(nodes, members.roster());
+    let least = ample.min(if load.needs_all_memory { budget } else { budget / 2 });
     let most = if load.user.is_some() || load.was_suspended { least } else { ample };
     let bytes = layouts::reclaimable(view, nodes, None).clamp(least, most);
     if !layouts::make_room(view, nodes, bytes, None)? {

@@ -69,6 +69,7 @@ use self::reservation::{Reservation, Ruling};
 pub use self::round::Round;
 use self::suspension::Suspensions;
 use crate::effort::Demand;
+use crate::ids::ExportKey;
 use crate::runs::{Attempt, Work};
 use crate::tables::records::{BatchRecord, JobRecord};
 use crate::view::View;
@@ -172,6 +173,7 @@ impl Scheduler {
             self.ages.review(view, &self.queue);
             self.ages.hurry(view, self.suspensions.latest_save);
             self.claims.holds_exports = false;
+            self.claims.is_backfilling = false;
         }
         if self.reservation.as_ref().is_some_and(|reservation| !self.is_waiting(view, &reservation.holder)) {
             self.reservation = None;
@@ -188,9 +190,9 @@ impl Scheduler {
             .or_else(|| slots::has_no_express(view).then(|| self.start_express(view))?)
     }
 
-    /// Whether exports must leave the memory that is free to work that has a claim.
-    pub fn holds_exports(&self) -> bool {
-        self.claims.holds_exports
+    /// Whether an export must leave the memory that is free to work that has a claim.
+    pub fn holds_export(&self, key: &ExportKey) -> bool {
+        self.claims.holds_exports || self.would_outstay(&Candidate::Export(key.clone()))
     }
 
     fn start_express(&mut self, view: View) -> Option<Decision> {
@@ -296,6 +298,12 @@ impl Scheduler {
         has_claim: bool,
         outlooks: &mut Outlooks,
     ) -> Result<Decision, Verdict> {
+        if self.would_outstay(candidate) {
+            return Err(Obstacle::Own(Wait::for_time(
+                "it needs a long turn, after work that has waited longer",
+            ))
+            .into());
+        }
         match candidate {
             Candidate::Load(key) => return loads::start(view, &view.loads[key], has_claim),
             Candidate::Export(key) => return exports::start(view, key),

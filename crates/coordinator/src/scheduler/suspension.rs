@@ -14,7 +14,7 @@ use phantom_protocol::RunId;
 use super::decision::{Decision, Need};
 use super::turns::Turns;
 use super::victims::{self, Reluctance};
-use crate::runs::Attempt;
+use crate::runs::{Attempt, Work};
 use crate::view::View;
 
 /// How long an attempt runs before it may be suspended, unless many wait.
@@ -29,6 +29,8 @@ const LAPSE: Duration = Duration::from_secs(5);
 const TIME_TO_ANSWER: Duration = Duration::from_secs(8);
 /// A pass that has not saved by then is stopped whatever it shows, unless it is protected.
 const TIME_TO_SAVE: Duration = Duration::from_secs(2 * 60);
+/// The members agree on a checkpoint at a barrier, and the engine may put it off for a few more.
+const SUPERSTEPS_TO_SAVE: u64 = 4;
 /// Cores that work for less than this share of the time compute no superstep.
 const IDLE: f64 = 0.02;
 
@@ -39,15 +41,16 @@ pub struct Pressure {
     pub turn: Duration,
     /// Whether it, or a claim behind it, can wait no longer.
     pub is_late: bool,
-    /// Whether it waits for a first turn.
-    pub is_first: bool,
+    /// Whether this is the last moment to give it its first turn in time. Nothing else is worth another's unsaved work.
+    pub is_for_newcomer: bool,
     /// Since when other work has been let past it, which is therefore never a reason to let more past.
     pub backfilled_since: Option<Duration>,
 }
 
 impl Pressure {
     /// That of work which has no claim.
-    pub const GENTLE: Self = Self { turn: TURN, is_late: false, is_first: false, backfilled_since: None };
+    pub const GENTLE: Self =
+        Self { turn: TURN, is_late: false, is_for_newcomer: false, backfilled_since: None };
 
     fn precedes_backfill(self, attempt: &Attempt) -> bool {
         self.backfilled_since.is_none_or(|since| attempt.started_at < since)
@@ -110,7 +113,8 @@ impl Suspensions {
         // The slow ones go first, and loads last of those, so that nothing is stopped long before its room can be used.
         if !passes.is_empty() || others.iter().any(|attempt| !self.must_stop(view, attempt, pressure)) {
             let is_waited_for = |attempt: &&Attempt| {
-                pressure.precedes_backfill(attempt) && !self.must_stop(view, attempt, pressure)
+                self.is_protected(view, attempt, pressure)
+                    || (pressure.precedes_backfill(attempt) && !self.must_stop(view, attempt, pressure))
             };
             let wait = if slow.iter().any(is_waited_for) { Step::Backfill } else { Step::Hold };
             return passes.iter().find_map(|pass| self.suspend(view, pass, pressure)).map_or(wait, Step::Do);
@@ -145,7 +149,7 @@ impl Suspensions {
         if self.has_saved(view, attempt) {
             self.latest_save = self.saving_for(view, attempt);
         } else if self.must_stop(view, attempt, pressure) {
-            self.turns.note_stop(view, attempt, pressure.is_first);
+            self.turns.note_stop(view, attempt, pressure.is_for_newcomer);
         } else {
             return self.ask(view, attempt);
         }
@@ -183,27 +187,42 @@ impl Suspensions {
     fn must_stop(&self, view: View, attempt: &Attempt, pressure: Pressure) -> bool {
         let is_out_of_time = match attempt.pass() {
             Some(_) if self.saving_for(view, attempt) >= TIME_TO_SAVE => true,
-            Some(_) => pressure.is_late && self.is_slow(view, attempt) && !self.is_on_its_way(view, attempt),
+            Some(_) => {
+                pressure.is_late
+                    && self.is_slow(view, attempt)
+                    && !self.is_on_its_way(view, attempt, pressure)
+            }
             None => pressure.is_late && !pressure.leaves_its_turn(view, attempt),
         };
         is_out_of_time && !self.is_protected(view, attempt, pressure)
     }
 
-    /// Whether a pass stores a checkpoint or its outputs, or computes the superstep after which it can save others.
-    fn is_on_its_way(&self, view: View, attempt: &Attempt) -> bool {
+    /// Whether a pass stores a checkpoint or its outputs, or computes the few supersteps after which it can. The first
+    /// superstep of a turn is given up for a newcomer, but only once: from then on it is known to be the time to save.
+    fn is_on_its_way(&self, view: View, attempt: &Attempt, pressure: Pressure) -> bool {
         let Some((id, progress)) = attempt.pass() else { return false };
         let record = &view.passes[id].record;
         let saved = record.checkpoint.map_or(0, |checkpoint| checkpoint.number);
-        let is_in_one_superstep =
-            self.requests.get(&attempt.run).is_some_and(|request| request.reached == progress.reached);
-        let is_in_long_superstep = is_in_one_superstep && progress.reached > saved && progress.busy >= IDLE;
+        let is_due_soon = self
+            .requests
+            .get(&attempt.run)
+            .is_some_and(|request| progress.reached <= request.reached + SUPERSTEPS_TO_SAVE);
+        let is_worth_saving = progress.reached > saved
+            || !pressure.is_for_newcomer
+            || self.turns.has_lost_a_turn(&attempt.work);
+        let is_in_long_superstep = is_due_soon && is_worth_saving && progress.busy >= IDLE;
         // Nothing that is stored on a preview counts until its load has ended.
         view.loads.previewed_as(record.snapshot).is_none()
             && (!progress.is_computing || progress.saving > saved || is_in_long_superstep)
     }
 
     fn is_protected(&self, view: View, attempt: &Attempt, pressure: Pressure) -> bool {
-        pressure.precedes_backfill(attempt) && self.turns.protects(view, attempt, pressure.is_first)
+        self.turns.protects(view, attempt, pressure.is_for_newcomer)
+    }
+
+    /// Whether an attempt at this work would be protected for a while.
+    pub fn needs_a_long_turn(&self, work: &Work) -> bool {
+        self.turns.has_lost_a_turn(work)
     }
 
     fn is_slow(&self, view: View, attempt: &Attempt) -> bool {

@@ -2,10 +2,12 @@
 //!
 //! Work that saves something in each turn ends however short its turns are. Any other ends only in a turn that is long
 //! enough. So a *fruitless* turn, and nothing else, earns work a turn of twice the length, in which it is *protected*
-//! until it has saved.
+//! until it has saved. The operator's load, which the night waits for, is then protected until it ends.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
+
+use phantom_ingest::EDGES_READ;
 
 use crate::runs::{Attempt, Progress, Work};
 use crate::view::View;
@@ -14,6 +16,8 @@ use crate::view::View;
 const FIRST_STEP: Duration = Duration::from_secs(2 * 60);
 /// So many times work is stopped for somebody's first turn, protected or not.
 const STOPS_FOR_NEWCOMERS: u32 = 3;
+/// It is not stopped for that again once it has lost so much.
+const LOSS_FOR_NEWCOMERS: Duration = Duration::from_secs(2 * 60);
 
 #[derive(Default)]
 pub struct Turns(BTreeMap<Work, History>);
@@ -22,8 +26,9 @@ pub struct Turns(BTreeMap<Work, History>);
 struct History {
     /// For how long from its start an attempt is protected.
     protection: Duration,
-    /// How many of its fruitless turns were ended for somebody's first.
+    /// How many of its fruitless turns were ended for somebody's first, and how long those were together.
     stops_for_newcomers: u32,
+    loss_for_newcomers: Duration,
     /// The most of a load that any attempt has done.
     furthest: f64,
 }
@@ -32,29 +37,44 @@ impl Turns {
     /// Whether an attempt goes on until it has saved, although a claim is late for its first turn or for a further one.
     pub fn protects(&self, view: View, attempt: &Attempt, is_for_newcomer: bool) -> bool {
         self.0.get(&attempt.work).is_some_and(|history| {
-            view.cx.now() < attempt.started_at + history.protection
-                && (!is_for_newcomer || history.stops_for_newcomers >= STOPS_FOR_NEWCOMERS)
+            let has_given_enough = history.stops_for_newcomers >= STOPS_FOR_NEWCOMERS
+                || history.loss_for_newcomers >= LOSS_FOR_NEWCOMERS;
+            view.cx.now() - attempt.started_at < history.protection
+                && (!is_for_newcomer || has_given_enough)
                 && !has_staged(view, attempt)
         })
+    }
+
+    /// Whether an earlier attempt at this work was fruitless.
+    pub fn has_lost_a_turn(&self, work: &Work) -> bool {
+        self.0.get(work).is_some_and(|history| !history.protection.is_zero())
     }
 
     /// Notes that an attempt is stopped, and not because it has saved a checkpoint.
     pub fn note_stop(&mut self, view: View, attempt: &Attempt, is_for_newcomer: bool) {
         self.0.retain(|work, _| is_open(view, work));
         let history = self.0.entry(attempt.work.clone()).or_default();
-        let is_fruitful = match &attempt.progress {
-            // What a load has read is kept. Once it has been stopped in a later step, it must get through all in one turn.
-            Progress::Load(load) => {
+        let load = if let Work::Load(key) = &attempt.work { view.loads.get(key) } else { None };
+        let is_fruitful = match (&attempt.progress, load) {
+            // Only the edges that a load has read are kept, and only with integer ids. It must get through the rest in one turn.
+            (Progress::Load(progress), Some(load)) => {
                 let furthest = history.furthest;
-                history.furthest = furthest.max(load.fraction);
-                load.fraction > furthest && history.protection.is_zero()
+                history.furthest = furthest.max(progress.fraction);
+                progress.fraction > furthest && progress.fraction < EDGES_READ && !load.source.has_text_ids()
             }
             _ => has_staged(view, attempt),
         };
-        if !is_fruitful {
-            let length = (view.cx.now() - attempt.started_at).min(history.protection.max(FIRST_STEP));
-            history.protection = history.protection.max(2 * length);
-            history.stops_for_newcomers += u32::from(is_for_newcomer);
+        if is_fruitful {
+            return;
+        }
+        let length = view.cx.now() - attempt.started_at;
+        history.protection = match load {
+            Some(load) if load.user.is_none() => Duration::MAX,
+            _ => history.protection.max(2 * length.min(history.protection.max(FIRST_STEP))),
+        };
+        if is_for_newcomer {
+            history.stops_for_newcomers += 1;
+            history.loss_for_newcomers += length;
         }
     }
 }

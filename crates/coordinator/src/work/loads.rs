@@ -12,7 +12,7 @@ use phantom_api::{Error, Graph, JobId, Property};
 use phantom_format::columns::Field;
 use phantom_ingest::{Source, Summary};
 use phantom_layout::Mirroring;
-use phantom_protocol::{Awaited, Event, RunId, ShardSize, Snapshot, Term};
+use phantom_protocol::{Awaited, Event, Fault, RunId, ShardSize, Snapshot, Term};
 
 use crate::fingerprint::Fingerprint;
 use crate::ids::{LoadKey, NodeId};
@@ -47,6 +47,8 @@ pub struct Load {
     pub preview: Option<Preview>,
     /// Whether an attempt at it has been stopped to make room for other work.
     pub was_suspended: bool,
+    /// Whether one has not fitted in a part of the memory.
+    pub needs_all_memory: bool,
 }
 
 /// The snapshot of an attempt that has stored its topology, while jobs run on it ahead of its commit.
@@ -107,6 +109,7 @@ impl Load {
             named_columns: BTreeMap::new(),
             preview: None,
             was_suspended: false,
+            needs_all_memory: false,
         }
     }
 
@@ -123,6 +126,19 @@ impl Load {
         self.source = Arc::new(source);
         self.division = None;
         true
+    }
+
+    /// Has it wait for all the memory from now on, if an attempt may have met this fault only because of other work.
+    /// Returns false if that changes nothing.
+    pub fn ask_for_all_memory(&mut self, fault: &Fault, has_run_alone: bool) -> bool {
+        let has_given_up_memory = self.user.is_none() && (self.was_suspended || !has_run_alone);
+        let may_help = match fault {
+            // Every load lays its graph out in as much memory as that takes, whatever it was granted.
+            Fault::OutOfMemory(_) => has_given_up_memory || !has_run_alone,
+            Fault::NoRoom(_) => has_given_up_memory,
+            _ => false,
+        };
+        may_help && !std::mem::replace(&mut self.needs_all_memory, true)
     }
 
     /// Enough of the snapshot to check jobs against. Its one shard has about the most vertices that the input can name.

@@ -13,10 +13,11 @@ use super::{Edges, Ends, Section, batch_size};
 use crate::key_table::KeyTable;
 use crate::loader::{Loader, Rounds};
 use crate::reader;
+use crate::saved::EDGES_READ;
 use crate::source::{Columns, Table};
 use crate::string_ids::StringIds;
 
-const PROGRESS: Range<f64> = 0.2..0.4;
+const PROGRESS: Range<f64> = 0.2..EDGES_READ;
 
 /// So many keys and their counts fit in one of the exchange's batches.
 const GHOSTS_A_FRAME: usize = 2560;

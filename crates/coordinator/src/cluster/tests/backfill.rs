@@ -144,6 +144,8 @@ fn a_job_that_fits_once_a_node_has_returned_waits_for_the_next_layout() {
     rig.shrink();
     rig.submit(vec![large("b")]);
     rig.grow();
+    // The search is in a long superstep, so it is waited for.
+    rig.tell(0, Report::Run(rig.pass().0, Event::Reached(1)));
     rig.wait(100);
     assert_eq!((rig.running(), rig.job(2).state), (vec![1], JobState::Queued));
     rig.finish();

@@ -110,6 +110,10 @@ impl Crowd {
             _ => return,
         };
         visits.push((Visit::Errand(errand), now));
+        let name = working.errands[errand].name.clone();
+        if name.starts_with("load") && random.random() {
+            working.submit(&name, vec![(small(0, "early"), 5), (large(0, "early"), 20)], 0);
+        }
     }
 
     /// Forgets the visits that have had their turn, and fails if another has waited too long.
@@ -174,21 +178,61 @@ impl Crowd {
 }
 
 /// `SEEDS` says how many seeds to try, and `FIRST_SEED` from where.
-fn try_seeds(is_stormy: bool) {
+fn try_seeds(run: impl Fn(u64) -> Result<(), String>) {
     let number = |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
     let first = number("FIRST_SEED", 0);
-    let failure =
-        |seed| Crowd::new(seed, is_stormy).run().err().map(|reason| format!("seed {seed}: {reason}"));
+    let failure = |seed| run(seed).err().map(|reason| format!("seed {seed}: {reason}"));
     let failures: Vec<_> = (first..first + number("SEEDS", 24)).filter_map(failure).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
 #[test]
 fn under_random_events_every_visitor_gets_a_turn_in_time_and_a_suspended_job_ends() {
-    try_seeds(false);
+    try_seeds(|seed| Crowd::new(seed, false).run());
 }
 
 #[test]
 fn so_they_do_among_long_loads_and_exports_and_changes_of_leader() {
-    try_seeds(true);
+    try_seeds(|seed| Crowd::new(seed, true).run());
+}
+
+/// Users whose work cannot save at once come one after the other, and visitors keep coming. Fails unless all that has an end
+/// comes to it.
+fn try_slow_work(seed: u64) -> Result<(), String> {
+    let mut random = SmallRng::seed_from_u64(seed);
+    let mut working = with_room(2, need(large(0, "a")) * [2, 3, 5].choose(&mut random).unwrap() / 2);
+    working.submit("g", vec![(small(0, "exporter"), 1)], 0);
+    working.work(3);
+    working.saving = *[2, 10, 25].choose(&mut random).unwrap();
+    working.restoring = *[0, 3, 20].choose(&mut random).unwrap();
+    let mut jobs = Vec::new();
+    for number in 0..random.random_range(2..7) {
+        working.pace = *[1, 5, 30, 100].choose(&mut random).unwrap();
+        let user = format!("user{number}");
+        match random.random_range(0..5) {
+            0 => _ = working.begin_load(&user, 50, 150),
+            1 => _ = working.begin_export(&user, 3, working.pace),
+            2 => _ = working.submit("g", vec![(large(number, &user), ENDLESS)], 0),
+            _ => jobs.push(working.submit("g", vec![(large(number, &user), 3)], 0)),
+        }
+        working.work(random.random_range(0..20));
+    }
+    working.pace = 1;
+    let mut visits = vec![1; random.random_range(0..4)];
+    let have_ended = |working: &mut Working| {
+        for (visitor, job) in visits.iter_mut().enumerate() {
+            if working.rig.job(*job).state == JobState::Done {
+                let next = large(100 + *job as usize, &format!("visitor{visitor}"));
+                *job = working.submit("g", vec![(next, 2)], 0);
+            }
+        }
+        jobs.iter().all(|&job| working.rig.job(job).state == JobState::Done)
+            && working.errands.iter().all(|errand| errand.has_ended)
+    };
+    working.seconds_until(10_000, have_ended).map(drop).ok_or("some work has not ended".into())
+}
+
+#[test]
+fn work_that_cannot_save_at_once_ends_among_more_of_its_kind() {
+    try_seeds(try_slow_work);
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use phantom_ingest::EDGES_READ;
 use phantom_protocol::ExportFile;
 
 use super::working::Working;
@@ -12,8 +13,11 @@ use crate::runs::Work;
 /// A load or an export. Each of its steps takes a second.
 pub struct Errand {
     work: Work,
-    name: String,
-    user: String,
+    pub name: String,
+    /// The operator has no name.
+    user: Option<String>,
+    /// How many of a load's steps read its edges.
+    reading: u64,
     /// How many steps there are, and after which of them all that was done is kept for the next attempt.
     steps: u64,
     is_kept: Box<dyn Fn(u64) -> bool>,
@@ -27,32 +31,39 @@ pub struct Errand {
 impl Working {
     /// Begins a load that keeps what it has done while `reading`, and nothing of the `rest`. Returns its number.
     pub fn begin_load(&mut self, user: &str, reading: u64, rest: u64) -> usize {
+        self.begin_load_of(Some(user), reading, rest)
+    }
+
+    pub fn begin_load_of(&mut self, user: Option<&str>, reading: u64, rest: u64) -> usize {
         self.rig.loads_hang = true;
         let name = format!("load{}", self.errands.len());
         let work = Work::Load(LoadKey::from(name.as_str()));
-        self.begin(work, name, user, reading + rest, Box::new(move |step| step <= reading))
+        let load = self.begin(work, name, user, reading + rest, Box::new(move |step| step <= reading));
+        self.errands[load].reading = reading;
+        load
     }
 
     /// Begins to export the result of job 1 in so many files, of so many steps each. Returns its number.
     pub fn begin_export(&mut self, user: &str, files: u64, each: u64) -> usize {
         let name = format!("/out/errand{}", self.errands.len());
         let work = Work::Export(ExportKey(name.as_str().into()));
-        self.begin(work, name, user, files * each, Box::new(move |step| step % each == 0))
+        self.begin(work, name, Some(user), files * each, Box::new(move |step| step % each == 0))
     }
 
     fn begin(
         &mut self,
         work: Work,
         name: String,
-        user: &str,
+        user: Option<&str>,
         steps: u64,
         is_kept: Box<dyn Fn(u64) -> bool>,
     ) -> usize {
-        let user = user.into();
+        let user = user.map(String::from);
         let errand = Errand {
             work,
             name,
             user,
+            reading: 0,
             steps,
             is_kept,
             kept: 0,
@@ -81,7 +92,7 @@ impl Working {
 impl Errand {
     fn ask(&self, rig: &mut Rig) {
         let Work::Export(key) = &self.work else {
-            let request = load_request(&self.name, &self.name, 1000, Some(&self.user));
+            let request = load_request(&self.name, &self.name, 1000, self.user.as_deref());
             let planned = crate::source::plan(request.load.source.clone()).unwrap();
             return rig.act(|cluster| cluster.begin_load(&request, planned, Mirroring::Partial)).unwrap();
         };
@@ -125,7 +136,15 @@ impl Errand {
                 }
                 return;
             }
-            _ => Event::Loading(step as f64 / self.steps as f64),
+            // Jobs may start on a load once it has come to the steps that it does not keep.
+            _ if step == self.kept + 1 => {
+                for (node, load) in rig.loads[&run].clone() {
+                    rig.tell(node, Report::Run(run, Event::TopologyStored(None, rig.summary(&load))));
+                }
+                return;
+            }
+            _ if step <= self.reading => Event::Loading(EDGES_READ * step as f64 / self.reading as f64),
+            _ => Event::Loading(EDGES_READ + (1.0 - EDGES_READ) * step as f64 / self.steps as f64),
         };
         rig.tell(first.unwrap(), Report::Run(run, event));
     }

@@ -317,8 +317,13 @@ impl Rig {
 
     /// Submits a batch for so many groups. With 0 the scheduler chooses.
     fn submit_to(&mut self, graph: &str, jobs: Vec<Value>, groups: u32) -> api::BatchId {
-        let submission =
-            Submission { graph: graph.into(), groups: NonZeroU32::new(groups), ..self.submission(jobs) };
+        let loaded_by = self.cluster.loads.named(graph).and_then(|load| load.user.clone());
+        let submission = Submission {
+            graph: graph.into(),
+            loaded_by,
+            groups: NonZeroU32::new(groups),
+            ..self.submission(jobs)
+        };
         self.act(|cluster| cluster.submit(submission)).unwrap()
     }
 

@@ -177,6 +177,20 @@ fn night(length: u64) -> (u64, usize) {
 }
 
 #[test]
+fn a_night_of_jobs_that_each_take_one_long_superstep_throws_little_away() {
+    const SUPERSTEP: u64 = 70;
+    for (users, batches) in [(4, 1), (20, 1), (20, 20)] {
+        let mut working = with_room_for_one_large_job();
+        working.pace = SUPERSTEP;
+        let jobs =
+            Vec::from_iter((0..20).map(|number| (large(number, &format!("user{}", number % users)), 1)));
+        jobs.chunks(20 / batches).for_each(|batch| _ = working.submit("g", batch.to_vec(), 0));
+        let seconds = working.seconds_until(10_000, |working| working.rig.passes.is_empty()).unwrap();
+        assert!(seconds <= 20 * SUPERSTEP * 3 / 2, "{users} users in {batches} batches took {seconds} s");
+    }
+}
+
+#[test]
 fn a_night_whose_users_all_have_a_turn_in_time_suspends_nothing() {
     assert_eq!(night(3).1, 0);
 }

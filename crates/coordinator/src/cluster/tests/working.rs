@@ -1,4 +1,4 @@
-//! A rig whose passes go on by themselves: each takes a superstep a second, and saves only when it is asked to.
+//! A rig whose passes go on by themselves: each takes a superstep a second unless it is given another pace, and saves only when it is asked to.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -17,8 +17,12 @@ pub const ENDLESS: u64 = u64::MAX;
 struct Attempt {
     superstep: u64,
     answered: LaneSet,
-    /// The checkpoint that is being stored, and the lanes that were answered before it.
-    saving: Option<(u64, LaneSet)>,
+    /// The seconds that it has run for, and after how many its present superstep ends.
+    seconds: u64,
+    barrier_at: u64,
+    is_asked_to_save: bool,
+    /// The checkpoint that is being stored, the lanes that were answered before it, and the second in which it began.
+    saving: Option<(u64, LaneSet, u64)>,
 }
 
 pub struct Working {
@@ -27,9 +31,13 @@ pub struct Working {
     pub saves_nothing: bool,
     /// The seconds from a request for a checkpoint until the checkpoint is stored.
     pub saving: u64,
+    /// The seconds that a pass takes to read its checkpoint.
+    pub restoring: u64,
+    /// The seconds that a superstep takes, for the jobs that are submitted from now on.
+    pub pace: u64,
     pub errands: Vec<Errand>,
-    /// By name, how many supersteps each job takes.
-    lengths: BTreeMap<String, u64>,
+    /// By name, how many supersteps each job takes, and at what pace.
+    lengths: BTreeMap<String, (u64, u64)>,
     attempts: BTreeMap<RunId, Attempt>,
 }
 
@@ -39,6 +47,8 @@ impl Working {
             rig,
             saves_nothing: false,
             saving: SAVING,
+            restoring: 0,
+            pace: 1,
             errands: Vec::new(),
             lengths: BTreeMap::new(),
             attempts: BTreeMap::new(),
@@ -50,7 +60,7 @@ impl Working {
         let name = |(mut job, length): (Value, u64)| {
             let name = format!("j{}", self.lengths.len() + 1);
             job["name"] = name.clone().into();
-            self.lengths.insert(name, length);
+            self.lengths.insert(name, (length, self.pace));
             job
         };
         let jobs = jobs.into_iter().map(name).collect();
@@ -98,7 +108,7 @@ impl Working {
             let runs = Vec::from_iter(self.rig.passes.keys().copied());
             (0..2).for_each(|_| self.rig.tick_after(Duration::from_millis(500)));
             let asked = BTreeSet::from_iter(std::mem::take(&mut self.rig.asked_to_save));
-            runs.into_iter().for_each(|run| self.take_superstep(run, asked.contains(&run)));
+            runs.into_iter().for_each(|run| self.take_second(run, asked.contains(&run)));
             self.errands.iter_mut().for_each(|errand| errand.take_step(&mut self.rig));
             self.attempts.retain(|run, _| self.rig.passes.contains_key(run));
             while let Some((run, orders)) = self.rig.sums.pop_first() {
@@ -110,24 +120,37 @@ impl Working {
         }
     }
 
-    fn take_superstep(&mut self, run: RunId, is_asked_to_save: bool) {
-        let Self { rig, saves_nothing, saving, lengths, attempts, .. } = self;
+    fn take_second(&mut self, run: RunId, is_asked_to_save: bool) {
+        let Self { rig, saves_nothing, saving, restoring, lengths, attempts, .. } = self;
         let Some(orders) = rig.passes.get(&run).cloned() else { return };
         let (&first, order) = orders.first_key_value().unwrap();
-        let superstep = order.resume.map_or(0, |checkpoint| checkpoint.number);
-        let attempt =
-            attempts.entry(run).or_insert(Attempt { superstep, answered: LaneSet::default(), saving: None });
-        attempt.superstep += 1;
-        rig.tell(first, Report::Run(run, Event::Reached(attempt.superstep)));
+        let pace = order.jobs.iter().map(|job| lengths[&job.name].1).max().unwrap();
+        let attempt = attempts.entry(run).or_insert_with(|| Attempt {
+            superstep: order.resume.map_or(0, |checkpoint| checkpoint.number),
+            answered: LaneSet::default(),
+            seconds: 0,
+            barrier_at: pace + order.resume.map_or(0, |_| *restoring),
+            is_asked_to_save: false,
+            saving: None,
+        });
+        attempt.seconds += 1;
+        attempt.is_asked_to_save |= is_asked_to_save;
+        let is_at_barrier = attempt.seconds == attempt.barrier_at;
+        if is_at_barrier {
+            attempt.superstep += 1;
+            attempt.barrier_at += pace;
+            rig.tell(first, Report::Run(run, Event::Reached(attempt.superstep)));
+        }
 
         let is_open = |&lane: &usize| !order.withdrawn.contains(lane) && !attempt.answered.contains(lane);
         let open = (0..order.jobs.len()).filter(is_open);
         let ended: Vec<_> =
-            open.filter(|&lane| lengths[&order.jobs[lane].name] <= attempt.superstep).collect();
+            open.filter(|&lane| lengths[&order.jobs[lane].name].0 <= attempt.superstep).collect();
         ended.iter().for_each(|&lane| attempt.answered.insert(lane));
-        let saved = attempt.saving.take_if(|(superstep, _)| attempt.superstep >= *superstep + *saving - 1);
-        if is_asked_to_save && !*saves_nothing && attempt.saving.is_none() {
-            attempt.saving = Some((attempt.superstep, attempt.answered));
+        let saved = attempt.saving.take_if(|(.., began)| attempt.seconds >= *began + *saving - 1);
+        let wants_to_save = is_at_barrier && std::mem::take(&mut attempt.is_asked_to_save);
+        if wants_to_save && !*saves_nothing && attempt.saving.is_none() {
+            attempt.saving = Some((attempt.superstep, attempt.answered, attempt.seconds));
             rig.tell(first, Report::Run(run, Event::Saving(attempt.superstep)));
         }
         for (&node, order) in &orders {
@@ -138,7 +161,7 @@ impl Working {
                     Report::Run(run, Event::Answered(answers, rig.report.clone(), rig.version(run))),
                 );
             }
-            if let Some((superstep, answered)) = saved {
+            if let Some((superstep, answered, _)) = saved {
                 rig.store(run.checkpoint(superstep), 1, &order.routes);
                 rig.tell(node, Report::Run(run, Event::Checkpointed(superstep, answered, rig.version(run))));
             }

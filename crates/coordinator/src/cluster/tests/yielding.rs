@@ -70,6 +70,122 @@ fn a_load_that_keeps_nothing_ends_beside_an_endless_job_that_needs_all_the_memor
 }
 
 #[test]
+fn a_load_yields_to_another_user_but_never_to_the_jobs_that_await_it() {
+    for visitors in [0, 1] {
+        let mut working = with_a_result();
+        let load = working.begin_load("loader", 5, 200);
+        let early = working.submit("load0", vec![(small(0, "loader"), 1), (large(0, "other"), 1)], 0);
+        for _ in 0..visitors {
+            let job = working.submit("g", vec![(large(1, "analyst"), 1)], 0);
+            assert_starts_in_time(&mut working, job);
+        }
+        assert!(working.seconds_until_done(early, 300).is_some());
+        assert_eq!(working.errands[load].attempts, 1 + visitors);
+    }
+}
+
+#[test]
+fn two_loads_that_run_out_of_memory_whenever_they_meet_both_end() {
+    let mut working = with_a_result();
+    let loads = ["ann", "bob"].map(|user| working.begin_load(user, 0, 400));
+    let have_ended = |working: &mut Working| {
+        let rig = &mut working.rig;
+        if let [_, later] = Vec::from_iter(rig.cluster.runs.attempts().map(|attempt| attempt.run))[..] {
+            rig.tell(0, Report::Run(later, Event::Failed(Fault::OutOfMemory("too much".into()))));
+        }
+        loads.iter().all(|&load| working.errands[load].has_ended)
+    };
+    assert!(working.seconds_until(4000, have_ended).is_some());
+}
+
+#[test]
+fn the_operators_load_does_not_fail_for_lack_of_the_memory_that_it_gave_up() {
+    for fault in [Fault::NoRoom("too little".into()), Fault::OutOfMemory("too much".into())] {
+        let mut working = with_a_result();
+        let load = working.begin_load_of(None, 0, 100);
+        let grant =
+            |working: &Working| working.rig.loads.last_key_value().map(|(&run, it)| (run, it[&0].memory));
+        let (_, needed) = grant(&working).unwrap();
+        working.submit("g", vec![(large(0, "visitor"), 1)], 0);
+        let has_ended = |working: &mut Working| {
+            if let Some((run, _)) = grant(working).filter(|&(_, memory)| memory < needed) {
+                working.rig.tell(0, Report::Run(run, Event::Failed(fault.clone())));
+            }
+            working.errands[load].has_ended
+        };
+        assert!(working.seconds_until(300, has_ended).is_some(), "{fault}");
+    }
+}
+
+#[test]
+fn however_a_user_times_her_jobs_the_operators_load_takes_little_over_twice_as_long() {
+    const LENGTH: u64 = 1000;
+    for pause in [0, 100, 400, 700] {
+        let mut working = with_a_result();
+        let load = working.begin_load_of(None, 200, LENGTH - 200);
+        let deadline = working.rig.now + Duration::from_secs(2 * LENGTH + 200);
+        for number in 0.. {
+            if ends_within(&mut working, load, pause) {
+                break;
+            }
+            let job = working.submit("g", vec![(large(number, "visitor"), 1)], 0);
+            working.seconds_until_done(job, LENGTH).unwrap();
+        }
+        assert!(working.rig.now < deadline, "with pauses of {pause} s it ended after {:?}", working.rig.now);
+    }
+}
+
+#[test]
+fn a_load_or_an_export_gets_its_long_turn_among_passes_that_are_slow_to_save() {
+    for is_load in [false, true] {
+        let mut working = with_a_result();
+        (working.saving, working.pace) = (25, 30);
+        for user in ["ann", "bob"] {
+            working.submit("g", vec![(large(user.as_bytes()[0].into(), user), ENDLESS)], 0);
+        }
+        let errand = if is_load {
+            working.begin_load("loader", 0, 150)
+        } else {
+            working.begin_export("exporter", 1, 150)
+        };
+        assert!(ends_within(&mut working, errand, 2000), "is it a load? {is_load}");
+    }
+}
+
+#[test]
+fn a_pass_that_is_slow_to_restore_gets_on_although_a_user_keeps_coming() {
+    let mut working = with_room_for_one_large_job();
+    (working.saving, working.restoring) = (10, 28);
+    let long = working.submit("g", vec![(large(0, "nightly"), 300)], 0);
+    for number in 1.. {
+        if working.rig.job(long).state == JobState::Done {
+            break;
+        }
+        let job = working.submit("g", vec![(large(number, "visitor"), 1)], 0);
+        assert!(working.seconds_until_done(job, 60 + working.saving).is_some());
+    }
+    assert!(working.rig.now.as_secs() < 3 * 300, "it ended after {:?}", working.rig.now);
+}
+
+#[test]
+fn a_pass_whose_supersteps_take_seconds_is_not_stopped_just_before_it_saves() {
+    let mut working = with_room_for_one_large_job();
+    working.submit("g", vec![(large(0, "greedy"), ENDLESS)], 0);
+    working.submit("g", vec![(large(1, "analyst"), ENDLESS)], 0);
+    working.work(10);
+    let rig = &mut working.rig;
+    let (run, _) = rig.pass();
+    for superstep in 11..16 {
+        rig.wait(9);
+        assert_eq!(rig.running(), [1]);
+        rig.tell(0, Report::Run(run, Event::Reached(superstep)));
+    }
+    rig.checkpoint(15, 0..2);
+    rig.wait(1);
+    assert_eq!(rig.running(), [2]);
+}
+
+#[test]
 fn an_export_that_was_suspended_ends_although_its_client_has_left() {
     let mut working = with_a_result();
     let export = working.export();
