@@ -30,4 +30,5 @@ slow each other and restore in no time, so a night that now runs more of them at
 | | 4 or ample | 25 | 573, 307 | 0, 8 | 101, 49 |
 | | 4 or ample | 45 | 534, 457 | 58, 66 | 55, 44 |
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Nights of 40 users in the state machine, with checkpoints and restores of 2 to 12 s, did 5 to 21% more work than their jobs need.
+With 20 jobs of 25 s that each need all the memory it was up to 47%. Nights whose supersteps are long [took up to nine times as long](long-turns-cut-short.md), which is mended.

@@ -25,7 +25,7 @@ On one host such users start passes beyond the usual memory, within `--memory`. 
 busy core, had 26 suspensions and took 5% more processor time. Its last user began after 55 s, and not after 371 s. That was measured before
 [overtaking was mended](batch-users-wait-in-line.md), as was the night below.
 
-**Attempt to break it.** Four limits were confirmed, and have been mended [as far as any schedule can](turns-that-no-minute-holds.md): [loads and exports](loads-and-exports-never-yield.md),
+**Attempt to break it.** Four limits were confirmed, and have been mended [but for two cases](turns-that-no-minute-holds.md): [loads and exports](loads-and-exports-never-yield.md),
 [the line within a batch](batch-users-wait-in-line.md), [often suspended passes](suspended-pass-waits-ever-longer.md) and [passes that do not save](pass-that-does-not-save-holds-on.md).
 
 A fuzzer of the state machine ran some 570 seeds in scarce memory, with checkpoints of up to 9 s, pauses, moves and changes of leader, and in 230 of them with

@@ -18,6 +18,9 @@ except for the jobs on that load's own preview. Publishing is untouched: a suspe
 **Test.** `crates/coordinator/src/cluster/tests/holdups.rs`, `a_job_gets_a_turn_beside_a_long_load`, `a_job_gets_a_turn_beside_a_long_export` and
 `a_load_gets_a_turn_beside_another_users_long_load`, which were the expected failures. `yielding.rs` holds that each ends, and `crowd.rs` has them among random events.
 
-**Cost.** A load that is suspended repeats all but its reading, and so do the jobs on its preview. The operator's then has only half of the memory. There is a new order, `SpillLoad`.
+**Cost.** A load that is suspended repeats all but its reading, and so do the jobs on its preview. The operator's then has only half of the memory, [unless that is too little](suspension-fails-load.md). There is a new order, `SpillLoad`.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** On three real nodes of 88 MiB with slow files, a load with a batch on it and an export were each suspended for another user's job.
+The batch's answers equalled the reference's, the table equalled an undisturbed export's, and no scratch or staged file was left. But the stopped load
+went on reading its slow files, and the job waited for that: 133 s in all. In the state machine [a suspension could fail the operator's load](suspension-fails-load.md),
+[other users could make it take several times as long](users-delay-nightly-load.md), and [an export might never get its long turn](long-turns-cut-short.md).

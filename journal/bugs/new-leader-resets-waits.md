@@ -17,4 +17,5 @@ have their claims at once, if it has inherited any job.
 **Cost.** A job's record has a new field, `turn_at`, in a write that was made anyway. After a change of leader, users who have waited go before interrupted passes.
 The times are by the leaders' clocks: one that is ahead makes claims early, and one that is behind counts from zero as before.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** 150 further seeds of that random test, in which jobs are now also submitted to the loads, left no visitor late through the changes of leader. They found
+[an unrelated fault](waiting-export-drops-layouts.md). A leader's record of fruitless turns is not inherited, so a long turn must be earned again. Wrong clocks were not tried.

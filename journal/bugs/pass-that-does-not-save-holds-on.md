@@ -17,4 +17,5 @@ While a claim waits for a slow pass, other work that fits starts. A pass that is
 
 **Cost.** A pass whose first superstep of a turn outlasts a claim loses that superstep, until its turns have grown. There is a new event, `Saving`.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Two faults were found in the state machine, and are [mended](long-turns-cut-short.md). A pass that passed one barrier after the request, as the engine
+may, was stopped just before it saved. And a pass in the first superstep of its turn was stopped again and again, even for claims that were late anyway.

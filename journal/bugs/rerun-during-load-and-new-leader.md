@@ -14,4 +14,5 @@ fix the answer was `NotFound`.
 
 **Cost.** In those minutes the rerun of a job whose load had failed waits, where it used to be refused at once.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The [same random events](rerun-during-load-finds-no-snapshot.md) included changes of leader during loads, and found nothing. The five minutes do not begin again
+when a client asks, and a snapshot that has been committed is used at once.

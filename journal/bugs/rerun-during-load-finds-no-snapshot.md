@@ -14,4 +14,5 @@ the answer was `NotFound`. On a running cluster the command now exits 0, and the
 
 **Cost.** None known.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Some 480 seeds of a fuzzer of the state machine mixed jobs that await loads with cancellations, reruns, removals and suspensions. None gave a job
+another snapshot's answer, and no leader panicked. The command still gives up if the load lasts for over two minutes, and says to rerun the job when it has ended.

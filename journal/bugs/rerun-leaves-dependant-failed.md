@@ -14,4 +14,5 @@ fix they stayed queued.
 
 **Cost.** None known.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The [same random events](rerun-during-load-finds-no-snapshot.md) included chains of jobs that use each other, and left none waiting. A job that is
+submitted to the load after the one that it uses was cancelled still fails only when its snapshot can be read. It is in another batch, so no rerun of a batch misses it.

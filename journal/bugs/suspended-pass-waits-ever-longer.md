@@ -16,4 +16,5 @@ times the time to save, could also pass the minute. It is now cut to each waitin
 
 **Cost.** Long jobs that take turns go on saving and restoring about twice a minute, where they once did so ever more seldom.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Under random events with slow checkpoints, restores and supersteps, every turn took a pass forward. But beside one user's stream of short jobs a pass
+that is slow to restore [got next to nothing done in each](users-delay-nightly-load.md), which is mended. Three such users at once can still hold it to one superstep a turn.

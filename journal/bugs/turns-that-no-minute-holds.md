@@ -13,10 +13,14 @@ last begins no sooner than after (N − 1) × s. That passes a minute plus s for
 *Work that keeps nothing.* Suppose that work needs T seconds on end before it has anything to keep, and that a job which does not fit beside it comes just after each of its
 starts. Either it is stopped every time and never ends, or one such job waits for nearly T. That is the time that it takes to save, but it is not bounded.
 
-**What was tried.** All that comes before those bounds is mended: [the line](batch-users-wait-in-line.md), [loads and exports](loads-and-exports-never-yield.md) and
+Neither argument covers all that is late. Between 15 and 32 users a schedule exists, and the second holds only because a load saves nothing after its
+reading, and a pass nothing within a superstep.
+
+**What was tried.** Most of what comes before those bounds is mended: [the line](batch-users-wait-in-line.md), [loads and exports](loads-and-exports-never-yield.md) and
 [passes](pass-that-does-not-save-holds-on.md). With s = 2 the scheduler serves 14 users in time where the bound allows 32, because a turn computes for at least 2 s, and a
-line must stand still for 10 s first. Without those, every night in scarce memory would begin by suspending its passes. Work that keeps nothing yields to three first turns,
-and its turns grow only by doubling. A load keeps what it has read, and saving its later steps would shorten T but not bound it.
+line must stand still for 10 s first. Without those, every night in scarce memory would begin by suspending its passes. Stopping passes unsaved, so that each user of a long line at least begins,
+[made nights several times as long](long-turns-cut-short.md), and such a turn is of no use. Work that keeps nothing yields to three first turns, or until it has lost
+two minutes to them. More would [multiply the length of the nightly load](users-delay-nightly-load.md). A load keeps what it has read, and saving its later steps would shorten T but not bound it.
 
 **Test.** `crates/coordinator/src/cluster/tests/holdups.rs`, `so_has_one_whose_checkpoints_alone_take_more_than_a_minute`, and in `yielding.rs`
 `a_load_that_keeps_nothing_ends_although_every_visitor_gets_a_turn_in_time`, which are expected to fail.
