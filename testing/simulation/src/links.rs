@@ -65,14 +65,19 @@ pub fn batches_despite(fault: LinkFault, seed: u64) -> Result<Tally> {
             json!({"name": iterations.to_string(), "algorithm": "communities", "iterations": iterations}),
         )
     };
-    let jobs: Vec<_> = (2..8).map(job).collect::<Result<_, _>>()?;
+    let mut jobs: Vec<_> = (2..8).map(job).collect::<Result<_, _>>()?;
     let client = Client::new(World::new(shape, random), adversary);
     let mut workload = Workload::begin(client, Spec::new(Model::ChungLu, 40_000), "partial", &jobs)?;
 
-    lasts.set(true);
     if fault == LinkFault::NoDescriptorsForWork {
+        // Each node stores on the others, which leaves it connections for calls. One job then needs no more of those.
+        workload.run(&jobs, None, true, false, NonZeroU32::new(nodes as u32))?;
+        jobs.truncate(1);
+        lasts.set(true);
+        workload.client.wait(Duration::from_secs(1))?;
         workload.client.world.network.lock().break_work_connections(first);
     } else {
+        lasts.set(true);
         // The connections that the load has left open grow too old to be used again.
         workload.client.wait(Duration::from_secs(130))?;
     }

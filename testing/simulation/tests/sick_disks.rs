@@ -49,33 +49,30 @@ fn disks_that_are_mounted_late_cost_only_time() {
     check(Sickness::Late);
 }
 
-fn check_that_jobs_wait(sickness: Sickness) {
-    (0..3).into_par_iter().for_each(|seed| {
-        jobs_while_too_few_disks_can_store(sickness, seed)
-            .unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
-    });
+fn check_seeds(scenario: impl Fn(u64) -> anyhow::Result<()> + Sync) {
+    let run = |seed| scenario(seed).err().map(|error| format!("seed {seed}: {error:#}"));
+    let failures: Vec<_> = (0..3).into_par_iter().filter_map(run).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
 #[test]
 fn no_job_is_done_on_a_folder_that_a_late_disk_hides() {
-    check_that_jobs_wait(Sickness::Late);
+    check_seeds(|seed| jobs_while_too_few_disks_can_store(Sickness::Late, seed));
 }
 
 #[test]
 fn jobs_wait_while_all_disks_but_one_are_read_only() {
-    check_that_jobs_wait(Sickness::ReadOnly);
+    check_seeds(|seed| jobs_while_too_few_disks_can_store(Sickness::ReadOnly, seed));
 }
 
 #[test]
 fn jobs_wait_and_copies_are_missing_while_all_disks_but_one_hang() {
-    check_that_jobs_wait(Sickness::Hung);
+    check_seeds(|seed| jobs_while_too_few_disks_can_store(Sickness::Hung, seed));
 }
 
 #[test]
 fn the_sound_disks_copy_each_others_shards_while_most_disks_hang() {
-    (0..3).into_par_iter().for_each(|seed| {
-        repair_while_most_disks_hang(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
-    });
+    check_seeds(repair_while_most_disks_hang);
 }
 
 #[test]
