@@ -2,7 +2,7 @@
 
 import pytest
 
-from .rigs import Cluster, ext4, frozen, run, until, wait_for
+from .rigs import SCRATCH, Cluster, ext4, frozen, run, until, wait_for
 
 
 def is_hung(node: dict) -> bool:
@@ -21,6 +21,7 @@ def test_status_admits_that_copies_are_missing_while_most_disks_hang():
         run("mount", "--bind", disk / f"{name}.log", cluster.folder / f"logs/{name}.log")
     cluster.run("up", "--dir", cluster.folder)
     cluster.run("load", "g", "--model", "rmat", "--edges", "1e4")
+    cluster.run("submit", "g", cluster.batch({"name": "earlier", "algorithm": "kcore"}), "--wait")
 
     with frozen(disk):
         cluster.run("submit", "g", cluster.batch({"name": "components", "algorithm": "cc"}))
@@ -29,8 +30,12 @@ def test_status_admits_that_copies_are_missing_while_most_disks_hang():
         # The nodes' logs are on the frozen disk too.
         is_any_down = wait_for(lambda: any(node["state"] != "up" for node in cluster.nodes()), 30)
         early = cluster.ended("components")
+        download = cluster.attempt(
+            "result", cluster.job("earlier")["id"], "--out", SCRATCH / "out", seconds=30
+        )
     assert is_admitted, "two disks of three hang, and `under_replicated` is 0"
     assert not is_any_down, "a node fell silent while its disk hung"
     assert not early, f"the job is {early['state']} with one sound disk: {early['error']}"
+    assert download.returncode == 0, f"a result on the frozen disks cannot be read: {download.stderr}"
     job = wait_for(lambda: cluster.ended("components"), 60)
     assert job and job["state"] == "done", f"after the thaw the job is {job}"

@@ -39,6 +39,8 @@ pub struct Workers {
     blocking_turns: Option<Arc<Semaphore>>,
     /// One more, for [`without_queueing`](Self::without_queueing).
     reserved_turn: Option<Arc<Semaphore>>,
+    /// One for each of those calls that may be [writing](Self::writing).
+    writing_turns: Option<Arc<Semaphore>>,
 }
 
 impl Workers {
@@ -53,7 +55,12 @@ impl Workers {
     /// [`node_runtime`](Self::node_runtime).
     pub fn of_node(threads: usize) -> Self {
         let turns = |count| Some(Arc::new(Semaphore::new(count)));
-        Self { blocking_turns: turns(threads + SPARE_THREADS), reserved_turn: turns(1), ..Self::new(threads) }
+        Self {
+            blocking_turns: turns(threads + SPARE_THREADS),
+            reserved_turn: turns(1),
+            writing_turns: turns(threads + SPARE_THREADS - 1),
+            ..Self::new(threads)
+        }
     }
 
     /// The runtime of a node with so many compute threads. One thread serves its sockets. Tokio looks up hosts' names
@@ -66,7 +73,14 @@ impl Workers {
 
     /// Workers that start no thread at all: everything runs on the caller's Tokio runtime.
     pub fn inline() -> Self {
-        Self { threads: 1, pool: None, drivers: None, blocking_turns: None, reserved_turn: None }
+        Self {
+            threads: 1,
+            pool: None,
+            drivers: None,
+            blocking_turns: None,
+            reserved_turn: None,
+            writing_turns: None,
+        }
     }
 
     /// As [`inline`](Self::inline), but a blocking call waits while `gate` has no permit, as it would for a disk that hangs.
@@ -272,6 +286,18 @@ impl Workers {
         let in_turn = async move {
             let _turn = turns.acquire().await;
             outcome_of(spawn_blocking(call)).await
+        };
+        outcome_of(tokio::spawn(in_turn)).await
+    }
+
+    /// As [`blocking`](Self::blocking), for a call that may write to the disk. Such calls leave one thread to the others,
+    /// so that a disk whose writes hang can still be read.
+    pub async fn writing<T: Send + 'static>(&self, call: impl FnOnce() -> T + Send + 'static) -> T {
+        let Some(turns) = self.writing_turns.clone() else { return self.blocking(call).await };
+        let workers = self.clone();
+        let in_turn = async move {
+            let _turn = turns.acquire().await;
+            workers.blocking(call).await
         };
         outcome_of(tokio::spawn(in_turn)).await
     }

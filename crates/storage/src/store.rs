@@ -317,7 +317,7 @@ impl Store {
         tokio::select! {
             biased;
             _ = is_given_up.wait_for(|&is_given_up| is_given_up) => Err(hangs()),
-            outcome = self.workers.blocking(move || call(&inner)) => outcome,
+            outcome = self.workers.writing(move || call(&inner)) => outcome,
         }
     }
 
