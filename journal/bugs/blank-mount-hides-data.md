@@ -21,3 +21,6 @@ mount has gone.
 **Attempt to break it.** Mounts of 0.3 to 4 s, and one that was too small, cost nothing. A blank disk that took another's place
 between two looks got its copy late, which is mended. A disk that is read-only, too small or another cluster's cannot take the
 copy, and a restart on it is [a stop before the mount](stop-before-mount-hides-data.md).
+
+A second attempt covered the folders of all three nodes with blank disks, took those away, ran a job, and stacked two more blank disks on each folder. A job that
+was submitted then waited. After a kill of all nodes it was done, and every result could be fetched.

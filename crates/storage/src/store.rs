@@ -53,7 +53,7 @@ struct Inner {
     numbers: Mutex<BTreeMap<String, u64>>,
     /// Whether calls fail instead of waiting for the disk.
     is_given_up: watch::Sender<bool>,
-    /// Whether a read has not returned since then.
+    /// Whether a read has been given up too, and none has returned since.
     has_stuck_read: AtomicBool,
 }
 
@@ -233,7 +233,7 @@ impl Store {
     }
 
     /// While this is set, every call that needs the disk fails, and so do those that are waiting for it. Other nodes
-    /// would otherwise wait for as long as the disk hangs. Reads are still tried, until one of them hangs too: a disk that
+    /// would otherwise wait for as long as the disk hangs. Reads are still tried, unless one of them hangs too: a disk that
     /// only takes no writes may have the last copy of something.
     pub fn give_up_waiting(&self, is_given_up: bool) {
         self.inner.has_stuck_read.fetch_and(is_given_up, SeqCst);
@@ -326,6 +326,9 @@ impl Store {
         &self,
         call: impl FnOnce(&Inner) -> Result<T> + Send + 'static,
     ) -> Result<T> {
+        if self.inner.has_stuck_read.load(SeqCst) {
+            return Err(hangs());
+        }
         let inner = self.inner.clone();
         let mut is_given_up = self.inner.is_given_up.subscribe();
         let give_up = async {
@@ -336,10 +339,15 @@ impl Store {
                 self.inner.has_stuck_read.store(*is_given_up.borrow(), SeqCst);
             }
         };
+        let read = move || {
+            let outcome = call(&inner);
+            inner.has_stuck_read.store(false, SeqCst);
+            outcome
+        };
         tokio::select! {
             biased;
+            outcome = self.workers.blocking(read) => outcome,
             () = give_up => Err(hangs()),
-            outcome = self.workers.blocking(move || call(&inner)) => outcome,
         }
     }
 }

@@ -198,3 +198,17 @@ async fn a_disk_that_has_been_given_up_takes_no_writes_but_delivers_what_it_can_
     assert!(upload(&reader, &[&hung]).await.is_err());
     reader.replicas.repair(0, &whole_at(&hung)).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_disk_that_has_been_given_up_is_read_again_once_a_late_read_has_returned() {
+    let hung = node().await;
+    let reader = node().await;
+    upload(&hung, &[&hung]).await.unwrap();
+    hung.store.give_up_waiting(true);
+    let hang = hung.gate.acquire().await.unwrap();
+    assert!(reader.replicas.repair(0, &whole_at(&hung)).await.is_err());
+    drop(hang);
+    // The gate is fair, so the late reads have passed it by then.
+    drop(hung.gate.acquire().await);
+    reader.replicas.repair(0, &whole_at(&hung)).await.unwrap();
+}
