@@ -26,6 +26,7 @@ mod silence;
 mod sockets;
 mod tls;
 mod traffic;
+mod turns;
 
 pub use address::Address;
 pub use connection_limit::{ConnectionLimit, Eviction, Place, party_at};

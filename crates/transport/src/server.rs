@@ -1,7 +1,7 @@
 //! Answering a process's port for other members.
 //!
 //! Each connection gets a task, which authenticates it and then hands it to whatever serves its purpose: the
-//! handlers of calls, the handler of sessions, or the mesh.
+//! handlers of calls, the handler of sessions, or the mesh. Until then it goes by [`Turns`].
 
 use std::collections::BTreeMap;
 use std::io;
@@ -20,6 +20,7 @@ use crate::network::{Opening, Purpose};
 use crate::rpc::{self, EncodedRequest, EncodedResponse, IDLE_TIMEOUT};
 use crate::silence::SilenceTimeout;
 use crate::sockets::Connection;
+use crate::turns::Turns;
 use crate::{
     Address, ConnectionLimit, Eviction, Listener, Mesh, Network, Ping, Receiver, Request, Sender, party_at,
     session,
@@ -98,17 +99,20 @@ impl Server {
         let patience = listener.network.silence_timeout.base;
         let strangers = ConnectionLimit::for_strangers(listener.network.max_strangers, patience);
         let mut connections = JoinSet::new();
+        let (turns, grant_turns) = Turns::new();
+        connections.spawn(grant_turns);
         loop {
-            match listener.port.accept().await {
+            match turns.step_through(listener.port.accept()).await {
                 Ok(connection) => {
                     let eviction = Eviction::default();
                     let place = strangers.admit(connection.peer.map(party_at), &eviction).await;
                     let server = server.clone();
                     let network = listener.network.clone();
+                    let turns = turns.clone();
                     let served = async move {
                         let (connection, opening) = tokio::select! {
                             biased;
-                            opened = network.answer(connection) => opened?,
+                            opened = turns.step_through(network.answer(connection)) => opened?,
                             () = eviction.happened() => return Err(io::Error::other("evicted before it authenticated")),
                         };
                         place.authenticated();
@@ -200,7 +204,9 @@ impl Server {
 
 #[cfg(test)]
 mod tests {
-    use futures::future::join_all;
+    use futures::future::{join_all, try_join_all};
+    use tokio::io::AsyncWriteExt;
+    use tokio::task::{unconstrained, yield_now};
     use tokio::time::Instant;
 
     use super::*;
@@ -227,7 +233,7 @@ mod tests {
                     while let Ok(bytes @ [_, ..]) = reader.fill_buf().await {
                         let len = bytes.len();
                         sleep(delay).await;
-                        tokio::io::AsyncWriteExt::write_all(&mut feed, bytes).await.unwrap();
+                        feed.write_all(bytes).await.unwrap();
                         reader.consume(len);
                     }
                 });
@@ -262,6 +268,26 @@ mod tests {
             client.call(&address, &Ping).await
         };
         tokio::join!(strangers, member).1.unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn other_tasks_run_between_the_handshakes_of_strangers_who_all_speak_at_once() {
+        const STRANGERS: usize = 60;
+        let sockets = Shared::default();
+        let (_client, address) = serve(&sockets).await;
+        let mut strangers =
+            try_join_all((0..STRANGERS).map(|_| sockets.pipes.connect(&address))).await.unwrap();
+        sleep(Duration::from_millis(1)).await;
+        for stranger in &mut strangers {
+            stranger.writer.write_all(&[b"phantom".as_slice(), &[0; 17]].concat()).await.unwrap();
+        }
+        while !strangers.is_empty() {
+            let waiting = strangers.len();
+            yield_now().await;
+            strangers
+                .retain_mut(|stranger| unconstrained(stranger.reader.fill_buf()).now_or_never().is_none());
+            assert!(waiting - strangers.len() <= 2, "{} were answered in a row", waiting - strangers.len());
+        }
     }
 
     #[tokio::test(start_paused = true)]
