@@ -85,3 +85,45 @@ fn a_strangers_requests_take_no_time_from_the_thread_that_carries_supersteps() -
     ensure!(taken < TICKS / 2, "it spent {taken} of the node's {TICKS} ticks");
     Ok(())
 }
+
+/// Sends requests that have this method and token on one connection, and counts the answers that have this status.
+fn count_answers(address: &str, method: &str, token: &str, paths: &[String], status: &str) -> Result<usize> {
+    let request = |path| format!("{method} {path} HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n");
+    let requests = String::from_iter(paths.iter().map(request)) + "GET / HTTP/1.0\r\n\r\n";
+    let mut connection = TcpStream::connect(address)?;
+    connection.write_all(requests.as_bytes())?;
+    let mut answers = String::new();
+    connection.read_to_string(&mut answers)?;
+    Ok(answers.matches(&format!("HTTP/1.1 {status}")).count())
+}
+
+#[test]
+fn a_wrong_token_costs_the_leader_no_more_if_there_are_many_users() -> Result<()> {
+    const AT_ONCE: usize = 100;
+    let fixture = &Fixture::start("--nodes 2 --threads 1")?;
+    let status: Json = fixture.command("status").json()?;
+    let leader = &status["coordinators"][0];
+    let address = leader["url"].as_str().unwrap_or_default().trim_start_matches("http://");
+    let process = format!("/proc/{}", leader["pid"]);
+    let ticks_of_refusals = || {
+        let before = ticks_of(&process)?;
+        let paths = vec!["/v1/status".to_owned(); AT_ONCE];
+        for _ in 0..100 {
+            ensure!(count_answers(address, "GET", "wrong", &paths, "401")? == AT_ONCE);
+        }
+        Ok(ticks_of(&process)? - before)
+    };
+
+    let with_none = ticks_of_refusals()?;
+    let operator = fs::read_to_string(fixture.cluster.dir().join("credentials/token"))?;
+    for batch in 0..20 {
+        let paths = Vec::from_iter((0..AT_ONCE).map(|user| format!("/v1/tokens/user{batch}-{user}")));
+        ensure!(count_answers(address, "POST", operator.trim(), &paths, "200")? == AT_ONCE);
+    }
+    let with_many = ticks_of_refusals()?;
+    ensure!(
+        with_many < 4 * with_none.max(10),
+        "{with_many} ticks with many users, and {with_none} with none"
+    );
+    Ok(())
+}

@@ -137,8 +137,14 @@ pub trait Service: Send + Sync {
         Ok(())
     }
 
-    /// The users' tokens. Called on every request by a user, so it should answer from memory.
+    /// The users' tokens.
     async fn tokens(&self) -> Result<Vec<Token>>;
+
+    /// Whose token has this hash. Anybody can cause this call, so it should answer from memory, and as quickly however
+    /// many users there are.
+    async fn user_with_token(&self, hash: &str) -> Result<Option<String>> {
+        Ok(self.tokens().await?.into_iter().find(|token| token.hash == hash).map(|token| token.user))
+    }
 
     /// Stores a token durably, replacing any of the same user.
     async fn put_token(&self, token: Token) -> Result<()>;

@@ -14,6 +14,7 @@ use phantom_protocol::PickRows;
 
 use crate::cluster::Cluster;
 use crate::queries::{jobs, reports, results, snapshots, users};
+use crate::tables::Tokens;
 use crate::view::View;
 use crate::{Coordinator, admission, exporter, rows, sizing, source};
 
@@ -27,6 +28,21 @@ impl Coordinator {
         let algorithms = self.algorithms;
         let columns = self.workers.blocking(move || line.ok()?.columns(algorithms)).await;
         Ok(columns.unwrap_or_default())
+    }
+
+    async fn read_tokens<T>(&self, read: impl FnOnce(&Tokens) -> T) -> Result<T> {
+        let leadership = self.leadership()?;
+        // The nodes may know of a revocation that a restored catalogue has forgotten.
+        if leadership.peek(|view| view.tables.root.has_forgiven_a_loss() && !view.members.is_assembled()) {
+            leadership.ask(|_| Ok(())).await?;
+        }
+        if leadership.peek(|view| view.tables.root.may_lack_revocation()) {
+            let reason = "the catalogue was restored, and tokens cannot be checked until a node has joined";
+            return Err(ErrorKind::Unavailable.because(reason));
+        }
+        leadership.check_history()?;
+        // Anyone can cause this call, so it must not cost a write.
+        Ok(leadership.peek(|view| read(&view.tables.tokens)))
     }
 
     /// A revocation must outlast the loss of any store, so this always waits for the nodes to write it down.
@@ -211,18 +227,11 @@ impl Service for Coordinator {
     }
 
     async fn tokens(&self) -> Result<Vec<Token>> {
-        let leadership = self.leadership()?;
-        // The nodes may know of a revocation that a restored catalogue has forgotten.
-        if leadership.peek(|view| view.tables.root.has_forgiven_a_loss() && !view.members.is_assembled()) {
-            leadership.ask(|_| Ok(())).await?;
-        }
-        if leadership.peek(|view| view.tables.root.may_lack_revocation()) {
-            let reason = "the catalogue was restored, and tokens cannot be checked until a node has joined";
-            return Err(ErrorKind::Unavailable.because(reason));
-        }
-        leadership.check_history()?;
-        // Anyone can cause this call, so it must not cost a write.
-        Ok(leadership.peek(|view| view.tables.tokens.iter().cloned().collect()))
+        self.read_tokens(|tokens| tokens.iter().cloned().collect()).await
+    }
+
+    async fn user_with_token(&self, hash: &str) -> Result<Option<String>> {
+        self.read_tokens(|tokens| tokens.user_with(hash).cloned()).await
     }
 
     async fn put_token(&self, token: Token) -> Result<()> {

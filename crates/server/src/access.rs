@@ -92,17 +92,17 @@ pub(crate) async fn authenticate(
     let caller = if shown == hash(&server.operator_token) {
         Caller::Operator
     } else {
-        let tokens = match server.service.tokens().await {
+        // The time that a search takes can tell only of hashes, from which no token follows.
+        let user = match server.service.user_with_token(&shown.to_hex()).await {
             // A standby cannot check the token. It says only that it does not lead, as its refusal would.
             Err(error) if error.kind == NotLeader && request.uri().path() == "/metrics" => {
                 return Ok(metrics::respond(metrics::of_standby()).into_response());
             }
-            tokens => tokens?,
+            user => user?,
         };
-        let known = tokens.into_iter().find(|token| blake3::Hash::from_hex(&token.hash).ok() == Some(shown));
         let refusal =
             "the token is wrong or was revoked; the operator can issue one with `phantom token issue`";
-        Caller::User(known.ok_or_else(|| Unauthenticated.because(refusal))?.user)
+        Caller::User(user.ok_or_else(|| Unauthenticated.because(refusal))?)
     };
     if let Some(connection) = request.extensions().get::<Connection>() {
         connection.belongs_to(caller.name()).await;

@@ -9,15 +9,22 @@ use crate::context::Context;
 
 pub struct Tokens {
     by_user: BTreeMap<String, Token>,
+    users_by_hash: BTreeMap<String, String>,
 }
 
 impl Tokens {
     pub(super) fn new(by_user: BTreeMap<String, Token>) -> Self {
-        Self { by_user }
+        let users_by_hash = by_user.values().map(|token| (token.hash.clone(), token.user.clone())).collect();
+        Self { by_user, users_by_hash }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Token> {
         self.by_user.values()
+    }
+
+    /// Whose token has this hash.
+    pub fn user_with(&self, hash: &str) -> Option<&String> {
+        self.users_by_hash.get(hash)
     }
 
     /// Whether this token would take the place of another.
@@ -28,16 +35,23 @@ impl Tokens {
     /// Stores a token, in place of any that its user had.
     pub fn put(&mut self, token: Token, cx: &mut Context) {
         cx.write(token.put());
+        self.remove(&token.user);
+        self.users_by_hash.insert(token.hash.clone(), token.user.clone());
         self.by_user.insert(token.user.clone(), token);
     }
 
     pub fn revoke_all(&mut self, cx: &mut Context) {
+        self.users_by_hash.clear();
         std::mem::take(&mut self.by_user).values().for_each(|token| cx.write(token.delete()));
     }
 
     pub fn revoke(&mut self, user: &str, cx: &mut Context) -> Result<()> {
         let unknown = || ErrorKind::NotFound.because(format!("{user} has no token"));
-        cx.write(self.by_user.remove(user).ok_or_else(unknown)?.delete());
+        cx.write(self.remove(user).ok_or_else(unknown)?.delete());
         Ok(())
+    }
+
+    fn remove(&mut self, user: &str) -> Option<Token> {
+        self.by_user.remove(user).inspect(|token| _ = self.users_by_hash.remove(&token.hash))
     }
 }
