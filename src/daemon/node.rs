@@ -1,7 +1,10 @@
 //! `node`: holds shards and computes on them, until it is drained or killed. Its HTTP port serves results.
 
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{fs, io};
 
 use anyhow::{Context, Result};
 use clap::value_parser;
@@ -12,7 +15,7 @@ use phantom_server::{node_routes, serve_apart};
 use phantom_storage::Folder;
 use phantom_transport::{Address, Routing};
 
-use super::{CommonFlags, Endpoints, FAILURE_TIMEOUT, crash_record, host, late_mount};
+use super::{CommonFlags, Endpoints, FAILURE_TIMEOUT, crash_record, host, late_mount, memory_kills};
 use crate::units::parse_limit;
 
 /// Results on their way to clients may take one part in this many of the node's memory.
@@ -67,10 +70,9 @@ impl Args {
         let workers = Workers::of_node(threads);
         late_mount::uncover_data(&self.common.dir.join("data"), &disk, &workers).await;
         let unusable = format!("cannot use {}", process.dir);
-        // A cloned or replaced machine may have the same name and address, and must not answer for this one.
-        let identity = [&process.id, &process.machine, &process.dir, &super::memory_kills::boot()];
+        let identity = identity(&process.id, &self.common.dir.join("data")).context(unusable.clone())?;
         let config = phantom_node::Config {
-            address: address.owned_by(&format!("{identity:?}")),
+            address: address.owned_by(&identity),
             process,
             coordinators: self.join,
             memory: Some(limit),
@@ -100,6 +102,13 @@ impl Args {
         tracing::info!("drained: this node has left the cluster");
         Ok(())
     }
+}
+
+/// What a node shares with its own restart, and with no process that runs beside it. A cloned machine or container may
+/// have the same name, address and paths, and must not answer for it. But only one process of a host can lock a folder.
+fn identity(name: &str, folder: &Path) -> io::Result<String> {
+    let folder = fs::metadata(folder)?;
+    Ok(format!("{name} {} {} {}", memory_kills::boot(), folder.dev(), folder.ino()))
 }
 
 fn parse_address(text: &str) -> Result<Address, &'static str> {
