@@ -6,6 +6,7 @@ use phantom_algorithms::Registry;
 use phantom_api::{BatchId, JobId};
 use phantom_format::jobs::Job;
 use phantom_protocol::RunId;
+use phantom_storage::Object;
 
 use crate::context::Context;
 use crate::membership::Membership;
@@ -63,6 +64,12 @@ impl<'a> View<'a> {
         [snapshot.ids(), snapshot.body()]
             .into_iter()
             .any(|object| self.replication.is_lost(object, self.members))
+    }
+
+    /// Whether all that is missing of these objects may be on nodes that are down but still run.
+    pub fn may_return(self, objects: impl IntoIterator<Item = Object>) -> bool {
+        let mut missing = objects.into_iter().filter(|&object| self.replication.is_missing(object));
+        missing.all(|object| self.replication.may_be_with_absentee(object, self.members))
     }
 
     /// The jobs on a snapshot that have not ended.

@@ -101,8 +101,9 @@ impl Membership {
 
     /// Notes any sign that this leader is the one that is cut off. It counts until a standby would have taken over.
     pub fn review_own_links(&mut self, coordinators: &Coordinators) {
-        self.has_stranded_node = coordinators.stranded_since(self.now).any(|name| self.is_down(name));
-        let has_sign = coordinators.are_all_others_silent() || self.has_stranded_node;
+        let stranded = coordinators.stranded_since(self.now).filter(|name| self.is_down(name));
+        self.stranded = stranded.filter_map(|name| self.roster.named(name)).collect();
+        let has_sign = coordinators.are_all_others_silent() || !self.stranded.is_empty();
         let handed_over_at = self.ring_changed_at + self.stranding() + self.failure_timeout * 2;
         self.may_be_cut_off = has_sign && self.now < handed_over_at && self.expects_nodes();
     }

@@ -67,8 +67,8 @@ pub struct Membership {
     is_assembled: bool,
     /// Whether the nodes that have lately failed may only have lost their way to this leader.
     may_be_cut_off: bool,
-    /// Whether a node that is down is calling a standby.
-    has_stranded_node: bool,
+    /// The nodes that are down, and are calling a standby.
+    stranded: BTreeSet<NodeId>,
     /// Nothing starts before this.
     paused_until: Duration,
 }
@@ -193,7 +193,7 @@ impl Membership {
             bypassed: BTreeSet::new(),
             is_assembled: false,
             may_be_cut_off: false,
-            has_stranded_node: false,
+            stranded: BTreeSet::new(),
             paused_until: now + failure_timeout.max(ASSEMBLY * 2),
         }
     }

@@ -17,27 +17,34 @@ const REST: Duration = Duration::from_secs(2);
 const MOST_DOUBLINGS: u32 = 4;
 
 impl Membership {
-    /// Whether a node that is down is known to run all the same: it calls this leader with a disk that hangs, or calls a
-    /// standby. It may have whatever seems lost.
-    pub fn has_live_absentee(&self) -> bool {
-        let is_calling = |node: &Node| node.hung_call_at.is_some_and(|at| self.now < at + self.patience());
-        self.has_stranded_node
-            || self.roster.iter().any(|(_, node)| node.session.is_none() && is_calling(node))
+    /// The nodes that are down, but known to run all the same: they call this leader with a disk that hangs, or call a
+    /// standby. They may have what seems lost.
+    pub fn live_absentees(&self) -> impl Iterator<Item = NodeId> {
+        self.roster.iter().filter(|&(id, node)| self.is_live_absentee(id, node)).map(|(id, _)| id)
+    }
+
+    fn is_live_absentee(&self, id: NodeId, node: &Node) -> bool {
+        let is_calling = node.hung_call_at.is_some_and(|at| self.now < at + self.patience());
+        node.session.is_none() && (is_calling || self.stranded.contains(&id))
     }
 
     /// Whether a machine that cannot be used now runs all the same, or went down only lately.
     pub fn may_regain_a_machine(&self) -> bool {
-        let is_on_its_way = |(id, node): (NodeId, &Node)| match node.session {
+        self.roster.iter().any(|(id, node)| self.may_return(id, node))
+    }
+
+    fn may_return(&self, id: NodeId, node: &Node) -> bool {
+        let is_lately_down = || self.now < node.failed_at.unwrap_or(self.took_over_at) + self.patience();
+        match node.session {
             Some(_) => node.address().is_none() || self.bypassed.contains(&id),
-            None => self.now < node.failed_at.unwrap_or(self.took_over_at) + self.patience(),
-        };
-        self.has_live_absentee() || self.roster.iter().any(is_on_its_way)
+            None => is_lately_down() || self.is_live_absentee(id, node),
+        }
     }
 
     /// Whether a fault of a disk is no reason to give up the work that met it.
     ///
     /// Work may itself be what fills disks, and a load's client waits to be told what is wrong. So those are excused only
-    /// for as long as the disk is used in place of a machine that may return.
+    /// while too few machines are sound, and those that may return would make up the number.
     pub fn excuses(&self, fault: &Fault, is_load: bool) -> bool {
         let Fault::Disk(address, _) = fault else { return false };
         if !is_load && !fault.is_full_disk() {
@@ -46,7 +53,9 @@ impl Membership {
         let is_sound = |node: &Node| {
             node.address().is_some_and(|other| other != address) && !node.is_quarantined(self.now)
         };
-        self.machines_where(is_sound) < self.copies && self.may_regain_a_machine()
+        let hopeful = self.roster.iter().filter(|&(id, node)| is_sound(node) || self.may_return(id, node));
+        self.machines_where(is_sound) < self.copies
+            && self.roster.count_machines(&Vec::from_iter(hopeful.map(|(id, _)| id))) >= self.copies
     }
 
     /// Why a load, or else a job, must not start now, if there is nowhere to store what it makes.

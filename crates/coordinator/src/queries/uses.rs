@@ -73,7 +73,7 @@ fn output_of(view: View, survey: &mut Survey, dependant: &JobRecord, used: &Use)
         Some(_)
             if results::is_lost(view, job)
                 && !view.members.awaits_nodes()
-                && !view.members.has_live_absentee() =>
+                && !view.may_return(results::objects(job)) =>
         {
             Err(Cause::Permanent("whose result is lost; rerun that job, and then this one"))
         }

@@ -29,6 +29,8 @@ pub struct Inventory {
     /// What nodes had when their sessions ended, in order, for as long as they may only be reconnecting. It is shown
     /// to clients, and decides nothing.
     departed: BTreeMap<NodeId, Vec<Object>>,
+    /// When each node that is down left, if this leader has heard it.
+    left_at: BTreeMap<NodeId, CommitCount>,
     commits: CommitCount,
 }
 
@@ -123,6 +125,7 @@ impl Inventory {
     /// Takes a node's word for what it has of the objects committed by `asked`. Says whether that was news.
     pub fn update(&mut self, node: NodeId, stock: &Stock, asked: CommitCount) -> bool {
         self.departed.remove(&node);
+        self.left_at.remove(&node);
         let mut listing = stock.objects().peekable();
         // A stock has each of its lists of shards in one place, so two addresses are enough to find the outcome again.
         // No arrangement is dropped meanwhile.
@@ -157,6 +160,13 @@ impl Inventory {
         let held = held.map(|(&object, _)| object).collect();
         self.update(node, &Stock::default(), self.commits);
         self.departed.insert(node, held);
+        self.left_at.insert(node, self.commits);
+    }
+
+    /// Whether a node that is down may have some of an object, which it cannot if that was committed after it left.
+    pub fn may_have(&self, node: NodeId, object: Object) -> bool {
+        let is_older = |entry: &Entry| self.left_at.get(&node).is_none_or(|&left| entry.committed <= left);
+        self.entries.get(&object).is_some_and(is_older)
     }
 
     /// The nodes that had some of an object when they departed.

@@ -123,6 +123,11 @@ impl Replication {
         self.is_missing(object) && !self.inventory.may_be_joined(object) && !members.is_in_flux()
     }
 
+    /// Whether some of an object may be on a node that is down but still runs.
+    pub fn may_be_with_absentee(&self, object: Object, members: &Membership) -> bool {
+        members.live_absentees().any(|node| self.inventory.may_have(node, object))
+    }
+
     pub fn lacks_shards(&self, snapshot: RunId) -> bool {
         self.is_missing(snapshot.ids()) || self.is_missing(snapshot.body())
     }

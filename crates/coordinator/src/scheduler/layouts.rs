@@ -20,12 +20,11 @@ const IDLE_SNAPSHOTS: usize = 2;
 /// Fails unless a snapshot can be read, and outputs can be stored.
 pub fn check_storage(view: View, snapshot: RunId) -> Result<(), Verdict> {
     let loss = || view.describe_loss(snapshot);
+    let may_return = || view.may_return([snapshot.ids(), snapshot.body()]);
     match (view.members.obstacle_to_storing(false), view.replication.lacks_shards(snapshot)) {
         (Some(few), true) => Err(wait(format!("{few}; {}", loss()))),
         (Some(few), false) => Err(wait(few)),
-        (None, true) if view.replication.is_mending(snapshot) || view.members.has_live_absentee() => {
-            Err(wait(loss()))
-        }
+        (None, true) if view.replication.is_mending(snapshot) || may_return() => Err(wait(loss())),
         (None, true) => Err(fail_unless_nodes_return(view, snapshot, loss())),
         (None, false) => Ok(()),
     }

@@ -33,6 +33,19 @@ impl Rig {
         attempts
     }
 
+    /// For so many seconds, every attempt fills the disks of all its nodes.
+    fn fill_every_disk(&mut self, seconds: u32) {
+        for _ in 0..seconds {
+            let attempts = Vec::from_iter(self.cluster.runs.attempts().map(|it| (it.run, it.nodes())));
+            for (run, nodes) in attempts {
+                for node in nodes.into_iter().map(|id| id.0) {
+                    self.tell(node, Report::Run(run, Event::Failed(Fault::Disk(address(node), FULL.into()))));
+                }
+            }
+            self.wait(1);
+        }
+    }
+
     fn under_replicated(&self) -> u64 {
         self.cluster.status().under_replicated
     }
@@ -181,4 +194,38 @@ fn a_job_waits_for_the_last_copy_of_some_ids_while_its_holder_sits_out() {
         rig.wait(2);
     }
     assert_eq!(rig.running(), [1]);
+}
+
+#[test]
+fn a_load_that_fills_every_disk_fails_although_another_machine_sits_out() {
+    let mut rig = Rig::new(6, None);
+    rig.loads_hang = true;
+    rig.tell(2, Report::Probed(address(1), false));
+    rig.begin(&load_request("second", "h", 1000, None)).unwrap();
+    rig.fill_every_disk(120);
+    assert_eq!(rig.cluster.loads.iter().count(), 0);
+}
+
+#[test]
+fn a_job_that_fills_every_disk_fails_although_another_machine_sits_out() {
+    let mut rig = Rig::new(6, None);
+    rig.tell(2, Report::Probed(address(1), false));
+    rig.submit_to("g", vec![lone(0, "a")], 1);
+    rig.fill_every_disk(120);
+    assert_eq!(rig.job(1).state, JobState::Failed);
+}
+
+#[test]
+fn a_job_does_not_wait_for_a_disk_that_has_hung_since_before_its_snapshot_was_loaded() {
+    let mut rig = Rig::new(6, None);
+    rig.hang(5..6);
+    rig.wait(10);
+    rig.begin(&load_request("second", "h", 1000, None)).unwrap();
+    (0..3).for_each(|node| rig.kill(node));
+    rig.submit_to("h", vec![lone(0, "a")], 0);
+    for _ in 0..40 {
+        rig.wait(2);
+        rig.greet(5, NodeHello { is_disk_hung: true, ..rig.hello(5) });
+    }
+    assert_eq!(rig.job(1).state, JobState::Failed);
 }
