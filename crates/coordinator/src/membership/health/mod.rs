@@ -10,7 +10,7 @@ mod tests;
 mod verdict;
 mod watch;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use phantom_protocol::{Measurement, Resource, Speed, Vitals};
@@ -36,6 +36,13 @@ pub struct Peer<'a> {
     pub id: NodeId,
     pub machine: &'a str,
     pub address: &'a Address,
+}
+
+impl<'a> Peer<'a> {
+    /// Its machine and its host. One machine's label may stand for several hosts.
+    fn place(&self) -> (&'a str, &'a str) {
+        (self.machine, self.address.host())
+    }
 }
 
 /// Whether these nodes compete for one host, although they may be labelled as several machines.
@@ -162,26 +169,22 @@ impl Health {
         orders
     }
 
-    /// The nodes of a machine share its link, so one verdict on that holds for them all. Each may have a disk and cores of its
-    /// own, so one verdict on those only has the others measured.
+    /// The nodes of a machine share its link, so one verdict on that holds for them all, unless it is of a node that is also
+    /// stopped. Each may have a disk and cores of its own, so a new verdict on those only has the others measured.
     fn judge_machines(&mut self, peers: &[Peer], now: Duration) {
-        self.slow_links.clear();
-        for watch in &mut self.watches {
-            let finding_of = |peer: &Peer| watch.finding(peer.id);
-            let slow: BTreeMap<_, _> = peers
-                .iter()
-                .filter_map(|peer| Some(((peer.machine, peer.address.host()), finding_of(peer)?)))
-                .collect();
-            if slow.is_empty() {
-                continue;
-            }
+        let [processor, link, disk] = &mut self.watches;
+        let running = peers.iter().filter(|peer| processor.finding(peer.id).is_none());
+        let slow: BTreeMap<_, _> =
+            running.filter_map(|peer| Some((peer.place(), link.finding(peer.id)?))).collect();
+        self.slow_links =
+            peers.iter().filter_map(|peer| Some((peer.id, *slow.get(&peer.place())?))).collect();
+
+        for watch in [processor, disk] {
+            let newly_slow = peers.iter().filter(|peer| watch.is_newly_slow(peer.id, now));
+            let places: BTreeSet<_> = newly_slow.map(Peer::place).collect();
             for peer in peers {
-                match slow.get(&(peer.machine, peer.address.host())) {
-                    Some(&finding) if finding.resource == Resource::Link => {
-                        _ = self.slow_links.insert(peer.id, finding)
-                    }
-                    Some(_) => _ = watch.suspect(peer.id, now),
-                    None => {}
+                if watch.finding(peer.id).is_none() && places.contains(&peer.place()) {
+                    watch.suspect(peer.id, now);
                 }
             }
         }

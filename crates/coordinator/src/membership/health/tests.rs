@@ -283,3 +283,33 @@ fn the_nodes_of_a_slow_machine_are_found_together_although_only_one_raises_a_sus
         assert!(rig.slow().is_empty());
     }
 }
+
+/// An idle cluster whose first four nodes share a machine. The first has been found slow in these resources.
+fn one_slow_node_of_four(resources: &[Resource]) -> Rig {
+    let mut rig = Rig::new(24);
+    rig.is_busy = false;
+    for node in 0..4 {
+        rig.machines[node] = "crowded".into();
+        rig.addresses[node] = Address::new("crowded", node as u16);
+    }
+    for &resource in resources {
+        rig.set(0, resource, 0.02);
+        rig.health.watches[resource as usize].suspect(NodeId(0), rig.now);
+    }
+    rig.wait(20.0);
+    rig
+}
+
+#[test]
+fn the_sound_nodes_beside_a_slow_one_are_not_measured_for_as_long_as_it_is_slow() {
+    let mut rig = one_slow_node_of_four(&[Resource::Disk]);
+    rig.measurements = 0;
+    rig.wait(600.0);
+    assert_eq!(rig.slow(), [0]);
+    assert!(rig.measurements < 100, "{}", rig.measurements);
+}
+
+#[test]
+fn a_node_whose_link_seems_slow_because_it_is_stopped_does_not_take_its_machine_with_it() {
+    assert_eq!(one_slow_node_of_four(&[Resource::Processor, Resource::Link]).slow(), [0]);
+}

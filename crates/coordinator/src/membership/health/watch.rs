@@ -103,6 +103,13 @@ impl Watch {
         self.cases.get(&node)?.verdict.finding()
     }
 
+    /// Whether a node became slow so lately that another may still be in a respite from before then.
+    pub fn is_newly_slow(&self, node: NodeId, now: Duration) -> bool {
+        let is_new =
+            |verdict: &Verdict| verdict.finding().is_some() && verdict.age(now) <= ON_ONE_HOST.respite;
+        self.cases.get(&node).is_some_and(|case| is_new(&case.verdict))
+    }
+
     /// The highest of the recent typical speeds, which is the one least lowered by load.
     pub fn best_typical_speed(&self) -> Option<f64> {
         self.typical_speeds.iter().copied().reduce(f64::max)
