@@ -18,6 +18,7 @@ beside it; `testing/simulation/tests/sick_disks.rs`, `jobs_wait_while_all_disks_
 On real processes, with one disk that refused writes and one address that led nowhere, twelve jobs and a load waited for 100 s, and ended 13 s after the disk was mended.
 
 **Cost.** Jobs on a cluster whose disks stay broken wait until somebody mends them, and each try adds to `resumed_from`. While any node calls with a disk that hangs, a job
-whose shard is really gone waits too, since nobody knows what that disk holds.
+whose shard is really gone waits too, if that disk may hold it.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The seeds of [most-disks-hang-and-count](most-disks-hang-and-count.md) failed no job. But work was also kept waiting for machines
+whose return could not help it, which is [mended](waits-for-useless-machine.md).

@@ -18,4 +18,5 @@ heartbeats between frames depend on real time, and have no test of their own.
 
 **Cost.** One thread. A leader whose state machine is stuck, while its process runs, is replaced after 28 s instead of 4.
 
-**Attempt to break it.** By reading and by its tests only. Nothing was found.
+**Attempt to break it.** A real etcd was filled with 28,000 large jobs, in 155 MiB, at a failure timeout of 4 s on a busy host. No leader fell meanwhile. In each of three
+failovers a successor was answering within 10 s and stayed, although in one of them two attempts to take the lead failed first.

@@ -32,4 +32,9 @@ failure, took 62 ms. A page of jobs took 52, `status` 42, a listing 28, a node's
 results, by under 0.5 µs each. At the reproduction's 5,000 that is 2 ms, or 0.1 s on a 40th of a core, which cannot explain a silence of 2 s.
 The heartbeat did wait for one thing: every so often it had etcd compact its history, for up to 2 s a member. That now runs beside it
 (`a_heartbeat_does_not_wait_for_the_compaction_of_history_that_it_sets_off`, which failed before). The reproduction is unlikely to write the 64 MiB
-that set it off, so its falls on an overloaded host remain unexplained, other than by the starving of the heartbeat's thread or of etcd.
+that set it off.
+
+A fall was then caught, at a load of 170, with the kernel's account of each thread. In those 20 s the whole leader was given 86 ms of a core, which is a 230th and not a 40th. The heartbeat's
+thread ran for 20 ms and stood in a run queue for 16.5 s, and etcd answered within 30 ms throughout. So the leader was starved, and waited for nothing of its own. With 5,000 real jobs
+kept, all events of the state machine in the minute after a failure take 0.15 s together, and the longest 7 ms. Ticks, listings, hellos and the failure grow no faster than the results, and heartbeats not at all.
+Compaction beside the heartbeat was tried on a real etcd with 28,000 large jobs, in 155 MiB. History was compacted, and no leader fell.

@@ -21,4 +21,6 @@ and downloads a result meanwhile. That failed while writes could take every thre
 `--top` waits for a shard that is only on such disks until repair has copied it. A line that is logged to a frozen disk in the 4 s before it counts as stalled still silences
 its node.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** In 400 seeds of the state machine, any disks hung and recovered among cuts, failing writes, drains, restarts and changes of leader. No copy was
+dropped unless two others were on disks that answered, no drain of 593 ended on fewer than two copies, and all 5,086 jobs were done once the faults were over. While
+a node sits out for its disk, a job that does not fit or whose shard is on no node waits too. That is left so, because the same outage may have silenced the holders.

@@ -18,4 +18,5 @@ have the last of the memory still fails. `crash_record.rs` and `memory_kills.rs`
 made anew at each start. One that is killed by hand while it is near a limit, just as the kernel kills something else, is blamed. One that is killed under a limit that it cannot see is not, so its job is
 not failed, and the node is left out for failing again and again.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** A load really grew three nodes from 32 MiB each, and a stand-in for the kernel kept the host's figures true and killed the largest at 390 MiB in all. With neither
+the log nor a control group, each kill was put down to memory, and the load failed at the third with that reason. The kernel's own killer has still not been tried.

@@ -15,4 +15,5 @@ restart. The reproduction says `held`.
 
 **Cost.** None known. A host that is away when the cluster is closed still keeps its data.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Ray was killed outright on both hosts of a cluster at once, the coordinator's too, and started again before its head had missed it. Both nodes were
+back after 16 s, a job ran on the earlier snapshot, and `close` left nothing. No fault was found.

@@ -14,4 +14,5 @@ seconds. Without the fix that thread had nearly all of it. The reproduction says
 
 **Cost.** To stay within 3T + 8 threads, a node polls T + 2 drivers at once instead of T + 3. A flood can still keep one core busy.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Floods of TLS handshakes and of requests for blobs on a node's HTTP port hardly slowed a job, and nor did health checks on the coordinator's. Two others did, and are
+mended: [handshakes on a node's other port](handshakes-slow-supersteps.md) and [wrong tokens](wrong-tokens-hold-the-lock.md). No flood evicted a node or deposed a leader.
