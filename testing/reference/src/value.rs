@@ -49,6 +49,11 @@ impl Value {
             (Self::Float(a), Self::Float(b)) => compare_floats(*a, *b),
             (Self::Int(a), Self::Float(b)) => compare_exactly(*a, *b),
             (Self::Float(a), Self::Int(b)) => compare_exactly(*b, *a).reverse(),
+            (Self::Decimal(a, first), Self::Decimal(b, second))
+                if !first.contains(['e', 'E']) && !second.contains(['e', 'E']) =>
+            {
+                compare_floats(*a, *b).then_with(|| compare_digits(first, second))
+            }
             (Self::Float(a) | Self::Decimal(a, _), Self::Decimal(b, _)) => compare_floats(*a, *b),
             (Self::Int(a), Self::Decimal(b, text)) => {
                 compare_floats(*a as f64, *b).then_with(|| compare_digits(&a.to_string(), text))
@@ -163,5 +168,19 @@ mod tests {
         }
         let later = Value::from("1970-01-01 00:00:00.000001001");
         assert_eq!(later.compare(&Value::Time(1)).unwrap(), Some(Greater));
+    }
+
+    #[test]
+    fn a_literal_is_not_rounded_beside_another_unless_one_has_an_exponent() {
+        use Ordering::*;
+        let literal = |text: &str| Value::Decimal(text.parse().unwrap(), Box::new(text.into()));
+        for (a, b, order) in [
+            ("0.1", "0.10000000000000000001", Less),
+            ("-0.1", "-0.10000000000000000001", Greater),
+            ("-0.0", "0.00", Equal),
+            ("1e-1", "0.10000000000000000001", Equal),
+        ] {
+            assert_eq!(literal(a).compare(&literal(b)).unwrap(), Some(order), "{a} and {b}");
+        }
     }
 }

@@ -4,7 +4,7 @@
 
 use std::ops::RangeInclusive;
 
-use phantom_format::columns::{Field, Kind, Strings, time};
+use phantom_format::columns::{Field, Kind, Strings, decimal, time};
 
 use super::decimals::{Number, is_decimal};
 use super::error::Error;
@@ -93,6 +93,9 @@ fn comparison(left: &Operand, operator: Operator, right: &Operand, fields: &[Fie
         }
         (Operand::Literal(literal), Operand::Column(name)) => {
             with_literal(name, right_kind, operator.mirrored(), literal)
+        }
+        (Operand::Literal(a), Operand::Literal(b)) if let Some((a, b)) = Number::of(a).zip(Number::of(b)) => {
+            Ok(Test::Constant(Some(operator.accepts(decimal::order(&a.plain, &b.plain)))))
         }
         (Operand::Literal(a), Operand::Literal(b)) => {
             let pair = Scalar::of_literal(a, Some(right_kind)).zip(Scalar::of_literal(b, Some(left_kind)));
