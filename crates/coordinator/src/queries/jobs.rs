@@ -126,7 +126,7 @@ pub fn repeated_batch(view: View, submitted: &CheckedBatch) -> Result<Option<Bat
 pub type Rerun = (JobLine, Vec<Use>, Arc<Snapshot>);
 
 /// The job to check and the snapshot to check it against, if it has ended and may run again. That is its own
-/// snapshot, or a later one with the same name and the same input.
+/// snapshot, or a later one with the same name, input and loader.
 ///
 /// A request may be a repeat whose first answer was lost. So there is nothing to do, and no error, if the job has its
 /// result, or if it has ended again since `ended_at`.
@@ -150,7 +150,7 @@ pub fn prepare_rerun(view: View, id: JobId, ended_at: Option<u64>) -> Result<Opt
     let has_same_input = batch.input.is_some() && batch.input == snapshot.input;
     if snapshot.id() != job.snapshot && !has_same_input {
         return Err(ErrorKind::Conflict.because(format!(
-            "job {id} belongs to an earlier snapshot named {}, whose input was different; \
+            "job {id} belongs to an earlier snapshot named {}, whose input or loader was different; \
              submit it again to run it on this one",
             batch.graph
         )));

@@ -32,6 +32,8 @@ pub struct Load {
     pub source: Arc<Source>,
     pub mirroring: Mirroring,
     pub asked_at: Duration,
+    /// Of its input, and of its user if it has one. Jobs go over to another load or snapshot only if this is the same, so
+    /// nobody can take over another's jobs by loading the same files.
     pub input: Fingerprint,
     /// Stands for the snapshot until an attempt has made one. The nodes save their work under this number.
     pub id: RunId,
@@ -92,6 +94,10 @@ pub struct FailedLoad {
 
 impl Load {
     pub fn new(request: &Request, planned: Planned, mirroring: Mirroring, id: RunId, now: Duration) -> Self {
+        let input = match &request.load.user {
+            Some(user) => Fingerprint::of(&(user, planned.fingerprint)),
+            None => planned.fingerprint,
+        };
         Self {
             key: request.load.key.as_str().into(),
             name: request.load.name.clone(),
@@ -100,7 +106,7 @@ impl Load {
             source: planned.source,
             mirroring,
             asked_at: now,
-            input: planned.fingerprint,
+            input,
             id,
             division: None,
             awaited: None,

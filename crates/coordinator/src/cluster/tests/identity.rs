@@ -122,6 +122,39 @@ fn a_users_load_gives_its_name_up_to_the_operators_alone() {
 }
 
 #[test]
+fn after_a_change_of_leader_no_user_takes_over_the_jobs_that_await_anothers_load() {
+    for is_cancelled in [false, true] {
+        let mut rig = Rig::new(2, None);
+        rig.loads_hang = true;
+        let operators = load_request("operator", "night", 1000, None);
+        rig.begin(&operators).unwrap();
+        rig.submit_to("night", vec![lone(0, "ann")], 0);
+        rig.hand_over();
+
+        // She asks for the same input before the operator's command has asked again.
+        rig.begin(&load_request("k", "night", 1000, Some("eve"))).unwrap();
+        if is_cancelled {
+            rig.act(|cluster| cluster.cancel_load("night", Some("eve"))).unwrap();
+        }
+        rig.loads_hang = false;
+        rig.begin(&operators).unwrap();
+        rig.wait(10);
+        assert_eq!(rig.job(1).error, None);
+        assert_eq!(rig.running(), [1]);
+    }
+}
+
+#[test]
+fn a_job_is_not_rerun_on_a_snapshot_that_another_user_loaded() {
+    let mut rig = Rig::new(2, None);
+    rig.submit(vec![lone(0, "a")]);
+    rig.act(|cluster| cluster.cancel(JobId(1))).unwrap();
+    rig.act(|cluster| cluster.remove_graph("g", None)).unwrap();
+    rig.begin(&load_request("k", "g", 1000, Some("eve"))).unwrap();
+    assert_eq!(rig.act(|cluster| cluster.rerun(JobId(1))).unwrap_err().kind, Conflict);
+}
+
+#[test]
 fn a_batchs_key_does_not_follow_the_name_to_another_snapshot() {
     let mut rig = Rig::new(2, None);
     let submission = rig.submission(vec![lone(0, "a")]);
