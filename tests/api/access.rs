@@ -110,6 +110,23 @@ fn users_load_only_from_the_roots_and_the_operator_from_anywhere() -> Result<()>
 }
 
 #[test]
+fn only_the_loader_and_the_operator_are_shown_a_snapshots_warnings() -> Result<()> {
+    let site = Site::start("")?;
+    let edges = site.path("open/cards.csv");
+    fs::write(&edges, "src,dst\n1,2\n#4111,3\n")?;
+    site.command(&site.bob, "load bobs").path("--edges", &edges).succeed()?;
+    site.cluster.command("load operators").path("--edges", &edges).succeed()?;
+    let quoting = |graphs: Command| {
+        let graphs: Vec<Value> = graphs.json()?;
+        anyhow::Ok(graphs.iter().filter(|graph| graph.to_string().contains("#4111")).count())
+    };
+    assert_eq!(quoting(site.cluster.command("graphs"))?, 2);
+    assert_eq!(quoting(site.command(&site.bob, "graphs"))?, 1);
+    assert_eq!(quoting(site.command(&site.ann, "graphs"))?, 0);
+    Ok(())
+}
+
+#[test]
 fn a_node_serves_only_names_that_the_coordinator_signed() -> Result<()> {
     let site = Site::start("")?;
     let manifest =

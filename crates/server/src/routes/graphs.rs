@@ -11,8 +11,13 @@ use crate::body::Parsed;
 
 /// The snapshots that have been loaded.
 #[utoipa::path(get, path = "/v1/graphs", responses((status = OK, body = Vec<Graph>)))]
-pub async fn graphs(State(server): Shared) -> Reply<Vec<Graph>> {
-    Ok(Json(server.service.graphs().await?))
+pub async fn graphs(State(server): Shared, caller: Extension<Caller>) -> Reply<Vec<Graph>> {
+    let mut graphs = server.service.graphs().await?;
+    // Warnings quote paths and lines of files that another user may not be able to read.
+    let is_anothers =
+        |graph: &&mut Graph| caller.user().is_some_and(|user| graph.user.as_deref() != Some(user));
+    graphs.iter_mut().filter(is_anothers).for_each(|graph| graph.warnings.clear());
+    Ok(Json(graphs))
 }
 
 /// Loads a snapshot.
