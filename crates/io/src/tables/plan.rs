@@ -22,6 +22,9 @@ impl Input {
         if ends[0].name == ends[1].name {
             return Err(Error::Options(format!("--src and --dst are both `{}`", ends[0].name)));
         }
+        if let Some(column) = ends.iter().chain(&id).find(|column| decimal::owner(column.name).is_some()) {
+            return Err(Error::Options(format!("--{}: a column of that name cannot hold ids", column.flag)));
+        }
         let filter = self.edge_filter.as_deref().map(Filter::parse).transpose()?;
         if self.edges.is_empty() {
             return Err(Error::Options("--edges: give at least one path".to_owned()));
@@ -58,7 +61,7 @@ impl Input {
         if vertex_fields.extract_if(1.., is_called_id).count() > 0 {
             let ids = id[0].name;
             warnings.push(format!(
-                "the column `id` was left out, because `id` stands for `{ids}` in filters and results; rename it to keep it"
+                "the column `id` was left out, because `id` stands for `{ids:.200}` in filters and results; rename it to keep it"
             ));
         }
         warnings::note_null_ids(&edges, &ends, ids, &notes);

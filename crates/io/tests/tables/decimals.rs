@@ -78,6 +78,15 @@ fn the_integers_and_the_text_of_other_files_keep_their_digits_among_decimals() {
 }
 
 #[test]
+fn a_column_that_is_named_as_a_decimals_digits_are_is_never_read() {
+    let name = phantom_format::columns::decimal::digits_name("x");
+    let columns = vec![("x", decimals(&[ONE - 1], 38, 18)), (name.as_str(), ints([7]))];
+    let files = Files::new(&[("e", &table(0, columns))]);
+    assert_eq!(kept(files.input(), "x < 1"), [0]);
+    assert_refused(&Input { dst: Some(name), string_ids: true, ..files.input() }, "cannot hold ids");
+}
+
+#[test]
 fn text_that_a_float_would_round_is_refused_or_warned_of() {
     let files = |value: &str| Files::new(&[("e", b""), ("v", format!("id,x\n1,0.5\n2,{value}").as_bytes())]);
     let warnings = |value: &str| {

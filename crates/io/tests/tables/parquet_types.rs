@@ -165,4 +165,8 @@ fn the_warnings_of_a_table_are_short_however_many_columns_are_left_out() {
     let warnings =
         Files::new(&[("e", b""), ("v", &write(columns.collect()))]).input().plan().unwrap().warnings;
     assert!(warnings.concat().len() < 20_000 && warnings[50].starts_with("250 more columns were left out"));
+
+    let files = Files::new(&[("e", b""), ("v", &write(vec![(&names[0], ints([1])), ("id", ints([1]))]))]);
+    let warnings = Input { id: Some(names[0].clone()), ..files.input() }.plan().unwrap().warnings;
+    assert!(warnings[0].len() < 1000 && warnings[0].starts_with("the column `id` was left out"));
 }
