@@ -1,16 +1,22 @@
-# Long headers in many files take more of the coordinator than a request may
+# Long headers in many files took more of the coordinator than a request may
 
-**State:** open.
+**State:** mended.
 
 **How it showed.** 64 gzipped files of 1 MB in all, each with a header of 15 MiB, took the coordinator to 2.2 GB. More files would
 have taken more, without a limit. A load's request may take 128 MiB.
 
-**Cause.** A plan keeps each file's own list of columns until all have been surveyed, and surveys 16 files at once.
+**Cause.** A plan kept each file's own list of columns until all had been surveyed, and surveyed 16 files at once.
 
-**What was tried.** The lists of a table's files may now take 256 MiB beyond 64 KiB for each, and a load that needs more is
-refused (`small_files_whose_headers_would_be_vast_together_are_refused`, which failed without the limit). The same files are now
-refused at a peak of 650 MiB. A lower limit would refuse real tables of a thousand columns in a thousand files, so what is left
-needs the files to share their lists.
+**Fix.** Each survey is at once folded into the earlier ones (`crates/io/src/tables/surveys.rs`). Text files with the same header
+share one list, and a column is kept once for each form that it has. What is kept may take 40 MiB. A file with a long line, over
+4,096 columns or a large footer is surveyed by itself. A limit on the sum alone was tried first, and left a peak of 650 MiB.
 
-**Test.** `crates/io/tests/tables/folders.rs`, `headers_that_would_take_more_than_a_request_may_are_refused`, which is expected to
-fail.
+**Test.** `crates/io/tests/planning.rs` counts the heap's peak while hostile tables are planned. It replaces the expected failure, and
+a test that 150 such files are refused: they now load. On a running cluster the 64 files add 65 MiB to the coordinator.
+
+**Cost.** A table is refused if its distinct headers take over 40 MiB, as 140 different ones of 4,000 columns do. Heavy files are
+surveyed one at a time, and the start of each is read twice.
+
+**Attempt to break it.** Thirteen shapes of header, row and comment were loaded on a running cluster. A header of 15 million quotes
+still added 183 MiB, since the search for the delimiter listed its pieces. That is mended, and is a case of the test, which failed
+with it. The others added at most 98 MiB.

@@ -73,6 +73,9 @@ fn planning_takes_no_more_than_a_request_may_whatever_the_headers_are() {
     let refusal = plan(17, |number| ending_in(&number.to_string())).unwrap_err().to_string();
     assert!(refusal.contains("too many or too long columns"), "{refusal}");
 
+    let quotes = gzip(&format!("src,dst,{}\n1,2,3", "\"".repeat(15 << 20)));
+    assert_eq!(plan(1, |_| quotes.clone()).unwrap().edges.len(), 1);
+
     let wide = |columns: usize| {
         let names = String::from_iter((0..columns).map(|column| format!(",column_{column}")));
         gzip(&format!("src,dst{names}\n1,2{}", ",x".repeat(columns)))

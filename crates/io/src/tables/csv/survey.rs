@@ -217,8 +217,8 @@ fn is_header(first: &[String], first_samples: &[Sample], rest: &[Sample], ids: &
 }
 
 fn delimiter(line: &str) -> u8 {
-    let unquoted: Vec<_> = line.trim().split('"').step_by(2).collect();
-    let is_used = |delimiter: &u8| unquoted.iter().any(|part| part.as_bytes().contains(delimiter));
+    let unquoted = || line.trim().split('"').step_by(2);
+    let is_used = |delimiter: &u8| unquoted().any(|part| part.as_bytes().contains(delimiter));
     b"\t,;| ".iter().copied().find(is_used).unwrap_or(b',')
 }
 
