@@ -1,12 +1,17 @@
 //! Input that one process could read by itself, and that several must agree on.
 
-use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::{TcpListener, TcpStream};
 use std::process::{Command, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::{fs, io, thread};
 
 use anyhow::{Context, Result, ensure};
-use serde_json::Value as Json;
+use serde_json::{Value as Json, json};
 
 use crate::fixture::{Fixture, eventually};
+use crate::samples::Sample;
 
 /// Starts the last node again where it sees the folder `own` in the place of `input`, as another machine might.
 fn give_own_copies(fixture: &Fixture) -> Result<()> {
@@ -92,4 +97,64 @@ fn a_long_quoted_field_whose_lines_look_like_rows_may_lie_across_two_splits() ->
     let bad = fixture.write("bad.csv", table("src,dst,note") + "1,2\n")?;
     fixture.command("load bad").path("--edges", bad).fail(&["bad.csv, line 64993", "expected 3 fields"])?;
     Ok(())
+}
+
+/// Answers as a bucket with one table would, except that it never answers a read that starts at the first row, as only a
+/// node's does. It counts those that are open.
+fn serve_slow_table(mut connection: TcpStream, open_reads: &AtomicUsize) -> io::Result<()> {
+    const TABLE: &str = "src,dst\n1,2\n";
+    let mut reader = BufReader::new(connection.try_clone()?);
+    let request: Vec<_> =
+        (&mut reader).lines().map_while(Result::ok).take_while(|line| !line.is_empty()).collect();
+    let range = request.iter().find_map(|line| line.strip_prefix("range: bytes=")?.split_once('-'));
+    let (status, body) = match range {
+        Some(("0", last)) => {
+            let last = last.parse().map_err(io::Error::other)?;
+            (format!("206 Partial Content\r\nContent-Range: bytes 0-{last}/{}", TABLE.len()), &TABLE[..=last])
+        }
+        Some(_) => {
+            open_reads.fetch_add(1, Relaxed);
+            let outcome = io::copy(&mut reader, &mut io::sink());
+            open_reads.fetch_sub(1, Relaxed);
+            return outcome.map(drop);
+        }
+        None if request.iter().any(|line| line.starts_with("HEAD")) => ("200 OK".into(), TABLE),
+        None => ("200 OK".into(), "<ListBucketResult></ListBucketResult>"),
+    };
+    let about = "ETag: 1\r\nLast-Modified: Thu, 01 Jan 2026 00:00:00 GMT\r\nConnection: close";
+    write!(connection, "HTTP/1.1 {status}\r\n{about}\r\nContent-Length: {}\r\n\r\n{body}", body.len())
+}
+
+#[test]
+fn a_load_that_is_stopped_gives_up_its_read_of_s3_and_holds_up_no_job() -> Result<()> {
+    let listener = TcpListener::bind("127.0.0.1:0")?;
+    let endpoint = format!("http://{}", listener.local_addr()?);
+    let open_reads = Arc::new(AtomicUsize::new(0));
+    let counted = open_reads.clone();
+    thread::spawn(move || {
+        for connection in listener.incoming().flatten() {
+            let counted = counted.clone();
+            thread::spawn(move || serve_slow_table(connection, &counted));
+        }
+    });
+    let fixture = Fixture::start("--nodes 2 --threads 1")?;
+    fixture.cluster.down()?;
+    let up = fixture.command("up").path("--dir", fixture.cluster.dir()).env("AWS_ENDPOINT_URL", endpoint);
+    up.env("AWS_ACCESS_KEY_ID", "test")
+        .env("AWS_SECRET_ACCESS_KEY", "test")
+        .env("AWS_TIMEOUT", "1h")
+        .succeed()?;
+    fixture.load("g", &Sample::grid(10), "")?;
+
+    let await_reads = |count| {
+        eventually(|| (open_reads.load(Relaxed) == count).then_some(()).context("other reads are open"))
+    };
+    let mut load = fixture.command("load slow --edges s3://lake/edges.csv").spawn()?;
+    let cancelled = await_reads(1).and_then(|()| fixture.command("cancel --load slow").succeed());
+    load.kill()?;
+    load.wait()?;
+    cancelled?;
+    await_reads(0)?;
+    fixture.submit("g", &[json!({"name": "parts", "algorithm": "cc"})])?.succeed()?;
+    fixture.await_job("parts", |job| job.state == "done").map(drop)
 }

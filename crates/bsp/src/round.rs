@@ -2,7 +2,7 @@
 //!
 //! [`Rounds`] presents a [`Round`] to the superstep loop as a [`Traffic`]. It interrupts the loop for three things:
 //! to let the [`Host`] write what the round has finished, to find out whether the round has run out of tasks, and to
-//! stop at a failure.
+//! stop at a failure or because the work has been abandoned.
 //!
 //! A node that fails tells the others to stop, and gives its error to the barrier in place of a value. Every node then
 //! leaves that barrier with the same error.
@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use phantom_runtime::Workers;
+use phantom_runtime::memory::is_abandoned;
 use phantom_transport::Exchange;
 
 use crate::error::{Error, Result};
@@ -136,6 +137,7 @@ impl<H: Host> Rounds<H> {
         let host = &self.host;
         let superstep = Superstep::new(&traffic, || traffic.needs_driver() || host.is_backlogged());
         let total = loop {
+            halt_if_abandoned().await;
             let contribute = || reduce::encode(Ok(round.contribution()));
             let outcome = self.driver.advance(&superstep, contribute, reduce::merge::<R::Total>).await;
             if let Some(total) = outcome.inspect_err(|_| self.has_ended = true)? {
@@ -184,6 +186,8 @@ impl<H: Host> Rounds<H> {
 
     /// Ends the series on all nodes, and returns the error that they agree on.
     pub async fn abort(&mut self, error: Error) -> Error {
+        // Abandoned work fails for that reason alone, which the others must not take for a mistake in their input.
+        halt_if_abandoned().await;
         // If this node has already arrived, its failure can only travel with the barrier after that one.
         while !self.has_ended {
             if !self.driver.has_arrived() {
@@ -202,6 +206,13 @@ impl<H: Host> Rounds<H> {
         let total = total.map_err(Error::from).and_then(|total| reduce::decode(&total));
         self.has_ended = total.is_err();
         total
+    }
+}
+
+/// Waits to be dropped, if nobody wants the work any more.
+async fn halt_if_abandoned() {
+    if is_abandoned() {
+        std::future::pending().await
     }
 }
 
@@ -235,7 +246,7 @@ impl<'a, R: Round> RoundTraffic<'a, R> {
     }
 
     fn needs_driver(&self) -> bool {
-        self.found_no_task.load(Relaxed) || self.is_doomed()
+        self.found_no_task.load(Relaxed) || self.is_doomed() || is_abandoned()
     }
 
     fn is_doomed(&self) -> bool {

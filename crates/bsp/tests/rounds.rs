@@ -180,3 +180,25 @@ async fn threads_wait_for_a_backlog_of_output_and_all_of_it_is_written() {
     });
     assert_eq!(outputs.await, [(NODES * 333, false); NODES]);
 }
+
+#[tokio::test]
+async fn a_round_that_nobody_waits_for_starts_no_further_task() {
+    let exchange = phantom_transport::loopback(1).await.remove(0);
+    let workers = Workers::new(1);
+    let mut rounds = Rounds::new(exchange, workers.clone(), ());
+    let (begun, mut has_begun) = tokio::sync::mpsc::unbounded_channel();
+    let (gate, is_open) = std::sync::mpsc::channel::<()>();
+    let is_open = Mutex::new(is_open);
+    let task = move |task, _: &Outbox| {
+        begun.send(task).unwrap();
+        is_open.lock().recv().unwrap_err();
+        Ok(())
+    };
+    let round = async move { rounds.exchange(100, (), task, |_, _| Ok(())).await };
+    tokio::select! {
+        _ = workers.drive_within_budget(round) => panic!("its first task has not ended"),
+        first = has_begun.recv() => assert_eq!(first, Some(0)),
+    }
+    drop(gate);
+    assert_eq!(has_begun.recv().await, None);
+}

@@ -1,13 +1,19 @@
 //! Stopping a run, and knowing when its memory is free.
 //!
 //! A run that is stopped goes on computing until its next await. The coordinator has already given its memory to
-//! other runs, so those wait here until the stopped one is gone.
+//! other runs, so those wait here until the stopped one is gone. Only a load is not waited for without end, since
+//! nothing can interrupt a read of its input from a mount that hangs.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::AbortHandle;
+use tokio::time::{Instant, timeout_at};
+
+/// A load that is still there so long after it was stopped is taken to hang. The memory limit holds beside it all the same.
+const LOAD_PATIENCE: Duration = Duration::from_secs(20);
 
 /// Held by everything that holds some of a run's memory.
 pub type Hold = watch::Receiver<()>;
@@ -20,11 +26,12 @@ pub struct RunHandle {
     task: AbortHandle,
     holders: Holders,
     stopped_runs: StoppedRuns,
+    pub is_load: bool,
 }
 
 impl RunHandle {
     pub fn new(task: AbortHandle, holders: Holders, stopped_runs: StoppedRuns) -> Self {
-        Self { task, holders, stopped_runs }
+        Self { task, holders, stopped_runs, is_load: false }
     }
 
     pub fn has_ended(&self) -> bool {
@@ -36,21 +43,32 @@ impl Drop for RunHandle {
     fn drop(&mut self) {
         self.task.abort();
         let mut stopped = self.stopped_runs.0.lock();
-        stopped.push(self.holders.clone());
-        stopped.retain(|holders| !holders.is_closed());
+        let deadline = self.is_load.then(|| Instant::now() + LOAD_PATIENCE);
+        stopped.push(Stopped { holders: self.holders.clone(), deadline });
+        stopped.retain(|run| !run.holders.is_closed());
     }
 }
 
 /// The runs that were stopped and still hold memory.
 #[derive(Clone, Default)]
-pub struct StoppedRuns(Arc<Mutex<Vec<Holders>>>);
+pub struct StoppedRuns(Arc<Mutex<Vec<Stopped>>>);
+
+#[derive(Clone)]
+struct Stopped {
+    holders: Holders,
+    /// When it is no longer waited for, if ever.
+    deadline: Option<Instant>,
+}
 
 impl StoppedRuns {
-    /// Waits until every run that has been stopped so far has let go of its memory.
+    /// Waits until every run that has been stopped so far has let go of its memory, or is taken to hang.
     pub async fn wait_until_gone(&self) {
         let stopped = self.0.lock().clone();
-        for holders in stopped {
-            holders.closed().await;
+        for Stopped { holders, deadline } in stopped {
+            match deadline {
+                Some(deadline) => timeout_at(deadline, holders.closed()).await.unwrap_or_default(),
+                None => holders.closed().await,
+            }
         }
     }
 
@@ -59,7 +77,7 @@ impl StoppedRuns {
         let (holders, hold) = watch::channel(());
         let mut stopped = self.0.lock();
         let earlier = Self(Arc::new(Mutex::new(stopped.clone())));
-        stopped.push(holders);
+        stopped.push(Stopped { holders, deadline: None });
         async move {
             earlier.wait_until_gone().await;
             freeing.await;
@@ -80,5 +98,27 @@ impl ComputingRuns {
 
     pub fn any(&self) -> bool {
         Arc::strong_count(&self.0) > 1
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::timeout;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stopped_load_that_hangs_is_waited_for_only_once_and_not_for_ever() {
+        for is_load in [true, false] {
+            let stopped = StoppedRuns::default();
+            let (holders, _hold) = watch::channel(());
+            let mut run = RunHandle::new(tokio::spawn(async {}).abort_handle(), holders, stopped.clone());
+            run.is_load = is_load;
+            drop(run);
+            let ends_within = async |time| timeout(time, stopped.wait_until_gone()).await.is_ok();
+            assert!(!ends_within(LOAD_PATIENCE / 2).await);
+            assert_eq!(ends_within(LOAD_PATIENCE).await, is_load);
+            assert_eq!(ends_within(Duration::from_millis(1)).await, is_load);
+        }
     }
 }

@@ -157,6 +157,7 @@ impl Session {
                     let (graph, summary) = load::load(&run, order, open).await?;
                     Ok(Event::Loaded(graph.map(|graph| cell.lock().insert(graph.into()).census), summary))
                 });
+                self.runs.get_mut(&id).expect("it has just started").is_load = true;
             }
             Order::Awaited(load, awaited) => *self.node.open_loads.of(load).awaited.lock() = Some(awaited),
             Order::ForgetLoad(load) => {

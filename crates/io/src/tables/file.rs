@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::{fmt, fs, io};
 
 use bytes::Bytes;
+use phantom_runtime::memory::is_overdue;
 use serde::{Deserialize, Serialize};
 
 use crate::tables::stamp::{self, Stamp};
@@ -17,6 +18,9 @@ use crate::tables::{Digest, Error, s3};
 
 /// Why a file is not read further.
 pub const CHANGED: &str = "it changed during the load; load it again once it has been written";
+
+/// Why a read is given up. Nobody is left to be told.
+pub const STOPPED: &str = "the work that was reading it has been stopped";
 
 /// Why a user's load does not read a file at all.
 pub const OUTSIDE: &str = "a link there leads out of the roots that users may load from";
@@ -162,6 +166,7 @@ impl Handle {
     pub fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
         match self {
             _ if range.is_empty() => Ok(Bytes::new()),
+            _ if is_overdue() => Err(io::Error::other(STOPPED)),
             Self::Disk(open, file) => {
                 let mut bytes = vec![0; (range.end - range.start) as usize];
                 let outcome = open.read_exact_at(&mut bytes, range.start);

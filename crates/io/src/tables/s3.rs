@@ -18,9 +18,11 @@ use object_store::{
     BackoffConfig, ClientConfigKey, ClientOptions, GetOptions, HeaderMap, ObjectMeta, ObjectStore,
     ObjectStoreExt, RetryConfig,
 };
+use phantom_runtime::memory::is_overdue;
 use tokio::io::AsyncWriteExt;
+use tokio::task::JoinHandle;
 
-use crate::tables::file::{CHANGED, File};
+use crate::tables::file::{CHANGED, File, STOPPED};
 
 /// The least that S3 takes as one part of an upload.
 const PART_BYTES: usize = 5 << 20;
@@ -106,7 +108,7 @@ impl Object {
     pub fn read(&self, range: Range<u64>, file: &File) -> io::Result<Bytes> {
         let Self { store, key, .. } = self.clone();
         let File { len, version, .. } = file.clone();
-        wait(async move {
+        wait_unless_stopped(async move {
             let changed = || io::Error::other(CHANGED);
             let wanted = range.end - range.start;
             let options = GetOptions { range: Some(range.into()), ..GetOptions::default() };
@@ -269,8 +271,32 @@ fn configure(bucket: &str, options: ClientOptions) -> AmazonS3Builder {
         .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::ConnectTimeout), "3s")
 }
 
-/// Runs `request` on a runtime of our own, since the caller may be inside another or none.
 fn wait<T: Send + 'static>(request: impl Future<Output = T> + Send + 'static) -> T {
+    let (_, outcome) = start(request);
+    outcome.recv().expect("a request does not panic")
+}
+
+/// As [`wait`], for a request that changes nothing. Later work waits for the memory of work that has been stopped, so
+/// that must not wait for a slow server.
+fn wait_unless_stopped<T: Send + 'static>(
+    request: impl Future<Output = io::Result<T>> + Send + 'static,
+) -> io::Result<T> {
+    const POLL: Duration = Duration::from_millis(100);
+    let (task, outcome) = start(request);
+    while !is_overdue() {
+        match outcome.recv_timeout(POLL) {
+            Err(mpsc::RecvTimeoutError::Timeout) => {}
+            outcome => return outcome.expect("a request does not panic"),
+        }
+    }
+    task.abort();
+    Err(io::Error::other(STOPPED))
+}
+
+/// Runs `request` on a runtime of our own, since the caller may be inside another or none.
+fn start<T: Send + 'static>(
+    request: impl Future<Output = T> + Send + 'static,
+) -> (JoinHandle<bool>, mpsc::Receiver<T>) {
     static RUNTIME: LazyLock<tokio::runtime::Runtime> = LazyLock::new(|| {
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         builder
@@ -282,8 +308,7 @@ fn wait<T: Send + 'static>(request: impl Future<Output = T> + Send + 'static) ->
             .expect("threads can be started")
     });
     let (reply, outcome) = mpsc::sync_channel(1);
-    RUNTIME.spawn(async move { reply.send(request.await).is_ok() });
-    outcome.recv().expect("a request does not panic")
+    (RUNTIME.spawn(async move { reply.send(request.await).is_ok() }), outcome)
 }
 
 /// Says what to do. A refusal's body is left out, because it repeats the key id and the signature.

@@ -3,10 +3,13 @@
 //! Unwinding frees all that the work holds, and no code in between has to pass an error up. It is not a panic: no
 //! hook runs, and nothing is printed. Only a thread that runs under [`catching`] is ever unwound, so the threads
 //! that serve sockets and disks are not.
+//!
+//! The same signal shows the work whether anybody still waits for it.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
 
@@ -16,7 +19,12 @@ use super::spare;
 /// Tells whoever started some work that it is being stopped. All the threads that do the work share one.
 pub type StopSignal = Arc<watch::Sender<Option<OutOfMemory>>>;
 
+/// How long abandoned work may take to finish the task that it is in, so that a later attempt can go on from there.
+const GRACE: Duration = Duration::from_secs(2);
+
 thread_local! {
+    /// When this thread first found that its present work is abandoned.
+    static ABANDONED_AT: Cell<Option<Instant>> = const { Cell::new(None) };
     static SIGNAL: RefCell<Option<StopSignal>> = const { RefCell::new(None) };
 }
 
@@ -25,9 +33,26 @@ pub fn signal() -> Option<StopSignal> {
     SIGNAL.with_borrow(Clone::clone)
 }
 
+/// Whether nobody waits for this thread's work any more, so that it will be dropped at its next await.
+pub fn is_abandoned() -> bool {
+    SIGNAL.with_borrow(|signal| signal.as_ref().is_some_and(|signal| signal.is_closed()))
+}
+
+/// Whether this thread's work is [abandoned](is_abandoned), and has had its time to finish a task. A task that may wait
+/// for long asks this often, and then fails.
+pub fn is_overdue() -> bool {
+    if !is_abandoned() {
+        return false;
+    }
+    let since = ABANDONED_AT.get().unwrap_or_else(Instant::now);
+    ABANDONED_AT.set(Some(since));
+    since.elapsed() >= GRACE
+}
+
 /// Runs `work`. Given a signal, it ends with an error at the first safe point that finds no room.
 pub fn catching<T>(signal: Option<StopSignal>, work: impl FnOnce() -> T) -> Result<T, OutOfMemory> {
     let before = SIGNAL.replace(signal);
+    ABANDONED_AT.set(None);
     // Stopped work is abandoned together with all its state, so nobody sees what it left half done.
     let outcome = catch_unwind(AssertUnwindSafe(work));
     SIGNAL.set(before);
