@@ -117,7 +117,7 @@ impl Graph {
         let shares = self.engine.channel.reduce(&tallies).await?;
 
         let bytes_of = |cost: Cost| cost.on(&self.budget.census, self.engine.copies);
-        let spare = self.spare_bytes() / bytes_of(FORESTS + ERRANDS);
+        let spare = self.spare_bytes() / bytes_of(FORESTS + ERRANDS).max(1);
         let most_errands =
             (bytes_of(ERRANDS) / links::ERRAND_BYTES).saturating_mul(1 + spare).max(FEWEST_ERRANDS) as usize;
         let mut room = u64::from(WHOLE).saturating_mul(1 + spare);
