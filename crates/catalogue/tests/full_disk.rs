@@ -208,3 +208,61 @@ async fn a_journal_with_no_room_for_its_lost_copy_takes_removals_and_makes_the_c
         assert_eq!(lead(&open(survivor, RESERVE)).await.1.len(), JOBS - 2);
     }
 }
+
+/// Opens the journal on a disk with no byte left, removes a job, and stops after so many steps. Says whether it got to the end.
+async fn remove_one(disk: &MemoryDisk, job: usize, steps: u64) -> bool {
+    disk.set_fault(Some(Fault::StopAfter(steps)));
+    let remove = async {
+        let store = Embedded::with_reserve(Arc::new(Small(disk.clone(), disk.used())), RESERVE).ok()?;
+        let (leader, _) = Catalogue::new(store).campaign("leader", Duration::ZERO).await;
+        leader.write(vec![Change::Delete(job.to_string())]).await.ok()
+    };
+    timeout(Duration::from_secs(1), remove).await == Ok(Some(()))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_kill_while_one_copy_is_compacted_and_a_power_loss_at_the_next_start_leave_a_whole_copy() {
+    const STEPS_TO_OPEN: u64 = 16;
+    // Only a write of several sectors can be torn.
+    let text =
+        |job: usize| Vec::from_iter((0..200).map(|n| phantom_runtime::checksum(&[job as u8, n]) as u8));
+    let original = MemoryDisk::default();
+    let (leader, _) = lead(&open(original.clone(), 0)).await;
+    leader
+        .write((0..JOBS).map(|job| Change::Put(job.to_string(), text(job).into())).collect())
+        .await
+        .unwrap();
+    for first_steps in 0.. {
+        let mut is_finished = false;
+        for second_steps in 0..STEPS_TO_OPEN {
+            let disk = original.after_power_loss(0);
+            is_finished = remove_one(&disk, 0, first_steps).await;
+            remove_one(&disk, 1, second_steps).await;
+            for luck in 0..10 {
+                let store = Embedded::on_disk(Arc::new(disk.after_power_loss(luck)));
+                let store = store.unwrap_or_else(|error| panic!("{first_steps}, {second_steps}: {error}"));
+                assert!(lead(&Catalogue::new(store)).await.1.len() >= JOBS - 2);
+            }
+        }
+        if is_finished {
+            break;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_journal_that_has_lost_a_copy_takes_removals_however_few_bytes_are_left() {
+    let original = disk_with_jobs(RESERVE).await;
+    // A restart leaves a journal that no compaction makes shorter.
+    drop(open(original.clone(), RESERVE / 8));
+    original.remove("first.journal").unwrap();
+    original.sync().unwrap();
+    for free in (0..1000).step_by(7) {
+        let disk = original.after_power_loss(0);
+        let (leader, _) = lead(&open(Small(disk.clone(), disk.used() + free), RESERVE)).await;
+        for job in 0..JOBS {
+            leader.write(vec![Change::Delete(job.to_string())]).await.unwrap();
+        }
+        assert_eq!(lead(&open(disk.after_power_loss(0), 0)).await.1, Contents::new());
+    }
+}

@@ -270,18 +270,26 @@ impl Journal {
 
     /// Opens the journal on a full disk, given the entries that were read.
     fn open_in_place(&mut self, bytes: &[u8]) -> io::Result<OpenFiles> {
-        let mut files = match self.overwrite(&COPIES, bytes) {
-            Err(error) if is_full(&error) => {
-                let is_whole =
-                    |name: &&str| read_file(&*self.disk, name).is_ok_and(|copy| copy.starts_with(bytes));
-                let whole = COPIES.into_iter().find(is_whole).ok_or(error)?;
+        let is_whole = |name: &str| read_file(&*self.disk, name).is_ok_and(|copy| copy.starts_with(bytes));
+        // The copies may hold different journals, and the one that was read need not be durable yet.
+        let whole = COPIES.into_iter().find(|name| is_whole(name));
+        let mut names = COPIES;
+        names.sort_by_key(|&name| Some(name) != whole);
+        let serial = self.serial;
+        match (self.open_copies(&names, bytes), whole) {
+            // After a compaction that has failed, it is not known which journal the copies hold.
+            (Err(error), Some(whole)) if is_full(&error) && self.serial == serial => {
                 warn!(
                     "the disk has no room for the catalogue's second copy, so only removals are taken until it has"
                 );
-                self.overwrite(&[whole], bytes)?
+                self.open_copies(&[whole], bytes)
             }
-            files => files?,
-        };
+            (files, _) => files,
+        }
+    }
+
+    fn open_copies(&mut self, names: &[&str], bytes: &[u8]) -> io::Result<OpenFiles> {
+        let mut files = self.overwrite(names, bytes)?;
         // The journal of an earlier build has no seal, and may have no room for one.
         let room = files.limit;
         files.limit = room.max(files.end);
@@ -295,8 +303,8 @@ impl Journal {
         }
     }
 
-    /// Writes the entries that were read over these copies, which needs no new space unless one is missing. It changes no
-    /// byte that was read, so a crash meanwhile loses nothing. The limit is short of the end if no seal fits.
+    /// Writes the entries that were read over each of these copies in turn, which needs no new space unless one is missing. It
+    /// changes no byte that was read, so a crash meanwhile loses nothing. The limit is short of the end if no seal fits.
     fn overwrite(&self, names: &[&str], bytes: &[u8]) -> io::Result<OpenFiles> {
         let open = |name: &&str| match self.disk.open(name) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => self.disk.create(name),
@@ -304,12 +312,13 @@ impl Journal {
         };
         let copies = names.iter().map(open).collect::<io::Result<Vec<_>>>()?;
         self.disk.sync()?;
-        let mut files = OpenFiles { copies, end: bytes.len() as u64, limit: 0 };
-        files.write_durably(0, bytes)?;
-        let shortest =
-            files.copies.iter().try_fold(u64::MAX, |size, copy| copy.size().map(|own| own.min(size)))?;
-        files.limit = shortest.saturating_sub(SEAL_BYTES);
-        Ok(files)
+        let mut shortest = u64::MAX;
+        for copy in &copies {
+            copy.write_at(0, bytes)?;
+            copy.sync()?;
+            shortest = shortest.min(copy.size()?);
+        }
+        Ok(OpenFiles { copies, end: bytes.len() as u64, limit: shortest.saturating_sub(SEAL_BYTES) })
     }
 }
 
