@@ -34,24 +34,37 @@ const MOUNT_PATIENCE: Duration = Duration::from_secs(90);
 /// Marks a hidden folder that has not been used since it was copied. It is not copied again, so a disk can be emptied.
 const COPIED: &str = "copied";
 
-/// Waits until no disk is expected above a `folder` that has nothing in it yet. One that is in use where it is stays so.
+/// Waits for the disk that belongs above a `folder`, unless the folder is in use where it is.
 pub async fn await_mounts(folder: &Path) -> Result<()> {
     let deadline = Instant::now() + MOUNT_PATIENCE;
-    let is_used = || fs::read_dir(folder).is_ok_and(|mut entries| entries.next().is_some());
     let mut has_warned = false;
-    while let Some(place) = mounts::awaited(folder) {
-        let news = format!("{} is not mounted, though /etc/fstab or a mount unit names it", place.display());
-        if is_used() {
-            warn!("{news}; its disk will hide what is in {}", folder.display());
-            break;
-        }
-        ensure!(Instant::now() < deadline, "{news}; mount it, or take it out there");
+    while let Some(news) = missing_disk(folder) {
+        ensure!(Instant::now() < deadline, "{news}");
         if !std::mem::replace(&mut has_warned, true) {
             warn!("{news}; waiting for it");
         }
         sleep(LOOK_EVERY).await;
     }
     Ok(())
+}
+
+/// Why a process may not use a folder yet, and what the operator can do.
+fn missing_disk(folder: &Path) -> Option<String> {
+    let marker = folder.join(COPIED);
+    // A node's old disk does no harm. An old catalogue does if its nodes are as old, since nothing then shows its age.
+    if marker.exists() && Embedded::is_in(folder) {
+        return Some(format!(
+            "this catalogue has moved to a disk that is not mounted; mount it, or give up all that was done since by removing {}",
+            marker.display()
+        ));
+    }
+    let place = mounts::awaited(folder)?;
+    let news = format!("{} is not mounted, though /etc/fstab or a mount unit names it", place.display());
+    if !marker.exists() && fs::read_dir(folder).is_ok_and(|mut entries| entries.next().is_some()) {
+        warn!("{news}; its disk will hide what is in {}", folder.display());
+        return None;
+    }
+    Some(format!("{news}; mount it, or take it out there"))
 }
 
 /// Copies to a node's folder what it had stored beneath the mounts that are now above it.

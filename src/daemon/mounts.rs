@@ -8,6 +8,8 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 const UNITS: &str = "/etc/systemd/system";
+/// It exists only while systemd runs. Many images for containers hold units that nothing will start.
+const SYSTEMD: &str = "/run/systemd/system";
 const CAP_SYS_ADMIN: u32 = 21;
 
 /// A folder that a mount hides, and a way to it that lasts as long as this does.
@@ -23,10 +25,11 @@ pub fn awaited(folder: &Path) -> Option<PathBuf> {
     let folder = resolve(folder);
     let mounted = mount_points()?;
     let fstab = read("/etc/fstab");
-    let expected = in_fstab(&fstab).chain(of_enabled_units()).map(|place| resolve(&place));
-    expected
-        .into_iter()
-        .find(|place| place.parent().is_some() && folder.starts_with(place) && !mounted.contains(place))
+    let of_units = Path::new(SYSTEMD).exists().then(of_enabled_units).into_iter().flatten();
+    let expected = Vec::from_iter(in_fstab(&fstab).chain(of_units).map(|place| resolve(&place)));
+    // A folder that is on a disk of its own, as a container's volume is, has no need of the mounts above that.
+    let on_its_disk = folder.ancestors().take_while(|place| !mounted.iter().any(|point| point == place));
+    on_its_disk.map(Path::to_owned).find(|place| place.parent().is_some() && expected.contains(place))
 }
 
 /// The folders at this path that mounts hide. Only a process that may mount can see them.

@@ -1,10 +1,11 @@
 """What was acknowledged before the disks were mounted is found, even if no process ran at the mount."""
 
 import shutil
+from pathlib import Path
 
 import pytest
 
-from .rigs import BINARY, SCRATCH, Cluster, run, until, wait_for
+from .rigs import BINARY, SCRATCH, Client, Cluster, run, until, wait_for
 
 NODES = ["node-0", "node-1"]
 
@@ -92,3 +93,49 @@ def test_a_node_stores_nothing_where_fstab_has_yet_to_mount_a_disk():
     mount_disks(cluster, [node["id"]])
     has_returned = wait_for(lambda: cluster.nodes()[0]["pid"] != node["pid"], 60)
     assert has_returned, "the node has not started on its disk"
+
+
+def test_a_catalogue_that_has_moved_to_its_disk_is_not_used_without_it():
+    cluster = Cluster(2)
+    cluster.run("down", "--dir", cluster.folder)
+    names = [*NODES, "coordinator-0"]
+    mount_disks(cluster, names)
+    cluster.run("up", "--dir", cluster.folder)
+    load(cluster)
+    cluster.run("down", "--dir", cluster.folder)
+    run("umount", *(cluster.folder / name for name in names))
+    up = cluster.start("up", "--dir", cluster.folder)
+    until("the coordinator to decide", lambda: cluster.logged("is not mounted") or up.poll() is not None)
+    assert up.poll() is None, "the cluster has started on its past, without the snapshot"
+    mount_disks(cluster, names)
+    assert up.wait() == 0 and is_whole(cluster), "the cluster has not started on its disks"
+
+
+def starts_in_container(folder: Path, files: dict[str, str]) -> bool:
+    """Whether a cluster starts without waiting, when `/etc` holds these files and systemd does not run."""
+    for name, text in files.items():
+        (SCRATCH / "etc" / name).parent.mkdir(parents=True, exist_ok=True)
+        (SCRATCH / "etc" / name).write_text(text)
+    run("mount", "--bind", SCRATCH / "etc", "/etc")
+    up = Client({}).start("up", "--dir", folder, "--nodes", 2, "--threads", 1)
+
+    def is_waiting() -> bool:
+        return any("is not mounted" in log.read_text() for log in folder.glob("logs/*.log"))
+
+    until("the processes to decide", lambda: is_waiting() or up.poll() is not None)
+    return up.poll() == 0
+
+
+def test_a_folder_on_a_disk_of_its_own_waits_for_no_mount_above_that():
+    (volume := SCRATCH / "mnt/volume").mkdir(parents=True)
+    run("mount", "-t", "tmpfs", "none", volume)
+    fstab = f"/dev/absent {volume.parent} auto defaults,nofail 0 2\n"
+    assert starts_in_container(volume / "cluster", {"fstab": fstab}), (
+        "it waits for a disk that it does not need"
+    )
+
+
+def test_a_mount_unit_is_not_waited_for_where_systemd_does_not_run():
+    unit = {"systemd/system/local-fs.target.wants/data.mount": f"[Mount]\nWhere={SCRATCH}/data\n"}
+    (SCRATCH / "data").mkdir()
+    assert starts_in_container(SCRATCH / "data/cluster", unit), "it waits for a mount that nothing will make"
