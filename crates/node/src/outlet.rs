@@ -3,7 +3,7 @@
 //! A driver encodes into memory, and every call on the destination is made on a thread that waits for disks. Exports get
 //! only some of those threads, and over half of theirs are kept for destinations that have no call under way. So a destination
 //! that hangs holds up its own exports, and neither jobs, the node's own disk nor other destinations. The folders of one mount
-//! hang together, so they count as one destination.
+//! or bucket hang together, so they count as one destination.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -56,7 +56,8 @@ impl Destinations {
     }
 
     fn caller_of(&self, folder: &str, mounts: &str) -> Caller {
-        let destination = mount_of(folder, mounts).unwrap_or_else(|| folder.to_owned());
+        let destination =
+            bucket_of(folder).or_else(|| mount_of(folder, mounts)).unwrap_or_else(|| folder.to_owned());
         let mut firsts = self.firsts.lock();
         firsts.retain(|_, first| first.strong_count() > 0);
         let first =
@@ -70,6 +71,10 @@ impl Destinations {
             first,
         }
     }
+}
+
+fn bucket_of(folder: &str) -> Option<String> {
+    Some(format!("s3://{}", folder.strip_prefix("s3://")?.split('/').next()?))
 }
 
 /// The innermost of `mounts` that holds a folder on a disk.
@@ -204,6 +209,11 @@ mod tests {
     #[tokio::test]
     async fn two_folders_of_a_mount_that_hangs_hold_up_no_export_elsewhere() {
         assert!(goes_on_beside(1, &["/mnt/a b/monday", "/mnt/a b/tuesday"]));
+    }
+
+    #[tokio::test]
+    async fn many_prefixes_of_a_bucket_that_hangs_hold_up_no_export_elsewhere() {
+        assert!(goes_on_beside(1, &["s3://lake/monday", "s3://lake/tuesday", "s3://lake"]));
     }
 
     #[tokio::test]
