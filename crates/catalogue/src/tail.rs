@@ -5,7 +5,7 @@
 //! often they were handed out. A leader also remembers how to undo its latest steps, since it may have taken some of its own
 //! before it learns what the store has forgotten.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -14,8 +14,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::change::{Change, decode_frame, frames};
 
-/// How many bytes of steps, and of what undoes them, a leader remembers.
+/// How many bytes of steps, and of what undoes them, a leader remembers at the least.
 const TAIL_BYTES: usize = 16 << 20;
+/// The largest step that is remembered. It has room for the largest batch, and for a write that replaces all of that.
+const STEP_BYTES: usize = 80 << 20;
+/// How many of the ends of a kept tail are tried. It gains one whenever a leader goes on from a store that has gone back.
+const ENDS: usize = 8;
 /// What a change takes in memory besides its name and its value.
 const CHANGE_OVERHEAD: usize = 64;
 
@@ -52,7 +56,7 @@ impl Step {
         let undoing = old.map_or_else(|| Change::Delete(name.into()), |old| Change::Put(name.into(), old));
         self.bytes += change.bytes() + undoing.bytes() + 2 * CHANGE_OVERHEAD;
         // A larger step is forgotten as soon as it is taken.
-        if self.bytes <= TAIL_BYTES {
+        if self.bytes <= STEP_BYTES {
             self.changes.push(change);
             self.undoing.push(undoing);
         }
@@ -108,10 +112,12 @@ impl Tail {
         steps.digest = step.after;
         steps.bytes += step.bytes;
         steps.recent.push_back(step.into());
-        while steps.bytes > TAIL_BYTES
-            && let Some(oldest) = steps.recent.pop_front()
+        let is_incomplete = steps.recent.back().is_some_and(|step| step.bytes > STEP_BYTES);
+        while let Some(oldest) = steps.recent.front().map(|step| step.bytes)
+            && (is_incomplete || steps.bytes - oldest >= TAIL_BYTES)
         {
-            steps.bytes -= oldest.bytes;
+            steps.recent.pop_front();
+            steps.bytes -= oldest;
             steps.forgotten += 1;
         }
     }
@@ -124,14 +130,25 @@ impl Tail {
         Stretch(steps.recent.range(first..).cloned().collect())
     }
 
-    /// The changes that turn the committed contents into exactly those at the end of the last of these
-    /// [stretches](Stretch::encode), if the stretches lead there from a state that is remembered. They undo all that was
-    /// committed since that state, so the caller must know that no client was told of it.
-    pub fn changes_towards(&self, stretches: &[Bytes]) -> Option<Vec<Change>> {
-        let decode = |stretch: &Bytes| postcard::from_bytes::<Vec<Packed>>(stretch).ok();
-        let offered = stretches.iter().map(decode).collect::<Option<Vec<_>>>()?;
-        let offered = Vec::from_iter(offered.into_iter().flatten());
-        let onward = ways_to(offered.last()?.after, &offered);
+    /// For each state at which these [stretches](Stretch::encode) end, the latest first, the changes that turn the committed
+    /// contents into exactly that. A state is left out unless the stretches lead there from one that is remembered. The changes
+    /// undo all that was committed since then, so the caller must know that no client was told of it.
+    pub fn changes_towards(&self, stretches: &[Bytes]) -> Vec<Vec<Change>> {
+        let decode = |stretch: &Bytes| postcard::from_bytes::<Vec<Packed>>(stretch).unwrap_or_default();
+        let offered = Vec::from_iter(stretches.iter().flat_map(decode));
+        let mut passed = BTreeSet::new();
+        let mut ends = Vec::new();
+        for step in offered.iter().rev() {
+            if passed.insert(step.after) {
+                ends.push(step.after);
+            }
+            passed.insert(step.before);
+        }
+        ends.into_iter().take(ENDS).filter_map(|end| self.changes_to(end, &offered)).collect()
+    }
+
+    fn changes_to(&self, end: Digest, offered: &[Packed]) -> Option<Vec<Change>> {
+        let onward = ways_to(end, offered);
         let (mut digest, mut own) = {
             let steps = self.0.lock();
             (steps.digest, steps.recent.clone())

@@ -46,7 +46,7 @@ async fn a_tail_leads_to_exactly_what_was_forgotten_over_terms_and_compactions_a
             vec![put("stray", "1"), put("stray", "2"), put("0 0", "changed"), Change::Delete("0 2".into())];
         lead(&past).await.0.write(stray).await.unwrap();
         let (leader, _) = lead(&past).await;
-        leader.recover(leader.tail().changes_towards(&kept).unwrap(), last.term()).await.unwrap();
+        leader.recover(leader.tail().changes_towards(&kept).remove(0), last.term()).await.unwrap();
         leader.deposed().await;
         let (next, recovered) = lead(&past).await;
         assert!(recovered == contents && next.term() > last.term());
@@ -54,7 +54,7 @@ async fn a_tail_leads_to_exactly_what_was_forgotten_over_terms_and_compactions_a
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_tail_with_a_gap_leads_nowhere() {
+async fn a_tail_with_a_gap_leads_no_further_than_the_gap() {
     let store = large_store().await;
     let past = store.copy();
     let (leader, _) = lead(&store).await;
@@ -65,7 +65,24 @@ async fn a_tail_with_a_gap_leads_nowhere() {
         kept.push(leader.tail().since(&mut handed_out).encode());
     }
     let (successor, _) = lead(&past).await;
-    assert_eq!(successor.tail().changes_towards(&kept).unwrap(), ["a", "b", "c"].map(|name| put(name, "")));
+    assert_eq!(successor.tail().changes_towards(&kept), [["a", "b", "c"].map(|name| put(name, ""))]);
     kept.remove(1);
-    assert_eq!(successor.tail().changes_towards(&kept), None);
+    assert_eq!(successor.tail().changes_towards(&kept), [[put("a", "")]]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tail_holds_the_largest_batch_and_the_writes_that_replace_it() {
+    let store = large_store().await;
+    let (leader, _) = lead(&store).await;
+    let mut handed_out = 0;
+    let mut kept = Vec::new();
+    for state in 0..2 {
+        let past = store.copy();
+        let batch = Vec::from_iter((0..4).map(|job| put(&format!("job {job}"), vec![state; 8 << 20])));
+        leader.write(batch.clone()).await.unwrap();
+        leader.write(vec![put("later", vec![state])]).await.unwrap();
+        kept.push(leader.tail().since(&mut handed_out).encode());
+        let changes = lead(&past).await.0.tail().changes_towards(&kept);
+        assert!(changes == [[batch, vec![put("later", vec![state])]].concat()]);
+    }
 }

@@ -1,20 +1,24 @@
 //! Faults that mislead a leader about the past: clocks that step, and a store that forgets its last write.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
 use phantom_api::{Service, Submission};
 use phantom_catalogue::Store;
 use phantom_io::generate::{Model, Spec};
-use phantom_storage::Disk;
+use phantom_runtime::Workers;
+use phantom_storage::{Disk, MemoryDisk};
 use phantom_transport::Routing;
 use rand::rngs::SmallRng;
+use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use serde_json::json;
 
 use crate::client::Client;
 use crate::faults::Adversary;
+use crate::host::Host;
 use crate::network::NetworkModel;
 use crate::workload::Workload;
 use crate::world::{FAILURE_TIMEOUT, Role, Shape, World};
@@ -83,15 +87,35 @@ pub fn wrong_clocks(seed: u64) -> Result<()> {
     }
 }
 
+fn submission(key: &str) -> Result<Submission> {
+    let jobs = [json!({"name": key, "algorithm": "cc"})];
+    Ok(serde_json::from_value(json!({"key": key, "graph": "graph", "jobs": jobs}))?)
+}
+
 fn submit(client: &mut Client, key: &str) -> Result<()> {
-    let submission: Submission = serde_json::from_value(
-        json!({"key": key, "graph": "graph", "jobs": [{"name": key, "algorithm": "cc"}]}),
-    )?;
+    let submission = submission(key)?;
     client.call(|service| {
         let submission = submission.clone();
         async move { service.submit(submission).await }
     })??;
     Ok(())
+}
+
+/// Sends a batch to every coordinator, and waits for no answer.
+fn begin_to_submit(world: &World, key: &str) -> Result<()> {
+    for process in world.processes.iter().flatten() {
+        if let Role::Coordinator(service) = &process.role {
+            let service = service.clone();
+            let submission = submission(key)?;
+            process.host.runtime.spawn(async move { service.submit(submission).await });
+        }
+    }
+    Ok(())
+}
+
+fn names_of_jobs(client: &mut Client) -> Result<Vec<String>> {
+    let page = client.call(|service| async move { service.job_page(None, Default::default()).await })??;
+    Ok(page.jobs.into_iter().map(|job| job.name).collect())
 }
 
 /// Has the store forget a batch at the instant at which its client is answered, and returns how many jobs there are
@@ -195,15 +219,7 @@ pub fn store_goes_back_and_returns(seed: u64) -> Result<()> {
     let old = client.world.backend.lock().memory.copy();
     submit(&mut client, "acknowledged")?;
     client.wait(Duration::from_secs(5))?;
-    let submission: Submission = serde_json::from_value(
-        json!({"key": "unanswered", "graph": "graph", "jobs": [{"name": "unanswered", "algorithm": "cc"}]}),
-    )?;
-    for process in client.world.processes.iter().flatten() {
-        if let Role::Coordinator(service) = &process.role {
-            let (service, submission) = (service.clone(), submission.clone());
-            process.host.runtime.spawn(async move { service.submit(submission).await });
-        }
-    }
+    begin_to_submit(&client.world, "unanswered")?;
     (0..seed / 2).try_for_each(|_| client.world.step())?;
 
     let (new, mut jobs) = put_back(&mut client, old)?;
@@ -219,4 +235,96 @@ pub fn store_goes_back_and_returns(seed: u64) -> Result<()> {
     let status = client.call(|service| async move { service.status().await })??;
     ensure!(status.under_replicated == 0, "the nodes have not come back");
     Ok(())
+}
+
+fn stamp_on(disk: &MemoryDisk) -> Result<Option<u64>> {
+    let store = phantom_storage::Store::open(Arc::new(disk.after_power_loss(0)), Workers::inline());
+    Ok(Host::new().runtime.block_on(store)?.number("stamp"))
+}
+
+/// The number of bytes in a node's tail.
+fn tail_bytes(disk: &MemoryDisk) -> u64 {
+    disk.open("tail").and_then(|file| file.size()).unwrap_or(0)
+}
+
+/// Has the store forget a batch whose stamp only other nodes than its keepers have written down. After a power cut the keepers
+/// are back first, and so are let in and sent the successor's tail. Returns the jobs that are there in the end.
+pub fn keepers_lack_the_stamp(seed: u64) -> Result<Vec<String>> {
+    let mut client = with_a_result(seed, 5, |_| {})?;
+    client.wait(Duration::from_secs(1))?;
+    let old = client.world.backend.lock().memory.copy();
+    let old_disks = Vec::from_iter(client.world.disks.iter().map(|disk| disk.after_power_loss(0)));
+    submit(&mut client, "last")?;
+
+    let world = &mut client.world;
+    world.backend.lock().memory = old;
+    world.hosts().for_each(|host| world.cut_power(host));
+    for (host, old_disk) in old_disks.iter().enumerate().filter(|(_, disk)| tail_bytes(disk) > 0) {
+        let file = old_disk.open("values")?;
+        let mut values = vec![0; file.size()? as usize];
+        file.read_at(0, &mut values)?;
+        world.disks[host].open("values")?.write_at(0, &values)?;
+        world.start(host);
+    }
+    world.coordinators().for_each(|host| world.start(host));
+    let sent_so_far = |world: &World| world.disks.iter().map(tail_bytes).sum::<u64>();
+    let before = sent_so_far(world);
+    while sent_so_far(&client.world) == before {
+        client.wait(Duration::from_millis(10))?;
+    }
+    client.wait(Duration::from_secs(1))?;
+    client.world.hosts().for_each(|host| client.world.start(host));
+    names_of_jobs(&mut client)
+}
+
+/// As [`store_keeps_forgetting`], but the store may go back to any state that it ever had, even one with writes of which no
+/// client was told. A node that stays away misses a whole round, and then comes back with the tail that it had.
+pub fn store_wanders(seed: u64) -> Result<()> {
+    let mut client = with_a_result(seed, 3 + seed as usize % 3, |_| {})?;
+    let mut acknowledged = Vec::new();
+    let mut pasts = vec![client.world.backend.lock().memory.copy()];
+    for round in 0..4 {
+        for number in 0..client.world.random.random_range(0..3) {
+            let name = format!("batch-{round}-{number}");
+            submit(&mut client, &name)?;
+            acknowledged.push(name);
+            pasts.push(client.world.backend.lock().memory.copy());
+        }
+        begin_to_submit(&client.world, &format!("unanswered-{round}"))?;
+        (0..client.world.random.random_range(0..30)).try_for_each(|_| client.world.step())?;
+        pasts.push(client.world.backend.lock().memory.copy());
+
+        let world = &mut client.world;
+        world.backend.lock().memory = pasts[world.random.random_range(0..pasts.len())].copy();
+        world.hosts().for_each(|host| world.cut_power(host));
+        let stamps = world.disks.iter().map(stamp_on).collect::<Result<Vec<_>>>()?;
+        // A node that alone has a stamp is the case of `only_witness_is_away`.
+        let may_be_away = |&host: &usize| stamps.iter().filter(|&&stamp| stamp >= stamps[host]).count() > 1;
+        let away = (0..world.shape.nodes).filter(may_be_away).choose(&mut world.random);
+        world.hosts().filter(|&host| Some(host) != away).for_each(|host| world.start(host));
+        let names = names_of_jobs(&mut client).with_context(|| format!("round {round}"))?;
+        ensure!(acknowledged.iter().all(|name| names.contains(name)), "round {round} left {names:?}");
+    }
+    Ok(())
+}
+
+/// Has the store forget a batch that two of three machines have. One comes back with an old disk, and the other only once the
+/// cluster has gone on. Returns the jobs that are there in the end.
+pub fn only_witness_is_away(seed: u64) -> Result<Vec<String>> {
+    let mut client = with_a_result(seed, 3, |_| {})?;
+    client.world.kill(0);
+    client.wait(Duration::from_secs(1))?;
+    let old = client.world.backend.lock().memory.copy();
+    let old_disk = client.world.disks[1].after_power_loss(0);
+    submit(&mut client, "forgotten")?;
+
+    let world = &mut client.world;
+    world.backend.lock().memory = old;
+    world.hosts().for_each(|host| world.cut_power(host));
+    world.disks[1] = old_disk;
+    world.hosts().filter(|&host| host != 2).for_each(|host| world.start(host));
+    submit(&mut client, "later")?;
+    client.world.start(2);
+    client.wait(FAILURE_TIMEOUT)?;
+    names_of_jobs(&mut client)
 }

@@ -4,10 +4,10 @@ use std::num::NonZeroU32;
 
 use phantom_simulation::{
     Ailment, Crash, Tally, cramped_storm, crash_during_commits, crash_during_dependent_search,
-    crash_during_load, crash_during_split_jobs, dependent_storm, grouped_storm, loss_when_cramped,
-    restless_storm, setbacks_when_starved, slow_nodes_during, sparse_storm, standby_sees_the_store_go_back,
-    store_forgets_a_batch, store_goes_back_and_returns, store_keeps_forgetting, storm, structure_storm,
-    wrong_clocks,
+    crash_during_load, crash_during_split_jobs, dependent_storm, grouped_storm, keepers_lack_the_stamp,
+    loss_when_cramped, only_witness_is_away, restless_storm, setbacks_when_starved, slow_nodes_during,
+    sparse_storm, standby_sees_the_store_go_back, store_forgets_a_batch, store_goes_back_and_returns,
+    store_keeps_forgetting, store_wanders, storm, structure_storm, wrong_clocks,
 };
 use rayon::prelude::*;
 
@@ -65,6 +65,28 @@ fn a_cluster_that_has_recovered_from_an_old_store_recovers_again_when_the_newer_
     let run =
         |seed| store_goes_back_and_returns(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
     (0..24).into_par_iter().for_each(run);
+}
+
+#[test]
+fn keepers_that_were_let_in_before_the_loss_was_noticed_still_give_the_write_back() {
+    (0..8)
+        .into_par_iter()
+        .for_each(|seed| assert_eq!(keepers_lack_the_stamp(seed).unwrap(), ["job", "last"]));
+}
+
+#[test]
+fn every_batch_survives_a_store_that_returns_to_any_state_that_it_has_had() {
+    let run = |seed| store_wanders(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+    (0..300).into_par_iter().for_each(run);
+}
+
+/// An open bug: see `journal/bugs/only-witness-is-away.md`.
+#[test]
+#[should_panic = "the catalogue has gone back"]
+fn a_forgotten_batch_survives_though_the_only_machine_that_has_it_is_away() {
+    let check = || assert_eq!(only_witness_is_away(0).unwrap(), ["job", "forgotten", "later"]);
+    // A panic fails the next simulation on its thread too.
+    std::thread::spawn(check).join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
 }
 
 #[test]

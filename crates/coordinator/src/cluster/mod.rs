@@ -46,6 +46,7 @@ use crate::Config;
 use crate::activity::Activity;
 use crate::admission::rehearse;
 use crate::context::{Context, Effects};
+use crate::ids::SessionId;
 use crate::membership::{Coordinators, Membership};
 use crate::replication::Replication;
 use crate::runs::Runs;
@@ -89,6 +90,9 @@ pub struct Cluster {
     awaits_loads_since: Option<Duration>,
     /// Whether the store is one that may forget writes, which nodes then give back.
     has_shared_store: bool,
+    /// Whether the nodes have been sent this catalogue's latest stamp. That waits until they are back, since one of them may show
+    /// that the cluster has gone on without its write, which must then not seem to have been acknowledged.
+    has_spread_stamp: bool,
     /// Whether a failure has spared some runs, and so has not ended the epoch.
     is_epoch_overdue: bool,
     /// The work for which slow nodes have been taken back.
@@ -130,6 +134,7 @@ impl Cluster {
             reviewed_at: now,
             awaits_loads_since: Some(now),
             has_shared_store: false,
+            has_spread_stamp: false,
             is_epoch_overdue: false,
             needing_slow_nodes: BTreeSet::new(),
         };
@@ -242,6 +247,9 @@ impl Cluster {
         self.review_previews();
         // Before the nodes are back, every result would look lost.
         if self.members.is_assembled() {
+            if !self.has_spread_stamp {
+                self.spread_stamp();
+            }
             self.enforce_storage_quotas();
             self.release_dependants();
         }
@@ -303,8 +311,17 @@ impl Cluster {
 
     /// Has the nodes remember the write that is being put together, so that they can tell if it is ever forgotten.
     pub fn stamp(&mut self) {
-        let stamp = self.tables.root.draw_stamp(&mut self.cx);
-        for session in self.members.roster().sessions() {
+        self.tables.root.draw_stamp(&mut self.cx);
+        self.spread_stamp();
+    }
+
+    fn spread_stamp(&mut self) {
+        self.has_spread_stamp = true;
+        Vec::from_iter(self.members.roster().sessions()).into_iter().for_each(|it| self.send_stamp(it));
+    }
+
+    fn send_stamp(&mut self, session: SessionId) {
+        if let Some(stamp) = self.tables.root.latest_stamp() {
             self.cx.send_after_commit(session, Order::Stamp(stamp, self.tables.root.latest_revocation()));
         }
     }

@@ -106,8 +106,8 @@ impl Cluster {
             self.tables.tokens.revoke_all(&mut self.cx);
         }
         self.witnesses.forget(node);
-        if let Some(stamp) = self.tables.root.latest_stamp() {
-            self.cx.send_after_commit(session, Order::Stamp(stamp, self.tables.root.latest_revocation()));
+        if self.has_spread_stamp {
+            self.send_stamp(session);
         }
         self.replication.add_node(node, &hello.stock, self.cx.now());
         self.attribute_crash(node, hello.crash.as_deref());

@@ -86,12 +86,14 @@ impl Leadership {
     pub(super) async fn await_recall(&self) {
         if self.leader.has_shared_store() {
             warn!("the store has forgotten writes, so the nodes are asked for them; see docs/etcd.md");
+            // A keeper may have been let in because it never got the stamp. It is asked when it calls again.
+            self.state.lock().outboxes.clear();
             self.leader.show_progress(2 * RECALL_TIMEOUTS * self.failure_timeout);
             sleep(RECALL_TIMEOUTS * self.failure_timeout).await;
             // A recovery that has begun must not be cut short, and none may begin once the term is disowned.
             let recalled = self.recalled.lock().await.take();
             if let Some((changes, spent_term)) = recalled.and_then(|recalled| recalled.last_resort)
-                && self.peek(|view| view.tables.root.sequel(&changes).is_some())
+                && self.peek(|view| view.tables.root.sequel(&changes, spent_term).is_some())
                 && self.leader.rescue().await.is_ok()
             {
                 self.recover(changes, spent_term).await;
@@ -137,15 +139,14 @@ impl Leadership {
             return;
         }
         let own = self.leader.tail().clone();
-        let Some(changes) = self.workers.blocking(move || own.changes_towards(&stretches)).await else {
+        for changes in self.workers.blocking(move || own.changes_towards(&stretches)).await {
+            let sequel = self.peek(|view| view.tables.root.sequel(&changes, Term::of(hello.epoch)));
+            let Some(sequel) = sequel else { continue };
+            if sequel.is_whole {
+                return self.recover(changes, sequel.term).await;
+            }
+            recalled.last_resort = Some((changes, sequel.term));
             return;
-        };
-        let Some(sequel) = self.peek(|view| view.tables.root.sequel(&changes)) else { return };
-        let spent_term = sequel.term.max(Term::of(hello.epoch));
-        if sequel.is_whole {
-            self.recover(changes, spent_term).await;
-        } else {
-            recalled.last_resort = Some((changes, spent_term));
         }
     }
 

@@ -32,10 +32,10 @@ const TERMS_REMEMBERED: usize = 32;
 
 /// A later state of a catalogue that has gone back.
 pub struct Sequel {
-    /// The term of its last stamp.
+    /// The last term in which it is known to have been led.
     pub term: Term,
-    /// Whether it has every stamp of the catalogue. If not, it lacks only the last ones of a leader that was lost. A later
-    /// leader went on without those, and no node has shown one.
+    /// Whether it has every stamp of the catalogue. If not, it lacks only the last ones of leaders that were lost. Another
+    /// went on without those, in a later term or in the same one lived again, and no node has shown one.
     pub is_whole: bool,
 }
 
@@ -194,8 +194,9 @@ impl Root {
         stamp.term() <= self.record.history.closed || self.record.history.has_drawn(stamp)
     }
 
-    /// Where these changes would take a catalogue that has gone back, unless that is no later state of it.
-    pub fn sequel(&self, changes: &[Change]) -> Option<Sequel> {
+    /// Where these changes would take a catalogue that has gone back, unless that is no later state of it. The node that
+    /// offers them has `followed` a leader of this term.
+    pub fn sequel(&self, changes: &[Change], followed: Term) -> Option<Sequel> {
         let name = self.record.name();
         let value = changes.iter().find_map(|change| match change {
             Change::Put(changed, value) if *changed == name => Some(value),
@@ -203,11 +204,11 @@ impl Root {
         });
         let RootRecord { history, .. } = serde_json::from_slice(value?).ok()?;
         let latest = Some(*history.stamps.back()?.end()).filter(|&latest| !self.knows(latest))?;
-        let term = latest.term();
+        let term = latest.term().max(followed);
         let Some(own) = self.last_committed.as_ref().filter(|own| !history.has_drawn(*own.end())) else {
             return Some(Sequel { term, is_whole: true });
         };
-        let was_passed_over = history.has_drawn(*own.start()) && own.end().term() < term.min(self.term);
+        let was_passed_over = own.end().term() <= term && own.end().term() < self.term;
         let is_unwitnessed = self.latest_shown.is_none_or(|stamp| history.has_drawn(stamp));
         (was_passed_over && is_unwitnessed).then_some(Sequel { term, is_whole: false })
     }
