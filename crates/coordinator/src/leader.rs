@@ -22,12 +22,12 @@ use phantom_protocol::{Event, Fault, Order, Report, RunId, STRETCH, Term};
 use phantom_runtime::Workers;
 use phantom_runtime::memory::allocations_of_this_thread;
 use phantom_transport::Sender;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio::time::{Instant, sleep, timeout_at};
 use tracing::{info, warn};
 
 pub use self::offers::Offers;
-use self::recall::Recalled;
+use self::recall::{LONG_RECALLS, Recalled};
 use crate::Config;
 use crate::cluster::Cluster;
 use crate::context::Effects;
@@ -66,6 +66,8 @@ pub struct Leadership {
     has_answered: AtomicBool,
     /// It is held while a tail is used, and is absent once it is too late for that.
     recalled: tokio::sync::Mutex<Option<Recalled>>,
+    /// Bounds the memory that tails take.
+    long_recalls: Semaphore,
     workers: Workers,
 }
 
@@ -145,6 +147,7 @@ impl Leadership {
             testimony: Notify::new(),
             has_answered: AtomicBool::default(),
             recalled: Some(Recalled::default()).into(),
+            long_recalls: Semaphore::new(LONG_RECALLS),
             workers: workers.clone(),
         });
         leadership.act(|cluster| cluster.note_store(leadership.leader.has_shared_store()));

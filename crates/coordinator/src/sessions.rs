@@ -37,7 +37,7 @@ impl Callers {
 pub async fn serve(
     leadership: Option<Arc<Leadership>>,
     callers: Arc<Callers>,
-    mut orders: Sender<Order>,
+    orders: Sender<Order>,
     mut reports: Receiver<Report>,
     timeout: Duration,
 ) {
@@ -54,12 +54,7 @@ pub async fn serve(
     // A node that is welcomed writes down the cluster's id, which must therefore be durable here first.
     if leadership.confirm().await.is_err() {
         if let Hello::Node(hello) = *hello {
-            let fetch = async {
-                orders.send(&Order::Recall).await.ok()?;
-                let Ok(Report::Tail(tail)) = reports.receive().await else { return None };
-                Some(tail)
-            };
-            leadership.recall(&hello, async { silence.bear(fetch).await? }).await;
+            leadership.recall(&hello, orders, reports).await;
         }
         return;
     }

@@ -26,9 +26,15 @@ impl Keeping {
         report(if stretches.is_empty() { Ok(()) } else { store.extend_tail(stretches).await });
     }
 
-    /// All that is kept, the oldest first.
-    pub async fn recall(&self, store: &Store) -> Result<Vec<Bytes>> {
+    /// The next part of what is kept, going back from the latest, or nothing once all has been `given`.
+    pub async fn recall(&self, store: &Store, given: &mut usize) -> Result<Vec<Bytes>> {
         self.write(store, drop).await;
-        store.tail().await
+        while let Some(part) = store.tail(*given).await? {
+            *given += 1;
+            if !part.is_empty() {
+                return Ok(part);
+            }
+        }
+        Ok(Vec::new())
     }
 }

@@ -137,11 +137,16 @@ async fn greet(node: &Context, coordinator: &Address) -> std::io::Result<Option<
             Ok(None)
         }
         Order::Recall => {
-            let tail = node.keeping.recall(&node.store).await.map_err(std::io::Error::other)?;
-            reports.send(&Report::Tail(tail)).await?;
-            // The leader hangs up once it has used the tail, and the next term must hear of this node without delay.
-            orders.receive().await?;
-            Err(std::io::ErrorKind::InvalidData.into())
+            let mut given = 0;
+            loop {
+                let part =
+                    node.keeping.recall(&node.store, &mut given).await.map_err(std::io::Error::other)?;
+                reports.send(&Report::Tail(part)).await?;
+                // The leader hangs up once it has used the tail, and the next term must hear of this node without delay.
+                if !matches!(orders.receive().await?, Order::Recall) {
+                    return Err(std::io::ErrorKind::InvalidData.into());
+                }
+            }
         }
         _ => Err(std::io::ErrorKind::InvalidData.into()),
     }

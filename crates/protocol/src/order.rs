@@ -59,7 +59,7 @@ pub enum Order {
     Stamp(RunId, Option<RunId>),
     /// Keep this stretch of the catalogue's latest writes, which reaches that of the stamp, and say when it is on the disk.
     Keep(RunId, Bytes),
-    /// Answers a [`Hello`](crate::Hello) while the store lacks writes: send the [tail](crate::Report::Tail), and call again.
+    /// Answers a [`Hello`](crate::Hello) while the store lacks writes: send the next part of the [tail](crate::Report::Tail).
     Recall,
     /// The time by the leader's clock, in milliseconds since 1970. The names that it signs expire by that clock.
     Time(u64),

@@ -73,7 +73,7 @@ pub enum Report {
     Witnessed(RunId),
     /// All that it was told to [keep](crate::Order::Keep) up to this stamp is on the disk. With none, some of it is not.
     Kept(Option<RunId>),
-    /// Answers a [recall](crate::Order::Recall) with the stretches that it keeps, the oldest first.
+    /// Answers a [recall](crate::Order::Recall) with the latest stretches that it has yet to give, the oldest first, or with none.
     Tail(Vec<Bytes>),
     /// From a standby: the names of the nodes that have lately called it in search of a leader.
     Callers(Vec<String>),

@@ -267,14 +267,14 @@ impl Store {
         self.blocking(move |inner| inner.with_values(|values| values.raise(&name, number))).await
     }
 
-    /// Adds notes durably to a series of which only the last few megabytes are kept.
+    /// Adds notes durably to a series of which only the latest are kept.
     pub async fn extend_tail(&self, notes: Vec<Bytes>) -> Result<()> {
         self.blocking(move |inner| Ok(inner.tail.lock().append(&*inner.pack_store.disk, &notes)?)).await
     }
 
-    /// The notes that are kept, the oldest first.
-    pub async fn tail(&self) -> Result<Vec<Bytes>> {
-        self.blocking(|inner| Ok(inner.tail.lock().read(&*inner.pack_store.disk)?)).await
+    /// A few megabytes of those notes, the oldest first. `age` counts back from the latest such part, as far as any is kept.
+    pub async fn tail(&self, age: usize) -> Result<Option<Vec<Bytes>>> {
+        self.blocking(move |inner| Ok(inner.tail.lock().read(&*inner.pack_store.disk, age)?)).await
     }
 
     /// The highest epoch that this node has seen.

@@ -11,6 +11,7 @@ use phantom_io::generate::{Model, Spec};
 use phantom_runtime::Workers;
 use phantom_storage::{Disk, MemoryDisk};
 use phantom_transport::Routing;
+use rand::distr::{Alphanumeric, SampleString};
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
@@ -327,4 +328,26 @@ pub fn only_witness_is_away(seed: u64) -> Result<Vec<String>> {
     client.world.start(2);
     client.wait(FAILURE_TIMEOUT)?;
     names_of_jobs(&mut client)
+}
+
+/// Has the store forget so many batches of 2 MB as every process loses power, and returns how many jobs there are afterwards.
+pub fn store_forgets_large_batches(seed: u64, batches: usize) -> Result<usize> {
+    let mut client = with_a_result(seed, 3, |_| {})?;
+    let old = client.world.backend.lock().memory.copy();
+    for batch in 0..batches {
+        // The job fails, but its text is kept all the same, and cannot be compressed.
+        let text = Alphanumeric.sample_string(&mut client.world.random, 2_000_000);
+        let jobs = [json!({"name": "large", "algorithm": "cc", "padding": text})];
+        let submission = json!({"key": format!("large-{batch}"), "graph": "graph", "jobs": jobs});
+        let submission: Submission = serde_json::from_value(submission)?;
+        client.call(|service| {
+            let submission = submission.clone();
+            async move { service.submit(submission).await }
+        })??;
+    }
+    let world = &mut client.world;
+    world.backend.lock().memory = old;
+    world.hosts().for_each(|host| world.cut_power(host));
+    world.hosts().for_each(|host| world.start(host));
+    Ok(names_of_jobs(&mut client)?.len())
 }

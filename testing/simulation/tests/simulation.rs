@@ -6,8 +6,8 @@ use phantom_simulation::{
     Ailment, Crash, Tally, cramped_storm, crash_during_commits, crash_during_dependent_search,
     crash_during_load, crash_during_split_jobs, dependent_storm, grouped_storm, keepers_lack_the_stamp,
     loss_when_cramped, only_witness_is_away, restless_storm, setbacks_when_starved, slow_nodes_during,
-    sparse_storm, standby_sees_the_store_go_back, store_forgets_a_batch, store_goes_back_and_returns,
-    store_keeps_forgetting, store_wanders, storm, structure_storm, wrong_clocks,
+    sparse_storm, standby_sees_the_store_go_back, store_forgets_a_batch, store_forgets_large_batches,
+    store_goes_back_and_returns, store_keeps_forgetting, store_wanders, storm, structure_storm, wrong_clocks,
 };
 use rayon::prelude::*;
 
@@ -80,13 +80,28 @@ fn every_batch_survives_a_store_that_returns_to_any_state_that_it_has_had() {
     (0..300).into_par_iter().for_each(run);
 }
 
+#[test]
+fn many_megabytes_of_batches_survive_a_store_that_forgets_them_as_its_leader_is_lost() {
+    assert_eq!(store_forgets_large_batches(0, 10).unwrap(), 11);
+}
+
+/// A panic fails the next simulation on its thread too, so a check that is expected to fail has a thread of its own.
+fn apart(check: fn()) {
+    std::thread::spawn(check).join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+}
+
+/// An open bug: see `journal/bugs/tail-too-short.md`.
+#[test]
+#[should_panic = "the catalogue has gone back"]
+fn more_batches_than_a_tail_holds_survive_a_store_that_forgets_them_as_its_leader_is_lost() {
+    apart(|| assert_eq!(store_forgets_large_batches(0, 72).unwrap(), 73));
+}
+
 /// An open bug: see `journal/bugs/only-witness-is-away.md`.
 #[test]
 #[should_panic = "the catalogue has gone back"]
 fn a_forgotten_batch_survives_though_the_only_machine_that_has_it_is_away() {
-    let check = || assert_eq!(only_witness_is_away(0).unwrap(), ["job", "forgotten", "later"]);
-    // A panic fails the next simulation on its thread too.
-    std::thread::spawn(check).join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+    apart(|| assert_eq!(only_witness_is_away(0).unwrap(), ["job", "forgotten", "later"]));
 }
 
 #[test]

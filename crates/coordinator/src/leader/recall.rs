@@ -8,7 +8,8 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use phantom_catalogue::Change;
-use phantom_protocol::{NodeHello, Order, RunId, Term};
+use phantom_protocol::{NodeHello, Order, Report, RunId, Silence, Term};
+use phantom_transport::{Receiver, Sender};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
 
@@ -18,6 +19,10 @@ use crate::keepers::PATIENCE;
 
 /// For how many failure timeouts the keepers have to turn up.
 const RECALL_TIMEOUTS: u32 = 2;
+/// A tail comes in parts, the latest first. No node has as many as this.
+const MOST_PARTS: usize = 64;
+/// From how many nodes at once more than one part is fetched.
+pub(super) const LONG_RECALLS: usize = 3;
 
 /// What the nodes have given since the catalogue was found to have gone back.
 #[derive(Default)]
@@ -116,8 +121,8 @@ impl Leadership {
         is_overtaken
     }
 
-    /// If the catalogue has gone back, fetches this node's tail and commits what the catalogue lacks of it.
-    pub async fn recall(&self, hello: &NodeHello, tail: impl Future<Output = Option<Vec<Bytes>>>) {
+    /// If the catalogue has gone back, fetches as much of this node's tail as is needed, and commits what the catalogue lacks.
+    pub async fn recall(&self, hello: &NodeHello, mut orders: Sender<Order>, mut reports: Receiver<Report>) {
         let node = &hello.process.id;
         let is_wanted = self.leader.has_shared_store()
             && self.peek(|view| {
@@ -130,24 +135,49 @@ impl Leadership {
         if self.recalled.lock().await.as_ref().is_none_or(|recalled| recalled.nodes.contains(node)) {
             return;
         }
-        let Some(stretches) = tail.await else { return };
+        let mut stretches = Vec::new();
+        let mut _turn = None;
+        for parts in 1usize.. {
+            let fetch = async {
+                orders.send(&Order::Recall).await.ok()?;
+                reports.receive().await.ok()
+            };
+            let Some(Some(Report::Tail(part))) = Silence(self.failure_timeout).bear(fetch).await else {
+                return;
+            };
+            let is_last = part.is_empty() || parts == MOST_PARTS;
+            stretches.splice(..0, part);
+            if (is_last || parts.is_power_of_two()) && (self.use_tail(hello, &stretches).await || is_last) {
+                break;
+            }
+            if parts == 1 {
+                _turn = self.long_recalls.acquire().await.ok();
+            }
+        }
+        self.recalled.lock().await.iter_mut().for_each(|recalled| _ = recalled.nodes.insert(node.clone()));
+    }
+
+    /// Recovers from the latest part of a node's tail if that is enough, and says whether there is no use in fetching more.
+    async fn use_tail(&self, hello: &NodeHello, stretches: &[Bytes]) -> bool {
         let mut recalled = self.recalled.lock().await;
-        let Some(recalled) = recalled.as_mut() else { return };
-        recalled.nodes.insert(node.clone());
+        let Some(recalled) = recalled.as_mut() else { return true };
         // This proves that all of this term's writes are in its own tail.
         if self.leader.write(Vec::new()).await.is_err() {
-            return;
+            return true;
         }
         let own = self.leader.tail().clone();
+        let stretches = stretches.to_vec();
         for changes in self.workers.blocking(move || own.changes_towards(&stretches)).await {
             let sequel = self.peek(|view| view.tables.root.sequel(&changes, Term::of(hello.epoch)));
             let Some(sequel) = sequel else { continue };
             if sequel.is_whole {
-                return self.recover(changes, sequel.term).await;
+                self.recover(changes, sequel.term).await;
+            } else {
+                recalled.last_resort = Some((changes, sequel.term));
             }
-            recalled.last_resort = Some((changes, sequel.term));
-            return;
+            return true;
         }
+        false
     }
 
     /// Commits what was forgotten, and returns once the term is over.

@@ -420,3 +420,36 @@ fn the_labels_of_earlier_builds_tell_a_joined_table_from_a_plain_one() {
     assert_eq!(shape(json!({"jobs": [dense]}), "dense"), output::Shape::Joined);
     assert_eq!(shape(json!({"jobs": [rank, dense]}), "rank_rank"), output::Shape::Joined);
 }
+
+#[test]
+fn a_command_that_wakes_at_any_step_of_setting_a_table_aside_takes_no_copy_that_another_has_set_aside() {
+    let freeze_at = |earlier: Act, number: usize, later: Option<Act>| {
+        on_both(|path| {
+            assert_eq!(earlier.run(path), Outcome::Done);
+            let aside = output::aside(path);
+            let calls = Arc::new(Mutex::new(0..));
+            for watched in [path, &aside] {
+                let own_path = path.to_owned();
+                let calls = calls.clone();
+                watch(watched, move |_| {
+                    if calls.lock().next() == Some(number) {
+                        WATCHERS.lock().remove(&own_path);
+                        WATCHERS.lock().remove(&output::aside(&own_path));
+                        later.into_iter().for_each(|act| act.complete(&own_path));
+                        output::set_aside(&own_path, |_| true).unwrap();
+                    }
+                });
+            }
+            let _ = output::set_aside(path, |_| true);
+            let last = later.filter(|_| calls.lock().start > number).unwrap_or(earlier);
+            assert_eq!(seen(&aside), (true, last.table()), "{earlier:?}, {number}, {later:?} in {path}");
+        });
+    };
+    std::thread::scope(|scope| {
+        for earlier in [Act::Download(1), Act::Export(1)] {
+            for (number, later) in (0..16).flat_map(|it| [(it, None), (it, Some(Act::Download(2)))]) {
+                scope.spawn(move || freeze_at(earlier, number, later));
+            }
+        }
+    });
+}
