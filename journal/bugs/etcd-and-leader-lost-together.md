@@ -26,7 +26,7 @@ At first a stamp went out together with its write. A power cut then left one nod
 cluster stopped for a write of which no client knew. A stamp now waits for the keepers, and so does a deletion. The audit's `old_catalogue` then
 found passes that began again from superstep 0, since checkpoints drew no stamp. With etcd they now do.
 
-The tail is bounded, at 16 MiB of changes and the values that they replace. If etcd goes back by more, or no node was up to keep the write, it
+The tail is bounded. If etcd goes back by more, or no node was up to keep the write, it
 is as before: the last leader writes back if it lives, and otherwise the stamps keep anything from being deleted.
 
 **Test.** `testing/simulation/tests/simulation.rs`, `a_write_survives_when_the_store_forgets_it_and_the_leader_is_lost_too`, which
@@ -37,10 +37,14 @@ acknowledged result was there and no process exited, whether the leader lived, w
 
 **Cost.** With etcd only. An answer after a write waits for two round trips and fsyncs in turn instead of one, and for up to 6 s once if
 most nodes are silent. The leader hashes what it reads and writes, holds up to 16 MiB more, and sends that to each new keeper. A keeper
-has two more files, of about 4 MiB each. A coordinator that cannot recover exits two failure timeouts later. Each checkpoint costs every node one more fsync.
+has more files. A coordinator that cannot recover exits two failure timeouts later. Each checkpoint costs every node one more fsync.
 There are four new messages.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** On three real members it held through a full restart, a keeper that was wiped, stale, dead, full or hung, a leader that
+was paused, compactions, a restore on either side of the old state, and on one machine. No token is in a tail, and only its owner can read it. If
+the keepers are over two failure timeouts late the leader exits, and the next one recovers. The simulation found
+[writes that keepers had and did not give back](keepers-are-not-asked.md), and a check on real members [a tail that was far too short](tail-too-short.md).
+[One case](only-witness-is-away.md) is beyond any tail.
 
 An earlier attempt mended half of it. A successor that stops at the stamps, and has answered no client, marks its head as disowned, so that
 an old leader that was only cut off can still write back over it. That leader keeps its catalogue for as long as a disowning could let

@@ -14,4 +14,5 @@ version's checks is known to be damaged.
 
 **Cost.** None.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Both tests were run again and pass. The second has all 32 bits, each with a sound and a damaged table, so no case
+was left to add. A seed's faults change with the code, so it is that test, and not the seed, which guards this.

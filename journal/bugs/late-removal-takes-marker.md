@@ -21,4 +21,6 @@ In `crates/io/src/tables/publish/tests.rs`, `a_removal_that_reaches_s3_late_leav
 **Cost.** Replacing a table in S3 takes up to five more requests. For a moment the earlier table's marker is not empty. If the publisher is killed
 just then, earlier builds refuse that folder.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** A command was frozen before each call of setting a table aside in S3, which buries both names, while another downloaded and set
+aside a later table. That table was always whole and marked. The publishers' tests are stricter than before. Not tried: a real server that reads the tombstone
+before a turn ends, and writes its copy over a second later.

@@ -25,4 +25,5 @@ in both cases. The build before hung at the fifth removal in one, and did not st
 **Cost.** While so little is left, a write may rewrite the whole catalogue. Removals on a full disk with a lost copy are
 acknowledged on one copy.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Two crashes in a row, at every pair of steps, and every amount of free space beside a lost copy, found
+[two bugs](full-journal-tears-both-copies.md).

@@ -19,10 +19,12 @@ Nothing is copied to a disk of another cluster, or over a catalogue. The log say
 [One case](unannounced-mount-hides-data.md) is beyond any process.
 
 **Test.** `tests/known_issues/test_stop_before_mount_hides_data.py`, whose first test was the expected failure. All four fail
-with the build before, and pass now. Mount units and a copy that fails have no test.
+with the build before, and pass now. Waiting for a mount unit, and a copy that fails, have no test.
 
 **Cost.** A new process does not start under a line of `/etc/fstab` whose disk never comes, unless the line says `noauto`. A folder that
 is in use there already only gets a warning. The first start on the disk takes as long as the copy, and the folder beneath is not emptied.
 A blank disk over a running catalogue is busy until the coordinator ends.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** The copy only adds blobs and raises numbers, and never goes over a catalogue. But the folder that it leaves behind
+[was used again when the disk was absent](moved-catalogue-is-used-again.md), and two kinds of sound process did not start, which the same file records.
+A folder directly under a `nofail` line still waits, since those are the disks that come late.

@@ -8,14 +8,18 @@ go on.
 **Cause.** A call that hangs keeps its thread. One destination could have all but one of the turns that exports get, so two could have
 them all.
 
-**What was tried.** The folders of one mount count as one destination. Exports have T + 1 turns, and over half of those are kept for destinations that have no
+**What was tried.** The folders of one mount count as one destination, and so do the prefixes of one bucket. Exports have T + 1 turns, and over half of those are kept for destinations that have no
 call under way. So two mounts that hang hold up nothing else on a node of two threads or more, three on one of four, and nine on one of sixteen.
 
-No mend is possible for any number of them. A node learns that a mount hangs only by calling it, and a call on a frozen file system can be neither
-cancelled nor killed. So each hung mount keeps a thread, and a node promises to have at most 3T + 8. Making the calls in other processes would only
-hide those threads from the count.
+No mend within a node's process is possible for any number of them. A node learns that a mount hangs only by calling it, and a call on a frozen file system can be neither
+cancelled nor killed. So each hung mount keeps a thread, and a node promises to have at most 3T + 8, all of which have a use. A thread that is written off
+and replaced is still one of them, so that would break the promise instead.
 
-**Test.** `crates/node/src/outlet.rs`: `several_mounts_that_hang_hold_up_no_export_elsewhere` failed under the earlier rule.
+A child process for each destination would keep both promises to the letter, with a stuck process for each hung mount. It would have to take over the staging of
+files and the checks on export roots, and has not been tried.
+
+**Test.** `crates/node/src/outlet.rs`: `several_mounts_that_hang_hold_up_no_export_elsewhere` failed under the earlier rule, and
+`many_prefixes_of_a_bucket_that_hangs_hold_up_no_export_elsewhere` while each prefix counted.
 `more_hung_mounts_than_threads_hold_up_no_export_elsewhere` is expected to fail.
 
-**Cost.** The exports to one destination have about T / 2 calls under way on a node instead of T − 1.
+**Cost.** The exports to one mount or bucket have about T / 2 calls under way on a node instead of T − 1.

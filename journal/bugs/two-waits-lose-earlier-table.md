@@ -16,4 +16,6 @@ tables are. With `--key`, which may be a repeat, nothing is moved until the batc
 
 **Cost.** After a wait that fails, last night's tables are in `DIR/.earlier-NAME` and not under their jobs' names. 9fc7536 had deleted them by then.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** `a_command_that_wakes_at_any_step_of_setting_a_table_aside_takes_no_copy_that_another_has_set_aside` now freezes one command
+before each call, on a disk and in S3, and found nothing. The steps of the new test leave no hidden copy with faf19f1, so it fails there. The case that
+`a_batch_that_is_refused_removes_nothing` lost, a wait without a key, is that test's: it compares the same bytes, but in the hidden folder, which is the cost above.

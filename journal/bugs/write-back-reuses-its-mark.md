@@ -17,4 +17,6 @@ seed 2363 failed before. None of 6,000 seeds fails now. Real etcd was not made t
 
 **Cost.** None known.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Real members were put back while their leader was paused. It woke after its successor had recovered from the nodes and
+gone on, and wrote over nothing. Three returns in a row were tried only in the model. The model's
+checks are as strict as before.

@@ -1,0 +1,22 @@
+# etcd can forget more than the nodes' tail holds
+
+**State:** open.
+
+**How it showed.** On three real members, one was down for 5 s while 6 MB of batches ran. Another came back with an old disk, and the leader died. Its
+successors exited with `the catalogue has gone back`. Nothing was deleted, but acknowledged results needed a backup. A single batch of over
+16 MiB was never kept at all.
+
+**Cause.** A keeper had 4 to 8 MiB of the latest writes, and a job's text is written again when it starts and when it ends.
+
+**What was tried.** A keeper now has 128 MiB, or a sixteenth of its disk's free space if that is less. The leader fetches that a part at a time, the
+latest first, and only as far as it must. A write of up to 80 MiB is kept, which has room for the largest batch. So the bound is over sixteen times as far
+away, but it is still there.
+
+To remove it, keepers would hold the whole catalogue, which may have 640 MiB or more, and be sent a fresh copy in pieces from time to time. That has not been tried.
+
+**Test.** `testing/simulation/tests/simulation.rs`, `many_megabytes_of_batches_survive_a_store_that_forgets_them_as_its_leader_is_lost`, and in
+`crates/catalogue/tests/tail.rs`, `a_tail_holds_the_largest_batch_and_the_writes_that_replace_it`.
+`more_batches_than_a_tail_holds_survive_a_store_that_forgets_them_as_its_leader_is_lost` is expected to fail.
+
+**Cost.** With etcd only. A keeper's disk holds up to 128 MiB more, and removed jobs' text for longer. After a very large write the leader remembers up
+to 96 MiB instead of 16, and a keeper has that write in its memory until it is on the disk.
