@@ -6,16 +6,18 @@
 successors exited with `the catalogue has gone back`. Nothing was deleted, but acknowledged results needed a backup. A single batch of over
 16 MiB was never kept at all.
 
-**Cause.** A keeper had 4 to 8 MiB of the latest writes, and a job's text is written again when it starts and when it ends.
+**Cause.** A keeper had 4 to 8 MiB of the latest writes, and a job's text is written again when it starts and when it ends. Writes without a
+stamp, such as those starts, could also pass out of the leader's memory before any keeper was sent them.
 
 **What was tried.** A keeper now has 128 MiB, or a sixteenth of its disk's free space if that is less. The leader fetches that a part at a time, the
-latest first, and only as far as it must. A write of up to 80 MiB is kept, which has room for the largest batch. So the bound is over sixteen times as far
-away, but it is still there.
+latest first, and only as far as it must. A write of up to 80 MiB is kept, which has room for the largest batch. A stamp is drawn for each megabyte and each
+deletion. So the bound is over sixteen times as far away, at about 45 MB of jobs' text, but it is still there. Keepers that are all too slow for a large write can also be left with a gap.
 
 To remove it, keepers would hold the whole catalogue, which may have 640 MiB or more, and be sent a fresh copy in pieces from time to time. That has not been tried.
 
 **Test.** `testing/simulation/tests/simulation.rs`, `many_megabytes_of_batches_survive_a_store_that_forgets_them_as_its_leader_is_lost`, and in
-`crates/catalogue/tests/tail.rs`, `a_tail_holds_the_largest_batch_and_the_writes_that_replace_it`.
+`crates/catalogue/tests/tail.rs`, `a_tail_holds_the_largest_batch_and_the_writes_that_replace_it`. In the coordinator,
+`a_write_that_would_push_others_out_of_the_tail_draws_a_stamp_so_that_keepers_get_it`.
 `more_batches_than_a_tail_holds_survive_a_store_that_forgets_them_as_its_leader_is_lost` is expected to fail.
 
 **Cost.** With etcd only. A keeper's disk holds up to 128 MiB more, and removed jobs' text for longer. After a very large write the leader remembers up

@@ -96,6 +96,11 @@ impl Context {
         self.effects.changes.push(change);
     }
 
+    /// The write that is being put together.
+    pub fn changes(&self) -> &[Change] {
+        &self.effects.changes
+    }
+
     pub fn send(&mut self, session: SessionId, order: Order) {
         self.effects.orders.push((session, order));
     }

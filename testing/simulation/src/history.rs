@@ -115,8 +115,14 @@ fn begin_to_submit(world: &World, key: &str) -> Result<()> {
 }
 
 fn names_of_jobs(client: &mut Client) -> Result<Vec<String>> {
-    let page = client.call(|service| async move { service.job_page(None, Default::default()).await })??;
-    Ok(page.jobs.into_iter().map(|job| job.name).collect())
+    let mut names = Vec::new();
+    let mut next = Some(Default::default());
+    while let Some(after) = next {
+        let page = client.call(|service| async move { service.job_page(None, after).await })??;
+        names.extend(page.jobs.into_iter().map(|job| job.name));
+        next = page.next;
+    }
+    Ok(names)
 }
 
 /// Has the store forget a batch at the instant at which its client is answered, and returns how many jobs there are

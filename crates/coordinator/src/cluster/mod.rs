@@ -38,7 +38,7 @@ use std::time::Duration;
 
 use phantom_algorithms::Registry;
 use phantom_api::{Result, Status};
-use phantom_catalogue::{Contents, Room};
+use phantom_catalogue::{Change, Contents, Room};
 use phantom_protocol::{ClusterId, NodeHello, Order, RunId, Term};
 
 use self::restless::Restless;
@@ -63,6 +63,9 @@ const REVIEW: Duration = Duration::from_secs(1);
 /// How long nothing starts after a failure. The nodes of a machine die together, and a layout that was built between
 /// their deaths would be wasted.
 const SETTLING: Duration = Duration::from_millis(200);
+
+/// With a shared store, a write draws a stamp once so much has been written without one.
+const MOST_UNSTAMPED_BYTES: usize = 1 << 20;
 
 /// A finish that is expected in more seconds than this, about ten years, is reported as this far away.
 const FURTHEST_FINISH: f64 = 3e8;
@@ -93,6 +96,8 @@ pub struct Cluster {
     /// Whether the nodes have been sent this catalogue's latest stamp. That waits until they are back, since one of them may show
     /// that the cluster has gone on without its write, which must then not seem to have been acknowledged.
     has_spread_stamp: bool,
+    /// The latest stamp, and the bytes that have been written since its write.
+    unstamped: (Option<RunId>, usize),
     /// Whether a failure has spared some runs, and so has not ended the epoch.
     is_epoch_overdue: bool,
     /// The work for which slow nodes have been taken back.
@@ -135,6 +140,7 @@ impl Cluster {
             awaits_loads_since: Some(now),
             has_shared_store: false,
             has_spread_stamp: false,
+            unstamped: (None, 0),
             is_epoch_overdue: false,
             needing_slow_nodes: BTreeSet::new(),
         };
@@ -284,6 +290,7 @@ impl Cluster {
             }
             self.record_activity();
         }
+        self.stamp_if_much_is_unstamped();
         let effects = self.cx.take_effects();
         if self.check_history().is_ok() { effects } else { Effects::default() }
     }
@@ -313,6 +320,26 @@ impl Cluster {
     pub fn stamp(&mut self) {
         self.tables.root.draw_stamp(&mut self.cx);
         self.spread_stamp();
+    }
+
+    /// Keepers are sent writes only with a stamp, and must get them before they have passed out of the leader's tail. That
+    /// also holds the records that are deleted, which may be of any size.
+    fn stamp_if_much_is_unstamped(&mut self) {
+        let bytes = |change: &Change| match change {
+            Change::Put(name, value) => name.len() + value.len(),
+            Change::Delete(_) => MOST_UNSTAMPED_BYTES,
+        };
+        let (stamp, unstamped) = &mut self.unstamped;
+        *unstamped += self.cx.changes().iter().map(bytes).sum::<usize>();
+        let is_stamped = *stamp != self.tables.root.latest_stamp();
+        let is_due = self.has_shared_store && !is_stamped && *unstamped >= MOST_UNSTAMPED_BYTES;
+        // A stamp that is drawn before the nodes are back would keep them from giving back what the store has forgotten.
+        if is_due && self.members.is_assembled() && self.members.too_few_machines().is_none() {
+            self.stamp();
+        }
+        if self.unstamped.0 != self.tables.root.latest_stamp() {
+            self.unstamped = (self.tables.root.latest_stamp(), 0);
+        }
     }
 
     fn spread_stamp(&mut self) {

@@ -147,7 +147,9 @@ impl Leadership {
             };
             let is_last = part.is_empty() || parts == MOST_PARTS;
             stretches.splice(..0, part);
-            if (is_last || parts.is_power_of_two()) && (self.use_tail(hello, &stretches).await || is_last) {
+            let is_due = is_last || parts.is_power_of_two();
+            let is_enough = is_due && self.use_tail(hello, &stretches).await;
+            if is_enough || is_last {
                 break;
             }
             if parts == 1 {

@@ -200,3 +200,17 @@ fn a_backup_may_replace_its_own_clusters_catalogue_or_one_that_no_node_has_joine
     assert!(!crate::is_of_another_cluster(&backup, &rig.catalogue));
     assert!(crate::is_of_another_cluster(&rig.catalogue, &backup));
 }
+
+#[test]
+fn a_write_that_would_push_others_out_of_the_tail_draws_a_stamp_so_that_keepers_get_it() {
+    let mut rig = Rig::new(2, None);
+    rig.cluster.note_store(true);
+    let mut draws_stamp = |change: Change| {
+        let before = rig.cluster.tables.root.latest_stamp();
+        rig.act(|cluster| cluster.cx.write(change));
+        rig.cluster.tables.root.latest_stamp() > before
+    };
+    let put = || Change::Put("record".into(), vec![0; 600_000].into());
+    assert_eq!([put(), put(), put()].map(&mut draws_stamp), [false, true, false]);
+    assert!(draws_stamp(Change::Delete("record".into())));
+}
