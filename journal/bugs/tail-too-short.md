@@ -11,9 +11,11 @@ stamp, such as those starts, could also pass out of the leader's memory before a
 
 **What was tried.** A keeper now has 128 MiB, or a sixteenth of its disk's free space if that is less. The leader fetches that a part at a time, the
 latest first, and only as far as it must. A write of up to 80 MiB is kept, which has room for the largest batch. A stamp is drawn for each megabyte and each
-deletion. So the bound is over sixteen times as far away, at about 45 MB of jobs' text, but it is still there. Keepers that are all too slow for a large write can also be left with a gap.
+deletion. On real members the case above now holds, and so do 20 MB in ten batches.
 
-To remove it, keepers would hold the whole catalogue, which may have 640 MiB or more, and be sent a fresh copy in pieces from time to time. That has not been tried.
+Two limits remain. 128 MiB is about 45 MB of jobs' text. And one batch of 30 MB still failed on a busy host: the keepers had the batch, but not the writes that
+started and ended its jobs. It seems that all took over 2 s to write it, and were sent nothing until those had left the leader's memory. The leader could hold on
+to what a slow keeper lacks, and send it in pieces. To remove the first limit, keepers would hold the whole catalogue, which may have 640 MiB or more. Neither has been tried.
 
 **Test.** `testing/simulation/tests/simulation.rs`, `many_megabytes_of_batches_survive_a_store_that_forgets_them_as_its_leader_is_lost`, and in
 `crates/catalogue/tests/tail.rs`, `a_tail_holds_the_largest_batch_and_the_writes_that_replace_it`. In the coordinator,
