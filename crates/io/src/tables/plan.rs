@@ -70,8 +70,10 @@ impl Input {
         warnings.extend(warnings::about_strays(self, &edges, &edge_fields[2..]));
         warnings.extend(warnings::about_strays(self, &vertices, &vertex_fields[1..]));
         let table = |fields: Vec<Field>, ids, filter| {
-            let is_chosen = |number, name| {
-                if number < ids { chosen_ids.is_some() } else { self.types.contains_key(name) }
+            let decimals = BTreeSet::from_iter(fields.iter().filter_map(|field| decimal::owner(&field.name)));
+            let is_chosen = |number, name: &String| match number < ids {
+                true => chosen_ids.is_some(),
+                false => self.types.contains_key(name) || decimals.contains(name.as_str()),
             };
             let names = fields.iter().map(|field| &field.name).enumerate();
             let chosen = names

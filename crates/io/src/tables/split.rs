@@ -39,7 +39,8 @@ pub(crate) struct Table {
     /// How many of the fields are ids, which are never NULL in a row that is kept: one for vertices, two for edges.
     pub ids: usize,
     pub filter: Option<String>,
-    /// The columns whose kinds the user chose. Only in those may a value lose something, such as a leading zero.
+    /// The columns whose kinds the user chose, and the decimals, whose digits are kept apart. Only in those may a value lose
+    /// something, such as a leading zero.
     pub chosen: BTreeSet<String>,
     /// The doubts that the plan has warned of already.
     pub warned: BTreeSet<Doubt>,

@@ -78,6 +78,16 @@ fn the_integers_and_the_text_of_other_files_keep_their_digits_among_decimals() {
 }
 
 #[test]
+fn a_value_that_no_float_holds_is_not_refused_among_decimals() {
+    let first = table(0, vec![("x", decimals(&[i128::from(ODD - 1) * ONE], 38, 18))]);
+    let second = table(1, vec![("x", ints([ODD]))]);
+    let third = b"src,dst,x\n2,2,9007199254740993.00\n3,3,9007199254740992.5";
+    let files = Files::new(&[("e/a", &first), ("e/b", &second), ("e/c", third)]);
+    assert_eq!(kept(files.input(), "x = 9007199254740993"), [1, 2]);
+    assert_eq!(kept(files.input(), "x < 9007199254740993"), [0, 3]);
+}
+
+#[test]
 fn a_column_that_is_named_as_a_decimals_digits_are_is_never_read() {
     let name = phantom_format::columns::decimal::digits_name("x");
     let columns = vec![("x", decimals(&[ONE - 1], 38, 18)), (name.as_str(), ints([7]))];

@@ -48,11 +48,7 @@ impl Reader {
             let wanted = decimal::owner(&field.name).unwrap_or(&field.name);
             dialect.names.iter().position(|name| name == wanted)
         };
-        let decimals =
-            BTreeSet::from_iter(table.fields.iter().filter_map(|field| decimal::owner(&field.name)));
-        let may_round = |Field { name, kind }: &Field| {
-            *kind == Kind::Float && !table.chosen.contains(name) && !decimals.contains(name.as_str())
-        };
+        let may_round = |Field { name, kind }: &Field| *kind == Kind::Float && !table.chosen.contains(name);
         Ok(Self {
             records,
             file: file.clone(),
@@ -60,7 +56,7 @@ impl Reader {
             table: table.clone(),
             positions: table.fields.iter().map(position).collect(),
             chosen: table.fields.iter().map(|field| table.chosen.contains(&field.name)).collect(),
-            visible: table.fields.len() - decimals.len(),
+            visible: table.fields.iter().take_while(|field| field.is_visible()).count(),
             rounding: (0..table.fields.len()).filter(|&number| may_round(&table.fields[number])).collect(),
             end: range.end,
             is_finished: false,
