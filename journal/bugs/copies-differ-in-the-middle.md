@@ -22,4 +22,6 @@ a mount that makes up inodes such as s3fs, each node first reads all of every fi
 all of the input. With 276 MB of text in the page cache and two nodes, the median of three loads went from 6.6 s to 6.7 s; from a
 cold disk it is one more reading of those files. A stamp has two new fields.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** One node of three had its own copy of a file, which was the same, or differed in every split. In 81 loads, most of them with a node
+killed or paused or the leader killed, no snapshot had rows of both copies. A load of equal copies that was suspended was right too. A stale copy
+is not always reported: the [second reading](long-field-of-rows-fails-load.md) is by one node, and succeeds if that has the planned file.

@@ -14,4 +14,5 @@ refuses a table of which more than 64 different paths lead to one folder, as lin
 
 **Cost.** That refusal.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** 5,000 links to one folder, 300 spellings of it with `..`, its files named 20,000 times, and a folder of those links each
+loaded in under a second for a user. The operator's 5,000 links were refused as the cost says. Nothing was found.

@@ -15,4 +15,5 @@ failed with the limit on columns taken out.
 
 **Cost.** None known.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Every warning was read for what it quotes. The one that a column `id` was left out still had all of the name given with `--id`.
+It now has 200 characters, and the test, which failed with it, has that case.

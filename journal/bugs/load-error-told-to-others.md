@@ -15,4 +15,5 @@ It failed with the check taken out.
 
 **Cost.** A job that the operator submits in a user's name does not have the reason either, since that user reads it. `load` prints it.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Every error that is still passed on was traced to its source, and none quotes a file. But the
+[warnings of a load that succeeds](warnings-shown-to-others.md) showed every user the same paths and cells.

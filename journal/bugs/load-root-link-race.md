@@ -18,4 +18,5 @@ It fails if no roots are given, as none were before. The same 80 loads now read 
 **Cost.** Users' loads need `/proc`. Each file in a plan names its root. A node's own copy of a file must lie inside the root too.
 
 **Attempt to break it.** The race above, by its author. A second reading found that the readers open a file in one place only,
-which makes the check, and that no client can send the roots. No further race was run.
+which makes the check, and that no client can send the roots. Later a link was flipped between a harmless folder and a private one during 300 loads.
+The listing refused 113 that the server had admitted, and no error had a private name.

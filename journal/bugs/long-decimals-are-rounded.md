@@ -22,4 +22,9 @@ the expected failure; and `python/tests/test_decimals.py`, which holds a cluster
 both. A snapshot that an earlier build loaded has no digits, and compares floats until it is loaded again. An earlier build takes
 the hidden column for a property with an odd name. Results and exports still show the floats.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Over 3,000 random filters were held against exact arithmetic on a running cluster: every operator, with NULLs, eleven
+precisions and scales mixed with integers and text across files, in `where`, `sources_where`, `uses` and `--edge-where`, and during the load. Only
+[two literals](two-literals-rounded.md) compared wrongly. A table was refused if another of its files had a value in a decimal's column that no float
+holds, and a column named as the hidden one gave wrong ids if it was chosen for them. Both are mended, with
+`a_value_that_no_float_holds_is_not_refused_among_decimals` and `a_column_that_is_named_as_a_decimals_digits_are_is_never_read`, which failed before.
+Text in a decimal's column may now have leading zeros.

@@ -18,4 +18,5 @@ expected failure. With faf19f1 its first load was refused.
 large text file is reported only when that thread has reached it. Making every cut certain was weighed instead: a row may have 16
 MiB, so each split of 8 MiB would have had to read twice that beside it.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** 24 loads of such a file, most with a node killed or paused or the leader killed, all had exactly its edges. So had a load
+that was suspended while it read its edges, and then met the field in its vertex table. Nothing was found.

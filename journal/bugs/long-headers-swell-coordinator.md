@@ -19,4 +19,5 @@ surveyed one at a time, and the start of each is read twice.
 
 **Attempt to break it.** Thirteen shapes of header, row and comment were loaded on a running cluster. A header of 15 million quotes
 still added 183 MiB, since the search for the delimiter listed its pieces. That is mended, and is a case of the test, which failed
-with it. The others added at most 98 MiB.
+with it. The others added at most 98 MiB. Of 150 random tables of up to 40 files, with columns in different orders, in text with and without
+headers and in Parquet, 141 had every value in its own column, and 9 were refused for a missing header.

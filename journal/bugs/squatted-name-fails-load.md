@@ -20,4 +20,6 @@ waiting while another user has the name.
 no longer stopped. With `--await-load`, a batch that lacks `--loaded-by` is refused only when its time is up. One user can still take
 a name before another.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** On a running cluster, before and after a restart, the owner and a third user tried results, keys, reruns, new batches and `uses` by
+id across the two snapshots, and again once the renamed one was removed. Each stayed on its own graph or was refused. In the state machine, a user who
+[loaded the operator's own files](same-files-take-over-jobs.md) just after a change of leader could still fail the night.
