@@ -48,9 +48,12 @@ impl Membership {
     /// Whether a job that lacks something must wait, and not fail. No time is too long while too few machines are up to
     /// run it anyway, or while this leader has yet to hear from most.
     pub fn awaits_nodes(&self) -> bool {
-        let has_heard_few =
-            2 * self.machines_where(|node| !node.is_unheard()) < self.machines_where(|_| true);
-        self.expects_nodes() || self.too_few_machines().is_some() || has_heard_few
+        self.expects_nodes() || self.too_few_machines().is_some() || self.has_heard_few()
+    }
+
+    /// Whether this leader has yet to hear from most machines. After a power cut they may take any time to boot.
+    pub fn has_heard_few(&self) -> bool {
+        2 * self.machines_where(|node| !node.is_unheard()) < self.machines_where(|_| true)
     }
 
     /// Whether the ring changed so lately that nodes which have never been seen may still be starting.

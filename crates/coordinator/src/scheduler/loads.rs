@@ -23,7 +23,8 @@ pub fn waiting(view: View<'_>) -> Vec<&Load> {
 pub fn start(view: View, load: &Load, has_claim: bool) -> Result<Decision, Verdict> {
     let members = view.members;
     if let Some(reason) = members.obstacle_to_storing(true) {
-        if members.expects_nodes() || members.is_forming() || members.may_regain_a_machine() {
+        let may_be_starting = members.is_forming() || members.has_heard_few();
+        if may_be_starting || members.expects_nodes() || members.may_regain_a_machine() {
             return Err(Obstacle::Own(Wait::for_time(reason)).into());
         }
         return Ok(Decision::FailLoad(load.key.clone(), ErrorKind::Refused.because(reason)));

@@ -50,6 +50,28 @@ fn no_job_fails_however_late_most_machines_boot() {
 }
 
 #[test]
+fn a_load_waits_however_late_most_machines_boot_and_is_refused_once_they_are_known_to_have_failed() {
+    for early in 0..2 {
+        let mut rig = one_job_done(6);
+        rig.change_leader();
+        (0..early).for_each(|node| rig.start(node));
+        let request = load_request("second", "h", 1000, None);
+        rig.begin(&request).unwrap();
+        rig.wait(200);
+        assert!(rig.cluster.load_statuses()[0].waiting.as_ref().unwrap().contains("too few machines"));
+        (early..6).for_each(|node| rig.start(node));
+        rig.wait(2);
+        assert!(rig.cluster.load_status(&request).is_ok() && rig.cluster.load_statuses().is_empty());
+
+        (early..6).for_each(|node| rig.kill(node));
+        let request = load_request("third", "i", 1000, None);
+        rig.begin(&request).unwrap();
+        rig.wait(200);
+        assert_eq!(rig.cluster.load_status(&request).unwrap_err().kind, ErrorKind::Refused);
+    }
+}
+
+#[test]
 fn the_drain_of_a_node_that_dies_ends_once_its_copies_are_rebuilt() {
     let mut rig = one_job_done(4);
     rig.act(|cluster| cluster.drain("n3")).unwrap();
