@@ -42,7 +42,15 @@ leaves, and a request that costs far more than its size. The rules on failed job
 
 ## What it found
 
-[A leader whose own link reset connections kept the lead](bugs/leader-with-resets-keeps-lead.md), and no work got done.
+[A leader whose own link reset connections kept the lead](bugs/leader-with-resets-keeps-lead.md), and no work got done. [A load was refused when nodes booted late](bugs/late-nodes-refuse-load.md).
+
+Against `9fc7536`, `mistakes` and `swollen_footer` showed 122 failed jobs of an honest user, a replaced export and a coordinator of 2.9 GiB.
 
 The new checker was itself wrong once. It can excuse a result only if it knows the name of its output, which a thread asked for in the background. On a starved host that
 thread fell behind, batches were removed first, and 505 sightings during the loss of three machines went unexcused. Every result is now named before it is removed.
+
+**One objection is not settled.** `stutter` gives a node 10 ms in each 760. On a host with over 200 runnable threads, that node sent no heartbeat for 3 s and was evicted before it
+was named as slow, which `a_slow_machine_stays_up` forbids. Work went on, and no answer was wrong. Making sure that the node's threads had a processor in each gap did not
+end that, so the fault is as it was. It has not been run on a quiet host since, and `half_machines` is not in `scripts/test`.
+
+**What the audit still lacks:** a hundred thousand kept results, a full disk under the embedded catalogue, another program's out-of-memory kills, Ray, and users who fill etcd or pass their quotas.
