@@ -34,8 +34,10 @@ const LEAST_FOR_A_PASS: u64 = 1 << 20;
 /// one lane. With the most, several passes run side by side at their full width.
 const BYTES_A_VERTEX: [u64; 6] = [110, 130, 160, 1300, 4000, 4000];
 
-/// With so many, a pass on three nodes has several lanes but seldom all that it could use.
-const FILLED_BY_A_PASS: Range<u64> = 130..260;
+/// Enough for a pass's memory to depend mostly on how many of them a node has.
+const MANY_VERTICES: u64 = 30_000;
+/// With so many bytes for each, a pass on three nodes has several lanes but seldom all that it could use.
+const FILLED_BY_A_PASS: Range<u64> = 110..170;
 
 /// Runs batches in groups of unequal room. One seed in four has a storm of random faults. In the others a machine pauses
 /// as a batch begins, and a process is killed soon after it has woken.
@@ -86,8 +88,8 @@ pub fn loss_when_cramped(seed: u64) -> Result<Tally> {
         network_model: NetworkModel { latency: 3, delay_probability: 0.0, replay_probability: 0.02 },
         is_restless: false,
     };
-    let limit = limit_for(LEAST_FOR_A_PASS + VERTICES * random.random_range(FILLED_BY_A_PASS));
-    let spec = Spec { seed, vertices: Some(VERTICES), ..Spec::new(Model::ChungLu, 3 * VERTICES) };
+    let limit = limit_for(LEAST_FOR_A_PASS + MANY_VERTICES * random.random_range(FILLED_BY_A_PASS));
+    let spec = Spec { seed, vertices: Some(MANY_VERTICES), ..Spec::new(Model::ChungLu, 2 * MANY_VERTICES) };
     info!(limit, ?spec);
     let mut batches = batches(&spec)?;
     let jobs = batches.swap_remove(seed as usize % batches.len());
@@ -95,7 +97,7 @@ pub fn loss_when_cramped(seed: u64) -> Result<Tally> {
     let world = World::with_limits(shape, vec![Some(limit); 3], SmallRng::from_rng(random));
     let mut workload = Workload::begin(Client::new(world, Loss::Over), spec, "partial", &jobs)?;
     workload.watch_checkpoints();
-    workload.client.adversary = Box::new(Loss::Before(work_after(&mut workload.client.world, 200)));
+    workload.client.adversary = Box::new(Loss::Before(work_after(&mut workload.client.world, 150)));
     while !workload.client.adversary.is_finished() {
         let is_struck = workload.client.world.processes.iter().any(Option::is_none);
         match is_struck {

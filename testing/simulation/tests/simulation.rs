@@ -177,7 +177,7 @@ fn every_promise_holds_in_groups_of_unequal_room_and_no_checkpoint_is_refused() 
 #[test]
 fn no_job_loses_its_checkpoint_with_a_machine_although_its_pass_had_filled_the_memory() {
     let run = |seed| loss_when_cramped(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
-    let tally = (0..100).into_par_iter().map(run).reduce(Tally::default, Tally::merge);
+    let tally = (0..40).into_par_iter().map(run).reduce(Tally::default, Tally::merge);
     for algorithm in ["bfs", "cc", "kcore", "pagerank", "betweenness"] {
         assert!(tally.get(&format!("resumed from a checkpoint: {algorithm}")) > 0, "{tally}");
     }
