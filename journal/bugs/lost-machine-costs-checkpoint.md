@@ -22,10 +22,10 @@ Passes are never joined again, so one that would keep fewer than half of its lan
 out, at random breadths and on other layouts. It checks the answers against the reference and the state against the narrowed footprint.
 `crates/coordinator/src/cluster/tests/narrowing.rs` has the leader's side, with a change of leader. In the simulation,
 `no_job_loses_its_checkpoint_with_a_machine_although_its_pass_had_filled_the_memory` has both. With narrowing turned off, that and the leader's tests fail.
-The reproduction says `held`.
+The answers of betweenness are wrong if a search that is made again adds all its distances. The reproduction says `held`.
 
 **Cost.** Each part of a divided pass reads the edges by itself, also after the machine is back. A narrowed betweenness job repeats up to 15 searches. Reading a
-wide checkpoint takes up to a quarter of its state, so a job that fits in one lane with less than that to spare still starts again. An algorithm from another
+wide checkpoint takes up to a quarter of its state, and a job that fits in one lane with less than that to spare is tried without it, and starts again if a node must stop it. An algorithm from another
 crate is narrowed only if it gives `narrowed_needs`. An order for a pass has one more field, `breadth`. The catalogue's records are unchanged.
 
 **Attempt to break it.** Not yet made.

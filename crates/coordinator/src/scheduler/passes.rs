@@ -61,7 +61,10 @@ pub fn resume(view: View, pass: &Pass, layout: &Layout) -> Result<Decision, Verd
     let may_try = narrower.is_none() && !pass.jobs().any(|job| view.members.crashes().is_isolated(job));
     if let Some(width) = too_wide.filter(|_| may_try && has_no_better_place) {
         let least = narrowing::grant(&room, record, width, 1);
-        if least.bytes as f64 <= room.bytes as f64 * LEEWAY {
+        // What is reserved for reading a checkpoint allows for state that fills every lane and does not compress.
+        let only_lacks_that =
+            can_narrow && record.open_lanes().all(|(_, job)| room.grant(&[job]).bytes <= room.bytes);
+        if only_lacks_that || least.bytes as f64 <= room.bytes as f64 * LEEWAY {
             grant = Grant { bytes: room.bytes, ..least };
         }
     }

@@ -66,9 +66,14 @@ fn a_job_whose_width_no_longer_fits_goes_on_from_its_checkpoint_in_fewer_lanes()
 }
 
 #[test]
-fn a_job_that_has_no_room_to_read_its_checkpoint_starts_again_narrower_instead_of_failing() {
-    let rig = after_a_lost_node_at(16, census().vertices * 3);
-    assert_eq!((rig.running(), rig.job(1).resumed_from, width(&rig)), (vec![1], vec![0], 1));
+fn a_job_that_just_fits_one_lane_is_tried_from_its_checkpoint_and_starts_again_only_if_it_overruns() {
+    let mut rig = after_a_lost_node_at(16, census().vertices * 3);
+    assert_eq!((rig.job(1).resumed_from, rig.pass().1[&0].breadth), (vec![5], 1));
+    rig.fail(0, Fault::OutOfMemory("too much".into()));
+    rig.wait(1);
+    assert_eq!((rig.job(1).resumed_from, width(&rig)), (vec![5, 0], 1));
+    rig.finish();
+    assert_eq!(rig.job(1).state, JobState::Done);
 }
 
 #[test]
