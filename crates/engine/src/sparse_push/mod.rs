@@ -49,12 +49,12 @@ impl<P: Protocol> SparsePush<'_, P> {
         let Self { protocol, table, targets, .. } = *self;
         let context = engine.context.clone();
         let receivers = Receivers { context: &context, rows: &table.0, protocol };
-        let senders = engine.fold(self.senders, Vec::new, |senders, v| {
+        let senders = engine.fold(self.senders, Vec::new, |lists, v| {
             let mut state = table.get(v);
-            senders.push(Sender::new(v, protocol.send(&mut state, table.row(v))));
+            senders::push(lists, Sender::new(v, protocol.send(&mut state, table.row(v))));
             table.set(v, state);
         });
-        let has_sent = senders.iter().any(|list| !list.is_empty());
+        let has_sent = senders.iter().any(|lists| !lists.is_empty());
 
         let tally = engine.tally(Or(has_sent.into()));
         let traffic = PushTraffic {
@@ -64,7 +64,7 @@ impl<P: Protocol> SparsePush<'_, P> {
             confinement: &engine.confinement,
             targets,
             receivers: &receivers,
-            tasks: senders.iter().flat_map(|list| tasks(list)).collect(),
+            tasks: senders.iter().flatten().flat_map(|list| tasks(list)).collect(),
         };
         let total = engine.channel.exchange(&traffic, &[tally]).await?;
         Ok(engine.end(total[0]))
