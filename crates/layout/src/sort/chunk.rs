@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use phantom_format::graph::{LinkBatch, Way};
 
+use super::TASK;
 use crate::entry::Entry;
 use crate::runs::{SHORTEST_RUN, Shifts, first_index, magnitude, run_of};
 
@@ -42,6 +43,8 @@ impl Buckets {
     /// Buckets with at least `wanted_bands` bands, if the rows allow.
     pub fn new(row_runs: usize, entry_runs: usize, wanted_bands: usize) -> Self {
         let rows = first_index(row_runs.max(1));
+        // A band takes memory for each of its rows, even the empty ones, and every thread may be sorting one.
+        let wanted_bands = wanted_bands.max(rows as usize / TASK);
         let longest = (rows / wanted_bands.clamp(1, MAX_BANDS).next_power_of_two() as u32).max(SHORTEST_RUN);
         let band_bits = longest.ilog2();
         Self { bands: (band_bits - 1 + rows / longest) as usize, band_bits, entry_runs }
@@ -203,5 +206,16 @@ impl Rows {
             .iter()
             .map(|ends| (ends[side] - std::mem::replace(&mut start, ends[side])) as u32);
         (lengths.collect(), &self.entries[first..start])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_table_of_many_rows_has_short_bands_even_if_it_has_no_pair() {
+        let buckets = Buckets::new(run_of(4_000_000) + 1, 1, 0);
+        assert!(buckets.bands().all(|band| band.indices.len() <= TASK));
     }
 }
