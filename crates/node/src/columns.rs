@@ -12,6 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use phantom_format::columns::{Bitmap, Column, Value};
 use phantom_format::graph::{Order, Part, Piece, ResultColumn, decode_column, decode_keys};
 use phantom_protocol::{Fault, Route, ShardSize, Snapshot};
+use phantom_runtime::memory::with_room;
 use phantom_storage::Object;
 
 use crate::allowance::Allowance;
@@ -219,7 +220,7 @@ impl ShardColumns<'_> {
     fn decode(&self, read: Read) -> Result<Arc<Column>, Fault> {
         let (piece, column) = match read {
             Read::Decoded(column) => return Ok(column),
-            Read::Stored(piece, stored) => (piece, decode_column(&stored)?),
+            Read::Stored(piece, stored) => (piece, with_room(stored.len(), || decode_column(&stored))?),
         };
         let bytes = column.memory();
         Ok(self.keep(Key::Column(self.route.shard, piece), column, bytes))

@@ -247,3 +247,16 @@ fn work_in_spare_memory_gives_way_although_more_passes_wait_for_it_than_there_ar
     assert!(request.is_err() && passes.iter().all(Result::is_ok), "{passes:?}");
     workers.release_memory();
 }
+
+#[test]
+fn room_that_many_keep_is_refused_although_each_keeps_little() {
+    const EACH: usize = 8 * MIB;
+    fn keep_room(times: usize) {
+        if times > 0 {
+            memory::with_room(EACH, || keep_room(times - 1));
+        }
+    }
+    let _turn = take_turn();
+    assert!(within_budget(|_| async { keep_room(LIMIT / EACH / 2) }).is_ok());
+    assert!(within_budget(|_| async { keep_room(LIMIT / EACH + 1) }).is_err());
+}

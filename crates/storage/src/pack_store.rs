@@ -19,10 +19,15 @@ use crate::pack::{Draft, Leftovers, PackId};
 use crate::table::{SortedTable, TableCache};
 use crate::{BlobId, Disk, Error, Kind, Object, Result};
 
+/// Packs whose numbers differ by so many wait for each other's tables.
+const TABLE_TURNS: usize = 64;
+
 pub(crate) struct PackStore {
     pub disk: Arc<dyn Disk>,
     pub index: Mutex<Index>,
     pub tables: Mutex<TableCache>,
+    /// One is held while a table is read from the disk.
+    table_turns: [Mutex<()>; TABLE_TURNS],
     /// Notified when blobs cease to count, or count again, without any order.
     pub changed: Notify,
     groups: Mutex<BTreeMap<Object, Arc<Group>>>,
@@ -68,6 +73,7 @@ impl PackStore {
             disk: disk.clone(),
             index: Mutex::default(),
             tables: Mutex::default(),
+            table_turns: std::array::from_fn(|_| Mutex::default()),
             changed: Notify::new(),
             groups: Mutex::default(),
             next_pack: AtomicU64::new(packs.last().map_or(0, |pack| pack.0.wrapping_add(1))),
@@ -225,6 +231,11 @@ impl PackStore {
         if let Some(table) = self.tables.lock().get(pack) {
             return Ok(Some(table));
         }
+        // A table can take megabytes, and every reader misses it at once when the cache is emptied for lack of memory.
+        let turn = self.table_turns[pack.0 as usize % TABLE_TURNS].lock();
+        if let Some(table) = self.tables.lock().get(pack) {
+            return Ok(Some(table));
+        }
         let error = match pack.read_table(&*self.disk) {
             Ok(entries) => {
                 let table = Arc::new(SortedTable::new(entries));
@@ -234,6 +245,7 @@ impl PackStore {
             Err(error) if is_exhaustion(&error) => return Err(error),
             Err(error) => error,
         };
+        drop(turn);
         let mut index = self.index.lock();
         // Otherwise it was deleted while we read.
         if index.has_live_blobs(pack) {

@@ -117,12 +117,17 @@ impl Store {
         self.reading(move |inner| inner.pack_store.read(id)).await
     }
 
+    /// The size of a blob that is here.
+    pub(crate) async fn size(&self, id: BlobId) -> Result<u64> {
+        self.reading(move |inner| inner.pack_store.size(id)).await
+    }
+
     /// As [`get`](Self::get), for a blob that is to be sent to another node. It first waits for room within the
     /// [limit](Self::set_send_limit), which the caller [fills](Room::fill) with what it sends.
     pub async fn get_to_send(&self, id: BlobId) -> Result<(Bytes, Room)> {
         let limit = self.inner.send_limit.lock().clone();
         let room = match limit {
-            Some(limit) => limit.reserve(self.reading(move |inner| inner.pack_store.size(id)).await?).await,
+            Some(limit) => limit.reserve(self.size(id).await?).await,
             None => Room::default(),
         };
         Ok((self.get(id).await?, room))

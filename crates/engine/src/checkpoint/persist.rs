@@ -4,6 +4,7 @@ use std::sync::{Arc, Weak};
 
 use bytemuck::{Pod, Zeroable};
 use parking_lot::Mutex;
+use phantom_runtime::memory::with_room;
 
 use crate::bits::Bits;
 use crate::shard::{Shard, take};
@@ -123,7 +124,7 @@ pub(super) fn read_section(part: &mut &[u8]) -> Option<Vec<u8>> {
     const LZ4_BEST_RATIO: usize = 255;
     let [plain, packed] = take::<[u64; 2]>(part)?.map(|len| len as usize);
     let packed = part.split_off(..packed).filter(|packed| plain / LZ4_BEST_RATIO <= packed.len())?;
-    lz4_flex::decompress(packed, plain).ok().filter(|section| section.len() == plain)
+    with_room(plain, || lz4_flex::decompress(packed, plain)).ok().filter(|section| section.len() == plain)
 }
 
 #[cfg(test)]

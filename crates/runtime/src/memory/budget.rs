@@ -169,11 +169,13 @@ pub(super) fn reserve(bytes: usize) -> Result<Reservation, OutOfMemory> {
     let Some(budget) = BUDGET.get() else { return Ok(Reservation(0)) };
     // Two absurd sizes must not add up to a small one.
     let reservation = Reservation((bytes as u64).min(1 << 52));
-    if reservation.0 > 0 {
-        budget.reserved.fetch_add(reservation.0, Relaxed);
-    }
-    if budget.is_time_to_look(reservation.0) {
-        budget.make_room(reservation.0)?;
+    // What others have reserved counts too. Each may be too little to be worth a look, and none is allocated yet.
+    let wanted = match reservation.0 {
+        0 => 0,
+        own => own + budget.reserved.fetch_add(own, Relaxed),
+    };
+    if budget.is_time_to_look(wanted) {
+        budget.make_room(wanted)?;
     }
     Ok(reservation)
 }

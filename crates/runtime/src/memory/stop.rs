@@ -79,6 +79,12 @@ pub fn with_room<T>(bytes: usize, work: impl FnOnce() -> T) -> T {
     work()
 }
 
+/// As [`with_room`], for work that another thread does meanwhile. The size is asked for only if this work can be stopped.
+pub async fn with_room_while<T>(bytes: impl Future<Output = usize>, work: impl Future<Output = T>) -> T {
+    let _room = if SIGNAL.with_borrow(Option::is_some) { reserve(bytes.await) } else { None };
+    work.await
+}
+
 #[cold]
 fn reclaim_or_stop(bytes: usize, error: OutOfMemory) -> Reservation {
     let signal = signal().expect("only stoppable work is refused");
