@@ -46,13 +46,22 @@ fn run_in_estimated_limit(fixture: &Fixture, job: Json) -> Result<()> {
     let estimate: Json = fixture.command("estimate g").path("--jobs", batch).json()?;
     let limit = estimate["limit_bytes"].as_u64().context("no limit")?;
 
-    let cluster = |words: &str| Command::new(BINARY, words).path("--dir", fixture.path("cluster"));
-    cluster("down").succeed()?;
-    cluster(&format!("up --memory {limit}")).succeed()?;
+    restart_in(fixture, limit)?;
     fixture.submit("g", &[job])?.arg("--wait").succeed()?;
     assert_eq!(fixture.job("job")?.resumed_from, [0; 0]);
+    assert_peaks_within(fixture, limit)
+}
+
+fn restart_in(fixture: &Fixture, limit: u64) -> Result<()> {
+    let cluster = |words: &str| Command::new(BINARY, words).path("--dir", fixture.path("cluster"));
+    cluster("down").succeed()?;
+    cluster(&format!("up --memory {limit}")).succeed().map(drop)
+}
+
+fn assert_peaks_within(fixture: &Fixture, limit: u64) -> Result<()> {
     for node in fixture.cluster.status()?.nodes {
-        assert!(node.peak_memory()? <= limit);
+        let peak = node.peak_memory()?;
+        assert!(peak <= limit, "{} reached {peak} bytes of {limit}", node.id);
     }
     Ok(())
 }
@@ -68,9 +77,19 @@ fn the_limit_for_a_snapshot_runs_its_job_without_hubs_and_with_many_threads() ->
     Ok(())
 }
 
-#[test]
-fn the_limit_for_a_snapshot_runs_a_search_among_long_ids() -> Result<()> {
-    let fixture = Fixture::start("--nodes 2 --threads 4 --failure-timeout 60s")?;
+/// Starts the cluster again with a limit that may be too low for a job on `g`. The job must end, and the limit hold.
+fn run_in_low_limit(fixture: &Fixture, job: Json) -> Result<()> {
+    const LIMIT: u64 = 56 << 20;
+    restart_in(fixture, LIMIT)?;
+    let run = fixture.submit("g", &[job])?.arg("--wait").run()?;
+    let error = fixture.job("job")?.error.unwrap_or_default();
+    assert!(run.status.success() || error.contains("raise --memory"), "{error}");
+    assert_peaks_within(fixture, LIMIT)
+}
+
+/// Loads `g`, whose ids take megabytes in each shard, and gives a job that looks one up.
+fn load_with_long_ids(flags: &str) -> Result<(Fixture, Json)> {
+    let fixture = Fixture::start(&format!("{flags} --failure-timeout 60s"))?;
     let id = |number: usize| format!("{number:01500}");
     let pairs =
         String::from_iter((0..60_000).map(|pair| format!("v{},v{}\n", id(2 * pair), id(2 * pair + 1))));
@@ -78,8 +97,51 @@ fn the_limit_for_a_snapshot_runs_a_search_among_long_ids() -> Result<()> {
         .command("load g")
         .path("--edges", fixture.write("edges.csv", format!("src,dst\n{pairs}"))?)
         .succeed()?;
-    run_in_estimated_limit(
-        &fixture,
-        json!({"name": "job", "algorithm": "bfs", "sources": [format!("v{}", id(0))]}),
-    )
+    Ok((fixture, json!({"name": "job", "algorithm": "bfs", "sources": [format!("v{}", id(0))]})))
+}
+
+#[test]
+fn the_limit_for_a_snapshot_runs_a_search_among_long_ids() -> Result<()> {
+    let (fixture, job) = load_with_long_ids("--nodes 2 --threads 4")?;
+    run_in_estimated_limit(&fixture, job)
+}
+
+#[test]
+fn a_search_among_long_ids_is_stopped_within_a_limit_that_is_too_low_for_it() -> Result<()> {
+    let (fixture, job) = load_with_long_ids("--nodes 1 --threads 8")?;
+    run_in_low_limit(&fixture, job)
+}
+
+#[test]
+fn the_limit_for_a_snapshot_lays_out_many_vertices_that_have_no_message_slot() -> Result<()> {
+    let fixture = Fixture::start("--nodes 1 --threads 8 --failure-timeout 60s")?;
+    let id = |number: u64| number.wrapping_mul(0x9e37_79b9_7f4a_7c15) as i64;
+    let pairs =
+        String::from_iter((0..1_500_000).map(|pair| format!("{},{}\n", id(2 * pair), id(2 * pair + 1))));
+    fixture.command("load g").path("--edges", fixture.write("edges.csv", pairs)?).succeed()?;
+    run_in_estimated_limit(&fixture, json!({"name": "job", "algorithm": "kcore", "k": 1}))
+}
+
+/// Loads `g`, whose many columns make many blobs, and gives a job whose filter reads the one wide column.
+fn load_with_one_wide_column() -> Result<(Fixture, Json)> {
+    const COLUMNS: usize = 150;
+    let fixture = Fixture::start("--nodes 1 --threads 8 --failure-timeout 60s")?;
+    let header = String::from_iter((0..COLUMNS).map(|column| format!(",c{column}")));
+    let rows = String::from_iter((0..32_000).map(|id| format!("{id},m{id:06000}{}\n", ",1".repeat(COLUMNS))));
+    let vertices = fixture.write("vertices.csv", format!("id,memo{header}\n{rows}"))?;
+    let edges = fixture.write("edges.csv", "src,dst\n1,2\n")?;
+    fixture.command("load g").path("--edges", edges).path("--vertices", vertices).succeed()?;
+    Ok((fixture, json!({"name": "job", "algorithm": "degree", "where": "memo > 'm'"})))
+}
+
+#[test]
+fn the_limit_for_a_snapshot_runs_a_filter_on_a_wide_column() -> Result<()> {
+    let (fixture, job) = load_with_one_wide_column()?;
+    run_in_estimated_limit(&fixture, job)
+}
+
+#[test]
+fn a_filter_on_a_wide_column_is_stopped_within_a_limit_that_is_too_low_for_it() -> Result<()> {
+    let (fixture, job) = load_with_one_wide_column()?;
+    run_in_low_limit(&fixture, job)
 }

@@ -8,7 +8,7 @@ use phantom_api::{ErrorKind, Estimate, EstimateRequest, Graph, MAX_BATCH_JOBS, R
 use phantom_format::jobs::Job;
 use phantom_ingest::Source;
 use phantom_layout::{Census, Fullest, Mirroring};
-use phantom_protocol::memory::{PROCESS, SHARDS_FOR_ONE_AT_ONCE, Shares};
+use phantom_protocol::memory::{FILTER_WINDOW, PROCESS, SHARDS_FOR_ONE_AT_ONCE, Shares};
 use serde_json::json;
 
 use crate::admission::{rehearse, shorten};
@@ -30,6 +30,9 @@ const SAVED_EDGE: u64 = 6;
 /// The memory that a load must have for each vertex of a node, if its table of keys has just grown.
 const LOADED_VERTEX: u64 = 112;
 
+/// What a vertex's key takes as stored and as decoded. A layout that is built from a quick disk may hold all of them so.
+const ARRIVING_KEY: u64 = 18;
+
 /// Placement by community gives a node less than so many times its share of the vertices, and of the edges.
 const MOST_SHARES: f64 = 2.1;
 
@@ -46,13 +49,23 @@ pub(crate) struct Stored {
 }
 
 impl Stored {
-    /// What one of so many nodes holds of string ids, as stored and as decoded, while it looks up those that a job names.
+    /// What one of so many nodes holds of ids and properties, as stored and as decoded, while it finds a job's vertices.
     fn for_looking_up(&self, job: &Job, nodes: usize) -> u64 {
         let may_read_ids = job.sources.is_some()
             || job.params.contains_key("samples")
             || job.filters().any(|filter| filter.to_lowercase().contains("id"));
         let at_once = self.vertices.len().div_ceil(nodes).div_ceil(SHARDS_FOR_ONE_AT_ONCE) as u64;
-        if may_read_ids { 2 * self.id_bytes * at_once } else { 0 }
+        let ids = if may_read_ids { self.id_bytes } else { 0 };
+        let properties = if job.filters().next().is_some() { self.most_properties_at_once() } else { 0 };
+        2 * (ids + properties) * at_once
+    }
+
+    /// The most of one shard's properties that filters hold, whichever columns they name.
+    fn most_properties_at_once(&self) -> u64 {
+        let columns = self.graph.columns.len();
+        let largest_shard = self.vertices.iter().copied().max().unwrap_or(0);
+        let chunks = FILTER_WINDOW + phantom_ingest::largest_chunk(columns);
+        if columns == 0 { 0 } else { (largest_shard * record_bytes(&self.graph)).min(chunks as u64) }
     }
 
     /// The fullest of so many nodes, whichever shards it is given.
@@ -97,9 +110,12 @@ fn fullest_of_any(graph: &Graph, nodes: usize) -> Fullest {
 fn layout_at_most(graph: &Graph, nodes: usize, fullest: Fullest) -> phantom_layout::Estimate {
     let mirroring = graph.mirroring.parse().unwrap_or_default();
     let layout = phantom_layout::estimate_at_most(graph.vertices, graph.edges, nodes, mirroring, fullest);
-    // Stored values are compressed, and a record has eight bytes for each number.
-    let record = graph.bytes / graph.vertices.max(1) + 8 * (graph.columns.len() as u64 + 1);
-    if mirroring == Mirroring::FullRecords { layout.with_records(record) } else { layout }
+    if mirroring == Mirroring::FullRecords { layout.with_records(record_bytes(graph)) } else { layout }
+}
+
+/// The most that a vertex's properties take on average. Stored numbers are compressed, and take eight bytes once read.
+fn record_bytes(graph: &Graph) -> u64 {
+    graph.bytes / graph.vertices.max(1) + 8 * (graph.columns.len() as u64 + 1)
 }
 
 /// Predicts one node's layout of a snapshot.
@@ -169,9 +185,10 @@ pub(crate) fn estimate_on(
         let check = |job| rehearse(&job, algorithms).and_then(|()| algorithms.check(&job)).map(|()| job);
         let job = phantom_format::jobs::parse_job(line).and_then(check);
         let job = job.map_err(|reason| invalid(format!("job {}: {reason}", line["name"])))?;
-        let ids = stored.as_ref().map_or(0, |stored| stored.for_looking_up(&job, nodes));
-        reserved = reserved.max(algorithms.memory(&[&job], &usual.census, Copies::Stored)).max(ids);
-        most_reserved = most_reserved.max(algorithms.memory(&[&job], &most.census, Copies::Stored)).max(ids);
+        let inputs = stored.as_ref().map_or(0, |stored| stored.for_looking_up(&job, nodes));
+        reserved = reserved.max(algorithms.memory(&[&job], &usual.census, Copies::Stored)).max(inputs);
+        most_reserved =
+            most_reserved.max(algorithms.memory(&[&job], &most.census, Copies::Stored)).max(inputs);
     }
     let limit = |layout: phantom_layout::Estimate, reserved| {
         Shares::limit_for(layout.build_peak.max(layout.census.bytes + reserved))
@@ -209,7 +226,8 @@ impl Layouts {
         let nodes_in_use = stored.map_or(nodes, |stored| nodes.min(stored.vertices.len().max(1)));
         // A layout is admitted on its prediction, even if it turns out to be smaller.
         let admitted = |most: phantom_layout::Estimate| phantom_layout::Estimate {
-            build_peak: most.build_peak.max(layout(graph, nodes_in_use).build_peak),
+            build_peak: (most.build_peak + ARRIVING_KEY * most.census.vertices)
+                .max(layout(graph, nodes_in_use).build_peak),
             ..most
         };
         let most = match stored {

@@ -61,7 +61,7 @@ pub use load::Load;
 pub use output::Sink;
 pub use phantom_bsp::Error;
 pub use pipeline::load_topology;
-pub use properties::{NumberedRows, PropertyLoad, StoredProperties};
+pub use properties::{NumberedRows, PropertyLoad, StoredProperties, largest_chunk};
 pub use saved::{EDGES_READ, Saved};
 pub use source::Source;
 pub use summary::{ShardSummary, Summary};

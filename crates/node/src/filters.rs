@@ -12,6 +12,7 @@ use std::sync::Arc;
 use phantom_format::columns::{Bitmap, Column, Field};
 use phantom_format::jobs::{UsedResult, as_written};
 use phantom_io::filter::{self, Filter, Predicate};
+use phantom_protocol::memory::FILTER_WINDOW;
 use phantom_protocol::{Directory, Fault, Snapshot, used_output};
 use serde::{Deserialize, Serialize};
 
@@ -19,8 +20,7 @@ use crate::allowance::Allowance;
 use crate::columns::ShardColumns;
 use crate::directory;
 
-/// About how many bytes of columns are read together before the filters run on them, and in at most how many chunks.
-const WINDOW: usize = 2 << 20;
+/// At most so many chunks of columns are read together before the filters run on them.
 const MOST_CHUNKS: usize = 8;
 
 const LONGEST_REASON: usize = 1000;
@@ -202,7 +202,7 @@ async fn evaluate(
         // The next chunks are taken to be as large as the largest of these.
         let chunk_bytes =
             rows.iter().map(|rows| rows.columns.values().map(|it| it.memory()).sum()).fold(1, usize::max);
-        let count = (WINDOW / chunk_bytes).clamp(1, MOST_CHUNKS);
+        let count = (FILTER_WINDOW / chunk_bytes).clamp(1, MOST_CHUNKS);
         window = window.end..chunks.len().min(window.end + count);
     }
     Ok(verdicts.into_iter().map(|words| Ok(Bitmap::from_words(words?, shard.vertices()))).collect())

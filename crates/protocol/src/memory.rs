@@ -14,6 +14,9 @@ pub const PROCESS: u64 = 24 * MIB;
 /// A node reads one in so many of its shards at once for the inputs of a pass.
 pub const SHARDS_FOR_ONE_AT_ONCE: usize = 4;
 
+/// About how many bytes of a shard's columns are read together before filters run on them, unless one chunk has more.
+pub const FILTER_WINDOW: usize = 2 << 20;
+
 /// About the most that a thread holds for its task in a pass or in building a layout, and that its heap then keeps.
 const THREAD: u64 = 2 * MIB;
 

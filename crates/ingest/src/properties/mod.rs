@@ -27,6 +27,11 @@ use crate::source::{Columns, Table};
 const CHUNK_BYTES: usize = 1 << 20;
 const CHUNK_BYTES_A_COLUMN: usize = 64 << 10;
 
+/// About the most that one stored chunk takes, of all of so many columns together. Any one of them may have nearly all of it.
+pub fn largest_chunk(columns: usize) -> usize {
+    CHUNK_BYTES.max(columns * CHUNK_BYTES_A_COLUMN)
+}
+
 impl NumberedRows {
     /// Stores all columns of this node's shards, and their orders.
     async fn store_all(&self, rounds: &mut Rounds) -> Result<()> {
@@ -100,7 +105,7 @@ impl NumberedRows {
     fn chunk_bytes(&self) -> usize {
         // A growing column may take twice its size.
         let affordable = self.loader.budget.of(Portion::Blocks) / self.loader.local_shards().max(1) / 2;
-        CHUNK_BYTES.max(self.loader.source.fields().len() * CHUNK_BYTES_A_COLUMN).min(affordable)
+        largest_chunk(self.loader.source.fields().len()).min(affordable)
     }
 
     /// How many rows this node's first chunk has, and the bytes of each of its columns.
