@@ -21,4 +21,5 @@ less room always keeps the first, as a [narrowed](lost-machine-costs-checkpoint.
 **Cost.** With `--checkpoint-every 1`, a search skips two checkpoints after a resume, and a tail those within its receipts. Core numbers share no barriers among
 their levels for one core after a resume.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Nothing was found. The random passes that attacked [narrowing](lost-machine-costs-checkpoint.md) were resumed mostly from the earliest
+checkpoints of the attempt before, up to four times in a row. All ended, with the reference's answers.

@@ -17,4 +17,4 @@ while it holds less than its checkpoint did starts again before it may fail, sin
 
 **Cost.** One record in the catalogue for each lane that is parted, which repeats the pass's jobs.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Its answers were attacked together with [those of narrowing](lost-machine-costs-checkpoint.md), and none was wrong.

@@ -28,4 +28,7 @@ The answers of betweenness are wrong if a search that is made again adds all its
 wide checkpoint takes up to a quarter of its state, and a job that fits in one lane with less than that to spare is tried without it, and starts again if a node must stop it. An algorithm from another
 crate is narrowed only if it gives `narrowed_needs`. An order for a pass has one more field, `breadth`. The catalogue's records are unchanged.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** No wrong answer was found. On about 800 random graphs, with the engine's thresholds lowered at random, passes of the five algorithms were
+resumed up to four times in a row, from any superstep and on other layouts, with random jobs left out or withdrawn and at random breadths. On real nodes the limit was lowered
+again and again under shared passes, among kills, pauses, new leaders and cancellations. That lost checkpoints only where a job had no room to read one, which is now tried all the same.
+In random histories of the leader no pass was resumed at another width, or with a lane that its checkpoint had left out.
