@@ -70,8 +70,9 @@ pub(crate) fn cover(
     let by_peer = Vec::from_iter((0..numbering.nodes()).map(|_| Mutex::new(None)));
     let next_peer = AtomicUsize::new(0);
     // A cut has a task for each local shard, and needs counters of its own. So only as many are worked on at once as
-    // it takes to keep the threads busy.
-    workers.fork((2 * workers.threads()).div_ceil(shards.len().max(1)), || {
+    // it takes to keep the threads busy, and no thread makes counters for a cut that does not exist.
+    let at_once = (2 * workers.threads()).div_ceil(shards.len().max(1)).min(by_peer.len());
+    workers.fork(at_once, || {
         let mut counters = Counters::new(numbering);
         while let peer = next_peer.fetch_add(1, Relaxed)
             && peer < by_peer.len()
