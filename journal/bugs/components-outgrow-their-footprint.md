@@ -15,4 +15,5 @@ without either fix and 154 to 168 with the earlier. The reproduction says `held`
 
 **Cost.** More supersteps where the cluster has many links, since a hop takes two and a question may be repeated. The time was not measured.
 
-**Attempt to break it.** Nothing was found. With room for as little as one question, on up to nine nodes, the components of about 150 random graphs equalled the reference, alone, in shared passes and after resumes.
+**Attempt to break it.** On an empty graph the number of questions was found by a division by zero, which `tests/cluster/answers.rs` showed and which is mended. Nothing else was found.
+With room for as little as one question, on up to nine nodes, the components of about 150 random graphs equalled the reference, alone, in shared passes and after resumes.
