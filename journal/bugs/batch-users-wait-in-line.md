@@ -32,3 +32,11 @@ slow each other and restore in no time, so a night that now runs more of them at
 
 **Attempt to break it.** Nights of 40 users in the state machine, with checkpoints and restores of 2 to 12 s, did 5 to 21% more work than their jobs need.
 With 20 jobs of 25 s that each need all the memory it was up to 47%. Nights whose supersteps are long [took up to nine times as long](long-turns-cut-short.md), which is mended.
+
+On three real nodes of a busy host, 200 jobs of 40 users ran before this fix and after it, side by side. No turn was fruitless. A longer night, of 197 s in an
+unoptimised build with those later mends, had 15 suspensions, and its last user began after 21 s.
+
+| edges | `--memory` | the night, in s | processor time, in s | suspensions | the last user began, in s |
+|---|---|---|---|---|---|
+| 10 million | 88 MiB | 37, 38 | 30, 35 | 0, 1 | 19, 12 |
+| 40 million | 300 MiB | 54, 55 | 73, 75 | 1, 3 | 34, 16 |

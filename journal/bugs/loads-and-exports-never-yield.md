@@ -22,5 +22,5 @@ except for the jobs on that load's own preview. Publishing is untouched: a suspe
 
 **Attempt to break it.** On three real nodes of 88 MiB with slow files, a load with a batch on it and an export were each suspended for another user's job.
 The batch's answers equalled the reference's, the table equalled an undisturbed export's, and no scratch or staged file was left. But the stopped load
-went on reading its slow files, and the job waited for that: 133 s in all. In the state machine [a suspension could fail the operator's load](suspension-fails-load.md),
+[went on reading its slow files](stopped-load-stalls-jobs.md), and the job waited for that: 133 s in all. In the state machine [a suspension could fail the operator's load](suspension-fails-load.md),
 [other users could make it take several times as long](users-delay-nightly-load.md), and [an export might never get its long turn](long-turns-cut-short.md).
