@@ -13,4 +13,5 @@ had not been asked for anything was put down at 5 MB/s at most, which is a strik
 
 **Cost.** None known. A thread that loses its core in the middle of a call, for most of a measurement, still costs a strike, and it takes three or six in a row.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** Eight real nodes on two cores, two of them held to one, ran 16 loads and passes that saved at every superstep, on a host at a load of 150. Disks were measured
+in 11 rounds, and none was called slow. No fault was found.

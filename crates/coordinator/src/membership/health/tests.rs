@@ -313,3 +313,16 @@ fn the_sound_nodes_beside_a_slow_one_are_not_measured_for_as_long_as_it_is_slow(
 fn a_node_whose_link_seems_slow_because_it_is_stopped_does_not_take_its_machine_with_it() {
     assert_eq!(one_slow_node_of_four(&[Resource::Processor, Resource::Link]).slow(), [0]);
 }
+
+#[test]
+fn one_good_measurement_clears_a_disk_but_not_a_processor() {
+    let is_found = |resource| {
+        let mut verdict = super::verdict::Verdict::default();
+        for (round, share) in (0..).zip([0.05, 0.05, 0.5, 0.05, 0.05]) {
+            let typical = healthy(resource);
+            verdict.weigh(resource, Speed::exactly(share * typical), typical, 3, TICK * round);
+        }
+        verdict.finding().is_some()
+    };
+    assert_eq!([Resource::Disk, Resource::Processor].map(is_found), [false, true]);
+}

@@ -1,7 +1,7 @@
 //! When one resource of one node counts as slow, and when as well again.
 //!
 //! A node is slow once the *most* that it could have done has stayed under the [`threshold`] for several measurements
-//! in a row. It is well again once the *least* that it did has stayed clearly above it, and not before a time that
+//! in a row; of a processor's, a good one cancels only one. It is well again once the *least* that it did has stayed clearly above it, and not before a time that
 //! doubles with each relapse. So doubt never changes a verdict, and neither does a speed near the threshold.
 
 use std::fmt;
@@ -107,7 +107,9 @@ impl Verdict {
                 self.change(None, now);
             }
         } else if speed.at_least >= threshold {
-            self.contradictions = 0;
+            // On a busy host a stop is sometimes accounted as time in a run queue, so one such measurement says little.
+            let is_processor = resource == Resource::Processor;
+            self.contradictions = if is_processor { self.contradictions.saturating_sub(1) } else { 0 };
         } else if speed.at_most < threshold && self.contradict(now) >= strikes {
             self.episodes = if self.age(now) < RELAPSE_MEMORY { self.episodes + 1 } else { 1 };
             self.change(Some(Finding { resource, speed: speed.at_most, typical }), now);
