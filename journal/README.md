@@ -97,8 +97,8 @@ One file for each decision: the problem, the options with their numbers, the cho
 One file for each: how it showed, its cause, its fix and its test, what the fix cost, and what the attempt to break it found.
 
 **Open**
-- [The memory that `estimate` gives does not admit the job](bugs/estimate-does-not-admit.md)
-- [Long headers in many files take more of the coordinator than a request may](bugs/long-headers-swell-coordinator.md)
+- [The cluster can go on without a forgotten write, while the only machine that knows of it is away](bugs/only-witness-is-away.md)
+- [etcd can forget more than the nodes' tail holds](bugs/tail-too-short.md)
 - [Some turns cannot be had within a minute](bugs/turns-that-no-minute-holds.md)
 - [Many destinations that hang hold up exports to all others](bugs/two-hung-mounts-stall-exports.md)
 - [A mount that nothing announced hides the data of a stopped process without privileges](bugs/unannounced-mount-hides-data.md)
@@ -132,7 +132,9 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A drain never ended if its node died](bugs/drain-waits-for-dead-node.md)
 - [A drop that waited for the disk could delete a copy that another node relied on](bugs/drop-outlives-its-leader.md)
 - [An edge filter was copied for each split](bugs/edge-filter-copied-per-split.md)
+- [Laying out vertices that have no message slot took twice the estimate](bugs/empty-rows-swell-layout.md)
 - [Endless jobs rode into the slots that other users were given](bugs/endless-riders-take-every-slot.md)
+- [The memory that `estimate` gives did not admit the job](bugs/estimate-does-not-admit.md)
 - [A write that etcd forgot was lost if the leader died before it could write it back](bugs/etcd-and-leader-lost-together.md)
 - [etcd could forget an acknowledged write, and nobody noticed](bugs/etcd-forgets-last-write.md)
 - [A password in an `--etcd` URL showed in `status`](bugs/etcd-password-in-status.md)
@@ -152,10 +154,13 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A leader that woke could delete a later export's whole table](bugs/frozen-leader-withdraws-later-table.md)
 - [A full disk and a new leader failed queued jobs](bugs/full-disk-and-failover-fail-queue.md)
 - [A full disk stopped the removals that would have freed it](bugs/full-disk-locks-out-rm.md)
+- [A kill and then a power cut could destroy both copies of a journal on a full disk](bugs/full-journal-tears-both-copies.md)
 - [A command whose answer could not be written exited with 0](bugs/full-stdout-succeeds.md)
 - [`generate` overwrote the user's `jobs.jsonl`](bugs/generate-overwrites-jobs.md)
 - [One request for groups stopped every later job on its snapshot](bugs/groups-request-blocks-snapshot.md)
+- [A stranger's TLS handshakes slowed every job](bugs/handshakes-slow-supersteps.md)
 - [A file without a header took another file's](bugs/header-of-another-file.md)
+- [Hubs and many threads took a pass beyond its footprint](bugs/hubs-and-threads-pass-footprint.md)
 - [Copies on a disk that hung went on counting](bugs/hung-disk-copies-still-count.md)
 - [One frozen disk hung a job for ever, and nobody was named](bugs/hung-disk-stalls-night.md)
 - [A hung export folder stalled everybody's jobs](bugs/hung-export-folder-stalls-jobs.md)
@@ -164,11 +169,16 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [An interrupted restore left a catalogue that was neither the old nor the new](bugs/interrupted-restore.md)
 - [A plain export and a joined one in one folder read as both tables](bugs/join-beside-plain-export.md)
 - [`export --batch --join` left out the columns of removed jobs](bugs/join-omits-removed-jobs.md)
+- [Keepers had a forgotten write, and the cluster stopped all the same](bugs/keepers-are-not-asked.md)
+- [A kept job could cost the leader 28 KiB, and not the documented 3.5](bugs/kept-job-costs-more-than-documented.md)
 - [With many results kept, one failure stalled leader after leader](bugs/kept-results-depose-leaders.md)
 - [A link that lost large packets restarted a pass for ever](bugs/large-packets-lost-stalls-night.md)
 - [A disk that was mounted late had its packs overwritten](bugs/late-mount-overwrites-packs.md)
 - [Nodes that booted late cost the jobs that use other results](bugs/late-nodes-fail-dependent-jobs.md)
+- [Nodes that booted late cost the night its load](bugs/late-nodes-refuse-load.md)
 - [In S3 a removal that came late could take a later table's `_SUCCESS`](bugs/late-removal-takes-marker.md)
+- [The lead went round for as long as the whole network reset sessions](bugs/lead-goes-round-under-resets.md)
+- [A leader whose own link reset connections kept the lead](bugs/leader-with-resets-keeps-lead.md)
 - [The names of left-out columns escaped their limit](bugs/left-out-names-escape-limit.md)
 - [The literal `9007199254740993.0` was rounded](bugs/literal-rounded.md)
 - [Whoever submitted to another's loading snapshot was told that load's error](bugs/load-error-told-to-others.md)
@@ -176,13 +186,16 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [Work waits for as long as another user's load or export lasts](bugs/loads-and-exports-never-yield.md)
 - [A decimal of more than 15 digits was rounded](bugs/long-decimals-are-rounded.md)
 - [A long quoted field whose lines looked like rows failed a load](bugs/long-field-of-rows-fails-load.md)
+- [Long headers in many files took more of the coordinator than a request may](bugs/long-headers-swell-coordinator.md)
 - [On one host a long job starved another user of its batch](bugs/long-job-starves-its-batch.md)
 - [Long sampled ids evicted nodes without end](bugs/long-sampled-ids-evict-nodes.md)
 - [Long sampled ids took 1.7 GiB of the leader](bugs/long-sampled-ids-fill-leader.md)
+- [Work that needs a long turn was stopped again and again, or never ended](bugs/long-turns-cut-short.md)
 - [A lost machine cost jobs their checkpoint](bugs/lost-machine-costs-checkpoint.md)
 - [One snapshot that was beyond repair kept every later one at a single copy](bugs/lost-snapshot-blocks-repair.md)
 - [Forming a pass walked a job's sources once for each job that might join it](bugs/many-sources-stall-scheduler.md)
 - [While most disks hung, their copies counted](bugs/most-disks-hang-and-count.md)
+- [A cluster started on the folders that it had left beneath its disks](bugs/moved-catalogue-is-used-again.md)
 - [The leader spun for ever over a pass that did not fit where it was moved to](bugs/moved-pass-spins-leader.md)
 - [`result` printed NaN and infinity as null](bugs/nan-printed-as-null.md)
 - [Nanoseconds were dropped in silence](bugs/nanoseconds-truncated.md)
@@ -222,6 +235,8 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [Resumed betweenness passed the memory limit](bugs/resumed-betweenness-passes-memory.md)
 - [A request for wide rows took nodes past their limit, and failed another user's job](bugs/row-query-fails-others-jobs.md)
 - [An object that was overwritten during a load gave a mixed snapshot](bugs/s3-input-replaced.md)
+- [A user who loaded the same files could take over another's waiting jobs](bugs/same-files-take-over-jobs.md)
+- [A list of senders was held twice while it grew](bugs/senders-held-twice.md)
 - [What only a set-aside record or a newer backup referred to was not repaired](bugs/set-aside-not-repaired.md)
 - [A slow machine with several nodes was found one node at a time](bugs/slow-machine-judged-by-node.md)
 - [An old `_SUCCESS` excused an unfinished append](bugs/spark-append-half-loaded.md)
@@ -233,20 +248,31 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A standby refused Prometheus, so the alert for no leader could not fire](bugs/standby-refuses-metrics.md)
 - [A starved host made a sound disk seem slow](bugs/starved-host-slows-disks.md)
 - [Nodes that were stopped before their disks were mounted left their data beneath the mounts](bugs/stop-before-mount-hides-data.md)
+- [A load that had been stopped held up all later work on its nodes](bugs/stopped-load-stalls-jobs.md)
 - [A stranger's health checks slowed every job](bugs/stranger-slows-supersteps.md)
 - [A machine that paused for seconds at a time was never found](bugs/stuttering-machine-never-found.md)
 - [A new leader called every result lost before its nodes had found it](bugs/successor-calls-results-lost.md)
 - [A job that ran alone shut out all others](bugs/suspect-job-blocks-all.md)
 - [A pass that has often been suspended waits for many minutes](bugs/suspended-pass-waits-ever-longer.md)
+- [Another user's job could fail a load](bugs/suspension-fails-load.md)
+- [The timelines of kept jobs counted against no quota](bugs/timelines-escape-job-bytes.md)
 - [PageRank with a tolerance stopped at twenty iterations, in silence](bugs/tolerance-stops-at-twenty.md)
+- [Two literals were compared as floats](bugs/two-literals-rounded.md)
 - [Two `submit --out --await-load` for one folder could lose the earlier table](bugs/two-waits-lose-earlier-table.md)
 - [Copies on a read-only disk could not be read, and went on counting](bugs/unreadable-copy-still-counts.md)
 - [`up` failed if another program held its port for a moment](bugs/up-loses-port-race.md)
+- [One user's short jobs made the nightly load, or a long job, take many times as long](bugs/users-delay-nightly-load.md)
 - [Two users within their quotas filled etcd, and nobody could lead](bugs/users-fill-etcd.md)
 - [A UUID column equalled no literal](bugs/uuid-never-equal.md)
 - [`verify --subgraph` called a right answer wrong](bugs/verify-subgraph-refuses-samples.md)
+- [An export that waited for memory had layouts dropped and built without end](bugs/waiting-export-drops-layouts.md)
+- [Work that had to fail waited for a machine that could not help it](bugs/waits-for-useless-machine.md)
+- [Every user was shown every snapshot's warnings](bugs/warnings-shown-to-others.md)
+- [A filter on a wide column took a node past its limit](bugs/wide-filter-passes-memory.md)
+- [A table of thousands of columns passed `--memory` before its load was refused](bugs/wide-tables-pass-memory-limit.md)
 - [A write-back could replace acknowledged writes that it took for its own past](bugs/write-back-reuses-its-mark.md)
 - [A coordinator whose clock was behind failed every download](bugs/wrong-clock-fails-downloads.md)
+- [A stranger's wrong tokens kept users from the leader](bugs/wrong-tokens-hold-the-lock.md)
 
 **Reported, and cleared**
 - [A flipped bit made a pack's magic another version's](bugs/flipped-bit-in-a-packs-version.md)
