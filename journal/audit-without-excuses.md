@@ -36,8 +36,9 @@ leaves, and a request that costs far more than its size. The rules on failed job
 - **`stale-labels`** puts back the bug of `fd78bde`. A band in which every vertex has two edges did not show it. One of 100,000 edges from random vertices, with 400,000
   random edges that the filter removes, showed it in four jobs of four in groups of two nodes, and in none of four on all four nodes. With `--habits components` the audit found three
   wrong answers in 39 s.
-- **`swapped-width`** has each attempt overwrite the pass's width, and takes the width out of the label. `pause_then_kill` gets a pass of width 64 a second attempt of width 16.
-  The audit then finds that 19 jobs lose their checkpoint. A wrong answer needs a checkpoint at one exact superstep. We tried to aim at that with a rehearsal, and
+- **`swapped-width`** has each attempt overwrite the pass's width, and takes the width out of the label. When it was written, `pause_then_kill` got a pass of width 64 a second attempt of width 16,
+  and the audit found that 19 jobs lost their checkpoint. **It misses the bug now.** In two strikes of two the second attempt also had width 64, and a third, with 48 MiB on the small
+  machines, missed too. With 40 MiB the graph does not load. The fault needs a new aim, and until then `scripts/plant-bugs` reports this bug as not found. A wrong answer needs a checkpoint at one exact superstep. We tried to aim at that with a rehearsal, and
   missed in four runs, so the fault aims at the loss, which any checkpoint shows.
 
 ## What it found

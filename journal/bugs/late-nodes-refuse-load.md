@@ -10,7 +10,7 @@ and 62 more, were refused with "too few machines are up: 0 of the 2".
 **Fix.** A load that has too few machines waits by the same rule. It is still refused if the leader has heard the machines, and they have failed since.
 
 **Test.** `crates/coordinator/src/cluster/tests/absences.rs`, `a_load_waits_however_late_most_machines_boot_and_is_refused_once_they_are_known_to_have_failed`.
-Without the fix the first load is gone when the nodes come.
+Without the fix the first load is gone when the nodes come. `python3 -m audit run --kinds late_nodes --faults 1` now keeps every promise.
 
 **Cost.** If a coordinator is started and its nodes never are, `load` waits, with the reason, until it is cancelled.
 
