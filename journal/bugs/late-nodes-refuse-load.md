@@ -16,4 +16,5 @@ Without the fix the first load is gone when the nodes come. `python3 -m audit ru
 
 **Not covered.** A load starts as soon as two machines are up, and may not fit on those alone.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** In the state machine, on two, three, four and six machines: a second change of leader during the wait, one machine early, one that came and went again, and a user's load.
+All waited, except on two machines: [one that had been heard was enough for a refusal](second-of-two-machines-boots-late.md).

@@ -48,12 +48,17 @@ impl Membership {
     /// Whether a job that lacks something must wait, and not fail. No time is too long while too few machines are up to
     /// run it anyway, or while this leader has yet to hear from most.
     pub fn awaits_nodes(&self) -> bool {
-        self.expects_nodes() || self.too_few_machines().is_some() || self.has_heard_few()
+        let has_heard_few =
+            2 * self.machines_where(|node| !node.is_unheard()) < self.machines_where(|_| true);
+        self.expects_nodes() || self.too_few_machines().is_some() || has_heard_few
     }
 
-    /// Whether this leader has yet to hear from most machines. After a power cut they may take any time to boot.
-    pub fn has_heard_few(&self) -> bool {
-        2 * self.machines_where(|node| !node.is_unheard()) < self.machines_where(|_| true)
+    /// Whether this leader has yet to hear from half of the machines or more. After a power cut they may take any time
+    /// to boot.
+    pub fn may_be_booting(&self) -> bool {
+        let heard = self.machines_where(|node| !node.is_unheard());
+        let unheard = self.machines_where(|_| true) - heard;
+        unheard >= heard.max(1)
     }
 
     /// Whether the ring changed so lately that nodes which have never been seen may still be starting.

@@ -23,7 +23,7 @@ pub fn waiting(view: View<'_>) -> Vec<&Load> {
 pub fn start(view: View, load: &Load, has_claim: bool) -> Result<Decision, Verdict> {
     let members = view.members;
     if let Some(reason) = members.obstacle_to_storing(true) {
-        let may_be_starting = members.is_forming() || members.has_heard_few();
+        let may_be_starting = members.is_forming() || members.may_be_booting();
         if may_be_starting || members.expects_nodes() || members.may_regain_a_machine() {
             return Err(Obstacle::Own(Wait::for_time(reason)).into());
         }

@@ -72,6 +72,19 @@ fn a_load_waits_however_late_most_machines_boot_and_is_refused_once_they_are_kno
 }
 
 #[test]
+fn a_load_waits_for_the_second_of_two_machines_however_late_it_boots() {
+    let mut rig = one_job_done(2);
+    rig.change_leader();
+    rig.start(0);
+    let request = load_request("second", "h", 1000, None);
+    rig.begin(&request).unwrap();
+    rig.wait(200);
+    rig.start(1);
+    rig.wait(2);
+    assert!(rig.cluster.load_status(&request).is_ok() && rig.cluster.load_statuses().is_empty());
+}
+
+#[test]
 fn the_drain_of_a_node_that_dies_ends_once_its_copies_are_rebuilt() {
     let mut rig = one_job_done(4);
     rig.act(|cluster| cluster.drain("n3")).unwrap();
@@ -155,7 +168,7 @@ fn a_leader_offers_the_lead_if_the_sessions_of_most_machines_keep_breaking() {
                 rig.greet(node, NodeHello { crash: crash.map(Into::into), ..rig.hello(node) });
             }
             rig.wait(seconds_apart);
-            rig.cluster.keeps_losing_sessions()
+            rig.cluster.keeps_losing_sessions() || rig.cluster.should_offer_lead()
         })
     };
     assert!(offers(3, 1, None));
