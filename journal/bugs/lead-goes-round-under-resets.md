@@ -12,4 +12,6 @@
 
 **Cost.** A coordinator whose link really is bad, and which gets the lead back soon after it gave way, keeps it for the rest of its pause: 24 s the first time.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** In 24 fresh seeds a leader whose own sessions were reset still gave way just once, after 14 s. Resets of every leader's sessions for half an hour
+could not be tried, since a simulation ends after 20 minutes. By reading, an offer that no standby takes doubles the pause too, so after long resets a bad link can keep the lead
+for about as long again. Nothing was changed.
