@@ -19,21 +19,33 @@ def slow_link(target: Target):
 
 def slow_processor(target: Target):
     """The nodes run for a tenth of the time, as under a hypervisor that has other guests."""
-    return _noticed(target, _stuttering(target, 0.09))
+
+    def pause():
+        with paused(target.machine.nodes):
+            time.sleep(0.09)
+        time.sleep(RUNNING_SECONDS)
+
+    return _noticed(target, again_and_again(pause))
 
 
 def stutter(target: Target):
-    """The nodes stop for a quarter of the failure timeout at a time, so they are never evicted."""
-    return _noticed(target, _stuttering(target, FAILURE_TIMEOUT / 4))
+    """The nodes stop for a quarter of the failure timeout at a time, so they must never be evicted.
 
+    Time in a run queue is no part of the gap between two stops. On a busy host it could take up several gaps
+    in a row, and the nodes would be silent instead of slow.
+    """
+    nodes = target.machine.nodes
 
-def _stuttering(target: Target, stopped_seconds: float):
     def pause():
-        with paused(target.machine.nodes):
-            time.sleep(stopped_seconds)
+        with paused(nodes):
+            time.sleep(FAILURE_TIMEOUT / 4)
+            before = [node.main_thread_seconds() for node in nodes]
         time.sleep(RUNNING_SECONDS)
+        for node, seconds in zip(nodes, before, strict=True):
+            while node.is_main_thread_busy() and node.main_thread_seconds() < seconds + RUNNING_SECONDS:
+                time.sleep(0.001)
 
-    return again_and_again(pause)
+    return _noticed(target, again_and_again(pause))
 
 
 @contextmanager

@@ -68,6 +68,18 @@ class Process:
                 if number == signal.SIGCONT:
                     self.end_absence()
 
+    def main_thread_seconds(self) -> float:
+        """The processor time of the thread that serves the sockets."""
+        return int(self._of_main_thread("schedstat").partition(" ")[0] or 0) / 1e9
+
+    def is_main_thread_busy(self) -> bool:
+        """Whether it runs, or stands in a run queue."""
+        return "State:\tR" in self._of_main_thread("status")
+
+    def _of_main_thread(self, file: str) -> str:
+        with self._lock:
+            return Path(f"/proc/{self.pid}/task/{self.pid}/{file}").read_text() if self._child else ""
+
     def end_absence(self):
         if self._away_since:
             self._write("away", start=self._away_since)
