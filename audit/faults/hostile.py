@@ -238,7 +238,10 @@ def touch_what_is_anothers(target: Target):
         user.trespass(
             "a load over another's snapshot", "POST", "/v1/graphs", load_request("a", user.graph, 10)
         )
-        secret = {"files": {"edges": str(target.cluster.credentials / "secret")}}
+        # A file that is no table would be refused for that, even if it had been read.
+        file = user.record.folder / "private.csv"
+        file.write_text("src,dst\n1,2\n")
+        secret = {"files": {"edges": str(file)}}
         request = {"key": "b", "name": f"{user.name}-graph", "source": secret}
         user.trespass("a load from outside the roots", "POST", "/v1/graphs?wait=5", request)
         yield
