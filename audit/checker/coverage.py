@@ -65,8 +65,8 @@ def coverage(history: History) -> dict:
             for restarts in strike["restarts"]
             if any(restarts)
         ),
-        "passes killed after a pause, a second attempt and a checkpoint": sum(
-            bool(strike["job"]["resumed_from"] and not strike["job"]["ended_at"])
+        "passes killed after a pause, a narrower attempt and a checkpoint": sum(
+            bool(strike.get("is_aimed")) and not strike["job"]["ended_at"]
             for strike in history.all("paused then killed")
         ),
         "jobs done that used others": sum(job["state"] == "done" and bool(job.get("uses")) for job in last),

@@ -219,7 +219,7 @@ BUGS = [
     Bug(
         "swapped-width",
         SWAP_WIDTHS,
-        "--kinds widths --faults 2 --nodes 1,1,1,1,1 --memory-mib 64,64,256",
+        "--kinds widths --faults 2 --nodes 1,1,1,1,1 --memory-mib 64,64,78",
         "jobs resume from their last checkpoint",
     ),
 ]
