@@ -33,6 +33,7 @@ def run(arguments) -> bool:
         arguments.nodes,
         arguments.restless,
         can_step_clocks=any(kind in faults.FAMILIES["clocks"] for kind in arguments.kinds),
+        etcd_mib=arguments.etcd_mib,
     )
     cluster = Cluster(settings, record)
     client = Client(arguments.binary, cluster.urls, cluster.credentials, record)
@@ -124,6 +125,7 @@ FLAGS = {
     "routing": {"default": "grid", "help": "the nodes' --routing"},
     "string-ids": {"action": "store_true", "help": "add a graph whose ids are strings"},
     "memory-mib": {"type": counts, "default": "1024", "help": "the nodes' --memory, or that on each machine"},
+    "etcd-mib": {"type": int, "default": 2048, "help": "etcd's quota"},
     "nodes": {"type": counts, "default": "1,1,2,2,1", "help": "how many on each machine, of five or more"},
     "habits": {"type": habits, "default": "", "help": f"what else users do, of {','.join(MORE_HABITS)}"},
     "restless": {"action": "store_true", "help": "have the leader split jobs and move passes at random"},
@@ -143,7 +145,8 @@ FLAGS = {
 COMMANDS = {
     "run": (
         run,
-        "binary out seed edges large-edges string-ids faults habits kinds routing memory-mib nodes restless",
+        "binary out seed edges large-edges string-ids faults habits kinds routing memory-mib etcd-mib"
+        " nodes restless",
     ),
     "campaign": (run_campaign, "out seed runs at-once"),
     "inputs": (write_inputs, "binary inputs seed edges large-edges string-ids habits"),

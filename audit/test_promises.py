@@ -183,6 +183,11 @@ FAILED = seen(state="failed", error="too few machines")
             [event("trespass", what="rm", status=200)],
         ),
         (
+            isolation.nobody_passes_their_quota,
+            [event("held", user="u", quota="kept_jobs", limit=50, held=50)],
+            [event("held", user="u", quota="kept_jobs", limit=50, held=51)],
+        ),
+        (
             isolation.an_attack_deposes_no_leader_and_evicts_no_node,
             [ATTACK, status(), status()],
             [ATTACK, status(), status(leader="m1-c")],

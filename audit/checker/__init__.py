@@ -31,6 +31,7 @@ PROMISES = [
     groups.a_slow_machine_stays_up,
     groups.no_sound_machine_is_called_slow,
     isolation.nobody_touches_what_is_not_theirs,
+    isolation.nobody_passes_their_quota,
     isolation.no_job_waits_for_those_that_share_its_pass,
     isolation.everybody_gets_a_turn,
     isolation.an_attack_deposes_no_leader_and_evicts_no_node,

@@ -18,6 +18,12 @@ def nobody_touches_what_is_not_theirs(history: History):
             yield f"{trespass['what']} was answered with {trespass['status']}"
 
 
+def nobody_passes_their_quota(history: History):
+    for look in history.all("held"):
+        if look["held"] > look["limit"]:
+            yield f"{look['user']} held {look['held']} of {look['quota']}, with a quota of {look['limit']}"
+
+
 def no_job_waits_for_those_that_share_its_pass(history: History):
     for look in history.all("companions"):
         job = look["job"]

@@ -10,6 +10,7 @@ from . import (
     disks,
     exports,
     groups,
+    hoarders,
     hostile,
     kernels,
     links,
@@ -162,6 +163,14 @@ FAMILIES = {
         Fault(neighbours.split_many_sources, Trait.NEEDS_WHOLE_CLUSTER, Scope.NO_MACHINE),
         Fault(neighbours.wide_searches_ahead, Trait.NEEDS_WHOLE_CLUSTER, Scope.NO_MACHINE),
         Fault(neighbours.swollen_footer, Trait.NEEDS_WHOLE_CLUSTER, Scope.NO_MACHINE),
+    ],
+    "hoarders": [
+        Fault(hoarders.race_quotas, Trait.NEEDS_WHOLE_CLUSTER, Scope.NO_MACHINE),
+        Fault(hoarders.fill_etcd, LINGERS | Trait.ALONE, Scope.NO_MACHINE),
+        Fault(hoarders.kill_leader_over_kept_results, LINGERS | Trait.AT_COORDINATOR | Trait.ALONE),
+    ],
+    "other_programs": [
+        Fault(memory.restart_beside_memory_kills, LINGERS | Trait.ALONE, Scope.EVERY_MACHINE),
     ],
     "stranger": [
         Fault(stranger.idle_connections, scope=Scope.NO_MACHINE),

@@ -30,6 +30,7 @@ class Settings:
     nodes_by_machine: list[int]
     is_restless: bool
     can_step_clocks: bool
+    etcd_mib: int
 
 
 class Cluster:
@@ -50,7 +51,7 @@ class Cluster:
         hosts = [flag for head in self.heads for flag in ("--host", head.address)]
         argv = [settings.binary, "credentials", "--out", self.credentials, *hosts]
         subprocess.run(argv, capture_output=True, check=True)
-        self.etcd = Etcd(self.heads, self.credentials)
+        self.etcd = Etcd(self.heads, self.credentials, settings.etcd_mib)
         for head in self.heads:
             head.coordinator = self._coordinator(head)
         for machine, count in zip(self.machines, settings.nodes_by_machine, strict=True):

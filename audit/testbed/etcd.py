@@ -10,8 +10,9 @@ from .process import Process
 
 
 class Etcd:
-    def __init__(self, heads: list[Machine], credentials: Path):
+    def __init__(self, heads: list[Machine], credentials: Path, quota_mib: int):
         self.heads = heads
+        self.quota_mib = quota_mib
         self.credentials = credentials
         for head in heads:
             head.etcd = Process(
@@ -57,6 +58,7 @@ class Etcd:
             "initial-cluster": ",".join(f"{other.name}={peer_url(other)}" for other in self.heads),
             "initial-cluster-state": state,
             "pre-vote": "true",
+            "quota-backend-bytes": self.quota_mib * 2**20,
             "client-cert-auth": "true",
             "trusted-ca-file": self.credentials / "ca.pem",
             "cert-file": self.credentials / "cert.pem",
